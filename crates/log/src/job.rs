@@ -1,0 +1,195 @@
+//! What the replica asks of its disk, and what it hears back.
+//!
+//! Jobs of one [`Lane`] are performed, and answered, in order. The two lanes run independently.
+
+use bytes::Bytes;
+
+/// A place in the log. Positions compare by term, then index, as Raft compares log ends.
+///
+/// The default, (0, 0), is the end of an empty log. The first entry has index 1.
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// One replicated entry. The log interprets neither `kind` nor `data`.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Entry {
+    pub position: Position,
+    pub kind: u8,
+    pub data: Bytes,
+}
+
+/// An entry without its data, which [`Job::Read`] fetches.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct EntrySummary {
+    pub position: Position,
+    pub kind: u8,
+    pub data_bytes: u32,
+}
+
+/// A checkpoint that was synced, then read back and verified.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Checkpoint {
+    /// The last entry whose effects it holds.
+    pub position: Position,
+    /// As given to [`Job::BeginCheckpoint`].
+    pub metadata: Bytes,
+    pub chunk_count: u64,
+    /// The sum of the chunks' sizes.
+    pub data_bytes: u64,
+}
+
+/// What a directory held when it was opened. All of it is synced.
+///
+/// `base.index <= checkpoint.position.index <= last().index`, and `base` is (0, 0) when there is
+/// no checkpoint, so the checkpoint and the entries behind it always rebuild the whole state.
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
+pub struct Recovered {
+    /// The last [`Job::Metadata`]; `None` on an empty disk.
+    pub metadata: Option<Bytes>,
+    pub checkpoint: Option<Checkpoint>,
+    /// The position just before the first of `entries`.
+    pub base: Position,
+    pub entries: Vec<EntrySummary>,
+    /// Bytes of an interrupted write that were trimmed. Normal after a power cut.
+    pub torn_bytes: u64,
+    /// Synced data that could not be read, one sentence a finding. If there is any, the log may end
+    /// earlier than it did (and than `metadata` suggests), and has to be refilled from a peer.
+    pub damage: Vec<String>,
+}
+
+impl Recovered {
+    /// The end of the log.
+    pub fn last(&self) -> Position {
+        self.entries.last().map_or(self.base, |entry| entry.position)
+    }
+}
+
+/// The two workers of a disk. Slow, large writes never stand in front of a log sync.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Lane {
+    Log,
+    Background,
+}
+
+/// A request to the disk. Tokens mean nothing to it, and come back in the answer.
+///
+/// The changes (`Append`, `EndAt`, `Metadata`) that are performed together form one group: one
+/// write and one sync, recovered whole or not at all.
+#[derive(Clone, Debug)]
+pub enum Job {
+    /// Appends consecutive entries. The first may have any index up to one past the end of the
+    /// log: entries at that index and after it are dropped.
+    Append(Vec<Entry>),
+    /// Makes the log end at this position. If the log holds it, later entries are dropped. If not,
+    /// all entries are: do that only with the position of a saved checkpoint.
+    EndAt(Position),
+    /// Replaces the small value kept beside the log: term, vote, members and the like.
+    Metadata(Bytes),
+    /// Answered by [`Done::Synced`] once all earlier changes are on disk.
+    Sync { token: u64 },
+    /// Reads entries `first..=last`, stopping once `bytes_max` is reached (but at least one).
+    Read { token: u64, first: u64, last: u64, bytes_max: usize },
+    /// Allows entries up to this index, and checkpoints before it, to be deleted. Nothing past the
+    /// newest saved checkpoint is ever deleted, whatever is asked.
+    Prune { through: u64 },
+
+    /// Starts a checkpoint, taken here or sent by a peer. An unfinished one is abandoned.
+    BeginCheckpoint { position: Position, metadata: Bytes },
+    /// Adds a chunk. Answered by [`Done::ChunkWritten`], so that the sender can pace itself.
+    WriteChunk(Bytes),
+    /// Answered by [`Done::CheckpointSaved`], unless [`Done::CheckpointFailed`] comes first.
+    FinishCheckpoint,
+    AbandonCheckpoint,
+    /// Reads chunk number `chunk` (from 0) of the saved checkpoint at `position`.
+    ReadChunk { token: u64, position: Position, chunk: u64 },
+    /// Measures free space, and retries what a full disk held up. Send it about once a second.
+    CheckSpace,
+
+    /// Work that one lane hands to the other.
+    Upkeep(Upkeep),
+}
+
+impl Job {
+    /// The lane that must perform this job.
+    pub fn lane(&self) -> Lane {
+        match self {
+            Job::Append(_)
+            | Job::EndAt(_)
+            | Job::Metadata(_)
+            | Job::Sync { .. }
+            | Job::Read { .. }
+            | Job::Prune { .. }
+            | Job::Upkeep(Upkeep(Chore::ForLog(_))) => Lane::Log,
+            Job::BeginCheckpoint { .. }
+            | Job::WriteChunk(_)
+            | Job::FinishCheckpoint
+            | Job::AbandonCheckpoint
+            | Job::ReadChunk { .. }
+            | Job::CheckSpace
+            | Job::Upkeep(Upkeep(Chore::ForBackground(_))) => Lane::Background,
+        }
+    }
+}
+
+/// An answer from the disk.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Done {
+    Synced { token: u64 },
+    /// Starts at the index asked for. Empty if that entry was pruned or is not on disk.
+    Read { token: u64, entries: Vec<Entry> },
+    ChunkWritten { position: Position },
+    CheckpointSaved(Checkpoint),
+    /// The checkpoint was given up, and its remaining jobs are ignored. Nothing else is harmed.
+    CheckpointFailed { position: Position, reason: String },
+    /// `data` is `None` if the checkpoint was pruned or has no such chunk.
+    Chunk { token: u64, chunk: u64, data: Option<Bytes> },
+    /// Sent when `low` changes. While it is set, new calls should be refused: the log still has
+    /// room for a while, and if that runs out, syncs wait until there is more.
+    Space { low: bool, free_bytes: u64 },
+}
+
+/// What a lane produced.
+#[derive(Debug, Default)]
+pub struct Output {
+    /// For the replica.
+    pub done: Vec<Done>,
+    /// For the other lane.
+    pub jobs: Vec<Job>,
+}
+
+/// The content of [`Job::Upkeep`], which only this crate reads.
+#[derive(Clone, Debug)]
+pub struct Upkeep(pub(crate) Chore);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Chore {
+    ForLog(LogChore),
+    ForBackground(BackgroundChore),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum LogChore {
+    SegmentReady { number: u64, bytes: u64 },
+    CheckpointSaved { index: u64 },
+    RetryWrite,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum BackgroundChore {
+    PrepareSegment { number: u64, bytes: u64 },
+    Delete { segments: std::ops::Range<u64>, checkpoints_before: u64 },
+    LogStalled(bool),
+}
+
+impl Output {
+    pub(crate) fn tell_log(&mut self, chore: LogChore) {
+        self.jobs.push(Job::Upkeep(Upkeep(Chore::ForLog(chore))));
+    }
+
+    pub(crate) fn tell_background(&mut self, chore: BackgroundChore) {
+        self.jobs.push(Job::Upkeep(Upkeep(Chore::ForBackground(chore))));
+    }
+}
