@@ -1,0 +1,81 @@
+//! Messages from a client.
+
+use crate::{Query, QueryChange, QueryId};
+use worldkeep_schema::{CallId, Codec, Offset, Refusal, RequestId, StreamId, WorldId};
+
+#[derive(Clone, Debug, Codec, PartialEq)]
+pub enum ClientMessage {
+    /// The first message. Send nothing else until the Welcome.
+    Hello(Hello),
+    Request(Request),
+    /// Frees the outcomes of all requests up to this sequence number.
+    Acknowledge(u64),
+    /// Answered, in order, by a block or by `ChangeRefused`.
+    Change(QueryChange),
+    /// A one-off query, answered by `Rows` with the same `ticket`.
+    Query {
+        ticket: u32,
+        query: Query,
+    },
+    /// Asks about a request of any stream of this identity, answered by `Found`.
+    Lookup(RequestId),
+    /// Ends the session now, instead of after the grace period.
+    Goodbye,
+}
+
+#[derive(Clone, Debug, Codec, PartialEq)]
+pub struct Hello {
+    /// First, so that every version can read it.
+    pub version: u32,
+    /// Empty to come in as a new guest.
+    pub token: String,
+    /// Whether this session counts as its identity being online, and so runs the hooks.
+    pub presence: bool,
+    /// `None` asks for a new stream.
+    pub resume: Option<Resume>,
+    /// The hash of the schema that the client holds, or 0.
+    pub schema_hash: u64,
+    pub queries: Vec<(QueryId, Query)>,
+}
+
+#[derive(Clone, Debug, Codec, PartialEq)]
+pub struct Resume {
+    pub world: WorldId,
+    pub stream: StreamId,
+    /// The client has the outcomes of all requests up to this one. Later ones are sent again.
+    pub acknowledged: u64,
+    /// Set only if the cache holds exactly the results of the Hello's queries at this offset.
+    pub offset: Option<Offset>,
+}
+
+/// On each connection, requests come in sequence with no gap, starting at the Welcome's
+/// `next_sequence` or lower. Repeats of those that have an outcome already are ignored.
+#[derive(Clone, Debug, Codec, PartialEq)]
+pub struct Request {
+    pub sequence: u64,
+    /// As in [`ClientMessage::Acknowledge`]. `sequence` may be at most
+    /// `limits::REQUESTS_IN_FLIGHT_MAX` above it.
+    pub acknowledged: u64,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, Codec, PartialEq)]
+pub enum Action {
+    Call {
+        call: CallId,
+        arguments: Vec<u8>,
+    },
+    /// Uses up the sequence number, so that no late copy of a call can run under it. If a copy got
+    /// there first, its outcome stands. Clients may only send `Refusal::Cancelled`.
+    Refuse(Refusal),
+    Publish(Publish),
+}
+
+#[derive(Clone, Debug, Codec, PartialEq)]
+pub struct Publish {
+    pub module: Vec<u8>,
+    /// Consent to migration steps that destroy data.
+    pub allow_data_loss: bool,
+    /// Only plans the migration; the outcome is `Refusal::DryRun`.
+    pub dry_run: bool,
+}

@@ -1,0 +1,33 @@
+//! What clients and nodes say to each other, in binary WebSocket messages.
+//!
+//! A client's message holds one or more [`ClientMessage`]s, back to back. A node's message is a
+//! frame: the offset that it continues from, then items (see [`ops`]). `docs/protocol.md` is the
+//! specification.
+
+mod client;
+pub mod ops;
+mod query;
+mod server;
+
+pub use client::{Action, ClientMessage, Hello, Publish, Request, Resume};
+pub use query::{Query, QueryChange, QueryError, QueryErrorKind, QueryId, Rows, TableShape};
+pub use server::{Block, CloseReason, Found, ServerMessage, Welcome};
+
+use std::time::Duration;
+use worldkeep_schema::limits;
+
+pub const VERSION: u32 = 1;
+/// Where a node accepts WebSocket connections.
+pub const PATH: &str = "/v1/connect";
+/// The largest WebSocket message from a player.
+pub const MESSAGE_BYTES_MAX: usize = 256 << 10;
+/// The largest WebSocket message from an administrator after the Welcome, which fits a module.
+pub const ADMIN_MESSAGE_BYTES_MAX: usize = limits::MODULE_BYTES_MAX + MESSAGE_BYTES_MAX;
+/// The largest frame that a client must accept.
+pub const FRAME_BYTES_MAX: usize = 2 * limits::SNAPSHOT_BYTES_MAX;
+/// A node sends a welcomed client a frame at least this often.
+pub const HEARTBEAT_PERIOD: Duration = Duration::from_millis(500);
+/// A client sends something at least this often; [`ClientMessage::Acknowledge`] will do.
+pub const CLIENT_HEARTBEAT_PERIOD: Duration = Duration::from_secs(15);
+/// A node drops a client that has been silent for this long.
+pub const CLIENT_SILENCE_MAX: Duration = Duration::from_secs(90);

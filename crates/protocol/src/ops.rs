@@ -1,0 +1,145 @@
+//! The items of a frame.
+//!
+//! A frame starts with a varint: the offset that it continues from, which is the last one that
+//! this connection announced in a transaction, a finished block or a `Progress`. Before any of
+//! those it is the Hello's resume offset, or 0.
+//!
+//! Each item starts with a varint whose low three bits are its kind and whose other bits are an
+//! argument. A transaction is a `Transaction` item and the row operations after it, with the
+//! caller's `Committed` last. It ends at the next other item, or with the frame.
+
+use crate::ServerMessage;
+use worldkeep_schema::{Codec, DecodeError, Outcome, Reader, RowLayout, TableId, write_varint};
+
+const KIND_BITS: u32 = 3;
+const TRANSACTION: u64 = 0;
+const INSERT: u64 = 1;
+const UPDATE: u64 = 2;
+const DELETE: u64 = 3;
+const EVENT: u64 = 4;
+const COMMITTED: u64 = 5;
+const OUTCOME: u64 = 6;
+const MESSAGE: u64 = 7;
+
+/// After a row operation the reader stands at its body, which only the table's shape can measure.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Item<'a> {
+    /// `advance` is this offset less the last one announced, and at least 1.
+    Transaction {
+        advance: u64,
+        tag: &'a [u8],
+    },
+    /// A row follows, whose key is not in the cache.
+    Insert(TableId),
+    /// A key and a patch follow. The key is in the cache.
+    Update(TableId),
+    /// A key follows, which is in the cache.
+    Delete(TableId),
+    /// A row follows, which is not to be cached.
+    Event(TableId),
+    /// The open transaction is the call of the next sequence number without an outcome.
+    Committed {
+        value: &'a [u8],
+    },
+    /// An outcome that stands alone: one without an offset, or one that is sent again, after its
+    /// changes. On each connection, outcomes come in sequence from the Hello's `acknowledged` + 1.
+    Outcome {
+        sequence: u64,
+        outcome: Outcome,
+    },
+    Message(Box<ServerMessage>),
+}
+
+#[inline]
+pub fn read_item<'a>(reader: &mut Reader<'a>) -> Result<Item<'a>, DecodeError> {
+    let header = reader.varint()?;
+    let argument = header >> KIND_BITS;
+    let table = || {
+        u16::try_from(argument)
+            .map(TableId)
+            .or(Err(DecodeError::BadInteger))
+    };
+    let length = || usize::try_from(argument).or(Err(DecodeError::BadInteger));
+    Ok(match header & ((1 << KIND_BITS) - 1) {
+        TRANSACTION => Item::Transaction {
+            advance: reader.varint()?,
+            tag: reader.take(length()?)?,
+        },
+        INSERT => Item::Insert(table()?),
+        UPDATE => Item::Update(table()?),
+        DELETE => Item::Delete(table()?),
+        EVENT => Item::Event(table()?),
+        COMMITTED => Item::Committed {
+            value: reader.take(length()?)?,
+        },
+        OUTCOME => Item::Outcome {
+            sequence: argument,
+            outcome: Outcome::decode(reader)?,
+        },
+        _ => Item::Message(Box::decode(reader)?),
+    })
+}
+
+#[inline]
+fn write_header(out: &mut Vec<u8>, kind: u64, argument: u64) {
+    write_varint(out, argument << KIND_BITS | kind);
+}
+
+#[inline]
+pub fn write_transaction(out: &mut Vec<u8>, advance: u64, tag: &[u8]) {
+    write_header(out, TRANSACTION, tag.len() as u64);
+    write_varint(out, advance);
+    out.extend_from_slice(tag);
+}
+
+#[inline]
+pub fn write_insert(out: &mut Vec<u8>, table: TableId, row: &[u8]) {
+    write_header(out, INSERT, table.0.into());
+    out.extend_from_slice(row);
+}
+
+/// Writes nothing, and returns false, if the rows are equal.
+#[inline]
+pub fn write_update(
+    out: &mut Vec<u8>,
+    table: TableId,
+    layout: &RowLayout,
+    old: &[u8],
+    new: &[u8],
+) -> bool {
+    if old == new {
+        return false;
+    }
+    write_header(out, UPDATE, table.0.into());
+    layout.write_key(old, out);
+    layout.write_patch(old, new, out);
+    true
+}
+
+#[inline]
+pub fn write_delete(out: &mut Vec<u8>, table: TableId, layout: &RowLayout, row: &[u8]) {
+    write_header(out, DELETE, table.0.into());
+    layout.write_key(row, out);
+}
+
+#[inline]
+pub fn write_event(out: &mut Vec<u8>, table: TableId, row: &[u8]) {
+    write_header(out, EVENT, table.0.into());
+    out.extend_from_slice(row);
+}
+
+#[inline]
+pub fn write_committed(out: &mut Vec<u8>, value: &[u8]) {
+    write_header(out, COMMITTED, value.len() as u64);
+    out.extend_from_slice(value);
+}
+
+pub fn write_outcome(out: &mut Vec<u8>, sequence: u64, outcome: &Outcome) {
+    write_header(out, OUTCOME, sequence);
+    outcome.encode(out);
+}
+
+pub fn write_message(out: &mut Vec<u8>, message: &ServerMessage) {
+    write_header(out, MESSAGE, 0);
+    message.encode(out);
+}

@@ -1,0 +1,92 @@
+//! Queries and their answers.
+
+use worldkeep_schema::{Codec, Field, Offset, RowLayout, TableId, TableKind, Value};
+
+/// Chosen by the client.
+#[derive(Clone, Copy, Debug, Codec, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct QueryId(pub u32);
+
+#[derive(Clone, Debug, Codec, PartialEq)]
+pub struct Query {
+    pub text: String,
+    /// Named without the colon.
+    pub parameters: Vec<(String, Value)>,
+}
+
+impl Query {
+    pub fn new(text: impl Into<String>) -> Self {
+        Query {
+            text: text.into(),
+            parameters: Vec::new(),
+        }
+    }
+
+    /// Gives a value to `:name`.
+    #[must_use]
+    pub fn bind(mut self, name: impl Into<String>, value: impl Into<Value>) -> Self {
+        self.parameters.push((name.into(), value.into()));
+        self
+    }
+}
+
+impl From<&str> for Query {
+    fn from(text: &str) -> Self {
+        Query::new(text)
+    }
+}
+
+/// Takes effect whole or not at all.
+#[derive(Clone, Debug, Default, Codec, PartialEq)]
+pub struct QueryChange {
+    /// Applied first. An id that is not in use is ignored.
+    pub drop: Vec<QueryId>,
+    /// An id that is in use is replaced.
+    pub set: Vec<(QueryId, Query)>,
+}
+
+#[derive(Clone, Debug, Codec, Eq, PartialEq, thiserror::Error)]
+#[error("{reason}")]
+pub struct QueryError {
+    /// The subscription at fault, if it is one of them.
+    pub query: Option<QueryId>,
+    pub kind: QueryErrorKind,
+    pub reason: String,
+}
+
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub enum QueryErrorKind {
+    /// Bad syntax, or an unknown name, or a wrong or missing parameter.
+    Invalid,
+    /// Valid SQL outside the supported subset.
+    Unsupported,
+    /// It would scan, hold or return too much.
+    TooLarge,
+}
+
+/// How a table's rows, keys and patches are encoded for this client: the columns that its queries
+/// chose, in the table's order.
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub struct TableShape {
+    pub table: TableId,
+    pub name: String,
+    pub kind: TableKind,
+    pub columns: Vec<Field>,
+    /// Positions in `columns`, ascending.
+    pub key: Vec<u16>,
+}
+
+impl TableShape {
+    pub fn layout(&self) -> RowLayout {
+        RowLayout::new(&self.columns, &self.key)
+    }
+}
+
+/// A one-off query's result.
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub struct Rows {
+    pub offset: Offset,
+    pub shape: TableShape,
+    pub count: u64,
+    /// The rows back to back, in the query's order if it has one.
+    pub rows: Vec<u8>,
+}

@@ -1,0 +1,115 @@
+//! Messages from a node, other than rows and outcomes.
+
+use crate::{QueryError, Rows, TableShape};
+use worldkeep_schema::{Codec, Identity, Offset, Outcome, RequestId, Schema, StreamId, WorldId};
+
+#[derive(Clone, Debug, Codec, PartialEq)]
+pub enum ServerMessage {
+    /// The first message, unless that is `Close`. A `Schema` follows if the client's is stale, then
+    /// `Resumed` or a block that resets the cache, then the outcomes not acknowledged yet.
+    Welcome(Welcome),
+    /// The last message.
+    Close(CloseReason),
+    /// Also sent after a publish that changes the schema.
+    Schema {
+        hash: u64,
+        schema: Schema,
+    },
+    /// The cache stands: the transactions that it missed follow, encoded in these shapes.
+    Resumed {
+        shapes: Vec<TableShape>,
+    },
+    /// Opens a block: the bytes of the `Piece`s that follow, joined, are row operations. They are
+    /// applied at once at `BlockEnd`. Nothing else comes in between.
+    BlockStart(Block),
+    Piece(Vec<u8>),
+    BlockEnd,
+    /// The oldest unanswered `Change` was refused, and the queries are as they were.
+    ChangeRefused(QueryError),
+    Rows {
+        ticket: u32,
+        rows: Result<Rows, QueryError>,
+    },
+    Found {
+        request: RequestId,
+        found: Found,
+    },
+    /// Nothing else up to this offset touches the client's queries. Also the heartbeat.
+    Progress(Offset),
+}
+
+#[derive(Clone, Debug, Codec, PartialEq)]
+pub struct Welcome {
+    pub world: WorldId,
+    pub identity: Identity,
+    pub stream: StreamId,
+    /// Every lower sequence number has an outcome. This one and higher ones have not run, and can
+    /// no longer run through an earlier connection.
+    pub next_sequence: u64,
+    /// A new guest's token, to come back with.
+    pub token: Option<String>,
+}
+
+#[derive(Clone, Debug, Codec, PartialEq)]
+pub struct Block {
+    /// The cache's offset once the block is applied.
+    pub offset: Offset,
+    /// True for a snapshot, which replaces the whole cache and is never the answer to a `Change`.
+    /// False for the answer to the oldest unanswered `Change`.
+    pub reset: bool,
+    /// The shapes in force from here on, this block included. The cache drops every table that is
+    /// not listed or whose shape has changed before it applies the block.
+    pub shapes: Vec<TableShape>,
+}
+
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub enum Found {
+    Outcome(Outcome),
+    /// No outcome at the answering node's offset. It may still run.
+    Pending,
+    /// Acknowledged, expired, or not this identity's. It will never run from now on.
+    Gone,
+}
+
+#[derive(Clone, Debug, Codec, Eq, PartialEq, thiserror::Error)]
+pub enum CloseReason {
+    /// First, so that every version can read it.
+    #[error("this node speaks protocol version {supported}")]
+    UnsupportedVersion { supported: u32 },
+    #[error("protocol violation: {0}")]
+    Malformed(String),
+    #[error("a message was over the limit of {limit} bytes")]
+    TooLarge { limit: u64 },
+    #[error("not signed in: {0}")]
+    Unauthenticated(String),
+    #[error("the game refused the connection: {0}")]
+    Denied(String),
+    /// One of the Hello's queries, or a standing one after a publish.
+    #[error("bad query: {0}")]
+    BadQuery(QueryError),
+    #[error("this is another world, or it was restored from a backup")]
+    OtherWorld,
+    #[error("the stream has expired or is not this identity's; its requests will never run")]
+    StreamGone,
+    #[error("another connection has taken over this stream")]
+    Superseded,
+    #[error("the client fell too far behind")]
+    Lagging,
+    #[error("the client was silent for too long")]
+    Silent,
+    #[error("over a limit: {0}")]
+    OverLimit(String),
+    #[error("this node cannot serve now: {0}")]
+    Unavailable(String),
+}
+
+impl CloseReason {
+    /// Whether connecting again as before, preferably to another node, may succeed.
+    pub fn is_temporary(&self) -> bool {
+        use CloseReason::*;
+        matches!(
+            self,
+            Superseded | Lagging | Silent | OverLimit(_) | Unavailable(_)
+        )
+    }
+}

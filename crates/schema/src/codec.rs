@@ -1,0 +1,258 @@
+//! The encoding of Rust's own types. `docs/protocol.md` specifies it.
+
+use crate::{DecodeError, Reader};
+use std::time::Duration;
+
+/// Reserved before a list's elements have proved that they exist.
+const LIST_RESERVE_MAX: usize = 1024;
+
+pub trait Codec: Sized {
+    fn encode(&self, out: &mut Vec<u8>);
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError>;
+
+    fn to_bytes(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        self.encode(&mut out);
+        out
+    }
+
+    /// Decodes a value that fills `bytes` exactly.
+    #[inline]
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(bytes);
+        let value = Self::decode(&mut reader)?;
+        reader.finish()?;
+        Ok(value)
+    }
+
+    /// Lets `Vec<u8>` be copied whole.
+    #[doc(hidden)]
+    fn encode_list(list: &[Self], out: &mut Vec<u8>) {
+        write_varint(out, list.len() as u64);
+        list.iter().for_each(|element| element.encode(out));
+    }
+
+    #[doc(hidden)]
+    fn decode_list(reader: &mut Reader<'_>) -> Result<Vec<Self>, DecodeError> {
+        read_list(reader, Self::decode)
+    }
+}
+
+pub(crate) fn read_list<'a, T>(
+    reader: &mut Reader<'a>,
+    mut read_element: impl FnMut(&mut Reader<'a>) -> Result<T, DecodeError>,
+) -> Result<Vec<T>, DecodeError> {
+    let length = reader.length()?;
+    reader.nested(|reader| {
+        let mut list = Vec::with_capacity(length.min(LIST_RESERVE_MAX));
+        for _ in 0..length {
+            list.push(read_element(reader)?);
+        }
+        Ok(list)
+    })
+}
+
+#[inline]
+pub fn write_varint(out: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+/// A length, then the bytes.
+#[inline]
+pub fn write_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
+    write_varint(out, bytes.len() as u64);
+    out.extend_from_slice(bytes);
+}
+
+macro_rules! codec {
+    ($($ty:ty),+: |$value:ident, $out:ident| $encode:expr, |$reader:ident| $decode:expr) => {$(
+        impl Codec for $ty {
+            #[inline]
+            fn encode(&self, $out: &mut Vec<u8>) {
+                let $value = self;
+                $encode
+            }
+
+            #[inline]
+            fn decode($reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+                $decode
+            }
+        }
+    )+};
+}
+
+codec!(u64: |value, out| write_varint(out, *value), |reader| reader.varint());
+codec!(i64: |value, out| write_varint(out, zigzag(*value)), |reader| reader.varint().map(unzigzag));
+codec!(u16, u32:
+    |value, out| write_varint(out, u64::from(*value)),
+    |reader| reader.varint()?.try_into().or(Err(DecodeError::BadInteger)));
+codec!(i16, i32:
+    |value, out| write_varint(out, zigzag(i64::from(*value))),
+    |reader| unzigzag(reader.varint()?).try_into().or(Err(DecodeError::BadInteger)));
+codec!(i8, f32, f64:
+    |value, out| out.extend_from_slice(&value.to_le_bytes()),
+    |reader| reader.array().map(Self::from_le_bytes));
+codec!(bool:
+|value, out| out.push(u8::from(*value)),
+|reader| match reader.byte()? {
+    0 => Ok(false),
+    1 => Ok(true),
+    other => Err(DecodeError::UnknownVariant(other.into())),
+});
+codec!(String:
+    |value, out| write_bytes(out, value.as_bytes()),
+    |reader| reader.str().map(String::from));
+codec!(bytes::Bytes:
+    |value, out| write_bytes(out, value),
+    |reader| reader.bytes().map(Self::copy_from_slice));
+// Whole microseconds.
+codec!(Duration:
+    |value, out| write_varint(out, crate::time::micros(*value)),
+    |reader| reader.varint().map(Duration::from_micros));
+
+#[inline]
+fn zigzag(value: i64) -> u64 {
+    ((value << 1) ^ (value >> 63)) as u64
+}
+
+#[inline]
+fn unzigzag(value: u64) -> i64 {
+    (value >> 1) as i64 ^ -((value & 1) as i64)
+}
+
+impl Codec for u8 {
+    #[inline]
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.push(*self);
+    }
+
+    #[inline]
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        reader.byte()
+    }
+
+    #[inline]
+    fn encode_list(list: &[u8], out: &mut Vec<u8>) {
+        write_bytes(out, list);
+    }
+
+    #[inline]
+    fn decode_list(reader: &mut Reader<'_>) -> Result<Vec<u8>, DecodeError> {
+        reader.bytes().map(Vec::from)
+    }
+}
+
+/// Fixed-size bytes, with no length.
+impl<const N: usize> Codec for [u8; N] {
+    #[inline]
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(self);
+    }
+
+    #[inline]
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        reader.array()
+    }
+}
+
+impl<T: Codec> Codec for Vec<T> {
+    #[inline]
+    fn encode(&self, out: &mut Vec<u8>) {
+        T::encode_list(self, out);
+    }
+
+    #[inline]
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        T::decode_list(reader)
+    }
+}
+
+impl<T: Codec> Codec for Box<T> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        T::encode(self, out);
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        reader.nested(T::decode).map(Box::new)
+    }
+}
+
+impl<T: Codec> Codec for Option<T> {
+    #[inline]
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.is_some().encode(out);
+        if let Some(value) = self {
+            value.encode(out);
+        }
+    }
+
+    #[inline]
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        bool::decode(reader)?.then(|| T::decode(reader)).transpose()
+    }
+}
+
+/// An enum of `Ok` and `Err`.
+impl<T: Codec, E: Codec> Codec for Result<T, E> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.is_err().encode(out);
+        match self {
+            Ok(value) => value.encode(out),
+            Err(error) => error.encode(out),
+        }
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(match bool::decode(reader)? {
+            false => Ok(T::decode(reader)?),
+            true => Err(E::decode(reader)?),
+        })
+    }
+}
+
+impl Codec for () {
+    #[inline]
+    fn encode(&self, _: &mut Vec<u8>) {}
+
+    #[inline]
+    fn decode(_: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(())
+    }
+}
+
+macro_rules! tuple_codec {
+    ($($element:ident $position:tt),+) => {
+        impl<$($element: Codec),+> Codec for ($($element,)+) {
+            #[inline]
+            fn encode(&self, out: &mut Vec<u8>) {
+                $(self.$position.encode(out);)+
+            }
+
+            #[inline]
+            fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+                Ok(($($element::decode(reader)?,)+))
+            }
+        }
+    };
+}
+
+macro_rules! for_each_tuple {
+    ($implement:ident) => {
+        $implement!(A 0);
+        $implement!(A 0, B 1);
+        $implement!(A 0, B 1, C 2);
+        $implement!(A 0, B 1, C 2, D 3);
+        $implement!(A 0, B 1, C 2, D 3, E 4);
+        $implement!(A 0, B 1, C 2, D 3, E 4, F 5);
+        $implement!(A 0, B 1, C 2, D 3, E 4, F 5, G 6);
+        $implement!(A 0, B 1, C 2, D 3, E 4, F 5, G 6, H 7);
+    };
+}
+pub(crate) use for_each_tuple;
+
+for_each_tuple!(tuple_codec);

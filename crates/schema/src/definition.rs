@@ -1,0 +1,135 @@
+//! What a module declares: its tables and its calls.
+
+use crate::{CallId, Codec, Field, RowLayout, TableId, Type};
+
+#[derive(Clone, Debug, Default, Codec, Eq, PartialEq)]
+pub struct Schema {
+    pub tables: Vec<TableDef>,
+    pub calls: Vec<CallDef>,
+}
+
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub struct TableDef {
+    pub id: TableId,
+    pub name: String,
+    pub kind: TableKind,
+    pub columns: Vec<Field>,
+    /// Positions in `columns`, ascending. Empty exactly for events.
+    pub key: Vec<u16>,
+    pub indexes: Vec<IndexDef>,
+    pub visibility: Visibility,
+}
+
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub enum TableKind {
+    Rows,
+    /// Delivered with their transaction, and never stored.
+    Events,
+}
+
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub struct IndexDef {
+    pub name: String,
+    /// Positions in the table's columns.
+    pub columns: Vec<u16>,
+    pub kind: IndexKind,
+    pub unique: bool,
+}
+
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub enum IndexKind {
+    /// Finds rows by all of its columns.
+    Hash,
+    /// Also finds them by a prefix or a range, in order.
+    Ordered,
+}
+
+/// Who may read a table's rows. Administrators always may.
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub enum Visibility {
+    Private,
+    Public,
+    /// Those for whom this SQL predicate on the row is true, as `:viewer`.
+    Rule(String),
+}
+
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub struct CallDef {
+    pub id: CallId,
+    pub name: String,
+    pub parameters: Vec<Field>,
+    pub value: Type,
+    pub error: Type,
+    pub access: Access,
+}
+
+/// Who may make a call. Timers may make any.
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub enum Access {
+    Anyone,
+    Admin,
+    Timer,
+}
+
+impl Schema {
+    pub fn table(&self, id: TableId) -> Option<&TableDef> {
+        self.tables.iter().find(|table| table.id == id)
+    }
+
+    pub fn table_named(&self, name: &str) -> Option<&TableDef> {
+        self.tables.iter().find(|table| table.name == name)
+    }
+
+    pub fn call(&self, id: CallId) -> Option<&CallDef> {
+        self.calls.iter().find(|call| call.id == id)
+    }
+
+    pub fn call_named(&self, name: &str) -> Option<&CallDef> {
+        self.calls.iter().find(|call| call.name == name)
+    }
+
+    /// The part that a player may know: no private tables, rules, indexes or reserved calls.
+    pub fn for_players(&self) -> Schema {
+        let tables = self
+            .tables
+            .iter()
+            .filter(|t| t.visibility != Visibility::Private);
+        let calls = self
+            .calls
+            .iter()
+            .filter(|call| call.access == Access::Anyone);
+        Schema {
+            tables: tables.map(TableDef::for_players).collect(),
+            calls: calls.cloned().collect(),
+        }
+    }
+}
+
+impl TableDef {
+    pub fn column_named(&self, name: &str) -> Option<usize> {
+        self.columns.iter().position(|column| column.name == name)
+    }
+
+    pub fn layout(&self) -> RowLayout {
+        RowLayout::new(&self.columns, &self.key)
+    }
+
+    pub fn row_type(&self) -> Type {
+        Type::structure("", self.columns.clone())
+    }
+
+    fn for_players(&self) -> TableDef {
+        let mut table = self.clone();
+        table.indexes.clear();
+        if let Visibility::Rule(predicate) = &mut table.visibility {
+            predicate.clear();
+        }
+        table
+    }
+}
+
+impl CallDef {
+    pub fn arguments_type(&self) -> Type {
+        Type::structure("", self.parameters.clone())
+    }
+}

@@ -1,0 +1,95 @@
+//! The numbers and names that identify things.
+
+use crate::Codec;
+use std::fmt;
+use std::str::FromStr;
+
+macro_rules! numeric_id {
+    ($($(#[$doc:meta])* $name:ident($integer:ty);)+) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, Codec, Eq, Hash, Ord, PartialEq, PartialOrd)]
+        pub struct $name(pub $integer);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    )+};
+}
+
+numeric_id! {
+    /// A commit's place in the total order. The first commit has offset 1.
+    Offset(u64);
+    /// Stays the same across publishes.
+    TableId(u16);
+    /// Stays the same across publishes, unless the call's signature changes.
+    CallId(u32);
+    /// Issued through the log, from 1, and never reused.
+    StreamId(u64);
+}
+
+macro_rules! opaque_id {
+    ($($(#[$doc:meta])* $name:ident;)+) => {$(
+        $(#[$doc])*
+        ///
+        /// Written as 32 hexadecimal digits.
+        #[derive(Clone, Copy, Default, Codec, Eq, Hash, Ord, PartialEq, PartialOrd)]
+        pub struct $name(pub [u8; 16]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{}({self})", stringify!($name))
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = hex::FromHexError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                hex::FromHex::from_hex(text).map(Self)
+            }
+        }
+    )+};
+}
+
+opaque_id! {
+    /// A player or a service, derived from its token's issuer and subject.
+    Identity;
+    /// One history. Founding and restoring each make a new one.
+    WorldId;
+}
+
+impl Offset {
+    #[must_use]
+    pub fn next(self) -> Offset {
+        Offset(self.0 + 1)
+    }
+}
+
+/// Names one request for good. A stream's sequence numbers start at 1.
+#[derive(Clone, Copy, Debug, Codec, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct RequestId {
+    pub stream: StreamId,
+    pub sequence: u64,
+}
+
+impl fmt::Display for RequestId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.stream, self.sequence)
+    }
+}
+
+/// Who is on a connection.
+#[derive(Clone, Copy, Debug, Codec, Eq, Hash, PartialEq)]
+pub struct Principal {
+    pub identity: Identity,
+    /// May publish, make administrators' calls and read every row.
+    pub admin: bool,
+}

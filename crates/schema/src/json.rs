@@ -1,0 +1,155 @@
+//! Values as JSON, for the HTTP API and the command line.
+//!
+//! | Type | JSON |
+//! | --- | --- |
+//! | integer, timestamp, duration (microseconds) | a number, or a string beyond 2^53; both are read |
+//! | float | a number, or `"NaN"`, `"inf"`, `"-inf"` |
+//! | bytes, identity | hexadecimal |
+//! | option | `null` or the value; an option inside an option is wrapped in `[...]` |
+//! | struct | an object; an array in field order is read too |
+//! | enum | `"Variant"`, or `{"Variant": payload}` |
+
+use crate::{Composite, Timestamp, Type, Value};
+use serde_json::{Value as Json, json};
+use std::time::Duration;
+
+const EXACT_IN_JAVASCRIPT: u128 = (1 << 53) - 1;
+
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+#[error("{0}")]
+pub struct JsonError(pub String);
+
+impl Value {
+    /// Panics unless this is a value of `ty`, as [`Value::read`] returns.
+    pub fn to_json(&self, ty: &Type) -> Json {
+        match (self, ty) {
+            (Value::Bool(value), _) => json!(value),
+            (Value::Unsigned(value), _) => integer_json((*value).into()),
+            (Value::Signed(value) | Value::Timestamp(Timestamp(value)), _) => {
+                integer_json((*value).into())
+            }
+            (Value::Duration(value), _) => integer_json(value.as_micros() as i128),
+            (Value::Float(value), _) if value.is_finite() => json!(value),
+            (Value::Float(value), _) => json!(value.to_string()),
+            (Value::String(value), _) => json!(value),
+            (Value::Bytes(value), _) => json!(hex::encode(value)),
+            (Value::Identity(value), _) => json!(value.to_string()),
+            (Value::Option(None), _) => Json::Null,
+            (Value::Option(Some(value)), Type::Option(inner)) => match **inner {
+                Type::Option(_) => json!([value.to_json(inner)]),
+                _ => value.to_json(inner),
+            },
+            (Value::List(values), Type::List(element)) => {
+                values.iter().map(|value| value.to_json(element)).collect()
+            }
+            (Value::Struct(values), Type::Struct(inner)) => (inner.fields.iter().zip(values))
+                .map(|(field, value)| (field.name.clone(), value.to_json(&field.ty)))
+                .collect(),
+            (Value::Enum(index, payload), Type::Enum(inner)) => {
+                let variant = &inner.fields[*index as usize];
+                match variant.ty == Type::unit() {
+                    true => json!(variant.name),
+                    false => json!({ &variant.name: payload.to_json(&variant.ty) }),
+                }
+            }
+            _ => panic!("{self:?} is not a {ty}"),
+        }
+    }
+
+    /// The result can always be written as `ty`.
+    pub fn from_json(json: &Json, ty: &Type) -> Result<Value, JsonError> {
+        let mismatch = || {
+            let found: String = json.to_string().chars().take(80).collect();
+            JsonError(format!("expected {ty}, found {found}"))
+        };
+        match (ty, json) {
+            (Type::Option(_), Json::Null) => Ok(Value::NONE),
+            (Type::Option(inner), _) => {
+                let json = match (&**inner, json.as_array().map(Vec::as_slice)) {
+                    (Type::Option(_), Some([wrapped])) => wrapped,
+                    (Type::Option(_), _) => return Err(mismatch()),
+                    _ => json,
+                };
+                Ok(Some(Value::from_json(json, inner)?).into())
+            }
+            (Type::List(element), Json::Array(items)) => (items.iter().enumerate())
+                .map(|(position, item)| part_from_json(position, item, element))
+                .collect::<Result<_, _>>()
+                .map(Value::List),
+            (Type::Struct(inner), Json::Array(items)) if items.len() == inner.fields.len() => {
+                (inner.fields.iter().zip(items))
+                    .map(|(field, item)| part_from_json(&field.name, item, &field.ty))
+                    .collect::<Result<_, _>>()
+                    .map(Value::Struct)
+            }
+            (Type::Struct(inner), Json::Object(object)) => struct_from_json(inner, object),
+            (Type::Enum(inner), Json::String(name)) => variant_from_json(inner, name, &json!({})),
+            (Type::Enum(inner), Json::Object(object)) => match Vec::from_iter(object)[..] {
+                [(name, payload)] => variant_from_json(inner, name, payload),
+                _ => Err(mismatch()),
+            },
+            _ => scalar_from_json(json, ty).ok_or_else(mismatch),
+        }
+    }
+}
+
+fn integer_json(value: i128) -> Json {
+    match value.unsigned_abs() <= EXACT_IN_JAVASCRIPT {
+        true => json!(value as i64),
+        false => json!(value.to_string()),
+    }
+}
+
+fn part_from_json(
+    name: impl std::fmt::Display,
+    json: &Json,
+    ty: &Type,
+) -> Result<Value, JsonError> {
+    Value::from_json(json, ty).map_err(|error| JsonError(format!("in `{name}`: {error}")))
+}
+
+fn struct_from_json(
+    ty: &Composite,
+    object: &serde_json::Map<String, Json>,
+) -> Result<Value, JsonError> {
+    let known = |name: &String| ty.fields.iter().any(|field| field.name == *name);
+    if let Some(name) = object.keys().find(|name| !known(name)) {
+        return Err(JsonError(format!("there is no field {name:?}")));
+    }
+    let fields = ty
+        .fields
+        .iter()
+        .map(|field| match (object.get(&field.name), &field.ty) {
+            (Some(json), ty) => part_from_json(&field.name, json, ty),
+            (None, Type::Option(_)) => Ok(Value::NONE),
+            (None, _) => Err(JsonError(format!("`{}` is missing", field.name))),
+        });
+    fields.collect::<Result<_, _>>().map(Value::Struct)
+}
+
+fn variant_from_json(ty: &Composite, name: &str, payload: &Json) -> Result<Value, JsonError> {
+    let index = ty.fields.iter().position(|variant| variant.name == name);
+    let index = index.ok_or_else(|| JsonError(format!("{} has no variant {name:?}", ty.name)))?;
+    let payload = part_from_json(name, payload, &ty.fields[index].ty)?;
+    Ok(Value::Enum(index as u32, Box::new(payload)))
+}
+
+fn scalar_from_json(json: &Json, ty: &Type) -> Option<Value> {
+    let signed = || json.as_i64().or_else(|| json.as_str()?.parse().ok());
+    let unsigned = || json.as_u64().or_else(|| json.as_str()?.parse().ok());
+    let float = || json.as_f64().or_else(|| json.as_str()?.parse().ok());
+    let value = match ty {
+        Type::Bool => Value::Bool(json.as_bool()?),
+        Type::U8 | Type::U16 | Type::U32 | Type::U64 => Value::Unsigned(unsigned()?),
+        Type::I8 | Type::I16 | Type::I32 | Type::I64 => Value::Signed(signed()?),
+        Type::F32 => Value::Float(float().filter(|x| (*x as f32).is_finite() == x.is_finite())?),
+        Type::F64 => Value::Float(float()?),
+        Type::String => json.as_str()?.into(),
+        Type::Bytes => Value::Bytes(hex::decode(json.as_str()?).ok()?),
+        Type::Timestamp => Value::Timestamp(Timestamp(signed()?)),
+        Type::Duration => Value::Duration(Duration::from_micros(unsigned()?)),
+        Type::Identity => Value::Identity(json.as_str()?.parse().ok()?),
+        Type::Option(_) | Type::List(_) | Type::Struct(_) | Type::Enum(_) => return None,
+    };
+    value.write(ty, &mut Vec::new()).ok().map(|()| value)
+}

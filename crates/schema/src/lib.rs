@@ -1,0 +1,40 @@
+//! Types, schemas and the one encoding that Worldkeep uses in memory, on disk and on the wire.
+//!
+//! The encoding is canonical: decoders refuse every form but the shortest, so two values are
+//! equal exactly when their bytes are. Floats compare by their bits here; queries and ordered
+//! indexes compare them by value, through [`Type::write_ordered`].
+
+extern crate self as worldkeep_schema;
+
+mod codec;
+mod definition;
+mod ids;
+#[cfg(feature = "json")]
+mod json;
+mod layout;
+pub mod limits;
+mod ordered;
+mod outcome;
+mod reader;
+mod time;
+mod typed;
+mod types;
+mod validate;
+mod value;
+
+pub use codec::{Codec, write_bytes, write_varint};
+pub use definition::{
+    Access, CallDef, IndexDef, IndexKind, Schema, TableDef, TableKind, Visibility,
+};
+pub use ids::{CallId, Identity, Offset, Principal, RequestId, StreamId, TableId, WorldId};
+#[cfg(feature = "json")]
+pub use json::JsonError;
+pub use layout::{ColumnMask, RowLayout};
+pub use outcome::{Outcome, Refusal};
+pub use reader::{DecodeError, Reader};
+pub use time::{Clock, Moment, Timestamp};
+pub use typed::{Call, Row, Typed};
+pub use types::{Composite, Field, Type};
+pub use validate::SchemaError;
+pub use value::{TypeMismatch, Value};
+pub use worldkeep_derive::{Codec, Row, Typed};

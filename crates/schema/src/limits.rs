@@ -1,0 +1,25 @@
+//! The limits that clients, modules and nodes all rely on. `docs/limits.md` explains them.
+
+/// How deeply structs, enums, options and lists may nest.
+pub const TYPE_DEPTH_MAX: usize = 16;
+pub const COLUMNS_MAX: usize = 128;
+pub const INDEXES_MAX: usize = 16;
+/// A module's table ids stay below this; the engine's own tables start here.
+pub const TABLE_IDS_MAX: usize = 4096;
+pub const NAME_BYTES_MAX: usize = 64;
+pub const ROW_BYTES_MAX: usize = 64 << 10;
+/// All rows and events that one transaction writes. A quarter of an outbox.
+pub const TRANSACTION_BYTES_MAX: usize = 256 << 10;
+pub const ARGUMENT_BYTES_MAX: usize = 64 << 10;
+/// A call's value or error.
+pub const RESULT_BYTES_MAX: usize = 16 << 10;
+pub const TAG_BYTES_MAX: usize = 15;
+pub const MODULE_BYTES_MAX: usize = 32 << 20;
+/// Requests of one stream whose outcome the client has not acknowledged.
+pub const REQUESTS_IN_FLIGHT_MAX: u64 = 256;
+/// Live traffic waiting for one client, kernel buffer included.
+pub const OUTBOX_BYTES_MAX: usize = 1 << 20;
+/// One snapshot, query change or one-off result.
+pub const SNAPSHOT_BYTES_MAX: usize = 16 << 20;
+pub const QUERIES_MAX: usize = 512;
+pub const QUERY_BYTES_MAX: usize = 8 << 10;

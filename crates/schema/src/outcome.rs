@@ -1,0 +1,51 @@
+//! How a request ended. Every outcome is in the log before anyone hears of it, and is final.
+
+use crate::{Codec, Offset};
+
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub enum Outcome {
+    /// The call's changes are at `offset`, and it returned this encoded value.
+    /// A publish returns its report, as a string.
+    Committed { offset: Offset, value: Vec<u8> },
+    /// The game's logic said no, with this encoded error. Nothing changed.
+    Rejected(Vec<u8>),
+    /// The logic panicked or passed a limit. Nothing changed.
+    Failed(String),
+    /// The call never ran, and never will under this request ID.
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug, Codec, Eq, PartialEq, thiserror::Error)]
+pub enum Refusal {
+    #[error("the world is overloaded; try again shortly")]
+    Overloaded,
+    #[error("this identity has used up its budget of calls or time; slow down")]
+    OverBudget,
+    #[error("the voters' disks are nearly full")]
+    DiskFull,
+    #[error("the caller cancelled the request before it ran")]
+    Cancelled,
+    #[error("the module has no such call, or its signature has changed")]
+    UnknownCall,
+    #[error("bad arguments: {0}")]
+    BadArguments(String),
+    #[error("the request has {bytes} bytes, over the limit of {limit}")]
+    TooLarge { bytes: u64, limit: u64 },
+    #[error("this caller is not allowed to make this request")]
+    Forbidden,
+    #[error("the module was not published: {0}")]
+    BadModule(String),
+    /// The migration's plan, in answer to a dry run.
+    #[error("nothing was published, as asked; the plan is:\n{0}")]
+    DryRun(String),
+}
+
+impl Refusal {
+    /// Whether the same call, under a new request ID, may succeed later.
+    pub fn is_temporary(&self) -> bool {
+        matches!(
+            self,
+            Refusal::Overloaded | Refusal::OverBudget | Refusal::DiskFull
+        )
+    }
+}

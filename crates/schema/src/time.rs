@@ -1,0 +1,74 @@
+//! Time as a value, so that cores can be given it instead of reading it.
+
+use crate::Codec;
+use std::ops::{Add, Sub};
+use std::time::{Duration, SystemTime};
+
+/// Wall-clock time, in microseconds since 1970 UTC. It can jump either way.
+#[derive(Clone, Copy, Debug, Default, Codec, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct Timestamp(pub i64);
+
+/// Monotonic time, in microseconds since some point in this process's past.
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct Moment(pub u64);
+
+/// Both clocks, read together.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct Clock {
+    pub now: Moment,
+    pub wall: Timestamp,
+}
+
+#[inline]
+pub(crate) fn micros(duration: Duration) -> u64 {
+    duration.as_micros().try_into().unwrap_or(u64::MAX)
+}
+
+impl Timestamp {
+    /// Zero if `earlier` is later.
+    pub fn since(self, earlier: Timestamp) -> Duration {
+        Duration::from_micros(self.max(earlier).0.abs_diff(earlier.0))
+    }
+}
+
+impl From<SystemTime> for Timestamp {
+    fn from(time: SystemTime) -> Self {
+        match time.duration_since(SystemTime::UNIX_EPOCH) {
+            Ok(after) => Timestamp(0) + after,
+            Err(before) => Timestamp(0) - before.duration(),
+        }
+    }
+}
+
+impl Add<Duration> for Timestamp {
+    type Output = Timestamp;
+
+    fn add(self, duration: Duration) -> Timestamp {
+        Timestamp(self.0.saturating_add_unsigned(micros(duration)))
+    }
+}
+
+impl Sub<Duration> for Timestamp {
+    type Output = Timestamp;
+
+    fn sub(self, duration: Duration) -> Timestamp {
+        Timestamp(self.0.saturating_sub_unsigned(micros(duration)))
+    }
+}
+
+impl Moment {
+    /// Zero if `earlier` is later.
+    #[inline]
+    pub fn since(self, earlier: Moment) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl Add<Duration> for Moment {
+    type Output = Moment;
+
+    #[inline]
+    fn add(self, duration: Duration) -> Moment {
+        Moment(self.0.saturating_add(micros(duration)))
+    }
+}

@@ -1,0 +1,185 @@
+//! The types that a column, an argument or a result can have.
+
+use crate::{Codec, DecodeError, Reader};
+use std::fmt;
+
+#[derive(Clone, Debug, Codec, Eq, Hash, PartialEq)]
+pub enum Type {
+    Bool,
+    U8,
+    U16,
+    U32,
+    U64,
+    I8,
+    I16,
+    I32,
+    I64,
+    F32,
+    F64,
+    String,
+    Bytes,
+    Timestamp,
+    Duration,
+    Identity,
+    Option(Box<Type>),
+    List(Box<Type>),
+    Struct(Composite),
+    /// Each field is a variant and its payload, which is [`Type::unit`] if it has none.
+    Enum(Composite),
+}
+
+#[derive(Clone, Debug, Codec, Eq, Hash, PartialEq)]
+pub struct Composite {
+    /// For generated code only. Empty for a tuple or a variant's payload.
+    pub name: String,
+    pub fields: Vec<Field>,
+}
+
+#[derive(Clone, Debug, Codec, Eq, Hash, PartialEq)]
+pub struct Field {
+    pub name: String,
+    pub ty: Type,
+}
+
+impl Field {
+    pub fn new(name: impl Into<String>, ty: Type) -> Self {
+        Field {
+            name: name.into(),
+            ty,
+        }
+    }
+}
+
+impl Composite {
+    /// Reads an enum's variant number.
+    pub(crate) fn read_variant(
+        &self,
+        reader: &mut Reader<'_>,
+    ) -> Result<(u32, &Type), DecodeError> {
+        let index = u32::decode(reader)?;
+        let variant = self.fields.get(index as usize);
+        Ok((
+            index,
+            &variant.ok_or(DecodeError::UnknownVariant(index.into()))?.ty,
+        ))
+    }
+}
+
+impl Type {
+    pub fn unit() -> Self {
+        Type::structure("", Vec::new())
+    }
+
+    pub fn structure(name: impl Into<String>, fields: Vec<Field>) -> Self {
+        Type::Struct(Composite {
+            name: name.into(),
+            fields,
+        })
+    }
+
+    pub fn enumeration(name: impl Into<String>, fields: Vec<Field>) -> Self {
+        Type::Enum(Composite {
+            name: name.into(),
+            fields,
+        })
+    }
+
+    /// Whether values of this type take no bytes.
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Type::Struct(inner) if inner.fields.iter().all(|field| field.ty.is_empty()))
+    }
+
+    pub fn is_integer(&self) -> bool {
+        use Type::*;
+        matches!(self, U8 | U16 | U32 | U64 | I8 | I16 | I32 | I64)
+    }
+
+    /// The types directly inside this one.
+    pub fn children(&self) -> Vec<&Type> {
+        match self {
+            Type::Option(inner) | Type::List(inner) => vec![inner],
+            Type::Struct(inner) | Type::Enum(inner) => inner.fields.iter().map(|f| &f.ty).collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether this type, or any inside it, passes `test`.
+    pub fn contains(&self, test: &impl Fn(&Type) -> bool) -> bool {
+        test(self) || self.children().iter().any(|child| child.contains(test))
+    }
+
+    /// Reads past one value, checking that it is valid.
+    #[inline]
+    pub fn skip(&self, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
+        match self {
+            Type::Bool => bool::decode(reader).map(drop),
+            Type::U8 | Type::I8 => reader.byte().map(drop),
+            // Zigzag maps each signed range onto the unsigned one.
+            Type::U16 | Type::I16 => u16::decode(reader).map(drop),
+            Type::U32 | Type::I32 => u32::decode(reader).map(drop),
+            Type::U64 | Type::I64 | Type::Timestamp | Type::Duration => reader.varint().map(drop),
+            Type::F32 => reader.take(4).map(drop),
+            Type::F64 => reader.take(8).map(drop),
+            Type::Identity => reader.take(16).map(drop),
+            _ => self.skip_compound(reader),
+        }
+    }
+
+    fn skip_compound(&self, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
+        match self {
+            Type::String => reader.str().map(drop),
+            Type::Bytes => reader.bytes().map(drop),
+            Type::Option(inner) => match bool::decode(reader)? {
+                true => inner.skip(reader),
+                false => Ok(()),
+            },
+            Type::List(element) => (0..reader.length()?).try_for_each(|_| element.skip(reader)),
+            Type::Struct(inner) => inner.fields.iter().try_for_each(|f| f.ty.skip(reader)),
+            Type::Enum(inner) => inner.read_variant(reader)?.1.skip(reader),
+            _ => unreachable!("{self} is a scalar"),
+        }
+    }
+
+    /// Checks that `bytes` are exactly one value of this type.
+    pub fn check(&self, bytes: &[u8]) -> Result<(), DecodeError> {
+        let mut reader = Reader::new(bytes);
+        self.skip(&mut reader)?;
+        reader.finish()
+    }
+
+    /// Whether every value of `older` is, byte for byte, the same value of this type. Integers
+    /// may have been widened and enums may have gained variants at the end.
+    pub fn reads(&self, older: &Type) -> bool {
+        use Type::*;
+        let fields_read = |new: &Composite, old: &Composite| {
+            let mut pairs = new.fields.iter().zip(&old.fields);
+            pairs.all(|(new, old)| new.name == old.name && new.ty.reads(&old.ty))
+        };
+        match (self, older) {
+            (U32, U16) | (U64, U16 | U32) | (I32, I16) | (I64, I16 | I32) => true,
+            (Option(new), Option(old)) | (List(new), List(old)) => new.reads(old),
+            (Struct(new), Struct(old)) => {
+                new.fields.len() == old.fields.len() && fields_read(new, old)
+            }
+            (Enum(new), Enum(old)) => new.fields.len() >= old.fields.len() && fields_read(new, old),
+            _ => self == older,
+        }
+    }
+}
+
+impl fmt::Display for Type {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Type::Option(inner) => write!(f, "option<{inner}>"),
+            Type::List(inner) => write!(f, "list<{inner}>"),
+            Type::Struct(inner) | Type::Enum(inner) if !inner.name.is_empty() => {
+                f.write_str(&inner.name)
+            }
+            Type::Struct(inner) | Type::Enum(inner) => {
+                let fields = inner.fields.iter().map(|f| format!("{}: {}", f.name, f.ty));
+                write!(f, "({})", fields.collect::<Vec<_>>().join(", "))
+            }
+            scalar => f.write_str(&format!("{scalar:?}").to_lowercase()),
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Values whose type is known only at run time: query parameters, and rows in tools.
+
+use crate::codec::read_list;
+use crate::{Codec, DecodeError, Identity, Reader, Timestamp, Type, write_bytes, write_varint};
+use std::time::Duration;
+
+/// Its own [`Codec`] describes itself, which is how query parameters travel.
+/// [`Value::read`] and [`Value::write`] use a type's plain encoding instead.
+#[derive(Clone, Debug, Codec, PartialEq)]
+pub enum Value {
+    Bool(bool),
+    /// Any unsigned integer.
+    Unsigned(u64),
+    /// Any signed integer.
+    Signed(i64),
+    Float(f64),
+    String(String),
+    Bytes(Vec<u8>),
+    Timestamp(Timestamp),
+    Duration(Duration),
+    Identity(Identity),
+    Option(Option<Box<Value>>),
+    List(Vec<Value>),
+    Struct(Vec<Value>),
+    /// A variant's number and its payload.
+    Enum(u32, Box<Value>),
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("expected {expected}, found {found}")]
+pub struct TypeMismatch {
+    pub expected: String,
+    pub found: String,
+}
+
+impl Value {
+    pub const NONE: Value = Value::Option(None);
+
+    pub fn read(ty: &Type, reader: &mut Reader<'_>) -> Result<Value, DecodeError> {
+        fn read_as<T: Codec + Into<Value>>(reader: &mut Reader<'_>) -> Result<Value, DecodeError> {
+            T::decode(reader).map(T::into)
+        }
+        match ty {
+            Type::Bool => read_as::<bool>(reader),
+            Type::U8 => read_as::<u8>(reader),
+            Type::U16 => read_as::<u16>(reader),
+            Type::U32 => read_as::<u32>(reader),
+            Type::U64 => read_as::<u64>(reader),
+            Type::I8 => read_as::<i8>(reader),
+            Type::I16 => read_as::<i16>(reader),
+            Type::I32 => read_as::<i32>(reader),
+            Type::I64 => read_as::<i64>(reader),
+            Type::F32 => read_as::<f32>(reader),
+            Type::F64 => read_as::<f64>(reader),
+            Type::String => read_as::<String>(reader),
+            Type::Bytes => read_as::<Vec<u8>>(reader),
+            Type::Timestamp => read_as::<Timestamp>(reader),
+            Type::Duration => read_as::<Duration>(reader),
+            Type::Identity => read_as::<Identity>(reader),
+            Type::Option(inner) => {
+                let value = bool::decode(reader)?.then(|| Value::read(inner, reader));
+                Ok(Value::Option(value.transpose()?.map(Box::new)))
+            }
+            Type::List(element) => {
+                read_list(reader, |reader| Value::read(element, reader)).map(Value::List)
+            }
+            Type::Struct(inner) => {
+                let fields = inner.fields.iter().map(|f| Value::read(&f.ty, reader));
+                fields.collect::<Result<_, _>>().map(Value::Struct)
+            }
+            Type::Enum(inner) => {
+                let (index, payload) = inner.read_variant(reader)?;
+                Ok(Value::Enum(index, Box::new(Value::read(payload, reader)?)))
+            }
+        }
+    }
+
+    /// Encodes this value as `ty`. An integer fits any integer type that has room for it, a float
+    /// is rounded for `f32`, and a plain value fits an option. On an error, discard `out`.
+    pub fn write(&self, ty: &Type, out: &mut Vec<u8>) -> Result<(), TypeMismatch> {
+        let mismatch = || TypeMismatch {
+            expected: ty.to_string(),
+            found: format!("{self:?}").chars().take(80).collect(),
+        };
+        match (ty, self) {
+            (Type::Bool, Value::Bool(value)) => value.encode(out),
+            (Type::F32, Value::Float(value)) => (*value as f32).encode(out),
+            (Type::F64, Value::Float(value)) => value.encode(out),
+            (Type::String, Value::String(value)) => value.encode(out),
+            (Type::Bytes, Value::Bytes(value)) => write_bytes(out, value),
+            (Type::Timestamp, Value::Timestamp(value)) => value.encode(out),
+            (Type::Duration, Value::Duration(value)) => value.encode(out),
+            (Type::Identity, Value::Identity(value)) => value.encode(out),
+            (Type::Option(_), Value::Option(None)) => false.encode(out),
+            (Type::Option(inner), Value::Option(Some(value))) => {
+                true.encode(out);
+                value.write(inner, out)?;
+            }
+            (Type::Option(inner), value) => {
+                true.encode(out);
+                value.write(inner, out)?;
+            }
+            (Type::List(element), Value::List(values)) => {
+                write_varint(out, values.len() as u64);
+                values
+                    .iter()
+                    .try_for_each(|value| value.write(element, out))?;
+            }
+            (Type::Struct(inner), Value::Struct(values)) if inner.fields.len() == values.len() => {
+                let mut pairs = inner.fields.iter().zip(values);
+                pairs.try_for_each(|(field, value)| value.write(&field.ty, out))?;
+            }
+            (Type::Enum(inner), Value::Enum(index, payload)) => {
+                let variant = inner.fields.get(*index as usize).ok_or_else(mismatch)?;
+                index.encode(out);
+                payload.write(&variant.ty, out)?;
+            }
+            _ => (self.as_integer())
+                .and_then(|integer| write_integer(ty, integer, out))
+                .ok_or_else(mismatch)?,
+        }
+        Ok(())
+    }
+
+    pub fn as_integer(&self) -> Option<i128> {
+        match *self {
+            Value::Unsigned(value) => Some(value.into()),
+            Value::Signed(value) => Some(value.into()),
+            _ => None,
+        }
+    }
+}
+
+fn write_integer(ty: &Type, integer: i128, out: &mut Vec<u8>) -> Option<()> {
+    fn write_as<T: Codec + TryFrom<i128>>(integer: i128, out: &mut Vec<u8>) -> Option<()> {
+        T::try_from(integer).ok().map(|value| value.encode(out))
+    }
+    match ty {
+        Type::U8 => write_as::<u8>(integer, out),
+        Type::U16 => write_as::<u16>(integer, out),
+        Type::U32 => write_as::<u32>(integer, out),
+        Type::U64 => write_as::<u64>(integer, out),
+        Type::I8 => write_as::<i8>(integer, out),
+        Type::I16 => write_as::<i16>(integer, out),
+        Type::I32 => write_as::<i32>(integer, out),
+        Type::I64 => write_as::<i64>(integer, out),
+        _ => None,
+    }
+}
+
+macro_rules! value_from {
+    ($($variant:ident: $($rust:ty),+;)+) => {$($(
+        impl From<$rust> for Value {
+            fn from(value: $rust) -> Value {
+                Value::$variant(value.into())
+            }
+        }
+    )+)+};
+}
+
+value_from! {
+    Bool: bool;
+    Unsigned: u8, u16, u32, u64;
+    Signed: i8, i16, i32, i64;
+    Float: f32, f64;
+    String: String, &str;
+    Bytes: Vec<u8>;
+    Timestamp: Timestamp;
+    Duration: Duration;
+    Identity: Identity;
+}
+
+impl<T: Into<Value>> From<Option<T>> for Value {
+    fn from(value: Option<T>) -> Value {
+        Value::Option(value.map(|value| Box::new(value.into())))
+    }
+}
