@@ -1,0 +1,96 @@
+//! Reads a slab as it was at one instant, a slice at a time, while it goes on changing.
+//!
+//! A cursor walks the slots. An item that is about to change before the cursor has reached it is
+//! written out early, and the cursor later skips its slot. So each item is written exactly once,
+//! and a change costs at most one copy of one item.
+
+use crate::SlotId;
+use crate::slab::Paged;
+
+/// Early items are kept in pieces of about this size, so that they can be handed out in slices.
+const PIECE_BYTES: usize = 16 << 10;
+
+/// Tells apart the captures that are open on one slab.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct CaptureId(pub u64);
+
+/// An item that a capture can write.
+pub trait Captured {
+    /// The bytes must show where they end.
+    fn write_captured(&self, out: &mut Vec<u8>);
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Capture<T> {
+    pub(crate) id: CaptureId,
+    cursor: u32,
+    end: u32,
+    /// One bit for each slot that has changed since the start.
+    changed: Vec<u64>,
+    early: Vec<Vec<u8>>,
+    write: fn(&T, &mut Vec<u8>),
+}
+
+impl<T> Capture<T> {
+    pub(crate) fn new(id: CaptureId, end: u32) -> Self
+    where
+        T: Captured,
+    {
+        Capture {
+            id,
+            cursor: 0,
+            end,
+            changed: vec![0; end.div_ceil(64) as usize],
+            early: Vec::new(),
+            write: T::write_captured,
+        }
+    }
+
+    /// Must be called before a slot changes.
+    pub(crate) fn preserve(&mut self, slot: SlotId, item: Option<&T>) {
+        if !(self.cursor..self.end).contains(&slot.0) || self.has_changed(slot) {
+            return;
+        }
+        self.changed[slot.0 as usize / 64] |= 1 << (slot.0 % 64);
+        let Some(item) = item else { return };
+        if self
+            .early
+            .last()
+            .is_none_or(|piece| piece.len() >= PIECE_BYTES)
+        {
+            self.early.push(Vec::new());
+        }
+        (self.write)(item, self.early.last_mut().expect("a piece was just added"));
+    }
+
+    /// Returns whether anything is left.
+    pub(crate) fn read(
+        &mut self,
+        slots: &Paged<Option<T>>,
+        bytes_max: usize,
+        out: &mut Vec<u8>,
+    ) -> bool {
+        let bytes_max = bytes_max.max(1);
+        let full = out.len().saturating_add(bytes_max);
+        while out.len() < full
+            && let Some(piece) = self.early.pop()
+        {
+            out.extend_from_slice(&piece);
+        }
+        // Skipped slots add no bytes but do take time.
+        let steps_max = u32::try_from(bytes_max).unwrap_or(u32::MAX);
+        let stop = self.end.min(self.cursor.saturating_add(steps_max));
+        while out.len() < full && self.cursor < stop {
+            let slot = SlotId(self.cursor);
+            if let Some(item) = slots[slot].as_ref().filter(|_| !self.has_changed(slot)) {
+                (self.write)(item, out);
+            }
+            self.cursor += 1;
+        }
+        self.cursor < self.end || !self.early.is_empty()
+    }
+
+    fn has_changed(&self, slot: SlotId) -> bool {
+        self.changed[slot.0 as usize / 64] >> (slot.0 % 64) & 1 == 1
+    }
+}

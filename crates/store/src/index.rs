@@ -1,0 +1,272 @@
+//! Secondary indexes. All three kinds tolerate duplicates, the unique ones included.
+
+use crate::slab::Paged;
+use crate::small_bytes::SmallBytes;
+use crate::{Slab, SlotId, SlotIndex};
+use smallvec::SmallVec;
+use std::collections::{BTreeMap, btree_map};
+use std::ops::Bound;
+use std::{option, slice};
+use worldkeep_schema::{ColumnMask, IndexDef, IndexKind, RowLayout};
+
+/// What an index needs of its table.
+#[derive(Clone, Copy)]
+pub(crate) struct Indexed<'a> {
+    pub(crate) layout: &'a RowLayout,
+    pub(crate) rows: &'a Slab<SmallBytes>,
+}
+
+impl Indexed<'_> {
+    /// Whether the row's `columns`, joined, are exactly `values`.
+    #[inline]
+    pub(crate) fn has_values(self, slot: SlotId, columns: &[u16], mut values: &[u8]) -> bool {
+        let row = &self.rows[slot];
+        for &column in columns {
+            let value = self.layout.column(row, column.into());
+            match values.split_at_checked(value.len()) {
+                Some((head, rest)) if head.iter().eq(value) => values = rest,
+                _ => return false,
+            }
+        }
+        values.is_empty()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Index {
+    pub(crate) def: IndexDef,
+    pub(crate) mask: ColumnMask,
+    entries: Entries,
+}
+
+#[derive(Clone, Debug)]
+enum Entries {
+    Unique(SlotIndex),
+    Grouped(Groups),
+    /// By the sort key of the index's columns, then of the primary key.
+    Ordered(BTreeMap<SmallBytes, SlotId>),
+}
+
+/// The rows of each key side by side, so that reading them chases no chain of pointers.
+#[derive(Clone, Debug, Default)]
+struct Groups {
+    by_key: SlotIndex,
+    members: Slab<SmallVec<[SlotId; 4]>>,
+    /// By the row's slot: its group, and its position there.
+    places: Paged<(SlotId, u32)>,
+}
+
+impl Groups {
+    #[inline]
+    fn find(&self, table: Indexed<'_>, columns: &[u16], key: &[u8]) -> Option<SlotId> {
+        self.by_key.find(key, |group| {
+            table.has_values(self.members[group][0], columns, key)
+        })
+    }
+
+    fn insert(&mut self, table: Indexed<'_>, columns: &[u16], key: &[u8], slot: SlotId) {
+        let group = self.find(table, columns, key).unwrap_or_else(|| {
+            let group = self.members.insert(SmallVec::new());
+            self.by_key.insert(key, group);
+            group
+        });
+        while self.places.len() <= slot.0 {
+            self.places.push(Default::default());
+        }
+        let members = &mut self.members[group];
+        self.places[slot] = (group, members.len() as u32);
+        members.push(slot);
+    }
+
+    fn remove(&mut self, key: &[u8], slot: SlotId) {
+        let (group, position) = self.places[slot];
+        let members = &mut self.members[group];
+        assert_eq!(members.swap_remove(position as usize), slot);
+        if let Some(&moved) = members.get(position as usize) {
+            self.places[moved] = (group, position);
+        } else if members.is_empty() {
+            self.members.remove(group);
+            self.by_key.remove(key, group);
+        }
+    }
+}
+
+impl Index {
+    pub(crate) fn new(def: IndexDef) -> Self {
+        let entries = match def.kind {
+            IndexKind::Hash if def.unique => Entries::Unique(SlotIndex::default()),
+            IndexKind::Hash => Entries::Grouped(Groups::default()),
+            IndexKind::Ordered => Entries::Ordered(BTreeMap::new()),
+        };
+        Index {
+            mask: ColumnMask::of(&def.columns),
+            def,
+            entries,
+        }
+    }
+
+    /// Replaces `key` with what this index files `row` under, without the primary key.
+    #[inline]
+    pub(crate) fn write_key(&self, layout: &RowLayout, row: &[u8], key: &mut Vec<u8>) {
+        key.clear();
+        match self.def.kind {
+            IndexKind::Hash => layout.write_columns(row, &self.def.columns, key),
+            IndexKind::Ordered => layout.write_ordered(row, &self.def.columns, key),
+        }
+    }
+
+    pub(crate) fn insert(&mut self, table: Indexed<'_>, slot: SlotId, key: &mut Vec<u8>) {
+        let row = &table.rows[slot];
+        self.write_key(table.layout, row, key);
+        match &mut self.entries {
+            Entries::Unique(slots) => slots.insert(key, slot),
+            Entries::Grouped(groups) => groups.insert(table, &self.def.columns, key, slot),
+            Entries::Ordered(tree) => {
+                table
+                    .layout
+                    .write_ordered(row, table.layout.key_columns(), key);
+                tree.insert(SmallBytes::new(key), slot);
+            }
+        }
+    }
+
+    /// The row must still be in its slot.
+    pub(crate) fn remove(&mut self, table: Indexed<'_>, slot: SlotId, key: &mut Vec<u8>) {
+        let row = &table.rows[slot];
+        self.write_key(table.layout, row, key);
+        match &mut self.entries {
+            Entries::Unique(slots) => slots.remove(key, slot),
+            Entries::Grouped(groups) => groups.remove(key, slot),
+            Entries::Ordered(tree) => {
+                table
+                    .layout
+                    .write_ordered(row, table.layout.key_columns(), key);
+                tree.remove(&key[..]).expect("an indexed row");
+            }
+        }
+    }
+
+    /// The rows under a key as [`Index::write_key`] gives it, or for an ordered index a prefix.
+    #[inline]
+    pub(crate) fn find<'a>(&'a self, table: Indexed<'a>, key: &[u8]) -> Rows<'a> {
+        let columns = &self.def.columns;
+        let slots = match &self.entries {
+            Entries::Unique(slots) => Slots::One(
+                slots
+                    .find(key, |slot| table.has_values(slot, columns, key))
+                    .into_iter(),
+            ),
+            Entries::Grouped(groups) => match groups.find(table, columns, key) {
+                Some(group) => Slots::Group(groups.members[group].iter()),
+                None => return Rows::none(table),
+            },
+            Entries::Ordered(_) => {
+                return self.range(table, Bound::Included(key), Bound::Included(key));
+            }
+        };
+        Rows {
+            rows: table.rows,
+            slots,
+        }
+    }
+
+    pub(crate) fn range<'a>(
+        &'a self,
+        table: Indexed<'a>,
+        lower: Bound<&[u8]>,
+        upper: Bound<&[u8]>,
+    ) -> Rows<'a> {
+        let Entries::Ordered(tree) = &self.entries else {
+            panic!("index `{}` is not ordered", self.def.name);
+        };
+        let start = match lower {
+            Bound::Included(prefix) => Some(Edge::from_slice(prefix)),
+            Bound::Excluded(prefix) => past(prefix),
+            Bound::Unbounded => Some(Edge::new()),
+        };
+        let end = match upper {
+            Bound::Included(prefix) => past(prefix),
+            Bound::Excluded(prefix) => Some(Edge::from_slice(prefix)),
+            Bound::Unbounded => None,
+        };
+        let Some(start) = start.filter(|start| end.as_ref().is_none_or(|end| start < end)) else {
+            return Rows::none(table);
+        };
+        let end = end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
+        let range = tree.range::<[u8], _>((Bound::Included(&start[..]), end));
+        Rows {
+            rows: table.rows,
+            slots: Slots::Range(range),
+        }
+    }
+}
+
+type Edge = SmallVec<[u8; 32]>;
+
+/// The least key above all that start with `prefix`, if there is one.
+fn past(prefix: &[u8]) -> Option<Edge> {
+    let last = prefix.iter().rposition(|&byte| byte != u8::MAX)?;
+    let mut key = Edge::from_slice(&prefix[..=last]);
+    key[last] += 1;
+    Some(key)
+}
+
+/// The rows that an index found. Only an ordered index gives them in a defined order.
+#[derive(Clone, Debug)]
+pub struct Rows<'a> {
+    rows: &'a Slab<SmallBytes>,
+    slots: Slots<'a>,
+}
+
+#[derive(Clone, Debug)]
+enum Slots<'a> {
+    One(option::IntoIter<SlotId>),
+    Group(slice::Iter<'a, SlotId>),
+    Range(btree_map::Range<'a, SmallBytes, SlotId>),
+}
+
+impl<'a> Rows<'a> {
+    #[inline]
+    pub(crate) fn none(table: Indexed<'a>) -> Self {
+        Rows {
+            rows: table.rows,
+            slots: Slots::One(None.into_iter()),
+        }
+    }
+}
+
+impl<'a> Iterator for Rows<'a> {
+    type Item = &'a [u8];
+
+    #[inline]
+    fn next(&mut self) -> Option<&'a [u8]> {
+        let slot = match &mut self.slots {
+            Slots::One(slot) => slot.next()?,
+            Slots::Group(slots) => *slots.next()?,
+            Slots::Range(entries) => *entries.next()?.1,
+        };
+        Some(&self.rows[slot])
+    }
+
+    /// Exact for a hash index.
+    #[inline]
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        match &self.slots {
+            Slots::One(slot) => slot.size_hint(),
+            Slots::Group(slots) => slots.size_hint(),
+            Slots::Range(entries) => entries.size_hint(),
+        }
+    }
+}
+
+impl DoubleEndedIterator for Rows<'_> {
+    #[inline]
+    fn next_back(&mut self) -> Option<Self::Item> {
+        let slot = match &mut self.slots {
+            Slots::One(slot) => slot.next_back()?,
+            Slots::Group(slots) => *slots.next_back()?,
+            Slots::Range(entries) => *entries.next_back()?.1,
+        };
+        Some(&self.rows[slot])
+    }
+}

@@ -1,0 +1,92 @@
+//! Tables of encoded rows, with their indexes.
+//!
+//! No operation on a row moves or rehashes more than a few thousand others, so a table can grow to
+//! any size without a pause. The store enforces no constraint: a transaction's net changes can
+//! pass through a duplicate in a unique index when they are replayed or undone one by one, so
+//! uniqueness is checked by whoever writes first, with [`Table::conflict`].
+
+mod capture;
+mod index;
+mod slab;
+mod slot_index;
+mod small_bytes;
+mod table;
+
+pub use capture::{CaptureId, Captured};
+pub use index::Rows;
+pub use slab::{Slab, SlotId};
+pub use slot_index::SlotIndex;
+pub use table::Table;
+
+use worldkeep_schema::TableId;
+
+const ABSENT: u16 = u16::MAX;
+
+/// A set of tables, found by id.
+#[derive(Clone, Debug, Default)]
+pub struct Store {
+    tables: Vec<Table>,
+    /// By table id.
+    positions: Vec<u16>,
+}
+
+impl Store {
+    #[inline]
+    pub fn table(&self, id: TableId) -> Option<&Table> {
+        self.tables.get(self.position(id))
+    }
+
+    #[inline]
+    pub fn table_mut(&mut self, id: TableId) -> Option<&mut Table> {
+        let position = self.position(id);
+        self.tables.get_mut(position)
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Table> {
+        self.tables.iter()
+    }
+
+    pub fn tables_mut(&mut self) -> impl Iterator<Item = &mut Table> {
+        self.tables.iter_mut()
+    }
+
+    /// Panics if the id is taken.
+    pub fn add(&mut self, table: Table) {
+        let id = table.def().id;
+        assert!(self.table(id).is_none(), "table {id} exists already");
+        self.set_position(id, self.tables.len() as u16);
+        self.tables.push(table);
+    }
+
+    pub fn remove(&mut self, id: TableId) -> Option<Table> {
+        self.table(id)?;
+        let position = self.position(id);
+        let table = self.tables.swap_remove(position);
+        self.set_position(id, ABSENT);
+        if let Some(moved) = self.tables.get(position) {
+            self.set_position(moved.def().id, position as u16);
+        }
+        Some(table)
+    }
+
+    /// Equal for stores that hold the same rows, however they came to.
+    pub fn checksum(&self) -> u64 {
+        self.tables()
+            .map(Table::checksum)
+            .fold(0, u64::wrapping_add)
+    }
+
+    #[inline]
+    fn position(&self, id: TableId) -> usize {
+        let position = self.positions.get(usize::from(id.0));
+        position.copied().unwrap_or(ABSENT).into()
+    }
+
+    fn set_position(&mut self, id: TableId, position: u16) {
+        let id = usize::from(id.0);
+        if self.positions.len() <= id {
+            self.positions.resize(id + 1, ABSENT);
+        }
+        self.positions[id] = position;
+    }
+}

@@ -1,0 +1,90 @@
+//! A byte string that needs no allocation, and no second cache miss, when it is short.
+
+use crate::Captured;
+use std::borrow::Borrow;
+use std::cmp::Ordering;
+use std::ops::Deref;
+use worldkeep_schema::write_bytes;
+
+const INLINE_BYTES_MAX: usize = 30;
+
+#[derive(Clone, Debug)]
+pub(crate) enum SmallBytes {
+    Inline(u8, [u8; INLINE_BYTES_MAX]),
+    Heap(Box<[u8]>),
+}
+
+const _: () = assert!(size_of::<Option<SmallBytes>>() == 32);
+
+impl SmallBytes {
+    #[inline]
+    pub(crate) fn new(bytes: &[u8]) -> Self {
+        let mut inline = [0; INLINE_BYTES_MAX];
+        match inline.get_mut(..bytes.len()) {
+            Some(used) => used.copy_from_slice(bytes),
+            None => return SmallBytes::Heap(bytes.into()),
+        }
+        SmallBytes::Inline(bytes.len() as u8, inline)
+    }
+
+    #[inline]
+    pub(crate) fn set(&mut self, bytes: &[u8]) {
+        match self {
+            SmallBytes::Inline(length, inline) if bytes.len() <= INLINE_BYTES_MAX => {
+                inline[..bytes.len()].copy_from_slice(bytes);
+                *length = bytes.len() as u8;
+            }
+            SmallBytes::Heap(heap) if heap.len() == bytes.len() => heap.copy_from_slice(bytes),
+            _ => *self = SmallBytes::new(bytes),
+        }
+    }
+}
+
+impl Deref for SmallBytes {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        match self {
+            SmallBytes::Inline(length, inline) => &inline[..usize::from(*length)],
+            SmallBytes::Heap(heap) => heap,
+        }
+    }
+}
+
+impl Captured for SmallBytes {
+    #[inline]
+    fn write_captured(&self, out: &mut Vec<u8>) {
+        write_bytes(out, self);
+    }
+}
+
+impl Borrow<[u8]> for SmallBytes {
+    #[inline]
+    fn borrow(&self) -> &[u8] {
+        self
+    }
+}
+
+impl Ord for SmallBytes {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self[..].cmp(&other[..])
+    }
+}
+
+impl PartialOrd for SmallBytes {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for SmallBytes {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self[..] == other[..]
+    }
+}
+
+impl Eq for SmallBytes {}
