@@ -1,6 +1,7 @@
 //! What the replica asks of its disk, and what it hears back.
 //!
-//! Jobs of one [`Lane`] are performed, and answered, in order. The two lanes run independently.
+//! Jobs of one [`Lane`] are performed in order, though a read may be answered before an earlier
+//! sync. The two lanes run independently.
 
 use bytes::Bytes;
 
@@ -63,7 +64,9 @@ pub struct Recovered {
 impl Recovered {
     /// The end of the log.
     pub fn last(&self) -> Position {
-        self.entries.last().map_or(self.base, |entry| entry.position)
+        self.entries
+            .last()
+            .map_or(self.base, |entry| entry.position)
     }
 }
 
@@ -76,8 +79,8 @@ pub enum Lane {
 
 /// A request to the disk. Tokens mean nothing to it, and come back in the answer.
 ///
-/// The changes (`Append`, `EndAt`, `Metadata`) that are performed together form one group: one
-/// write and one sync, recovered whole or not at all.
+/// Changes (`Append`, `EndAt`, `Metadata`) wait in memory for a `Sync`. Those that are performed
+/// together end up in one group, which is recovered whole or not at all.
 #[derive(Clone, Debug)]
 pub enum Job {
     /// Appends consecutive entries. The first may have any index up to one past the end of the
@@ -89,22 +92,38 @@ pub enum Job {
     /// Replaces the small value kept beside the log: term, vote, members and the like.
     Metadata(Bytes),
     /// Answered by [`Done::Synced`] once all earlier changes are on disk.
-    Sync { token: u64 },
+    Sync {
+        token: u64,
+    },
     /// Reads entries `first..=last`, stopping once `bytes_max` is reached (but at least one).
-    Read { token: u64, first: u64, last: u64, bytes_max: usize },
+    Read {
+        token: u64,
+        first: u64,
+        last: u64,
+        bytes_max: usize,
+    },
     /// Allows entries up to this index, and checkpoints before it, to be deleted. Nothing past the
     /// newest saved checkpoint is ever deleted, whatever is asked.
-    Prune { through: u64 },
+    Prune {
+        through: u64,
+    },
 
     /// Starts a checkpoint, taken here or sent by a peer. An unfinished one is abandoned.
-    BeginCheckpoint { position: Position, metadata: Bytes },
+    BeginCheckpoint {
+        position: Position,
+        metadata: Bytes,
+    },
     /// Adds a chunk. Answered by [`Done::ChunkWritten`], so that the sender can pace itself.
     WriteChunk(Bytes),
     /// Answered by [`Done::CheckpointSaved`], unless [`Done::CheckpointFailed`] comes first.
     FinishCheckpoint,
     AbandonCheckpoint,
     /// Reads chunk number `chunk` (from 0) of the saved checkpoint at `position`.
-    ReadChunk { token: u64, position: Position, chunk: u64 },
+    ReadChunk {
+        token: u64,
+        position: Position,
+        chunk: u64,
+    },
     /// Measures free space, and retries what a full disk held up. Send it about once a second.
     CheckSpace,
 
@@ -137,18 +156,35 @@ impl Job {
 /// An answer from the disk.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Done {
-    Synced { token: u64 },
-    /// Starts at the index asked for. Empty if that entry was pruned or is not on disk.
-    Read { token: u64, entries: Vec<Entry> },
-    ChunkWritten { position: Position },
+    Synced {
+        token: u64,
+    },
+    /// Starts at the index asked for. Empty if that entry was pruned or never appended.
+    Read {
+        token: u64,
+        entries: Vec<Entry>,
+    },
+    ChunkWritten {
+        position: Position,
+    },
     CheckpointSaved(Checkpoint),
     /// The checkpoint was given up, and its remaining jobs are ignored. Nothing else is harmed.
-    CheckpointFailed { position: Position, reason: String },
+    CheckpointFailed {
+        position: Position,
+        reason: String,
+    },
     /// `data` is `None` if the checkpoint was pruned or has no such chunk.
-    Chunk { token: u64, chunk: u64, data: Option<Bytes> },
+    Chunk {
+        token: u64,
+        chunk: u64,
+        data: Option<Bytes>,
+    },
     /// Sent when `low` changes. While it is set, new calls should be refused: the log still has
     /// room for a while, and if that runs out, syncs wait until there is more.
-    Space { low: bool, free_bytes: u64 },
+    Space {
+        low: bool,
+        free_bytes: u64,
+    },
 }
 
 /// What a lane produced.
@@ -172,15 +208,21 @@ pub(crate) enum Chore {
 
 #[derive(Clone, Debug)]
 pub(crate) enum LogChore {
-    SegmentReady { number: u64, bytes: u64 },
+    SegmentReady { bytes: u64 },
     CheckpointSaved { index: u64 },
     RetryWrite,
 }
 
 #[derive(Clone, Debug)]
 pub(crate) enum BackgroundChore {
-    PrepareSegment { number: u64, bytes: u64 },
-    Delete { segments: std::ops::Range<u64>, checkpoints_before: u64 },
+    PrepareSegment {
+        number: u64,
+        bytes: u64,
+    },
+    Delete {
+        segments: std::ops::Range<u64>,
+        checkpoints_before: u64,
+    },
     LogStalled(bool),
 }
 
@@ -190,6 +232,7 @@ impl Output {
     }
 
     pub(crate) fn tell_background(&mut self, chore: BackgroundChore) {
-        self.jobs.push(Job::Upkeep(Upkeep(Chore::ForBackground(chore))));
+        self.jobs
+            .push(Job::Upkeep(Upkeep(Chore::ForBackground(chore))));
     }
 }

@@ -1,6 +1,63 @@
 //! A voter's disk: the write-ahead log and the checkpoints.
-#![allow(dead_code)]
+//!
+//! [`Storage::open`] recovers a directory and returns two workers, each meant for a thread of its
+//! own: [`Log`] appends and syncs, and [`Background`] does everything large or slow. Both take
+//! [`Job`]s and fill an [`Output`]; neither reads a clock, so a simulator can drive them over a
+//! [`MemoryDisk`].
+//!
+//! What was reported synced survives a power cut at any later point. An [`Error`] from a worker is
+//! fatal: after a failed sync the kernel may have dropped the data, and only a fresh start learns
+//! what the disk really holds. `docs/log-format.md` has the formats and the crash cases.
 
+mod background;
+mod checkpoint;
+mod disk;
+mod error;
+mod index;
 mod job;
+mod log;
+mod record;
+mod recovery;
+mod segment;
 
-pub use job::{Checkpoint, Done, Entry, EntrySummary, Job, Lane, Output, Position, Recovered, Upkeep};
+pub use background::Background;
+pub use disk::{Disk, DiskFile, MemoryDisk, MemoryFile, RealDisk};
+pub use error::Error;
+pub use job::{
+    Checkpoint, Done, Entry, EntrySummary, Job, Lane, Output, Position, Recovered, Upkeep,
+};
+pub use log::Log;
+
+/// Sizes of the files, and when the disk counts as nearly full.
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    /// The size of the first segment. Each one after it is twice as large, up to the maximum.
+    pub segment_bytes_min: u64,
+    pub segment_bytes_max: u64,
+    /// With less free space than this, [`Done::Space`] reports that it is low.
+    pub free_bytes_min: u64,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Config {
+            segment_bytes_min: 1 << 20,
+            segment_bytes_max: 32 << 20,
+            free_bytes_min: 256 << 20,
+        }
+    }
+}
+
+/// An opened directory: its two workers, and what it held.
+pub struct Storage<D: Disk> {
+    pub log: Log<D>,
+    pub background: Background<D>,
+    pub recovered: Recovered,
+}
+
+impl<D: Disk> Storage<D> {
+    /// Reads and checks everything in the directory, trims a torn tail and sets damaged files aside.
+    pub fn open(disk: D, config: Config) -> Result<Self, Error> {
+        recovery::recover(disk, config)
+    }
+}

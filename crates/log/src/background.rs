@@ -1,0 +1,194 @@
+//! The background lane: checkpoints, new segments, deletions and free space.
+//!
+//! A full disk fails a checkpoint or postpones a segment, and harms nothing else.
+
+use crate::checkpoint::{self, Saved, Unfinished};
+use crate::disk::Directory;
+use crate::job::{BackgroundChore, Chore, LogChore};
+use crate::{Config, Disk, Done, Error, Job, Output, Position, Upkeep, segment};
+
+/// The worker for [`Lane::Background`](crate::Lane::Background).
+pub struct Background<D: Disk> {
+    directory: Directory<D>,
+    config: Config,
+    saved: Vec<Saved>,
+    unfinished: Option<(Position, Unfinished<D>)>,
+    /// The number and size of a segment that the log is waiting for.
+    wanted_segment: Option<(u64, u64)>,
+    log_stalled: bool,
+    space_low: bool,
+}
+
+impl<D: Disk> Background<D> {
+    pub(crate) fn new(directory: Directory<D>, config: Config, saved: Option<Saved>) -> Self {
+        Background {
+            directory,
+            config,
+            saved: Vec::from_iter(saved),
+            unfinished: None,
+            wanted_segment: None,
+            log_stalled: false,
+            space_low: false,
+        }
+    }
+
+    /// Performs the jobs in order. After an error the lane must not be used again.
+    ///
+    /// # Panics
+    ///
+    /// On a job of the other lane.
+    pub fn perform(
+        &mut self,
+        jobs: impl IntoIterator<Item = Job>,
+        output: &mut Output,
+    ) -> Result<(), Error> {
+        jobs.into_iter()
+            .try_for_each(|job| self.perform_one(job, output))
+    }
+
+    fn perform_one(&mut self, job: Job, output: &mut Output) -> Result<(), Error> {
+        match job {
+            Job::BeginCheckpoint { position, metadata } => {
+                match Unfinished::begin(&self.directory, position, &metadata) {
+                    Ok(unfinished) => self.unfinished = Some((position, unfinished)),
+                    Err(error) => self.give_up(position, error, output)?,
+                }
+            }
+            Job::WriteChunk(data) => self.write_chunk(&data, output)?,
+            Job::FinishCheckpoint => self.finish_checkpoint(output)?,
+            Job::AbandonCheckpoint => self.abandon()?,
+            Job::ReadChunk {
+                token,
+                position,
+                chunk,
+            } => {
+                let data = match self
+                    .saved
+                    .iter()
+                    .find(|saved| saved.checkpoint.position == position)
+                {
+                    Some(saved) => saved.read_chunk(&self.directory, chunk)?,
+                    None => None,
+                };
+                output.done.push(Done::Chunk { token, chunk, data });
+            }
+            Job::CheckSpace => self.catch_up(output)?,
+            Job::Upkeep(Upkeep(Chore::ForBackground(chore))) => self.do_chore(chore, output)?,
+            other => panic!("the background lane was given {other:?}"),
+        }
+        Ok(())
+    }
+
+    fn write_chunk(&mut self, data: &[u8], output: &mut Output) -> Result<(), Error> {
+        let Some((position, ref mut unfinished)) = self.unfinished else {
+            return Ok(());
+        };
+        match unfinished.add(data) {
+            Ok(()) => output.done.push(Done::ChunkWritten { position }),
+            Err(error) => self.give_up(position, error, output)?,
+        }
+        Ok(())
+    }
+
+    fn finish_checkpoint(&mut self, output: &mut Output) -> Result<(), Error> {
+        let Some((position, mut unfinished)) = self.unfinished.take() else {
+            return Ok(());
+        };
+        match unfinished.finish(&self.directory) {
+            Ok(saved) => {
+                output
+                    .done
+                    .push(Done::CheckpointSaved(saved.checkpoint.clone()));
+                output.tell_log(LogChore::CheckpointSaved {
+                    index: position.index,
+                });
+                self.saved
+                    .retain(|other| other.checkpoint.position.index != position.index);
+                self.saved.push(saved);
+                Ok(())
+            }
+            Err(error) => self.give_up(position, error, output),
+        }
+    }
+
+    /// Only a full disk is survived. A disk that fails or returns other data is not to be trusted
+    /// with the log either.
+    fn give_up(
+        &mut self,
+        position: Position,
+        error: Error,
+        output: &mut Output,
+    ) -> Result<(), Error> {
+        if !error.is_disk_full() {
+            return Err(error);
+        }
+        let reason = "the disk has no room for a checkpoint".to_string();
+        output
+            .done
+            .push(Done::CheckpointFailed { position, reason });
+        self.abandon()
+    }
+
+    fn abandon(&mut self) -> Result<(), Error> {
+        self.unfinished = None;
+        self.directory.remove(checkpoint::UNFINISHED)
+    }
+
+    fn do_chore(&mut self, chore: BackgroundChore, output: &mut Output) -> Result<(), Error> {
+        match chore {
+            BackgroundChore::PrepareSegment { number, bytes } => {
+                self.wanted_segment = Some((number, bytes))
+            }
+            BackgroundChore::LogStalled(stalled) => self.log_stalled = stalled,
+            BackgroundChore::Delete {
+                mut segments,
+                checkpoints_before,
+            } => {
+                segments.try_for_each(|number| self.directory.remove(&segment::name(number)))?;
+                self.saved
+                    .retain(|saved| saved.checkpoint.position.index >= checkpoints_before);
+                for index in self.directory.numbered(checkpoint::PREFIX)? {
+                    if index < checkpoints_before {
+                        self.directory.remove(&checkpoint::name(index))?;
+                    }
+                }
+            }
+        }
+        self.catch_up(output)
+    }
+
+    /// Does what was waiting for room, and reports whether room is scarce.
+    fn catch_up(&mut self, output: &mut Output) -> Result<(), Error> {
+        if let Some((number, bytes)) = self.wanted_segment
+            && self.directory.free_bytes()? >= bytes
+        {
+            match segment::prepare(&self.directory, number, bytes) {
+                Ok(_) => {
+                    self.wanted_segment = None;
+                    output.tell_log(LogChore::SegmentReady { bytes });
+                }
+                Err(error) if error.is_disk_full() => {
+                    self.directory.remove(&segment::name(number))?
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        if self.log_stalled {
+            output.tell_log(LogChore::RetryWrite);
+        }
+        let free_bytes = self.directory.free_bytes()?;
+        // The margin keeps a disk that hovers at the limit from turning calls on and off.
+        let margin = if self.space_low {
+            self.config.free_bytes_min / 8
+        } else {
+            0
+        };
+        let low = free_bytes < self.config.free_bytes_min + margin
+            || self.log_stalled
+            || self.wanted_segment.is_some();
+        if std::mem::replace(&mut self.space_low, low) != low {
+            output.done.push(Done::Space { low, free_bytes });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,129 @@
+//! A directory of the operating system, held by one process at a time.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use super::{Disk, DiskFile};
+use crate::Error;
+
+/// A locked directory. The lock ends when the last clone is dropped, or the process dies.
+#[derive(Clone, Debug)]
+pub struct RealDisk {
+    path: PathBuf,
+    directory: Arc<File>,
+}
+
+impl RealDisk {
+    /// Creates the directory if need be, readable by its owner alone, and locks it.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self, Error> {
+        let path = path.as_ref();
+        let shown = || path.display().to_string();
+        let failed = |action| {
+            move |source| Error::Io {
+                action,
+                path: shown(),
+                source,
+            }
+        };
+        let path = std::path::absolute(path).map_err(failed("find"))?;
+        create_durably(&path).map_err(failed("create the directory"))?;
+        let directory = File::open(&path).map_err(failed("open"))?;
+        match directory.try_lock() {
+            Ok(()) => Ok(RealDisk {
+                path,
+                directory: Arc::new(directory),
+            }),
+            Err(TryLockError::WouldBlock) => Err(Error::Locked { path: shown() }),
+            Err(TryLockError::Error(source)) => Err(failed("lock")(source)),
+        }
+    }
+}
+
+/// Creates a directory and its ancestors, and syncs the name of each into its parent.
+fn create_durably(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else {
+        return Ok(());
+    };
+    create_durably(parent)?;
+    // `recursive` accepts a directory that a sibling node has created meanwhile.
+    fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(path)?;
+    File::open(parent)?.sync_all()
+}
+
+impl Disk for RealDisk {
+    type File = File;
+
+    fn path(&self, name: &str) -> String {
+        self.path.join(name).display().to_string()
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
+        fs::read_dir(&self.path)?
+            .map(|entry| entry.map(name))
+            .collect()
+    }
+
+    fn create(&self, name: &str) -> io::Result<File> {
+        OpenOptions::new()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .open(self.path.join(name))
+    }
+
+    fn open(&self, name: &str) -> io::Result<File> {
+        OpenOptions::new()
+            .read(true)
+            .write(true)
+            .open(self.path.join(name))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let usage = rustix::fs::fstatvfs(&*self.directory)?;
+        Ok(usage.f_bavail.saturating_mul(usage.f_frsize))
+    }
+}
+
+impl DiskFile for File {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.write_all_at(data, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn forget_cached(&self) {
+        // Only advice: if it is refused, the next read comes from the cache.
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
+    }
+}

@@ -1,0 +1,7 @@
+//! Drives the log through its public jobs, and compares it with a plain model.
+
+mod damage;
+mod harness;
+mod power;
+mod real;
+mod space;

@@ -1,0 +1,107 @@
+//! Power cuts and crashes at every write, sync and rename, recovery's own included.
+
+use worldkeep_log::{Done, Error, Job, MemoryDisk, Storage};
+
+use crate::harness::{SMALL, Workload, append, check_readable, entry, read, run};
+
+fn open_and_work(disk: &MemoryDisk, workload: &mut Workload, steps: usize) -> Result<(), Error> {
+    let mut storage = Storage::open(disk.clone(), SMALL)?;
+    workload.resume(&storage.recovered);
+    check_readable(&mut storage)?;
+    (0..steps).try_for_each(|_| workload.step(&mut storage))
+}
+
+#[test]
+fn a_power_cut_at_any_operation_keeps_all_that_was_synced() {
+    for seed in 0..20 {
+        for operations in 0.. {
+            let (disk, mut workload) = (MemoryDisk::default(), Workload::new(seed));
+            disk.fail_after(operations);
+            if open_and_work(&disk, &mut workload, 60).is_ok() {
+                assert!(operations > 100);
+                break;
+            }
+            for tear in 0..4 {
+                let (disk, mut workload) = (disk.copy(), workload.clone());
+                disk.cut_power(operations * 4 + tear);
+                open_and_work(&disk, &mut workload, 5).unwrap();
+                disk.cut_power(tear);
+                open_and_work(&disk, &mut workload, 0).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn crashes_and_power_cuts_may_follow_each_other_closely() {
+    for seed in 0..300 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let (disk, mut workload) = (MemoryDisk::default(), Workload::new(seed));
+        for _ in 0..60 {
+            disk.fail_after(random.u64(..30));
+            open_and_work(&disk, &mut workload, usize::MAX).unwrap_err();
+            if random.bool() {
+                disk.cut_power(random.u64(..))
+            } else {
+                disk.stop_failing()
+            }
+        }
+    }
+}
+
+#[test]
+fn a_group_costs_one_write_and_one_sync() {
+    let disk = MemoryDisk::default();
+    let mut storage = Storage::open(disk.clone(), worldkeep_log::Config::default()).unwrap();
+    let jobs = (1..=50).flat_map(|index| {
+        [
+            Job::Append(vec![entry(1, index)]),
+            Job::Sync { token: index },
+        ]
+    });
+    disk.fail_after(2);
+    let done = run(&mut storage, jobs.collect()).unwrap();
+    assert_eq!(
+        done,
+        (1..=50)
+            .map(|token| Done::Synced { token })
+            .collect::<Vec<_>>()
+    );
+}
+
+#[test]
+fn a_failed_sync_is_an_error_and_confirms_nothing() {
+    let disk = MemoryDisk::default();
+    let mut storage = Storage::open(disk.clone(), SMALL).unwrap();
+    let mut output = worldkeep_log::Output::default();
+    disk.fail_after(1);
+    let error = storage.log.perform(
+        [Job::Append(vec![entry(1, 1)]), Job::Sync { token: 1 }],
+        &mut output,
+    );
+    assert!(
+        error
+            .unwrap_err()
+            .to_string()
+            .starts_with("cannot sync memory/log-000000000001")
+    );
+    assert_eq!(output.done, []);
+}
+
+#[test]
+fn reads_see_unsynced_entries_and_respect_their_limit() {
+    let mut storage = Storage::open(MemoryDisk::default(), SMALL).unwrap();
+    append(&mut storage, 1);
+    append(&mut storage, 2);
+    run(
+        &mut storage,
+        vec![Job::Append(vec![entry(2, 2), entry(2, 3)])],
+    )
+    .unwrap();
+    assert_eq!(
+        read(&mut storage, 1, usize::MAX).unwrap(),
+        [entry(1, 1), entry(2, 2), entry(2, 3)]
+    );
+    assert_eq!(read(&mut storage, 2, 1).unwrap(), [entry(2, 2)]);
+    assert_eq!(read(&mut storage, 4, 1).unwrap(), []);
+}

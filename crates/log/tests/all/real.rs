@@ -1,0 +1,38 @@
+//! The same log on the operating system's files.
+
+use worldkeep_log::{Error, RealDisk, Storage};
+
+use crate::harness::{SMALL, Workload, check_readable};
+
+#[test]
+fn a_real_directory_survives_reopening() {
+    let parent = tempfile::tempdir().unwrap();
+    let mut workload = Workload::new(3);
+    for _ in 0..4 {
+        let disk = RealDisk::open(parent.path().join("new/voter")).unwrap();
+        let mut storage = Storage::open(disk, SMALL).unwrap();
+        workload.resume(&storage.recovered);
+        check_readable(&mut storage).unwrap();
+        (0..25).for_each(|_| workload.step(&mut storage).unwrap());
+    }
+    assert!(workload.synced.checkpoint_index > 0);
+}
+
+#[test]
+fn a_directory_has_one_user_at_a_time() {
+    let directory = tempfile::tempdir().unwrap();
+    let first = RealDisk::open(directory.path()).unwrap();
+    assert!(matches!(
+        RealDisk::open(directory.path()),
+        Err(Error::Locked { .. })
+    ));
+    drop(first);
+    RealDisk::open(directory.path()).unwrap();
+}
+
+#[test]
+fn a_file_in_place_of_the_directory_is_named() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let error = RealDisk::open(file.path()).unwrap_err().to_string();
+    assert!(error.contains(file.path().to_str().unwrap()), "{error}");
+}

@@ -1,0 +1,90 @@
+//! Pruning, and disks that fill up.
+
+use worldkeep_log::{Disk, Done, Job, MemoryDisk, Position, Storage};
+
+use crate::harness::{SMALL, append, check_readable, checkpoint_jobs, entry, read, run};
+
+#[test]
+fn nothing_is_pruned_ahead_of_a_saved_checkpoint() {
+    let disk = MemoryDisk::default();
+    let mut storage = Storage::open(disk.clone(), SMALL).unwrap();
+    (1..=100).for_each(|index| drop(append(&mut storage, index)));
+    let mut jobs = checkpoint_jobs(Position { term: 1, index: 50 });
+    let finish = jobs.split_off(jobs.len() - 1);
+    run(&mut storage, jobs).unwrap();
+    run(&mut storage, vec![Job::Prune { through: 100 }]).unwrap();
+    assert_eq!(read(&mut storage, 1, usize::MAX).unwrap().len(), 100);
+
+    run(&mut storage, finish).unwrap();
+    assert_eq!(read(&mut storage, 1, usize::MAX).unwrap(), []);
+    assert_eq!(read(&mut storage, 51, usize::MAX).unwrap().len(), 50);
+    let mut storage = Storage::open(disk, SMALL).unwrap();
+    check_readable(&mut storage).unwrap();
+    assert_eq!(storage.recovered.last().index, 100);
+}
+
+#[test]
+fn checkpoints_and_pruning_bound_the_directory() {
+    let disk = MemoryDisk::default();
+    let mut storage = Storage::open(disk.clone(), SMALL).unwrap();
+    for index in 1..=3000 {
+        append(&mut storage, index);
+        if index % 25 == 0 {
+            run(&mut storage, checkpoint_jobs(Position { term: 1, index })).unwrap();
+            run(&mut storage, vec![Job::Prune { through: index }]).unwrap();
+        }
+        assert!(disk.used_bytes() < 7000, "{:?}", disk.list());
+    }
+}
+
+#[test]
+fn a_full_disk_warns_first_then_holds_syncs_and_loses_nothing() {
+    let disk = MemoryDisk::default();
+    disk.set_capacity(Some(6000));
+    let mut storage = Storage::open(disk.clone(), SMALL).unwrap();
+    let mut warned_at = None;
+    let mut index = 0;
+    loop {
+        index += 1;
+        let done = append(&mut storage, index);
+        if done
+            .iter()
+            .any(|done| matches!(done, Done::Space { low: true, .. }))
+        {
+            warned_at = Some(index);
+        }
+        if !done.contains(&Done::Synced { token: index }) {
+            break;
+        }
+    }
+    assert!(warned_at.unwrap() + 10 < index);
+    assert_eq!(append(&mut storage, index + 1), []);
+    let position = Position { term: 1, index: 7 };
+    let done = run(&mut storage, checkpoint_jobs(position)).unwrap();
+    assert!(matches!(done[..], [Done::CheckpointFailed { .. }]));
+
+    let restarted = Storage::open(disk.copy(), SMALL).unwrap().recovered;
+    assert_eq!(
+        (restarted.last().index, restarted.damage),
+        (index - 1, vec![])
+    );
+
+    disk.set_capacity(None);
+    let done = run(&mut storage, vec![Job::CheckSpace]).unwrap();
+    assert_eq!(
+        done[..2],
+        [
+            Done::Synced { token: index },
+            Done::Synced { token: index + 1 }
+        ]
+    );
+    assert!(matches!(done[2..], [Done::Space { low: false, .. }]));
+    disk.cut_power(0);
+    let mut storage = Storage::open(disk, SMALL).unwrap();
+    assert_eq!(
+        read(&mut storage, 1, usize::MAX).unwrap(),
+        (1..=index + 1)
+            .map(|index| entry(1, index))
+            .collect::<Vec<_>>()
+    );
+}
