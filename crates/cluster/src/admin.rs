@@ -1,0 +1,110 @@
+//! What an operator can ask of a replica, and see of it.
+
+use bytes::Bytes;
+use worldkeep_log::Position;
+use worldkeep_schema::WorldId;
+
+use crate::{Member, Peer, VoterId};
+
+#[derive(Clone, Debug)]
+pub enum Command {
+    /// Founds a world from the chunks of an image: of an empty world, or of a backup. Give it to
+    /// one voter. It waits for the other two, and is refused if any of the three holds a world, so
+    /// it is safe to repeat at every start.
+    Found { world: WorldId, image: Vec<Bytes> },
+    /// Makes another voter the primary: the one named, or the standby that is furthest along.
+    /// Give it to the primary. The reply comes once the successor leads.
+    HandOver { to: Option<VoterId> },
+    /// Shuts out a voter that is gone for good, and gives its seat to a new one, which then starts
+    /// with an empty disk. Give it to the primary. `old` may be a voter that was removed before.
+    Replace { old: VoterId, new: Member },
+    /// Shuts out a voter that is gone for good, so that the other two can restart without its
+    /// answer. Give it to either of them. **If one of their disks is old or empty, commits that only
+    /// it and the removed voter held are lost.**
+    Remove(VoterId),
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+pub enum CommandError {
+    #[error("this node is an edge; ask a voter")]
+    NotVoter,
+    #[error("this voter is not the primary{}", .0.map(|id| format!("; ask {id}")).unwrap_or_default())]
+    NotPrimary(Option<VoterId>),
+    #[error("these voters already hold a world")]
+    AlreadyFounded,
+    #[error("this voter holds no world yet")]
+    NoWorld,
+    #[error("{0} is not another voter of this world")]
+    UnknownVoter(VoterId),
+    #[error("a replacement needs a number above that of {0}, so that none is ever used twice")]
+    IdTooLow(VoterId),
+    #[error("{0} still answers; stop it first")]
+    StillAlive(VoterId),
+    #[error("this needs a second voter that is reachable and in step, and there is none")]
+    NoStandby,
+    #[error("another command is under way")]
+    Busy,
+    #[error("the command did not finish in time; check the status before repeating it")]
+    TimedOut,
+    #[error("the disk failed: {0}")]
+    Disk(String),
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Role {
+    /// A voter that is following the restart rule, or copying a checkpoint.
+    Recovering,
+    Standby,
+    Candidate,
+    Primary,
+    Edge,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Status {
+    pub id: Peer,
+    pub role: Role,
+    pub world: Option<WorldId>,
+    pub term: u64,
+    pub primary: Option<VoterId>,
+    pub serving: bool,
+    /// What keeps this node from serving, in words for an operator.
+    pub waiting_for: Option<String>,
+    pub log_end: Position,
+    /// The index up to which entries are known to be durable.
+    pub durable: u64,
+    /// The index up to which entries were passed to committed state.
+    pub released: u64,
+    pub checkpoint: Option<Position>,
+    pub disk_low: bool,
+    pub voters: Vec<VoterStatus>,
+    /// The node that feeds this edge.
+    pub source: Option<Peer>,
+    /// Edges fed by this node, directly and in all.
+    pub children: usize,
+    pub descendants: u64,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct VoterStatus {
+    pub member: Member,
+    /// On the primary: the index up to which this voter has synced the log.
+    pub synced: Option<u64>,
+}
+
+/// Totals since the start.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct Counters {
+    pub messages_sent: u64,
+    pub bytes_sent: u64,
+    pub messages_received: u64,
+    pub bytes_received: u64,
+    /// Messages that were malformed, or came from another world or a removed voter.
+    pub messages_refused: u64,
+    pub syncs: u64,
+    /// Elections in which this voter stood, pre-votes not counted.
+    pub elections: u64,
+    pub checkpoints: u64,
+    pub restores: u64,
+}

@@ -1,0 +1,167 @@
+//! Who a node is, whom it talks to, and every period and size that replication uses.
+
+use std::fmt;
+use std::time::Duration;
+
+use worldkeep_schema::Codec;
+
+/// The restart rule is sound for exactly this many voters.
+pub const VOTERS: usize = 3;
+
+const MIB: usize = 1 << 20;
+
+/// Names a voter. The operator chooses it, and gives a replacement machine a higher one.
+#[derive(Clone, Copy, Debug, Codec, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct VoterId(pub u32);
+
+/// Names one run of an edge: its [`Config::boot`].
+#[derive(Clone, Copy, Debug, Codec, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct EdgeId(pub u64);
+
+/// A node, as the two ends of a link name themselves to each other.
+#[derive(Clone, Copy, Debug, Codec, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub enum Peer {
+    Voter(VoterId),
+    Edge(EdgeId),
+}
+
+/// A voter and the address at which it accepts links. The replica never parses addresses.
+#[derive(Clone, Debug, Codec, Eq, Ord, PartialEq, PartialOrd)]
+pub struct Member {
+    pub id: VoterId,
+    pub address: String,
+}
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// A random number drawn anew at every start. It names an edge, tells a voter's runs apart,
+    /// and seeds all randomness.
+    pub boot: u64,
+    /// The three voters, a voter itself included. Once a world exists, its own record says who
+    /// the voters are, and this list only overrides their addresses.
+    pub voters: Vec<Member>,
+    pub tuning: Tuning,
+}
+
+/// Periods and sizes. The defaults suit one data centre; tests shrink the sizes.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// How often the primary, and every source of a feed, shows that it is alive.
+    pub heartbeat: Duration,
+    /// A standby that hears no primary for between one and two of these stands for election.
+    pub election_timeout: Duration,
+    /// A node that has heard of no working primary for this long stops serving.
+    pub contact_timeout: Duration,
+    /// A node that is this far behind the primary stops serving.
+    pub lag_max: Duration,
+    /// A primary whose own sync takes this long hands over to a standby.
+    pub disk_stall_max: Duration,
+
+    /// Larger batches are split. Also the size at which a message takes no further entry.
+    pub entry_bytes_max: usize,
+    /// Entries kept in memory after they were released, for peers that lag a little.
+    pub tail_bytes: usize,
+    /// Bounds each of: entries not yet durable, bytes sent to a peer and not acknowledged, chunks
+    /// on their way to a disk, and bytes released and not yet applied.
+    pub window_bytes: usize,
+    /// A checkpoint is taken after this much log, or the last checkpoint's size if that is more.
+    pub checkpoint_log_bytes: u64,
+
+    /// How many edges one node feeds before it sends newcomers down the tree.
+    pub fanout: usize,
+    /// How many feed messages a voter sends in a second, to all its edges together.
+    pub feed_messages_per_second: u32,
+    /// The least time between two messages in which an edge passes inputs upward.
+    pub input_interval: Duration,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            heartbeat: Duration::from_millis(50),
+            election_timeout: Duration::from_millis(200),
+            contact_timeout: Duration::from_secs(3),
+            lag_max: Duration::from_secs(30),
+            disk_stall_max: Duration::from_secs(2),
+            entry_bytes_max: MIB / 4,
+            tail_bytes: 16 * MIB,
+            window_bytes: 8 * MIB,
+            checkpoint_log_bytes: 64 * MIB as u64,
+            fanout: 6,
+            feed_messages_per_second: 4_000,
+            input_interval: Duration::from_millis(1),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+pub enum ConfigError {
+    #[error("a world has exactly {VOTERS} voters, but {0} are listed")]
+    VoterCount(usize),
+    #[error("{0} is listed twice")]
+    DuplicateVoter(VoterId),
+    #[error("this node is {0}, which is not in the list of voters")]
+    NotListed(VoterId),
+    #[error("invalid tuning: {0}")]
+    Tuning(&'static str),
+    #[error("the data directory belongs to {found}, but this node is {expected}")]
+    ForeignDisk { expected: VoterId, found: VoterId },
+    #[error("the data directory was written by an incompatible version: {0}")]
+    UnreadableDisk(String),
+}
+
+impl Config {
+    pub fn new(boot: u64, voters: Vec<Member>) -> Self {
+        Self {
+            boot,
+            voters,
+            tuning: Tuning::default(),
+        }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), ConfigError> {
+        if self.voters.len() != VOTERS {
+            return Err(ConfigError::VoterCount(self.voters.len()));
+        }
+        for (place, member) in self.voters.iter().enumerate() {
+            if self.voters[..place]
+                .iter()
+                .any(|earlier| earlier.id == member.id)
+            {
+                return Err(ConfigError::DuplicateVoter(member.id));
+            }
+        }
+        self.tuning.check().map_err(ConfigError::Tuning)
+    }
+}
+
+impl Tuning {
+    fn check(&self) -> Result<(), &'static str> {
+        if self.heartbeat.is_zero() || self.election_timeout < 3 * self.heartbeat {
+            Err("election_timeout must be at least three heartbeats, and those not zero")
+        } else if !(1..=MIB).contains(&self.entry_bytes_max) {
+            Err("entry_bytes_max must be between 1 byte and 1 MiB")
+        } else if self.window_bytes < self.entry_bytes_max {
+            Err("window_bytes must be at least entry_bytes_max")
+        } else if self.fanout == 0 || self.feed_messages_per_second == 0 {
+            Err("fanout and feed_messages_per_second must not be zero")
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl fmt::Display for VoterId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "voter {}", self.0)
+    }
+}
+
+impl fmt::Display for Peer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Peer::Voter(id) => id.fmt(f),
+            Peer::Edge(EdgeId(id)) => write!(f, "edge {id:016x}"),
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! What a replica is told, and what it asks for.
+//!
+//! # Links
+//!
+//! A link is two authenticated connections between two nodes, one for each [`Lane`], carrying
+//! messages both ways. A node dials whom [`Effect::Dial`] names, and accepts any member of the
+//! cluster; each end must learn the other's [`Peer`]. Messages may be lost, repeated or reordered
+//! without harm, so a message for a peer with no link, or with a full queue, is simply dropped.
+//!
+//! # Order
+//!
+//! `Restore`, `Durable`, `TakeImage`, `Mark` and `Serving` must reach committed state in the order
+//! in which they were emitted; so must `Restore`, `Durable`, `Lead`, `Follow` and `Inputs` the
+//! writer.
+
+use bytes::Bytes;
+use worldkeep_log::{Done, Job, Position};
+use worldkeep_schema::WorldId;
+
+use crate::{Command, CommandError, Peer, VoterId};
+
+/// Something that happened to a replica.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// A peer's [`Effect::Send`], from either lane.
+    Message {
+        from: Peer,
+        message: Bytes,
+    },
+    /// Both lanes to this peer are connected. Only a hint, which saves waiting for a retry.
+    LinkUp(Peer),
+    /// A connection to this peer broke. Only a hint, which saves waiting for a timeout.
+    LinkDown(Peer),
+    Disk(Done),
+    /// Records from the local writer, which ran them under [`Effect::Lead`] of this term. They are
+    /// dropped if that lead has ended. Consecutive proposals may come back joined in one
+    /// [`DurableBatch`], but none is ever split.
+    Propose {
+        term: u64,
+        batch: Bytes,
+    },
+    /// Inputs from local sessions, for the primary's writer. They may be joined with others, or
+    /// lost; [`Effect::RouteChanged`] follows most losses.
+    Inputs(Bytes),
+    /// Answers one [`Effect::PullImage`]; `None` when the image has no more chunks.
+    ImageChunk {
+        image: ImageId,
+        chunk: Option<Bytes>,
+    },
+    /// Everything emitted before this [`Effect::Mark`] has been applied.
+    Reached(Mark),
+    /// An operator's command, answered by [`Effect::Reply`] with the same token.
+    Command {
+        token: u64,
+        command: Command,
+    },
+}
+
+/// Something that a replica wants done.
+#[derive(Clone, Debug)]
+pub enum Effect {
+    /// At most [`MESSAGE_BYTES_MAX`](crate::MESSAGE_BYTES_MAX) long.
+    Send {
+        to: Peer,
+        lane: Lane,
+        message: Bytes,
+    },
+    /// Keep a link to this peer, dialling again whenever it breaks, until [`Effect::HangUp`].
+    /// A second `Dial` for the same peer replaces its address.
+    Dial {
+        peer: Peer,
+        address: String,
+    },
+    HangUp(Peer),
+    /// Never emitted by an edge.
+    Disk(Job),
+
+    /// Replaces all state. Every replica starts with this, and repeats it if it falls far behind.
+    Restore(Restore),
+    /// The next records, for committed state and for a voter's writer.
+    Durable(DurableBatch),
+    /// Send this back in [`Event::Reached`] once all earlier effects are applied. The replica
+    /// releases only a window of bytes past the last mark reached, which bounds the queues.
+    Mark(Mark),
+    /// Begin an image of committed state as it is at this point. Abandons any earlier one.
+    TakeImage(ImageId),
+    /// Answer with one [`Event::ImageChunk`] of at most 4 MiB. Pulls for an image that is finished,
+    /// dropped or overtaken by a [`Restore`] are ignored.
+    PullImage(ImageId),
+    DropImage(ImageId),
+
+    /// The writer may run. Everything that will ever commit before its records has been released.
+    Lead {
+        term: u64,
+    },
+    /// The writer must stop, and undo all that has not come back as [`Effect::Durable`].
+    Follow,
+    /// For the local writer. Only between `Lead` and `Follow`.
+    Inputs(Bytes),
+    /// Inputs can reach a primary, and earlier ones may have been lost: sessions send theirs again.
+    RouteChanged,
+    /// Whether committed state is current enough for clients. A replica starts out not serving.
+    Serving(bool),
+    /// Whether the writer must refuse new calls, because the disks that commit are nearly full.
+    DiskFull(bool),
+
+    Reply {
+        token: u64,
+        result: Result<(), CommandError>,
+    },
+    /// The process must end, with this message. The replica does nothing more.
+    Fatal(Fatal),
+}
+
+/// The two connections of a link.
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub enum Lane {
+    /// Small messages that decide who is alive. They must never wait behind bulk data.
+    Control,
+    Bulk,
+}
+
+/// One step of loading an image.
+#[derive(Clone, Debug)]
+pub enum Restore {
+    /// Also abandons a load that has not ended. The replica is neither serving nor leading.
+    Begin {
+        world: WorldId,
+    },
+    Chunk(Bytes),
+    End,
+}
+
+/// Records that are synced on the primary and on a standby. Only a replica can make one.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct DurableBatch {
+    pub(crate) position: Position,
+    pub(crate) records: Bytes,
+}
+
+impl DurableBatch {
+    /// The term of the primary that proposed the records.
+    pub fn term(&self) -> u64 {
+        self.position.term
+    }
+
+    /// The same on every node. Indexes rise, but not by one each time.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// One or more whole proposals, back to back. Never empty.
+    pub fn records(&self) -> &Bytes {
+        &self.records
+    }
+}
+
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub struct Mark(pub(crate) u64);
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct ImageId(pub(crate) u64);
+
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+pub enum Fatal {
+    #[error("{0} was removed from this world; to use this machine again, add it as a new voter")]
+    Removed(VoterId),
+    #[error("the voters now run another world; restart this edge to follow it")]
+    WorldChanged,
+    #[error(
+        "{0} can no longer be read; restart this voter, and it will repair itself from its peers"
+    )]
+    Unreadable(String),
+    #[error("the log is inconsistent: {0}")]
+    Inconsistent(String),
+}
