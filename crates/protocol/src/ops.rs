@@ -42,7 +42,7 @@ pub enum Item<'a> {
         value: &'a [u8],
     },
     /// An outcome that stands alone: one without an offset, or one that is sent again, after its
-    /// changes. On each connection, outcomes come in sequence from the Hello's `acknowledged` + 1.
+    /// changes. On each connection, outcomes come in sequence from the Welcome's `acknowledged` + 1.
     Outcome {
         sequence: u64,
         outcome: Outcome,

@@ -46,6 +46,9 @@ pub struct Welcome {
     /// Every lower sequence number has an outcome. This one and higher ones have not run, and can
     /// no longer run through an earlier connection.
     pub next_sequence: u64,
+    /// Outcomes are sent from the next sequence number on. This is the Hello's value, unless the
+    /// client has forgotten a later acknowledgement: the outcomes in between are then gone.
+    pub acknowledged: u64,
     /// A new guest's token, to come back with.
     pub token: Option<String>,
 }
