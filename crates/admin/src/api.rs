@@ -1,0 +1,229 @@
+//! A blocking client for one node's HTTP API.
+
+use std::path::Path;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use worldkeep_auth::{AUTHORITY_CERTIFICATE_FILE, KeyError, Signer};
+
+use crate::Status;
+
+const ADMIN_TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(180);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+const RESPONSE_BYTES_MAX: u64 = 256 << 20;
+
+/// One node, and the token to show it. Clones share connections.
+#[derive(Clone)]
+pub struct Api {
+    url: String,
+    token: Option<String>,
+    timeout: Duration,
+    agent: ureq::Agent,
+}
+
+/// Why a request did not get a good answer.
+#[derive(Debug, thiserror::Error)]
+pub enum ApiError {
+    /// The request may or may not have reached the node.
+    #[error("no answer from {url}: {cause}")]
+    NoAnswer { url: String, cause: String },
+    /// `body` is the whole JSON answer.
+    #[error("{message}")]
+    Refused {
+        status: u16,
+        code: String,
+        message: String,
+        body: Value,
+    },
+    #[error(transparent)]
+    Keys(#[from] KeyError),
+}
+
+/// How to publish a module.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PublishOptions {
+    pub allow_data_loss: bool,
+    pub dry_run: bool,
+}
+
+impl Api {
+    /// `node` is a URL, or `host:port` for plain HTTP. With TLS, the node's certificate must come
+    /// from the PEM `authority`, or without one from a public authority.
+    pub fn new(node: &str, authority: Option<&Path>) -> Result<Self, ApiError> {
+        let url = match node.trim_end_matches('/').split_once("://") {
+            Some(("wss" | "https", rest)) => format!("https://{rest}"),
+            Some((_, rest)) => format!("http://{rest}"),
+            None => format!("http://{node}"),
+        };
+        let mut tls = TlsConfig::builder()
+            .unversioned_rustls_crypto_provider(worldkeep_auth::tls::provider());
+        if let Some(path) = authority.filter(|_| url.starts_with("https:")) {
+            let pem = std::fs::read(path).map_err(|cause| KeyError::Io {
+                path: path.to_owned(),
+                cause,
+            })?;
+            let root = Certificate::from_pem(&pem).map_err(|error| KeyError::Malformed {
+                path: path.to_owned(),
+                problem: error.to_string(),
+            })?;
+            tls = tls.root_certs(RootCerts::new_with_certs(&[root]));
+        }
+        let config = ureq::Agent::config_builder()
+            .tls_config(tls.build())
+            .proxy(None)
+            .max_redirects(0)
+            .http_status_as_error(false)
+            .timeout_connect(Some(CONNECT_TIMEOUT));
+        Ok(Self {
+            url,
+            token: None,
+            timeout: REQUEST_TIMEOUT,
+            agent: config.build().new_agent(),
+        })
+    }
+
+    /// Signs in as an administrator, and trusts the world's authority, both from the directory `keys`.
+    pub fn admin(node: &str, keys: &Path) -> Result<Self, ApiError> {
+        Self::new(node, Some(&keys.join(AUTHORITY_CERTIFICATE_FILE)))?.as_admin(keys)
+    }
+
+    /// Signs in with the `admin.key` in the directory `keys`.
+    pub fn as_admin(&self, keys: &Path) -> Result<Self, ApiError> {
+        Ok(self.with_token(&Signer::for_admins(keys)?.sign("admin", ADMIN_TOKEN_LIFETIME)))
+    }
+
+    /// The same node, as the holder of `token`.
+    pub fn with_token(&self, token: &str) -> Self {
+        Self {
+            token: Some(token.to_owned()),
+            ..self.clone()
+        }
+    }
+
+    /// The same, giving up on each request after `timeout`.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self {
+            timeout,
+            ..self.clone()
+        }
+    }
+
+    /// Starts with `http://` or `https://`.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Gives up after three seconds, since a paused node accepts connections but never answers.
+    pub fn status(&self) -> Result<Status, ApiError> {
+        self.with_timeout(self.timeout.min(STATUS_TIMEOUT))
+            .get("/v1/admin/status")
+    }
+
+    /// Makes a call under a new request ID. The answer's `outcome` says how it ended.
+    pub fn call(&self, name: &str, arguments: Value) -> Result<Value, ApiError> {
+        self.post(
+            &format!("/v1/call/{name}"),
+            &json!({ "arguments": arguments }),
+        )
+    }
+
+    /// Runs a one-off query. The answer has `offset` and `rows`.
+    pub fn query(&self, text: &str, parameters: Value) -> Result<Value, ApiError> {
+        self.post(
+            "/v1/query",
+            &json!({ "query": text, "parameters": parameters }),
+        )
+    }
+
+    /// Publishes a module, and returns the report of its migration.
+    pub fn publish(&self, module: &[u8], options: PublishOptions) -> Result<String, ApiError> {
+        let PublishOptions {
+            allow_data_loss,
+            dry_run,
+        } = options;
+        let path = format!("/v1/admin/publish?allow_data_loss={allow_data_loss}&dry_run={dry_run}");
+        let answer: Value = self.post_bytes(&path, module)?;
+        Ok(answer["report"].as_str().unwrap_or_default().to_owned())
+    }
+
+    /// Any `GET`, decoded from JSON.
+    pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiError> {
+        self.decode(&self.get_bytes(path)?)
+    }
+
+    /// Any `GET`, as it came.
+    pub fn get_bytes(&self, path: &str) -> Result<Vec<u8>, ApiError> {
+        self.finish(
+            self.prepare(self.agent.get(format!("{}{path}", self.url)))
+                .call(),
+        )
+    }
+
+    /// Any `POST` of JSON.
+    pub fn post<T: DeserializeOwned>(&self, path: &str, body: &Value) -> Result<T, ApiError> {
+        self.post_bytes(path, body.to_string().as_bytes())
+    }
+
+    /// Any `POST`.
+    pub fn post_bytes<T: DeserializeOwned>(&self, path: &str, body: &[u8]) -> Result<T, ApiError> {
+        self.decode(
+            &self.finish(
+                self.prepare(self.agent.post(format!("{}{path}", self.url)))
+                    .send(body),
+            )?,
+        )
+    }
+
+    fn prepare<B>(&self, request: ureq::RequestBuilder<B>) -> ureq::RequestBuilder<B> {
+        let request = request.config().timeout_global(Some(self.timeout)).build();
+        match &self.token {
+            Some(token) => request.header("authorization", format!("Bearer {token}")),
+            None => request,
+        }
+    }
+
+    fn finish(
+        &self,
+        sent: Result<ureq::http::Response<ureq::Body>, ureq::Error>,
+    ) -> Result<Vec<u8>, ApiError> {
+        let mut response = sent.map_err(|error| self.no_answer(error))?;
+        let status = response.status();
+        let body = response
+            .body_mut()
+            .with_config()
+            .limit(RESPONSE_BYTES_MAX)
+            .read_to_vec();
+        let body = body.map_err(|error| self.no_answer(error))?;
+        if status.is_success() {
+            return Ok(body);
+        }
+        let body: Value = serde_json::from_slice(&body).unwrap_or_default();
+        let text = |key: &str| {
+            body[key]
+                .as_str()
+                .map_or_else(|| status.to_string(), str::to_owned)
+        };
+        Err(ApiError::Refused {
+            status: status.as_u16(),
+            code: text("code"),
+            message: text("message"),
+            body,
+        })
+    }
+
+    fn decode<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T, ApiError> {
+        serde_json::from_slice(body)
+            .map_err(|error| self.no_answer(format!("unreadable JSON: {error}")))
+    }
+
+    fn no_answer(&self, cause: impl ToString) -> ApiError {
+        ApiError::NoAnswer {
+            url: self.url.clone(),
+            cause: cause.to_string(),
+        }
+    }
+}

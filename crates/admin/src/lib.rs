@@ -1,0 +1,23 @@
+//! Talks to nodes over HTTP, and starts local clusters of real processes.
+//!
+//! ```no_run
+//! use worldkeep_admin::{LocalCluster, LocalOptions};
+//!
+//! let mut cluster = LocalCluster::start(LocalOptions::for_tests().edges(1))?;
+//! cluster.admin(0).publish(&std::fs::read("game.wasm")?, Default::default())?;
+//! let primary = cluster.primary()?;
+//! cluster.kill(primary);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod api;
+mod binary;
+mod local;
+mod process;
+mod status;
+
+pub use api::{Api, ApiError, PublishOptions};
+pub use binary::workspace_binary;
+pub use local::{LocalCluster, LocalError, LocalOptions};
+pub use process::ReservedPort;
+pub use status::{CallCost, Role, Status, VoterStatus};

@@ -1,0 +1,105 @@
+//! The JSON that a node gives at `/v1/admin/status`.
+
+use serde::{Deserialize, Serialize};
+
+/// One node at one instant. Counters are totals since its process started.
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
+#[serde(default)]
+pub struct Status {
+    /// A voter's number.
+    pub id: Option<u32>,
+    pub role: Role,
+    pub version: String,
+    pub pid: u32,
+    pub uptime_seconds: f64,
+    /// Names the history, once the node holds one.
+    pub world: Option<String>,
+    pub term: u64,
+    /// The number of the voter that this node takes for the primary.
+    pub primary: Option<u32>,
+    pub serving: bool,
+    pub draining: bool,
+    /// What keeps the node from serving.
+    pub waiting_for: Option<String>,
+    pub voters: Vec<VoterStatus>,
+    /// Edges fed through this node.
+    pub edges: u64,
+
+    /// The last commit applied here. `checksum` and `rows` are of that same instant.
+    pub offset: u64,
+    /// Hexadecimal. Nodes that have applied the same records have the same.
+    pub checksum: String,
+    pub rows: u64,
+    /// Positions in the log, which are not offsets.
+    pub log_end: u64,
+    pub log_durable: u64,
+    pub log_released: u64,
+    pub disk_low: bool,
+    pub elections: u64,
+    pub syncs: u64,
+    pub checkpoints: u64,
+    pub peer_messages_sent: u64,
+    pub peer_bytes_sent: u64,
+
+    pub clients: u64,
+    pub connections_refused: u64,
+    pub frames_sent: u64,
+    pub frame_bytes_sent: u64,
+    /// Waiting for all clients together.
+    pub outbox_bytes: u64,
+    /// The most that waited for one client within the last few seconds.
+    pub outbox_bytes_max: u64,
+    pub resumes: u64,
+    pub snapshots: u64,
+    /// Clients dropped for falling behind.
+    pub evictions: u64,
+    /// On a voter that has been the primary: the writer's time in each call.
+    pub calls: Vec<CallCost>,
+
+    /// User and system time of the whole process.
+    pub cpu_seconds: f64,
+    pub rss_bytes: u64,
+}
+
+/// What a node is doing for the cluster.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// A voter that has not yet checked its disk against the others, or holds no world.
+    #[default]
+    Recovering,
+    Standby,
+    Candidate,
+    Primary,
+    Edge,
+}
+
+impl Role {
+    /// The name used in JSON.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Recovering => "recovering",
+            Self::Standby => "standby",
+            Self::Candidate => "candidate",
+            Self::Primary => "primary",
+            Self::Edge => "edge",
+        }
+    }
+}
+
+/// A voter, as the answering node knows it.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct VoterStatus {
+    pub id: u32,
+    pub address: String,
+    /// On the primary: the log position that this voter has synced.
+    pub synced: Option<u64>,
+}
+
+/// What one of the module's calls has cost the writer.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct CallCost {
+    pub name: String,
+    pub count: u64,
+    pub seconds: f64,
+}

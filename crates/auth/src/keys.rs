@@ -1,0 +1,147 @@
+//! The directory of keys that is made when a world is founded.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use ring::hmac;
+use ring::rand::SystemRandom;
+
+use crate::tls;
+
+/// The one public file: clients trust it when a node has no certificate of its own.
+pub const AUTHORITY_CERTIFICATE_FILE: &str = "ca.pem";
+pub(crate) const PLAYER_KEY_FILE: &str = "player.key";
+pub(crate) const ADMIN_KEY_FILE: &str = "admin.key";
+const AUTHORITY_KEY_FILE: &str = "ca.key";
+const SECRET_CHARACTERS_MIN: usize = 32;
+
+/// All that a node needs to prove that it belongs to a world, and to check tokens.
+#[derive(Clone)]
+pub struct WorldKeys {
+    pub(crate) player_secret: String,
+    pub(crate) admin_secret: String,
+    pub(crate) authority_key: String,
+    pub(crate) authority_certificate: String,
+}
+
+/// Why a key could not be made or used.
+#[derive(Debug, thiserror::Error)]
+pub enum KeyError {
+    #[error("{}: {cause}", path.display())]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("{}: {problem}", path.display())]
+    Malformed { path: PathBuf, problem: String },
+    #[error("cannot issue a certificate: {0}")]
+    Certificate(#[from] rcgen::Error),
+    #[error("cannot set up TLS: {0}")]
+    Tls(#[from] rustls::Error),
+}
+
+impl KeyError {
+    pub(crate) fn malformed(path: impl Into<PathBuf>, problem: impl ToString) -> Self {
+        Self::Malformed {
+            path: path.into(),
+            problem: problem.to_string(),
+        }
+    }
+}
+
+/// Bytes from the operating system's secure generator.
+pub fn random_bytes<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    ring::rand::SecureRandom::fill(&SystemRandom::new(), &mut bytes)
+        .expect("the system has no random numbers");
+    bytes
+}
+
+impl WorldKeys {
+    /// Makes a new world's keys in `directory`, which must not exist.
+    pub fn create(directory: &Path) -> Result<Self, KeyError> {
+        let (authority_key, authority_certificate) = tls::new_authority()?;
+        let keys = Self {
+            player_secret: hex::encode(random_bytes::<32>()),
+            admin_secret: hex::encode(random_bytes::<32>()),
+            authority_key,
+            authority_certificate,
+        };
+        keys.save(directory)?;
+        Ok(keys)
+    }
+
+    /// Reads the files that [`WorldKeys::create`] wrote.
+    pub fn load(directory: &Path) -> Result<Self, KeyError> {
+        Ok(Self {
+            player_secret: read_secret(directory, PLAYER_KEY_FILE)?,
+            admin_secret: read_secret(directory, ADMIN_KEY_FILE)?,
+            authority_key: read_text(&directory.join(AUTHORITY_KEY_FILE))?,
+            authority_certificate: read_text(&directory.join(AUTHORITY_CERTIFICATE_FILE))?,
+        })
+    }
+
+    /// Writes and syncs the keys in a new `directory` that only its owner can read.
+    fn save(&self, directory: &Path) -> Result<(), KeyError> {
+        let files = [
+            (PLAYER_KEY_FILE, &self.player_secret),
+            (ADMIN_KEY_FILE, &self.admin_secret),
+            (AUTHORITY_KEY_FILE, &self.authority_key),
+            (AUTHORITY_CERTIFICATE_FILE, &self.authority_certificate),
+        ];
+        let write_all = || {
+            fs::create_dir_all(directory.parent().unwrap_or(directory))?;
+            fs::DirBuilder::new().mode(0o700).create(directory)?;
+            for (name, text) in files {
+                let mut file = File::options()
+                    .write(true)
+                    .create_new(true)
+                    .mode(0o600)
+                    .open(directory.join(name))?;
+                writeln!(file, "{}", text.trim())?;
+                file.sync_all()?;
+            }
+            File::open(directory)?.sync_all()
+        };
+        write_all().map_err(|cause| KeyError::Io {
+            path: directory.to_owned(),
+            cause,
+        })
+    }
+
+    /// Shows a peer that this node holds the world's keys. `claim` must include the peer's challenge.
+    pub fn prove_membership(&self, claim: &[u8]) -> Vec<u8> {
+        hmac::sign(&self.membership_key(), claim).as_ref().to_vec()
+    }
+
+    /// Checks a peer's answer to our challenge.
+    pub fn is_member(&self, claim: &[u8], proof: &[u8]) -> bool {
+        hmac::verify(&self.membership_key(), claim, proof).is_ok()
+    }
+
+    fn membership_key(&self) -> hmac::Key {
+        hmac::Key::new(hmac::HMAC_SHA256, self.authority_key.trim().as_bytes())
+    }
+}
+
+pub(crate) fn read_text(path: &Path) -> Result<String, KeyError> {
+    let text = fs::read_to_string(path).map_err(|cause| KeyError::Io {
+        path: path.to_owned(),
+        cause,
+    })?;
+    Ok(text
+        .trim_start_matches('\u{feff}')
+        .trim()
+        .replace("\r\n", "\n"))
+}
+
+pub(crate) fn read_secret(directory: &Path, name: &str) -> Result<String, KeyError> {
+    let path = directory.join(name);
+    let secret = read_text(&path)?;
+    if secret.len() < SECRET_CHARACTERS_MIN {
+        return Err(KeyError::malformed(
+            path,
+            format!("a key needs {SECRET_CHARACTERS_MIN} characters or more"),
+        ));
+    }
+    Ok(secret)
+}

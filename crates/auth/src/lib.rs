@@ -1,0 +1,28 @@
+//! A world's keys, and the tokens and certificates made from them.
+//!
+//! Players and administrators hold JWTs signed with two separate keys, so a login service that
+//! mints players' tokens cannot administer the world. An identity depends only on a token's issuer
+//! and subject, so it survives a restore and a change of keys.
+//!
+//! ```
+//! # let directory = tempfile::tempdir().unwrap();
+//! # let keys = directory.path().join("keys");
+//! use worldkeep_auth::{Signer, WorldKeys, player_identity};
+//!
+//! WorldKeys::create(&keys)?;
+//! let token = Signer::for_players(&keys)?.sign("alice", std::time::Duration::from_secs(3600));
+//! let verifier = worldkeep_auth::Verifier::new(&WorldKeys::load(&keys)?, &Default::default());
+//! assert_eq!(verifier.verify(&token).unwrap().identity, player_identity("alice"));
+//! # Ok::<(), worldkeep_auth::KeyError>(())
+//! ```
+
+mod crypto;
+mod keys;
+mod oidc;
+pub mod tls;
+mod token;
+mod verifier;
+
+pub use keys::{AUTHORITY_CERTIFICATE_FILE, KeyError, WorldKeys, random_bytes};
+pub use token::{Signer, identity_of, player_identity};
+pub use verifier::{TokenError, Verifier};

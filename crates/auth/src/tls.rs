@@ -1,0 +1,153 @@
+//! TLS settings made from a world's keys.
+//!
+//! Founding makes a certificate authority. Each node issues its own certificates from it when it
+//! starts, so there is nothing to renew or to hand out when a node is added.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose,
+};
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use worldkeep_config::Clients;
+
+use crate::keys::read_text;
+use crate::{AUTHORITY_CERTIFICATE_FILE, KeyError, WorldKeys};
+
+const PEER_NAME: &str = "peer.worldkeep.invalid";
+
+type Credentials = (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>);
+
+/// The cryptography that every TLS connection uses.
+#[allow(
+    deprecated,
+    reason = "ring has no post-quantum key exchange, but builds without CMake"
+)]
+pub fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+/// Both ends of a link between nodes. Each end demands a certificate from the world's authority.
+#[derive(Clone)]
+pub struct PeerTls {
+    pub accept: Arc<ServerConfig>,
+    pub dial: Arc<ClientConfig>,
+    /// The name in every node's certificate, so that addresses may change.
+    pub name: ServerName<'static>,
+}
+
+impl PeerTls {
+    /// Issues this node a certificate.
+    pub fn new(keys: &WorldKeys) -> Result<Self, KeyError> {
+        let bad_authority =
+            |problem: String| KeyError::malformed(AUTHORITY_CERTIFICATE_FILE, problem);
+        let mut roots = RootCertStore::empty();
+        let root = CertificateDer::from_pem_slice(keys.authority_certificate.as_bytes());
+        roots.add(root.map_err(|error| bad_authority(error.to_string()))?)?;
+        let roots = Arc::new(roots);
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(Arc::clone(&roots), provider()).build();
+        let purposes = vec![
+            ExtendedKeyUsagePurpose::ServerAuth,
+            ExtendedKeyUsagePurpose::ClientAuth,
+        ];
+        let (chain, key) = issue(keys, vec![PEER_NAME.to_owned()], purposes)?;
+        let mut accept = ServerConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier.map_err(|error| bad_authority(error.to_string()))?)
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        accept.send_tls13_tickets = 0;
+        let dial = ClientConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain, key)?;
+        Ok(Self {
+            accept: Arc::new(accept),
+            dial: Arc::new(dial),
+            name: PEER_NAME.try_into().expect("a valid name"),
+        })
+    }
+}
+
+/// What a node presents to clients: the configured certificate, or one from the world's authority.
+pub fn for_clients(keys: &WorldKeys, clients: &Clients) -> Result<Arc<ServerConfig>, KeyError> {
+    let (chain, key) = match (&clients.certificate, &clients.private_key) {
+        (Some(certificate), Some(key)) => read_credentials(certificate, key)?,
+        _ => {
+            let local = [
+                "localhost".to_owned(),
+                "127.0.0.1".to_owned(),
+                clients.listen.ip().to_string(),
+            ];
+            let names = clients.names.iter().cloned().chain(local).collect();
+            issue(keys, names, vec![ExtendedKeyUsagePurpose::ServerAuth])?
+        }
+    };
+    let mut config = ServerConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)?;
+    // A client that reconnects usually lands on another node, where a ticket is of no use.
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config))
+}
+
+fn read_credentials(certificate: &Path, key: &Path) -> Result<Credentials, KeyError> {
+    let chain: Vec<_> = CertificateDer::pem_slice_iter(read_text(certificate)?.as_bytes())
+        .collect::<Result<_, _>>()
+        .map_err(|error| KeyError::malformed(certificate, error))?;
+    if chain.is_empty() {
+        return Err(KeyError::malformed(certificate, "holds no PEM certificate"));
+    }
+    let private = PrivateKeyDer::from_pem_slice(read_text(key)?.as_bytes())
+        .map_err(|error| KeyError::malformed(key, format!("holds no PEM private key: {error}")))?;
+    Ok((chain, private))
+}
+
+/// The key and the certificate of a new authority, as PEM.
+pub(crate) fn new_authority() -> Result<(String, String), KeyError> {
+    let key = KeyPair::generate()?;
+    Ok((
+        key.serialize_pem(),
+        authority_params().self_signed(&key)?.pem(),
+    ))
+}
+
+fn authority_params() -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name = common_name("Worldkeep world authority");
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
+}
+
+fn issue(
+    keys: &WorldKeys,
+    names: Vec<String>,
+    purposes: Vec<ExtendedKeyUsagePurpose>,
+) -> Result<Credentials, KeyError> {
+    let authority_key = KeyPair::from_pem(&keys.authority_key)
+        .map_err(|error| KeyError::malformed("ca.key", error))?;
+    let mut params = CertificateParams::new(names)?;
+    params.distinguished_name = common_name("Worldkeep node");
+    params.extended_key_usages = purposes;
+    params.use_authority_key_identifier_extension = true;
+    let key = KeyPair::generate()?;
+    let certificate = params.signed_by(&key, &Issuer::new(authority_params(), authority_key))?;
+    Ok((
+        vec![certificate.der().clone()],
+        PrivateKeyDer::Pkcs8(key.serialize_der().into()),
+    ))
+}
+
+fn common_name(name: &str) -> DistinguishedName {
+    let mut distinguished = DistinguishedName::new();
+    distinguished.push(DnType::CommonName, name);
+    distinguished
+}

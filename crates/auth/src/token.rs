@@ -1,0 +1,96 @@
+//! Signs the world's own tokens: HS256 JWTs whose secret is the text of a key file.
+
+use std::path::Path;
+use std::time::Duration;
+
+use jsonwebtoken::{EncodingKey, Header};
+use ring::digest;
+use serde::Serialize;
+use worldkeep_schema::Identity;
+
+use crate::crypto;
+use crate::keys::{ADMIN_KEY_FILE, KeyError, PLAYER_KEY_FILE, WorldKeys, read_secret};
+
+pub(crate) const AUDIENCE: &str = "worldkeep";
+pub(crate) const PLAYER_ISSUER: &str = "worldkeep:player";
+pub(crate) const GUEST_ISSUER: &str = "worldkeep:guest";
+pub(crate) const ADMIN_ISSUER: &str = "worldkeep:admin";
+
+/// Mints tokens of one kind.
+pub struct Signer {
+    issuer: &'static str,
+    key: EncodingKey,
+}
+
+#[derive(Serialize)]
+struct Claims<'a> {
+    iss: &'a str,
+    aud: &'a str,
+    sub: &'a str,
+    exp: u64,
+}
+
+impl Signer {
+    /// Reads only `player.key` from the directory `keys`.
+    pub fn for_players(keys: &Path) -> Result<Self, KeyError> {
+        Ok(Self::new(
+            PLAYER_ISSUER,
+            &read_secret(keys, PLAYER_KEY_FILE)?,
+        ))
+    }
+
+    /// Reads only `admin.key` from the directory `keys`.
+    pub fn for_admins(keys: &Path) -> Result<Self, KeyError> {
+        Ok(Self::new(ADMIN_ISSUER, &read_secret(keys, ADMIN_KEY_FILE)?))
+    }
+
+    /// Guests have an issuer of their own, so that no guest can share a player's identity.
+    pub fn for_guests(keys: &WorldKeys) -> Self {
+        Self::new(GUEST_ISSUER, &keys.player_secret)
+    }
+
+    fn new(issuer: &'static str, secret: &str) -> Self {
+        crypto::install();
+        Self {
+            issuer,
+            key: EncodingKey::from_secret(secret.as_bytes()).expect("a secret is never empty"),
+        }
+    }
+
+    /// A token for `subject` that expires after `lifetime`.
+    pub fn sign(&self, subject: &str, lifetime: Duration) -> String {
+        let exp = jsonwebtoken::get_current_timestamp().saturating_add(lifetime.as_secs());
+        let claims = Claims {
+            iss: self.issuer,
+            aud: AUDIENCE,
+            sub: subject,
+            exp,
+        };
+        jsonwebtoken::encode(&Header::default(), &claims, &self.key).expect("HMAC signs anything")
+    }
+
+    /// Who game logic sees when `subject`'s token calls.
+    pub fn identity(&self, subject: &str) -> Identity {
+        identity_of(self.issuer, subject)
+    }
+}
+
+/// The identity behind a token from [`Signer::for_players`].
+pub fn player_identity(subject: &str) -> Identity {
+    identity_of(PLAYER_ISSUER, subject)
+}
+
+/// The first 16 bytes of SHA-256 over the issuer, a zero byte and the subject.
+pub fn identity_of(issuer: &str, subject: &str) -> Identity {
+    let mut hash = digest::Context::new(&digest::SHA256);
+    for part in [issuer.as_bytes(), &[0], subject.as_bytes()] {
+        hash.update(part);
+    }
+    Identity(
+        *hash
+            .finish()
+            .as_ref()
+            .first_chunk()
+            .expect("SHA-256 is long enough"),
+    )
+}

@@ -1,0 +1,132 @@
+//! Turns a token into an identity. Never waits on the network, so session threads may call it.
+
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::{Algorithm, DecodingKey, Validation};
+use serde::Deserialize;
+use worldkeep_config::SignIn;
+use worldkeep_schema::Principal;
+
+use crate::oidc::Provider;
+use crate::token::{ADMIN_ISSUER, AUDIENCE, GUEST_ISSUER, PLAYER_ISSUER, identity_of};
+use crate::{WorldKeys, crypto};
+
+/// How far the issuer's clock may differ from ours.
+const CLOCK_SKEW_SECONDS: u64 = 30;
+
+/// Why a token was refused.
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+pub enum TokenError {
+    #[error("the token is not a well-formed JWT with the claims iss, aud, sub and exp")]
+    Malformed,
+    #[error("the token's issuer is not trusted by this world")]
+    UnknownIssuer,
+    #[error("this world does not admit guests")]
+    NoGuests,
+    #[error("the token's signature is wrong")]
+    BadSignature,
+    #[error("the token's algorithm is not accepted from its issuer")]
+    BadAlgorithm,
+    #[error("the token is meant for another audience")]
+    WrongAudience,
+    #[error("the token has expired")]
+    Expired,
+    #[error("the token is not valid yet")]
+    NotYetValid,
+    /// The only error that a retry may cure.
+    #[error("the token's signing key is not known; the issuer's keys are being fetched")]
+    UnknownKey,
+}
+
+impl From<jsonwebtoken::errors::Error> for TokenError {
+    fn from(error: jsonwebtoken::errors::Error) -> Self {
+        match error.kind() {
+            ErrorKind::InvalidSignature => Self::BadSignature,
+            ErrorKind::InvalidAlgorithm => Self::BadAlgorithm,
+            ErrorKind::InvalidAudience => Self::WrongAudience,
+            ErrorKind::ExpiredSignature => Self::Expired,
+            ErrorKind::ImmatureSignature => Self::NotYetValid,
+            _ => Self::Malformed,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct Claims {
+    iss: String,
+    sub: String,
+}
+
+/// Checks signature, issuer, audience and expiry.
+pub struct Verifier {
+    player_key: DecodingKey,
+    admin_key: DecodingKey,
+    own_rules: Validation,
+    guests: bool,
+    providers: Vec<Provider>,
+}
+
+impl Verifier {
+    /// Starts a thread for each OIDC provider, which keeps its keys fresh until this is dropped.
+    pub fn new(keys: &WorldKeys, sign_in: &SignIn) -> Self {
+        crypto::install();
+        let secret = |text: &str| {
+            DecodingKey::from_secret(text.as_bytes()).expect("a secret is never empty")
+        };
+        Self {
+            player_key: secret(&keys.player_secret),
+            admin_key: secret(&keys.admin_secret),
+            own_rules: rules(Algorithm::HS256, AUDIENCE),
+            guests: sign_in.guests,
+            providers: sign_in.oidc.iter().cloned().map(Provider::start).collect(),
+        }
+    }
+
+    /// Who holds `token`.
+    pub fn verify(&self, token: &str) -> Result<Principal, TokenError> {
+        // The unchecked issuer only chooses the key, and the signature then vouches for it.
+        let Claims { iss, sub } = jsonwebtoken::dangerous::insecure_decode_claims(token)?;
+        match iss.as_str() {
+            GUEST_ISSUER if !self.guests => Err(TokenError::NoGuests),
+            PLAYER_ISSUER | GUEST_ISSUER => check(token, &self.player_key, &self.own_rules),
+            ADMIN_ISSUER => check(token, &self.admin_key, &self.own_rules),
+            issuer => self.check_foreign(issuer, token),
+        }?;
+        if sub.is_empty() {
+            return Err(TokenError::Malformed);
+        }
+        Ok(Principal {
+            identity: identity_of(&iss, &sub),
+            admin: iss == ADMIN_ISSUER,
+        })
+    }
+
+    /// One issuer may be listed once for each of several audiences.
+    fn check_foreign(&self, issuer: &str, token: &str) -> Result<(), TokenError> {
+        let mut verdict = Err(TokenError::UnknownIssuer);
+        for provider in self
+            .providers
+            .iter()
+            .filter(|provider| provider.issuer() == issuer)
+        {
+            verdict = provider.check(token);
+            if verdict != Err(TokenError::WrongAudience) {
+                break;
+            }
+        }
+        verdict
+    }
+}
+
+pub(crate) fn rules(algorithm: Algorithm, audience: &str) -> Validation {
+    let mut rules = Validation::new(algorithm);
+    rules.set_required_spec_claims(&["exp", "aud"]);
+    rules.set_audience(&[audience]);
+    rules.validate_nbf = true;
+    rules.leeway = CLOCK_SKEW_SECONDS;
+    rules
+}
+
+pub(crate) fn check(token: &str, key: &DecodingKey, rules: &Validation) -> Result<(), TokenError> {
+    jsonwebtoken::decode::<serde::de::IgnoredAny>(token, key, rules)?;
+    Ok(())
+}

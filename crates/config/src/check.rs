@@ -1,0 +1,172 @@
+//! Rules that span several keys, or that a key's type cannot express.
+
+use std::net::IpAddr;
+
+use crate::{Clients, ConfigError, NodeConfig, NodeKind, Oidc, Peer};
+
+const LOG_LEVELS: [&str; 5] = ["error", "warn", "info", "debug", "trace"];
+const THREADS_MAX: usize = 256;
+
+fn require(holds: bool, key: &str, problem: &str) -> Result<(), ConfigError> {
+    if holds {
+        Ok(())
+    } else {
+        Err(ConfigError::Key {
+            key: key.to_owned(),
+            problem: problem.to_owned(),
+        })
+    }
+}
+
+impl NodeConfig {
+    /// Finds the first setting that cannot work.
+    pub fn check(&self) -> Result<(), ConfigError> {
+        let peers = &self.peers;
+        require(
+            peers.voters.len() == 3,
+            "peers.voters",
+            "must list all three voters",
+        )?;
+        check_peers("peers.voters", &peers.voters)?;
+        match self.role {
+            NodeKind::Voter => {
+                let listed = peers.voters.iter().any(|voter| Some(voter.id) == self.id);
+                require(listed, "id", "a voter needs its number from `peers.voters`")?;
+                require(
+                    self.data.is_some(),
+                    "data",
+                    "a voter needs a directory for its log",
+                )?;
+                require(
+                    peers.advertise.is_none(),
+                    "peers.advertise",
+                    "is only for edges",
+                )?;
+            }
+            NodeKind::Edge => {
+                require(self.id.is_none(), "id", "is only for voters")?;
+                require(self.data.is_none(), "data", "an edge keeps nothing on disk")?;
+                let wildcard = peers
+                    .listen
+                    .is_some_and(|listen| listen.ip().is_unspecified());
+                let reachable = peers
+                    .advertise
+                    .as_deref()
+                    .map_or(!wildcard, is_host_and_port);
+                require(
+                    reachable,
+                    "peers.advertise",
+                    "must be the host:port at which other edges reach this one",
+                )?;
+            }
+        }
+        check_clients(&self.clients)?;
+        for (index, provider) in self.sign_in.oidc.iter().enumerate() {
+            check_provider(&format!("sign_in.oidc[{index}]"), provider)?;
+        }
+        let levels = format!("must be one of {}", LOG_LEVELS.join(", "));
+        require(
+            LOG_LEVELS.contains(&self.log.level.as_str()),
+            "log.level",
+            &levels,
+        )
+    }
+}
+
+fn check_peers(key: &str, peers: &[Peer]) -> Result<(), ConfigError> {
+    for (index, peer) in peers.iter().enumerate() {
+        let id_key = format!("{key}[{index}].id");
+        require(peer.id > 0, &id_key, "must be 1 or more")?;
+        require(
+            peers[..index].iter().all(|earlier| earlier.id != peer.id),
+            &id_key,
+            "is listed twice",
+        )?;
+        require(
+            is_host_and_port(&peer.address),
+            &format!("{key}[{index}].address"),
+            "must be host:port",
+        )?;
+    }
+    Ok(())
+}
+
+fn is_host_and_port(address: &str) -> bool {
+    address
+        .rsplit_once(':')
+        .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+}
+
+fn check_clients(clients: &Clients) -> Result<(), ConfigError> {
+    let threads_fit = clients
+        .threads
+        .is_none_or(|threads| (1..=THREADS_MAX).contains(&threads));
+    require(
+        threads_fit,
+        "clients.threads",
+        &format!("must be from 1 to {THREADS_MAX}"),
+    )?;
+    require(
+        clients.connections_max > 0,
+        "clients.connections_max",
+        "must be 1 or more",
+    )?;
+    require(
+        clients.connections_per_address_max > 0,
+        "clients.connections_per_address_max",
+        "must be 1 or more",
+    )?;
+    require(
+        clients.frames_per_second_max != Some(0),
+        "clients.frames_per_second_max",
+        "must be 1 or more",
+    )?;
+    let buffer_fits = (4 << 10..=16 << 20).contains(&clients.send_buffer_bytes);
+    require(
+        buffer_fits,
+        "clients.send_buffer_bytes",
+        "must be from 4096 to 16777216",
+    )?;
+    let paired = clients.certificate.is_some() == clients.private_key.is_some();
+    require(
+        paired,
+        "clients.private_key",
+        "goes together with `clients.certificate`",
+    )
+}
+
+fn check_provider(key: &str, provider: &Oidc) -> Result<(), ConfigError> {
+    const INSECURE: &str = "must start with https:// (plain http is accepted only on loopback)";
+    require(
+        is_trustworthy_url(&provider.issuer),
+        &format!("{key}.issuer"),
+        INSECURE,
+    )?;
+    require(
+        provider.jwks_url.as_deref().is_none_or(is_trustworthy_url),
+        &format!("{key}.jwks_url"),
+        INSECURE,
+    )?;
+    require(
+        !provider.audience.is_empty(),
+        &format!("{key}.audience"),
+        "must not be empty",
+    )
+}
+
+/// Whether nobody on the network can forge the answer from `url`.
+pub fn is_trustworthy_url(url: &str) -> bool {
+    let Some(rest) = url.strip_prefix("http://") else {
+        return url.starts_with("https://");
+    };
+    let authority = rest.split('/').next().unwrap_or_default();
+    let host = match authority.rsplit_once(':') {
+        Some((host, port)) if port.parse::<u16>().is_ok() => host,
+        _ => authority,
+    };
+    host == "localhost"
+        || host
+            .trim_matches(['[', ']'])
+            .parse::<IpAddr>()
+            .is_ok_and(|ip| ip.is_loopback())
+}

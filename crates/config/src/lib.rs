@@ -1,0 +1,128 @@
+//! The TOML file that configures a node.
+//!
+//! Unknown keys are errors, and every error names its key. Listeners default to loopback, and a
+//! listener beyond loopback is encrypted unless the file says otherwise.
+
+mod check;
+mod sections;
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+pub use check::is_trustworthy_url;
+pub use sections::{Admin, Clients, Encryption, Log, LogFormat, Oidc, Peer, Peers, SignIn};
+
+/// Everything that one node needs to know to start.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub role: NodeKind,
+    /// A voter's number in `peers.voters`. Edges have none.
+    pub id: Option<u32>,
+    /// The directory of the world's keys.
+    pub keys: PathBuf,
+    /// Where a voter keeps its log and checkpoints. Edges have none.
+    pub data: Option<PathBuf>,
+    #[serde(default)]
+    pub clients: Clients,
+    #[serde(default)]
+    pub peers: Peers,
+    #[serde(default)]
+    pub sign_in: SignIn,
+    #[serde(default)]
+    pub admin: Admin,
+    #[serde(default)]
+    pub log: Log,
+}
+
+/// Whether a node votes and keeps the log, or only holds client sockets.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeKind {
+    Voter,
+    Edge,
+}
+
+/// Why a node's file cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("{0}")]
+    Io(#[from] std::io::Error),
+    #[error("{0}")]
+    Syntax(String),
+    #[error("key `{key}`: {problem}")]
+    Key { key: String, problem: String },
+}
+
+impl NodeConfig {
+    /// A voter with default settings and no peers yet.
+    pub fn voter(id: u32, keys: impl Into<PathBuf>, data: impl Into<PathBuf>) -> Self {
+        Self {
+            role: NodeKind::Voter,
+            id: Some(id),
+            data: Some(data.into()),
+            ..Self::edge(keys)
+        }
+    }
+
+    /// An edge with default settings and no peers yet.
+    pub fn edge(keys: impl Into<PathBuf>) -> Self {
+        Self {
+            id: None,
+            role: NodeKind::Edge,
+            keys: keys.into(),
+            data: None,
+            clients: Clients::default(),
+            peers: Peers::default(),
+            sign_in: SignIn::default(),
+            admin: Admin::default(),
+            log: Log::default(),
+        }
+    }
+
+    /// Reads and checks a file. Relative paths in it start from the file's own directory.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config = Self::parse(&std::fs::read_to_string(path)?)?;
+        config.resolve_paths(path.parent().unwrap_or(Path::new("")));
+        Ok(config)
+    }
+
+    /// Parses and checks the text of a file, leaving its paths as written.
+    pub fn parse(text: &str) -> Result<Self, ConfigError> {
+        let document = toml::Deserializer::parse(text.trim_start_matches('\u{feff}'))
+            .map_err(|error| ConfigError::Syntax(error.to_string()))?;
+        let config: Self = serde_path_to_error::deserialize(document).map_err(|error| {
+            let problem = error.inner().message().to_owned();
+            match error.path().to_string() {
+                // A missing top-level key has no path, but the message names it.
+                key if key == "." => ConfigError::Syntax(problem),
+                key => ConfigError::Key { key, problem },
+            }
+        })?;
+        config.check()?;
+        Ok(config)
+    }
+
+    /// Writes a file that [`NodeConfig::load`] reads back, replacing any old one in one step.
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        let text = toml::to_string(self).map_err(|error| ConfigError::Syntax(error.to_string()))?;
+        let draft = path.with_extension("draft");
+        std::fs::write(&draft, text)?;
+        Ok(std::fs::rename(draft, path)?)
+    }
+
+    fn resolve_paths(&mut self, base: &Path) {
+        let optional = [
+            &mut self.data,
+            &mut self.clients.certificate,
+            &mut self.clients.private_key,
+        ];
+        for path in optional.into_iter().flatten().chain([&mut self.keys]) {
+            *path = base.join(&*path);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,156 @@
+//! The tables of a node's file, with their defaults.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+/// `[clients]`: the port that serves WebSocket clients and HTTP.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Clients {
+    pub listen: SocketAddr,
+    /// Session threads. By default, chosen from the CPUs that the process may use.
+    pub threads: Option<usize>,
+    /// Also capped by the process's limit on open files.
+    pub connections_max: usize,
+    /// Applies to every address but loopback.
+    pub connections_per_address_max: usize,
+    /// The kernel's send buffer for each client, which Linux doubles.
+    pub send_buffer_bytes: usize,
+    /// How many frames a second the node aims to write at most. Frames are held longer to stay under it.
+    pub frames_per_second_max: Option<u64>,
+    pub tls: Encryption,
+    /// A PEM chain to present. Without one, the node presents a certificate issued by the world's authority.
+    pub certificate: Option<PathBuf>,
+    pub private_key: Option<PathBuf>,
+    /// The host names and addresses that clients dial, for a certificate issued by the world's authority.
+    pub names: Vec<String>,
+}
+
+impl Default for Clients {
+    fn default() -> Self {
+        Self {
+            listen: (Ipv4Addr::LOCALHOST, 7400).into(),
+            threads: None,
+            connections_max: 19_000,
+            connections_per_address_max: 1_000,
+            send_buffer_bytes: 64 << 10,
+            frames_per_second_max: None,
+            tls: Encryption::Auto,
+            certificate: None,
+            private_key: None,
+            names: Vec::new(),
+        }
+    }
+}
+
+impl Clients {
+    /// Whether clients must speak TLS.
+    pub fn encrypted(&self) -> bool {
+        self.tls
+            .applies(self.listen.ip().is_loopback() && self.certificate.is_none())
+    }
+}
+
+/// `[peers]`: links to the other nodes.
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Peers {
+    /// Where other nodes reach this one. An edge that has it may feed other edges.
+    pub listen: Option<SocketAddr>,
+    /// For an edge that listens: the `host:port` at which other edges reach it, if not `listen`.
+    pub advertise: Option<String>,
+    pub tls: Encryption,
+    /// All three voters, at the addresses by which this node reaches them.
+    pub voters: Vec<Peer>,
+}
+
+impl Peers {
+    /// Where a voter listens if its file does not say.
+    pub const DEFAULT_LISTEN: SocketAddr =
+        SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 7500);
+}
+
+/// A voter, as this one reaches it.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Peer {
+    pub id: u32,
+    /// `host:port`. The name is resolved again at every dial.
+    pub address: String,
+}
+
+/// When to use TLS.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Encryption {
+    /// Everywhere but on loopback.
+    #[default]
+    Auto,
+    On,
+    Off,
+}
+
+impl Encryption {
+    /// Whether to encrypt traffic that does, or does not, stay on loopback.
+    pub fn applies(self, loopback: bool) -> bool {
+        match self {
+            Self::Auto => !loopback,
+            Self::On => true,
+            Self::Off => false,
+        }
+    }
+}
+
+/// `[sign_in]`: who may play, besides holders of tokens signed with the world's player key.
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SignIn {
+    /// Whether anyone may ask for a guest's token.
+    pub guests: bool,
+    pub oidc: Vec<Oidc>,
+}
+
+/// `[[sign_in.oidc]]`: a trusted OpenID Connect provider.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Oidc {
+    pub issuer: String,
+    pub audience: String,
+    /// Where the provider's keys are. By default, found through the issuer's discovery document.
+    pub jwks_url: Option<String>,
+}
+
+/// `[admin]`: what is open without the administrator's key.
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Admin {
+    pub public_metrics: bool,
+}
+
+/// `[log]`: what the node writes to standard error.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Log {
+    /// `error`, `warn`, `info`, `debug` or `trace`.
+    pub level: String,
+    pub format: LogFormat,
+}
+
+impl Default for Log {
+    fn default() -> Self {
+        Self {
+            level: "info".to_owned(),
+            format: LogFormat::Text,
+        }
+    }
+}
+
+/// How each log line is written.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    Text,
+    Json,
+}
