@@ -15,7 +15,7 @@ pub(crate) fn name(number: u64) -> String {
     numbered_name(PREFIX, number)
 }
 
-/// Creates a segment full of zeros. Syncing over blocks that exist is several times faster than
+/// Creates a segment full of zeros. Syncing over blocks that exist is about twice as fast as
 /// appending, because the file system has nothing of its own to commit.
 pub(crate) fn prepare<D: Disk>(
     directory: &Directory<D>,

@@ -122,7 +122,7 @@ pub(crate) fn numbered_name(prefix: &str, number: u64) -> String {
 
 /// Large files are synced after every this many bytes. Otherwise the kernel writes them back in
 /// one burst, and the log's next sync waits behind it.
-pub(crate) const BULK_SYNC_BYTES: u64 = 1 << 20;
+pub(crate) const BULK_SYNC_BYTES: u64 = 256 << 10;
 
 /// A [`DiskFile`] whose errors name the action and the path.
 pub(crate) struct File<D: Disk> {
@@ -164,8 +164,6 @@ impl<D: Disk> File<D> {
 
     /// Writes zeros, and syncs them.
     pub fn fill_with_zeros(&self, range: std::ops::Range<u64>) -> Result<(), Error> {
-        // The page cache holds a file in pieces as large as the writes that made them, and a sync
-        // writes back whole pieces. Small writes here keep the log's later syncs small.
         const ZEROS: &[u8] = &[0; 16 << 10];
         let mut unsynced = 0;
         for offset in range.clone().step_by(ZEROS.len()) {
