@@ -1,0 +1,145 @@
+//! `#[table]` and `#[event]`.
+
+mod parse;
+
+use heck::ToShoutySnakeCase;
+use parse::{Audience, Index, Table};
+use proc_macro2::TokenStream as Tokens;
+use quote::{format_ident, quote, quote_spanned};
+use syn::ItemStruct;
+use syn::ext::IdentExt;
+
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Rows,
+    Events,
+}
+
+pub fn expand(kind: Kind, options: Tokens, item: Tokens) -> syn::Result<Tokens> {
+    let mut item: ItemStruct = syn::parse2(item)?;
+    let table = Table::take_from(&mut item, kind, options)?;
+    let (ident, name) = (&item.ident, &table.name);
+    let derives = crate::data_derives(&item.attrs);
+    let declaration = declaration(&table, kind);
+    let constants = (0..)
+        .zip(&table.indexes)
+        .map(|(position, index)| index_constant(&table, position, index));
+    let marker = match kind {
+        Kind::Rows => quote!(Table),
+        Kind::Events => quote!(Event),
+    };
+    let implementations = quote_spanned! {ident.span()=>
+        impl ::worldkeep_module::#marker for #ident {}
+        impl ::worldkeep_module::declare::Declared for #ident {
+            const DECLARATION: ::worldkeep_module::declare::TableDeclaration = #declaration;
+        }
+    };
+    Ok(quote! {
+        #derives
+        #[derive(::worldkeep_module::schema::Row)]
+        #[row(table = #name)]
+        #item
+
+        #implementations
+
+        #[allow(dead_code, unused_parens, clippy::double_parens, clippy::type_complexity)]
+        impl #ident { #(#constants)* }
+    })
+}
+
+fn declaration(table: &Table, kind: Kind) -> Tokens {
+    let was = match &table.was {
+        Some(name) => quote!(::core::option::Option::Some(#name)),
+        None => quote!(::core::option::Option::None),
+    };
+    let kind = match kind {
+        Kind::Rows => quote!(Rows),
+        Kind::Events => quote!(Events),
+    };
+    let audience = match &table.audience {
+        Audience::Private => quote!(Private),
+        Audience::Public => quote!(Public),
+        Audience::Rule(predicate) => quote!(Rule(#predicate)),
+    };
+    let key = (0u16..)
+        .zip(&table.columns)
+        .filter_map(|(position, c)| c.is_key.then_some(position));
+    let indexes = table.indexes.iter().map(index_declaration);
+    let renamed = table.columns.iter().filter_map(|column| {
+        let (name, was) = (column.ident.unraw().to_string(), column.was.as_ref()?);
+        Some(quote!((#name, #was)))
+    });
+    let defaults = table.columns.iter().filter_map(|column| {
+        let (name, ty, value) = (
+            column.ident.unraw().to_string(),
+            &column.ty,
+            column.default.as_ref()?,
+        );
+        Some(quote!((#name, || <#ty as ::worldkeep_module::schema::Codec>::to_bytes(&(#value)))))
+    });
+    quote! {
+        ::worldkeep_module::declare::TableDeclaration {
+            name: <Self as ::worldkeep_module::schema::Row>::TABLE,
+            was: #was,
+            kind: ::worldkeep_module::schema::TableKind::#kind,
+            audience: ::worldkeep_module::declare::Audience::#audience,
+            columns: <Self as ::worldkeep_module::schema::Row>::columns,
+            key: &[#(#key),*],
+            indexes: &[#(#indexes),*],
+            renamed_columns: &[#(#renamed),*],
+            defaults: &[#(#defaults),*],
+        }
+    }
+}
+
+fn index_declaration(index: &Index) -> Tokens {
+    let (name, columns, unique) = (index.name.unraw().to_string(), &index.columns, index.unique);
+    let kind = if index.ordered {
+        quote!(Ordered)
+    } else {
+        quote!(Hash)
+    };
+    quote! {
+        ::worldkeep_module::declare::IndexDeclaration {
+            name: #name,
+            columns: &[#(#columns),*],
+            kind: ::worldkeep_module::schema::IndexKind::#kind,
+            unique: #unique,
+        }
+    }
+}
+
+fn index_constant(table: &Table, position: u32, index: &Index) -> Tokens {
+    let columns = index
+        .columns
+        .iter()
+        .map(|&column| &table.columns[usize::from(column)]);
+    let (idents, types): (Vec<_>, Vec<_>) = columns.map(|c| (&c.ident, &c.ty)).unzip();
+    let nested = types
+        .iter()
+        .rfold(quote!(()), |rest, ty| quote!((#ty, #rest)));
+    let order = if index.ordered {
+        quote!(Ordered<#nested>)
+    } else {
+        quote!(Hashed)
+    };
+    let uniqueness = if index.unique {
+        quote!(Unique)
+    } else {
+        quote!(Repeating)
+    };
+    let name = index.name.unraw().to_string();
+    let constant = format_ident!("{}", name.to_shouty_snake_case(), span = index.name.span());
+    let doc = format!("The index `{name}`.");
+    quote! {
+        #[doc = #doc]
+        pub const #constant: ::worldkeep_module::Index<
+            Self,
+            (#(#types),*),
+            ::worldkeep_module::#order,
+            ::worldkeep_module::#uniqueness,
+        > = ::worldkeep_module::Index::new(#position, |row| {
+            (#(::core::clone::Clone::clone(&row.#idents)),*)
+        });
+    }
+}

@@ -1,0 +1,189 @@
+//! Reads a table's attributes, removes them from the struct, and checks what can be checked.
+
+use super::Kind;
+use heck::ToSnakeCase;
+use proc_macro2::TokenStream as Tokens;
+use syn::ext::IdentExt;
+use syn::parse::Parser;
+use syn::punctuated::Punctuated;
+use syn::{Attribute, Error, Expr, Fields, Ident, ItemStruct, LitStr, Meta, Token, Type};
+
+pub struct Table {
+    pub name: String,
+    pub was: Option<LitStr>,
+    pub audience: Audience,
+    pub columns: Vec<Column>,
+    pub indexes: Vec<Index>,
+}
+
+pub enum Audience {
+    Private,
+    Public,
+    Rule(Expr),
+}
+
+pub struct Column {
+    pub ident: Ident,
+    pub ty: Type,
+    pub is_key: bool,
+    pub was: Option<LitStr>,
+    pub default: Option<Expr>,
+}
+
+pub struct Index {
+    pub name: Ident,
+    pub columns: Vec<u16>,
+    pub ordered: bool,
+    pub unique: bool,
+}
+
+impl Table {
+    pub fn take_from(item: &mut ItemStruct, kind: Kind, options: Tokens) -> syn::Result<Table> {
+        if !matches!(item.fields, Fields::Named(_)) || !item.generics.params.is_empty() {
+            let message = "a table is a struct with named fields and no type parameters";
+            return Err(Error::new_spanned(&item.ident, message));
+        }
+        let mut table = Table {
+            name: item.ident.unraw().to_string().to_snake_case(),
+            was: None,
+            audience: Audience::Private,
+            columns: Vec::new(),
+            indexes: Vec::new(),
+        };
+        table.read_options(options)?;
+        for field in &mut item.fields {
+            table.add_column(field)?;
+        }
+        for attribute in take(&mut item.attrs, &["index", "unique"]) {
+            table.add_index(&attribute, None)?;
+        }
+        table.check_key(kind, &item.ident)?;
+        Ok(table)
+    }
+
+    fn read_options(&mut self, options: Tokens) -> syn::Result<()> {
+        let parser = syn::meta::parser(|meta| {
+            let option = meta.path.require_ident()?.to_string();
+            match (option.as_str(), &self.audience) {
+                ("name", _) => self.name = meta.value()?.parse::<LitStr>()?.value(),
+                ("was", _) => self.was = Some(meta.value()?.parse()?),
+                ("public", Audience::Private) => self.audience = Audience::Public,
+                ("rule", Audience::Private) => {
+                    self.audience = Audience::Rule(meta.value()?.parse()?)
+                }
+                ("public" | "rule", _) => {
+                    return Err(meta.error("choose one of `public` and `rule`"));
+                }
+                _ => return Err(meta.error("expected `public`, `rule`, `name` or `was`")),
+            }
+            Ok(())
+        });
+        parser.parse2(options)
+    }
+
+    fn add_column(&mut self, field: &mut syn::Field) -> syn::Result<()> {
+        let ident = field.ident.clone().expect("the fields are named");
+        let was = take(&mut field.attrs, &["was"]).pop();
+        let default = take(&mut field.attrs, &["default"]).pop();
+        self.columns.push(Column {
+            ident: ident.clone(),
+            ty: field.ty.clone(),
+            // Left in place for the `Row` derive.
+            is_key: field.attrs.iter().any(|a| a.path().is_ident("key")),
+            was: was.map(|attribute| attribute.parse_args()).transpose()?,
+            default: default.as_ref().map(default_value).transpose()?,
+        });
+        for attribute in take(&mut field.attrs, &["index", "unique"]) {
+            self.add_index(&attribute, Some(&ident))?;
+        }
+        Ok(())
+    }
+
+    /// Reads `#[index(ordered)]` on a `column`, or `#[index(name = (a, b), ordered)]` on the struct.
+    fn add_index(&mut self, attribute: &Attribute, column: Option<&Ident>) -> syn::Result<()> {
+        let mut target = column.map(|column| (column.clone(), vec![column.clone()]));
+        let mut ordered = false;
+        if !matches!(attribute.meta, Meta::Path(_)) {
+            attribute.parse_nested_meta(|meta| {
+                if meta.path.is_ident("ordered") {
+                    ordered = true;
+                } else if target.is_none() && meta.input.peek(Token![=]) {
+                    let (value, list);
+                    value = meta.value()?;
+                    syn::parenthesized!(list in value);
+                    let columns = Punctuated::<Ident, Token![,]>::parse_terminated(&list)?;
+                    target = Some((meta.path.require_ident()?.clone(), Vec::from_iter(columns)));
+                } else {
+                    return Err(
+                        meta.error("expected `ordered`, or on the struct `name = (columns)`")
+                    );
+                }
+                Ok(())
+            })?;
+        }
+        let Some((name, columns)) = target.filter(|(_, columns)| !columns.is_empty()) else {
+            let message = "name the index and its columns: `#[index(cell = (x, y))]`";
+            return Err(Error::new_spanned(attribute, message));
+        };
+        if self.indexes.iter().any(|index| index.name == name) {
+            return Err(Error::new_spanned(
+                name,
+                "this table has an index of that name already",
+            ));
+        }
+        let positions = columns
+            .iter()
+            .map(|column| self.indexed_column(column, ordered));
+        self.indexes.push(Index {
+            name,
+            columns: positions.collect::<syn::Result<_>>()?,
+            ordered,
+            unique: attribute.path().is_ident("unique"),
+        });
+        Ok(())
+    }
+
+    fn indexed_column(&self, ident: &Ident, ordered: bool) -> syn::Result<u16> {
+        let found = (0..)
+            .zip(&self.columns)
+            .find(|(_, column)| column.ident == *ident);
+        let Some((position, column)) = found else {
+            return Err(Error::new_spanned(
+                ident,
+                format!("there is no column `{ident}`"),
+            ));
+        };
+        let is_float = matches!(&column.ty, Type::Path(ty) if ty.path.is_ident("f32") || ty.path.is_ident("f64"));
+        if is_float && !ordered {
+            return Err(Error::new_spanned(
+                ident,
+                "only an `ordered` index can hold a float",
+            ));
+        }
+        Ok(position)
+    }
+
+    fn check_key(&self, kind: Kind, ident: &Ident) -> syn::Result<()> {
+        let has_key = self.columns.iter().any(|column| column.is_key);
+        let problem = match kind {
+            Kind::Rows if !has_key => "a table needs a primary key: mark a column #[key]",
+            Kind::Events if has_key || !self.indexes.is_empty() => {
+                "an event is never stored, so it has no key and no index"
+            }
+            _ => return Ok(()),
+        };
+        Err(Error::new_spanned(ident, problem))
+    }
+}
+
+fn default_value(attribute: &Attribute) -> syn::Result<Expr> {
+    match attribute.meta {
+        Meta::Path(_) => Ok(syn::parse_quote!(::core::default::Default::default())),
+        _ => attribute.parse_args(),
+    }
+}
+
+fn take(attributes: &mut Vec<Attribute>, names: &[&str]) -> Vec<Attribute> {
+    let is_wanted = |a: &mut Attribute| names.iter().any(|name| a.path().is_ident(name));
+    attributes.extract_if(.., is_wanted).collect()
+}

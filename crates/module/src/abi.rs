@@ -1,0 +1,240 @@
+//! What a module and its host say to each other. Games do not use this directly.
+//!
+//! The host sends an [`Entry`] and its input, and gets a reply. Meanwhile the module makes
+//! requests, each an [`Op`]. Both are plain bytes, so the WebAssembly and native hosts share all
+//! but the copying. Tables, indexes, calls and conversions are named by their position in the
+//! [`Description`].
+
+use std::time::Duration;
+use worldkeep_schema::{Codec, Field, Identity, Schema, Timestamp, Typed};
+
+/// The host, as a module sees it.
+pub trait Host {
+    /// Replaces `output` with the answer and returns a count, as each [`Op`] describes. If the
+    /// request is one that fails the call, this does not return.
+    fn request(&mut self, op: Op, subject: Subject, input: &[u8], output: &mut Vec<u8>) -> u32;
+}
+
+/// The first byte of a reply is one of these. The value or the error follows.
+pub const REPLY_OK: u8 = 0;
+pub const REPLY_ERROR: u8 = 1;
+
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub enum Entry {
+    /// No input. Replies with a [`Description`].
+    Describe,
+    /// Takes a [`Header`] and the arguments.
+    Call(u32),
+    /// Takes a [`Header`]. The error is a string.
+    Hook(Hook),
+    /// Takes an old row, and replies with the new one.
+    Convert(u32),
+}
+
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub enum Hook {
+    Init,
+    Migrate,
+    Connect,
+    Disconnect,
+}
+
+/// The circumstances of a call.
+#[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
+pub struct Header {
+    pub caller: Identity,
+    pub admin: bool,
+    pub now: Timestamp,
+    pub seed: [u8; 8],
+    pub timer: Option<Firing>,
+}
+
+/// Names a timer. Never reused.
+#[derive(Clone, Copy, Debug, Codec, Typed, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct TimerId(pub u64);
+
+/// The timer that a call is running for.
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub struct Firing {
+    pub id: TimerId,
+    /// When this tick was meant to run.
+    pub due: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub struct Repeat {
+    pub period: Duration,
+    pub missed: Missed,
+}
+
+/// What a repeating timer does about ticks that passed while it could not run. Either way, later
+/// ticks stay at whole periods from the first.
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub enum Missed {
+    /// Runs once for all of them.
+    Skip,
+    /// Runs once for each.
+    CatchUp,
+}
+
+#[derive(Clone, Copy, Debug, Codec, Eq, Ord, PartialEq, PartialOrd)]
+pub enum Level {
+    Debug,
+    Info,
+    Warn,
+    Error,
+}
+
+/// Why a row was not written.
+#[derive(Clone, Debug, Codec, Eq, PartialEq, thiserror::Error)]
+pub enum Conflict {
+    #[error("a row with this key exists already")]
+    KeyTaken,
+    #[error("there is no row with this key")]
+    Missing,
+    #[error("another row has the same value in the unique index `{0}`")]
+    NotUnique(String),
+}
+
+impl From<Conflict> for String {
+    fn from(conflict: Conflict) -> String {
+        conflict.to_string()
+    }
+}
+
+macro_rules! ops {
+    ($($(#[$doc:meta])* $name:ident,)+) => {
+        /// A request from a module: its input, then its output and count.
+        #[derive(Clone, Copy, Debug, Eq, PartialEq)]
+        pub enum Op { $($(#[$doc])* $name,)+ }
+
+        impl Op {
+            /// The reverse of `op as u32`.
+            #[inline]
+            pub fn from_code(code: u32) -> Option<Op> {
+                [$(Op::$name),+].get(code as usize).copied()
+            }
+        }
+    };
+}
+
+ops! {
+    /// A key. The row and 1, or 0.
+    Get,
+    /// A row. 1, or a [`Conflict`] and 0.
+    Insert,
+    /// As `Insert`.
+    Update,
+    /// As `Insert`.
+    Upsert,
+    /// A key. 1 if there was a row.
+    Delete,
+    /// Nothing. The number of rows, as a `u64`.
+    Count,
+    /// Nothing. The counter's next value, as a `u64`.
+    NextId,
+    /// Nothing. Rows back to back, and their number.
+    All,
+    /// The values of an index's columns. Rows, as for `All`.
+    Filter,
+    /// A [`Range`]. Rows, as for `All`.
+    Scan,
+    /// An event.
+    Emit,
+    /// A [`Schedule`], then the arguments. A [`TimerId`].
+    Schedule,
+    /// A [`TimerId`]. 1 if it was pending.
+    Cancel,
+    /// The tag.
+    SetTag,
+    /// An identity. 1 if it has a session.
+    IsOnline,
+    /// A [`Level`], then text.
+    Log,
+    /// Text. Fails the call.
+    Panic,
+}
+
+/// The table and index that a request is about, where it has one.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct Subject {
+    pub table: u32,
+    pub index: u32,
+}
+
+/// Part of an ordered index.
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub struct Range {
+    pub lower: Edge,
+    pub upper: Edge,
+    pub descending: bool,
+    pub limit: u32,
+}
+
+/// One end of a [`Range`]: the values of some leading columns, perhaps none.
+#[derive(Clone, Debug, Default, Codec, Eq, PartialEq)]
+pub struct Edge {
+    pub values: Vec<u8>,
+    /// Whether rows that start with these values are left out.
+    pub exclusive: bool,
+}
+
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub struct Schedule {
+    pub call: u32,
+    pub first: Timestamp,
+    pub repeat: Option<Repeat>,
+}
+
+/// All that a module says about itself.
+#[derive(Clone, Debug, Default, Codec, Eq, PartialEq)]
+pub struct Description {
+    /// Its ids are positions.
+    pub schema: Schema,
+    pub hooks: Vec<Hook>,
+    pub hints: Vec<Hint>,
+    pub conversions: Vec<Conversion>,
+}
+
+/// Tells a migration what a comparison of two schemas cannot.
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub enum Hint {
+    TableWas {
+        table: String,
+        name: String,
+    },
+    ColumnWas {
+        table: String,
+        column: String,
+        name: String,
+    },
+    Default {
+        table: String,
+        column: String,
+        value: Vec<u8>,
+    },
+}
+
+/// Code that turns rows with the columns `from` into rows of `table`.
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub struct Conversion {
+    pub function: String,
+    pub table: String,
+    pub from: Vec<Field>,
+}
+
+/// The names in a WebAssembly module. A change to this file that old modules cannot follow
+/// changes the version in them.
+pub mod names {
+    pub const IMPORTS: &str = "worldkeep_v1";
+    /// `(op, table, index, input, input_length, output, output_capacity) -> count << 32 | length`.
+    /// Output that does not fit is held for [`TAKE_OUTPUT`].
+    pub const REQUEST: &str = "request";
+    /// `(output)`
+    pub const TAKE_OUTPUT: &str = "take_output";
+    /// `(length) -> address` of a buffer for input, valid until the next reservation.
+    pub const RESERVE: &str = "worldkeep_v1_reserve";
+    /// `(input_length) -> address << 32 | length` of the reply.
+    pub const ENTER: &str = "worldkeep_v1_enter";
+    pub const MEMORY: &str = "memory";
+}

@@ -1,0 +1,129 @@
+//! A call's handle on its transaction: who, when, chance, and the link to the host.
+
+use crate::abi::{Firing, Header, Host, Level, Op, Subject};
+use std::cell::RefCell;
+use std::fmt;
+use std::io::Write;
+use worldkeep_schema::{Codec, Identity, Timestamp};
+
+/// The world, as one call sees it.
+pub struct Context<'a> {
+    header: Header,
+    random: RefCell<fastrand::Rng>,
+    link: RefCell<Link<'a>>,
+}
+
+struct Link<'a> {
+    host: &'a mut dyn Host,
+    buffers: &'a mut Buffers,
+}
+
+/// Kept from call to call, so that a request allocates nothing.
+#[derive(Default)]
+pub(crate) struct Buffers {
+    input: Vec<u8>,
+    output: Vec<u8>,
+}
+
+impl<'a> Context<'a> {
+    #[inline]
+    pub(crate) fn new(header: Header, host: &'a mut dyn Host, buffers: &'a mut Buffers) -> Self {
+        Context {
+            header,
+            random: RefCell::new(fastrand::Rng::with_seed(u64::from_le_bytes(header.seed))),
+            link: RefCell::new(Link { host, buffers }),
+        }
+    }
+
+    /// Makes one request. `read` gets the count and the output.
+    #[inline]
+    pub(crate) fn request<R>(
+        &self,
+        op: Op,
+        subject: Subject,
+        write: impl FnOnce(&mut Vec<u8>),
+        read: impl FnOnce(u32, &[u8]) -> R,
+    ) -> R {
+        let Link { host, buffers } = &mut *self.link.borrow_mut();
+        buffers.input.clear();
+        write(&mut buffers.input);
+        let count = host.request(op, subject, &buffers.input, &mut buffers.output);
+        read(count, &buffers.output)
+    }
+
+    /// Makes a request whose answer is yes or no.
+    #[inline]
+    pub(crate) fn ask(&self, op: Op, subject: Subject, input: &impl Codec) -> bool {
+        self.request(op, subject, |out| input.encode(out), |count, _| count > 0)
+    }
+
+    /// Who made the call, or who is connecting, disconnecting or publishing.
+    #[inline]
+    pub fn caller(&self) -> Identity {
+        self.header.caller
+    }
+
+    #[inline]
+    pub fn is_admin(&self) -> bool {
+        self.header.admin
+    }
+
+    /// The primary's clock when the call began.
+    #[inline]
+    pub fn now(&self) -> Timestamp {
+        self.header.now
+    }
+
+    /// The timer that started this call, if one did.
+    #[inline]
+    pub fn timer(&self) -> Option<Firing> {
+        self.header.timer
+    }
+
+    pub fn is_online(&self, identity: Identity) -> bool {
+        self.ask(Op::IsOnline, Subject::default(), &identity)
+    }
+
+    /// Sets up to 15 bytes that every subscriber receives with this transaction.
+    #[inline]
+    pub fn set_tag(&self, tag: impl AsRef<[u8]>) {
+        let write = |out: &mut Vec<u8>| out.extend_from_slice(tag.as_ref());
+        self.request(Op::SetTag, Subject::default(), write, |_, _| ());
+    }
+
+    /// What [`info!`](crate::info) and its kin call.
+    pub fn log(&self, level: Level, message: fmt::Arguments<'_>) {
+        // Formatted first, since a `Display` may use this context too.
+        let mut line = level.to_bytes();
+        let _ = line.write_fmt(message);
+        let write = |out: &mut Vec<u8>| out.extend_from_slice(&line);
+        self.request(Op::Log, Subject::default(), write, |_, _| ());
+    }
+
+    /// 64 random bits. The host seeds each call anew, but the generator is not cryptographic.
+    #[inline]
+    pub fn random(&self) -> u64 {
+        self.random.borrow_mut().u64(..)
+    }
+
+    /// A number in `0..bound`, each equally likely. Panics if `bound` is 0.
+    #[inline]
+    #[track_caller]
+    pub fn random_below(&self, bound: u64) -> u64 {
+        assert!(bound > 0, "there is no number below 0");
+        self.random.borrow_mut().u64(..bound)
+    }
+
+    /// A number in `0.0..1.0`.
+    #[inline]
+    pub fn random_fraction(&self) -> f64 {
+        self.random.borrow_mut().f64()
+    }
+
+    pub fn shuffle<T>(&self, items: &mut [T]) {
+        // The generator's own shuffle draws `usize`s, so it differs between the two hosts.
+        for last in 1..items.len() {
+            items.swap(last, self.random_below(last as u64 + 1) as usize);
+        }
+    }
+}

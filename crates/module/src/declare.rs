@@ -1,0 +1,254 @@
+//! What the macros expand to. Declarations are constants rather than code, which keeps a module
+//! with hundreds of tables quick to compile.
+
+use crate::abi::{self, Description, Hint, Hook, REPLY_ERROR, REPLY_OK};
+use crate::{Context, Result};
+use worldkeep_schema::{
+    Access, Call, CallDef, CallId, Codec, Field, IndexDef, IndexKind, Row, TableDef, TableId,
+    TableKind, Type, Typed, Visibility,
+};
+
+/// A whole module, as [`module!`](crate::module) defines it.
+pub struct Module {
+    /// The path of the Rust module that holds it.
+    pub name: &'static str,
+    pub tables: &'static [TableDeclaration],
+    pub calls: &'static [CallDeclaration],
+    pub hooks: &'static [(Hook, HookFunction)],
+    pub conversions: &'static [ConversionDeclaration],
+}
+
+pub type HookFunction = fn(&Context) -> Result<()>;
+
+/// A table or call that `module!` lists.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` is not part of the module",
+    label = "not listed",
+    note = "add it to `tables` or `calls` in `module! {{ ... }}`"
+)]
+pub trait Listed {
+    const POSITION: u32;
+}
+
+#[diagnostic::on_unimplemented(message = "`{Self}` is not marked #[table] or #[event]")]
+pub trait Declared: Row + Listed {
+    const DECLARATION: TableDeclaration;
+}
+
+/// A struct marked `#[table]`.
+#[diagnostic::on_unimplemented(message = "`{Self}` is not marked #[table]")]
+pub trait Table: Declared {}
+
+/// A struct marked `#[event]`.
+#[diagnostic::on_unimplemented(message = "`{Self}` is not marked #[event]")]
+pub trait Event: Declared {}
+
+/// The arguments of a function marked `#[call]` or `#[job]`.
+#[diagnostic::on_unimplemented(message = "`{Self}` does not come from a #[call] or a #[job]")]
+pub trait Handler: Call + Listed {
+    const ACCESS: Access;
+
+    fn run(self, cx: &Context) -> Result<Self::Value, Self::Error>;
+}
+
+#[diagnostic::on_unimplemented(
+    message = "a call cannot return `{Self}`",
+    note = "return nothing, or a `Result` of types that can be sent"
+)]
+pub trait Returned {
+    type Value: Codec + Typed;
+    type Error: Codec + Typed;
+
+    fn into_result(self) -> Result<Self::Value, Self::Error>;
+}
+
+impl Returned for () {
+    type Value = ();
+    type Error = String;
+
+    fn into_result(self) -> Result<()> {
+        Ok(())
+    }
+}
+
+impl<T: Codec + Typed, E: Codec + Typed> Returned for Result<T, E> {
+    type Value = T;
+    type Error = E;
+
+    fn into_result(self) -> Self {
+        self
+    }
+}
+
+pub struct TableDeclaration {
+    pub name: &'static str,
+    pub was: Option<&'static str>,
+    pub kind: TableKind,
+    pub audience: Audience,
+    pub columns: fn() -> Vec<Field>,
+    pub key: &'static [u16],
+    pub indexes: &'static [IndexDeclaration],
+    pub renamed_columns: &'static [(&'static str, &'static str)],
+    pub defaults: &'static [(&'static str, EncodedDefault)],
+}
+
+pub type EncodedDefault = fn() -> Vec<u8>;
+
+pub enum Audience {
+    Private,
+    Public,
+    Rule(&'static str),
+}
+
+pub struct IndexDeclaration {
+    pub name: &'static str,
+    pub columns: &'static [u16],
+    pub kind: IndexKind,
+    pub unique: bool,
+}
+
+pub struct CallDeclaration {
+    name: &'static str,
+    access: Access,
+    arguments: fn() -> Type,
+    value: fn() -> Type,
+    error: fn() -> Type,
+    pub(crate) run: fn(&Context, &[u8], &mut Vec<u8>),
+}
+
+pub struct ConversionDeclaration {
+    pub describe: fn() -> abi::Conversion,
+    pub run: fn(&[u8], &mut Vec<u8>),
+}
+
+impl Module {
+    pub fn describe(&self) -> Description {
+        let mut description = Description::default();
+        for (position, table) in (0..).zip(self.tables) {
+            let definition = table.define(TableId(position));
+            description.schema.tables.push(definition);
+            table.add_hints(&mut description.hints);
+        }
+        let calls = (0..).zip(self.calls);
+        description.schema.calls = calls.map(|(id, call)| call.define(CallId(id))).collect();
+        description.hooks = self.hooks.iter().map(|&(hook, _)| hook).collect();
+        description.conversions = self.conversions.iter().map(|c| (c.describe)()).collect();
+        description
+    }
+}
+
+impl TableDeclaration {
+    fn define(&self, id: TableId) -> TableDef {
+        let indexes = self.indexes.iter().map(|index| IndexDef {
+            name: index.name.into(),
+            columns: index.columns.into(),
+            kind: index.kind,
+            unique: index.unique,
+        });
+        TableDef {
+            id,
+            name: self.name.into(),
+            kind: self.kind,
+            columns: (self.columns)(),
+            key: self.key.into(),
+            indexes: indexes.collect(),
+            visibility: match self.audience {
+                Audience::Private => Visibility::Private,
+                Audience::Public => Visibility::Public,
+                Audience::Rule(predicate) => Visibility::Rule(predicate.into()),
+            },
+        }
+    }
+
+    fn add_hints(&self, hints: &mut Vec<Hint>) {
+        hints.extend(self.was.map(|name| Hint::TableWas {
+            table: self.name.into(),
+            name: name.into(),
+        }));
+        let renamed = self.renamed_columns.iter();
+        hints.extend(renamed.map(|&(column, name)| Hint::ColumnWas {
+            table: self.name.into(),
+            column: column.into(),
+            name: name.into(),
+        }));
+        hints.extend(self.defaults.iter().map(|&(column, value)| Hint::Default {
+            table: self.name.into(),
+            column: column.into(),
+            value: value(),
+        }));
+    }
+}
+
+impl CallDeclaration {
+    pub const fn of<C: Handler>() -> Self {
+        CallDeclaration {
+            name: C::NAME,
+            access: C::ACCESS,
+            arguments: C::ty,
+            value: C::Value::ty,
+            error: C::Error::ty,
+            run: run_call::<C>,
+        }
+    }
+
+    fn define(&self, id: CallId) -> CallDef {
+        CallDef {
+            id,
+            name: self.name.into(),
+            parameters: fields_of((self.arguments)()),
+            value: (self.value)(),
+            error: (self.error)(),
+            access: self.access,
+        }
+    }
+}
+
+fn fields_of(ty: Type) -> Vec<Field> {
+    match ty {
+        Type::Struct(inner) => inner.fields,
+        other => panic!("expected a struct with named fields, found {other}"),
+    }
+}
+
+fn run_call<C: Handler>(cx: &Context, arguments: &[u8], reply: &mut Vec<u8>) {
+    write_reply(decode::<C>(arguments).run(cx), reply);
+}
+
+#[inline]
+pub(crate) fn write_reply(result: Result<impl Codec, impl Codec>, reply: &mut Vec<u8>) {
+    reply.push(if result.is_ok() {
+        REPLY_OK
+    } else {
+        REPLY_ERROR
+    });
+    match result {
+        Ok(value) => value.encode(reply),
+        Err(error) => error.encode(reply),
+    }
+}
+
+/// The host sends only what it has checked against the module's own description.
+#[inline]
+pub(crate) fn decode<T: Codec>(bytes: &[u8]) -> T {
+    T::from_bytes(bytes).expect("the host sent a value of another type")
+}
+
+pub fn describe_conversion<Old: Typed, New: Table>(
+    function: &str,
+    _: fn(Old) -> New,
+) -> abi::Conversion {
+    abi::Conversion {
+        function: function.into(),
+        table: New::TABLE.into(),
+        from: fields_of(Old::ty()),
+    }
+}
+
+pub fn run_conversion<Old: Codec, New: Table>(
+    convert: fn(Old) -> New,
+    row: &[u8],
+    reply: &mut Vec<u8>,
+) {
+    reply.push(REPLY_OK);
+    convert(decode(row)).encode(reply);
+}

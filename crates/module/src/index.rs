@@ -1,0 +1,196 @@
+//! Finding rows through indexes. An index's type says what it can do, so a range on a hash
+//! index, or a value of the wrong type, does not compile.
+
+use crate::abi::{Edge, Op, Range, Subject};
+use crate::{Context, Table};
+use std::marker::PhantomData;
+use std::ops::{Bound, RangeBounds};
+use worldkeep_schema::{Codec, Reader};
+
+/// An index of table `T` whose columns hold a `V`: one value, or a tuple.
+pub struct Index<T, V, Order, Uniqueness> {
+    position: u32,
+    pub(crate) value_of: fn(&T) -> V,
+    kind: PhantomData<(Order, Uniqueness)>,
+}
+
+/// Marks an index that finds rows by all of its columns only.
+pub struct Hashed;
+/// Marks an index that can be scanned. `Columns` nests their types: `(A, (B, ()))`.
+pub struct Ordered<Columns>(PhantomData<Columns>);
+/// Marks an index in which no two rows agree.
+pub struct Unique;
+/// Marks an index in which rows may agree.
+pub struct Repeating;
+
+impl<T: Table, V, Order, Uniqueness> Index<T, V, Order, Uniqueness> {
+    #[doc(hidden)]
+    pub const fn new(position: u32, value_of: fn(&T) -> V) -> Self {
+        Index {
+            position,
+            value_of,
+            kind: PhantomData,
+        }
+    }
+
+    #[inline]
+    fn subject(&self) -> Subject {
+        Subject {
+            table: T::POSITION,
+            index: self.position,
+        }
+    }
+}
+
+impl<'a> Context<'a> {
+    /// The row with this value in a unique index.
+    pub fn find<T: Table, V: Codec, O>(
+        &self,
+        index: Index<T, V, O, Unique>,
+        value: &V,
+    ) -> Option<T> {
+        self.request_row(Op::Filter, index.subject(), value)
+    }
+
+    /// The rows with this value, in no particular order.
+    pub fn filter<T: Table, V: Codec, O, U>(&self, index: Index<T, V, O, U>, value: &V) -> Rows<T> {
+        self.request(
+            Op::Filter,
+            index.subject(),
+            |out| value.encode(out),
+            Rows::new,
+        )
+    }
+
+    /// Starts a scan of a whole ordered index.
+    pub fn scan<T: Table, V, Columns, U>(
+        &self,
+        index: Index<T, V, Ordered<Columns>, U>,
+    ) -> Scan<'_, 'a, T, Columns> {
+        Scan {
+            cx: self,
+            subject: index.subject(),
+            range: Range {
+                lower: Edge::default(),
+                upper: Edge::default(),
+                descending: false,
+                limit: u32::MAX,
+            },
+            types: PhantomData,
+        }
+    }
+}
+
+/// Part of an ordered index. `Columns` are those that are still free.
+#[must_use = "a scan reads nothing until `rows` or `first` is called"]
+pub struct Scan<'c, 'a, T, Columns> {
+    cx: &'c Context<'a>,
+    subject: Subject,
+    pub(crate) range: Range,
+    types: PhantomData<(T, Columns)>,
+}
+
+impl<'c, 'a, T: Table, Next: Codec, Rest> Scan<'c, 'a, T, (Next, Rest)> {
+    /// Keeps the rows whose next column has this value.
+    pub fn with(mut self, value: &Next) -> Scan<'c, 'a, T, Rest> {
+        value.encode(&mut self.range.lower.values);
+        value.encode(&mut self.range.upper.values);
+        self.with_columns()
+    }
+
+    /// Keeps the rows whose next column is in this range.
+    pub fn range(mut self, range: impl RangeBounds<Next>) -> Scan<'c, 'a, T, ()> {
+        narrow(&mut self.range.lower, range.start_bound());
+        narrow(&mut self.range.upper, range.end_bound());
+        self.with_columns()
+    }
+
+    fn with_columns<Columns>(self) -> Scan<'c, 'a, T, Columns> {
+        Scan {
+            cx: self.cx,
+            subject: self.subject,
+            range: self.range,
+            types: PhantomData,
+        }
+    }
+}
+
+fn narrow(edge: &mut Edge, bound: Bound<&impl Codec>) {
+    edge.exclusive = matches!(bound, Bound::Excluded(_));
+    if let Bound::Included(value) | Bound::Excluded(value) = bound {
+        value.encode(&mut edge.values);
+    }
+}
+
+impl<T: Table, Columns> Scan<'_, '_, T, Columns> {
+    /// Goes from the highest value to the lowest.
+    pub fn descending(mut self) -> Self {
+        self.range.descending = true;
+        self
+    }
+
+    /// Stops after this many rows.
+    pub fn limit(mut self, rows: u32) -> Self {
+        self.range.limit = rows;
+        self
+    }
+
+    pub fn rows(self) -> Rows<T> {
+        let write = |out: &mut Vec<u8>| self.range.encode(out);
+        self.cx.request(Op::Scan, self.subject, write, Rows::new)
+    }
+
+    pub fn first(self) -> Option<T> {
+        self.limit(1).rows().next()
+    }
+}
+
+impl<T: Table, Columns> IntoIterator for Scan<'_, '_, T, Columns> {
+    type Item = T;
+    type IntoIter = Rows<T>;
+
+    fn into_iter(self) -> Rows<T> {
+        self.rows()
+    }
+}
+
+/// Rows as they were when they were asked for. Each is decoded when it is reached.
+pub struct Rows<T> {
+    bytes: Vec<u8>,
+    consumed: usize,
+    remaining: usize,
+    row: PhantomData<T>,
+}
+
+impl<T> Rows<T> {
+    pub(crate) fn new(count: u32, bytes: &[u8]) -> Self {
+        Rows {
+            bytes: bytes.to_vec(),
+            consumed: 0,
+            remaining: count as usize,
+            row: PhantomData,
+        }
+    }
+}
+
+impl<T: Codec> Iterator for Rows<T> {
+    type Item = T;
+
+    fn next(&mut self) -> Option<T> {
+        self.remaining = self.remaining.checked_sub(1)?;
+        let mut reader = Reader::new(&self.bytes[self.consumed..]);
+        let row = T::decode(&mut reader).expect("the host sent a row of another type");
+        self.consumed = self.bytes.len() - reader.rest().len();
+        Some(row)
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.remaining, Some(self.remaining))
+    }
+
+    fn count(self) -> usize {
+        self.remaining
+    }
+}
+
+impl<T: Codec> ExactSizeIterator for Rows<T> {}

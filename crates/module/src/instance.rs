@@ -1,0 +1,51 @@
+//! Runs a module's entry points. The same code runs in WebAssembly and natively.
+
+use crate::abi::{Entry, Header, Host};
+use crate::context::Buffers;
+use crate::declare::write_reply;
+use crate::{Context, Module, Result};
+use worldkeep_schema::{Codec, Reader};
+
+/// A module with the buffers that its calls reuse. Only hosts need this.
+pub struct Instance {
+    module: &'static Module,
+    buffers: Buffers,
+    reply: Vec<u8>,
+}
+
+impl Instance {
+    pub fn new(module: &'static Module) -> Self {
+        Instance {
+            module,
+            buffers: Buffers::default(),
+            reply: Vec::new(),
+        }
+    }
+
+    /// Runs the [`Entry`] that `input` starts with, and returns its reply.
+    pub fn enter(&mut self, input: &[u8], host: &mut dyn Host) -> &[u8] {
+        let (module, reply) = (self.module, &mut self.reply);
+        let mut input = Reader::new(input);
+        reply.clear();
+        match Entry::decode(&mut input).expect("the host names an entry") {
+            Entry::Call(position) => {
+                let cx = Context::new(header(&mut input), host, &mut self.buffers);
+                (module.calls[position as usize].run)(&cx, input.rest(), reply);
+            }
+            Entry::Hook(wanted) => {
+                let cx = Context::new(header(&mut input), host, &mut self.buffers);
+                let hook = module.hooks.iter().find(|&&(hook, _)| hook == wanted);
+                write_reply(hook.map_or(Ok(()), |(_, run)| run(&cx)), reply);
+            }
+            Entry::Convert(position) => {
+                (module.conversions[position as usize].run)(input.rest(), reply);
+            }
+            Entry::Describe => write_reply(Result::<_>::Ok(module.describe()), reply),
+        }
+        reply
+    }
+}
+
+fn header(input: &mut Reader<'_>) -> Header {
+    Header::decode(input).expect("the host sends a header")
+}
