@@ -1,0 +1,218 @@
+use std::cmp::Ordering;
+use std::time::Duration;
+use worldkeep_schema::*;
+
+#[derive(Clone, Debug, Codec, Typed, PartialEq, PartialOrd)]
+enum Slot {
+    Empty,
+    Gold(i64),
+    Item { kind: u16, name: String },
+}
+
+#[derive(Clone, Debug, Codec, Typed, Row, PartialEq, PartialOrd)]
+#[row(table = "bag")]
+struct Bag {
+    weight: f32,
+    #[key]
+    owner: u32,
+    label: Option<String>,
+    #[key]
+    number: i16,
+    slots: Vec<Slot>,
+    blob: Vec<u8>,
+    opened: Timestamp,
+    life: Duration,
+    tilt: i8,
+}
+
+fn random_bag(rng: &mut fastrand::Rng) -> Bag {
+    fn text(rng: &mut fastrand::Rng) -> String {
+        let letters = (0..rng.usize(..3)).map(|_| ['\0', '\u{1}', 'é'][rng.usize(..3)]);
+        letters.collect()
+    }
+    let wide = |rng: &mut fastrand::Rng| rng.i64(..) >> rng.u32(..64);
+    let slot = |rng: &mut fastrand::Rng| match rng.u8(..3) {
+        0 => Slot::Empty,
+        1 => Slot::Gold(wide(rng)),
+        _ => Slot::Item {
+            kind: rng.u16(255..257),
+            name: text(rng),
+        },
+    };
+    Bag {
+        weight: [-1.5, -0.0, 0.0, 2.0, f32::INFINITY][rng.usize(..5)],
+        owner: wide(rng) as u32,
+        label: rng.bool().then(|| text(rng)),
+        number: wide(rng) as i16,
+        slots: (0..rng.usize(..3)).map(|_| slot(rng)).collect(),
+        blob: text(rng).into_bytes(),
+        opened: Timestamp(wide(rng)),
+        life: Duration::from_micros(wide(rng) as u64),
+        tilt: rng.i8(..),
+    }
+}
+
+fn layout() -> RowLayout {
+    RowLayout::new(&Bag::columns(), &[1, 3])
+}
+
+fn bag_pairs() -> impl Iterator<Item = (Bag, Bag)> {
+    let mut rng = fastrand::Rng::with_seed(1);
+    (0..20_000).map(move |_| (random_bag(&mut rng), random_bag(&mut rng)))
+}
+
+#[test]
+fn the_encoding_is_as_documented() {
+    assert_eq!(300u32.to_bytes(), [0xac, 0x02]);
+    assert_eq!((-2i32, 2i64, -1i8).to_bytes(), [3, 4, 0xff]);
+    assert_eq!(1.0f32.to_bytes(), [0, 0, 0x80, 0x3f]);
+    assert_eq!(
+        vec![None, Some("é".to_owned())].to_bytes(),
+        [2, 0, 1, 2, 0xc3, 0xa9]
+    );
+    assert_eq!(Slot::Gold(1).to_bytes(), [1, 2]);
+}
+
+#[test]
+fn only_the_shortest_form_in_range_is_read() {
+    assert_eq!(u32::from_bytes(&[0x80, 0x00]), Err(DecodeError::BadInteger));
+    assert_eq!(
+        u16::from_bytes(&65_536u32.to_bytes()),
+        Err(DecodeError::BadInteger)
+    );
+    assert_eq!(u64::from_bytes(&[0xff; 10]), Err(DecodeError::BadInteger));
+    assert_eq!(u64::from_bytes(&u64::MAX.to_bytes()), Ok(u64::MAX));
+    assert_eq!(
+        Vec::<u64>::from_bytes(&u64::MAX.to_bytes()),
+        Err(DecodeError::Truncated)
+    );
+    assert_eq!(String::from_bytes(&[1, 0xff]), Err(DecodeError::BadString));
+}
+
+#[test]
+fn deep_nesting_is_refused_before_it_can_exhaust_the_stack() {
+    let option = Type::Option(Box::new(Type::Bool)).to_bytes()[0];
+    assert_eq!(
+        Type::from_bytes(&vec![option; 1 << 20]),
+        Err(DecodeError::TooDeep)
+    );
+}
+
+#[test]
+fn typed_and_dynamic_readers_agree_on_damaged_rows() {
+    let mut rng = fastrand::Rng::with_seed(2);
+    for (bag, _) in bag_pairs() {
+        let mut bytes = bag.to_bytes();
+        assert_eq!(Bag::from_bytes(&bytes), Ok(bag));
+        let at = rng.usize(..bytes.len());
+        bytes[at] = rng.u8(..);
+        let typed = Bag::from_bytes(&bytes);
+        assert_eq!(layout().check(&bytes).is_ok(), typed.is_ok());
+        if let Ok(bag) = typed {
+            assert_eq!(bag.to_bytes(), bytes, "a value has one encoding");
+            let value = Value::read(&Bag::ty(), &mut Reader::new(&bytes)).unwrap();
+            let mut written = Vec::new();
+            value.write(&Bag::ty(), &mut written).unwrap();
+            assert!(written == bytes || bag.weight.is_nan());
+        }
+    }
+}
+
+#[test]
+fn a_patch_turns_the_old_row_into_the_new() {
+    let layout = layout();
+    for (old, new) in bag_pairs() {
+        assert_eq!(
+            layout.key(&old.to_bytes(), &mut Vec::new()),
+            old.key().to_bytes()
+        );
+        let (old, new) = (old.to_bytes(), new.to_bytes());
+        let (mut patch, mut patched) = (Vec::new(), Vec::new());
+        let mask = layout.write_patch(&old, &new, &mut patch);
+        assert_eq!(mask, layout.changed(&old, &new));
+        assert_eq!(
+            layout.apply_patch(&old, &mut Reader::new(&patch), &mut patched),
+            Ok(mask)
+        );
+        assert_eq!(patched, new);
+    }
+    let beyond_the_last_column = layout.read_mask(&mut Reader::new(&[0, 2]));
+    assert_eq!(beyond_the_last_column, Err(DecodeError::UnknownColumn));
+}
+
+#[test]
+fn sort_keys_order_as_values_do() {
+    let layout = layout();
+    let order = |left: &Bag, right: &Bag, columns: &[u16]| -> Option<Ordering> {
+        let (mut left_key, mut right_key) = (Vec::new(), Vec::new());
+        layout.write_ordered(&left.to_bytes(), columns, &mut left_key);
+        layout.write_ordered(&right.to_bytes(), columns, &mut right_key);
+        Some(left_key.cmp(&right_key))
+    };
+    for (a, b) in bag_pairs() {
+        assert_eq!(
+            order(&a, &b, &[0, 1]),
+            (a.weight, a.owner).partial_cmp(&(b.weight, b.owner))
+        );
+        assert_eq!(
+            order(&a, &b, &[2, 3]),
+            (&a.label, a.number).partial_cmp(&(&b.label, b.number))
+        );
+        assert_eq!(
+            order(&a, &b, &[4, 8]),
+            (&a.slots, a.tilt).partial_cmp(&(&b.slots, b.tilt))
+        );
+        assert_eq!(
+            order(&a, &b, &[5, 6]),
+            (&a.blob, a.opened).partial_cmp(&(&b.blob, b.opened))
+        );
+        assert_eq!(order(&a, &b, &[7]), a.life.partial_cmp(&b.life));
+    }
+}
+
+#[cfg(feature = "json")]
+#[test]
+fn json_round_trips_and_names_the_bad_field() {
+    let ty = Bag::ty();
+    for (bag, _) in bag_pairs().take(2_000) {
+        let value = Value::read(&ty, &mut Reader::new(&bag.to_bytes())).unwrap();
+        assert_eq!(Value::from_json(&value.to_json(&ty), &ty), Ok(value));
+    }
+    let json = serde_json::json!({"Item": {"kind": 70_000, "name": ""}});
+    let error = Value::from_json(&json, &Slot::ty()).unwrap_err();
+    assert_eq!(error.0, "in `Item`: in `kind`: expected u16, found 70000");
+}
+
+#[test]
+fn a_bad_schema_is_refused_by_name() {
+    let error_of = |spoil: fn(&mut TableDef)| {
+        let mut table = TableDef {
+            id: TableId(0),
+            name: Bag::TABLE.into(),
+            kind: TableKind::Rows,
+            columns: Bag::columns(),
+            key: vec![1, 3],
+            indexes: Vec::new(),
+            visibility: Visibility::Public,
+        };
+        spoil(&mut table);
+        let schema = Schema {
+            tables: vec![table],
+            calls: Vec::new(),
+        };
+        schema
+            .validate()
+            .err()
+            .map(|error| error.0)
+            .unwrap_or_default()
+    };
+    assert_eq!(error_of(|_| {}), "");
+    assert!(error_of(|table| table.key = vec![0]).contains("`weight`: only an ordered index"));
+    assert!(error_of(|table| table.key = vec![99]).contains("no column number 99"));
+    assert!(error_of(|table| table.key.clear()).contains("at least one column"));
+    assert!(
+        error_of(|table| table.columns[0].name = "owner".into()).contains("`owner` appears twice")
+    );
+    assert!(error_of(|table| table.name = "a;b".into()).contains("\"a;b\""));
+    assert!(error_of(|table| table.columns[4].ty = Vec::<()>::ty()).contains("must hold data"));
+}
