@@ -1,0 +1,319 @@
+//! The values that a column may take, and the filters that a table's domains make together.
+
+use crate::scalar::{integer_limits, is_float, present_type};
+use crate::{Comparison, Filter, Key, Path, Scalar, Table, Test};
+use smallvec::{SmallVec, smallvec};
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use std::ops::RangeBounds;
+use worldkeep_schema::{ColumnMask, Type};
+
+/// The most cells of a window that only a hash index can find.
+const HASHED_CELLS_MAX: i128 = 1024;
+/// An ordered index can find any box, but neighbours share cells and a move keeps most of them.
+const ORDERED_CELLS_MAX: i128 = 121;
+
+type Values = SmallVec<[Scalar; 3]>;
+
+pub(super) struct Domain {
+    /// If set, no other value is admitted. Sorted and distinct.
+    listed: Option<Values>,
+    low: Bound<Scalar>,
+    high: Bound<Scalar>,
+    /// Sorted and distinct.
+    excluded: Vec<Scalar>,
+}
+
+impl Domain {
+    pub fn everything() -> Domain {
+        Domain {
+            listed: None,
+            low: Unbounded,
+            high: Unbounded,
+            excluded: Vec::new(),
+        }
+    }
+
+    pub fn admits(&self, value: &Scalar) -> bool {
+        (self.listed.as_ref()).is_none_or(|listed| listed.binary_search(value).is_ok())
+            && (self.low.as_ref(), self.high.as_ref()).contains(value)
+            && self.excluded.binary_search(value).is_err()
+    }
+
+    pub fn compare(&mut self, comparison: Comparison, value: Scalar) {
+        match comparison {
+            _ if value.is_null() => self.keep_only(Values::new()),
+            Comparison::Equal => self.keep_only(smallvec![value]),
+            Comparison::NotEqual => self.outside(&[value]),
+            Comparison::Less => self.lower(Excluded(value)),
+            Comparison::LessOrEqual => self.lower(Included(value)),
+            Comparison::Greater => self.raise(Excluded(value)),
+            Comparison::GreaterOrEqual => self.raise(Included(value)),
+        }
+    }
+
+    pub fn null(&mut self) {
+        self.keep_only(smallvec![Scalar::Null]);
+    }
+
+    pub fn not_null(&mut self) {
+        self.raise(Excluded(Scalar::Null));
+    }
+
+    pub fn inside(&mut self, values: &[Scalar]) {
+        self.keep_only(values.iter().filter(|v| !v.is_null()).cloned().collect());
+    }
+
+    /// As in SQL, nothing is known to be outside a set with a NULL, and even NULL is outside none.
+    pub fn outside(&mut self, values: &[Scalar]) {
+        if values.iter().any(Scalar::is_null) {
+            self.keep_only(Values::new());
+        } else if !values.is_empty() {
+            self.not_null();
+            self.excluded.extend_from_slice(values);
+            self.excluded.sort_unstable();
+            self.excluded.dedup();
+        }
+    }
+
+    fn keep_only(&mut self, mut values: Values) {
+        values.sort_unstable();
+        values.dedup();
+        values.retain(|value| self.admits(value));
+        self.listed = Some(values);
+    }
+
+    fn raise(&mut self, low: Bound<Scalar>) {
+        if bound_value(&low).is_some_and(|value| (self.low.as_ref(), Unbounded).contains(value)) {
+            self.low = low;
+        }
+    }
+
+    fn lower(&mut self, high: Bound<Scalar>) {
+        self.not_null();
+        if bound_value(&high).is_some_and(|value| (Unbounded, self.high.as_ref()).contains(value)) {
+            self.high = high;
+        }
+    }
+
+    /// Brings the domain to its normal form for a column of type `ty`.
+    fn settle(&mut self, ty: &Type) {
+        if let Some(listed) = self.listed.take() {
+            return self.keep_only(listed);
+        }
+        let optional = matches!(ty, Type::Option(_));
+        if let Some((least, greatest)) = integer_limits(present_type(ty))
+            && self.low != Unbounded
+        {
+            let low = least_integer(&self.low).max(least);
+            let high = greatest_integer(&self.high).min(greatest);
+            if low >= high {
+                let only = (low == high).then_some(Scalar::Integer(low));
+                return self.keep_only(only.into_iter().collect());
+            }
+            let bound = |value, limit| (value != limit).then_some(Included(Scalar::Integer(value)));
+            self.low = bound(low, least).unwrap_or(Excluded(Scalar::Null));
+            self.high = bound(high, greatest).unwrap_or(Unbounded);
+        }
+        if !optional && self.low == Excluded(Scalar::Null) {
+            self.low = Unbounded;
+        }
+    }
+
+    /// The ends of a settled range of integers.
+    fn window(&self, ty: &Type) -> Option<(i128, i128)> {
+        let (least, greatest) = integer_limits(present_type(ty))?;
+        let ranged = self.low != Unbounded || self.high != Unbounded;
+        (self.listed.is_none() && ranged).then(|| {
+            let high = greatest_integer(&self.high).min(greatest);
+            (least_integer(&self.low).max(least), high)
+        })
+    }
+}
+
+fn bound_value(bound: &Bound<Scalar>) -> Option<&Scalar> {
+    match bound {
+        Included(value) | Excluded(value) => Some(value),
+        Unbounded => None,
+    }
+}
+
+/// A number's floor and ceiling, which saturate. NaN is above every integer.
+fn round(number: &Scalar) -> (i128, i128) {
+    match *number {
+        Scalar::Integer(integer) => (integer, integer),
+        Scalar::Float(float) if float.is_nan() => (i128::MAX, i128::MAX),
+        Scalar::Float(float) => (float.floor() as i128, float.ceil() as i128),
+        _ => (i128::MIN, i128::MIN),
+    }
+}
+
+fn least_integer(low: &Bound<Scalar>) -> i128 {
+    match low {
+        Included(value) => round(value).1,
+        Excluded(value) => round(value).0.saturating_add(1),
+        Unbounded => i128::MIN,
+    }
+}
+
+fn greatest_integer(high: &Bound<Scalar>) -> i128 {
+    match high {
+        Included(value) => round(value).0,
+        Excluded(value) => round(value).1.saturating_sub(1),
+        Unbounded => i128::MAX,
+    }
+}
+
+/// The constrained columns of one table, ascending.
+pub(super) struct Domains<'t> {
+    pub table: &'t Table,
+    pub columns: Vec<(usize, Domain)>,
+}
+
+impl Domains<'_> {
+    #[must_use]
+    pub fn settled(mut self) -> Self {
+        for (column, domain) in &mut self.columns {
+            domain.settle(self.table.column_type(*column));
+        }
+        self.list_windows();
+        self
+    }
+
+    /// How many filters these make at most, and roughly the bytes of the largest.
+    pub fn measure(&self, tests: &[Test]) -> (usize, usize) {
+        let (mut count, mut bytes) = (1usize, size_of::<Filter>() + size_of_val(tests));
+        for (_, domain) in &self.columns {
+            if let Some(listed) = &domain.listed {
+                count = count.saturating_mul(listed.len());
+                bytes += listed.iter().map(Scalar::bytes).max().unwrap_or(0);
+            } else {
+                let bounds = [&domain.low, &domain.high]
+                    .into_iter()
+                    .filter_map(bound_value);
+                bytes += bounds
+                    .chain(&domain.excluded)
+                    .map(Scalar::bytes)
+                    .sum::<usize>();
+            }
+        }
+        (count, bytes)
+    }
+
+    /// One filter for each combination of listed values. Each also has `tests`.
+    pub fn into_filters(self, tests: &[Test]) -> Vec<Filter> {
+        let mut filters = vec![Filter {
+            table: self.table.id(),
+            equal: ColumnMask(0),
+            key: Key::new(),
+            tests: tests.into(),
+        }];
+        let mut scratch = Vec::new();
+        for (column, domain) in self.columns {
+            let ty = self.table.column_type(column);
+            match domain.listed {
+                Some(values) => filters = with_each(&filters, (column, ty), &values, &mut scratch),
+                None => {
+                    let tests = range_tests(column, domain);
+                    filters
+                        .iter_mut()
+                        .for_each(|filter| add_tests(filter, &tests));
+                }
+            }
+        }
+        filters
+    }
+
+    /// Turns narrow ranges of integers into lists, if that lets an index find them as cells.
+    fn list_windows(&mut self) {
+        let listed = self.columns.iter().filter(|(_, d)| d.listed.is_some());
+        let listed = ColumnMask(listed.fold(0, |mask, (column, _)| mask | 1 << column));
+        if self.table.is_identified_by(listed) {
+            return;
+        }
+        let paths = self.table.paths().iter();
+        let usable = paths.filter(|path| self.is_worth_listing(path, listed));
+        let Some(path) = usable.max_by_key(|path| path.columns.len()) else {
+            return;
+        };
+        for (column, domain) in &mut self.columns {
+            let window = domain.window(self.table.column_type(*column));
+            if let Some((low, high)) = window.filter(|_| path.mask.contains(*column)) {
+                domain.keep_only((low..=high).map(Scalar::Integer).collect());
+            }
+        }
+    }
+
+    fn is_worth_listing(&self, path: &Path, listed: ColumnMask) -> bool {
+        let (mut cells, mut windows): (i128, SmallVec<[usize; 4]>) = (1, SmallVec::new());
+        for column in path.columns.iter().map(|&column| usize::from(column)) {
+            let Some((_, domain)) = self.columns.iter().find(|(at, _)| *at == column) else {
+                return false;
+            };
+            let width = match (
+                &domain.listed,
+                domain.window(self.table.column_type(column)),
+            ) {
+                (Some(values), _) => values.len() as i128,
+                (_, Some((low, high))) => {
+                    windows.push(column);
+                    high - low + 1
+                }
+                _ => return false,
+            };
+            cells = cells.saturating_mul(width);
+        }
+        let ranges_over = |other: &Path, column: usize| {
+            let next = other.columns.get(other.known_prefix(listed));
+            other.ordered && next.is_some_and(|&next| usize::from(next) == column)
+        };
+        match windows[..] {
+            [] => false,
+            [only] if self.table.paths().iter().any(|p| ranges_over(p, only)) => false,
+            _ if path.ordered => cells <= ORDERED_CELLS_MAX,
+            _ => cells <= HASHED_CELLS_MAX,
+        }
+    }
+}
+
+/// Each filter with each value in turn, leaving out the values that the column cannot hold.
+fn with_each(
+    filters: &[Filter],
+    (column, ty): (usize, &Type),
+    values: &[Scalar],
+    encoded: &mut Vec<u8>,
+) -> Vec<Filter> {
+    let mut narrowed = Vec::with_capacity(filters.len() * values.len());
+    for value in values {
+        let first = narrowed.len();
+        encoded.clear();
+        if is_float(present_type(ty)) && !value.is_null() {
+            // Equal floats can differ in their bytes.
+            let (low, high) = (Included(value.clone()), Included(value.clone()));
+            let test = [Test::Within { column, low, high }];
+            narrowed.extend_from_slice(filters);
+            (narrowed[first..].iter_mut()).for_each(|filter| add_tests(filter, &test));
+        } else if value.write(ty, encoded) {
+            narrowed.extend_from_slice(filters);
+            for filter in &mut narrowed[first..] {
+                filter.equal.0 |= 1 << column;
+                filter.key.extend_from_slice(encoded);
+            }
+        }
+    }
+    narrowed
+}
+
+fn range_tests(column: usize, domain: Domain) -> Vec<Test> {
+    let (low, high, values) = (domain.low, domain.high, domain.excluded);
+    let ranged = low != Unbounded || high != Unbounded;
+    let within = ranged.then_some(Test::Within { column, low, high });
+    let none_of = (!values.is_empty()).then(|| Test::NoneOf {
+        column,
+        values: values.into(),
+    });
+    within.into_iter().chain(none_of).collect()
+}
+
+fn add_tests(filter: &mut Filter, tests: &[Test]) {
+    filter.tests = [&filter.tests[..], tests].concat().into();
+}

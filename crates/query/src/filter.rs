@@ -1,0 +1,196 @@
+//! Conditions on rows in which every value is a constant.
+//!
+//! They are kept in one normal form, so that two viewers who want the same rows get equal values.
+
+use crate::{Comparison, Scalar, Table};
+use smallvec::SmallVec;
+use std::ops::{Bound, RangeBounds};
+use worldkeep_schema::{ColumnMask, TableId};
+
+/// The encoded values of some columns, in the table's order.
+pub type Key = SmallVec<[u8; 16]>;
+
+/// The rows of one table that pass a filter and have a partner through each link.
+#[derive(Clone, Debug, Eq, Hash, PartialEq)]
+pub struct Selection {
+    pub filter: Filter,
+    pub links: Box<[Link]>,
+}
+
+/// An equality join to rows that pass a filter of their own.
+#[derive(Clone, Debug, Eq, Hash, PartialEq)]
+pub struct Link {
+    /// The selected table's columns, each with the partner's column that must equal it.
+    pub on: Box<[(usize, usize)]>,
+    pub filter: Filter,
+}
+
+#[derive(Clone, Debug, Eq, Hash, PartialEq)]
+pub struct Filter {
+    pub table: TableId,
+    /// These columns must hold `key`.
+    pub equal: ColumnMask,
+    pub key: Key,
+    pub tests: Box<[Test]>,
+}
+
+#[derive(Clone, Debug, Eq, Hash, PartialEq)]
+pub enum Test {
+    Within {
+        column: usize,
+        low: Bound<Scalar>,
+        high: Bound<Scalar>,
+    },
+    /// `values` are sorted.
+    NoneOf {
+        column: usize,
+        values: Box<[Scalar]>,
+    },
+    Columns {
+        left: usize,
+        comparison: Comparison,
+        right: usize,
+    },
+}
+
+impl Test {
+    #[inline]
+    fn passes(&self, table: &Table, row: &[u8]) -> bool {
+        match self {
+            Test::Within { column, low, high } => {
+                (low.as_ref(), high.as_ref()).contains(&table.value(row, *column))
+            }
+            Test::NoneOf { column, values } => {
+                values.binary_search(&table.value(row, *column)).is_err()
+            }
+            Test::Columns {
+                left,
+                comparison,
+                right,
+            } => comparison.holds(&table.value(row, *left), &table.value(row, *right)),
+        }
+    }
+
+    fn bytes(&self) -> usize {
+        let bound = |bound: &Bound<Scalar>| match bound {
+            Bound::Included(value) | Bound::Excluded(value) => value.bytes(),
+            Bound::Unbounded => 0,
+        };
+        size_of::<Test>()
+            + match self {
+                Test::Within { low, high, .. } => bound(low) + bound(high),
+                Test::NoneOf { values, .. } => values.iter().map(Scalar::bytes).sum(),
+                Test::Columns { .. } => 0,
+            }
+    }
+
+    fn columns(&self) -> u128 {
+        match *self {
+            Test::Within { column, .. } | Test::NoneOf { column, .. } => 1 << column,
+            Test::Columns { left, right, .. } => 1 << left | 1 << right,
+        }
+    }
+}
+
+impl Filter {
+    #[inline]
+    pub fn matches(&self, table: &Table, row: &[u8]) -> bool {
+        self.matches_key(table, row) && self.passes_tests(table, row)
+    }
+
+    #[inline]
+    pub fn matches_key(&self, table: &Table, row: &[u8]) -> bool {
+        // No value's encoding is a prefix of another's, so the key needs no splitting.
+        let mut values = table.values(row, self.equal);
+        (values.try_fold(&self.key[..], |key, value| key.strip_prefix(value))).is_some()
+    }
+
+    #[inline]
+    pub fn passes_tests(&self, table: &Table, row: &[u8]) -> bool {
+        self.tests.iter().all(|test| test.passes(table, row))
+    }
+
+    /// Every column that decides whether a row matches.
+    pub fn columns(&self) -> ColumnMask {
+        let tested = self.tests.iter().map(Test::columns);
+        ColumnMask(tested.fold(self.equal.0, |all, columns| all | columns))
+    }
+
+    /// The columns that must lie in a range, ascending, with their bounds.
+    pub fn ranges(&self) -> impl Iterator<Item = (usize, &Bound<Scalar>, &Bound<Scalar>)> {
+        self.tests.iter().filter_map(|test| match test {
+            Test::Within { column, low, high } => Some((*column, low, high)),
+            _ => None,
+        })
+    }
+
+    /// The encoded value that `column` must hold.
+    pub fn value_of(&self, table: &Table, column: usize) -> Option<&[u8]> {
+        let mut values = table.split_key(&self.key, self.equal);
+        values.find_map(|(at, value)| (at == column).then_some(value))
+    }
+
+    /// Whether `other` has no condition that this filter lacks.
+    fn implies(&self, other: &Filter, table: &Table) -> bool {
+        let mut values = table.split_key(&other.key, other.equal);
+        other.equal.0 & !self.equal.0 == 0
+            && values.all(|(column, value)| self.value_of(table, column) == Some(value))
+            && other.tests.iter().all(|test| self.tests.contains(test))
+    }
+
+    /// The rows of `table` that join with `row` of `from`. Each pair is a column of `from` and one
+    /// of `table`. `None` if no row can, as when the join's value is NULL.
+    pub fn joining(
+        table: &Table,
+        (from, row): (&Table, &[u8]),
+        on: impl Iterator<Item = (usize, usize)>,
+    ) -> Option<Filter> {
+        let mut on: SmallVec<[_; 4]> = on.collect();
+        on.sort_unstable_by_key(|&(_, column)| column);
+        let (mut equal, mut key) = (0, Vec::new());
+        for (from_column, column) in on {
+            let value = from.value(row, from_column);
+            if value.is_null() || !value.write(table.column_type(column), &mut key) {
+                return None;
+            }
+            equal |= 1 << column;
+        }
+        Some(Filter {
+            table: table.id(),
+            equal: ColumnMask(equal),
+            key: Key::from_slice(&key),
+            tests: Box::default(),
+        })
+    }
+}
+
+impl Selection {
+    /// The selected table's filter, then each link's.
+    pub fn filters(&self) -> impl Iterator<Item = &Filter> {
+        std::iter::once(&self.filter).chain(self.links.iter().map(|link| &link.filter))
+    }
+
+    /// Roughly the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        let tests = |filter: &Filter| filter.tests.iter().map(Test::bytes).sum::<usize>();
+        (self
+            .filters()
+            .map(|f| size_of::<Link>() + f.key.len() + tests(f)))
+        .sum()
+    }
+
+    /// Whether every row of this selection is plainly one of `other`'s. Both are of `table`.
+    pub(crate) fn is_within(&self, other: &Selection, table: &Table) -> bool {
+        self.filter.implies(&other.filter, table)
+            && other.links.iter().all(|link| self.links.contains(link))
+    }
+}
+
+impl From<Filter> for Selection {
+    fn from(filter: Filter) -> Self {
+        Selection {
+            filter,
+            links: Box::default(),
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! Resolves conditions, pushing every `NOT` down to the comparisons.
+
+use super::{Resolver, Scope};
+use crate::error::{Result, invalid, unsupported};
+use crate::tree::{Atom, Condition, Kind, Predicate, Set, Term};
+use crate::{Comparison, Scalar};
+use sqlparser::ast::{self, BinaryOperator, Expr, InTarget, SelectItem, UnaryOperator};
+use worldkeep_schema::Type;
+
+fn atom(subject: Term, condition: Condition) -> Predicate {
+    Predicate::Atom(Atom { subject, condition })
+}
+
+fn one() -> Term {
+    Term::constant(Scalar::Integer(1))
+}
+
+fn combine(all: bool, parts: Vec<Predicate>) -> Predicate {
+    match all {
+        true => Predicate::All(parts),
+        false => Predicate::Any(parts),
+    }
+}
+
+fn comparison_of(operator: &BinaryOperator) -> Option<Comparison> {
+    Some(match operator {
+        BinaryOperator::Eq => Comparison::Equal,
+        BinaryOperator::NotEq => Comparison::NotEqual,
+        BinaryOperator::Lt => Comparison::Less,
+        BinaryOperator::LtEq => Comparison::LessOrEqual,
+        BinaryOperator::Gt => Comparison::Greater,
+        BinaryOperator::GtEq => Comparison::GreaterOrEqual,
+        _ => return None,
+    })
+}
+
+/// The operands of `a OP b OP c`, without recursing: the parser nests them as deep as they are many.
+fn chain<'e>(mut expression: &'e Expr, operator: &BinaryOperator) -> Vec<&'e Expr> {
+    let mut operands = Vec::new();
+    while let Expr::BinaryOp { left, op, right } = expression
+        && op == operator
+    {
+        operands.push(&**right);
+        expression = left;
+    }
+    operands.push(expression);
+    operands.reverse();
+    operands
+}
+
+impl<'c> Resolver<'c> {
+    /// What holds when `expression` is true, or when it is false if `negate` is set.
+    pub(super) fn predicate(
+        &mut self,
+        expression: &Expr,
+        negate: bool,
+        scope: &Scope<'c>,
+    ) -> Result<Predicate> {
+        match expression {
+            Expr::Nested(inner) => self.predicate(inner, negate, scope),
+            Expr::UnaryOp {
+                op: UnaryOperator::Not,
+                expr,
+            } => self.predicate(expr, !negate, scope),
+            Expr::BinaryOp {
+                op: op @ (BinaryOperator::And | BinaryOperator::Or),
+                ..
+            } => {
+                let operands = chain(expression, op).into_iter();
+                let parts = operands.map(|operand| self.predicate(operand, negate, scope));
+                let all = (*op == BinaryOperator::And) != negate;
+                Ok(combine(all, parts.collect::<Result<_>>()?))
+            }
+            Expr::BinaryOp { left, op, right } if let Some(comparison) = comparison_of(op) => {
+                self.compare(left, (comparison, negate), right, scope)
+            }
+            Expr::Between {
+                expr,
+                negated,
+                low,
+                high,
+            } => {
+                let negate = negate != *negated;
+                let above = self.compare(expr, (Comparison::GreaterOrEqual, negate), low, scope)?;
+                let below = self.compare(expr, (Comparison::LessOrEqual, negate), high, scope)?;
+                Ok(combine(!negate, vec![above, below]))
+            }
+            Expr::IsNull(subject) | Expr::IsNotNull(subject) => {
+                let negated = negate != matches!(expression, Expr::IsNotNull(_));
+                let kind = scope.kind([&**subject])?.unwrap_or(Kind::Any);
+                let subject = self.term(subject, &kind, scope)?;
+                Ok(atom(subject, Condition::Null { negated }))
+            }
+            Expr::In {
+                expr,
+                target: InTarget::List(items),
+                negated,
+                ..
+            } => self.in_list(expr, items, negate != *negated, scope),
+            Expr::In {
+                expr,
+                target: InTarget::Subquery(query),
+                negated,
+                ..
+            } => self.in_subquery(expr, query, negate != *negated, scope),
+            Expr::Exists { subquery, negated } => {
+                let set =
+                    Set::Subquery(self.subquery(subquery, scope.author, |_, _, _| Ok(one()))?);
+                let negated = negate != *negated;
+                Ok(atom(one(), Condition::In { set, negated }))
+            }
+            flag => {
+                let flag = self.term(flag, &Kind::Typed(Type::Bool), scope)?;
+                let wanted = Term::constant(Scalar::Integer((!negate).into()));
+                Ok(atom(flag, Condition::Compare(Comparison::Equal, wanted)))
+            }
+        }
+    }
+
+    fn compare(
+        &mut self,
+        left: &Expr,
+        (comparison, negate): (Comparison, bool),
+        right: &Expr,
+        scope: &Scope<'c>,
+    ) -> Result<Predicate> {
+        let kind = scope.kind([left, right])?.unwrap_or(Kind::Number);
+        let comparison = if negate {
+            comparison.negated()
+        } else {
+            comparison
+        };
+        let (left, right) = (
+            self.term(left, &kind, scope)?,
+            self.term(right, &kind, scope)?,
+        );
+        Ok(atom(left, Condition::Compare(comparison, right)))
+    }
+
+    /// Items that mention a column become comparisons of their own.
+    fn in_list(
+        &mut self,
+        subject: &Expr,
+        items: &[Expr],
+        negated: bool,
+        scope: &Scope<'c>,
+    ) -> Result<Predicate> {
+        let kind = (scope.kind(std::iter::once(subject).chain(items))?).unwrap_or(Kind::Number);
+        let subject = self.term(subject, &kind, scope)?;
+        let comparison = if negated {
+            Comparison::NotEqual
+        } else {
+            Comparison::Equal
+        };
+        let (mut parts, mut constants) = (Vec::new(), Vec::new());
+        for item in items {
+            match self.list_item(item, &kind, scope)? {
+                item if item.sources() == 0 => constants.push(item),
+                item => parts.push(atom(subject.clone(), Condition::Compare(comparison, item))),
+            }
+        }
+        if !constants.is_empty() {
+            let set = Set::List(constants.into());
+            parts.push(atom(subject, Condition::In { set, negated }));
+        }
+        Ok(combine(negated, parts))
+    }
+
+    fn in_subquery(
+        &mut self,
+        subject: &Expr,
+        query: &ast::Query,
+        negated: bool,
+        scope: &Scope<'c>,
+    ) -> Result<Predicate> {
+        let mut kind = Kind::Number;
+        let subquery = self.subquery(query, scope.author, |resolver, items, inner| {
+            let [item] = items else {
+                return Err(invalid("a subquery after IN must return one column"));
+            };
+            let SelectItem::UnnamedExpr(output) = item else {
+                return Err(unsupported("a subquery after IN must name its column"));
+            };
+            kind = inner.kind([output])?.unwrap_or(Kind::Number);
+            resolver.term(output, &kind, inner)
+        })?;
+        let set = Set::Subquery(subquery);
+        let subject = self.term(subject, &kind, scope)?;
+        Ok(atom(subject, Condition::In { set, negated }))
+    }
+}

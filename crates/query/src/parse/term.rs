@@ -1,0 +1,181 @@
+//! Resolves values, and checks their types before any row is read.
+
+use super::{Author, Resolver, Scope, position_or_push};
+use crate::Scalar;
+use crate::bind::scalar_of;
+use crate::error::{Result, invalid, too_large, unsupported};
+use crate::scalar::{Operator, is_float};
+use crate::tree::{Kind, Parameter, Term};
+use sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
+use std::sync::Arc;
+use worldkeep_schema::{Type, Value};
+
+pub(crate) const VIEWER: &str = "viewer";
+const ARITHMETIC_DEPTH_MAX: usize = 16;
+
+fn operator_of(operator: &BinaryOperator) -> Option<Operator> {
+    Some(match operator {
+        BinaryOperator::Plus => Operator::Add,
+        BinaryOperator::Minus => Operator::Subtract,
+        BinaryOperator::Multiply => Operator::Multiply,
+        BinaryOperator::Divide => Operator::Divide,
+        BinaryOperator::Modulo => Operator::Remainder,
+        _ => return None,
+    })
+}
+
+fn unnested(mut expression: &Expr) -> &Expr {
+    while let Expr::Nested(inner) = expression {
+        expression = inner;
+    }
+    expression
+}
+
+fn literal_of(expression: &Expr) -> Option<&ast::Value> {
+    match unnested(expression) {
+        Expr::Value(literal) => Some(&literal.value),
+        _ => None,
+    }
+}
+
+fn value_of(literal: &ast::Value) -> Result<Value> {
+    let value = match literal {
+        ast::Value::Null => Some(Value::NONE),
+        ast::Value::Boolean(flag) => Some(Value::Bool(*flag)),
+        ast::Value::SingleQuotedString(text) => Some(Value::String(text.clone())),
+        ast::Value::HexStringLiteral(digits) => hex::decode(digits).ok().map(Value::Bytes),
+        ast::Value::Number(digits, _) => (digits.parse().ok().map(Value::Unsigned))
+            .or_else(|| digits.parse().ok().map(Value::Float)),
+        _ => None,
+    };
+    value.ok_or_else(|| invalid(format!("`{literal}` is not a value")))
+}
+
+impl Scope<'_> {
+    /// The kind in which to compare `expressions`. A column decides it; else a literal does.
+    pub(super) fn kind<'e>(
+        &self,
+        expressions: impl IntoIterator<Item = &'e Expr>,
+    ) -> Result<Option<Kind>> {
+        let mut suggested = None;
+        for expression in expressions.into_iter().map(unnested) {
+            if let Some((column, table)) = self.column(expression)? {
+                return Ok(Some(Kind::of(table.column_type(column.position))));
+            }
+            let ty = match literal_of(expression) {
+                Some(ast::Value::Placeholder(name)) if name == VIEWER => {
+                    return Ok(Some(Kind::Typed(Type::Identity)));
+                }
+                Some(ast::Value::Placeholder(_) | ast::Value::Null) => continue,
+                Some(ast::Value::Boolean(_)) => Type::Bool,
+                Some(ast::Value::SingleQuotedString(_)) => Type::String,
+                Some(ast::Value::HexStringLiteral(_)) => Type::Bytes,
+                _ => Type::I64,
+            };
+            suggested.get_or_insert(Kind::of(&ty));
+        }
+        Ok(suggested)
+    }
+}
+
+impl<'c> Resolver<'c> {
+    pub(super) fn term(
+        &mut self,
+        expression: &Expr,
+        kind: &Kind,
+        scope: &Scope<'c>,
+    ) -> Result<Term> {
+        let expression = unnested(expression);
+        if let Some((column, table)) = scope.column(expression)? {
+            let found = Kind::of(table.column_type(column.position));
+            if matches!(&found, Kind::Typed(ty) if ty.contains(&is_float)) {
+                return Err(unsupported(format!(
+                    "`{expression}` has floats inside it, so it cannot be tested"
+                )));
+            }
+            expect(kind, &found, expression)?;
+            return Ok(Term::Column(column));
+        }
+        match expression {
+            Expr::Value(literal) => match &literal.value {
+                ast::Value::Placeholder(name) => self.parameter(name, kind, false, scope),
+                literal => (scalar_of(&value_of(literal)?, kind).map(Term::constant))
+                    .ok_or_else(|| invalid(format!("`{literal}` is not of type {kind}"))),
+            },
+            Expr::BinaryOp { left, op, right } if let Some(operator) = operator_of(op) => {
+                self.arithmetic((Some(left), operator, right), kind, scope)
+            }
+            Expr::UnaryOp {
+                op: UnaryOperator::Minus,
+                expr,
+            } => self.arithmetic((None, Operator::Subtract, expr), kind, scope),
+            Expr::Subquery(_) => Err(unsupported("a subquery must follow IN or EXISTS")),
+            _ => Err(unsupported(
+                "expected a column, a literal, a parameter or arithmetic on them",
+            )),
+        }
+    }
+
+    pub(super) fn list_item(
+        &mut self,
+        item: &Expr,
+        kind: &Kind,
+        scope: &Scope<'c>,
+    ) -> Result<Term> {
+        match literal_of(item) {
+            Some(ast::Value::Placeholder(name)) => self.parameter(name, kind, true, scope),
+            _ => self.term(item, kind, scope),
+        }
+    }
+
+    /// A missing left side is zero.
+    fn arithmetic(
+        &mut self,
+        (left, operator, right): (Option<&Expr>, Operator, &Expr),
+        kind: &Kind,
+        scope: &Scope<'c>,
+    ) -> Result<Term> {
+        expect(kind, &Kind::Number, &"arithmetic")?;
+        self.depth += 1;
+        if self.depth > ARITHMETIC_DEPTH_MAX {
+            return Err(too_large("the arithmetic is nested too deeply"));
+        }
+        let left = match left {
+            Some(left) => self.term(left, &Kind::Number, scope)?,
+            None => Term::constant(Scalar::Integer(0)),
+        };
+        let right = self.term(right, &Kind::Number, scope)?;
+        self.depth -= 1;
+        Ok(Term::Arithmetic(Arc::new((left, operator, right))))
+    }
+
+    fn parameter(&mut self, name: &str, kind: &Kind, spreads: bool, scope: &Scope) -> Result<Term> {
+        if name == VIEWER {
+            expect(kind, &Kind::Typed(Type::Identity), &":viewer")?;
+            return Ok(Term::Viewer);
+        }
+        if scope.author == Author::Rule {
+            return Err(invalid(format!(
+                "a rule's only parameter is `:viewer`, not `:{name}`"
+            )));
+        }
+        let parameter = Parameter {
+            name: name.to_owned(),
+            kind: kind.clone(),
+            spreads,
+        };
+        Ok(Term::Parameter(position_or_push(
+            &mut self.parameters,
+            parameter,
+        )))
+    }
+}
+
+fn expect(wanted: &Kind, found: &Kind, what: &dyn std::fmt::Display) -> Result<()> {
+    match wanted == found {
+        true => Ok(()),
+        false => Err(invalid(format!(
+            "`{what}` is of type {found}, where {wanted} is needed"
+        ))),
+    }
+}

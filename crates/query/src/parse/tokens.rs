@@ -1,0 +1,125 @@
+//! Hands text to `sqlparser`, which sees only the words and signs of the supported subset.
+//!
+//! The parser knows many dialects. Any keyword outside the subset is refused here or turned into
+//! a plain name, so no clause can be parsed and then overlooked, columns may be called `position`
+//! or `value`, and the parser never starts on constructs that make it backtrack.
+
+use crate::error::{Result, invalid, too_large, unsupported};
+use sqlparser::dialect::Dialect;
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
+use worldkeep_schema::limits::QUERY_BYTES_MAX;
+
+const NESTING_MAX: usize = 48;
+
+#[rustfmt::skip]
+const KEYWORDS: &[&str] = &[
+    "AND", "AS", "ASC", "BETWEEN", "BY", "CROSS", "DESC", "DISTINCT", "EXISTS", "FALSE", "FROM",
+    "IN", "INNER", "IS", "JOIN", "LIMIT", "NOT", "NULL", "ON", "OR", "ORDER", "SELECT", "TRUE",
+    "WHERE",
+];
+
+/// Taken for names, these could give a query another meaning, or at best a puzzling error.
+#[rustfmt::skip]
+const REFUSED: &[&str] = &[
+    "ALL", "ANTI", "ASOF", "CASE", "COLLATE", "DELETE", "EXCEPT", "FULL", "GROUP", "HAVING", "ILIKE",
+    "INSERT", "INTERSECT", "LEFT", "LIKE", "NATURAL", "NULLS", "OFFSET", "OUTER", "RIGHT", "SEMI",
+    "UNION", "UPDATE", "USING", "WITH",
+];
+
+#[derive(Debug)]
+struct Plain;
+
+impl Dialect for Plain {
+    fn is_identifier_start(&self, ch: char) -> bool {
+        ch.is_ascii_alphabetic() || ch == '_'
+    }
+
+    fn is_identifier_part(&self, ch: char) -> bool {
+        ch.is_ascii_alphanumeric() || ch == '_'
+    }
+
+    fn supports_in_empty_list(&self) -> bool {
+        true
+    }
+}
+
+/// Parses the whole of `text` with `rule`.
+pub fn parse<T>(
+    text: &str,
+    rule: impl FnOnce(&mut Parser<'static>) -> std::result::Result<T, ParserError>,
+) -> Result<T> {
+    if text.len() > QUERY_BYTES_MAX {
+        let length = text.len();
+        return Err(too_large(format!(
+            "the query has {length} bytes, over the limit of {QUERY_BYTES_MAX}"
+        )));
+    }
+    let mut parser = Parser::new(&Plain)
+        .with_recursion_limit(NESTING_MAX)
+        .with_tokens_with_locations(tokens(text.trim_start_matches('\u{feff}'))?);
+    let parsed = rule(&mut parser).and_then(|parsed| {
+        let _ = parser.consume_token(&Token::SemiColon);
+        match parser.next_token() {
+            end if end.token == Token::EOF => Ok(parsed),
+            other => parser.expected("the end of the query", other),
+        }
+    });
+    parsed.map_err(|error| match error {
+        ParserError::RecursionLimitExceeded => too_large("the query is nested too deeply"),
+        ParserError::ParserError(reason) | ParserError::TokenizerError(reason) => {
+            invalid(format!("syntax error: {reason}"))
+        }
+    })
+}
+
+fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
+    let all = Tokenizer::new(&Plain, text).tokenize_with_location();
+    let mut kept: Vec<TokenWithSpan> = Vec::new();
+    for mut next in all.map_err(|error| invalid(format!("syntax error: {error}")))? {
+        match (kept.last_mut().map(|last| &mut last.token), &mut next.token) {
+            (_, Token::Whitespace(_)) => continue,
+            (Some(last @ Token::Colon), Token::Word(word)) => {
+                *last = Token::Placeholder(word.value.clone());
+                continue;
+            }
+            (Some(Token::Colon), _) => return Err(invalid("`:` must be followed by a name")),
+            (Some(Token::Period), Token::Word(word)) => word.keyword = Keyword::NoKeyword,
+            (_, Token::Word(word)) => screen_word(word)?,
+            (Some(Token::Word(name)), Token::LParen) if name.keyword == Keyword::NoKeyword => {
+                return Err(unsupported(format!(
+                    "functions such as `{name}` are not supported"
+                )));
+            }
+            (_, sign) => screen_sign(sign)?,
+        }
+        kept.push(next);
+    }
+    Ok(kept)
+}
+
+fn screen_word(word: &mut Word) -> Result<()> {
+    let is_in = |list: &[&str]| list.iter().any(|k| k.eq_ignore_ascii_case(&word.value));
+    if word.quote_style.is_none() && is_in(REFUSED) {
+        return Err(unsupported(format!(
+            "{} is not supported (to use it as a name, write \"{word}\")",
+            word.value.to_uppercase()
+        )));
+    }
+    if !is_in(KEYWORDS) {
+        word.keyword = Keyword::NoKeyword;
+    }
+    Ok(())
+}
+
+fn screen_sign(sign: &Token) -> Result<()> {
+    use Token::*;
+    match sign {
+        Number(_, false) | SingleQuotedString(_) | HexStringLiteral(_) => Ok(()),
+        Eq | Neq | Lt | LtEq | Gt | GtEq | Plus | Minus | Mul | Div | Mod => Ok(()),
+        LParen | RParen | Comma | Period | Colon | SemiColon => Ok(()),
+        Placeholder(_) | AtSign => Err(unsupported("parameters are written as `:name`")),
+        _ => Err(unsupported(format!("`{sign}` is not supported"))),
+    }
+}

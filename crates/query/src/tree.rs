@@ -1,0 +1,181 @@
+//! A query after its names and types are resolved, its rules added and its `NOT`s pushed down.
+
+use crate::scalar::{Operator, is_float, present_type};
+use crate::{Comparison, Scalar, SortColumn};
+use std::fmt;
+use worldkeep_schema::{ColumnMask, TableId, Type};
+
+pub(crate) struct Statement {
+    pub body: Body,
+    /// The source whose rows are returned.
+    pub target: usize,
+    pub columns: ColumnMask,
+    pub order: Vec<SortColumn>,
+    pub limit: Option<Term>,
+    /// Each may use only those before it.
+    pub subqueries: Vec<Subquery>,
+    pub parameters: Vec<Parameter>,
+}
+
+/// `FROM`, with every `ON`, `WHERE` and rule in one predicate.
+#[derive(PartialEq)]
+pub(crate) struct Body {
+    pub sources: Vec<TableId>,
+    pub predicate: Predicate,
+}
+
+#[derive(PartialEq)]
+pub(crate) struct Subquery {
+    pub body: Body,
+    pub output: Term,
+}
+
+/// One use of a parameter. A name has an entry for each kind that it is used as.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Parameter {
+    pub name: String,
+    pub kind: Kind,
+    /// Whether it stands in an `IN` list, where a list of values may take its place.
+    pub spreads: bool,
+}
+
+/// Values can be compared if they are of one kind.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Kind {
+    Number,
+    Typed(Type),
+    /// Only tested for NULL.
+    Any,
+}
+
+#[derive(PartialEq)]
+pub(crate) enum Predicate {
+    Atom(Atom),
+    All(Vec<Predicate>),
+    Any(Vec<Predicate>),
+}
+
+/// Without `NOT` above it, an atom that SQL calls unknown counts as false.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Atom {
+    pub subject: Term,
+    pub condition: Condition,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Condition {
+    Compare(Comparison, Term),
+    Null { negated: bool },
+    In { set: Set, negated: bool },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Set {
+    /// These mention no column.
+    List(std::sync::Arc<[Term]>),
+    Subquery(usize),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Term {
+    Constant(Constant),
+    Parameter(usize),
+    Viewer,
+    Column(Column),
+    Arithmetic(std::sync::Arc<(Term, Operator, Term)>),
+}
+
+/// Unlike scalars, the constants `2` and `2.0` differ: they divide differently.
+#[derive(Clone, Debug)]
+pub(crate) struct Constant(pub Scalar);
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) struct Column {
+    pub source: usize,
+    pub position: usize,
+}
+
+impl Kind {
+    pub fn of(ty: &Type) -> Kind {
+        match present_type(ty) {
+            Type::Timestamp | Type::Duration => Kind::Number,
+            number if number.is_integer() || is_float(number) => Kind::Number,
+            other => Kind::Typed(other.clone()),
+        }
+    }
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Kind::Number => f.write_str("number"),
+            Kind::Typed(ty) => ty.fmt(f),
+            Kind::Any => f.write_str("value"),
+        }
+    }
+}
+
+impl PartialEq for Constant {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0 && std::mem::discriminant(&self.0) == std::mem::discriminant(&other.0)
+    }
+}
+
+impl Term {
+    pub fn constant(value: Scalar) -> Term {
+        Term::Constant(Constant(value))
+    }
+
+    pub fn for_each_column(&self, each: &mut impl FnMut(Column)) {
+        match self {
+            Term::Column(column) => each(*column),
+            Term::Arithmetic(parts) => {
+                parts.0.for_each_column(each);
+                parts.2.for_each_column(each);
+            }
+            _ => {}
+        }
+    }
+
+    /// The sources that it mentions, one bit each.
+    pub fn sources(&self) -> u32 {
+        let mut sources = 0;
+        self.for_each_column(&mut |column| sources |= 1 << column.source);
+        sources
+    }
+}
+
+impl Condition {
+    pub fn operand(&self) -> Option<&Term> {
+        match self {
+            Condition::Compare(_, term) => Some(term),
+            _ => None,
+        }
+    }
+}
+
+impl Atom {
+    pub fn terms(&self) -> impl Iterator<Item = &Term> {
+        std::iter::once(&self.subject).chain(self.condition.operand())
+    }
+
+    pub fn sources(&self) -> u32 {
+        self.terms().fold(0, |all, term| all | term.sources())
+    }
+
+    /// This atom as a condition on a column of `source`, if one stands alone on either side.
+    pub fn about(&self, source: usize) -> Option<(usize, Condition)> {
+        match (&self.subject, &self.condition) {
+            (Term::Column(column), condition) if column.source == source => {
+                Some((column.position, condition.clone()))
+            }
+            (other, Condition::Compare(comparison, Term::Column(column)))
+                if column.source == source =>
+            {
+                let mirrored = Condition::Compare(comparison.mirrored(), other.clone());
+                Some((column.position, mirrored))
+            }
+            _ => None,
+        }
+    }
+}
