@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub struct Table {
     def: TableDef,
     layout: RowLayout,
+    key_mask: ColumnMask,
     rows: Slab<SmallBytes>,
     by_key: SlotIndex,
     indexes: Vec<Index>,
@@ -25,6 +26,7 @@ impl Table {
     pub fn new(def: TableDef) -> Self {
         Table {
             layout: def.layout(),
+            key_mask: ColumnMask::of(&def.key),
             rows: Slab::default(),
             by_key: SlotIndex::default(),
             indexes: def.indexes.iter().cloned().map(Index::new).collect(),
@@ -42,6 +44,12 @@ impl Table {
     #[inline]
     pub fn layout(&self) -> &RowLayout {
         &self.layout
+    }
+
+    /// The primary key's columns.
+    #[inline]
+    pub fn key_mask(&self) -> ColumnMask {
+        self.key_mask
     }
 
     #[inline]
@@ -132,6 +140,15 @@ impl Table {
         reader.finish()
     }
 
+    /// At least those indexed columns in which two rows differ.
+    #[inline]
+    pub fn changed_indexed_columns(&self, old: &[u8], new: &[u8]) -> ColumnMask {
+        match self.indexes.is_empty() {
+            true => ColumnMask::default(),
+            false => self.layout.changed(old, new),
+        }
+    }
+
     /// A unique index on one of the `changed` columns in which another row has `row`'s values.
     #[inline]
     pub fn conflict(
@@ -142,11 +159,10 @@ impl Table {
     ) -> Option<&IndexDef> {
         let mut unique = (self.indexes.iter())
             .filter(|index| index.def.unique && index.mask.intersects(changed));
-        let key = ColumnMask::of(&self.def.key);
         let clash = unique.find(|index| {
             index.write_key(&self.layout, row, scratch);
             let mut holders = index.find(self.indexed(), scratch);
-            holders.any(|other| self.layout.changed(row, other).intersects(key))
+            holders.any(|other| self.layout.changed(row, other).intersects(self.key_mask))
         });
         clash.map(|index| &index.def)
     }
@@ -162,7 +178,7 @@ impl Table {
         slot
     }
 
-    /// `changed` must hold every column in which the rows differ, and none of the primary key's.
+    /// `changed` must hold every indexed column in which the rows differ. The key stays the same.
     #[inline]
     pub fn replace(&mut self, slot: SlotId, row: &[u8], changed: ColumnMask) {
         self.update_indexes(slot, changed, Index::remove);

@@ -1,0 +1,114 @@
+//! What one record did. It is reused from record to record, so that replay does not allocate.
+
+use crate::Receipt;
+use std::ops::Range;
+use worldkeep_schema::{CallId, ColumnMask, Offset, TableId};
+
+#[derive(Clone, Debug, Default)]
+pub struct Applied {
+    /// Set for a committed call, timer, hook or publish. Other records change no table of the game.
+    pub offset: Option<Offset>,
+    /// The call that a request or a timer named.
+    pub call: Option<CallId>,
+    pub receipt: Option<Receipt>,
+    pub published: Option<Published>,
+    tag: Range<usize>,
+    changes: Vec<StoredChange>,
+    events: Vec<(TableId, Range<usize>)>,
+    pub(crate) bytes: Vec<u8>,
+}
+
+/// What a publish did to the tables. Its `changes` come on top of this, under the new schema.
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
+pub struct Published {
+    /// Tables whose rows were all replaced. These rows are not listed as changes.
+    pub rewritten: Vec<TableId>,
+    pub dropped: Vec<TableId>,
+    pub schema_changed: bool,
+}
+
+/// A transaction's net change to one primary key. The two rows differ.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Change<'a> {
+    pub table: TableId,
+    pub old: Option<&'a [u8]>,
+    pub new: Option<&'a [u8]>,
+    /// The columns that an update changed. Every bit is set for an insert or a delete.
+    pub columns: ColumnMask,
+}
+
+/// The old row and then the new one lie side by side. No row is empty, so an empty one is absent.
+#[derive(Clone, Debug)]
+pub(crate) struct StoredChange {
+    pub(crate) table: TableId,
+    pub(crate) old_start: usize,
+    pub(crate) new_start: usize,
+    pub(crate) end: usize,
+    pub(crate) columns: ColumnMask,
+}
+
+impl Applied {
+    #[inline]
+    pub fn tag(&self) -> &[u8] {
+        &self.bytes[self.tag.clone()]
+    }
+
+    /// The changes to the game's tables, at most one for each key, in the order of first write.
+    #[inline]
+    pub fn changes(&self) -> impl ExactSizeIterator<Item = Change<'_>> + Clone {
+        (0..self.changes.len()).map(|position| self.change(position))
+    }
+
+    #[inline]
+    pub fn change(&self, position: usize) -> Change<'_> {
+        let change = &self.changes[position];
+        let row = |range: Range<usize>| (!range.is_empty()).then(|| &self.bytes[range]);
+        Change {
+            table: change.table,
+            old: row(change.old_start..change.new_start),
+            new: row(change.new_start..change.end),
+            columns: change.columns,
+        }
+    }
+
+    /// In the order in which they were emitted.
+    #[inline]
+    pub fn events(&self) -> impl ExactSizeIterator<Item = (TableId, &[u8])> + Clone {
+        self.events
+            .iter()
+            .map(|(table, row)| (*table, &self.bytes[row.clone()]))
+    }
+
+    #[inline]
+    pub(crate) fn clear(&mut self) {
+        if self.published.take().is_some() {
+            // A migration may have left the buffers very large.
+            *self = Applied::default();
+        }
+        (self.offset, self.call, self.receipt, self.tag) = (None, None, None, 0..0);
+        self.changes.clear();
+        self.events.clear();
+        self.bytes.clear();
+    }
+
+    #[inline]
+    pub(crate) fn push_change(&mut self, change: StoredChange) {
+        self.changes.push(change);
+    }
+
+    pub(crate) fn push_event(&mut self, table: TableId, row: &[u8]) {
+        let row = self.keep(row);
+        self.events.push((table, row));
+    }
+
+    #[inline]
+    pub(crate) fn set_tag(&mut self, tag: &[u8]) {
+        self.tag = self.keep(tag);
+    }
+
+    #[inline]
+    fn keep(&mut self, bytes: &[u8]) -> Range<usize> {
+        self.bytes.extend_from_slice(bytes);
+        self.bytes.len() - bytes.len()..self.bytes.len()
+    }
+}

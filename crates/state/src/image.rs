@@ -1,0 +1,266 @@
+//! Images: a whole world as a sequence of chunks, for checkpoints, catch-up and backups.
+//!
+//! An image is exactly the world as it was at [`World::begin_image`], however many records are
+//! applied between its slices. Several may be open at once.
+
+use crate::transaction::load_row;
+use crate::world::Position;
+use crate::{Module, PIECE_BYTES_MAX, Stream, World};
+use bytes::Bytes;
+use std::collections::VecDeque;
+use worldkeep_schema::{Codec, DecodeError, Reader, Schema, TableId};
+use worldkeep_store::{CaptureId, Table};
+
+/// Covers the records too: a world is always replayed on top of an image of the same version.
+const FORMAT_VERSION: u32 = 1;
+
+const HEADER: u8 = 1;
+const PIECE: u8 = 2;
+const MODULE: u8 = 3;
+const STAGED_MODULE: u8 = 4;
+const ROWS: u8 = 5;
+const STREAMS: u8 = 6;
+const END: u8 = 7;
+
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct ImageId(u64);
+
+#[derive(Debug, Default)]
+pub(crate) struct Images {
+    begun: u64,
+    open: Vec<Image>,
+}
+
+#[derive(Debug)]
+struct Image {
+    id: ImageId,
+    /// Chunks that go out next, as their kind and their content.
+    ready: VecDeque<(u8, Bytes)>,
+    /// The tables not read to their end yet, the current one last.
+    tables: Vec<TableId>,
+    streams_left: bool,
+    checksum: u64,
+}
+
+impl ImageId {
+    fn capture(self) -> CaptureId {
+        CaptureId(self.0)
+    }
+}
+
+impl Images {
+    pub(crate) fn ids(&self) -> impl Iterator<Item = ImageId> {
+        self.open.iter().map(|image| image.id)
+    }
+
+    /// Reads all that open images still need of a table that a migration is removing.
+    pub(crate) fn rescue(&mut self, table: &mut Table) {
+        let id = table.def().id;
+        for image in &mut self.open {
+            let mut more = image.tables.contains(&id);
+            while more {
+                let mut content = id.to_bytes();
+                more = table.read_capture(image.id.capture(), PIECE_BYTES_MAX, &mut content);
+                image.ready.push_back((ROWS, content.into()));
+            }
+            image.tables.retain(|&each| each != id);
+        }
+    }
+}
+
+impl World {
+    /// Takes no pass over the rows. The image must be read to its end or cancelled.
+    pub fn begin_image(&mut self) -> ImageId {
+        self.images.begun += 1;
+        let id = ImageId(self.images.begun);
+        let mut header = (FORMAT_VERSION, self.position).to_bytes();
+        self.schema().encode(&mut header);
+        let mut ready = VecDeque::from([(HEADER, header.into())]);
+        for (kind, module) in [(MODULE, &self.module), (STAGED_MODULE, &self.staged.module)] {
+            let Some(bytes) = module.as_ref().map(Module::bytes) else {
+                continue;
+            };
+            ready.extend(
+                bytes
+                    .chunks(PIECE_BYTES_MAX)
+                    .map(|piece| (PIECE, bytes.slice_ref(piece))),
+            );
+            ready.push_back((kind, Bytes::new()));
+        }
+        ready.extend(
+            self.staged
+                .pieces
+                .iter()
+                .map(|piece| (PIECE, piece.clone())),
+        );
+        let mut tables = Vec::new();
+        for table in self.store.tables_mut().filter(|table| !table.is_empty()) {
+            table.begin_capture(id.capture());
+            tables.push(table.def().id);
+        }
+        self.streams.slab.begin_capture(id.capture());
+        let checksum = self.checksum();
+        self.images.open.push(Image {
+            id,
+            ready,
+            tables,
+            streams_left: true,
+            checksum,
+        });
+        id
+    }
+
+    /// The image's next chunk, or `None` after the last. Rows and streams come in chunks of about
+    /// `bytes_max`; a module comes in chunks of [`PIECE_BYTES_MAX`].
+    pub fn image_slice(&mut self, id: ImageId, bytes_max: usize) -> Option<Bytes> {
+        let image = self.images.open.iter_mut().find(|image| image.id == id)?;
+        let mut chunk = Vec::new();
+        if let Some((kind, content)) = image.ready.pop_front() {
+            chunk = [&[kind], &content[..]].concat();
+        } else if let Some(&table) = image.tables.last() {
+            (ROWS, table).encode(&mut chunk);
+            let table = self
+                .store
+                .table_mut(table)
+                .expect("removed tables are rescued");
+            if !table.read_capture(id.capture(), bytes_max, &mut chunk) {
+                image.tables.pop();
+            }
+        } else if image.streams_left {
+            chunk.push(STREAMS);
+            image.streams_left =
+                self.streams
+                    .slab
+                    .read_capture(id.capture(), bytes_max, &mut chunk);
+        } else {
+            (END, image.checksum).encode(&mut chunk);
+            self.cancel_image(id);
+        }
+        Some(chunk.into())
+    }
+
+    /// Whether [`World::image_slice`] has another chunk to give.
+    pub fn is_image_open(&self, id: ImageId) -> bool {
+        self.images.ids().any(|open| open == id)
+    }
+
+    pub fn cancel_image(&mut self, id: ImageId) {
+        self.images.open.retain(|image| image.id != id);
+        self.store
+            .tables_mut()
+            .for_each(|table| table.end_capture(id.capture()));
+        self.streams.slab.end_capture(id.capture());
+    }
+
+    /// A whole image at once.
+    pub fn image(&mut self) -> impl Iterator<Item = Bytes> {
+        let id = self.begin_image();
+        std::iter::from_fn(move || self.image_slice(id, PIECE_BYTES_MAX))
+    }
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+pub enum ImageError {
+    #[error("the image is in format {0}, and this program reads format {FORMAT_VERSION}")]
+    Version(u32),
+    #[error("the image is malformed: {0}")]
+    Malformed(#[from] DecodeError),
+    #[error("the image is inconsistent: {0}")]
+    Inconsistent(String),
+    #[error("the image ends too soon")]
+    Incomplete,
+    #[error("the image's content does not match its checksum")]
+    Checksum,
+}
+
+fn inconsistent(problem: impl ToString) -> ImageError {
+    ImageError::Inconsistent(problem.to_string())
+}
+
+/// Builds a world from an image's chunks, in order. No bytes can make it panic.
+#[derive(Debug, Default)]
+pub struct ImageLoader {
+    world: Option<World>,
+    complete: bool,
+}
+
+impl ImageLoader {
+    pub fn new() -> Self {
+        ImageLoader::default()
+    }
+
+    /// After an error the loader must be thrown away.
+    pub fn push(&mut self, chunk: &[u8]) -> Result<(), ImageError> {
+        let mut reader = Reader::new(chunk);
+        match (reader.byte()?, &mut self.world) {
+            _ if self.complete => return Err(inconsistent("a chunk follows the last")),
+            (HEADER, None) => self.world = Some(load_header(&mut reader)?),
+            (_, None) => return Err(inconsistent("it does not start with a header")),
+            (PIECE, Some(world)) => world.staged.push(reader.take(reader.rest().len())?),
+            (MODULE, Some(world)) => world.module = Some(Module::new(world.staged.take_pieces())),
+            (STAGED_MODULE, Some(world)) => {
+                world.staged.module = Some(Module::new(world.staged.take_pieces()));
+            }
+            (ROWS, Some(world)) => load_rows(world, &mut reader)?,
+            (STREAMS, Some(world)) => load_streams(world, &mut reader)?,
+            (END, Some(world)) if reader.varint()? == world.checksum() => self.complete = true,
+            (END, _) => return Err(ImageError::Checksum),
+            (other, _) => return Err(DecodeError::UnknownVariant(other.into()).into()),
+        }
+        Ok(reader.finish()?)
+    }
+
+    /// Whether the last chunk has come, and the checksum has matched.
+    pub fn is_complete(&self) -> bool {
+        self.complete
+    }
+
+    pub fn finish(self) -> Result<World, ImageError> {
+        self.world
+            .filter(|_| self.complete)
+            .ok_or(ImageError::Incomplete)
+    }
+
+    pub fn load(chunks: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<World, ImageError> {
+        let mut loader = ImageLoader::new();
+        chunks
+            .into_iter()
+            .try_for_each(|chunk| loader.push(chunk.as_ref()))?;
+        loader.finish()
+    }
+}
+
+fn load_header(reader: &mut Reader<'_>) -> Result<World, ImageError> {
+    let version = u32::decode(reader)?;
+    if version != FORMAT_VERSION {
+        return Err(ImageError::Version(version));
+    }
+    let (position, schema): (Position, Schema) = Codec::decode(reader)?;
+    schema.validate().map_err(inconsistent)?;
+    let mut world = World::with_schema(schema);
+    world.position = position;
+    Ok(world)
+}
+
+fn load_rows(world: &mut World, reader: &mut Reader<'_>) -> Result<(), ImageError> {
+    let id = TableId::decode(reader)?;
+    let table = world
+        .store
+        .table_mut(id)
+        .ok_or_else(|| inconsistent(format!("no table {id}")))?;
+    while !reader.is_empty() {
+        load_row(table, reader.bytes()?, &mut world.pending.key).map_err(inconsistent)?;
+    }
+    Ok(())
+}
+
+fn load_streams(world: &mut World, reader: &mut Reader<'_>) -> Result<(), ImageError> {
+    while !reader.is_empty() {
+        let stream = Stream::read_captured(reader)?;
+        if world.stream(stream.session.stream).is_some() {
+            return Err(inconsistent("a stream appears twice"));
+        }
+        world.streams.insert(stream);
+    }
+    Ok(())
+}

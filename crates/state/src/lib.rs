@@ -1,0 +1,32 @@
+//! All the state that a cluster replicates, and the records that change it.
+//!
+//! The primary changes its [`World`] through a [`Transaction`], which writes one record. Every
+//! other copy replays that record with [`World::apply_next`], needing no game logic, and ends with
+//! the same [`World::checksum`]. An [`Undo`] takes records back; an image carries a whole world.
+//! `docs/records.md` specifies both formats.
+
+mod applied;
+mod image;
+mod input;
+mod publish;
+mod record;
+mod replay;
+mod stream;
+mod streams;
+mod system;
+mod touched;
+mod transaction;
+mod undo;
+mod world;
+
+pub use applied::{Applied, Change, Published};
+pub use image::{ImageError, ImageId, ImageLoader};
+pub use input::{Attachment, CallInput, Input, ParsedInput, Receipt};
+pub use publish::{Migration, Module, PIECE_BYTES_MAX};
+pub use record::{Cause, RecordError};
+pub use stream::{Session, Status, Stream};
+pub use system::{Missed, PERIOD_MIN, Repeat, Timer};
+pub use transaction::{Transaction, TransactionError};
+pub use undo::Undo;
+pub use world::World;
+pub use worldkeep_store::{Rows, SlotId, Store, Table};

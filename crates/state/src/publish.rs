@@ -1,0 +1,282 @@
+//! Changes of module and schema.
+//!
+//! A migration is logged as its result: the new schema, all rows of the tables that it rewrites,
+//! and the changes that the module's hook made after that. So replay needs no logic. It travels in
+//! pieces that change nothing by themselves, and one small record makes it all take effect.
+
+use crate::record::mismatch;
+use crate::transaction::load_row;
+use crate::undo::Step;
+use crate::{Applied, Cause, Published, RecordError, Transaction, Undo, World};
+use bytes::Bytes;
+use hashbrown::HashMap;
+use std::mem;
+use std::sync::Arc;
+use worldkeep_schema::{CallDef, CallId, Codec, Reader, Schema, TableDef, TableId, write_bytes};
+use worldkeep_store::Table;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
+
+/// How much of a module or a migration one record or one chunk of an image carries.
+pub const PIECE_BYTES_MAX: usize = 256 << 10;
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Module {
+    digest: [u8; 16],
+    bytes: Bytes,
+}
+
+impl Module {
+    pub fn new(bytes: Bytes) -> Self {
+        Module {
+            digest: xxh3_128(&bytes).to_le_bytes(),
+            bytes,
+        }
+    }
+
+    /// Tells modules apart. It is not a cryptographic hash.
+    pub fn digest(&self) -> [u8; 16] {
+        self.digest
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Staged {
+    pub(crate) module: Option<Module>,
+    pub(crate) pieces: Vec<Bytes>,
+    pieces_checksum: u64,
+}
+
+impl Staged {
+    pub(crate) fn checksum(&self) -> (Option<[u8; 16]>, u64) {
+        (
+            self.module.as_ref().map(Module::digest),
+            self.pieces_checksum,
+        )
+    }
+
+    pub(crate) fn push(&mut self, piece: &[u8]) {
+        self.pieces_checksum = xxh3_64_with_seed(piece, self.pieces_checksum);
+        self.pieces.push(Bytes::copy_from_slice(piece));
+    }
+
+    /// Removes the pieces and joins them.
+    pub(crate) fn take_pieces(&mut self) -> Bytes {
+        self.pieces_checksum = 0;
+        mem::take(&mut self.pieces).concat().into()
+    }
+}
+
+/// The schema, with its calls found by id.
+#[derive(Clone, Debug)]
+pub(crate) struct Catalog {
+    pub(crate) schema: Arc<Schema>,
+    pub(crate) checksum: u64,
+    calls: HashMap<CallId, usize>,
+}
+
+impl Catalog {
+    pub(crate) fn new(schema: Schema) -> Self {
+        Catalog {
+            checksum: xxh3_64(&schema.to_bytes()),
+            calls: schema.calls.iter().map(|call| call.id).zip(0..).collect(),
+            schema: Arc::new(schema),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn call(&self, id: CallId) -> Option<&CallDef> {
+        self.calls
+            .get(&id)
+            .map(|&position| &self.schema.calls[position])
+    }
+}
+
+/// A change of schema, in its logged form.
+#[derive(Debug)]
+pub struct Migration {
+    bytes: Vec<u8>,
+}
+
+impl Migration {
+    /// Tables that keep their id keep their rows, unless they are rewritten.
+    pub fn new(schema: &Schema) -> Self {
+        Migration {
+            bytes: schema.to_bytes(),
+        }
+    }
+
+    /// Replaces all rows of a table with the `count` that [`Migration::push_row`] gives next.
+    pub fn rewrite(&mut self, table: TableId, count: usize) {
+        (Some(table), count as u64).encode(&mut self.bytes);
+    }
+
+    pub fn push_row(&mut self, row: &[u8]) {
+        write_bytes(&mut self.bytes, row);
+    }
+}
+
+/// What a migration took out of the world.
+#[derive(Debug)]
+pub(crate) struct Replaced {
+    catalog: Catalog,
+    tables: Vec<Table>,
+}
+
+impl World {
+    /// Migrates, then lets `hook` write under the new schema with no limit on size.
+    ///
+    /// On success, returns the bytes to log as [`Cause::Piece`]s. The caller then commits an empty
+    /// transaction for [`Cause::Publish`] under the same `undo`; pieces commute with the migration,
+    /// so they may have undos of their own that come earlier. On failure nothing has changed.
+    pub fn migrate(
+        &mut self,
+        migration: Migration,
+        undo: &mut Undo,
+        hook: impl FnOnce(&mut Transaction<'_>) -> Result<(), String>,
+    ) -> Result<Vec<u8>, String> {
+        let mut bytes = migration.bytes;
+        None::<TableId>.encode(&mut bytes);
+        let mut transaction = self.begin(undo);
+        transaction.world.pending.size_bytes_max = usize::MAX;
+        let installed = transaction
+            .world
+            .install(&mut Reader::new(&bytes), &mut transaction.undo.steps);
+        installed.map_err(|error| match error {
+            RecordError::Mismatch(problem) => problem,
+            other => other.to_string(),
+        })?;
+        hook(&mut transaction)?;
+        transaction.keep_changes(&mut bytes);
+        Ok(bytes)
+    }
+
+    pub(crate) fn replay_migration(&mut self, applied: &mut Applied) -> Result<(), RecordError> {
+        let bytes = self.staged.take_pieces();
+        let mut reader = Reader::new(&bytes);
+        applied.published = Some(self.install(&mut reader, &mut Vec::new())?);
+        self.apply_operations(&mut reader, applied)?;
+        Ok(reader.finish()?)
+    }
+
+    pub(crate) fn apply_staging(&mut self, cause: &Cause<'_>) -> Result<Step, RecordError> {
+        let before = (self.module.clone(), self.staged.clone());
+        match cause {
+            Cause::Piece(piece) => self.staged.push(piece),
+            Cause::Stage => self.staged.module = Some(Module::new(self.staged.take_pieces())),
+            Cause::Publish { .. } => {
+                let staged = mem::take(&mut self.staged).module;
+                self.module = Some(staged.ok_or_else(|| mismatch("no module is staged"))?);
+            }
+            _ => self.staged = Staged::default(),
+        }
+        Ok(Step::Modules(Box::new(before)))
+    }
+
+    fn install(
+        &mut self,
+        reader: &mut Reader<'_>,
+        steps: &mut Vec<Step>,
+    ) -> Result<Published, RecordError> {
+        let schema = Schema::decode(reader)?;
+        schema.validate().map_err(mismatch)?;
+        let built = build_tables(&schema, reader)?;
+        let old = self.schema().clone();
+        let rewritten: Vec<TableId> = built.iter().map(|table| table.def().id).collect();
+        let mut dropped = Vec::new();
+        for def in old.tables.iter().filter(|def| !rewritten.contains(&def.id)) {
+            match schema.table(def.id) {
+                None => dropped.push(def.id),
+                Some(new) if keeps_bytes(new, def) => {}
+                Some(new) => return Err(mismatch(format!("`{}` must be rewritten", new.name))),
+            }
+        }
+        let schema_changed = schema != *old;
+        let tables = rewritten
+            .iter()
+            .chain(&dropped)
+            .filter_map(|&id| self.take_table(id))
+            .collect();
+        let catalog = mem::replace(&mut self.catalog, Catalog::new(schema));
+        steps.push(Step::Migrated(Box::new(Replaced { catalog, tables })));
+        built.into_iter().for_each(|table| self.store.add(table));
+        self.define_tables()
+            .map_or(Ok(()), |problem| Err(mismatch(problem)))?;
+        Ok(Published {
+            rewritten,
+            dropped,
+            schema_changed,
+        })
+    }
+
+    pub(crate) fn undo_migration(&mut self, replaced: Replaced) {
+        let undone = mem::replace(&mut self.catalog, replaced.catalog);
+        for id in undone.schema.tables.iter().map(|def| def.id) {
+            let was_replaced = replaced.tables.iter().any(|table| table.def().id == id);
+            if was_replaced || self.schema().table(id).is_none() {
+                self.take_table(id);
+            }
+        }
+        replaced
+            .tables
+            .into_iter()
+            .for_each(|table| self.store.add(table));
+        assert_eq!(self.define_tables(), None, "the old schema held before");
+    }
+
+    /// Brings every table in line with the schema. Describes a unique index that does not hold.
+    fn define_tables(&mut self) -> Option<String> {
+        let mut problem = None;
+        for def in &self.catalog.schema.tables {
+            match self.store.table_mut(def.id) {
+                None => self.store.add(Table::new(def.clone())),
+                Some(table) if table.def() == def => {}
+                Some(table) => {
+                    if let Some(index) = table.redefine(def.clone()) {
+                        let table = &def.name;
+                        problem = Some(format!(
+                            "rows of `{table}` clash in the unique index `{index}`"
+                        ));
+                    }
+                }
+            }
+        }
+        problem
+    }
+
+    fn take_table(&mut self, id: TableId) -> Option<Table> {
+        let mut table = self.store.remove(id)?;
+        self.images.rescue(&mut table);
+        Some(table)
+    }
+}
+
+fn build_tables(schema: &Schema, reader: &mut Reader<'_>) -> Result<Vec<Table>, RecordError> {
+    let (mut built, mut scratch) = (Vec::<Table>::new(), Vec::new());
+    while let Some(id) = Option::<TableId>::decode(reader)? {
+        let def = schema
+            .table(id)
+            .filter(|_| built.iter().all(|table| table.def().id != id));
+        let def = def.ok_or_else(|| mismatch(format!("table {id} cannot be rewritten")))?;
+        let mut table = Table::new(def.clone());
+        for _ in 0..reader.varint()? {
+            let row = reader.bytes()?;
+            crate::transaction::check_row(&table, row).map_err(mismatch)?;
+            load_row(&mut table, row, &mut scratch).map_err(mismatch)?;
+        }
+        built.push(table);
+    }
+    Ok(built)
+}
+
+/// Whether rows stored under `old` are valid under `new` as they are, with the same keys.
+fn keeps_bytes(new: &TableDef, old: &TableDef) -> bool {
+    let mut columns = new.columns.iter().zip(&old.columns);
+    let readable =
+        new.columns.len() == old.columns.len() && columns.all(|(new, old)| new.ty.reads(&old.ty));
+    // A table of events has no key and no rows, so it can change in any way.
+    new.key == old.key && (readable || old.key.is_empty())
+}

@@ -1,0 +1,183 @@
+//! The encoding of a record: a cause, then operations on rows, then a zero.
+
+use crate::{Attachment, Session};
+use worldkeep_protocol::CloseReason;
+use worldkeep_schema::{
+    CallId, Codec, DecodeError, Reader, RequestId, StreamId, TableId, Timestamp, write_bytes,
+    write_varint,
+};
+
+/// A record that the writer cannot have written after the ones before it. The world is left
+/// half changed, and must be thrown away.
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+pub enum RecordError {
+    #[error("a record is malformed: {0}")]
+    Malformed(#[from] DecodeError),
+    #[error("a record does not fit the world: {0}")]
+    Mismatch(String),
+}
+
+#[cold]
+pub(crate) fn mismatch(problem: impl ToString) -> RecordError {
+    RecordError::Mismatch(problem.to_string())
+}
+
+/// Why a record was written, and all that it changes apart from rows.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Cause<'a> {
+    /// The time at which the records that follow ran.
+    Time(Timestamp),
+    /// Uses up a stream's next sequence number. `outcome` is an encoded `Outcome`.
+    Request {
+        request: RequestId,
+        acknowledged: u64,
+        call: Option<CallId>,
+        outcome: &'a [u8],
+    },
+    Timer(CallId),
+    /// Issues a stream, or changes its session. The rows are those that a hook wrote.
+    Session(Session),
+    OpenRefused(Attachment, CloseReason),
+    Acknowledge(StreamId, u64),
+    /// Drops an expired stream.
+    Forget(StreamId),
+    /// A part of a module or of a migration, which may be too large for one batch.
+    Piece(&'a [u8]),
+    /// The pieces so far are the next module.
+    Stage,
+    /// Drops the staged module and the pieces.
+    Unstage,
+    /// The staged module takes over, and the pieces since are its migration.
+    Publish {
+        request: RequestId,
+        acknowledged: u64,
+        outcome: &'a [u8],
+    },
+}
+
+const TIME: u8 = 1;
+const REQUEST: u8 = 2;
+const TIMER: u8 = 3;
+const SESSION: u8 = 4;
+const OPEN_REFUSED: u8 = 5;
+const ACKNOWLEDGE: u8 = 6;
+const FORGET: u8 = 7;
+const PIECE: u8 = 8;
+const STAGE: u8 = 9;
+const UNSTAGE: u8 = 10;
+const PUBLISH: u8 = 11;
+const TAKES_OFFSET: u8 = 0x80;
+
+impl<'a> Cause<'a> {
+    #[inline]
+    pub(crate) fn write(&self, takes_offset: bool, out: &mut Vec<u8>) {
+        let start = out.len();
+        match self {
+            Cause::Time(time) => (TIME, *time).encode(out),
+            &Cause::Request {
+                request,
+                acknowledged,
+                call,
+                outcome,
+            } => {
+                (REQUEST, call).encode(out);
+                write_ending(request, acknowledged, outcome, out);
+            }
+            Cause::Timer(call) => (TIMER, *call).encode(out),
+            Cause::Session(session) => (SESSION, *session).encode(out),
+            Cause::OpenRefused(attachment, reason) => {
+                (OPEN_REFUSED, *attachment).encode(out);
+                reason.encode(out);
+            }
+            Cause::Acknowledge(stream, sequence) => (ACKNOWLEDGE, *stream, *sequence).encode(out),
+            Cause::Forget(stream) => (FORGET, *stream).encode(out),
+            Cause::Piece(bytes) => {
+                out.push(PIECE);
+                write_bytes(out, bytes);
+            }
+            Cause::Stage => out.push(STAGE),
+            Cause::Unstage => out.push(UNSTAGE),
+            &Cause::Publish {
+                request,
+                acknowledged,
+                outcome,
+            } => {
+                out.push(PUBLISH);
+                write_ending(request, acknowledged, outcome, out);
+            }
+        }
+        if takes_offset {
+            out[start] |= TAKES_OFFSET;
+        }
+    }
+
+    /// Also returns whether the record takes an offset.
+    #[inline]
+    pub(crate) fn read(reader: &mut Reader<'a>) -> Result<(Self, bool), DecodeError> {
+        let header = reader.byte()?;
+        let cause = match header & !TAKES_OFFSET {
+            TIME => Cause::Time(Codec::decode(reader)?),
+            REQUEST => {
+                let call = Codec::decode(reader)?;
+                let (request, acknowledged, outcome) = read_ending(reader)?;
+                Cause::Request {
+                    request,
+                    acknowledged,
+                    call,
+                    outcome,
+                }
+            }
+            TIMER => Cause::Timer(Codec::decode(reader)?),
+            SESSION => Cause::Session(Codec::decode(reader)?),
+            OPEN_REFUSED => Cause::OpenRefused(Codec::decode(reader)?, Codec::decode(reader)?),
+            ACKNOWLEDGE => Cause::Acknowledge(Codec::decode(reader)?, reader.varint()?),
+            FORGET => Cause::Forget(Codec::decode(reader)?),
+            PIECE => Cause::Piece(reader.bytes()?),
+            STAGE => Cause::Stage,
+            UNSTAGE => Cause::Unstage,
+            PUBLISH => {
+                let (request, acknowledged, outcome) = read_ending(reader)?;
+                Cause::Publish {
+                    request,
+                    acknowledged,
+                    outcome,
+                }
+            }
+            other => return Err(DecodeError::UnknownVariant(other.into())),
+        };
+        Ok((cause, header & TAKES_OFFSET != 0))
+    }
+}
+
+#[inline]
+fn write_ending(request: RequestId, acknowledged: u64, outcome: &[u8], out: &mut Vec<u8>) {
+    (request, request.sequence - acknowledged).encode(out);
+    write_bytes(out, outcome);
+}
+
+#[inline]
+fn read_ending<'a>(reader: &mut Reader<'a>) -> Result<(RequestId, u64, &'a [u8]), DecodeError> {
+    let request = RequestId::decode(reader)?;
+    let acknowledged = request.sequence.checked_sub(reader.varint()?);
+    Ok((
+        request,
+        acknowledged.ok_or(DecodeError::BadInteger)?,
+        reader.bytes()?,
+    ))
+}
+
+/// An operation opens with a varint: its kind in the low bits, and above them a table or a length.
+pub(crate) mod op {
+    pub(crate) const KIND_BITS: u32 = 3;
+    pub(crate) const END: u64 = 0;
+    pub(crate) const INSERT: u64 = 1;
+    pub(crate) const UPDATE: u64 = 2;
+    pub(crate) const DELETE: u64 = 3;
+    pub(crate) const EVENT: u64 = 4;
+    pub(crate) const TAG: u64 = 5;
+}
+
+#[inline]
+pub(crate) fn write_op(kind: u64, table: TableId, out: &mut Vec<u8>) {
+    write_varint(out, u64::from(table.0) << op::KIND_BITS | kind);
+}

@@ -1,0 +1,198 @@
+//! Applies records that the primary wrote. Standbys, edges, recovery and backups all use this.
+//!
+//! No bytes can make it panic: a record that is malformed or does not fit is an error.
+
+use crate::applied::StoredChange;
+use crate::record::{mismatch, op};
+use crate::system::is_system;
+use crate::{Applied, Cause, Receipt, RecordError, Status, World};
+use worldkeep_schema::{Codec, ColumnMask, DecodeError, Outcome, Reader, TableId, TableKind};
+use worldkeep_store::{SlotId, Table};
+
+impl World {
+    /// Applies the record at the front of `batch`, and describes it in `applied`.
+    #[inline]
+    pub fn apply_next(
+        &mut self,
+        batch: &mut Reader<'_>,
+        applied: &mut Applied,
+    ) -> Result<(), RecordError> {
+        applied.clear();
+        let (cause, takes_offset) = Cause::read(batch)?;
+        if takes_offset {
+            applied.offset = Some(self.offset().next());
+        }
+        if let Cause::Publish { .. } = cause {
+            self.replay_migration(applied)?;
+        }
+        self.apply_operations(batch, applied)?;
+        self.describe_cause(&cause, applied)?;
+        self.apply_cause(&cause, None)?;
+        self.position.offset = applied.offset.unwrap_or(self.offset());
+        Ok(())
+    }
+
+    /// Applies every record of a batch. `applied` is only lent as a buffer.
+    pub fn apply_batch(&mut self, batch: &[u8], applied: &mut Applied) -> Result<(), RecordError> {
+        let mut reader = Reader::new(batch);
+        while !reader.is_empty() {
+            self.apply_next(&mut reader, applied)?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn describe_cause(&self, cause: &Cause<'_>, applied: &mut Applied) -> Result<(), RecordError> {
+        if let Cause::Request { call, .. } = *cause {
+            applied.call = call;
+        }
+        match *cause {
+            Cause::Request {
+                request, outcome, ..
+            }
+            | Cause::Publish {
+                request, outcome, ..
+            } => {
+                let outcome = Outcome::from_bytes(outcome)?;
+                let offset = match outcome {
+                    Outcome::Committed { offset, .. } => Some(offset),
+                    _ => None,
+                };
+                if offset != applied.offset {
+                    return Err(mismatch(format!(
+                        "request {request} is at the wrong offset"
+                    )));
+                }
+                applied.receipt = Some(Receipt::Outcome { request, outcome });
+            }
+            Cause::Timer(call) => applied.call = Some(call),
+            Cause::Session(session) => {
+                let (attachment, stream, epoch) =
+                    (session.attachment, session.stream, session.epoch);
+                let next_sequence = self.stream(stream).map_or(1, |known| known.next_sequence());
+                applied.receipt = Some(match session.status {
+                    Status::Attached => Receipt::Opened {
+                        attachment,
+                        stream,
+                        epoch,
+                        next_sequence,
+                    },
+                    _ => Receipt::Detached { stream, epoch },
+                });
+            }
+            Cause::OpenRefused(attachment, ref reason) => {
+                applied.receipt = Some(Receipt::OpenRefused {
+                    attachment,
+                    reason: reason.clone(),
+                });
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub(crate) fn apply_operations(
+        &mut self,
+        reader: &mut Reader<'_>,
+        applied: &mut Applied,
+    ) -> Result<(), RecordError> {
+        loop {
+            let header = reader.varint()?;
+            if header == op::END {
+                return Ok(());
+            }
+            let argument =
+                u16::try_from(header >> op::KIND_BITS).or(Err(DecodeError::BadInteger))?;
+            match header & ((1 << op::KIND_BITS) - 1) {
+                op::TAG => applied.set_tag(reader.take(argument.into())?),
+                kind => self.apply_operation(kind, TableId(argument), reader, applied)?,
+            }
+        }
+    }
+
+    #[inline]
+    fn apply_operation(
+        &mut self,
+        kind: u64,
+        id: TableId,
+        reader: &mut Reader<'_>,
+        applied: &mut Applied,
+    ) -> Result<(), RecordError> {
+        let wanted = if kind == op::EVENT {
+            TableKind::Events
+        } else {
+            TableKind::Rows
+        };
+        let table = self
+            .store
+            .table_mut(id)
+            .filter(|table| table.def().kind == wanted);
+        let table =
+            table.ok_or_else(|| mismatch(format!("there is no table {id} of this kind")))?;
+        if applied.offset.is_none() && !is_system(id) {
+            return Err(mismatch("it changes a row and takes no offset"));
+        }
+        let old_start = applied.bytes.len();
+        let (mut new_start, mut columns) = (old_start, ColumnMask(u128::MAX));
+        match kind {
+            op::INSERT => {
+                let row = table.layout().read_row(reader)?;
+                if table
+                    .find(table.layout().key(row, &mut self.pending.key))
+                    .is_some()
+                {
+                    return Err(mismatch(format!("it inserts a row of table {id} again")));
+                }
+                table.insert(row);
+                applied.bytes.extend_from_slice(row);
+            }
+            op::UPDATE => {
+                let slot = keep_old_row(table, reader, applied)?;
+                new_start = applied.bytes.len();
+                columns =
+                    table
+                        .layout()
+                        .apply_patch(table.row(slot), reader, &mut applied.bytes)?;
+                if columns.intersects(table.key_mask()) {
+                    return Err(mismatch(format!("it changes a key of table {id}")));
+                }
+                table.replace(slot, &applied.bytes[new_start..], columns);
+            }
+            op::DELETE => {
+                let slot = keep_old_row(table, reader, applied)?;
+                new_start = applied.bytes.len();
+                table.remove(slot);
+            }
+            op::EVENT => {
+                applied.push_event(id, table.layout().read_row(reader)?);
+                return Ok(());
+            }
+            other => return Err(DecodeError::UnknownVariant(other).into()),
+        }
+        if !is_system(id) {
+            let end = applied.bytes.len();
+            applied.push_change(StoredChange {
+                table: id,
+                old_start,
+                new_start,
+                end,
+                columns,
+            });
+        }
+        Ok(())
+    }
+}
+
+#[inline]
+fn keep_old_row(
+    table: &Table,
+    reader: &mut Reader<'_>,
+    applied: &mut Applied,
+) -> Result<SlotId, RecordError> {
+    let slot = table.find(table.layout().read_key(reader)?);
+    let slot =
+        slot.ok_or_else(|| mismatch(format!("a row of `{}` is missing", table.def().name)))?;
+    applied.bytes.extend_from_slice(table.row(slot));
+    Ok(slot)
+}

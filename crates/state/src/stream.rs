@@ -1,0 +1,205 @@
+//! A stream of requests, its session, and the outcomes that its owner has not acknowledged.
+
+use crate::Attachment;
+use worldkeep_schema::{
+    Codec, DecodeError, Identity, Outcome, Reader, StreamId, Timestamp, write_bytes,
+};
+use worldkeep_store::Captured;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// An idle stream keeps no more room than this.
+const IDLE_BYTES_MAX: usize = 4 << 10;
+
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub struct Session {
+    pub stream: StreamId,
+    pub owner: Identity,
+    pub admin: bool,
+    /// Whether the owner is online until this session has ended.
+    pub presence: bool,
+    /// Starts at 1 and grows with each attachment.
+    pub epoch: u64,
+    /// The latest one.
+    pub attachment: Attachment,
+    pub status: Status,
+}
+
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub enum Status {
+    Attached,
+    /// The connection dropped at this time, and the owner may yet come back.
+    Lingering(Timestamp),
+    Ended(Timestamp),
+}
+
+impl Session {
+    pub fn keeps_online(&self) -> bool {
+        self.presence && !matches!(self.status, Status::Ended(_))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Stream {
+    pub(crate) session: Session,
+    next_sequence: u64,
+    acknowledged: u64,
+    /// From `start` on, the encoded outcomes after `acknowledged`, each preceded by its length.
+    kept: Vec<u8>,
+    start: usize,
+    /// The sum of the kept outcomes' hashes.
+    kept_sum: u64,
+}
+
+impl Stream {
+    pub(crate) fn new(session: Session) -> Self {
+        Stream {
+            session,
+            next_sequence: 1,
+            acknowledged: 0,
+            kept: Vec::new(),
+            start: 0,
+            kept_sum: 0,
+        }
+    }
+
+    #[inline]
+    pub fn session(&self) -> &Session {
+        &self.session
+    }
+
+    #[inline]
+    pub fn owner(&self) -> Identity {
+        self.session.owner
+    }
+
+    #[inline]
+    pub fn epoch(&self) -> u64 {
+        self.session.epoch
+    }
+
+    #[inline]
+    pub fn next_sequence(&self) -> u64 {
+        self.next_sequence
+    }
+
+    /// The outcomes up to this sequence number are gone.
+    #[inline]
+    pub fn acknowledged(&self) -> u64 {
+        self.acknowledged
+    }
+
+    #[inline]
+    pub fn kept_bytes(&self) -> usize {
+        self.kept.len() - self.start
+    }
+
+    /// The kept outcomes with their sequence numbers, in order.
+    pub fn outcomes(&self) -> impl Iterator<Item = (u64, Outcome)> {
+        self.encoded_outcomes()
+            .map(|(sequence, bytes)| (sequence, decode_kept(bytes)))
+    }
+
+    pub fn outcome(&self, sequence: u64) -> Option<Outcome> {
+        let found = self.encoded_outcomes().find(|(each, _)| *each == sequence);
+        found.map(|(_, bytes)| decode_kept(bytes))
+    }
+
+    fn encoded_outcomes(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        split_outcomes(&self.kept[self.start..], self.acknowledged)
+    }
+
+    /// Covers what requests change. The session is hashed apart, since it changes far less often.
+    #[inline]
+    pub(crate) fn requests_checksum(&self) -> u64 {
+        let position = self.acknowledged.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        self.kept_sum
+            .wrapping_add(position)
+            .wrapping_mul(2 * self.session.stream.0 + 1)
+    }
+
+    #[inline]
+    pub(crate) fn push_outcome(&mut self, outcome: &[u8]) {
+        write_bytes(&mut self.kept, outcome);
+        self.kept_sum = self
+            .kept_sum
+            .wrapping_add(outcome_hash(self.next_sequence, outcome));
+        self.next_sequence += 1;
+    }
+
+    pub(crate) fn pop_outcome(&mut self) {
+        let (sequence, outcome) = self.encoded_outcomes().last().expect("an outcome to undo");
+        let mut framed = Vec::new();
+        write_bytes(&mut framed, outcome);
+        self.kept_sum = self.kept_sum.wrapping_sub(outcome_hash(sequence, outcome));
+        self.kept.truncate(self.kept.len() - framed.len());
+        self.next_sequence = sequence;
+    }
+
+    /// Drops the outcomes up to `sequence`, first showing them to `keep` for undo.
+    #[inline]
+    pub(crate) fn acknowledge(&mut self, sequence: u64, keep: impl FnOnce(&[u8])) {
+        let mut reader = Reader::new(&self.kept[self.start..]);
+        while self.acknowledged < sequence {
+            self.acknowledged += 1;
+            let outcome = reader.bytes().expect("a kept outcome");
+            self.kept_sum = self
+                .kept_sum
+                .wrapping_sub(outcome_hash(self.acknowledged, outcome));
+        }
+        let left = reader.rest().len();
+        let end = self.kept.len() - left;
+        keep(&self.kept[self.start..end]);
+        self.start = end;
+        if left <= end {
+            self.kept.drain(..end);
+            self.kept.shrink_to(IDLE_BYTES_MAX.max(4 * left));
+            self.start = 0;
+        }
+    }
+
+    pub(crate) fn unacknowledge(&mut self, dropped: &[u8]) {
+        self.acknowledged -= split_outcomes(dropped, 0).count() as u64;
+        for (sequence, outcome) in split_outcomes(dropped, self.acknowledged) {
+            self.kept_sum = self.kept_sum.wrapping_add(outcome_hash(sequence, outcome));
+        }
+        self.kept.splice(..self.start, dropped.iter().copied());
+        self.start = 0;
+    }
+
+    pub(crate) fn read_captured(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let mut stream = Stream::new(Session::decode(reader)?);
+        stream.acknowledged = reader.varint()?;
+        if stream.acknowledged.max(stream.session.stream.0) > u64::MAX / 4 {
+            return Err(DecodeError::BadInteger);
+        }
+        stream.next_sequence = stream.acknowledged + 1;
+        let mut kept = Reader::new(reader.bytes()?);
+        while !kept.is_empty() {
+            let outcome = kept.bytes()?;
+            Outcome::from_bytes(outcome)?;
+            stream.push_outcome(outcome);
+        }
+        Ok(stream)
+    }
+}
+
+impl Captured for Stream {
+    fn write_captured(&self, out: &mut Vec<u8>) {
+        (self.session, self.acknowledged).encode(out);
+        write_bytes(out, &self.kept[self.start..]);
+    }
+}
+
+fn split_outcomes(bytes: &[u8], before_first: u64) -> impl Iterator<Item = (u64, &[u8])> {
+    let mut reader = Reader::new(bytes);
+    (before_first + 1..).map_while(move |sequence| Some((sequence, reader.bytes().ok()?)))
+}
+
+fn decode_kept(bytes: &[u8]) -> Outcome {
+    Outcome::from_bytes(bytes).expect("kept outcomes were checked")
+}
+
+#[inline]
+fn outcome_hash(sequence: u64, outcome: &[u8]) -> u64 {
+    xxh3_64(outcome).wrapping_mul(2 * sequence + 1)
+}

@@ -1,0 +1,122 @@
+//! All streams, found by id or by attachment, and who is online because of them.
+
+use crate::{Attachment, Session, Stream};
+use worldkeep_schema::{Codec, Identity, StreamId};
+use worldkeep_store::{Slab, SlotId, SlotIndex};
+use xxhash_rust::xxh3::xxh3_64;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Streams {
+    pub(crate) slab: Slab<Stream>,
+    by_id: SlotIndex,
+    by_attachment: SlotIndex,
+    /// How many sessions keep each identity online.
+    presences: Slab<(Identity, u32)>,
+    presence_by_identity: SlotIndex,
+    checksum: u64,
+}
+
+impl Streams {
+    pub(crate) fn checksum(&self) -> u64 {
+        self.checksum
+    }
+
+    #[inline]
+    pub(crate) fn find(&self, id: StreamId) -> Option<SlotId> {
+        self.by_id.find(&id.0.to_le_bytes(), |slot| {
+            self.slab[slot].session.stream == id
+        })
+    }
+
+    pub(crate) fn attached_as(&self, attachment: Attachment) -> Option<&Stream> {
+        let is_it = |slot| self.slab[slot].session.attachment == attachment;
+        let slot = self
+            .by_attachment
+            .find(&attachment_key(attachment), is_it)?;
+        Some(&self.slab[slot])
+    }
+
+    pub(crate) fn presences(&self, identity: Identity) -> u32 {
+        self.find_presence(identity)
+            .map_or(0, |slot| self.presences[slot].1)
+    }
+
+    pub(crate) fn online_count(&self) -> usize {
+        self.presences.len()
+    }
+
+    /// `change` must leave the session alone.
+    #[inline]
+    pub(crate) fn change_requests(&mut self, slot: SlotId, change: impl FnOnce(&mut Stream)) {
+        let stream = &mut self.slab[slot];
+        self.checksum = self.checksum.wrapping_sub(stream.requests_checksum());
+        change(stream);
+        self.checksum = self.checksum.wrapping_add(stream.requests_checksum());
+    }
+
+    pub(crate) fn insert(&mut self, stream: Stream) {
+        let session = stream.session;
+        self.checksum = self.checksum.wrapping_add(whole_checksum(&stream));
+        let slot = self.slab.insert(stream);
+        self.by_id.insert(&session.stream.0.to_le_bytes(), slot);
+        self.by_attachment
+            .insert(&attachment_key(session.attachment), slot);
+        if session.keeps_online() {
+            self.add_presence(session.owner);
+        }
+    }
+
+    pub(crate) fn remove(&mut self, id: StreamId) -> Option<Stream> {
+        let slot = self.find(id)?;
+        let stream = self.slab.remove(slot);
+        self.checksum = self.checksum.wrapping_sub(whole_checksum(&stream));
+        self.by_id.remove(&id.0.to_le_bytes(), slot);
+        self.by_attachment
+            .remove(&attachment_key(stream.session.attachment), slot);
+        if stream.session.keeps_online() {
+            self.remove_presence(stream.session.owner);
+        }
+        Some(stream)
+    }
+
+    /// Issues the stream if it is new. Otherwise returns the session that it had.
+    pub(crate) fn set_session(&mut self, session: Session) -> Option<Session> {
+        let old = self.remove(session.stream);
+        let before = old.as_ref().map(|stream| stream.session);
+        let mut stream = old.unwrap_or_else(|| Stream::new(session));
+        stream.session = session;
+        self.insert(stream);
+        before
+    }
+
+    fn find_presence(&self, identity: Identity) -> Option<SlotId> {
+        self.presence_by_identity
+            .find(&identity.0, |slot| self.presences[slot].0 == identity)
+    }
+
+    fn add_presence(&mut self, identity: Identity) {
+        match self.find_presence(identity) {
+            Some(slot) => self.presences[slot].1 += 1,
+            None => self
+                .presence_by_identity
+                .insert(&identity.0, self.presences.insert((identity, 1))),
+        }
+    }
+
+    fn remove_presence(&mut self, identity: Identity) {
+        let slot = self.find_presence(identity).expect("a counted session");
+        self.presences[slot].1 -= 1;
+        if self.presences[slot].1 == 0 {
+            self.presences.remove(slot);
+            self.presence_by_identity.remove(&identity.0, slot);
+        }
+    }
+}
+
+fn whole_checksum(stream: &Stream) -> u64 {
+    xxh3_64(&stream.session.to_bytes()).wrapping_add(stream.requests_checksum())
+}
+
+fn attachment_key(attachment: Attachment) -> [u8; 16] {
+    (u128::from(attachment.node_boot) << 64 | u128::from(attachment.connection)).to_le_bytes()
+}

@@ -1,0 +1,314 @@
+//! One transaction on the primary's world.
+//!
+//! Writes take effect at once, so reads see them. Dropping the transaction takes them all back.
+//! Every argument may come from game logic and is checked; a write that fails changes nothing and
+//! leaves the transaction usable.
+
+use crate::{Cause, PERIOD_MIN, Undo, World};
+use std::mem;
+use worldkeep_schema::limits::{ROW_BYTES_MAX, TAG_BYTES_MAX, TRANSACTION_BYTES_MAX};
+use worldkeep_schema::{ColumnMask, DecodeError, Identity, Offset, Refusal, TableId, TableKind};
+use worldkeep_store::Table;
+
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+pub enum TransactionError {
+    #[error("table `{table}` already has a row with this key")]
+    DuplicateKey { table: String },
+    #[error("another row of `{table}` has the same values in the unique index `{index}`")]
+    NotUnique { table: String, index: String },
+    #[error("table `{table}` has no row with this key")]
+    NoSuchRow { table: String },
+    #[error("there is no table {0}")]
+    NoSuchTable(TableId),
+    #[error("`{table}` holds rows and not events, or the other way round")]
+    WrongKind { table: String },
+    #[error("not a row of `{table}`: {error}")]
+    BadRow { table: String, error: DecodeError },
+    #[error("a row of `{table}` has {bytes} bytes, over the limit of {ROW_BYTES_MAX}")]
+    RowTooLarge { table: String, bytes: usize },
+    #[error("the transaction writes more than the limit of {limit} bytes")]
+    TooLarge { limit: usize },
+    #[error("a tag has at most {TAG_BYTES_MAX} bytes")]
+    TagTooLong,
+    #[error("a counter has run out of values")]
+    CounterExhausted,
+    #[error("the timer cannot make its call: {0}")]
+    BadTimer(Refusal),
+    #[error("a timer's period must be at least {PERIOD_MIN:?}")]
+    PeriodTooShort,
+}
+
+#[derive(Debug)]
+pub struct Transaction<'a> {
+    pub(crate) world: &'a mut World,
+    pub(crate) undo: &'a mut Undo,
+    /// The lengths of the undo's steps and bytes to go back to, until the changes are kept.
+    rollback: Option<(usize, usize)>,
+    presence: Option<(Identity, bool)>,
+}
+
+impl World {
+    #[inline]
+    pub fn begin<'a>(&'a mut self, undo: &'a mut Undo) -> Transaction<'a> {
+        self.pending.reset(TRANSACTION_BYTES_MAX);
+        undo.start.get_or_insert(self.position);
+        let rollback = Some((undo.steps.len(), undo.bytes.len()));
+        Transaction {
+            world: self,
+            undo,
+            rollback,
+            presence: None,
+        }
+    }
+}
+
+impl Transaction<'_> {
+    /// The world with this transaction's writes in it.
+    #[inline]
+    pub fn world(&self) -> &World {
+        self.world
+    }
+
+    /// For all reads: by key, by index, by range and by scan.
+    #[inline]
+    pub fn table(&self, id: TableId) -> Result<&Table, TransactionError> {
+        self.world
+            .table(id)
+            .ok_or(TransactionError::NoSuchTable(id))
+    }
+
+    #[inline]
+    pub fn get(&self, table: TableId, key: &[u8]) -> Result<Option<&[u8]>, TransactionError> {
+        Ok(self.table(table)?.get(key))
+    }
+
+    /// Fails if a row has this key.
+    #[inline]
+    pub fn insert(&mut self, table: TableId, row: &[u8]) -> Result<(), TransactionError> {
+        self.check_row(table, TableKind::Rows, row)?;
+        self.put_row(table, row, Some(false))
+    }
+
+    /// Fails unless a row has this key.
+    #[inline]
+    pub fn update(&mut self, table: TableId, row: &[u8]) -> Result<(), TransactionError> {
+        self.check_row(table, TableKind::Rows, row)?;
+        self.put_row(table, row, Some(true))
+    }
+
+    #[inline]
+    pub fn upsert(&mut self, table: TableId, row: &[u8]) -> Result<(), TransactionError> {
+        self.check_row(table, TableKind::Rows, row)?;
+        self.put_row(table, row, None)
+    }
+
+    /// Returns whether there was such a row.
+    #[inline]
+    pub fn delete(&mut self, table: TableId, key: &[u8]) -> Result<bool, TransactionError> {
+        self.table(table)?;
+        self.remove_row(table, key)
+    }
+
+    pub fn emit(&mut self, table: TableId, row: &[u8]) -> Result<(), TransactionError> {
+        self.check_row(table, TableKind::Events, row)?;
+        self.world.pending.push_event(table, row)
+    }
+
+    /// Sets the bytes that go to every client with this transaction.
+    #[inline]
+    pub fn set_tag(&mut self, tag: &[u8]) -> Result<(), TransactionError> {
+        if tag.len() > TAG_BYTES_MAX {
+            return Err(TransactionError::TagTooLong);
+        }
+        self.world.pending.tag.clear();
+        self.world.pending.tag.extend_from_slice(tag);
+        Ok(())
+    }
+
+    /// True from an identity's connect hook up to, but not in, its disconnect hook.
+    pub fn is_online(&self, identity: Identity) -> bool {
+        match self.presence {
+            Some((changing, online)) if changing == identity => online,
+            _ => self.world.presences(identity) > 0,
+        }
+    }
+
+    /// For a hook, which runs before the change of session that it is recorded with.
+    pub fn assume_online(&mut self, identity: Identity, online: bool) {
+        self.presence = Some((identity, online));
+    }
+
+    /// The offset that [`Transaction::commit`] will take.
+    #[inline]
+    pub fn offset(&self) -> Offset {
+        self.world.offset().next()
+    }
+
+    /// Keeps the changes, takes the next offset, and appends the record to `out`.
+    #[inline]
+    pub fn commit(mut self, cause: &Cause<'_>, out: &mut Vec<u8>) {
+        self.finish(cause, true, out);
+        self.world.position.offset = self.offset();
+    }
+
+    /// As [`Transaction::commit`] but with no offset, so only timers may have been changed.
+    #[inline]
+    pub fn record(mut self, cause: &Cause<'_>, out: &mut Vec<u8>) {
+        self.finish(cause, false, out);
+    }
+
+    #[inline]
+    fn finish(&mut self, cause: &Cause<'_>, takes_offset: bool, out: &mut Vec<u8>) {
+        cause.write(takes_offset, out);
+        self.keep_changes(out);
+        self.world
+            .apply_cause(cause, Some(self.undo))
+            .expect("the writer's own record");
+    }
+
+    #[inline]
+    pub(crate) fn keep_changes(&mut self, out: &mut Vec<u8>) {
+        self.world
+            .pending
+            .write_operations(&self.world.store, self.undo, out);
+        self.rollback = None;
+    }
+
+    #[inline]
+    fn check_row(&self, id: TableId, kind: TableKind, row: &[u8]) -> Result<(), TransactionError> {
+        let table = self.table(id)?;
+        if table.def().kind != kind {
+            return Err(TransactionError::WrongKind { table: name(table) });
+        }
+        check_row(table, row)
+    }
+
+    /// `exists` is whether a row must have this key already, or must not.
+    #[inline]
+    pub(crate) fn put_row(
+        &mut self,
+        id: TableId,
+        row: &[u8],
+        exists: Option<bool>,
+    ) -> Result<(), TransactionError> {
+        let World { store, pending, .. } = &mut *self.world;
+        let table = store.table_mut(id).expect("a table that was checked");
+        let mut key_buffer = mem::take(&mut pending.key);
+        let key = table.layout().key(row, &mut key_buffer);
+        let slot = table.find(key);
+        let old = slot.map(|slot| table.row(slot));
+        let changed = match (old, exists) {
+            (Some(_), Some(false)) => {
+                return Err(TransactionError::DuplicateKey { table: name(table) });
+            }
+            (None, Some(true)) => return Err(TransactionError::NoSuchRow { table: name(table) }),
+            (Some(old), _) => table.changed_indexed_columns(old, row),
+            (None, _) => ColumnMask(u128::MAX),
+        };
+        check_unique(table, row, changed, &mut pending.index_key)?;
+        let touched = pending.touch(id, key, old, row.len(), self.undo)?;
+        touched.slot = slot;
+        match slot {
+            Some(slot) => table.replace(slot, row, changed),
+            None => touched.slot = Some(table.insert(row)),
+        }
+        pending.key = key_buffer;
+        Ok(())
+    }
+
+    #[inline]
+    pub(crate) fn remove_row(&mut self, id: TableId, key: &[u8]) -> Result<bool, TransactionError> {
+        let World { store, pending, .. } = &mut *self.world;
+        let table = store.table_mut(id).expect("a table that was checked");
+        let Some(slot) = table.find(key) else {
+            return Ok(false);
+        };
+        pending
+            .touch(id, key, Some(table.row(slot)), 0, self.undo)?
+            .slot = None;
+        table.remove(slot);
+        Ok(true)
+    }
+
+    /// Lends out an empty buffer, to spare an allocation.
+    pub(crate) fn with_buffer<T>(&mut self, work: impl FnOnce(&mut Self, &mut Vec<u8>) -> T) -> T {
+        let mut buffer = mem::take(&mut self.world.pending.buffer);
+        buffer.clear();
+        let result = work(self, &mut buffer);
+        self.world.pending.buffer = buffer;
+        result
+    }
+}
+
+impl Drop for Transaction<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        if let Some((steps, bytes)) = self.rollback {
+            self.world.undo_steps(self.undo, steps);
+            self.undo.bytes.truncate(bytes);
+        }
+    }
+}
+
+#[inline]
+pub(crate) fn check_row(table: &Table, row: &[u8]) -> Result<(), TransactionError> {
+    if row.len() > ROW_BYTES_MAX {
+        return Err(TransactionError::RowTooLarge {
+            table: name(table),
+            bytes: row.len(),
+        });
+    }
+    table
+        .layout()
+        .check(row)
+        .map_err(|error| TransactionError::BadRow {
+            table: name(table),
+            error,
+        })
+}
+
+#[inline]
+fn check_unique(
+    table: &Table,
+    row: &[u8],
+    changed: ColumnMask,
+    scratch: &mut Vec<u8>,
+) -> Result<(), TransactionError> {
+    table
+        .conflict(row, changed, scratch)
+        .map_or(Ok(()), |index| {
+            Err(TransactionError::NotUnique {
+                table: name(table),
+                index: index.name.clone(),
+            })
+        })
+}
+
+/// Adds a row to a table that is being built, with every check.
+pub(crate) fn load_row(
+    table: &mut Table,
+    row: &[u8],
+    scratch: &mut Vec<u8>,
+) -> Result<(), TransactionError> {
+    if table.def().kind != TableKind::Rows {
+        return Err(TransactionError::WrongKind { table: name(table) });
+    }
+    table
+        .layout()
+        .check(row)
+        .map_err(|error| TransactionError::BadRow {
+            table: name(table),
+            error,
+        })?;
+    if table.find(table.layout().key(row, scratch)).is_some() {
+        return Err(TransactionError::DuplicateKey { table: name(table) });
+    }
+    check_unique(table, row, ColumnMask(u128::MAX), scratch)?;
+    table.insert(row);
+    Ok(())
+}
+
+#[cold]
+fn name(table: &Table) -> String {
+    table.def().name.clone()
+}

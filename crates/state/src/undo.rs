@@ -1,0 +1,117 @@
+//! Takes back a failed transaction, or whole batches that a deposed primary could not commit.
+
+use crate::publish::{Replaced, Staged};
+use crate::world::Position;
+use crate::{Module, Session, Stream, World};
+use std::ops::Range;
+use worldkeep_schema::{StreamId, TableId};
+
+/// How to take back some consecutive records. It holds before-images, which the log does not.
+#[derive(Debug, Default)]
+pub struct Undo {
+    /// Where the world stood before the first of the records.
+    pub(crate) start: Option<Position>,
+    pub(crate) steps: Vec<Step>,
+    pub(crate) bytes: Vec<u8>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Step {
+    /// No row had this key.
+    Absent(TableId, Range<usize>),
+    /// This row was there.
+    Present(TableId, Range<usize>),
+    /// A request got its outcome.
+    Ended(StreamId),
+    /// These outcomes were dropped.
+    Acknowledged(StreamId, Range<usize>),
+    Issued(StreamId),
+    SessionChanged(Box<Session>),
+    Forgotten(Box<Stream>),
+    Modules(Box<(Option<Module>, Staged)>),
+    Migrated(Box<Replaced>),
+}
+
+impl Undo {
+    /// Gives up the means to undo, and keeps the room for reuse.
+    pub fn clear(&mut self) {
+        self.start = None;
+        self.steps.clear();
+        self.bytes.clear();
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len() + size_of_val(&self.steps[..])
+    }
+
+    #[inline]
+    pub(crate) fn keep(&mut self, bytes: &[u8]) -> Range<usize> {
+        self.bytes.extend_from_slice(bytes);
+        self.bytes.len() - bytes.len()..self.bytes.len()
+    }
+}
+
+impl World {
+    /// Takes back all that `undo` covers, and clears it. Later records must have been undone.
+    pub fn undo(&mut self, undo: &mut Undo) {
+        self.undo_steps(undo, 0);
+        self.position = undo.start.unwrap_or(self.position);
+        undo.clear();
+    }
+
+    pub(crate) fn undo_steps(&mut self, undo: &mut Undo, from: usize) {
+        for step in undo.steps.drain(from..).rev() {
+            match step {
+                Step::Absent(table, key) => self.restore_absence(table, &undo.bytes[key]),
+                Step::Present(table, row) => self.restore_row(table, &undo.bytes[row]),
+                Step::Ended(stream) => self.undo_requests(stream, Stream::pop_outcome),
+                Step::Acknowledged(stream, dropped) => {
+                    self.undo_requests(stream, |stream| stream.unacknowledge(&undo.bytes[dropped]));
+                }
+                Step::Issued(stream) => drop(self.streams.remove(stream)),
+                Step::SessionChanged(before) => drop(self.streams.set_session(*before)),
+                Step::Forgotten(stream) => self.streams.insert(*stream),
+                Step::Modules(before) => (self.module, self.staged) = *before,
+                Step::Migrated(replaced) => self.undo_migration(*replaced),
+            }
+        }
+    }
+
+    fn undo_requests(&mut self, stream: StreamId, change: impl FnOnce(&mut Stream)) {
+        let slot = self.stream_slot(stream).expect("a stream to undo");
+        self.streams.change_requests(slot, change);
+    }
+
+    fn restore_absence(&mut self, table: TableId, key: &[u8]) {
+        let table = self.store.table_mut(table).expect("a table to undo");
+        if let Some(slot) = table.find(key) {
+            table.remove(slot);
+        }
+    }
+
+    fn restore_row(&mut self, table: TableId, row: &[u8]) {
+        let table = self.store.table_mut(table).expect("a table to undo");
+        match table.find(table.layout().key(row, &mut self.pending.key)) {
+            Some(slot) => table.replace(slot, row, table.layout().changed(table.row(slot), row)),
+            None => drop(table.insert(row)),
+        }
+    }
+}
+
+impl Undo {
+    /// Notes what `key` holds before a write, and returns where the row is kept, if there is one.
+    #[inline]
+    pub(crate) fn keep_row(
+        &mut self,
+        table: TableId,
+        key: &[u8],
+        row: Option<&[u8]>,
+    ) -> Option<Range<usize>> {
+        let kept = self.keep(row.unwrap_or(key));
+        self.steps.push(match row {
+            Some(_) => Step::Present(table, kept.clone()),
+            None => Step::Absent(table, kept.clone()),
+        });
+        row.map(|_| kept)
+    }
+}

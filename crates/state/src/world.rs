@@ -1,0 +1,341 @@
+//! The replicated state, and what each cause of a record does to it.
+
+use crate::image::Images;
+use crate::publish::{Catalog, Staged};
+use crate::record::mismatch;
+use crate::streams::Streams;
+use crate::touched::Pending;
+use crate::undo::Step;
+use crate::{Attachment, Cause, Module, RecordError, Stream, Undo, system};
+use std::sync::Arc;
+use worldkeep_schema::{
+    CallDef, CallId, Codec, Identity, Offset, Reader, Refusal, RequestId, Schema, StreamId,
+    TableId, Timestamp,
+};
+use worldkeep_store::{SlotId, Store, Table};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A clone is an independent copy, without the images that were open.
+#[derive(Debug)]
+pub struct World {
+    pub(crate) position: Position,
+    pub(crate) catalog: Catalog,
+    pub(crate) module: Option<Module>,
+    pub(crate) staged: Staged,
+    pub(crate) store: Store,
+    pub(crate) streams: Streams,
+    pub(crate) images: Images,
+    pub(crate) pending: Pending,
+}
+
+#[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
+pub(crate) struct Position {
+    pub(crate) offset: Offset,
+    pub(crate) time: Timestamp,
+    pub(crate) last_stream: StreamId,
+}
+
+impl Default for World {
+    fn default() -> Self {
+        let mut store = Store::default();
+        system::tables()
+            .into_iter()
+            .for_each(|def| store.add(Table::new(def)));
+        World {
+            position: Position::default(),
+            catalog: Catalog::new(Schema::default()),
+            module: None,
+            staged: Staged::default(),
+            store,
+            streams: Streams::default(),
+            images: Images::default(),
+            pending: Pending::default(),
+        }
+    }
+}
+
+impl Clone for World {
+    fn clone(&self) -> Self {
+        let mut copy = World {
+            position: self.position,
+            catalog: self.catalog.clone(),
+            module: self.module.clone(),
+            staged: self.staged.clone(),
+            store: self.store.clone(),
+            streams: self.streams.clone(),
+            images: Images::default(),
+            pending: Pending::default(),
+        };
+        self.images.ids().for_each(|image| copy.cancel_image(image));
+        copy
+    }
+}
+
+impl World {
+    /// The world before its first record: no module, no tables, offset 0.
+    pub fn new() -> Self {
+        World::default()
+    }
+
+    /// An empty world that has these tables and calls but no module, for tests and tools.
+    pub fn with_schema(schema: Schema) -> Self {
+        let mut world = World::new();
+        schema
+            .tables
+            .iter()
+            .for_each(|def| world.store.add(Table::new(def.clone())));
+        world.catalog = Catalog::new(schema);
+        world
+    }
+
+    /// The offset of the latest commit.
+    #[inline]
+    pub fn offset(&self) -> Offset {
+        self.position.offset
+    }
+
+    /// When the latest record ran, by the primary's clock. It never goes back.
+    #[inline]
+    pub fn time(&self) -> Timestamp {
+        self.position.time
+    }
+
+    #[inline]
+    pub fn schema(&self) -> &Arc<Schema> {
+        &self.catalog.schema
+    }
+
+    pub fn module(&self) -> Option<&Module> {
+        self.module.as_ref()
+    }
+
+    /// The module that is about to be published, which voters compile ahead.
+    pub fn staged_module(&self) -> Option<&Module> {
+        self.staged.module.as_ref()
+    }
+
+    /// Whether a publish was begun and has not ended.
+    pub fn has_staged(&self) -> bool {
+        self.staged.module.is_some() || !self.staged.pieces.is_empty()
+    }
+
+    /// The game's tables and the engine's.
+    #[inline]
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// One of the game's tables. A table of events is always empty.
+    #[inline]
+    pub fn table(&self, id: TableId) -> Option<&Table> {
+        self.store.table(id).filter(|_| !system::is_system(id))
+    }
+
+    #[inline]
+    pub(crate) fn known_table(&self, id: TableId) -> &Table {
+        self.store.table(id).expect("a table that was checked")
+    }
+
+    /// The rows in the game's tables.
+    pub fn row_count(&self) -> usize {
+        self.schema()
+            .tables
+            .iter()
+            .map(|def| self.known_table(def.id).len())
+            .sum()
+    }
+
+    #[inline]
+    pub fn call(&self, id: CallId) -> Option<&CallDef> {
+        self.catalog.call(id)
+    }
+
+    /// Finds a call and checks that `arguments` are exactly its parameters.
+    #[inline]
+    pub fn check_call(&self, id: CallId, arguments: &[u8]) -> Result<&CallDef, Refusal> {
+        let call = self.call(id).ok_or(Refusal::UnknownCall)?;
+        let mut reader = Reader::new(arguments);
+        for parameter in &call.parameters {
+            let (name, ty) = (&parameter.name, &parameter.ty);
+            let bad = |error| Refusal::BadArguments(format!("`{name}` ({ty}): {error}"));
+            ty.skip(&mut reader).map_err(bad)?;
+        }
+        reader
+            .finish()
+            .map_err(|error| Refusal::BadArguments(error.to_string()))?;
+        Ok(call)
+    }
+
+    #[inline]
+    pub fn stream(&self, id: StreamId) -> Option<&Stream> {
+        self.streams.find(id).map(|slot| &self.streams.slab[slot])
+    }
+
+    /// The stream whose latest attachment is this one.
+    pub fn stream_attached_as(&self, attachment: Attachment) -> Option<&Stream> {
+        self.streams.attached_as(attachment)
+    }
+
+    pub fn stream_count(&self) -> usize {
+        self.streams.slab.len()
+    }
+
+    /// For a walk over all streams that is taken in steps: they lie at positions below this.
+    pub fn stream_positions(&self) -> u32 {
+        self.streams.slab.slot_count()
+    }
+
+    pub fn stream_at(&self, position: u32) -> Option<&Stream> {
+        self.streams.slab.get(SlotId(position))
+    }
+
+    /// The id that the next new stream must have.
+    pub fn next_stream(&self) -> StreamId {
+        StreamId(self.position.last_stream.0.wrapping_add(1))
+    }
+
+    /// How many sessions keep this identity online.
+    pub fn presences(&self, identity: Identity) -> u32 {
+        self.streams.presences(identity)
+    }
+
+    pub fn online_count(&self) -> usize {
+        self.streams.online_count()
+    }
+
+    /// Equal for worlds that have applied the same records. It takes no pass over the rows.
+    pub fn checksum(&self) -> u64 {
+        let module = self.module.as_ref().map(Module::digest);
+        let parts = (
+            self.catalog.checksum,
+            self.store.checksum(),
+            self.streams.checksum(),
+        );
+        xxh3_64(&(self.position, parts, module, self.staged.checksum()).to_bytes())
+    }
+
+    /// Writes a record that changes no row and takes no offset.
+    #[inline]
+    pub fn record(&mut self, cause: &Cause<'_>, undo: &mut Undo, out: &mut Vec<u8>) {
+        self.begin(undo).record(cause, out);
+    }
+
+    /// Shared by the primary, which passes its undo, and by replay.
+    #[inline]
+    pub(crate) fn apply_cause(
+        &mut self,
+        cause: &Cause<'_>,
+        mut undo: Option<&mut Undo>,
+    ) -> Result<(), RecordError> {
+        let step = match *cause {
+            Cause::Request {
+                request,
+                acknowledged,
+                outcome,
+                ..
+            } => {
+                return self.end_request(request, acknowledged, outcome, undo);
+            }
+            Cause::Acknowledge(stream, sequence) => {
+                return self.acknowledge(self.stream_slot(stream)?, sequence, undo);
+            }
+            Cause::Time(time) => {
+                self.position.time = time;
+                return Ok(());
+            }
+            Cause::Timer(_) | Cause::OpenRefused(..) => return Ok(()),
+            Cause::Session(session) => {
+                if self.stream(session.stream).is_none() {
+                    if session.stream != self.next_stream() {
+                        return Err(mismatch(format!(
+                            "stream {} is out of turn",
+                            session.stream
+                        )));
+                    }
+                    self.position.last_stream = session.stream;
+                }
+                match self.streams.set_session(session) {
+                    Some(before) => Step::SessionChanged(Box::new(before)),
+                    None => Step::Issued(session.stream),
+                }
+            }
+            Cause::Forget(stream) => {
+                let forgotten = self
+                    .streams
+                    .remove(stream)
+                    .ok_or_else(|| no_stream(stream))?;
+                Step::Forgotten(Box::new(forgotten))
+            }
+            Cause::Piece(_) | Cause::Stage | Cause::Unstage => self.apply_staging(cause)?,
+            Cause::Publish {
+                request,
+                acknowledged,
+                outcome,
+            } => {
+                self.end_request(request, acknowledged, outcome, undo.as_deref_mut())?;
+                self.apply_staging(cause)?
+            }
+        };
+        if let Some(undo) = undo {
+            undo.steps.push(step);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn end_request(
+        &mut self,
+        request: RequestId,
+        acknowledged: u64,
+        outcome: &[u8],
+        mut undo: Option<&mut Undo>,
+    ) -> Result<(), RecordError> {
+        let slot = self.stream_slot(request.stream)?;
+        if self.streams.slab[slot].next_sequence() != request.sequence {
+            return Err(mismatch(format!("request {request} is out of turn")));
+        }
+        self.acknowledge(slot, acknowledged, undo.as_deref_mut())?;
+        self.streams
+            .change_requests(slot, |stream| stream.push_outcome(outcome));
+        if let Some(undo) = undo {
+            undo.steps.push(Step::Ended(request.stream));
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn acknowledge(
+        &mut self,
+        slot: SlotId,
+        sequence: u64,
+        undo: Option<&mut Undo>,
+    ) -> Result<(), RecordError> {
+        let stream = &self.streams.slab[slot];
+        let id = stream.session.stream;
+        if sequence >= stream.next_sequence() {
+            return Err(mismatch(format!(
+                "stream {id} acknowledges a request that has not run"
+            )));
+        }
+        if sequence > stream.acknowledged() {
+            let keep = |dropped: &[u8]| {
+                if let Some(undo) = undo {
+                    let dropped = undo.keep(dropped);
+                    undo.steps.push(Step::Acknowledged(id, dropped));
+                }
+            };
+            self.streams
+                .change_requests(slot, |stream| stream.acknowledge(sequence, keep));
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub(crate) fn stream_slot(&self, id: StreamId) -> Result<SlotId, RecordError> {
+        self.streams.find(id).ok_or_else(|| no_stream(id))
+    }
+}
+
+fn no_stream(id: StreamId) -> RecordError {
+    mismatch(format!("there is no stream {id}"))
+}
