@@ -1,0 +1,170 @@
+//! What one update did to the cache. The lists are reused, so a transaction allocates nothing
+//! beyond what its rows own.
+
+use super::DynamicRow;
+use std::any::{Any, TypeId};
+use std::fmt;
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Change<R> {
+    /// The row was created, or has come into view.
+    Insert(R),
+    Update {
+        old: R,
+        new: R,
+    },
+    /// The row was deleted, or has left the view.
+    Delete(R),
+}
+
+impl<R> Change<R> {
+    pub fn before(&self) -> Option<&R> {
+        match self {
+            Change::Insert(_) => None,
+            Change::Update { old, .. } | Change::Delete(old) => Some(old),
+        }
+    }
+
+    pub fn after(&self) -> Option<&R> {
+        match self {
+            Change::Insert(new) | Change::Update { new, .. } => Some(new),
+            Change::Delete(_) => None,
+        }
+    }
+
+    /// The new row, or else the deleted one.
+    pub fn row(&self) -> &R {
+        match self {
+            Change::Insert(row) | Change::Update { new: row, .. } | Change::Delete(row) => row,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Changes {
+    lists: Vec<Slot>,
+    /// Positions in `lists` of those in use.
+    touched: Vec<usize>,
+}
+
+struct Slot {
+    row_type: TypeId,
+    touched: bool,
+    list: Box<dyn AnyList>,
+}
+
+pub(super) struct List<R> {
+    pub changes: Vec<Change<R>>,
+    pub events: Vec<R>,
+}
+
+trait AnyList: Any + Send {
+    fn len(&self) -> usize;
+    fn clear(&mut self);
+}
+
+/// Keeps a snapshot's room from being held for good.
+const KEPT_CAPACITY_MAX: usize = 4096;
+
+impl<R: Send + 'static> AnyList for List<R> {
+    fn len(&self) -> usize {
+        self.changes.len() + self.events.len()
+    }
+
+    fn clear(&mut self) {
+        self.changes.clear();
+        self.changes.shrink_to(KEPT_CAPACITY_MAX);
+        self.events.clear();
+    }
+}
+
+impl Changes {
+    /// The changes to the table whose row type is `R`.
+    #[inline]
+    pub fn of<R: 'static>(&self) -> &[Change<R>] {
+        self.list().map_or(&[], |list| &list.changes)
+    }
+
+    /// The events whose row type is `R`, in the order that they were emitted.
+    #[inline]
+    pub fn events<R: 'static>(&self) -> &[R] {
+        self.list().map_or(&[], |list| &list.events)
+    }
+
+    /// The changes to all tables that have no row type.
+    pub fn dynamic(&self) -> &[Change<DynamicRow>] {
+        self.of()
+    }
+
+    /// The events of all tables that have no row type, in the order that they were emitted.
+    pub fn dynamic_events(&self) -> &[DynamicRow] {
+        self.events()
+    }
+
+    /// Changes and events in all tables.
+    pub fn len(&self) -> usize {
+        self.touched().map(|slot| slot.list.len()).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    #[inline]
+    fn touched(&self) -> impl Iterator<Item = &Slot> {
+        self.touched.iter().map(|&at| &self.lists[at])
+    }
+
+    #[inline]
+    fn list<R: 'static>(&self) -> Option<&List<R>> {
+        let slot = self
+            .touched()
+            .find(|slot| slot.row_type == TypeId::of::<R>())?;
+        (&*slot.list as &dyn Any).downcast_ref()
+    }
+
+    /// `hint` remembers where the list was, which saves a search among hundreds of tables.
+    #[inline]
+    pub(super) fn list_mut<R: Send + 'static>(&mut self, hint: &mut usize) -> &mut List<R> {
+        let is_ours = |slot: &Slot| slot.row_type == TypeId::of::<R>();
+        if !self.lists.get(*hint).is_some_and(is_ours) {
+            *hint = (self.lists.iter().position(is_ours)).unwrap_or_else(|| self.add::<R>());
+        }
+        let slot = &mut self.lists[*hint];
+        if !slot.touched {
+            slot.touched = true;
+            self.touched.push(*hint);
+        }
+        let list = (&mut *slot.list as &mut dyn Any).downcast_mut();
+        list.expect("a slot holds a list of its row type")
+    }
+
+    fn add<R: Send + 'static>(&mut self) -> usize {
+        self.lists.push(Slot {
+            row_type: TypeId::of::<R>(),
+            touched: false,
+            list: Box::new(List::<R> {
+                changes: Vec::new(),
+                events: Vec::new(),
+            }),
+        });
+        self.lists.len() - 1
+    }
+
+    #[inline]
+    pub(crate) fn clear(&mut self) {
+        while let Some(at) = self.touched.pop() {
+            self.lists[at].touched = false;
+            self.lists[at].list.clear();
+        }
+    }
+}
+
+impl fmt::Debug for Changes {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (f.debug_struct("Changes"))
+            .field("len", &self.len())
+            .field("dynamic", &self.dynamic())
+            .finish()
+    }
+}

@@ -1,0 +1,180 @@
+//! The rows that a client's queries select, all at one committed offset.
+//!
+//! A transaction or a block is applied whole. If any part of it is wrong, what was applied is
+//! undone, so a program never sees a state that the world did not have.
+
+mod changes;
+mod dynamic;
+mod store;
+mod typed;
+
+pub use changes::{Change, Changes};
+pub use dynamic::DynamicRow;
+pub(crate) use dynamic::DynamicTable;
+pub use typed::Table;
+pub(crate) use typed::{RowTypes, decode_rows, types_agree};
+
+use crate::Reason;
+use std::any::Any;
+use store::{AnyStore, Operation, Store};
+use worldkeep_protocol::TableShape;
+use worldkeep_protocol::ops::{self, Item};
+use worldkeep_schema::{Codec, Offset, Reader, Row, TableId, limits};
+
+#[derive(Default)]
+pub struct Cache {
+    /// Sorted by id.
+    tables: Vec<Entry>,
+    pub(crate) offset: Offset,
+}
+
+struct Entry {
+    id: TableId,
+    store: Box<dyn AnyStore>,
+}
+
+impl Cache {
+    /// The commit that the rows are exact for. 0 before the first snapshot.
+    pub fn offset(&self) -> Offset {
+        self.offset
+    }
+
+    /// It is empty if no query selects from it, or if `R` was not given to
+    /// [`Config::table`](crate::Config::table).
+    pub fn table<R: Row>(&self) -> Table<'_, R> {
+        Table::new(self.stores().find_map(<dyn Any>::downcast_ref))
+    }
+
+    /// The rows of a table that has no row type, in no particular order.
+    pub fn dynamic(&self, table: &str) -> impl Iterator<Item = &DynamicRow> {
+        let mut stores = self.dynamic_stores();
+        let store = stores.find(|store| store.binding.shape().name == table);
+        store.into_iter().flat_map(|store| store.rows.iter())
+    }
+
+    /// The rows of all tables that have no row type.
+    pub fn dynamic_rows(&self) -> impl Iterator<Item = &DynamicRow> {
+        self.dynamic_stores().flat_map(|store| store.rows.iter())
+    }
+
+    /// Rows in all tables.
+    pub fn row_count(&self) -> usize {
+        self.tables.iter().map(|entry| entry.store.len()).sum()
+    }
+
+    fn stores(&self) -> impl Iterator<Item = &dyn Any> {
+        self.tables.iter().map(|entry| &*entry.store as &dyn Any)
+    }
+
+    fn dynamic_stores(&self) -> impl Iterator<Item = &Store<DynamicTable>> {
+        self.stores().filter_map(<dyn Any>::downcast_ref)
+    }
+
+    /// Applies `item` if it is a row operation, and says whether it was one.
+    #[inline]
+    pub(crate) fn apply(
+        &mut self,
+        item: &Item<'_>,
+        body: &mut Reader<'_>,
+        changes: &mut Changes,
+    ) -> Result<bool, Reason> {
+        let (operation, table) = match *item {
+            Item::Insert(table) => (Operation::Insert, table),
+            Item::Update(table) => (Operation::Update, table),
+            Item::Delete(table) => (Operation::Delete, table),
+            Item::Event(table) => (Operation::Event, table),
+            _ => return Ok(false),
+        };
+        let Ok(at) = self.tables.binary_search_by_key(&table, |entry| entry.id) else {
+            return Err(Reason::Protocol(format!("table {table} has no shape")));
+        };
+        self.tables[at].store.apply(operation, body, changes)?;
+        Ok(true)
+    }
+
+    /// Takes back the operations that made `changes`.
+    pub(crate) fn undo(&mut self, changes: &mut Changes) {
+        for entry in &mut self.tables {
+            entry.store.undo(changes);
+        }
+        changes.clear();
+    }
+
+    /// Whether these are the shapes in force, so that a resumed session can go on with the rows.
+    pub(crate) fn has_shapes(&self, shapes: &[TableShape]) -> bool {
+        let held = |shape| self.tables.iter().any(|entry| entry.has_shape(shape));
+        shapes.len() == self.tables.len() && shapes.iter().all(held)
+    }
+
+    /// Applies a block, and leaves its net effect in `changes`.
+    pub(crate) fn apply_block(
+        &mut self,
+        shapes: &[TableShape],
+        reset: bool,
+        operations: &[u8],
+        types: &RowTypes,
+        changes: &mut Changes,
+    ) -> Result<(), Reason> {
+        let stays = |entry: &Entry| !reset && shapes.iter().any(|shape| entry.has_shape(shape));
+        let mut fresh = Vec::new();
+        for shape in shapes {
+            if reset || !self.tables.iter().any(|entry| entry.has_shape(shape)) {
+                check_shape(shape)?;
+                let (id, store) = (shape.table, types.bind(shape)?);
+                fresh.push(Entry { id, store });
+            }
+        }
+        let fresh_ids: Vec<_> = fresh.iter().map(|entry| entry.id).collect();
+        let replaced: Vec<_> = self.tables.extract_if(.., |entry| !stays(entry)).collect();
+        self.add(fresh);
+
+        if let Err(reason) = self.apply_all(operations, changes) {
+            self.undo(changes);
+            self.tables.retain(|entry| !fresh_ids.contains(&entry.id));
+            self.add(replaced);
+            return Err(reason);
+        }
+        for entry in replaced {
+            entry.store.retire(changes);
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, entries: Vec<Entry>) {
+        self.tables.extend(entries);
+        self.tables.sort_by_key(|entry| entry.id);
+        self.tables.shrink_to_fit();
+    }
+
+    fn apply_all(&mut self, operations: &[u8], changes: &mut Changes) -> Result<(), Reason> {
+        let mut reader = Reader::new(operations);
+        while !reader.is_empty() {
+            if !self.apply(&ops::read_item(&mut reader)?, &mut reader, changes)? {
+                return Err(Reason::Protocol("a block holds more than rows".into()));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Entry {
+    fn has_shape(&self, shape: &TableShape) -> bool {
+        self.id == shape.table && self.store.encoded_shape() == shape.to_bytes()
+    }
+}
+
+/// `RowLayout` trusts its shape, and this one came over the network.
+fn check_shape(shape: &TableShape) -> Result<(), Reason> {
+    let columns = shape.columns.len();
+    let key_exists = shape
+        .key
+        .iter()
+        .all(|&column| usize::from(column) < columns);
+    match key_exists && columns <= limits::COLUMNS_MAX {
+        true => Ok(()),
+        false => Err(Reason::Protocol(format!(
+            "`{}` has a bad shape",
+            shape.name
+        ))),
+    }
+}

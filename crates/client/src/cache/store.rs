@@ -1,0 +1,200 @@
+//! One table's rows, for any way of decoding them.
+
+use super::{Change, Changes};
+use crate::Reason;
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
+use hashbrown::hash_table::{Entry, OccupiedEntry};
+use std::any::Any;
+use std::hash::{BuildHasher, Hash};
+use worldkeep_protocol::TableShape;
+use worldkeep_schema::{Codec, Reader};
+
+/// Turns the bytes of one shape into rows.
+pub(super) trait Binding: 'static {
+    type Row: Clone + 'static;
+    type Key: Eq + Hash;
+
+    fn name(&self) -> &str;
+    fn key(row: &Self::Row) -> Self::Key;
+    fn read_row(&self, reader: &mut Reader<'_>) -> Result<Self::Row, Reason>;
+    fn read_key(&self, reader: &mut Reader<'_>) -> Result<Self::Key, Reason>;
+    /// Returns whether the patch touched a column that the row has.
+    fn patch(&self, row: &mut Self::Row, reader: &mut Reader<'_>) -> Result<bool, Reason>;
+    fn same(left: &Self::Row, right: &Self::Row) -> bool;
+    /// Whether the row is of this table, since tables without a type share one list of changes.
+    fn owns(&self, row: &Self::Row) -> bool;
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Operation {
+    Insert,
+    Update,
+    Delete,
+    Event,
+}
+
+pub(super) trait AnyStore: Any + Send {
+    fn len(&self) -> usize;
+    fn encoded_shape(&self) -> &[u8];
+    /// On an error the rows are as they were.
+    fn apply(
+        &mut self,
+        operation: Operation,
+        body: &mut Reader<'_>,
+        changes: &mut Changes,
+    ) -> Result<(), Reason>;
+    fn undo(&mut self, changes: &Changes);
+    /// Gives way to a table that was filled from nothing, turning that table's inserts into the
+    /// difference between the two.
+    fn retire(self: Box<Self>, changes: &mut Changes);
+}
+
+pub(super) struct Store<B: Binding> {
+    pub rows: HashTable<B::Row>,
+    pub binding: B,
+    list_hint: usize,
+    /// Only ever compared, and a tenth of the size of a decoded shape.
+    encoded_shape: Box<[u8]>,
+}
+
+/// The seed is fixed so that a simulation visits rows in the same order each time.
+#[inline]
+fn hash(key: &impl Hash) -> u64 {
+    FixedState::default().hash_one(key)
+}
+
+impl<B: Binding> Store<B> {
+    pub fn new(binding: B, shape: &TableShape) -> Self {
+        Store {
+            rows: HashTable::new(),
+            binding,
+            list_hint: 0,
+            encoded_shape: shape.to_bytes().into(),
+        }
+    }
+
+    #[inline]
+    pub fn get(&self, key: &B::Key) -> Option<&B::Row> {
+        self.rows.find(hash(key), |row| B::key(row) == *key)
+    }
+
+    #[inline]
+    fn find<'a>(
+        rows: &'a mut HashTable<B::Row>,
+        key: &B::Key,
+    ) -> Option<OccupiedEntry<'a, B::Row>> {
+        rows.find_entry(hash(key), |row| B::key(row) == *key).ok()
+    }
+
+    #[inline]
+    fn take(&mut self, key: &B::Key) -> Option<B::Row> {
+        Some(Self::find(&mut self.rows, key)?.remove().0)
+    }
+
+    /// Returns false, and does nothing, if the key is taken.
+    #[inline]
+    fn insert(&mut self, row: B::Row) -> bool {
+        let key = B::key(&row);
+        let matches = |row: &B::Row| B::key(row) == key;
+        match self
+            .rows
+            .entry(hash(&key), matches, |row| hash(&B::key(row)))
+        {
+            Entry::Vacant(vacant) => _ = vacant.insert(row),
+            Entry::Occupied(_) => return false,
+        }
+        true
+    }
+
+    #[inline]
+    fn update(&mut self, body: &mut Reader<'_>) -> Result<Option<Change<B::Row>>, Reason> {
+        let key = self.binding.read_key(body)?;
+        let Some(entry) = Self::find(&mut self.rows, &key) else {
+            return Err(self.mismatch("an update of a row that is not cached"));
+        };
+        let row = entry.into_mut();
+        let mut new = row.clone();
+        if !self.binding.patch(&mut new, body)? {
+            return Ok(None);
+        }
+        if B::key(&new) != key {
+            return Err(self.mismatch("an update of a key"));
+        }
+        let old = std::mem::replace(row, new.clone());
+        Ok(Some(Change::Update { old, new }))
+    }
+
+    #[cold]
+    fn mismatch(&self, what: &str) -> Reason {
+        Reason::Protocol(format!("{what}, in `{}`", self.binding.name()))
+    }
+}
+
+impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
+    fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    fn encoded_shape(&self) -> &[u8] {
+        &self.encoded_shape
+    }
+
+    fn apply(
+        &mut self,
+        operation: Operation,
+        body: &mut Reader<'_>,
+        changes: &mut Changes,
+    ) -> Result<(), Reason> {
+        let list = changes.list_mut(&mut self.list_hint);
+        match operation {
+            Operation::Insert => {
+                let row = self.binding.read_row(body)?;
+                if !self.insert(row.clone()) {
+                    return Err(self.mismatch("an insert of a row that is cached"));
+                }
+                list.changes.push(Change::Insert(row));
+            }
+            Operation::Update => list.changes.extend(self.update(body)?),
+            Operation::Delete => match self.take(&self.binding.read_key(body)?) {
+                Some(row) => list.changes.push(Change::Delete(row)),
+                None => return Err(self.mismatch("a delete of a row that is not cached")),
+            },
+            Operation::Event => list.events.push(self.binding.read_row(body)?),
+        }
+        Ok(())
+    }
+
+    fn undo(&mut self, changes: &Changes) {
+        for change in changes.of::<B::Row>().iter().rev() {
+            if self.binding.owns(change.row()) {
+                self.take(&B::key(change.row()));
+                if let Some(old) = change.before() {
+                    self.insert(old.clone());
+                }
+            }
+        }
+    }
+
+    fn retire(mut self: Box<Self>, changes: &mut Changes) {
+        let list = changes.list_mut::<B::Row>(&mut self.list_hint);
+        list.changes.retain_mut(|change| {
+            let Change::Insert(new) = change else {
+                return true;
+            };
+            let owned = self.binding.owns(new);
+            match owned.then(|| self.take(&B::key(new))).flatten() {
+                Some(old) if B::same(&old, new) => return false,
+                Some(old) => {
+                    *change = Change::Update {
+                        old,
+                        new: new.clone(),
+                    }
+                }
+                None => {}
+            }
+            true
+        });
+        list.changes.extend(self.rows.drain().map(Change::Delete));
+    }
+}

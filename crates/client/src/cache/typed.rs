@@ -1,0 +1,202 @@
+//! Rows as Rust structs, bound to the world's tables by name.
+//!
+//! A struct may leave columns out, list them in another order, and have `Option` fields that the
+//! table lacks. That is what lets a client keep playing after the schema has grown.
+
+use super::store::{AnyStore, Binding, Store};
+use super::{DynamicRow, DynamicTable};
+use crate::Reason;
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::sync::Arc;
+use worldkeep_protocol::TableShape;
+use worldkeep_schema::{Codec, DecodeError, Field, Reader, Row, RowLayout, Type};
+
+/// A view of one table in the cache.
+pub struct Table<'a, R: Row>(Option<&'a Store<TypedTable<R>>>);
+
+impl<'a, R: Row> Table<'a, R> {
+    pub(super) fn new(store: Option<&'a Store<TypedTable<R>>>) -> Self {
+        Table(store)
+    }
+
+    pub fn get(&self, key: &R::Key) -> Option<&'a R> {
+        self.0?.get(key)
+    }
+
+    /// In no particular order.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &'a R> + Clone + use<'a, R> {
+        self.0.map(|store| store.rows.iter()).unwrap_or_default()
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.map_or(0, |store| store.rows.len())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+}
+
+type Bind = fn(&TableShape) -> Result<Box<dyn AnyStore>, Reason>;
+
+/// The program's row types, by table name.
+#[derive(Clone, Default)]
+pub(crate) struct RowTypes(Arc<BTreeMap<&'static str, Bind>>);
+
+impl RowTypes {
+    pub fn register<R: Row + Send>(&mut self) {
+        Arc::make_mut(&mut self.0).insert(R::TABLE, |shape| {
+            Ok(Box::new(Store::new(TypedTable::<R>::new(shape)?, shape)))
+        });
+    }
+
+    pub(super) fn bind(&self, shape: &TableShape) -> Result<Box<dyn AnyStore>, Reason> {
+        match self.0.get(shape.name.as_str()) {
+            Some(bind) => bind(shape),
+            None => Ok(Box::new(Store::new(
+                DynamicTable::new(shape.clone())?,
+                shape,
+            ))),
+        }
+    }
+}
+
+pub(crate) fn decode_rows<R: Row>(
+    shape: &TableShape,
+    rows: &[DynamicRow],
+) -> Result<Vec<R>, Reason> {
+    let table = TypedTable::<R>::new(shape)?;
+    let decode = |row: &DynamicRow| table.read_row(&mut Reader::new(row.bytes()));
+    rows.iter().map(decode).collect()
+}
+
+/// Whether two types encode alike, but for the width of integers and variants at an enum's end.
+/// A value that the narrower type cannot hold fails when it is decoded.
+pub(crate) fn types_agree(left: &Type, right: &Type) -> bool {
+    left.reads(right) || right.reads(left)
+}
+
+pub(super) struct TypedTable<R> {
+    column_count: usize,
+    /// `None` if the struct is exactly the shape, which is the fast path.
+    mapping: Option<Box<Mapping>>,
+    row: PhantomData<fn() -> R>,
+}
+
+struct Mapping {
+    layout: RowLayout,
+    /// For each field of the struct, its column in the shape.
+    columns: Vec<Option<usize>>,
+}
+
+impl<R: Row> TypedTable<R> {
+    fn new(shape: &TableShape) -> Result<Self, Reason> {
+        let fields = R::columns();
+        let mut mapping = None;
+        if fields != shape.columns {
+            let columns = fields.iter().map(|field| find_column(shape, field));
+            mapping = Some(Box::new(Mapping {
+                layout: shape.layout(),
+                columns: columns.collect::<Result<_, _>>()?,
+            }));
+        }
+        Ok(TypedTable {
+            column_count: shape.columns.len(),
+            mapping,
+            row: PhantomData,
+        })
+    }
+}
+
+fn find_column(shape: &TableShape, field: &Field) -> Result<Option<usize>, Reason> {
+    let (table, name) = (&shape.name, &field.name);
+    let mut columns = shape.columns.iter().enumerate();
+    let problem = match columns.find(|(_, column)| column.name == *name) {
+        Some((at, column)) if types_agree(&column.ty, &field.ty) => return Ok(Some(at)),
+        Some((_, column)) => format!("`{table}.{name}` is {}, not {}", column.ty, field.ty),
+        None if matches!(field.ty, Type::Option(_)) => return Ok(None),
+        None => format!("`{table}` has no column `{name}`, or the queries do not select it"),
+    };
+    Err(Reason::Incompatible(problem))
+}
+
+/// For bytes that are valid in the world's types but not in the program's.
+fn does_not_fit<R: Row>(error: DecodeError) -> Reason {
+    Reason::Incompatible(format!("a value in `{}` does not fit: {error}", R::TABLE))
+}
+
+impl Mapping {
+    fn read_row<R: Row>(&self, reader: &mut Reader<'_>) -> Result<R, Reason> {
+        const NONE: &[u8] = &[0];
+        let values: Vec<_> = self.layout.split(self.layout.read_row(reader)?).collect();
+        let mut row = Vec::new();
+        for column in &self.columns {
+            row.extend_from_slice(column.map_or(NONE, |column| values[column]));
+        }
+        R::from_bytes(&row).map_err(does_not_fit::<R>)
+    }
+
+    fn patch<R: Row>(&self, row: &mut R, reader: &mut Reader<'_>) -> Result<bool, Reason> {
+        let mask = self.layout.read_mask(reader)?;
+        let mut touched = false;
+        for column in (0..self.layout.column_count()).filter(|&column| mask.contains(column)) {
+            let value = reader.span(|reader| self.layout.column_type(column).skip(reader))?;
+            if let Some(field) = self.columns.iter().position(|&c| c == Some(column)) {
+                (row.decode_column(field, &mut Reader::new(value))).map_err(does_not_fit::<R>)?;
+                touched = true;
+            }
+        }
+        Ok(touched)
+    }
+}
+
+impl<R: Row> Binding for TypedTable<R> {
+    type Row = R;
+    type Key = R::Key;
+
+    fn name(&self) -> &str {
+        R::TABLE
+    }
+
+    #[inline]
+    fn key(row: &R) -> R::Key {
+        row.key()
+    }
+
+    #[inline]
+    fn read_row(&self, reader: &mut Reader<'_>) -> Result<R, Reason> {
+        match &self.mapping {
+            None => Ok(R::decode(reader)?),
+            Some(mapping) => mapping.read_row(reader),
+        }
+    }
+
+    #[inline]
+    fn read_key(&self, reader: &mut Reader<'_>) -> Result<R::Key, Reason> {
+        Ok(R::Key::decode(reader)?)
+    }
+
+    #[inline]
+    fn patch(&self, row: &mut R, reader: &mut Reader<'_>) -> Result<bool, Reason> {
+        if let Some(mapping) = &self.mapping {
+            return mapping.patch(row, reader);
+        }
+        let mask = reader.take(self.column_count.div_ceil(8))?;
+        for (at, mut bits) in mask.iter().copied().enumerate() {
+            while bits != 0 {
+                row.decode_column(at * 8 + bits.trailing_zeros() as usize, reader)?;
+                bits &= bits - 1;
+            }
+        }
+        Ok(true)
+    }
+
+    fn same(left: &R, right: &R) -> bool {
+        left.to_bytes() == right.to_bytes()
+    }
+
+    fn owns(&self, _: &R) -> bool {
+        true
+    }
+}

@@ -1,0 +1,128 @@
+//! The world's schema, and how a call's name becomes its id.
+
+use crate::cache::types_agree;
+use std::any::TypeId;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use worldkeep_schema::{Call, CallDef, CallId, Schema, Type, Typed};
+
+pub(crate) struct Catalog {
+    pub hash: u64,
+    pub schema: Schema,
+    calls: BTreeMap<String, KnownCall>,
+}
+
+struct KnownCall {
+    position: usize,
+    /// A Rust type that is known to fit, so that its signature is compared only once.
+    fitting_type: OnceLock<TypeId>,
+}
+
+/// Which call is meant. It is looked up each time a request is sent, since a publish may come
+/// between two attempts.
+#[derive(Clone)]
+pub(crate) enum Target {
+    Typed {
+        name: &'static str,
+        rust_type: TypeId,
+        /// The arguments, the value and the error.
+        signature: fn() -> [Type; 3],
+    },
+    Named(Box<(String, [Type; 3])>),
+}
+
+impl Target {
+    pub fn of<C: Call + 'static>() -> Self {
+        Target::Typed {
+            name: C::NAME,
+            rust_type: TypeId::of::<C>(),
+            signature: || [C::ty(), C::Value::ty(), C::Error::ty()],
+        }
+    }
+
+    pub fn defined_by(call: &CallDef) -> Self {
+        let signature = [
+            call.arguments_type(),
+            call.value.clone(),
+            call.error.clone(),
+        ];
+        Target::Named(Box::new((call.name.clone(), signature)))
+    }
+
+    pub fn name(&self) -> &str {
+        match self {
+            Target::Typed { name, .. } => name,
+            Target::Named(named) => &named.0,
+        }
+    }
+
+    pub fn signature(&self) -> [Type; 3] {
+        match self {
+            Target::Typed { signature, .. } => signature(),
+            Target::Named(named) => named.1.clone(),
+        }
+    }
+}
+
+impl Catalog {
+    /// `None` if there is no such call, or if it would read the arguments differently.
+    pub fn resolve(&self, target: &Target) -> Option<CallId> {
+        let known = self.calls.get(target.name())?;
+        let call = &self.schema.calls[known.position];
+        let rust_type = match target {
+            Target::Typed { rust_type, .. } => Some(rust_type),
+            Target::Named(_) => None,
+        };
+        if rust_type.is_some() && rust_type == known.fitting_type.get() {
+            return Some(call.id);
+        }
+        let [arguments, value, error] = target.signature();
+        let fits = types_agree(&call.arguments_type(), &arguments)
+            && types_agree(&call.value, &value)
+            && types_agree(&call.error, &error);
+        if fits && let Some(&rust_type) = rust_type {
+            known.fitting_type.get_or_init(|| rust_type);
+        }
+        fits.then_some(call.id)
+    }
+}
+
+/// The newest schema that any of a group of clients has seen. They hold one copy between them,
+/// and a node need not send it to each.
+#[derive(Clone, Default)]
+pub(crate) struct SharedCatalog(Arc<Mutex<Option<Arc<Catalog>>>>);
+
+impl SharedCatalog {
+    pub fn newest(&self) -> Option<Arc<Catalog>> {
+        self.lock().clone()
+    }
+
+    pub fn intern(&self, hash: u64, schema: Schema) -> Arc<Catalog> {
+        let mut newest = self.lock();
+        if let Some(same) = newest.as_ref().filter(|newest| newest.hash == hash) {
+            return same.clone();
+        }
+        let calls = schema.calls.iter().enumerate().map(|(position, call)| {
+            let fitting_type = OnceLock::new();
+            (
+                call.name.clone(),
+                KnownCall {
+                    position,
+                    fitting_type,
+                },
+            )
+        });
+        let calls = calls.collect();
+        newest
+            .insert(Arc::new(Catalog {
+                hash,
+                schema,
+                calls,
+            }))
+            .clone()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Option<Arc<Catalog>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

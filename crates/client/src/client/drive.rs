@@ -1,0 +1,375 @@
+//! A client's connections, from its driver's side.
+//!
+//! The driver calls [`Client::poll`] until it returns nothing: after every input, after the
+//! program has used the client, and at [`Client::next_wake`]. A client has one connection at a
+//! time. Once it has asked to disconnect, the driver must tell it nothing more of that one.
+
+use super::{Client, Handler};
+use crate::{Event, Reason};
+use std::time::Duration;
+use worldkeep_protocol::{
+    CLIENT_HEARTBEAT_PERIOD, ClientMessage, CloseReason, Hello, MESSAGE_BYTES_MAX, QueryError,
+    VERSION,
+};
+use worldkeep_schema::{Codec, Moment, Offset};
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Effect {
+    /// Open a connection to this one of [`Client::nodes`], then call [`Client::connected`] or
+    /// [`Client::disconnected`].
+    Connect { node: usize },
+    /// Send this as one binary WebSocket message.
+    Send(Vec<u8>),
+    /// Drop the connection, or the attempt at one.
+    Disconnect,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(super) enum Phase {
+    Offline,
+    Opening,
+    /// The Hello is to be sent.
+    Opened,
+    /// Waiting for the Welcome.
+    Greeting,
+    /// Waiting for `Resumed` or a snapshot.
+    Syncing,
+    Live,
+    /// The Goodbye was sent.
+    Closing,
+    Stopped,
+}
+
+/// What the program has asked for, to be done at the next poll.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+enum Wish {
+    Reconnect,
+    Close,
+}
+
+pub(super) struct Session {
+    pub phase: Phase,
+    /// The offset that the next frame must continue from.
+    pub announced: Offset,
+    /// False only if there is nothing to send, which keeps the common poll short.
+    pub has_work: bool,
+    /// Whether the schema is known to be current, so that calls can be given their ids.
+    pub may_send: bool,
+    pub in_block: bool,
+    pub bytes_received: u64,
+    wish: Option<Wish>,
+    must_disconnect: bool,
+    listening: bool,
+    heard_at: Moment,
+    /// How long after `heard_at` the node is given up.
+    patience: Duration,
+    /// When to connect, or to send a heartbeat.
+    due: Moment,
+    /// A message that the last one had no room for.
+    held_over: Option<Box<[u8]>>,
+}
+
+impl Session {
+    pub fn new() -> Self {
+        Session {
+            phase: Phase::Offline,
+            announced: Offset(0),
+            has_work: false,
+            may_send: false,
+            in_block: false,
+            bytes_received: 0,
+            wish: None,
+            must_disconnect: false,
+            listening: true,
+            heard_at: Moment(0),
+            patience: Duration::ZERO,
+            due: Moment(0),
+            held_over: None,
+        }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        !matches!(self.phase, Phase::Offline | Phase::Stopped)
+    }
+}
+
+impl Client {
+    /// Ends the session at once, which is a logout. [`Event::Stopped`] follows. Calls that are
+    /// pending then stay so, and can be saved.
+    pub fn close(&mut self) {
+        self.session.wish = Some(Wish::Close);
+    }
+
+    /// Drops the connection without warning, and makes a new one. Also starts a stopped client
+    /// again, with its cache, queries and pending calls.
+    pub fn reconnect(&mut self) {
+        self.session.wish = Some(Wish::Reconnect);
+        if self.session.phase == Phase::Stopped {
+            self.session.phase = Phase::Offline;
+        }
+    }
+
+    /// The next thing for the driver to do.
+    #[inline]
+    pub fn poll(&mut self, now: Moment, handler: &mut impl Handler) -> Option<Effect> {
+        let is_due = self.next_wake().is_some_and(|wake| wake <= now);
+        is_due.then(|| self.poll_due(now, handler)).flatten()
+    }
+
+    /// When to poll again if nothing else happens. It may be in the past.
+    #[inline]
+    pub fn next_wake(&self) -> Option<Moment> {
+        let session = &self.session;
+        if session.must_disconnect || session.wish.is_some() || session.has_work && session.may_send
+        {
+            return Some(Moment(0));
+        }
+        let give_up = self.give_up_at();
+        match session.phase {
+            Phase::Offline => Some(session.due),
+            Phase::Opened => Some(Moment(0)),
+            _ if session.may_send => Some(give_up.map_or(session.due, |at| at.min(session.due))),
+            _ => give_up,
+        }
+    }
+
+    #[inline]
+    fn give_up_at(&self) -> Option<Moment> {
+        let session = &self.session;
+        let watching = session.listening || session.phase == Phase::Closing;
+        (watching && session.is_connected()).then(|| session.heard_at + session.patience)
+    }
+
+    /// Whether the next poll gives the node up, unless something is heard first.
+    #[inline]
+    pub fn is_out_of_patience(&self, now: Moment) -> bool {
+        self.give_up_at().is_some_and(|at| at <= now)
+    }
+
+    /// The WebSocket is open.
+    pub fn connected(&mut self, now: Moment) {
+        if self.session.phase == Phase::Opening {
+            // A Welcome takes a commit, which may have to wait for an election.
+            self.enter(Phase::Opened, now, 2 * self.rest.dialer.patience());
+        }
+    }
+
+    /// Bytes have arrived, if only part of a frame.
+    #[inline]
+    pub fn heard(&mut self, now: Moment) {
+        if self.session.phase != Phase::Closing {
+            self.session.heard_at = now;
+        }
+    }
+
+    /// While the driver is not reading, the node's silence is not held against it.
+    pub fn set_listening(&mut self, now: Moment, listening: bool) {
+        self.session.listening = listening;
+        self.heard(now);
+    }
+
+    /// The connection has ended, or could not be made.
+    pub fn disconnected(&mut self, now: Moment, why: impl ToString, handler: &mut impl Handler) {
+        if self.session.is_connected() {
+            self.lose(now, Reason::Network(why.to_string()), handler);
+        }
+        self.session.must_disconnect = false;
+    }
+
+    fn poll_due(&mut self, now: Moment, handler: &mut impl Handler) -> Option<Effect> {
+        if let Some(wish) = self.session.wish
+            && let Some(effect) = self.grant(wish, now, handler)
+        {
+            return Some(effect);
+        }
+        if self.is_out_of_patience(now) {
+            self.lose(now, Reason::Silent, handler);
+        }
+        if std::mem::take(&mut self.session.must_disconnect) {
+            return Some(Effect::Disconnect);
+        }
+        match self.session.phase {
+            Phase::Offline if self.session.due <= now => {
+                self.enter(Phase::Opening, now, self.rest.dialer.patience());
+                Some(Effect::Connect { node: self.node() })
+            }
+            Phase::Opened => Some(self.hello(now)),
+            _ if self.session.may_send => self.next_message(now),
+            _ => None,
+        }
+    }
+
+    fn grant(&mut self, wish: Wish, now: Moment, handler: &mut impl Handler) -> Option<Effect> {
+        let says_goodbye = wish == Wish::Close && self.session.may_send;
+        if says_goodbye && let Some(effect) = self.next_message(now) {
+            return Some(effect);
+        }
+        self.session.wish = None;
+        if says_goodbye {
+            self.session.may_send = false;
+            self.enter(Phase::Closing, now, 1);
+            let mut message = ClientMessage::Acknowledge(self.rest.calls.acknowledged()).to_bytes();
+            ClientMessage::Goodbye.encode(&mut message);
+            return Some(Effect::Send(message));
+        }
+        match (wish, self.session.phase) {
+            (Wish::Close, Phase::Closing | Phase::Stopped) => {}
+            (Wish::Close, _) => self.lose(now, Reason::Closed, handler),
+            (Wish::Reconnect, _) => {
+                self.rest.dialer.forget_failures();
+                match self.session.is_connected() {
+                    true => self.lose(now, Reason::Dropped, handler),
+                    false => self.session.due = now,
+                }
+            }
+        }
+        None
+    }
+
+    /// Starts a phase in which the node may be silent for `patience` times the usual limit.
+    pub(super) fn enter(&mut self, phase: Phase, now: Moment, patience: u32) {
+        self.session.phase = phase;
+        self.session.heard_at = now;
+        self.session.patience = self.rest.silence_max.saturating_mul(patience);
+    }
+
+    fn hello(&mut self, now: Moment) -> Effect {
+        let rest = &mut *self.rest;
+        let offset = rest.resumable.then_some(self.cache.offset);
+        rest.catalog = rest.catalog.take().or_else(|| rest.shared_catalog.newest());
+        rest.questions.ask_again();
+        let hello = Hello {
+            version: VERSION,
+            token: rest.token.clone(),
+            presence: rest.presence,
+            resume: rest.calls.resume(offset),
+            schema_hash: rest.catalog.as_ref().map_or(0, |catalog| catalog.hash),
+            queries: rest.queries.for_hello(rest.resumable),
+        };
+        self.session.phase = Phase::Greeting;
+        self.session.announced = offset.unwrap_or_default();
+        self.session.due = now + CLIENT_HEARTBEAT_PERIOD;
+        Effect::Send(ClientMessage::Hello(hello).to_bytes())
+    }
+
+    /// Packs what is waiting into one WebSocket message.
+    fn next_message(&mut self, now: Moment) -> Option<Effect> {
+        let mut bytes = self
+            .session
+            .held_over
+            .take()
+            .map_or_else(Vec::new, Vec::from);
+        while let Some(message) = self.next_waiting() {
+            let start = bytes.len();
+            message.encode(&mut bytes);
+            if start > 0 && bytes.len() > MESSAGE_BYTES_MAX {
+                self.session.held_over = Some(bytes.split_off(start).into());
+                break;
+            }
+        }
+        self.session.has_work = self.session.held_over.is_some();
+        if bytes.is_empty() && self.session.due <= now {
+            ClientMessage::Acknowledge(self.rest.calls.acknowledged()).encode(&mut bytes);
+        }
+        if bytes.is_empty() {
+            return None;
+        }
+        self.session.due = now + CLIENT_HEARTBEAT_PERIOD;
+        Some(Effect::Send(bytes))
+    }
+
+    /// Changes of queries go first, so that a call's rows reach a query that was made before it.
+    fn next_waiting(&mut self) -> Option<ClientMessage> {
+        let rest = &mut *self.rest;
+        (rest.queries.next_change().map(ClientMessage::Change))
+            .or_else(|| {
+                (rest.calls.next_request(rest.catalog.as_deref())).map(ClientMessage::Request)
+            })
+            .or_else(|| rest.questions.next())
+    }
+
+    /// Ends the connection, and decides whether and where to try again.
+    pub(super) fn lose(&mut self, now: Moment, mut reason: Reason, handler: &mut impl Handler) {
+        if self.session.phase == Phase::Closing && reason != Reason::Dropped {
+            reason = Reason::Closed;
+        }
+        self.session.must_disconnect |= self.session.is_connected();
+        self.session.phase = Phase::Offline;
+        (self.session.may_send, self.session.in_block) = (false, false);
+        (self.session.held_over, self.rest.block) = (None, None);
+
+        let node = self.node();
+        match self.recover(&reason, handler) {
+            Recovery::Stop => {
+                self.session.phase = Phase::Stopped;
+                self.rest.reason = reason.clone();
+                handler(self, Event::Stopped(&reason));
+            }
+            recovery => {
+                self.session.due = self.rest.dialer.lost(now, recovery == Recovery::Elsewhere);
+                handler(
+                    self,
+                    Event::Disconnected {
+                        node,
+                        reason: &reason,
+                    },
+                );
+            }
+        }
+    }
+
+    fn recover(&mut self, reason: &Reason, handler: &mut impl Handler) -> Recovery {
+        match reason {
+            Reason::Network(_) | Reason::Silent => Recovery::Elsewhere,
+            Reason::Protocol(_) => {
+                self.rest.resumable = false;
+                Recovery::Elsewhere
+            }
+            Reason::Dropped | Reason::Node(CloseReason::Lagging | CloseReason::Silent) => {
+                Recovery::Here
+            }
+            Reason::Node(close @ (CloseReason::StreamGone | CloseReason::OtherWorld)) => {
+                if *close == CloseReason::OtherWorld {
+                    self.cache.offset = Offset(0);
+                }
+                self.rest.resumable = false;
+                for lost in self.rest.calls.lose_stream() {
+                    handler(self, Event::Finished(&lost));
+                }
+                Recovery::Here
+            }
+            Reason::Node(CloseReason::BadQuery(error)) => self.drop_bad_query(error, handler),
+            Reason::Node(close) if close.is_temporary() => Recovery::Elsewhere,
+            Reason::Node(_) | Reason::Incompatible(_) | Reason::Closed => Recovery::Stop,
+        }
+    }
+
+    fn drop_bad_query(&mut self, error: &QueryError, handler: &mut impl Handler) -> Recovery {
+        if self.rest.queries.blame_hello() {
+            return Recovery::Here;
+        }
+        if !error
+            .query
+            .is_some_and(|id| self.rest.queries.drop_standing(id))
+        {
+            return Recovery::Stop;
+        }
+        self.rest.resumable = false;
+        handler(
+            self,
+            Event::QueryRefused {
+                ticket: None,
+                error,
+            },
+        );
+        Recovery::Here
+    }
+}
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum Recovery {
+    /// The node was not at fault.
+    Here,
+    Elsewhere,
+    Stop,
+}

@@ -1,0 +1,333 @@
+//! One client, with no I/O. This file is what a program asks of it, `drive` is what its driver
+//! does, and `frame` reads what a node says.
+//!
+//! Everything can be asked at any time. While the client is offline it waits.
+
+mod drive;
+mod frame;
+
+pub use drive::Effect;
+
+use crate::cache::RowTypes;
+use crate::calls::{Calls, Work};
+use crate::catalog::{Catalog, SharedCatalog, Target};
+use crate::dialer::Dialer;
+use crate::queries::{QUERY_BYTES_MAX, Queries, Questions};
+use crate::{Cache, Changes, Config, Error, Event, Reason, Saved, Ticket};
+use drive::{Phase, Session};
+use std::sync::Arc;
+use std::time::Duration;
+use worldkeep_protocol::{Block, ClientMessage, Publish, Query, QueryChange, QueryId};
+use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX};
+use worldkeep_schema::{
+    Call, Codec, Identity, Offset, RequestId, Schema, StreamId, Value, WorldId,
+};
+
+/// Takes a client's events. It may read the cache and make requests.
+pub trait Handler: FnMut(&mut Client, Event<'_>) {}
+
+impl<F: FnMut(&mut Client, Event<'_>)> Handler for F {}
+
+pub struct Client {
+    // A frame of other players' transactions touches only these two, and the rest is boxed to
+    // keep it out of their cache lines.
+    session: Session,
+    cache: Cache,
+    rest: Box<Rest>,
+}
+
+struct Rest {
+    calls: Calls,
+    queries: Queries,
+    questions: Questions,
+    dialer: Dialer,
+    /// The block that is arriving, and its operations so far.
+    block: Option<(Block, Vec<u8>)>,
+    /// Whether the cache holds exactly the results of the standing queries.
+    resumable: bool,
+    identity: Option<Identity>,
+    catalog: Option<Arc<Catalog>>,
+    /// Why the client last stopped.
+    reason: Reason,
+    last_ticket: u64,
+    changes: Changes,
+    nodes: Arc<[String]>,
+    token: String,
+    presence: bool,
+    pending_calls_max: usize,
+    silence_max: Duration,
+    row_types: RowTypes,
+    shared_catalog: SharedCatalog,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Status {
+    /// Between connections. The cache is still exact for its offset.
+    Offline,
+    /// Waiting for a node's welcome or its snapshot.
+    Connecting,
+    /// The cache is following the world.
+    Live,
+    Closing,
+    Stopped,
+}
+
+impl Client {
+    pub fn new(config: Config) -> Self {
+        let dialer = Dialer::new(&config);
+        let calls = Calls::new(config.saved, config.manual_acknowledge);
+        let rest = Rest {
+            last_ticket: calls.len() as u64,
+            calls,
+            queries: Queries::default(),
+            questions: Questions::default(),
+            dialer,
+            block: None,
+            resumable: false,
+            identity: None,
+            catalog: None,
+            reason: Reason::Closed,
+            changes: Changes::default(),
+            nodes: config.nodes,
+            token: config.token,
+            presence: config.presence,
+            pending_calls_max: config.pending_calls_max,
+            silence_max: config.silence_max,
+            row_types: config.row_types,
+            shared_catalog: config.catalog,
+        };
+        Client {
+            session: Session::new(),
+            cache: Cache::default(),
+            rest: Box::new(rest),
+        }
+    }
+
+    pub fn cache(&self) -> &Cache {
+        &self.cache
+    }
+
+    /// The cache's offset.
+    pub fn offset(&self) -> Offset {
+        self.cache.offset
+    }
+
+    pub fn status(&self) -> Status {
+        match self.session.phase {
+            Phase::Offline => Status::Offline,
+            Phase::Opening | Phase::Opened | Phase::Greeting | Phase::Syncing => Status::Connecting,
+            Phase::Live => Status::Live,
+            Phase::Closing => Status::Closing,
+            Phase::Stopped => Status::Stopped,
+        }
+    }
+
+    /// Why the client has stopped, if it has.
+    pub fn stop_reason(&self) -> Option<&Reason> {
+        (self.session.phase == Phase::Stopped).then_some(&self.rest.reason)
+    }
+
+    /// Whether the client is live, and every change of queries has been answered.
+    pub fn is_synced(&self) -> bool {
+        self.session.phase == Phase::Live && self.rest.queries.is_settled()
+    }
+
+    pub fn nodes(&self) -> &[String] {
+        &self.rest.nodes
+    }
+
+    /// The position in [`Client::nodes`] of the node that it is on, or will try next.
+    pub fn node(&self) -> usize {
+        self.rest.dialer.node
+    }
+
+    /// Known from the first welcome on.
+    pub fn identity(&self) -> Option<Identity> {
+        self.rest.identity
+    }
+
+    pub fn world(&self) -> Option<WorldId> {
+        Some(self.rest.calls.stream()?.0)
+    }
+
+    pub fn stream(&self) -> Option<StreamId> {
+        Some(self.rest.calls.stream()?.1)
+    }
+
+    /// The tables and calls that this identity may know of. Read it once the client is live.
+    pub fn schema(&self) -> Option<&Schema> {
+        Some(&self.rest.catalog.as_ref()?.schema)
+    }
+
+    /// After a guest's first welcome this is the token to come back with.
+    pub fn token(&self) -> &str {
+        &self.rest.token
+    }
+
+    /// Renews the token for later connections. It must be the same identity's.
+    pub fn set_token(&mut self, token: impl Into<String>) {
+        self.rest.token = token.into();
+    }
+
+    /// See [`Config::preferred_node`]. To move there now, also [`Client::reconnect`].
+    pub fn prefer_node(&mut self, node: Option<usize>) {
+        self.rest.dialer.preferred = node;
+    }
+
+    /// Payload bytes from all connections.
+    pub fn bytes_received(&self) -> u64 {
+        self.session.bytes_received
+    }
+
+    /// Adds a query. Its rows arrive in an update whose cause has the ticket.
+    pub fn subscribe(&mut self, query: impl Into<Query>) -> Result<(QueryId, Ticket), Error> {
+        let id = self.unused_query_id();
+        Ok((id, self.replace_query(id, query)?))
+    }
+
+    /// Only the rows that enter or leave are sent.
+    pub fn replace_query(&mut self, id: QueryId, query: impl Into<Query>) -> Result<Ticket, Error> {
+        let set = vec![(id, query.into())];
+        self.change_queries(QueryChange {
+            drop: Vec::new(),
+            set,
+        })
+    }
+
+    pub fn unsubscribe(&mut self, id: QueryId) -> Result<Ticket, Error> {
+        self.change_queries(QueryChange {
+            drop: vec![id],
+            set: Vec::new(),
+        })
+    }
+
+    /// Adds, replaces and drops queries in one step, whole or not at all.
+    pub fn change_queries(&mut self, change: QueryChange) -> Result<Ticket, Error> {
+        let ticket = self.next_ticket();
+        self.rest.queries.push(ticket, change)?;
+        Ok(ticket)
+    }
+
+    /// This id, and all above it, have not been used.
+    pub fn unused_query_id(&self) -> QueryId {
+        self.rest.queries.unused_id()
+    }
+
+    /// The queries whose rows the cache holds now.
+    pub fn queries(&self) -> impl Iterator<Item = (QueryId, &Query)> {
+        self.rest.queries.standing()
+    }
+
+    /// Runs a query once, and leaves the cache alone. [`Event::Rows`] answers.
+    pub fn query(&mut self, query: impl Into<Query>) -> Result<Ticket, Error> {
+        let query = query.into();
+        Error::check_size("the query", query.to_bytes().len(), QUERY_BYTES_MAX)?;
+        let ticket = self.next_ticket();
+        let question = ClientMessage::Query {
+            ticket: ticket.0 as u32,
+            query,
+        };
+        self.rest.questions.push(ticket, question);
+        Ok(ticket)
+    }
+
+    /// Asks about any request of this identity. [`Event::Found`] answers.
+    pub fn lookup(&mut self, request: RequestId) -> Ticket {
+        let ticket = self.next_ticket();
+        self.rest
+            .questions
+            .push(ticket, ClientMessage::Lookup(request));
+        ticket
+    }
+
+    /// Calls run in the order that they are made, each at most once. [`Event::Finished`] answers.
+    pub fn call<C: Call + 'static>(&mut self, call: &C) -> Result<Ticket, Error> {
+        self.call_labelled(call, 0)
+    }
+
+    /// `label` comes back with the outcome, also after a save and a restart.
+    pub fn call_labelled<C: Call + 'static>(
+        &mut self,
+        call: &C,
+        label: u64,
+    ) -> Result<Ticket, Error> {
+        self.push_call(Target::of::<C>(), call.to_bytes(), label)
+    }
+
+    /// A call by name, with a value for each parameter. It needs [`Client::schema`].
+    pub fn call_dynamic(&mut self, name: &str, arguments: Vec<Value>) -> Result<Ticket, Error> {
+        let call = self.schema().and_then(|schema| schema.call_named(name));
+        let call = call.ok_or_else(|| Error::UnknownCall(name.into()))?;
+        let mut encoded = Vec::new();
+        let written = Value::Struct(arguments).write(&call.arguments_type(), &mut encoded);
+        written.map_err(|mismatch| Error::BadArguments {
+            call: name.into(),
+            problem: mismatch.to_string(),
+        })?;
+        self.push_call(Target::defined_by(call), encoded, 0)
+    }
+
+    /// For administrators. It ends as a call does, with the report as its value.
+    pub fn publish(&mut self, publish: Publish) -> Result<Ticket, Error> {
+        Error::check_size("the module", publish.module.len(), MODULE_BYTES_MAX)?;
+        self.push_request(Work::Publish(Box::new(publish)), 0)
+    }
+
+    fn push_call(
+        &mut self,
+        target: Target,
+        arguments: Vec<u8>,
+        label: u64,
+    ) -> Result<Ticket, Error> {
+        Error::check_size("the arguments", arguments.len(), ARGUMENT_BYTES_MAX)?;
+        self.push_request(Work::Call { target, arguments }, label)
+    }
+
+    fn push_request(&mut self, work: Work, label: u64) -> Result<Ticket, Error> {
+        if let Some(reason) = self.stop_reason() {
+            return Err(Error::Stopped(reason.clone()));
+        }
+        if self.pending_calls() >= self.rest.pending_calls_max {
+            return Err(Error::Backlog(self.pending_calls()));
+        }
+        let ticket = self.next_ticket();
+        self.rest.calls.push(ticket, label, work);
+        Ok(ticket)
+    }
+
+    /// Calls that have no outcome yet.
+    pub fn pending_calls(&self) -> usize {
+        self.rest.calls.len()
+    }
+
+    /// A pending call's ID. Calls get theirs at once, or at the first welcome.
+    pub fn request_id(&self, ticket: Ticket) -> Option<RequestId> {
+        self.rest.calls.request_id(ticket)
+    }
+
+    /// Stops a pending call from being sent, or sent again. It still finishes: as
+    /// `Refusal::Cancelled`, or with its real outcome if a copy got through. Returns false if it
+    /// has finished already.
+    pub fn cancel(&mut self, ticket: Ticket) -> bool {
+        self.rest.calls.cancel(ticket)
+    }
+
+    /// What [`Config::saved`] needs to settle the pending calls in another process. `None` until
+    /// the first welcome, before which nothing new can have been sent.
+    pub fn save(&self) -> Option<Saved> {
+        self.rest.calls.save()
+    }
+
+    /// With [`Config::manual_acknowledge`], lets the world forget the outcomes reported so far.
+    /// A stream stalls at 256 requests that are not acknowledged.
+    pub fn acknowledge(&mut self) {
+        self.rest.calls.acknowledge();
+        self.session.has_work = true;
+    }
+
+    fn next_ticket(&mut self) -> Ticket {
+        self.session.has_work = true;
+        self.rest.last_ticket += 1;
+        Ticket(self.rest.last_ticket)
+    }
+}

@@ -1,0 +1,77 @@
+//! Which node to try next, and when.
+//!
+//! The first retry is at once and goes to a random other node, so that a lost node's clients
+//! spread out. Later ones go round the list, with a growing, jittered delay.
+
+use crate::Config;
+use std::time::Duration;
+use worldkeep_schema::Moment;
+
+const FIRST_DELAY: Duration = Duration::from_millis(40);
+/// A session shorter than this counts as a failure, or a node that takes clients only to drop
+/// them would be hammered.
+const STABLE_AFTER: Duration = Duration::from_secs(1);
+/// Timeouts grow with failures up to this factor, so that a slow link gets through in the end.
+const PATIENCE_MAX: u32 = 4;
+
+pub(crate) struct Dialer {
+    pub node: usize,
+    pub preferred: Option<usize>,
+    node_count: usize,
+    failures: u32,
+    live_since: Option<Moment>,
+    delay_max: Duration,
+    random: fastrand::Rng,
+}
+
+impl Dialer {
+    pub fn new(config: &Config) -> Self {
+        let mut random = config
+            .seed
+            .map_or_else(fastrand::Rng::new, fastrand::Rng::with_seed);
+        let node_count = config.nodes.len().max(1);
+        let start = config
+            .preferred_node
+            .unwrap_or_else(|| random.u32(..) as usize);
+        Dialer {
+            node: start % node_count,
+            preferred: config.preferred_node,
+            node_count,
+            failures: 0,
+            live_since: None,
+            delay_max: config.retry_delay_max,
+            random,
+        }
+    }
+
+    pub fn live(&mut self, now: Moment) {
+        self.live_since.get_or_insert(now);
+    }
+
+    pub fn patience(&self) -> u32 {
+        self.failures.clamp(1, PATIENCE_MAX)
+    }
+
+    pub fn forget_failures(&mut self) {
+        self.failures = 0;
+    }
+
+    /// Picks the next node, and returns when to try it.
+    pub fn lost(&mut self, now: Moment, node_at_fault: bool) -> Moment {
+        if (self.live_since.take()).is_some_and(|since| now.since(since) >= STABLE_AFTER) {
+            self.failures = 0;
+        }
+        let next = match (node_at_fault, self.failures) {
+            (false, _) => self.preferred.unwrap_or(self.node),
+            (true, 0) => self.node + self.random.u32(1..self.node_count.max(2) as u32) as usize,
+            (true, _) => self.node + 1,
+        };
+        self.node = next % self.node_count;
+        self.failures = self.failures.saturating_add(1);
+        let Some(doublings) = self.failures.checked_sub(2) else {
+            return now;
+        };
+        let delay = (FIRST_DELAY * (1 << doublings.min(16))).min(self.delay_max);
+        now + delay.mul_f64(0.5 + self.random.f64() / 2.0)
+    }
+}

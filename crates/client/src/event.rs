@@ -1,0 +1,133 @@
+//! What a client tells its program.
+
+use crate::cache::{DynamicTable, decode_rows};
+use crate::{CallError, Changes, DynamicRow, Reason};
+use worldkeep_protocol::{Found, QueryError, Rows, TableShape};
+use worldkeep_schema::{Call, Codec, Offset, Outcome, RequestId, Row};
+
+/// Matches an answer to what was asked. It means nothing outside its client.
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct Ticket(pub u64);
+
+#[derive(Debug)]
+pub enum Event<'a> {
+    /// The cache has changed, and already shows all of it.
+    Update(Update<'a>),
+    /// Comes once for every call, in the order of the calls, and never before the call's changes.
+    Finished(&'a Finished),
+    /// A node has welcomed the client. `Resumed` or a snapshot follows.
+    Connected { node: usize },
+    /// The cache stands, and the transactions that it missed follow.
+    Resumed,
+    /// The cache's offset moved on, with no change to its rows.
+    Progress(Offset),
+    /// The world's schema has arrived or changed.
+    Schema,
+    /// A change of queries was refused. With no ticket, a standing query has stopped being valid
+    /// and was dropped.
+    QueryRefused {
+        ticket: Option<Ticket>,
+        error: &'a QueryError,
+    },
+    /// The answer to a one-off query.
+    Rows {
+        ticket: Ticket,
+        rows: &'a Result<QueryRows, QueryError>,
+    },
+    /// The answer to a look-up.
+    Found { ticket: Ticket, found: &'a Found },
+    /// A connection, or an attempt at one, has ended. The client tries again by itself.
+    Disconnected { node: usize, reason: &'a Reason },
+    /// The client has stopped for good, unless it is told to reconnect.
+    Stopped(&'a Reason),
+}
+
+/// One whole step of the cache from an offset to the same or a later one.
+#[derive(Debug)]
+pub struct Update<'a> {
+    pub cause: Cause,
+    pub offset: Offset,
+    /// What the game's logic attached to the transaction.
+    pub tag: &'a [u8],
+    /// Net changes to the union of all queries: at most one for each row.
+    pub changes: &'a Changes,
+    /// Set if this transaction is the client's own call. One replayed after a reconnect is not
+    /// marked, so rely on [`Event::Finished`].
+    pub call: Option<&'a Finished>,
+    /// Its size on the wire.
+    pub bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Cause {
+    Transaction,
+    /// The cache was replaced. The changes are the difference from what it held.
+    Snapshot,
+    /// A change of queries took effect. If it was asked for before a snapshot, its rows may have
+    /// come with the snapshot.
+    Queries(Ticket),
+}
+
+/// How a call or a publish ended.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Finished {
+    pub ticket: Ticket,
+    /// The program's own number for the call, or 0.
+    pub label: u64,
+    pub request: RequestId,
+    /// `None` if the world no longer knows: the client was away for too long, or the world was
+    /// restored from a backup. The call may have run.
+    pub outcome: Option<Outcome>,
+}
+
+impl Finished {
+    /// Where the call committed, if it did.
+    pub fn offset(&self) -> Option<Offset> {
+        match self.outcome {
+            Some(Outcome::Committed { offset, .. }) => Some(offset),
+            _ => None,
+        }
+    }
+
+    /// The outcome in the types of `C`, which must be the call that was made.
+    pub fn result<C: Call>(&self) -> Result<C::Value, CallError<C::Error>> {
+        self.decode()
+    }
+
+    pub(crate) fn decode<V: Codec, E: Codec>(&self) -> Result<V, CallError<E>> {
+        match self.outcome.as_ref() {
+            Some(Outcome::Committed { value, .. }) => {
+                V::from_bytes(value).map_err(CallError::Undecodable)
+            }
+            Some(Outcome::Rejected(error)) => {
+                Err(E::from_bytes(error).map_or_else(CallError::Undecodable, CallError::Rejected))
+            }
+            Some(Outcome::Failed(message)) => Err(CallError::Failed(message.clone())),
+            Some(Outcome::Refused(refusal)) => Err(CallError::Refused(refusal.clone())),
+            None => Err(CallError::Unknown(self.request)),
+        }
+    }
+}
+
+/// A one-off query's result, in the query's order if it has one.
+#[derive(Clone, Debug, PartialEq)]
+pub struct QueryRows {
+    pub offset: Offset,
+    pub shape: TableShape,
+    pub rows: Vec<DynamicRow>,
+}
+
+impl QueryRows {
+    pub(crate) fn read(rows: Rows) -> Result<Self, Reason> {
+        Ok(QueryRows {
+            offset: rows.offset,
+            rows: DynamicTable::new(rows.shape.clone())?.read_all(rows.count, &rows.rows)?,
+            shape: rows.shape,
+        })
+    }
+
+    /// The rows as `R`, matching columns by name.
+    pub fn decode<R: Row>(&self) -> Result<Vec<R>, Reason> {
+        decode_rows(&self.shape, &self.rows)
+    }
+}

@@ -1,0 +1,34 @@
+//! Worldkeep's Rust client, in three layers.
+//!
+//! - [`Client`] is the whole protocol with no I/O: it takes frames and the time, and returns
+//!   [`Effect`]s. It keeps the [`Cache`], reconnects, resumes, and settles every call once.
+//! - [`Pool`] runs any number of clients over real sockets, on the thread that polls it.
+//! - [`Connection`] is one client with blocking calls, for ordinary programs.
+//!
+//! `docs/rust-client.md` is the manual.
+
+mod cache;
+mod calls;
+mod catalog;
+mod client;
+mod config;
+mod dialer;
+mod error;
+mod event;
+#[cfg(feature = "net")]
+mod net;
+mod queries;
+
+pub use cache::{Cache, Change, Changes, DynamicRow, Table};
+pub use calls::{Saved, SavedCall, SavedRequest};
+pub use client::{Client, Effect, Handler, Status};
+pub use config::Config;
+pub use error::{CallError, Error, Reason};
+pub use event::{Cause, Event, Finished, QueryRows, Ticket, Update};
+#[cfg(feature = "net")]
+pub use net::{ClientId, Conditions, Connection, Pool, SocketOptions, Trust, Waker};
+pub use worldkeep_protocol as protocol;
+pub use worldkeep_protocol::{
+    CloseReason, Found, Publish, Query, QueryChange, QueryError, QueryId,
+};
+pub use worldkeep_schema as schema;

@@ -1,0 +1,223 @@
+//! One client whose requests wait for their answers.
+//!
+//! It has no thread of its own: the cache moves only inside its methods. A connection that is left
+//! alone is dropped by its node in time, and comes back by itself when it is next used.
+
+use super::{ClientId, Pool, SocketOptions, Waker};
+use crate::{
+    Cache, CallError, Cause, Client, Config, Error, Event, Finished, QueryRows, Status, Ticket,
+};
+use std::time::{Duration, Instant};
+use worldkeep_protocol::{Found, Publish, Query, QueryChange, QueryId};
+use worldkeep_schema::{Call, Offset, RequestId, Schema, Value};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+
+type Listener = Box<dyn FnMut(&mut Client, &Event<'_>) + Send>;
+
+pub struct Connection {
+    pool: Pool,
+    id: ClientId,
+    timeout: Duration,
+    listener: Listener,
+    /// Why the client is offline, if it is.
+    last_failure: Option<String>,
+}
+
+impl Connection {
+    /// Tries the nodes for up to 10 s.
+    pub fn connect(config: Config) -> Result<Self, Error> {
+        Self::connect_with(config, SocketOptions::default(), DEFAULT_TIMEOUT)
+    }
+
+    /// `timeout` also holds for each later request.
+    pub fn connect_with(
+        config: Config,
+        options: SocketOptions,
+        timeout: Duration,
+    ) -> Result<Self, Error> {
+        let mut connection = Self::start(Client::new(config), options, timeout)?;
+        connection.wait_until(|client| client.status() == Status::Live)?;
+        Ok(connection)
+    }
+
+    /// Does not wait, so that a listener can be set before the first event. That matters with
+    /// [`Config::saved`], whose calls may finish as soon as the client connects.
+    pub fn start(client: Client, options: SocketOptions, timeout: Duration) -> Result<Self, Error> {
+        let mut pool = Pool::new()?;
+        Ok(Connection {
+            id: pool.add(client, options)?,
+            pool,
+            timeout,
+            listener: Box::new(|_, _| {}),
+            last_failure: None,
+        })
+    }
+
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        self.timeout = timeout;
+    }
+
+    /// Sees every event, including those that arrive while a request waits.
+    pub fn on_event(&mut self, listener: impl FnMut(&mut Client, &Event<'_>) + Send + 'static) {
+        self.listener = Box::new(listener);
+    }
+
+    pub fn client(&self) -> &Client {
+        self.pool.client(self.id)
+    }
+
+    /// For requests that should not wait.
+    pub fn client_mut(&mut self) -> &mut Client {
+        self.pool.client_mut(self.id)
+    }
+
+    pub fn cache(&self) -> &Cache {
+        self.client().cache()
+    }
+
+    pub fn schema(&self) -> Option<&Schema> {
+        self.client().schema()
+    }
+
+    /// Makes [`Connection::poll`] return, from another thread.
+    pub fn waker(&self) -> Waker {
+        self.pool.waker()
+    }
+
+    /// Returns once the query's rows are in the cache.
+    pub fn subscribe(&mut self, query: impl Into<Query>) -> Result<QueryId, Error> {
+        let (id, ticket) = self.client_mut().subscribe(query)?;
+        self.wait_for_queries(ticket).map(|_| id)
+    }
+
+    pub fn unsubscribe(&mut self, id: QueryId) -> Result<Offset, Error> {
+        let ticket = self.client_mut().unsubscribe(id)?;
+        self.wait_for_queries(ticket)
+    }
+
+    /// Returns the offset at which the change took effect.
+    pub fn change_queries(&mut self, change: QueryChange) -> Result<Offset, Error> {
+        let ticket = self.client_mut().change_queries(change)?;
+        self.wait_for_queries(ticket)
+    }
+
+    fn wait_for_queries(&mut self, ours: Ticket) -> Result<Offset, Error> {
+        self.wait_for(|event| match event {
+            Event::Update(update) if update.cause == Cause::Queries(ours) => {
+                Some(Ok(update.offset))
+            }
+            Event::QueryRefused { ticket, error } if *ticket == Some(ours) => {
+                Some(Err(Error::Query((*error).clone())))
+            }
+            _ => None,
+        })?
+    }
+
+    pub fn query(&mut self, query: impl Into<Query>) -> Result<QueryRows, Error> {
+        let ours = self.client_mut().query(query)?;
+        Ok(self.wait_for(|event| match event {
+            Event::Rows { ticket, rows } if *ticket == ours => Some((*rows).clone()),
+            _ => None,
+        })??)
+    }
+
+    pub fn lookup(&mut self, request: RequestId) -> Result<Found, Error> {
+        let ours = self.client_mut().lookup(request);
+        self.wait_for(|event| match event {
+            Event::Found { ticket, found } if *ticket == ours => Some((*found).clone()),
+            _ => None,
+        })
+    }
+
+    /// When it returns a value, the cache shows the call's changes.
+    pub fn call<C: Call + 'static>(&mut self, call: &C) -> Result<C::Value, CallError<C::Error>> {
+        let ticket = self.client_mut().call(call)?;
+        self.wait(ticket)?.result::<C>()
+    }
+
+    pub fn call_dynamic(&mut self, name: &str, arguments: Vec<Value>) -> Result<Finished, Error> {
+        let ticket = self.client_mut().call_dynamic(name, arguments)?;
+        self.wait(ticket)
+    }
+
+    /// Returns the publish's report.
+    pub fn publish(&mut self, publish: Publish) -> Result<String, CallError<String>> {
+        let ticket = self.client_mut().publish(publish)?;
+        self.wait(ticket)?.decode()
+    }
+
+    /// Waits for a call that is still pending. After a timeout it stays pending, and can be waited
+    /// for again or cancelled.
+    pub fn wait(&mut self, ticket: Ticket) -> Result<Finished, Error> {
+        self.wait_for(|event| match event {
+            Event::Finished(finished) if finished.ticket == ticket => Some((*finished).clone()),
+            _ => None,
+        })
+    }
+
+    /// Follows the world until `done` holds, or the timeout passes.
+    pub fn wait_until(&mut self, mut done: impl FnMut(&Client) -> bool) -> Result<(), Error> {
+        let started = Instant::now();
+        while !done(self.client()) {
+            let left = self.time_left(started)?;
+            self.poll(left, |_, _| {})?;
+        }
+        Ok(())
+    }
+
+    fn wait_for<T>(&mut self, mut pick: impl FnMut(&Event<'_>) -> Option<T>) -> Result<T, Error> {
+        let started = Instant::now();
+        let mut picked = None;
+        loop {
+            let left = self.time_left(started)?;
+            self.poll(left, |_, event| {
+                picked = picked.take().or_else(|| pick(&event))
+            })?;
+            if let Some(picked) = picked {
+                return Ok(picked);
+            }
+        }
+    }
+
+    fn time_left(&self, started: Instant) -> Result<Duration, Error> {
+        let left = self.timeout.checked_sub(started.elapsed());
+        left.ok_or_else(|| Error::TimedOut(self.last_failure.clone()))
+    }
+
+    /// Waits up to `timeout` for anything to happen, and handles one round of it. Fails if the
+    /// client had stopped already.
+    pub fn poll(
+        &mut self,
+        timeout: Duration,
+        mut handler: impl FnMut(&mut Client, Event<'_>),
+    ) -> Result<(), Error> {
+        if let Some(reason) = self.client().stop_reason() {
+            return Err(Error::Stopped(reason.clone()));
+        }
+        Ok(self.pool.poll(timeout, |_, client, event| {
+            match &event {
+                Event::Connected { .. } => self.last_failure = None,
+                Event::Disconnected { node, reason } => {
+                    self.last_failure = Some(format!("{}: {reason}", client.nodes()[*node]));
+                }
+                _ => {}
+            }
+            (self.listener)(client, &event);
+            handler(client, event);
+        })?)
+    }
+
+    /// Logs out, and waits for the node to have heard it. Dropping the connection only sends it.
+    pub fn close(mut self) -> Result<(), Error> {
+        self.client_mut().close();
+        self.wait_until(|client| client.status() == Status::Stopped)
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.client_mut().close();
+        self.pool.flush(|_, _, _| {});
+    }
+}

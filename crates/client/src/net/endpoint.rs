@@ -1,0 +1,141 @@
+//! Node addresses: `ws://host:port`, `wss://host:port`, or a bare `host:port`.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::str::FromStr;
+use std::time::{Duration, Instant};
+
+use crate::Error;
+use tungstenite::http::Uri;
+use worldkeep_protocol::PATH;
+
+/// Looking a name up blocks every client on the thread, so the answer is shared for this long.
+const RESOLVED_FOR: Duration = Duration::from_secs(30);
+
+/// Where a node takes WebSocket connections.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Endpoint {
+    pub secure: bool,
+    /// Without the brackets of an IPv6 literal.
+    pub host: String,
+    pub port: u16,
+    /// What goes in the `Host` header.
+    pub authority: String,
+    pub path: String,
+}
+
+impl FromStr for Endpoint {
+    type Err = Error;
+
+    fn from_str(address: &str) -> Result<Self, Error> {
+        let bad = |problem: &str| Error::Address {
+            address: address.into(),
+            problem: problem.into(),
+        };
+        let uri: Uri = match address.contains("://") {
+            true => address.parse(),
+            false => format!("ws://{address}").parse(),
+        }
+        .map_err(|_| bad("it is not a URL"))?;
+        let secure = match uri.scheme_str() {
+            Some("ws" | "http") => false,
+            Some("wss" | "https") => true,
+            _ => return Err(bad("the scheme must be ws or wss")),
+        };
+        let authority = uri.authority().ok_or_else(|| bad("it has no host"))?;
+        let host = authority.host();
+        if host.is_empty() {
+            return Err(bad("it has no host"));
+        }
+        let port = match authority.port_u16() {
+            Some(port) => port,
+            None if authority.as_str() != host => return Err(bad("the port is not valid")),
+            None if secure => 443,
+            None => 80,
+        };
+        Ok(Endpoint {
+            secure,
+            host: host.trim_start_matches('[').trim_end_matches(']').into(),
+            port,
+            authority: authority.to_string(),
+            path: format!(
+                "{}{PATH}",
+                uri.path().trim_end_matches('/').trim_end_matches(PATH)
+            ),
+        })
+    }
+}
+
+/// An endpoint with the addresses that its name last stood for.
+pub(crate) struct Resolver {
+    pub endpoint: Endpoint,
+    addresses: Vec<SocketAddr>,
+    resolved_at: Option<Instant>,
+}
+
+impl Resolver {
+    pub fn new(endpoint: Endpoint) -> Self {
+        Resolver {
+            endpoint,
+            addresses: Vec::new(),
+            resolved_at: None,
+        }
+    }
+
+    pub fn address(&mut self, now: Instant) -> io::Result<SocketAddr> {
+        if self
+            .resolved_at
+            .is_none_or(|at| now.duration_since(at) > RESOLVED_FOR)
+        {
+            let name = (self.endpoint.host.as_str(), self.endpoint.port);
+            self.addresses = name.to_socket_addrs()?.collect();
+            // Nodes listen on 127.0.0.1 by default, but `localhost` often lists ::1 first.
+            self.addresses.sort_by_key(SocketAddr::is_ipv6);
+            self.resolved_at = Some(now);
+        }
+        let first = self.addresses.first().copied();
+        first.ok_or_else(|| io::Error::other(format!("{} has no address", self.endpoint.host)))
+    }
+
+    /// Sends the next connection to another of the name's addresses.
+    pub fn failed(&mut self, address: SocketAddr) {
+        if self.addresses.first() == Some(&address) {
+            self.addresses.rotate_left(1);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_urls_and_bare_addresses() {
+        let parts = |address: &str| {
+            let endpoint: Endpoint = address.parse().unwrap();
+            (endpoint.secure, endpoint.host, endpoint.port, endpoint.path)
+        };
+        assert_eq!(
+            parts("127.0.0.1:7400"),
+            (false, "127.0.0.1".into(), 7400, PATH.into())
+        );
+        assert_eq!(
+            parts("wss://play.test/eu"),
+            (true, "play.test".into(), 443, format!("/eu{PATH}"))
+        );
+        assert_eq!(parts("ws://[::1]:9"), (false, "::1".into(), 9, PATH.into()));
+    }
+
+    #[test]
+    fn names_what_is_wrong() {
+        for (address, problem) in [
+            ("ftp://a:1", "scheme"),
+            ("a:99999", "port"),
+            ("", "not a URL"),
+            ("two words", "not a URL"),
+        ] {
+            let error = address.parse::<Endpoint>().unwrap_err().to_string();
+            assert!(error.contains(problem), "{error}");
+        }
+    }
+}

@@ -1,0 +1,16 @@
+//! Clients over real sockets.
+
+mod blocking;
+mod endpoint;
+mod link;
+mod pool;
+mod slot;
+mod socket;
+mod tls;
+mod websocket;
+
+pub use blocking::Connection;
+pub use link::Conditions;
+pub use pool::{ClientId, Pool, Waker};
+pub use socket::SocketOptions;
+pub use tls::Trust;

@@ -1,0 +1,280 @@
+//! Any number of clients on one thread.
+//!
+//! A frame costs one `read`, into a buffer that all clients share, and is decoded in place.
+//! Nothing happens between calls to [`Pool::poll`], and there is no other thread.
+
+use super::endpoint::{Endpoint, Resolver};
+use super::slot::{Setup, Shared, Slot};
+use super::{Conditions, SocketOptions};
+use crate::{Changes, Client, Error, Event};
+use mio::{Events, Poll, Token};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use worldkeep_schema::Moment;
+
+const INPUT_BYTES: usize = 64 << 10;
+/// Few enough that `poll` returns within about a millisecond under load.
+const EVENTS_PER_POLL: usize = 128;
+const WAKER: Token = Token(usize::MAX);
+
+/// Numbered from 0 in the order of [`Pool::add`]. A removed client's number is used again.
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct ClientId(pub usize);
+
+/// Makes [`Pool::poll`] return, from another thread.
+#[derive(Clone, Debug)]
+pub struct Waker(Arc<mio::Waker>);
+
+impl Waker {
+    pub fn wake(&self) -> io::Result<()> {
+        self.0.wake()
+    }
+}
+
+/// Methods that take a [`ClientId`] panic if the pool has no such client.
+pub struct Pool {
+    poll: Poll,
+    events: Events,
+    waker: Waker,
+    slots: Vec<Option<Slot>>,
+    free: Vec<usize>,
+    /// Slots with work that no socket event will announce.
+    queue: Vec<usize>,
+    /// An entry is not removed when a deadline moves later, which it does with every frame. It
+    /// fires early instead, and is then set again.
+    timers: BinaryHeap<Reverse<(Moment, usize)>>,
+    started: Instant,
+    shared: Shared,
+}
+
+impl Pool {
+    pub fn new() -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let started = Instant::now();
+        let shared = Shared {
+            registry: poll.registry().try_clone()?,
+            resolvers: Vec::new(),
+            input: vec![0; INPUT_BYTES].into(),
+            output: Vec::new(),
+            changes: Changes::default(),
+            instant: started,
+            now: Moment(0),
+        };
+        Ok(Pool {
+            waker: Waker(Arc::new(mio::Waker::new(poll.registry(), WAKER)?)),
+            poll,
+            events: Events::with_capacity(EVENTS_PER_POLL),
+            slots: Vec::new(),
+            free: Vec::new(),
+            queue: Vec::new(),
+            timers: BinaryHeap::new(),
+            started,
+            shared,
+        })
+    }
+
+    /// Takes a new client, which connects at the next poll.
+    pub fn add(&mut self, client: Client, options: SocketOptions) -> Result<ClientId, Error> {
+        let resolvers = client
+            .nodes()
+            .iter()
+            .map(|node| Ok(self.resolver(node.parse()?)));
+        let resolvers: Vec<_> = resolvers.collect::<Result<_, Error>>()?;
+        if resolvers.is_empty() {
+            return Err(Error::NoNodes);
+        }
+        let id = ClientId(self.free.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() - 1
+        }));
+        self.slots[id.0] = Some(Slot {
+            client,
+            socket: None,
+            reading: true,
+            queued: false,
+            timer: None,
+            setup: Box::new(Setup {
+                options,
+                resolvers,
+                dialled: None,
+            }),
+        });
+        self.touch(id);
+        Ok(id)
+    }
+
+    fn resolver(&mut self, endpoint: Endpoint) -> usize {
+        let resolvers = &mut self.shared.resolvers;
+        let known = resolvers
+            .iter()
+            .position(|known| known.endpoint == endpoint);
+        known.unwrap_or_else(|| {
+            resolvers.push(Resolver::new(endpoint));
+            resolvers.len() - 1
+        })
+    }
+
+    /// Drops the client and its socket. To log out, [`Client::close`] it and wait for it to stop.
+    pub fn remove(&mut self, id: ClientId) {
+        self.slots[id.0].take().expect("no such client");
+        self.free.push(id.0);
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = ClientId> {
+        let slots = self.slots.iter().enumerate();
+        slots.filter_map(|(at, slot)| slot.as_ref().map(|_| ClientId(at)))
+    }
+
+    pub fn client(&self, id: ClientId) -> &Client {
+        &self.slots[id.0].as_ref().expect("no such client").client
+    }
+
+    /// What is asked of the client goes out at the next [`Pool::poll`] or [`Pool::flush`].
+    pub fn client_mut(&mut self, id: ClientId) -> &mut Client {
+        &mut self.touch(id).client
+    }
+
+    pub fn waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    /// A client that is not reading still sends. It does not notice that its node has gone.
+    pub fn set_reading(&mut self, id: ClientId, reading: bool) {
+        self.read_clock();
+        let now = self.shared.now;
+        let slot = self.touch(id);
+        slot.reading = reading;
+        slot.client.set_listening(now, reading);
+    }
+
+    /// Applies to this connection and to later ones.
+    pub fn set_conditions(&mut self, id: ClientId, conditions: Conditions) {
+        let slot = self.touch(id);
+        slot.setup.options.conditions = conditions;
+        if let Some(socket) = &mut slot.socket {
+            socket.set_conditions(conditions);
+        }
+    }
+
+    /// Applies to later connections, and a size also to this one. Only a new connection can go
+    /// back to the kernel's own tuning, or take back a window that it has offered.
+    pub fn set_receive_buffer(&mut self, id: ClientId, bytes: Option<usize>) -> io::Result<()> {
+        let slot = self.touch(id);
+        slot.setup.options.receive_buffer_bytes = bytes;
+        match (&slot.socket, bytes) {
+            (Some(socket), Some(bytes)) => socket.set_receive_buffer(bytes),
+            _ => Ok(()),
+        }
+    }
+
+    fn touch(&mut self, id: ClientId) -> &mut Slot {
+        let slot = self.slots[id.0].as_mut().expect("no such client");
+        if !std::mem::replace(&mut slot.queued, true) {
+            self.queue.push(id.0);
+        }
+        slot
+    }
+
+    /// Sends what is waiting, waits up to `timeout` for anything to happen, and handles one round
+    /// of it. The system rounds a timeout up to a millisecond.
+    pub fn poll(
+        &mut self,
+        timeout: Duration,
+        mut handler: impl FnMut(ClientId, &mut Client, Event<'_>),
+    ) -> io::Result<()> {
+        let mut handled = false;
+        self.flush(|id, client, event| {
+            handled = true;
+            handler(id, client, event);
+        });
+        let timeout = match self.timers.peek() {
+            _ if handled || !self.queue.is_empty() => Duration::ZERO,
+            Some(Reverse((due, _))) => timeout.min(due.since(self.shared.now)),
+            None => timeout,
+        };
+        match self.poll.poll(&mut self.events, Some(timeout)) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+            _ => self.read_clock(),
+        }
+        // Visiting every slot first lets the processor fetch them side by side.
+        for event in &self.events {
+            if let Some(Some(slot)) = self.slots.get_mut(event.token().0)
+                && let Some(socket) = &mut slot.socket
+            {
+                socket.note(event);
+                if !std::mem::replace(&mut slot.queued, true) {
+                    self.queue.push(event.token().0);
+                }
+            }
+        }
+        self.fire_timers();
+        self.serve_queue(&mut handler);
+        Ok(())
+    }
+
+    /// Sends what is waiting, and does not wait.
+    pub fn flush(&mut self, mut handler: impl FnMut(ClientId, &mut Client, Event<'_>)) {
+        self.read_clock();
+        self.serve_queue(&mut handler);
+    }
+
+    fn fire_timers(&mut self) {
+        while let Some(&Reverse((due, at))) = self.timers.peek()
+            && due <= self.shared.now
+        {
+            self.timers.pop();
+            if let Some(slot) = &mut self.slots[at]
+                && slot.timer == Some(due)
+            {
+                slot.timer = None;
+                self.touch(ClientId(at));
+            }
+        }
+    }
+
+    fn serve_queue(&mut self, handler: &mut impl FnMut(ClientId, &mut Client, Event<'_>)) {
+        let round = self.queue.len();
+        for position in 0..round {
+            self.serve(self.queue[position], handler);
+        }
+        self.queue.drain(..round);
+    }
+
+    #[inline]
+    fn serve(&mut self, at: usize, handler: &mut impl FnMut(ClientId, &mut Client, Event<'_>)) {
+        let Some(slot) = &mut self.slots[at] else {
+            return;
+        };
+        // If this thread was held up, the node's frames may be waiting behind other sockets'
+        // events. Look before blaming the node.
+        if slot.client.is_out_of_patience(self.shared.now)
+            && let Some(socket) = &mut slot.socket
+        {
+            socket.assume_readable();
+        }
+        let mut handler =
+            |client: &mut Client, event: Event<'_>| handler(ClientId(at), client, event);
+        slot.serve(Token(at), &mut self.shared, &mut handler);
+
+        let socket = slot.socket.as_ref();
+        slot.queued = slot.reading && socket.is_some_and(|socket| socket.has_input());
+        if slot.queued {
+            self.queue.push(at);
+        }
+        let arrival = socket.and_then(|socket| socket.next_arrival(slot.reading));
+        let arrival = arrival.map(|instant| Moment(1) + (instant - self.started));
+        let wake = slot.client.next_wake().into_iter().chain(arrival).min();
+        if let Some(wake) = wake.filter(|&wake| slot.timer.is_none_or(|timer| wake < timer)) {
+            slot.timer = Some(wake);
+            self.timers.push(Reverse((wake, at)));
+        }
+    }
+
+    fn read_clock(&mut self) {
+        self.shared.instant = Instant::now();
+        self.shared.now = Moment(0) + (self.shared.instant - self.started);
+    }
+}

@@ -1,0 +1,142 @@
+//! One client of a pool, joined to its socket.
+
+use super::endpoint::Resolver;
+use super::socket::{self, Socket, SocketOptions};
+use super::websocket::Incoming;
+use crate::{Changes, Client, Effect, Handler};
+use mio::{Registry, Token};
+use std::io;
+use std::net::SocketAddr;
+use std::time::Instant;
+use worldkeep_schema::Moment;
+
+/// What all the slots of a pool use in turn.
+pub(super) struct Shared {
+    pub registry: Registry,
+    pub resolvers: Vec<Resolver>,
+    pub input: Box<[u8]>,
+    pub output: Vec<u8>,
+    pub changes: Changes,
+    pub instant: Instant,
+    pub now: Moment,
+}
+
+pub(super) struct Slot {
+    pub client: Client,
+    pub socket: Option<Socket>,
+    pub reading: bool,
+    /// Whether it is in the pool's list of slots to serve.
+    pub queued: bool,
+    /// Its earliest entry among the pool's timers.
+    pub timer: Option<Moment>,
+    pub setup: Box<Setup>,
+}
+
+/// What only connecting needs.
+pub(super) struct Setup {
+    pub options: SocketOptions,
+    /// For each of the client's nodes, its place in `Shared::resolvers`.
+    pub resolvers: Vec<usize>,
+    /// Where the socket is connecting to, until it is open.
+    pub dialled: Option<(usize, SocketAddr)>,
+}
+
+impl Slot {
+    /// Reads what has arrived, and does all that the client then asks for.
+    #[inline]
+    pub fn serve(&mut self, token: Token, shared: &mut Shared, handler: &mut impl Handler) {
+        if self.reading
+            && let Err(error) = self.read(shared, handler)
+        {
+            self.fail(error, shared, handler);
+        }
+        loop {
+            let result = match self.client.poll(shared.now, handler) {
+                Some(effect) => self.perform(effect, token, shared),
+                None => match self.write(shared) {
+                    Ok(()) => return,
+                    failed => failed,
+                },
+            };
+            if let Err(error) = result {
+                self.fail(error, shared, handler);
+            }
+        }
+    }
+
+    #[inline]
+    fn read(&mut self, shared: &mut Shared, handler: &mut impl Handler) -> io::Result<()> {
+        let Slot {
+            client,
+            socket: Some(socket),
+            setup,
+            ..
+        } = self
+        else {
+            return Ok(());
+        };
+        let Shared {
+            input,
+            output,
+            changes,
+            instant,
+            now,
+            ..
+        } = shared;
+        let heard = socket.read(*instant, input, &mut |incoming| match incoming {
+            Incoming::Message(frame) => client.received_using(*now, frame, changes, handler),
+            Incoming::Ping(ping) => socket::encode_pong(ping, output),
+            Incoming::Opened => {
+                setup.dialled = None;
+                client.connected(*now);
+            }
+        })?;
+        if heard {
+            client.heard(*now);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn write(&mut self, shared: &mut Shared) -> io::Result<()> {
+        match &mut self.socket {
+            Some(socket) => socket.write(shared.instant, &mut shared.output),
+            None => Ok(()),
+        }
+    }
+
+    fn perform(&mut self, effect: Effect, token: Token, shared: &mut Shared) -> io::Result<()> {
+        match effect {
+            Effect::Send(message) => socket::encode_message(&message, &mut shared.output),
+            Effect::Disconnect => self.hang_up(shared),
+            Effect::Connect { node } => {
+                let at = self.setup.resolvers[node];
+                let resolver = &mut shared.resolvers[at];
+                let address = resolver.address(shared.instant)?;
+                self.setup.dialled = Some((at, address));
+                let options = &self.setup.options;
+                let socket = Socket::connect(&resolver.endpoint, address, options, shared.instant)?;
+                self.socket
+                    .insert(socket)
+                    .register(&shared.registry, token)?;
+            }
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn fail(&mut self, error: io::Error, shared: &mut Shared, handler: &mut impl Handler) {
+        self.hang_up(shared);
+        self.client.disconnected(shared.now, error, handler);
+    }
+
+    fn hang_up(&mut self, shared: &mut Shared) {
+        shared.output.clear();
+        if let Some((resolver, address)) = self.setup.dialled.take() {
+            shared.resolvers[resolver].failed(address);
+        }
+        if let Some(socket) = self.socket.take() {
+            socket.abort();
+        }
+    }
+}

@@ -1,0 +1,279 @@
+//! One non-blocking connection: TCP, then a shaped link and TLS if there are any, then WebSocket.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use socket2::{Domain, SockRef, Type};
+use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
+
+use super::endpoint::Endpoint;
+use super::link::{Conditions, Link};
+use super::tls::{Tls, Trust};
+use super::websocket::{self, Decoder, Incoming};
+
+/// Reads for one socket before the others get their turn.
+const READS_PER_TURN: usize = 4;
+
+/// How a client's sockets are set up. It outlives each connection.
+#[derive(Clone, Debug, Default)]
+pub struct SocketOptions {
+    /// The size of the kernel's receive buffer. By default the kernel tunes it.
+    pub receive_buffer_bytes: Option<usize>,
+    pub conditions: Conditions,
+    /// For `wss://`. By default, [`Trust::system`].
+    pub trust: Option<Trust>,
+}
+
+pub(crate) struct Socket {
+    tcp: TcpStream,
+    decoder: Decoder,
+    tls: Option<Box<Tls>>,
+    link: Option<Box<Link>>,
+    /// Bytes for TCP that the kernel had no room for.
+    unsent: Vec<u8>,
+    /// Readiness is edge-triggered, so it is remembered until a read uses it up.
+    readable: bool,
+    /// The end of the stream is waiting, and no further event will announce it.
+    ending: bool,
+    connecting: bool,
+}
+
+impl Socket {
+    pub fn connect(
+        endpoint: &Endpoint,
+        address: SocketAddr,
+        options: &SocketOptions,
+        now: Instant,
+    ) -> io::Result<Self> {
+        let tls = match (endpoint.secure, &options.trust) {
+            (false, _) => None,
+            (true, Some(trust)) => Some(Box::new(Tls::new(trust, &endpoint.host)?)),
+            (true, None) => Some(Box::new(Tls::new(&Trust::system(), &endpoint.host)?)),
+        };
+        let mut request = Vec::new();
+        let mut socket = Socket {
+            tcp: start_connecting(address, options.receive_buffer_bytes)?,
+            decoder: Decoder::start(endpoint, &mut request),
+            tls,
+            link: None,
+            unsent: Vec::new(),
+            readable: false,
+            ending: false,
+            connecting: true,
+        };
+        socket.set_conditions(options.conditions);
+        socket.write(now, &mut request)?;
+        Ok(socket)
+    }
+
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(
+            &mut self.tcp,
+            token,
+            Interest::READABLE | Interest::WRITABLE,
+        )
+    }
+
+    pub fn set_conditions(&mut self, conditions: Conditions) {
+        if self.link.is_some() || conditions != Conditions::default() {
+            self.link.get_or_insert_default().conditions = conditions;
+        }
+    }
+
+    pub fn set_receive_buffer(&self, bytes: usize) -> io::Result<()> {
+        SockRef::from(&self.tcp).set_recv_buffer_size(bytes)
+    }
+
+    pub fn note(&mut self, event: &mio::event::Event) {
+        self.ending |= event.is_read_closed() || event.is_error();
+        self.readable |= event.is_readable() || self.ending;
+        self.connecting &= !event.is_writable();
+    }
+
+    /// Makes the next `read` ask the kernel, whatever the last events said.
+    pub fn assume_readable(&mut self) {
+        self.readable = true;
+    }
+
+    /// Whether `read` has work that no event will announce.
+    pub fn has_input(&self) -> bool {
+        let has_room = |link: &Link| link.inbound.room(&link.conditions) > 0;
+        self.readable && self.link.as_deref().is_none_or(has_room)
+    }
+
+    /// When a shaped link next has something to hand over.
+    pub fn next_arrival(&self, reading: bool) -> Option<Instant> {
+        self.link.as_ref()?.next_arrival(reading)
+    }
+
+    /// Hands `sink` what has arrived. Returns whether any byte did, even part of a message.
+    pub fn read(
+        &mut self,
+        now: Instant,
+        buffer: &mut [u8],
+        sink: &mut impl FnMut(Incoming),
+    ) -> io::Result<bool> {
+        if self.link.is_some() {
+            return self.read_shaped(now, buffer, sink);
+        }
+        let mut heard = false;
+        for _ in 0..READS_PER_TURN {
+            let Some(length) = self.read_tcp(buffer)? else {
+                break;
+            };
+            heard = true;
+            self.unwrap_layers(&buffer[..length], sink)?;
+        }
+        Ok(heard)
+    }
+
+    fn read_shaped(
+        &mut self,
+        now: Instant,
+        buffer: &mut [u8],
+        sink: &mut impl FnMut(Incoming),
+    ) -> io::Result<bool> {
+        let mut link = self.link.take().expect("only shaped sockets come here");
+        let conditions = link.conditions;
+        let room = link.inbound.room(&conditions).min(buffer.len());
+        if room > 0 && !link.inbound.has_ended() {
+            match self.read_tcp(&mut buffer[..room]) {
+                Ok(length) => link
+                    .inbound
+                    .push(now, &conditions, &buffer[..length.unwrap_or(0)]),
+                Err(_) => link.inbound.push_end(now, &conditions),
+            }
+        }
+        self.readable &= !link.inbound.has_ended();
+        let mut heard = false;
+        while let Some(packet) = link.inbound.pop(now, &conditions) {
+            if packet.is_empty() {
+                return Err(closed());
+            }
+            heard = true;
+            self.unwrap_layers(&packet, sink)?;
+        }
+        self.link = Some(link);
+        Ok(heard)
+    }
+
+    fn read_tcp(&mut self, buffer: &mut [u8]) -> io::Result<Option<usize>> {
+        while self.readable {
+            match self.tcp.read(buffer) {
+                Ok(0) => return Err(closed()),
+                Ok(length) => {
+                    // With epoll and kqueue a short read has emptied the socket, which saves the
+                    // second system call. Elsewhere only `WouldBlock` re-arms the event.
+                    self.readable = length == buffer.len() || self.ending || cfg!(not(unix));
+                    return Ok(Some(length));
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.readable = false,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
+    }
+
+    fn unwrap_layers(&mut self, bytes: &[u8], sink: &mut impl FnMut(Incoming)) -> io::Result<()> {
+        match &mut self.tls {
+            None => self.decoder.feed(bytes, sink),
+            Some(tls) => tls.decrypt(bytes, |plain| self.decoder.feed(plain, sink)),
+        }
+    }
+
+    /// Sends WebSocket frames, or keeps them until it can, and leaves `frames` empty.
+    pub fn write(&mut self, now: Instant, frames: &mut Vec<u8>) -> io::Result<()> {
+        let result = self.write_layers(now, frames);
+        frames.clear();
+        result
+    }
+
+    fn write_layers(&mut self, now: Instant, bytes: &mut Vec<u8>) -> io::Result<()> {
+        if let Some(tls) = &mut self.tls {
+            tls.encrypt(bytes)?;
+        }
+        if let Some(link) = &mut self.link {
+            link.outbound.push(now, &link.conditions, bytes);
+            bytes.clear();
+            while let Some(packet) = link.outbound.pop(now, &link.conditions) {
+                bytes.extend(packet);
+            }
+        }
+        if self.unsent.is_empty() && !self.connecting {
+            let written = write_some(&mut self.tcp, bytes)?;
+            self.unsent.extend_from_slice(&bytes[written..]);
+            return Ok(());
+        }
+        self.unsent.extend_from_slice(bytes);
+        if !self.connecting {
+            let written = write_some(&mut self.tcp, &self.unsent)?;
+            self.unsent.drain(..written);
+            if self.unsent.is_empty() {
+                self.unsent = Vec::new();
+            }
+        }
+        Ok(())
+    }
+
+    /// Closes with a reset, as a lost connection does, and leaves no port in TIME_WAIT.
+    pub fn abort(self) {
+        // If this fails the socket still closes, only more politely.
+        let _ = SockRef::from(&self.tcp).set_linger(Some(Duration::ZERO));
+    }
+}
+
+pub(crate) fn encode_message(message: &[u8], frames: &mut Vec<u8>) {
+    websocket::encode(OpCode::Data(Data::Binary), message, frames);
+}
+
+pub(crate) fn encode_pong(ping: &[u8], frames: &mut Vec<u8>) {
+    websocket::encode(OpCode::Control(Control::Pong), ping, frames);
+}
+
+fn start_connecting(address: SocketAddr, receive_buffer: Option<usize>) -> io::Result<TcpStream> {
+    let tcp = match receive_buffer {
+        None => TcpStream::connect(address)?,
+        Some(bytes) => {
+            // The size must be set before the handshake, which fixes the window's scale.
+            let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+            socket.set_recv_buffer_size(bytes)?;
+            socket.set_nonblocking(true)?;
+            match socket.connect(&address.into()) {
+                Err(error) if !is_in_progress(&error) => return Err(error),
+                _ => TcpStream::from_std(socket.into()),
+            }
+        }
+    };
+    tcp.set_nodelay(true)?;
+    Ok(tcp)
+}
+
+fn is_in_progress(error: &io::Error) -> bool {
+    #[cfg(unix)]
+    if error.raw_os_error() == Some(libc::EINPROGRESS) {
+        return true;
+    }
+    error.kind() == ErrorKind::WouldBlock
+}
+
+fn write_some(tcp: &mut TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    let mut written = 0;
+    while written < bytes.len() {
+        match tcp.write(&bytes[written..]) {
+            Ok(0) => return Err(closed()),
+            Ok(length) => written += length,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(written)
+}
+
+fn closed() -> io::Error {
+    io::Error::new(ErrorKind::UnexpectedEof, "the node closed the connection")
+}
