@@ -9,9 +9,10 @@ pub fn expand(input: &DeriveInput, schema: &Tokens) -> syn::Result<Tokens> {
     };
     let table = table_name(input)?;
     let members: Vec<_> = data.fields.members().collect();
-    let (mut key_members, mut key_types) = (Vec::new(), Vec::new());
-    for (member, field) in members.iter().zip(&data.fields) {
+    let (mut key_positions, mut key_members, mut key_types) = (Vec::new(), Vec::new(), Vec::new());
+    for (position, (member, field)) in (0u16..).zip(members.iter().zip(&data.fields)) {
         if field.attrs.iter().any(|attr| attr.path().is_ident("key")) {
+            key_positions.push(position);
             key_members.push(member);
             key_types.push(&field.ty);
         }
@@ -23,6 +24,7 @@ pub fn expand(input: &DeriveInput, schema: &Tokens) -> syn::Result<Tokens> {
         #[allow(unused_parens, clippy::double_parens, clippy::unused_unit)]
         impl #schema::Row for #name {
             const TABLE: &'static str = #table;
+            const KEY: &'static [u16] = &[#(#key_positions),*];
             type Key = (#(#key_types),*);
             #[inline]
             fn key(&self) -> Self::Key { (#(::core::clone::Clone::clone(&self.#key_members)),*) }

@@ -24,6 +24,9 @@ pub trait Typed {
 pub trait Row: Codec + Clone + 'static {
     const TABLE: &'static str;
 
+    /// The positions of the key's columns.
+    const KEY: &'static [u16];
+
     /// The key's columns in order: one value, a tuple, or `()` for an event.
     type Key: Codec + Clone + Eq + Hash + Ord;
 

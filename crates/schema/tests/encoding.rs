@@ -53,7 +53,7 @@ fn random_bag(rng: &mut fastrand::Rng) -> Bag {
 }
 
 fn layout() -> RowLayout {
-    RowLayout::new(&Bag::columns(), &[1, 3])
+    RowLayout::new(&Bag::columns(), Bag::KEY)
 }
 
 fn bag_pairs() -> impl Iterator<Item = (Bag, Bag)> {
