@@ -133,6 +133,8 @@ ops! {
     Count,
     /// Nothing. The counter's next value, as a `u64`.
     NextId,
+    /// A `u64` that the counter must stay above.
+    SkipIds,
     /// Nothing. Rows back to back, and their number.
     All,
     /// The values of an index's columns. Rows, as for `All`.

@@ -53,6 +53,11 @@ impl Context<'_> {
         self.request(Op::NextId, subject::<T>(), |_| (), |_, id| decode(id))
     }
 
+    /// Makes the table's counter give only values above `used`, after rows were imported.
+    pub fn skip_ids<T: Table>(&self, used: u64) {
+        self.ask(Op::SkipIds, subject::<T>(), &used);
+    }
+
     /// Adds a row. Panics on a [`Conflict`].
     #[track_caller]
     pub fn insert<T: Table>(&self, row: &T) {

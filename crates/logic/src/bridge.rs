@@ -1,0 +1,277 @@
+//! Serves a module's requests from a transaction. Every part of a request is checked.
+
+use crate::limits::Limits;
+use crate::log::{Log, line_text};
+use crate::{Level, TimerId};
+use std::ops::Bound;
+use worldkeep_module::abi::{Conflict, Edge, Missed, Op, Range, Schedule, Subject};
+use worldkeep_schema::{CallId, Codec, DecodeError, Identity, IndexKind, Reader, Schema, TableId};
+use worldkeep_state::{self as state, Table, Transaction, TransactionError};
+
+/// What ends an entry, other than a reply.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum Fault {
+    #[error("{0}")]
+    Panic(String),
+    #[error("{0}")]
+    Other(String),
+}
+
+impl Fault {
+    /// A panic's message may quote rows that the caller cannot see, so players get only its place.
+    pub fn told_to(self, admin: bool) -> String {
+        match self {
+            Fault::Panic(text) if !admin => text.split(": ").next().unwrap_or_default().into(),
+            Fault::Panic(text) | Fault::Other(text) => text,
+        }
+    }
+}
+
+impl From<TransactionError> for Fault {
+    #[cold]
+    fn from(error: TransactionError) -> Self {
+        Fault::Other(error.to_string())
+    }
+}
+
+impl From<DecodeError> for Fault {
+    #[cold]
+    fn from(error: DecodeError) -> Self {
+        Fault::Other(format!("the module made a malformed request: {error}"))
+    }
+}
+
+/// Between the module's positions and the world's ids.
+#[derive(Default)]
+pub(crate) struct Binding {
+    tables: Vec<TableId>,
+    calls: Vec<CallId>,
+    /// Sorted.
+    call_positions: Vec<(CallId, u32)>,
+}
+
+impl Binding {
+    /// A plan keeps the module's order, so a position means the same in both schemas.
+    pub fn new(module: &Schema, world: &Schema) -> Self {
+        let names = |schema: &Schema| {
+            let tables = schema.tables.iter().map(|table| table.name.clone());
+            Vec::from_iter(tables.chain(schema.calls.iter().map(|call| call.name.clone())))
+        };
+        assert!(
+            names(module) == names(world),
+            "the schema is another module's"
+        );
+        let calls = Vec::from_iter(world.calls.iter().map(|call| call.id));
+        let mut call_positions = Vec::from_iter(calls.iter().copied().zip(0..));
+        call_positions.sort_unstable();
+        Binding {
+            tables: world.tables.iter().map(|table| table.id).collect(),
+            calls,
+            call_positions,
+        }
+    }
+
+    #[inline]
+    pub fn call_position(&self, id: CallId) -> Option<u32> {
+        // Ids are dense until a publish retires a call.
+        match self.call_positions.get(id.0 as usize) {
+            Some(&(found, position)) if found == id => Some(position),
+            _ => {
+                let found = self.call_positions.binary_search_by_key(&id, |&(id, _)| id);
+                Some(self.call_positions[found.ok()?].1)
+            }
+        }
+    }
+}
+
+/// What one entry may reach.
+pub(crate) struct Bridge<'a, 'w> {
+    /// Descriptions and conversions have none.
+    transaction: Option<&'a mut Transaction<'w>>,
+    binding: &'a Binding,
+    log: &'a mut Log,
+    pub limits: &'static Limits,
+}
+
+impl<'a, 'w> Bridge<'a, 'w> {
+    #[inline]
+    pub fn new(
+        transaction: Option<&'a mut Transaction<'w>>,
+        binding: &'a Binding,
+        log: &'a mut Log,
+        limits: &'static Limits,
+    ) -> Self {
+        Bridge {
+            transaction,
+            binding,
+            log,
+            limits,
+        }
+    }
+
+    /// As [`Host::request`](worldkeep_module::abi::Host::request).
+    pub fn serve(
+        &mut self,
+        op: Op,
+        subject: Subject,
+        input: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<u32, Fault> {
+        output.clear();
+        let (binding, scan_bytes) = (self.binding, self.limits.scan_bytes);
+        let id = || listed(&binding.tables, subject.table, "table");
+        let index = subject.index as usize;
+        let tx = match (op, &mut self.transaction) {
+            (Op::Panic, _) => return Err(Fault::Panic(line_text(input))),
+            (_, None) => {
+                return Err(Fault::Other(
+                    "the module used the world outside a call".into(),
+                ));
+            }
+            (_, Some(transaction)) => &mut **transaction,
+        };
+        match op {
+            Op::Get => write_rows(tx.get(id()?, input)?.into_iter(), scan_bytes, output),
+            Op::Insert => written(tx.insert(id()?, input), output),
+            Op::Update => written(tx.update(id()?, input), output),
+            Op::Upsert => written(tx.upsert(id()?, input), output),
+            Op::Delete => Ok(tx.delete(id()?, input)?.into()),
+            Op::Count => answer(tx.table(id()?)?.len() as u64, output),
+            Op::NextId => answer(tx.next_value(&id()?.0.to_le_bytes())?, output),
+            Op::SkipIds => answer(
+                tx.raise_counter(&id()?.0.to_le_bytes(), u64::from_bytes(input)?)?,
+                output,
+            ),
+            Op::All => write_rows(tx.table(id()?)?.rows(), scan_bytes, output),
+            Op::Filter => {
+                let table = tx.table(id()?)?;
+                index_kind(table, index)?;
+                write_rows(table.lookup(index, input), scan_bytes, output)
+            }
+            Op::Scan => scan(
+                tx.table(id()?)?,
+                index,
+                &Range::from_bytes(input)?,
+                scan_bytes,
+                output,
+            ),
+            Op::Emit => answer(tx.emit(id()?, input)?, output),
+            Op::Schedule => answer(schedule(tx, binding, input)?, output),
+            Op::Cancel => Ok(tx.cancel(TimerId::from_bytes(input)?.0)?.into()),
+            Op::SetTag => answer(tx.set_tag(input)?, output),
+            Op::IsOnline => Ok(tx.is_online(Identity::from_bytes(input)?).into()),
+            Op::Log => {
+                let mut line = Reader::new(input);
+                self.log.write(Level::decode(&mut line)?, line.rest());
+                Ok(0)
+            }
+            Op::Panic => unreachable!("it was answered above"),
+        }
+    }
+}
+
+#[inline]
+fn listed<Id: Copy>(ids: &[Id], position: u32, what: &str) -> Result<Id, Fault> {
+    let id = ids.get(position as usize).copied();
+    id.ok_or_else(|| Fault::Other(format!("the module declares no {what} number {position}")))
+}
+
+#[inline]
+fn index_kind(table: &Table, index: usize) -> Result<IndexKind, Fault> {
+    let kind = table.def().indexes.get(index).map(|index| index.kind);
+    kind.ok_or_else(|| {
+        Fault::Other(format!(
+            "`{}` has no index number {index}",
+            table.def().name
+        ))
+    })
+}
+
+#[inline]
+fn answer(value: impl Codec, output: &mut Vec<u8>) -> Result<u32, Fault> {
+    value.encode(output);
+    Ok(1)
+}
+
+/// A conflict is the module's to handle. Any other error fails the call.
+#[inline]
+fn written(result: Result<(), TransactionError>, output: &mut Vec<u8>) -> Result<u32, Fault> {
+    let conflict = match result {
+        Ok(()) => return Ok(1),
+        Err(TransactionError::DuplicateKey { .. }) => Conflict::KeyTaken,
+        Err(TransactionError::NoSuchRow { .. }) => Conflict::Missing,
+        Err(TransactionError::NotUnique { index, .. }) => Conflict::NotUnique(index),
+        Err(error) => return Err(error.into()),
+    };
+    conflict.encode(output);
+    Ok(0)
+}
+
+#[inline]
+fn write_rows<'a>(
+    rows: impl Iterator<Item = &'a [u8]>,
+    bytes_max: usize,
+    output: &mut Vec<u8>,
+) -> Result<u32, Fault> {
+    let mut count = 0;
+    for row in rows {
+        if output.len() + row.len() > bytes_max {
+            return Err(Fault::Other(format!(
+                "a scan returns more than {} MiB of rows; give it a limit, or use a job",
+                bytes_max >> 20
+            )));
+        }
+        output.extend_from_slice(row);
+        count += 1;
+    }
+    Ok(count)
+}
+
+fn scan(
+    table: &Table,
+    index: usize,
+    range: &Range,
+    bytes_max: usize,
+    output: &mut Vec<u8>,
+) -> Result<u32, Fault> {
+    if index_kind(table, index)? != IndexKind::Ordered {
+        return Err(Fault::Other("only an ordered index can be scanned".into()));
+    }
+    let bound = |edge: &Edge| {
+        let mut key = Vec::new();
+        table.write_sort_key(index, &edge.values, &mut key)?;
+        Ok::<_, Fault>(match edge.exclusive {
+            true => Bound::Excluded(key),
+            false => Bound::Included(key),
+        })
+    };
+    let (lower, upper) = (bound(&range.lower)?, bound(&range.upper)?);
+    let rows = table.range(
+        index,
+        lower.as_ref().map(Vec::as_slice),
+        upper.as_ref().map(Vec::as_slice),
+    );
+    let limit = range.limit as usize;
+    match range.descending {
+        true => write_rows(rows.rev().take(limit), bytes_max, output),
+        false => write_rows(rows.take(limit), bytes_max, output),
+    }
+}
+
+fn schedule(tx: &mut Transaction<'_>, binding: &Binding, input: &[u8]) -> Result<TimerId, Fault> {
+    let mut input = Reader::new(input);
+    let Schedule {
+        call,
+        first,
+        repeat,
+    } = Schedule::decode(&mut input)?;
+    let repeat = repeat.map(|repeat| state::Repeat {
+        period: repeat.period,
+        missed: match repeat.missed {
+            Missed::Skip => state::Missed::Skip,
+            Missed::CatchUp => state::Missed::CatchUp,
+        },
+    });
+    let call = listed(&binding.calls, call, "call")?;
+    Ok(TimerId(tx.schedule(call, input.rest(), first, repeat)?))
+}

@@ -1,0 +1,164 @@
+//! All of [`Logic`] that the two hosts share: ids, limits, the log and the checking of replies.
+
+use crate::bridge::{Binding, Bridge, Fault};
+use crate::limits::{self, Limits};
+use crate::log::Log;
+use crate::{CompileError, Context, Description, Entry, Failure, Hook, LogLine, Logic};
+use worldkeep_module::abi::{self, REPLY_ERROR, REPLY_OK};
+use worldkeep_schema::limits::RESULT_BYTES_MAX;
+use worldkeep_schema::{Codec, Schema, Type};
+use worldkeep_state::Transaction;
+
+/// Runs a module's code.
+pub(crate) trait Runtime: Send + 'static {
+    /// Returns the module's reply, unchecked. After a fault, the next entry finds a new instance.
+    fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault>;
+}
+
+pub(crate) struct Hosted<R> {
+    runtime: R,
+    description: Description,
+    binding: Binding,
+    log: Log,
+    input: Vec<u8>,
+}
+
+pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileError> {
+    let (binding, mut log) = (Binding::default(), Log::default());
+    let mut bridge = Bridge::new(None, &binding, &mut log, &limits::DESCRIPTION);
+    let reply = runtime.enter(&abi::Entry::Describe.to_bytes(), &mut bridge);
+    let description = reply
+        .map_err(|fault| fault.to_string())
+        .and_then(read_description);
+    Ok(Box::new(Hosted {
+        description: description.map_err(CompileError)?,
+        runtime,
+        binding,
+        log,
+        input: Vec::new(),
+    }))
+}
+
+fn read_description(reply: &[u8]) -> Result<Description, String> {
+    let description = Description::from_bytes(reply.get(1..).unwrap_or_default())
+        .map_err(|error| format!("the module's description of itself is malformed: {error}"))?;
+    description.schema.validate().map_err(|error| error.0)?;
+    Ok(description)
+}
+
+impl<R: Runtime> Logic for Hosted<R> {
+    fn description(&self) -> &Description {
+        &self.description
+    }
+
+    fn bind(&mut self, schema: &Schema) {
+        self.binding = Binding::new(&self.description.schema, schema);
+    }
+
+    fn invoke(
+        &mut self,
+        entry: Entry,
+        context: &Context,
+        arguments: &[u8],
+        transaction: &mut Transaction<'_>,
+        reply: &mut Vec<u8>,
+    ) -> Result<(), Failure> {
+        let entry = match entry {
+            Entry::Hook(hook) => abi::Entry::Hook(hook),
+            Entry::Call(id) => match self.binding.call_position(id) {
+                Some(position) => abi::Entry::Call(position),
+                None => return Err(Failure::Failed(format!("the module has no call {id}"))),
+            },
+        };
+        self.input.clear();
+        entry.encode(&mut self.input);
+        context.encode(&mut self.input);
+        self.input.extend_from_slice(arguments);
+        reply.clear();
+
+        let mut bridge = Bridge::new(
+            Some(transaction),
+            &self.binding,
+            &mut self.log,
+            limits_of(entry),
+        );
+        let answer = self.runtime.enter(&self.input, &mut bridge);
+        let accepted = answer.and_then(|answer| accept(&self.description, entry, answer, reply));
+        let result = accepted.unwrap_or_else(|fault| {
+            self.log.write_failure(&fault.to_string());
+            Err(Failure::Failed(fault.told_to(context.admin)))
+        });
+        self.log.end_entry(|| name_of(&self.description, entry));
+        result
+    }
+
+    fn convert(&mut self, conversion: u32, row: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
+        let entry = abi::Entry::Convert(conversion);
+        self.input.clear();
+        entry.encode(&mut self.input);
+        self.input.extend_from_slice(row);
+        let mut bridge = Bridge::new(None, &self.binding, &mut self.log, limits_of(entry));
+        let answer = self.runtime.enter(&self.input, &mut bridge);
+        self.log.end_entry(|| name_of(&self.description, entry));
+        let answer = answer.map_err(|fault| fault.to_string())?;
+        out.extend_from_slice(answer.get(1..).unwrap_or_default());
+        Ok(())
+    }
+
+    fn take_log(&mut self) -> Vec<LogLine> {
+        std::mem::take(&mut self.log.lines)
+    }
+}
+
+#[inline]
+fn limits_of(entry: abi::Entry) -> &'static Limits {
+    match entry {
+        abi::Entry::Hook(Hook::Init | Hook::Migrate) | abi::Entry::Convert(_) => &limits::MIGRATION,
+        _ => &limits::CALL,
+    }
+}
+
+fn name_of(description: &Description, entry: abi::Entry) -> &str {
+    match entry {
+        abi::Entry::Call(position) => &description.schema.calls[position as usize].name,
+        abi::Entry::Convert(position) => &description.conversions[position as usize].function,
+        abi::Entry::Hook(Hook::Init) => "init",
+        abi::Entry::Hook(Hook::Migrate) => "migrate",
+        abi::Entry::Hook(Hook::Connect) => "connect",
+        abi::Entry::Hook(Hook::Disconnect) => "disconnect",
+        abi::Entry::Describe => "describe",
+    }
+}
+
+/// Checks an answer against the declared types, since clients will decode it, and copies it.
+#[inline]
+fn accept(
+    description: &Description,
+    entry: abi::Entry,
+    answer: &[u8],
+    reply: &mut Vec<u8>,
+) -> Result<Result<(), Failure>, Fault> {
+    let call = match entry {
+        abi::Entry::Call(position) => Some(&description.schema.calls[position as usize]),
+        _ => None,
+    };
+    let (ty, bytes, result) = match (answer, call) {
+        ([REPLY_OK], None) => return Ok(Ok(())),
+        ([REPLY_OK, value @ ..], Some(call)) => (&call.value, value, Ok(())),
+        ([REPLY_ERROR, error @ ..], _) => {
+            let ty = call.map_or(&Type::String, |call| &call.error);
+            (ty, error, Err(Failure::Rejected))
+        }
+        _ => return Err(Fault::Other("the module's reply is malformed".into())),
+    };
+    if bytes.len() > RESULT_BYTES_MAX {
+        return Err(Fault::Other(format!(
+            "the result has {} bytes, over the limit of {RESULT_BYTES_MAX}",
+            bytes.len()
+        )));
+    }
+    ty.check(bytes)
+        .map_err(|error| Fault::Other(format!("the result is not a {ty}: {error}")))?;
+    reply.extend_from_slice(bytes);
+    Ok(result)
+}

@@ -1,0 +1,82 @@
+//! Runs a game's module against a transaction, and plans the step from one module to the next.
+//!
+//! A module is trusted with the game's data and nothing else. Whatever it does, a WebAssembly
+//! module fails only the call that it is running: every request and reply is checked, and its time
+//! and memory are bounded. The native host runs the same source with the same checks, but has no
+//! way to stop an endless loop or a runaway allocation.
+
+mod bridge;
+mod hosted;
+pub mod limits;
+mod log;
+pub mod migration;
+mod native;
+#[cfg(feature = "wasm")]
+mod wasm;
+
+pub use log::LogLine;
+pub use native::{NativeCompiler, native_module};
+#[cfg(feature = "wasm")]
+pub use wasm::WasmCompiler;
+pub use worldkeep_module::Module;
+pub use worldkeep_module::abi::{Description, Firing, Header as Context, Hook, Level, TimerId};
+
+use worldkeep_schema::{CallId, Schema};
+use worldkeep_state::Transaction;
+
+/// Turns a published module into logic. This can take seconds, so it has a thread of its own.
+pub trait Compiler: Send + Sync {
+    fn compile(&self, module: &[u8]) -> Result<Box<dyn Logic>, CompileError>;
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+#[error("{0}")]
+pub struct CompileError(pub String);
+
+/// A module that is ready to run.
+pub trait Logic: Send {
+    /// What the module declares, with positions for ids. Its schema is valid.
+    fn description(&self) -> &Description;
+
+    /// Learns the ids that the world uses. `schema` must come from a [`migration::Plan`] for this
+    /// module. Needed before the first [`invoke`](Logic::invoke), and after each publish.
+    fn bind(&mut self, schema: &Schema);
+
+    /// Runs a call or a hook, and replaces `reply` with its value or error.
+    ///
+    /// The caller has checked the access and the arguments, and undoes the transaction on any
+    /// error. A hook that the module lacks succeeds.
+    fn invoke(
+        &mut self,
+        entry: Entry,
+        context: &Context,
+        arguments: &[u8],
+        transaction: &mut Transaction<'_>,
+        reply: &mut Vec<u8>,
+    ) -> Result<(), Failure>;
+
+    /// Runs one of the description's conversions, and appends the new row unchecked.
+    fn convert(&mut self, conversion: u32, row: &[u8], out: &mut Vec<u8>) -> Result<(), String>;
+
+    /// The lines that were logged since the last time, failures included. Free if there are none.
+    fn take_log(&mut self) -> Vec<LogLine>;
+
+    fn has_hook(&self, hook: Hook) -> bool {
+        self.description().hooks.contains(&hook)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Entry {
+    Call(CallId),
+    /// `Init` and `Migrate` run under a migration's limits, not a call's.
+    Hook(Hook),
+}
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Failure {
+    /// The logic said no. The reply holds its error, which for a hook is an encoded `String`.
+    Rejected,
+    /// It panicked or passed a limit. The text is safe to show to the caller.
+    Failed(String),
+}

@@ -1,0 +1,52 @@
+//! The module's log, from the call that wrote it until the writer takes it.
+
+use crate::Level;
+use crate::limits::{LOG_LINE_BYTES_MAX, LOG_LINES_MAX};
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct LogLine {
+    pub level: Level,
+    /// The name of the call or hook.
+    pub source: String,
+    pub text: String,
+}
+
+#[derive(Default)]
+pub(crate) struct Log {
+    pub lines: Vec<LogLine>,
+    /// Of the running entry, whose name is looked up only if there are any.
+    pending: Vec<(Level, String)>,
+}
+
+impl Log {
+    pub fn write(&mut self, level: Level, text: &[u8]) {
+        if self.pending.len() < LOG_LINES_MAX {
+            self.pending.push((level, line_text(text)));
+        } else if self.pending.len() == LOG_LINES_MAX {
+            let notice = format!("lines after the first {LOG_LINES_MAX} were dropped");
+            self.pending.push((Level::Warn, notice));
+        }
+    }
+
+    /// Unlike other lines, this is never dropped.
+    pub fn write_failure(&mut self, text: &str) {
+        self.pending.push((Level::Error, text.into()));
+    }
+
+    #[inline]
+    pub fn end_entry<'a>(&mut self, source: impl Fn() -> &'a str) {
+        if self.pending.is_empty() {
+            return;
+        }
+        let lines = self.pending.drain(..).map(|(level, text)| LogLine {
+            level,
+            source: source().into(),
+            text,
+        });
+        self.lines.extend(lines);
+    }
+}
+
+pub(crate) fn line_text(bytes: &[u8]) -> String {
+    String::from_utf8_lossy(&bytes[..bytes.len().min(LOG_LINE_BYTES_MAX)]).into()
+}

@@ -1,0 +1,361 @@
+//! Matches new tables with old ones, and works out what becomes of their rows.
+
+use super::recode::{Recode, Source};
+use super::{Plan, match_names};
+use crate::{Description, Logic};
+use worldkeep_module::abi::Hint;
+use worldkeep_schema::limits::{ROW_BYTES_MAX, TABLE_IDS_MAX};
+use worldkeep_schema::{
+    Field, IndexDef, Reader, RowLayout, TableDef, TableId, TableKind, Type, Value, Visibility,
+};
+use worldkeep_state::World;
+
+pub(super) fn plan(world: &World, module: &Description, plan: &mut Plan) -> Result<(), String> {
+    let old_tables = &world.schema().tables;
+    let old_names: Vec<_> = old_tables.iter().map(|table| &*table.name).collect();
+    let new_names = module
+        .schema
+        .tables
+        .iter()
+        .map(|table| (&*table.name, table_was(module, table)));
+    let matches = match_names(&old_names, &new_names.collect::<Vec<_>>());
+    let rows_of = |table: &TableDef| world.table(table.id).map_or(0, |table| table.len());
+
+    for (position, (new, found)) in module.schema.tables.iter().zip(matches).enumerate() {
+        let old = found
+            .map(|found| &old_tables[found])
+            .filter(|old| old.kind == new.kind);
+        plan.schema.tables[position].id = match old {
+            Some(old) => {
+                let rows = rows_of(old);
+                let change = Change {
+                    old,
+                    new,
+                    rows,
+                    module,
+                };
+                change
+                    .plan(plan)
+                    .map_err(|problem| format!("table `{}`: {problem}", new.name))?;
+                old.id
+            }
+            None => {
+                plan.note(format!("add table `{}`", new.name));
+                new_id(world, plan)?
+            }
+        };
+    }
+    for old in old_tables {
+        if plan.schema.table(old.id).is_none() {
+            let rows = rows_of(old);
+            plan.add_step(
+                format!("drop table `{}` with its {rows} rows", old.name),
+                rows > 0,
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Ids go round, so that one is reused as late as possible, and never within one publish.
+fn new_id(world: &World, plan: &mut Plan) -> Result<TableId, String> {
+    if world.schema().tables.len() + plan.schema.tables.len() > TABLE_IDS_MAX {
+        return Err(format!(
+            "the old and new modules have more than {TABLE_IDS_MAX} tables together"
+        ));
+    }
+    loop {
+        let id = TableId((plan.tables_numbered % TABLE_IDS_MAX as u64) as u16);
+        plan.tables_numbered += 1;
+        if world.table(id).is_none() {
+            return Ok(id);
+        }
+    }
+}
+
+fn table_was<'a>(module: &'a Description, new: &TableDef) -> Option<&'a str> {
+    module.hints.iter().find_map(|hint| match hint {
+        Hint::TableWas { table, name } if *table == new.name => Some(&**name),
+        _ => None,
+    })
+}
+
+/// A table that is on both sides.
+struct Change<'a> {
+    old: &'a TableDef,
+    new: &'a TableDef,
+    rows: usize,
+    module: &'a Description,
+}
+
+impl Change<'_> {
+    fn plan(&self, plan: &mut Plan) -> Result<(), String> {
+        let Change { old, new, rows, .. } = *self;
+        let name = &new.name;
+        if old.name != new.name {
+            plan.note(format!("rename table `{}` to `{name}`", old.name));
+        }
+        let matches = self.match_columns();
+        let method = match self.conversion() {
+            Some(conversion) => Method::Code(conversion),
+            None => Method::Recode(self.plan_columns(&matches, plan)?),
+        };
+        for (position, column) in old.columns.iter().enumerate() {
+            if !matches.contains(&Some(position)) {
+                plan.add_step(format!("drop column `{name}.{}`", column.name), rows > 0);
+            }
+        }
+        let same_columns = |old: &[u16], new: &[u16]| {
+            let old = old.iter().map(|&column| Some(usize::from(column)));
+            old.eq(new.iter().map(|&column| matches[usize::from(column)]))
+        };
+        let same_key = same_columns(&old.key, &new.key);
+        if !same_key {
+            plan.note(format!("change the primary key of `{name}`"));
+        }
+        self.plan_indexes(plan, |old, new| {
+            (old.kind, old.unique) == (new.kind, new.unique)
+                && same_columns(&old.columns, &new.columns)
+        });
+        if old.visibility != new.visibility {
+            plan.note(format!("make `{name}` {}", audience(&new.visibility)));
+        }
+        let rows_stay = same_key && method.keeps_bytes();
+        if !rows_stay && old.kind == TableKind::Rows {
+            plan.note(match method {
+                Method::Code(conversion) => {
+                    let function = &self.module.conversions[conversion as usize].function;
+                    format!("convert the {rows} rows of `{name}` with `{function}`")
+                }
+                Method::Recode(_) => format!("rewrite the {rows} rows of `{name}`"),
+            });
+            let rewrite = Rewrite {
+                old: old.clone(),
+                new: new.layout(),
+                method,
+            };
+            plan.rewrites.insert(old.id, rewrite);
+        }
+        Ok(())
+    }
+
+    fn match_columns(&self) -> Vec<Option<usize>> {
+        let was = |new: &Field| {
+            self.module.hints.iter().find_map(|hint| match hint {
+                Hint::ColumnWas {
+                    table,
+                    column,
+                    name,
+                } if *table == self.new.name && *column == new.name => Some(&**name),
+                _ => None,
+            })
+        };
+        let old: Vec<_> = self
+            .old
+            .columns
+            .iter()
+            .map(|column| &*column.name)
+            .collect();
+        let new: Vec<_> = self
+            .new
+            .columns
+            .iter()
+            .map(|column| (&*column.name, was(column)))
+            .collect();
+        match_names(&old, &new)
+    }
+
+    /// A conversion runs only on exactly the columns that it was written for, and only if they
+    /// change, so that publishing the module again does not run it again.
+    fn conversion(&self) -> Option<u32> {
+        let stored = self.old.row_type();
+        let is_stored = |ty: Type| ty.reads(&stored) && stored.reads(&ty);
+        let position = self.module.conversions.iter().position(|conversion| {
+            conversion.table == self.new.name
+                && is_stored(Type::structure("", conversion.from.clone()))
+        })?;
+        (!is_stored(self.new.row_type())).then_some(position as u32)
+    }
+
+    fn plan_columns(&self, matches: &[Option<usize>], plan: &mut Plan) -> Result<Recode, String> {
+        let mut sources = Vec::new();
+        for (column, found) in self.new.columns.iter().zip(matches) {
+            let source = match *found {
+                Some(position) => self.keep_column(position, column, plan),
+                None => self.add_column(column, plan),
+            };
+            match source {
+                Ok(source) => sources.push(source),
+                // With no row to convert, any change is safe.
+                Err(_) if self.rows == 0 => sources.push(Source::Constant(Vec::new())),
+                Err(problem) => return Err(problem),
+            }
+        }
+        Ok(Recode::Struct {
+            old: self.old.columns.clone(),
+            new: sources,
+        })
+    }
+
+    fn keep_column(&self, position: usize, new: &Field, plan: &mut Plan) -> Result<Source, String> {
+        let old = &self.old.columns[position];
+        let name = format!("{}.{}", self.new.name, new.name);
+        if old.name != new.name {
+            plan.note(format!(
+                "rename column `{}.{}` to `{}`",
+                self.new.name, old.name, new.name
+            ));
+        }
+        if old.ty != new.ty {
+            plan.note(match (old.ty.to_string(), new.ty.to_string()) {
+                (from, to) if from == to => format!("change the definition of {to} in `{name}`"),
+                (from, to) => format!("retype column `{name}` from {from} to {to}"),
+            });
+        }
+        let mut dropped = Vec::new();
+        let recode = Recode::between(&old.ty, &new.ty, &mut dropped).map_err(|problem| {
+            format!(
+                "column `{}`: {problem}; add a conversion for the table",
+                new.name
+            )
+        })?;
+        for field in dropped {
+            plan.add_step(
+                format!("drop the field `{field}` inside `{name}`"),
+                self.rows > 0,
+            );
+        }
+        Ok(Source::Old(position, recode))
+    }
+
+    fn add_column(&self, new: &Field, plan: &mut Plan) -> Result<Source, String> {
+        plan.note(format!("add column `{}.{}`", self.new.name, new.name));
+        let default = self.module.hints.iter().find_map(|hint| match hint {
+            Hint::Default {
+                table,
+                column,
+                value,
+            } if *table == self.new.name && *column == new.name => {
+                Some(Source::Constant(value.clone()))
+            }
+            _ => None,
+        });
+        default.or_else(|| Source::implied_by(&new.ty)).ok_or_else(|| {
+            format!(
+                "the new column `{}` has no value for the existing rows; mark it #[default(VALUE)] \
+                 or #[was(\"old_name\")], or add a conversion for the table",
+                new.name
+            )
+        })
+    }
+
+    fn plan_indexes(&self, plan: &mut Plan, same: impl Fn(&IndexDef, &IndexDef) -> bool) {
+        let (table, old_indexes, new_indexes) =
+            (&self.new.name, &self.old.indexes, &self.new.indexes);
+        for old in old_indexes {
+            if !new_indexes.iter().any(|new| same(old, new)) {
+                plan.note(format!("drop index `{}` of `{table}`", old.name));
+            }
+        }
+        for new in new_indexes {
+            match old_indexes.iter().find(|old| same(old, new)) {
+                Some(_) if old_indexes.iter().any(|old| old.name == new.name) => {}
+                Some(old) => plan.note(format!(
+                    "rename index `{}` of `{table}` to `{}`",
+                    old.name, new.name
+                )),
+                None => plan.note(format!(
+                    "build index `{}` of `{table}` over {} rows",
+                    new.name, self.rows
+                )),
+            }
+        }
+    }
+}
+
+fn audience(visibility: &Visibility) -> String {
+    match visibility {
+        Visibility::Private => "private".into(),
+        Visibility::Public => "public".into(),
+        Visibility::Rule(predicate) => format!("visible where {predicate}"),
+    }
+}
+
+#[derive(Debug)]
+enum Method {
+    Recode(Recode),
+    /// The position of one of the module's conversions.
+    Code(u32),
+}
+
+impl Method {
+    fn keeps_bytes(&self) -> bool {
+        let Method::Recode(Recode::Struct { old, new }) = self else {
+            return false;
+        };
+        let stays = |(position, source): (usize, &Source)| matches!(source, Source::Old(from, Recode::Copy(_)) if *from == position);
+        old.len() == new.len() && new.iter().enumerate().all(stays)
+    }
+}
+
+/// How the rows of one table are converted.
+#[derive(Debug)]
+pub(super) struct Rewrite {
+    old: TableDef,
+    new: RowLayout,
+    method: Method,
+}
+
+impl Rewrite {
+    /// Replaces `out` with a valid new row.
+    pub fn convert(
+        &self,
+        old_row: &[u8],
+        logic: &mut dyn Logic,
+        out: &mut Vec<u8>,
+    ) -> Result<(), String> {
+        out.clear();
+        let converted = match &self.method {
+            Method::Recode(recode) => recode.apply(&mut Reader::new(old_row), out),
+            Method::Code(conversion) => logic.convert(*conversion, old_row, out),
+        };
+        let checked = converted.and_then(|()| self.check(out));
+        checked.map_err(|problem| {
+            format!(
+                "table `{}`, row {}: {problem}",
+                self.old.name,
+                self.key_of(old_row)
+            )
+        })
+    }
+
+    /// Defaults and conversions come from the module, so their bytes may be anything.
+    fn check(&self, row: &[u8]) -> Result<(), String> {
+        if row.len() > ROW_BYTES_MAX {
+            return Err(format!(
+                "it grows to {} bytes, over the limit of {ROW_BYTES_MAX}",
+                row.len()
+            ));
+        }
+        self.new
+            .check(row)
+            .map_err(|error| format!("the new row is malformed: {error}"))
+    }
+
+    fn key_of(&self, row: &[u8]) -> String {
+        let layout = self.old.layout();
+        let values = self.old.key.iter().filter_map(|&column| {
+            let mut bytes = Reader::new(layout.column(row, column.into()));
+            Some(
+                match Value::read(layout.column_type(column.into()), &mut bytes).ok()? {
+                    Value::Unsigned(number) => number.to_string(),
+                    Value::Signed(number) => number.to_string(),
+                    Value::String(text) => format!("{text:?}"),
+                    Value::Identity(identity) => identity.to_string(),
+                    other => format!("{other:?}"),
+                },
+            )
+        });
+        values.collect::<Vec<_>>().join(", ")
+    }
+}

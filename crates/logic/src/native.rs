@@ -1,0 +1,97 @@
+//! Runs modules that are linked into this process: for tests, the simulator and benchmarks.
+
+use crate::bridge::{Bridge, Fault};
+use crate::hosted::{self, Runtime};
+use crate::log::line_text;
+use crate::{CompileError, Compiler, Logic};
+use std::cell::Cell;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Once;
+use worldkeep_module::abi::{Host, Op, Subject};
+use worldkeep_module::{Instance, Module, panic_text};
+
+/// The bytes to publish so that a [`NativeCompiler`] which knows `module` runs it.
+pub fn native_module(module: &Module) -> Vec<u8> {
+    format!("native:{}", module.name).into()
+}
+
+/// Finds modules by name instead of compiling them.
+#[derive(Clone, Default)]
+pub struct NativeCompiler {
+    modules: Vec<&'static Module>,
+}
+
+impl NativeCompiler {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    #[must_use]
+    pub fn with(mut self, module: &'static Module) -> Self {
+        self.modules.push(module);
+        self
+    }
+}
+
+impl Compiler for NativeCompiler {
+    fn compile(&self, bytes: &[u8]) -> Result<Box<dyn Logic>, CompileError> {
+        let found = self
+            .modules
+            .iter()
+            .find(|module| native_module(module) == bytes);
+        let &module = found.ok_or_else(|| {
+            CompileError("this process runs only the modules that are linked into it".into())
+        })?;
+        capture_module_panics();
+        hosted::load(Native(Instance::new(module)))
+    }
+}
+
+thread_local! {
+    static IN_MODULE: Cell<bool> = const { Cell::new(false) };
+    static FAULT: Cell<Option<Fault>> = const { Cell::new(None) };
+}
+
+/// Only the panic hook knows a panic's file and line. Other panics go to the previous hook.
+fn capture_module_panics() {
+    static INSTALLED: Once = Once::new();
+    INSTALLED.call_once(|| {
+        let previous = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| match IN_MODULE.get() {
+            true => FAULT.set(Some(Fault::Panic(line_text(panic_text(panic).as_bytes())))),
+            false => previous(panic),
+        }));
+    });
+}
+
+/// An instance holds only buffers, which each entry clears, so a fault needs no reset.
+struct Native(Instance);
+
+impl Runtime for Native {
+    fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault> {
+        IN_MODULE.set(true);
+        let instance = &mut self.0;
+        let entered = panic::catch_unwind(AssertUnwindSafe(move || {
+            // Moved out of the closure, so that the reply may outlive it.
+            { instance }.enter(input, bridge)
+        }));
+        let was_in_module = IN_MODULE.replace(false);
+        entered.map_err(|payload| match was_in_module {
+            true => FAULT.take().unwrap_or(Fault::Panic("panicked".into())),
+            // A panic while serving a request is our own bug, not the module's.
+            false => panic::resume_unwind(payload),
+        })
+    }
+}
+
+impl Host for Bridge<'_, '_> {
+    fn request(&mut self, op: Op, subject: Subject, input: &[u8], output: &mut Vec<u8>) -> u32 {
+        IN_MODULE.set(false);
+        let served = self.serve(op, subject, input, output);
+        IN_MODULE.set(true);
+        served.unwrap_or_else(|fault| {
+            FAULT.set(Some(fault));
+            panic::resume_unwind(Box::new(()))
+        })
+    }
+}

@@ -1,0 +1,169 @@
+//! Runs modules in wasmtime.
+//!
+//! A trap, a panic, a passed deadline or a passed memory limit ends the entry, and the instance is
+//! thrown away, since its heap and stack may be in any state.
+
+mod imports;
+mod meter;
+mod ticker;
+
+use crate::bridge::{Bridge, Fault};
+use crate::hosted::{self, Runtime};
+use crate::limits::{self, Limits};
+use crate::{CompileError, Compiler, Logic};
+use imports::Guest;
+use meter::Meter;
+use ticker::Ticker;
+use wasmtime::{Config, Engine, InstancePre, Linker, Memory, Module, Store, Trap, TypedFunc};
+use worldkeep_module::abi::names;
+
+/// Enough for the input of most calls.
+const INPUT_BYTES_FIRST: usize = 4 << 10;
+
+/// Compiles modules to machine code.
+pub struct WasmCompiler {
+    linker: Linker<Guest>,
+    ticker: Ticker,
+}
+
+impl WasmCompiler {
+    pub fn new() -> Result<Self, CompileError> {
+        Self::start().map_err(|error| CompileError(format!("cannot start wasmtime: {error:#}")))
+    }
+
+    fn start() -> wasmtime::Result<Self> {
+        let mut config = Config::new();
+        config
+            .epoch_interruption(true)
+            // A panic names its own file and line, and a backtrace would slow every failure.
+            .wasm_backtrace_max_frames(None)
+            .generate_address_map(false)
+            .native_unwind_info(false)
+            .wasm_multi_memory(false)
+            .wasm_memory64(false);
+        let engine = Engine::new(&config)?;
+        Ok(WasmCompiler {
+            linker: imports::linker(&engine)?,
+            ticker: Ticker::start(engine)?,
+        })
+    }
+}
+
+impl Compiler for WasmCompiler {
+    fn compile(&self, bytes: &[u8]) -> Result<Box<dyn Logic>, CompileError> {
+        let refuse = |why: &str, error: wasmtime::Error| CompileError(format!("{why}: {error:#}"));
+        if !bytes.starts_with(b"\0asm") {
+            return Err(CompileError("it is not a WebAssembly file".into()));
+        }
+        let module = Module::from_binary(self.linker.engine(), bytes)
+            .map_err(|error| refuse("it is not valid WebAssembly", error))?;
+        if module.get_export(names::ENTER).is_none() {
+            return Err(CompileError(format!(
+                "it does not export `{}`: its crate has no `module!`, or was built with another \
+                 version of worldkeep-module",
+                names::ENTER
+            )));
+        }
+        let linked = (self.linker.instantiate_pre(&module))
+            .map_err(|error| refuse("it needs something that a module is not given", error))?;
+        hosted::load(Wasm {
+            linked,
+            ticker: self.ticker.clone(),
+            instance: None,
+        })
+    }
+}
+
+struct Wasm {
+    linked: InstancePre<Guest>,
+    ticker: Ticker,
+    instance: Option<Instance>,
+}
+
+impl Runtime for Wasm {
+    fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault> {
+        let reply = self.run(input, bridge).map_err(|error| {
+            self.instance = None;
+            fault_from(error)
+        })?;
+        let instance = self.instance.as_ref().expect("it has just run");
+        let (address, length) = ((reply >> 32) as u32, reply as u32);
+        imports::slice(instance.memory.data(&instance.store), address, length)
+    }
+}
+
+impl Wasm {
+    #[inline]
+    fn run(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> wasmtime::Result<u64> {
+        // Memory never shrinks, so what a migration took is given back by starting anew.
+        let limits = bridge.limits;
+        let instance = match &mut self.instance {
+            Some(instance) if instance.store.data().meter.is_within(limits) => instance,
+            unusable => unusable.insert(Instance::new(&self.linked, &self.ticker)?),
+        };
+        instance.store.data_mut().begin(bridge);
+        let reply = instance.run(input);
+        instance.store.data_mut().end();
+        reply
+    }
+}
+
+struct Instance {
+    store: Store<Guest>,
+    memory: Memory,
+    reserve: TypedFunc<u32, u32>,
+    enter: TypedFunc<u32, u64>,
+    input_address: u32,
+    input_capacity: usize,
+}
+
+impl Instance {
+    #[cold]
+    fn new(linked: &InstancePre<Guest>, ticker: &Ticker) -> wasmtime::Result<Self> {
+        const STARTING: &Limits = &limits::DESCRIPTION;
+        let meter = Meter::new(ticker.clone(), STARTING);
+        let mut store = Store::new(linked.module().engine(), Guest::new(meter));
+        store.limiter(|guest| &mut guest.meter);
+        store.epoch_deadline_callback(|mut store| store.data_mut().meter.on_tick());
+        store.set_epoch_deadline(0);
+        let instance = linked.instantiate(&mut store)?;
+        let memory = (instance.get_memory(&mut store, names::MEMORY))
+            .ok_or_else(|| Fault::Other("the module exports no memory".into()))?;
+        store.data_mut().memory = Some(memory);
+        Ok(Instance {
+            reserve: instance.get_typed_func(&mut store, names::RESERVE)?,
+            enter: instance.get_typed_func(&mut store, names::ENTER)?,
+            store,
+            memory,
+            input_address: 0,
+            input_capacity: 0,
+        })
+    }
+
+    #[inline]
+    fn run(&mut self, input: &[u8]) -> wasmtime::Result<u64> {
+        if input.len() > self.input_capacity {
+            self.input_capacity = input.len().next_power_of_two().max(INPUT_BYTES_FIRST);
+            self.input_address =
+                (self.reserve).call(&mut self.store, self.input_capacity as u32)?;
+        }
+        imports::copy_in(
+            self.memory.data_mut(&mut self.store),
+            self.input_address,
+            input,
+        )?;
+        self.enter.call(&mut self.store, input.len() as u32)
+    }
+}
+
+#[cold]
+fn fault_from(error: wasmtime::Error) -> Fault {
+    if let Some(fault) = error.downcast_ref::<Fault>() {
+        return fault.clone();
+    }
+    Fault::Other(match error.downcast_ref::<Trap>() {
+        Some(Trap::StackOverflow) => "the module overflowed its stack".into(),
+        Some(Trap::UnreachableCodeReached) => "the module aborted".into(),
+        _ => format!("the module stopped: {error:#}"),
+    })
+}
