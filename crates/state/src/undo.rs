@@ -40,6 +40,11 @@ impl Undo {
         self.bytes.clear();
     }
 
+    /// Leaves the offset and the time to the records that are added from now on.
+    pub fn forget_start(&mut self) {
+        self.start = None;
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.bytes.len() + size_of_val(&self.steps[..])
     }
@@ -48,6 +53,22 @@ impl Undo {
     pub(crate) fn keep(&mut self, bytes: &[u8]) -> Range<usize> {
         self.bytes.extend_from_slice(bytes);
         self.bytes.len() - bytes.len()..self.bytes.len()
+    }
+
+    /// Notes what `key` holds before a write, and returns where the row is kept, if there is one.
+    #[inline]
+    pub(crate) fn keep_row(
+        &mut self,
+        table: TableId,
+        key: &[u8],
+        row: Option<&[u8]>,
+    ) -> Option<Range<usize>> {
+        let kept = self.keep(row.unwrap_or(key));
+        self.steps.push(match row {
+            Some(_) => Step::Present(table, kept.clone()),
+            None => Step::Absent(table, kept.clone()),
+        });
+        row.map(|_| kept)
     }
 }
 
@@ -95,23 +116,5 @@ impl World {
             Some(slot) => table.replace(slot, row, table.layout().changed(table.row(slot), row)),
             None => drop(table.insert(row)),
         }
-    }
-}
-
-impl Undo {
-    /// Notes what `key` holds before a write, and returns where the row is kept, if there is one.
-    #[inline]
-    pub(crate) fn keep_row(
-        &mut self,
-        table: TableId,
-        key: &[u8],
-        row: Option<&[u8]>,
-    ) -> Option<Range<usize>> {
-        let kept = self.keep(row.unwrap_or(key));
-        self.steps.push(match row {
-            Some(_) => Step::Present(table, kept.clone()),
-            None => Step::Absent(table, kept.clone()),
-        });
-        row.map(|_| kept)
     }
 }

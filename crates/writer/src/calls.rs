@@ -1,0 +1,253 @@
+//! Requests. Each sequence number of a stream gets exactly one outcome, a refusal included, so no
+//! copy of a request can run after its caller was told anything about it.
+
+use crate::Writer;
+use crate::budget::AccountId;
+use std::hash::{DefaultHasher, Hasher};
+use std::mem;
+use std::time::Duration;
+use worldkeep_logic::{Context, Entry, Failure};
+use worldkeep_protocol::Action;
+use worldkeep_schema::limits::{
+    ARGUMENT_BYTES_MAX, OUTBOX_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX,
+};
+use worldkeep_schema::{Access, CallId, Codec, Outcome, Principal, Refusal, RequestId, StreamId};
+use worldkeep_state::{CallInput, Cause, Status};
+
+/// A stream's unacknowledged outcomes must fit in an outbox when they are sent again.
+const KEPT_BYTES_MAX: usize = OUTBOX_BYTES_MAX / 2;
+
+/// What every request says about its place in its stream.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) struct Ticket {
+    pub(crate) request: RequestId,
+    pub(crate) epoch: u64,
+    pub(crate) acknowledged: u64,
+}
+
+impl Ticket {
+    #[inline]
+    pub(crate) fn new(stream: StreamId, epoch: u64, sequence: u64, acknowledged: u64) -> Self {
+        let acknowledged = acknowledged.min(sequence.saturating_sub(1));
+        Ticket {
+            request: RequestId { stream, sequence },
+            epoch,
+            acknowledged,
+        }
+    }
+}
+
+/// The sender of a request whose turn it is.
+#[derive(Clone, Copy)]
+pub(crate) struct Sender {
+    pub(crate) principal: Principal,
+    kept_bytes: usize,
+}
+
+impl Writer {
+    /// `None` for a request that is a repeat, early, late, or from a connection that was replaced.
+    #[inline]
+    pub(crate) fn sender_in_turn(&self, ticket: Ticket) -> Option<Sender> {
+        let stream = self.world().stream(ticket.request.stream)?;
+        let session = stream.session();
+        let in_turn = session.epoch == ticket.epoch
+            && session.status == Status::Attached
+            && stream.next_sequence() == ticket.request.sequence
+            && ticket.request.sequence - ticket.acknowledged.max(stream.acknowledged())
+                <= REQUESTS_IN_FLIGHT_MAX;
+        let principal = Principal {
+            identity: session.owner,
+            admin: session.admin,
+        };
+        in_turn.then(|| Sender {
+            principal,
+            kept_bytes: stream.kept_bytes(),
+        })
+    }
+
+    #[inline]
+    pub(crate) fn request_call(&mut self, call: CallInput<'_>, encoded: &[u8], since: Duration) {
+        let ticket = Ticket::new(call.stream, call.epoch, call.sequence, call.acknowledged);
+        let Some(sender) = self.sender_in_turn(ticket) else {
+            return self.park_behind_publish(ticket, encoded);
+        };
+        match self.admit(&call, sender, since) {
+            Ok(account) => {
+                self.run_call(ticket, &call, sender.principal);
+                let cost = self.stopwatch.lap();
+                if let Some(account) = account {
+                    self.lead.budgets.charge(account, cost);
+                }
+            }
+            Err(refusal) => {
+                self.refuse(ticket, Some(call.call), refusal);
+                self.count_work();
+            }
+        }
+    }
+
+    pub(crate) fn request_other(&mut self, ticket: Ticket, action: Action, encoded: &[u8]) {
+        let Some(sender) = self.sender_in_turn(ticket) else {
+            return self.park_behind_publish(ticket, encoded);
+        };
+        match action {
+            Action::Call { .. } => unreachable!("calls are parsed apart"),
+            Action::Refuse(refusal) => self.refuse(ticket, None, refusal),
+            Action::Publish(publish) => self.begin_publish(ticket, sender.principal, publish),
+        }
+        self.stopwatch.lap();
+    }
+
+    /// Returns the account to charge. Administrators have none.
+    #[inline]
+    fn admit(
+        &mut self,
+        call: &CallInput<'_>,
+        sender: Sender,
+        since: Duration,
+    ) -> Result<Option<AccountId>, Refusal> {
+        let Principal { identity, admin } = sender.principal;
+        check_size(call.arguments.len(), ARGUMENT_BYTES_MAX)?;
+        match self
+            .world()
+            .call(call.call)
+            .ok_or(Refusal::UnknownCall)?
+            .access
+        {
+            Access::Anyone => {}
+            Access::Admin if admin => {}
+            Access::Admin | Access::Timer => return Err(Refusal::Forbidden),
+        }
+        self.world().check_call(call.call, call.arguments)?;
+        if self.disk_full {
+            return Err(Refusal::DiskFull);
+        }
+        if sender.kept_bytes > KEPT_BYTES_MAX {
+            return Err(Refusal::OverBudget);
+        }
+        (!admin)
+            .then(|| self.lead.budgets.admit(identity, since, &self.config))
+            .transpose()
+    }
+
+    #[inline]
+    fn run_call(&mut self, ticket: Ticket, call: &CallInput<'_>, caller: Principal) {
+        let context = self.context(caller);
+        let Some(logic) = self.modules.logic() else {
+            let problem = "the primary could not compile the module; publish it again";
+            self.stats.failed += 1;
+            return self.end_without_offset(
+                ticket,
+                Some(call.call),
+                &Outcome::Failed(problem.into()),
+            );
+        };
+        let (mut transaction, batch) = self.ledger.begin();
+        let entry = Entry::Call(call.call);
+        let outcome = match logic.invoke(
+            entry,
+            &context,
+            call.arguments,
+            &mut transaction,
+            &mut self.reply,
+        ) {
+            Ok(()) => {
+                let outcome = Outcome::Committed {
+                    offset: transaction.offset(),
+                    value: mem::take(&mut self.reply),
+                };
+                let cause =
+                    request_cause(ticket, Some(call.call), &outcome, &mut self.encoded_outcome);
+                transaction.commit(&cause, batch);
+                if let Outcome::Committed { value, .. } = outcome {
+                    self.reply = value;
+                }
+                self.stats.committed += 1;
+                return;
+            }
+            Err(Failure::Rejected) => {
+                self.stats.rejected += 1;
+                Outcome::Rejected(self.reply.clone())
+            }
+            Err(Failure::Failed(problem)) => {
+                self.stats.failed += 1;
+                Outcome::Failed(shortened(problem))
+            }
+        };
+        drop(transaction);
+        self.end_without_offset(ticket, Some(call.call), &outcome);
+    }
+
+    pub(crate) fn refuse(&mut self, ticket: Ticket, call: Option<CallId>, refusal: Refusal) {
+        self.stats.refused += 1;
+        self.end_without_offset(ticket, call, &Outcome::Refused(refusal));
+    }
+
+    fn end_without_offset(&mut self, ticket: Ticket, call: Option<CallId>, outcome: &Outcome) {
+        self.ledger.record(&request_cause(
+            ticket,
+            call,
+            outcome,
+            &mut self.encoded_outcome,
+        ));
+    }
+
+    /// Puts the time since the last lap on the load clock, and on nobody's account.
+    pub(crate) fn count_work(&mut self) {
+        self.lead.budgets.add_work(self.stopwatch.lap());
+    }
+
+    #[inline]
+    pub(crate) fn context(&mut self, caller: Principal) -> Context {
+        // SipHash, so that a player who learns one call's seed cannot work out the next.
+        let mut hasher = DefaultHasher::new();
+        self.seeds_drawn += 1;
+        hasher.write_u64(self.config.seed);
+        hasher.write_u64(self.seeds_drawn);
+        Context {
+            caller: caller.identity,
+            admin: caller.admin,
+            now: self.ledger.time,
+            seed: hasher.finish().to_le_bytes(),
+            timer: None,
+        }
+    }
+}
+
+#[inline]
+fn request_cause<'a>(
+    ticket: Ticket,
+    call: Option<CallId>,
+    outcome: &Outcome,
+    buffer: &'a mut Vec<u8>,
+) -> Cause<'a> {
+    buffer.clear();
+    outcome.encode(buffer);
+    Cause::Request {
+        request: ticket.request,
+        acknowledged: ticket.acknowledged,
+        call,
+        outcome: buffer,
+    }
+}
+
+#[inline]
+pub(crate) fn check_size(bytes: usize, limit: usize) -> Result<(), Refusal> {
+    match bytes <= limit {
+        true => Ok(()),
+        false => Err(Refusal::TooLarge {
+            bytes: bytes as u64,
+            limit: limit as u64,
+        }),
+    }
+}
+
+/// Cuts a text down to what an outcome may hold.
+pub(crate) fn shortened(mut text: String) -> String {
+    const CUT: &str = "\n(cut short)";
+    if text.len() > RESULT_BYTES_MAX {
+        text.truncate(text.floor_char_boundary(RESULT_BYTES_MAX - CUT.len()));
+        text.push_str(CUT);
+    }
+    text
+}

@@ -1,0 +1,45 @@
+//! Inputs that wait for the writer, in the order in which they came.
+
+use bytes::Bytes;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+#[derive(Default)]
+pub(crate) struct Intake {
+    queue: VecDeque<Waiting>,
+    size_bytes: usize,
+}
+
+pub(crate) struct Waiting {
+    pub(crate) inputs: Bytes,
+    /// The writer's load clock when they came.
+    pub(crate) since: Duration,
+}
+
+impl Intake {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    pub(crate) fn push_back(&mut self, waiting: Waiting) {
+        self.size_bytes += waiting.inputs.len();
+        self.queue.push_back(waiting);
+    }
+
+    pub(crate) fn push_front(&mut self, waiting: Waiting) {
+        if !waiting.inputs.is_empty() {
+            self.size_bytes += waiting.inputs.len();
+            self.queue.push_front(waiting);
+        }
+    }
+
+    pub(crate) fn pop(&mut self) -> Option<Waiting> {
+        let waiting = self.queue.pop_front()?;
+        self.size_bytes -= waiting.inputs.len();
+        Some(waiting)
+    }
+}

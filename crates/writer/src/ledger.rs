@@ -1,0 +1,126 @@
+//! The writer's world, and the records by which it is ahead of the durable log.
+
+use bytes::Bytes;
+use std::collections::VecDeque;
+use worldkeep_schema::{Moment, Timestamp};
+use worldkeep_state::{Cause, RecordError, Transaction, Undo, World};
+
+/// A batch is closed once it has this size, so it is at most one record larger.
+const BATCH_BYTES: usize = 128 << 10;
+const SPARE_UNDOS_MAX: usize = 32;
+const SPARE_UNDO_BYTES_MAX: usize = 256 << 10;
+
+#[derive(Default)]
+pub(crate) struct Ledger {
+    pub(crate) world: World,
+    /// The time that new records get.
+    pub(crate) time: Timestamp,
+    pub(crate) now: Moment,
+    /// Closed batches that the driver has not taken yet.
+    pub(crate) proposals: VecDeque<Bytes>,
+    batch: Vec<u8>,
+    undo: Undo,
+    ahead: VecDeque<Proposed>,
+    ahead_bytes: usize,
+    spare_undos: Vec<Undo>,
+}
+
+struct Proposed {
+    batch: Bytes,
+    undo: Undo,
+    at: Moment,
+}
+
+impl Proposed {
+    fn size_bytes(&self) -> usize {
+        self.batch.len() + self.undo.size_bytes()
+    }
+}
+
+impl Ledger {
+    /// A transaction, and the batch that its record belongs in.
+    #[inline]
+    pub(crate) fn begin(&mut self) -> (Transaction<'_>, &mut Vec<u8>) {
+        if self.batch.len() >= BATCH_BYTES {
+            self.close();
+        }
+        if self.world.time() != self.time {
+            self.world
+                .record(&Cause::Time(self.time), &mut self.undo, &mut self.batch);
+        }
+        (self.world.begin(&mut self.undo), &mut self.batch)
+    }
+
+    #[inline]
+    pub(crate) fn record(&mut self, cause: &Cause<'_>) {
+        let (transaction, batch) = self.begin();
+        transaction.record(cause, batch);
+    }
+
+    /// Commits changes that were made under an undo of their own, in a batch of their own.
+    pub(crate) fn commit_apart(&mut self, cause: &Cause<'_>, mut undo: Undo) {
+        self.close();
+        // Records since `undo` was begun belong to earlier batches, and keep their effect.
+        undo.forget_start();
+        self.undo = undo;
+        let (transaction, batch) = self.begin();
+        transaction.commit(cause, batch);
+        self.close();
+    }
+
+    pub(crate) fn close(&mut self) {
+        if self.batch.is_empty() {
+            return;
+        }
+        let batch = Bytes::copy_from_slice(&self.batch);
+        self.batch.clear();
+        self.proposals.push_back(batch.clone());
+        let undo = std::mem::replace(&mut self.undo, self.spare_undos.pop().unwrap_or_default());
+        let proposed = Proposed {
+            batch,
+            undo,
+            at: self.now,
+        };
+        self.ahead_bytes += proposed.size_bytes();
+        self.ahead.push_back(proposed);
+    }
+
+    pub(crate) fn ahead_bytes(&self) -> usize {
+        self.ahead_bytes
+    }
+
+    /// When the oldest batch that is not durable was closed.
+    pub(crate) fn ahead_since(&self) -> Option<Moment> {
+        self.ahead.front().map(|proposed| proposed.at)
+    }
+
+    /// Drops the undo of the oldest proposals, which `records` must be.
+    pub(crate) fn confirm(&mut self, mut records: &[u8]) -> Result<(), RecordError> {
+        while !records.is_empty() {
+            let oldest = self
+                .ahead
+                .pop_front_if(|oldest| records.starts_with(&oldest.batch));
+            let problem = "a batch of this primary's term is not the one that it proposed";
+            let mut oldest = oldest.ok_or_else(|| RecordError::Mismatch(problem.into()))?;
+            records = &records[oldest.batch.len()..];
+            self.ahead_bytes -= oldest.size_bytes();
+            if self.spare_undos.len() < SPARE_UNDOS_MAX
+                && oldest.size_bytes() <= SPARE_UNDO_BYTES_MAX
+            {
+                oldest.undo.clear();
+                self.spare_undos.push(oldest.undo);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the world back to the end of the durable log.
+    pub(crate) fn undo_all(&mut self) {
+        self.close();
+        for mut proposed in self.ahead.drain(..).rev() {
+            self.world.undo(&mut proposed.undo);
+        }
+        self.ahead_bytes = 0;
+        self.proposals.clear();
+    }
+}

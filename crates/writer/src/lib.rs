@@ -1,0 +1,340 @@
+//! The single writer: it turns inputs into records by running the game's logic.
+//!
+//! Every voter has one. The primary's runs ahead of the log on its own copy of the world, and
+//! undoes what did not commit if it is deposed. A standby's replays durable batches and compiles
+//! each module, so that taking over copies nothing.
+//!
+//! It does no I/O. Hand it everything that has arrived, call [`Writer::poll`], then carry out
+//! every [`Writer::next_effect`].
+
+mod budget;
+mod calls;
+mod clock;
+mod config;
+mod intake;
+mod ledger;
+mod modules;
+mod publish;
+mod sessions;
+mod timers;
+
+pub use config::WriterConfig;
+
+use budget::Budgets;
+use bytes::Bytes;
+use clock::{Stopwatch, WorldClock};
+use intake::{Intake, Waiting};
+use ledger::Ledger;
+use modules::{Compiled, Modules};
+use publish::Publishing;
+use sessions::Sessions;
+use std::collections::VecDeque;
+use std::time::Duration;
+use worldkeep_logic::{LogLine, Logic};
+use worldkeep_schema::{Clock, Moment, Reader};
+use worldkeep_state::{Applied, Input, Module, ParsedInput, RecordError, World};
+
+/// One poll works on inputs for about this long, or on this many, before it proposes what it has.
+const SLICE: Duration = Duration::from_micros(400);
+const SLICE_INPUTS_MAX: usize = 1024;
+
+#[derive(Debug)]
+pub enum Effect {
+    /// Append these records to the log, unless the lead in this term has ended.
+    Propose { term: u64, batch: Bytes },
+    /// Compile this on another thread, and answer with [`Writer::compiled`].
+    Compile(Module),
+    /// A line of the module's log. It may tell of a call that will never commit.
+    Log(LogLine),
+}
+
+/// Counts since the start, which include work that was later undone, and two current sizes.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct Stats {
+    pub committed: u64,
+    pub rejected: u64,
+    pub failed: u64,
+    pub refused: u64,
+    pub timers_fired: u64,
+    pub hooks_run: u64,
+    /// Groups of inputs that were malformed or found a queue full.
+    pub inputs_dropped: u64,
+    pub busy: Duration,
+    pub queued_bytes: usize,
+    pub ahead_bytes: usize,
+}
+
+pub struct Writer {
+    config: WriterConfig,
+    ledger: Ledger,
+    modules: Modules,
+    /// Set while this voter is the primary.
+    term: Option<u64>,
+    lead: Lead,
+    disk_full: bool,
+    stopwatch: Stopwatch,
+    stats: Stats,
+    log: VecDeque<LogLine>,
+    seeds_drawn: u64,
+    applied: Applied,
+    reply: Vec<u8>,
+    encoded_outcome: Vec<u8>,
+}
+
+/// What a primary knows beyond the world. None of it outlives the term.
+#[derive(Default)]
+struct Lead {
+    clock: WorldClock,
+    intake: Intake,
+    budgets: Budgets,
+    sessions: Sessions,
+    publishing: Option<Publishing>,
+    owed_to_inputs: Duration,
+    /// Whether the last poll found the log too far behind.
+    stalled: bool,
+}
+
+impl Writer {
+    /// A standby with an empty world.
+    pub fn new(config: WriterConfig) -> Self {
+        Writer {
+            stopwatch: Stopwatch::new(config.stopwatch),
+            config,
+            ledger: Ledger::default(),
+            modules: Modules::default(),
+            term: None,
+            lead: Lead::default(),
+            disk_full: false,
+            stats: Stats::default(),
+            log: VecDeque::new(),
+            seeds_drawn: 0,
+            applied: Applied::default(),
+            reply: Vec::new(),
+            encoded_outcome: Vec::new(),
+        }
+    }
+
+    /// On a primary this holds changes that are not durable, so no client may learn anything of it.
+    pub fn world(&self) -> &World {
+        &self.ledger.world
+    }
+
+    /// The term in which this writer leads.
+    pub fn term(&self) -> Option<u64> {
+        self.term
+    }
+
+    pub fn stats(&self) -> Stats {
+        let (queued_bytes, ahead_bytes) =
+            (self.lead.intake.size_bytes(), self.ledger.ahead_bytes());
+        Stats {
+            queued_bytes,
+            ahead_bytes,
+            ..self.stats
+        }
+    }
+
+    /// Becomes a standby with this world.
+    pub fn restore(&mut self, world: World) {
+        (self.term, self.lead) = (None, Lead::default());
+        self.ledger = Ledger::default();
+        self.ledger.world = world;
+    }
+
+    /// Becomes the primary. Every batch of earlier terms must have gone to [`Writer::durable`].
+    pub fn lead(&mut self, clock: Clock, term: u64) {
+        self.follow();
+        self.term = Some(term);
+        self.ledger.now = clock.now;
+        self.lead = Lead {
+            clock: WorldClock::new(clock.now, self.world().time()),
+            budgets: Budgets::new(self.config.seed),
+            sessions: Sessions::new(clock.now),
+            ..Lead::default()
+        };
+    }
+
+    /// Becomes a standby, undoing all that is not durable. Some of it may still commit, and is
+    /// then replayed like any other batch.
+    pub fn follow(&mut self) {
+        (self.term, self.lead) = (None, Lead::default());
+        self.ledger.undo_all();
+    }
+
+    /// Takes encoded [`Input`]s. A standby drops them.
+    pub fn inputs(&mut self, clock: Clock, inputs: Bytes) {
+        if self.term.is_none() {
+            return;
+        }
+        self.advance(clock.now);
+        if self.lead.intake.size_bytes() + inputs.len() > self.config.queue_bytes_max {
+            self.stats.inputs_dropped += 1;
+            return;
+        }
+        let since = self.lead.budgets.load_clock();
+        self.lead.intake.push_back(Waiting { inputs, since });
+    }
+
+    /// Takes the log's next durable records: one or more whole proposals, made in `term`. After an
+    /// error the world is unusable.
+    pub fn durable(&mut self, records: &[u8], term: u64) -> Result<(), RecordError> {
+        match self.term {
+            Some(own) if own == term => return self.ledger.confirm(records),
+            Some(_) => self.follow(),
+            None => {}
+        }
+        self.ledger.world.apply_batch(records, &mut self.applied)
+    }
+
+    /// Answers an [`Effect::Compile`] for the module with this digest.
+    pub fn compiled(&mut self, digest: [u8; 16], result: Result<Box<dyn Logic>, String>) {
+        self.modules.finish(digest, result);
+    }
+
+    /// While the disks are nearly full, calls are refused and timers wait.
+    pub fn set_refusing(&mut self, disk_full: bool) {
+        self.disk_full = disk_full;
+    }
+
+    /// Does one slice of work. Returns when to poll again if nothing arrives, which may be now.
+    pub fn poll(&mut self, clock: Clock) -> Option<Moment> {
+        self.track_modules();
+        self.term?;
+        self.advance(clock.now);
+        self.ledger.time = self.lead.clock.read(clock);
+        self.lead.stalled = self.is_too_far_ahead();
+        if self.lead.stalled || matches!(self.modules.active(), Some(Compiled::Pending)) {
+            return None;
+        }
+        self.stopwatch.restart();
+        self.advance_publish();
+        self.take_turns();
+        self.ledger.close();
+        self.collect_log();
+        self.track_modules();
+        self.next_wake()
+    }
+
+    pub fn next_effect(&mut self) -> Option<Effect> {
+        if let Some((term, batch)) = self.term.zip(self.ledger.proposals.pop_front()) {
+            return Some(Effect::Propose { term, batch });
+        }
+        let compile = self.modules.requests.pop_front().map(Effect::Compile);
+        compile.or_else(|| self.log.pop_front().map(Effect::Log))
+    }
+
+    fn advance(&mut self, now: Moment) {
+        let passed = now.since(self.ledger.now);
+        self.ledger.now = self.ledger.now.max(now);
+        if self.lead.stalled {
+            self.lead.budgets.add_stall(passed);
+        } else if self
+            .modules
+            .active()
+            .is_none_or(|active| !matches!(active, Compiled::Pending))
+        {
+            self.lead.sessions.advance(passed);
+        }
+        self.lead.budgets.advance(self.ledger.now);
+    }
+
+    fn is_too_far_ahead(&self) -> bool {
+        let age = self
+            .ledger
+            .ahead_since()
+            .map(|since| self.ledger.now.since(since));
+        self.ledger.ahead_bytes() > self.config.run_ahead_bytes_max
+            || age.is_some_and(|age| age > self.config.run_ahead_max)
+    }
+
+    fn track_modules(&mut self) {
+        let publishing = self.lead.publishing.as_ref().map(Publishing::module);
+        self.modules.track(&self.ledger.world, publishing);
+    }
+
+    fn collect_log(&mut self) {
+        self.log.extend(
+            self.modules
+                .logic()
+                .map(Logic::take_log)
+                .unwrap_or_default(),
+        );
+    }
+
+    fn next_wake(&mut self) -> Option<Moment> {
+        if !self.lead.intake.is_empty() || self.publish_is_due() {
+            return Some(self.ledger.now);
+        }
+        [self.next_timer_wake(), self.next_sessions_wake()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// While inputs wait, they get at least as much time as timers and paced hooks do.
+    fn take_turns(&mut self) {
+        if self.lead.intake.is_empty() || self.lead.owed_to_inputs.is_zero() {
+            self.fire_timers();
+            self.tend_sessions();
+            self.lead.owed_to_inputs = self.end_turn();
+        }
+        self.run_inputs();
+        let took = self.end_turn();
+        self.lead.owed_to_inputs = self.lead.owed_to_inputs.saturating_sub(took);
+        if self.lead.intake.is_empty() {
+            self.lead.owed_to_inputs = Duration::ZERO;
+        }
+    }
+
+    /// Returns how long the turn took, and starts timing the next.
+    fn end_turn(&mut self) -> Duration {
+        let took = self.stopwatch.restart();
+        self.stats.busy += took;
+        took
+    }
+
+    fn run_inputs(&mut self) {
+        let mut room = SLICE_INPUTS_MAX;
+        while room > 0
+            && let Some(Waiting { inputs, since }) = self.lead.intake.pop()
+        {
+            let mut reader = Reader::new(&inputs);
+            while room > 0 && !reader.is_empty() {
+                let start = reader.rest();
+                let Ok(input) = ParsedInput::read(&mut reader) else {
+                    self.stats.inputs_dropped += 1;
+                    reader = Reader::new(&[]);
+                    break;
+                };
+                self.run_input(input, &start[..start.len() - reader.rest().len()], since);
+                room = if self.stopwatch.elapsed() < SLICE {
+                    room - 1
+                } else {
+                    0
+                };
+            }
+            self.lead.intake.push_front(Waiting {
+                inputs: inputs.slice_ref(reader.rest()),
+                since,
+            });
+        }
+    }
+
+    #[inline]
+    fn run_input(&mut self, input: ParsedInput<'_>, encoded: &[u8], since: Duration) {
+        match input {
+            ParsedInput::Call(call) => self.request_call(call, encoded, since),
+            ParsedInput::Other(Input::Request {
+                stream,
+                epoch,
+                sequence,
+                acknowledged,
+                action,
+            }) => {
+                let ticket = calls::Ticket::new(stream, epoch, sequence, acknowledged);
+                self.request_other(ticket, action, encoded);
+            }
+            ParsedInput::Other(input) => self.session_input(input),
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! The modules that this voter has compiled: the one in force, the next, and the one before, which
+//! an undone publish goes back to.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use worldkeep_logic::Logic;
+use worldkeep_schema::Schema;
+use worldkeep_state::{Module, World};
+
+const KEPT_MAX: usize = 4;
+
+pub(crate) enum Compiled {
+    Pending,
+    Ready(Box<dyn Logic>),
+    Failed(String),
+}
+
+#[derive(Default)]
+pub(crate) struct Modules {
+    /// The one that was wanted last comes last.
+    entries: Vec<([u8; 16], Compiled)>,
+    /// The position of the world's module.
+    active: Option<usize>,
+    /// The schema that the active module is known to be bound to.
+    bound: Option<Arc<Schema>>,
+    /// For the driver to compile.
+    pub(crate) requests: VecDeque<Module>,
+}
+
+impl Modules {
+    /// Asks for what is missing, and readies the world's module for calls.
+    pub(crate) fn track(&mut self, world: &World, publishing: Option<&Module>) {
+        let wanted = [world.module(), world.staged_module(), publishing];
+        let is_wanted = |digest| {
+            wanted
+                .iter()
+                .flatten()
+                .any(|module| module.digest() == digest)
+        };
+        // A failure is forgotten, so that publishing the module again tries again.
+        self.entries.retain(|(digest, compiled)| {
+            is_wanted(*digest) || !matches!(compiled, Compiled::Failed(_))
+        });
+        for &module in wanted.iter().flatten() {
+            let entry = match self.position(module.digest()) {
+                Some(position) => self.entries.remove(position),
+                None => {
+                    self.requests.push_back(module.clone());
+                    (module.digest(), Compiled::Pending)
+                }
+            };
+            self.entries.push(entry);
+        }
+        self.entries
+            .drain(..self.entries.len().saturating_sub(KEPT_MAX));
+        self.active = world
+            .module()
+            .and_then(|module| self.position(module.digest()));
+        if !self
+            .bound
+            .as_ref()
+            .is_some_and(|bound| Arc::ptr_eq(bound, world.schema()))
+        {
+            self.bound = self.logic().map(|logic| {
+                logic.bind(world.schema());
+                world.schema().clone()
+            });
+        }
+    }
+
+    pub(crate) fn finish(&mut self, digest: [u8; 16], result: Result<Box<dyn Logic>, String>) {
+        if let Some(entry @ Compiled::Pending) = self.get(digest) {
+            *entry = result.map_or_else(Compiled::Failed, Compiled::Ready);
+        }
+    }
+
+    pub(crate) fn get(&mut self, digest: [u8; 16]) -> Option<&mut Compiled> {
+        self.position(digest)
+            .map(|position| &mut self.entries[position].1)
+    }
+
+    /// A migration binds its module, which may be the active one, even if it then fails.
+    pub(crate) fn forget_binding(&mut self) {
+        self.bound = None;
+    }
+
+    /// `None` if the world has no module.
+    pub(crate) fn active(&self) -> Option<&Compiled> {
+        self.active.map(|position| &self.entries[position].1)
+    }
+
+    #[inline]
+    pub(crate) fn logic(&mut self) -> Option<&mut (dyn Logic + 'static)> {
+        match &mut self.entries[self.active?].1 {
+            Compiled::Ready(logic) => Some(&mut **logic),
+            _ => None,
+        }
+    }
+
+    fn position(&self, digest: [u8; 16]) -> Option<usize> {
+        self.entries.iter().position(|(each, _)| *each == digest)
+    }
+}

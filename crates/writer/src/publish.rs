@@ -1,0 +1,198 @@
+//! Publishing a module.
+//!
+//! The module is first staged through the log, so that every voter compiles it while calls go on.
+//! When the primary's copy is ready, the migration runs and the module takes over at one offset.
+//! Only then does the request get its outcome; if the primary changes before that, the session
+//! sends the request again and it starts over.
+
+use crate::Writer;
+use crate::calls::{Ticket, check_size, shortened};
+use crate::intake::Waiting;
+use crate::modules::Compiled;
+use worldkeep_logic::migration;
+use worldkeep_protocol::Publish;
+use worldkeep_schema::limits::MODULE_BYTES_MAX;
+use worldkeep_schema::{Codec, Outcome, Principal, Refusal};
+use worldkeep_state::{Cause, Module, PIECE_BYTES_MAX, Undo};
+
+const PARKED_BYTES_MAX: usize = 2 * MODULE_BYTES_MAX;
+
+pub(crate) struct Publishing {
+    ticket: Ticket,
+    publisher: Principal,
+    module: Module,
+    allow_data_loss: bool,
+    dry_run: bool,
+    /// The stream's later requests, which wait for this one.
+    parked: Vec<u8>,
+}
+
+impl Publishing {
+    pub(crate) fn module(&self) -> &Module {
+        &self.module
+    }
+}
+
+impl Writer {
+    pub(crate) fn begin_publish(&mut self, ticket: Ticket, publisher: Principal, publish: Publish) {
+        match self.lead.publishing.as_ref().map(|current| current.ticket) {
+            Some(current) if (current.request, current.epoch) == (ticket.request, ticket.epoch) => {
+                return;
+            }
+            Some(current) if self.sender_in_turn(current).is_none() => self.end_publish(),
+            _ => {}
+        }
+        if let Err(refusal) = self.admit_publish(publisher, &publish) {
+            return self.refuse(ticket, None, refusal);
+        }
+        let Publish {
+            module,
+            allow_data_loss,
+            dry_run,
+        } = publish;
+        if !dry_run {
+            self.record_pieces(&module);
+            self.ledger.record(&Cause::Stage);
+        }
+        let (module, parked) = (Module::new(module.into()), Vec::new());
+        self.lead.publishing = Some(Publishing {
+            ticket,
+            publisher,
+            module,
+            allow_data_loss,
+            dry_run,
+            parked,
+        });
+    }
+
+    fn admit_publish(&self, publisher: Principal, publish: &Publish) -> Result<(), Refusal> {
+        check_size(publish.module.len(), MODULE_BYTES_MAX)?;
+        match () {
+            () if !publisher.admin => Err(Refusal::Forbidden),
+            () if self.disk_full => Err(Refusal::DiskFull),
+            () if self.lead.publishing.is_some() => Err(Refusal::Overloaded),
+            () => Ok(()),
+        }
+    }
+
+    /// Keeps a request that is out of turn only because it follows the publish in progress.
+    pub(crate) fn park_behind_publish(&mut self, ticket: Ticket, encoded: &[u8]) {
+        let Some(publishing) = &mut self.lead.publishing else {
+            return;
+        };
+        let ahead = publishing.ticket;
+        let follows = (ticket.request.stream, ticket.epoch) == (ahead.request.stream, ahead.epoch)
+            && ticket.request.sequence > ahead.request.sequence;
+        if follows && publishing.parked.len() + encoded.len() <= PARKED_BYTES_MAX {
+            publishing.parked.extend_from_slice(encoded);
+        }
+    }
+
+    pub(crate) fn publish_is_due(&mut self) -> bool {
+        let Some(publishing) = &self.lead.publishing else {
+            // An earlier primary left this behind.
+            return self.world().has_staged();
+        };
+        self.sender_in_turn(publishing.ticket).is_none()
+            || !matches!(
+                self.modules.get(publishing.module.digest()),
+                Some(Compiled::Pending)
+            )
+    }
+
+    pub(crate) fn advance_publish(&mut self) {
+        if !self.publish_is_due() {
+            return;
+        }
+        if let Some(publishing) = self.lead.publishing.take() {
+            if self.sender_in_turn(publishing.ticket).is_some()
+                && let Err(refusal) = self.activate(&publishing)
+            {
+                self.refuse(publishing.ticket, None, refusal);
+            }
+            self.lead.publishing = Some(publishing);
+        }
+        self.end_publish();
+        self.track_modules();
+        self.end_turn();
+    }
+
+    fn end_publish(&mut self) {
+        if self.world().has_staged() {
+            self.ledger.record(&Cause::Unstage);
+        }
+        if let Some(Publishing { parked, .. }) = self.lead.publishing.take() {
+            let since = self.lead.budgets.load_clock();
+            self.lead.intake.push_front(Waiting {
+                inputs: parked.into(),
+                since,
+            });
+        }
+    }
+
+    fn activate(&mut self, publishing: &Publishing) -> Result<(), Refusal> {
+        let mut undo = Undo::default();
+        let (migration, plan) = self.migrate(publishing, &mut undo)?;
+        self.record_pieces(&migration);
+        self.stopwatch.lap();
+        let held = self.stopwatch.elapsed().as_secs_f64() * 1e3;
+        let report = shortened(format!("Calls were held for {held:.1} ms.\n{plan}"));
+        let offset = self.world().offset().next();
+        let outcome = &Outcome::Committed {
+            offset,
+            value: report.to_bytes(),
+        }
+        .to_bytes();
+        let Ticket {
+            request,
+            acknowledged,
+            ..
+        } = publishing.ticket;
+        self.ledger.commit_apart(
+            &Cause::Publish {
+                request,
+                acknowledged,
+                outcome,
+            },
+            undo,
+        );
+        self.stats.committed += 1;
+        Ok(())
+    }
+
+    /// Returns the migration as it is logged, and its plan in words.
+    fn migrate(
+        &mut self,
+        publishing: &Publishing,
+        undo: &mut Undo,
+    ) -> Result<(Vec<u8>, String), Refusal> {
+        let bad = |problem: String| Refusal::BadModule(shortened(problem));
+        let context = self.context(publishing.publisher);
+        self.modules.forget_binding();
+        let logic = match self.modules.get(publishing.module.digest()) {
+            Some(Compiled::Ready(logic)) => &mut **logic,
+            Some(Compiled::Failed(problem)) => return Err(bad(problem.clone())),
+            Some(Compiled::Pending) | None => unreachable!("the publish is due"),
+        };
+        let world = &mut self.ledger.world;
+        let plan = migration::plan(world, logic.description()).map_err(bad)?;
+        worldkeep_query::check_rules(&plan.schema).map_err(|error| bad(error.0))?;
+        if publishing.dry_run {
+            return Err(Refusal::DryRun(shortened(plan.to_string())));
+        }
+        if plan.destroys_data() && !publishing.allow_data_loss {
+            return Err(bad(format!(
+                "it destroys data, which needs consent:\n{plan}"
+            )));
+        }
+        let migrated = plan.apply(world, undo, logic, &context);
+        self.log.extend(logic.take_log());
+        Ok((migrated.map_err(bad)?, plan.to_string()))
+    }
+
+    fn record_pieces(&mut self, bytes: &[u8]) {
+        for piece in bytes.chunks(PIECE_BYTES_MAX) {
+            self.ledger.record(&Cause::Piece(piece));
+        }
+    }
+}

@@ -1,0 +1,371 @@
+//! Sessions: opening and ending them, the nodes' leases, and the connect and disconnect hooks.
+//!
+//! A hook's changes and the change of session are one record, so each hook runs once. Hooks follow
+//! an identity, not a connection: connect runs when its first session with presence starts, and
+//! disconnect when its last one ends.
+//!
+//! Nothing here keeps a deadline for each session. A sweep walks over all streams, a slice at a
+//! time, and works out from their replicated state which are over. So a new primary has nothing to
+//! rebuild, and gives every session a whole grace period from its own start.
+
+use crate::calls::shortened;
+use crate::modules::Compiled;
+use crate::{SLICE, Writer};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use worldkeep_logic::{Entry, Failure, Hook};
+use worldkeep_protocol::CloseReason;
+use worldkeep_schema::{Codec, Moment, Principal, StreamId};
+use worldkeep_state::{Attachment, Cause, Input, Session, Status};
+
+const SWEEP_PERIOD: Duration = Duration::from_millis(500);
+/// A sweep takes at least a microsecond for each stream, which keeps its cost near 1%.
+const SWEEP_SLICE_STREAMS: u32 = 1024;
+const SWEEP_SLICE_PERIOD: Duration = Duration::from_millis(1);
+/// A longer gap between polls means that the writer could not hear the nodes.
+const LEASE_STEP_MAX: Duration = Duration::from_secs(1);
+const HOOK_BURST: u32 = 500;
+const PACED_MAX: usize = 1 << 18;
+
+#[derive(Default)]
+pub(crate) struct Sessions {
+    leading_since: Moment,
+    /// For how long this primary has been listening.
+    lease_clock: Duration,
+    /// When each node was last heard, on the lease clock. Others count as heard at its start.
+    leases: BTreeMap<u64, Duration>,
+    /// Inputs that need a hook and wait for their turn.
+    paced: VecDeque<Input>,
+    /// When the hooks so far would have ended, had they been evenly spaced.
+    hooks_paid_until: Moment,
+    sweep_position: u32,
+    sweep_due: Moment,
+}
+
+/// The input needs a hook, and may not run one now.
+struct NotYet;
+
+impl Sessions {
+    pub(crate) fn new(now: Moment) -> Self {
+        Sessions {
+            leading_since: now,
+            sweep_due: now + SWEEP_PERIOD,
+            ..Sessions::default()
+        }
+    }
+
+    pub(crate) fn advance(&mut self, passed: Duration) {
+        self.lease_clock += passed.min(LEASE_STEP_MAX);
+    }
+
+    fn renew(&mut self, node_boot: u64) {
+        self.leases.insert(node_boot, self.lease_clock);
+    }
+
+    fn silence(&self, node_boot: u64) -> Duration {
+        self.lease_clock - self.leases.get(&node_boot).copied().unwrap_or_default()
+    }
+}
+
+impl Writer {
+    pub(crate) fn session_input(&mut self, input: Input) {
+        if let Input::Alive { node_boot }
+        | Input::Open {
+            attachment: Attachment { node_boot, .. },
+            ..
+        } = input
+        {
+            self.lead.sessions.renew(node_boot);
+        }
+        let may_hook = self.lead.sessions.paced.is_empty() && self.may_hook();
+        if self.try_session_input(&input, may_hook).is_err() {
+            match self.lead.sessions.paced.len() < PACED_MAX {
+                true => self.lead.sessions.paced.push_back(input),
+                false => self.stats.inputs_dropped += 1,
+            }
+        }
+    }
+
+    pub(crate) fn tend_sessions(&mut self) {
+        if self.ledger.now >= self.lead.sessions.sweep_due {
+            self.sweep();
+        }
+        while self.may_hook()
+            && let Some(input) = self.lead.sessions.paced.pop_front()
+        {
+            assert!(
+                self.try_session_input(&input, true).is_ok(),
+                "a hook may run"
+            );
+            if self.hooks_had_their_share() {
+                break;
+            }
+        }
+    }
+
+    pub(crate) fn next_sessions_wake(&self) -> Option<Moment> {
+        let sessions = &self.lead.sessions;
+        let sweep = (self.world().stream_count() > 0).then_some(sessions.sweep_due);
+        let wait = if self.may_hook() {
+            Duration::ZERO
+        } else {
+            SWEEP_SLICE_PERIOD
+        };
+        let paced = (!sessions.paced.is_empty()).then(|| self.ledger.now + wait);
+        sweep.into_iter().chain(paced).min()
+    }
+
+    fn hook_spacing(&self) -> Duration {
+        Duration::from_secs(1) / self.config.hooks_per_second.max(1)
+    }
+
+    fn may_hook(&self) -> bool {
+        self.lead.sessions.hooks_paid_until.since(self.ledger.now)
+            <= self.hook_spacing() * HOOK_BURST
+    }
+
+    fn hooks_had_their_share(&self) -> bool {
+        self.stopwatch.elapsed() >= SLICE * 3 / 4
+    }
+
+    fn try_session_input(&mut self, input: &Input, may_hook: bool) -> Result<(), NotYet> {
+        match *input {
+            Input::Open {
+                attachment,
+                identity,
+                admin,
+                presence,
+                stream,
+            } => {
+                match self.session_to_open(
+                    attachment,
+                    Principal { identity, admin },
+                    presence,
+                    stream,
+                ) {
+                    Ok(session) => return self.change_session(session, may_hook),
+                    Err(reason) => self.ledger.record(&Cause::OpenRefused(attachment, reason)),
+                }
+            }
+            Input::Detach {
+                stream,
+                epoch,
+                clean,
+            } => {
+                let Some(mut session) = self.session_at(stream, epoch) else {
+                    return Ok(());
+                };
+                session.status = match session.status {
+                    Status::Attached if !clean => Status::Lingering(self.ledger.time),
+                    Status::Attached | Status::Lingering(_) if clean => {
+                        Status::Ended(self.ledger.time)
+                    }
+                    unchanged => unchanged,
+                };
+                return self.change_session(session, may_hook);
+            }
+            Input::Acknowledge {
+                stream,
+                epoch,
+                acknowledged,
+            } => {
+                let current = self
+                    .world()
+                    .stream(stream)
+                    .filter(|stream| stream.epoch() == epoch);
+                let news = current.map(|stream| stream.acknowledged() + 1..stream.next_sequence());
+                if news.is_some_and(|news| news.contains(&acknowledged)) {
+                    self.ledger
+                        .record(&Cause::Acknowledge(stream, acknowledged));
+                }
+            }
+            Input::Alive { .. } | Input::Request { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn session_at(&self, stream: StreamId, epoch: u64) -> Option<Session> {
+        Some(*self.world().stream(stream)?.session()).filter(|session| session.epoch == epoch)
+    }
+
+    fn session_to_open(
+        &self,
+        attachment: Attachment,
+        principal: Principal,
+        presence: bool,
+        stream: Option<StreamId>,
+    ) -> Result<Session, CloseReason> {
+        let world = self.world();
+        if let Some(repeated) = world.stream_attached_as(attachment) {
+            // Recording it again changes nothing, and repeats a receipt that may have been missed.
+            return Ok(*repeated.session());
+        }
+        let (stream, epoch) = match stream {
+            Some(id) => {
+                let owned = world
+                    .stream(id)
+                    .filter(|stream| stream.owner() == principal.identity);
+                (id, owned.ok_or(CloseReason::StreamGone)?.epoch() + 1)
+            }
+            None if world.stream_count() >= self.config.streams_max && !principal.admin => {
+                let limit = self.config.streams_max;
+                return Err(CloseReason::OverLimit(format!(
+                    "the world has {limit} streams"
+                )));
+            }
+            None => (world.next_stream(), 1),
+        };
+        let Principal {
+            identity: owner,
+            admin,
+        } = principal;
+        Ok(Session {
+            stream,
+            owner,
+            admin,
+            presence,
+            epoch,
+            attachment,
+            status: Status::Attached,
+        })
+    }
+
+    /// Records the session, with the hook that the change calls for.
+    fn change_session(&mut self, session: Session, may_hook: bool) -> Result<(), NotYet> {
+        let before = self.world().stream(session.stream);
+        let was_counted = before.is_some_and(|stream| stream.session().keeps_online());
+        let hook = match (
+            was_counted,
+            session.keeps_online(),
+            self.world().presences(session.owner),
+        ) {
+            (false, true, 0) => Some(Hook::Connect),
+            (true, false, 1) => Some(Hook::Disconnect),
+            _ => None,
+        };
+        if hook.is_some() && matches!(self.modules.active(), Some(Compiled::Failed(_))) {
+            // The hook cannot be skipped. A session that is over is ended by a later sweep.
+            if session.status == Status::Attached {
+                let reason =
+                    CloseReason::Unavailable("the primary could not compile the module".into());
+                self.ledger
+                    .record(&Cause::OpenRefused(session.attachment, reason));
+            } else if self
+                .session_at(session.stream, session.epoch)
+                .is_some_and(|old| old.status == Status::Attached)
+            {
+                let status = Status::Lingering(self.ledger.time);
+                self.ledger
+                    .record(&Cause::Session(Session { status, ..session }));
+            }
+            return Ok(());
+        }
+        match hook.filter(|&hook| {
+            self.modules
+                .logic()
+                .is_some_and(|logic| logic.has_hook(hook))
+        }) {
+            None => self.ledger.record(&Cause::Session(session)),
+            Some(hook) if may_hook => self.run_hook(hook, session),
+            Some(_) => return Err(NotYet),
+        }
+        self.count_work();
+        Ok(())
+    }
+
+    fn run_hook(&mut self, hook: Hook, session: Session) {
+        let paid_until = self.lead.sessions.hooks_paid_until.max(self.ledger.now);
+        self.lead.sessions.hooks_paid_until = paid_until + self.hook_spacing();
+        self.stats.hooks_run += 1;
+        let context = self.context(Principal {
+            identity: session.owner,
+            admin: session.admin,
+        });
+        let logic = self.modules.logic().expect("logic that has the hook");
+        let (mut transaction, batch) = self.ledger.begin();
+        transaction.assume_online(session.owner, hook == Hook::Connect);
+        let problem = match logic.invoke(
+            Entry::Hook(hook),
+            &context,
+            &[],
+            &mut transaction,
+            &mut self.reply,
+        ) {
+            Ok(()) => return transaction.commit(&Cause::Session(session), batch),
+            Err(Failure::Rejected) => {
+                String::from_bytes(&self.reply).expect("a hook's error was checked")
+            }
+            Err(Failure::Failed(problem)) => problem,
+        };
+        drop(transaction);
+        self.ledger.record(&match hook {
+            Hook::Connect => {
+                Cause::OpenRefused(session.attachment, CloseReason::Denied(shortened(problem)))
+            }
+            _ => Cause::Session(session),
+        });
+    }
+
+    fn sweep(&mut self) {
+        let (now, start) = (self.ledger.now, self.lead.sessions.sweep_position);
+        let end = self
+            .world()
+            .stream_positions()
+            .min(start + SWEEP_SLICE_STREAMS);
+        for position in start..end {
+            let Some(session) = self
+                .world()
+                .stream_at(position)
+                .map(|stream| *stream.session())
+            else {
+                continue;
+            };
+            let expired = self.has_expired(&session);
+            if expired && (self.expire(session).is_err() || self.hooks_had_their_share()) {
+                // A stream that must wait for its hook is looked at again.
+                let sessions = &mut self.lead.sessions;
+                (sessions.sweep_position, sessions.sweep_due) =
+                    (position, now + SWEEP_SLICE_PERIOD);
+                return;
+            }
+        }
+        let finished = end == self.world().stream_positions();
+        let (sessions, grace) = (&mut self.lead.sessions, self.config.grace);
+        sessions.sweep_position = if finished { 0 } else { end };
+        sessions.sweep_due = now
+            + if finished {
+                SWEEP_PERIOD
+            } else {
+                SWEEP_SLICE_PERIOD
+            };
+        if finished {
+            let clock = sessions.lease_clock;
+            sessions.leases.retain(|_, heard| clock - *heard < grace);
+        }
+    }
+
+    #[inline]
+    fn has_expired(&self, session: &Session) -> bool {
+        let (sessions, grace) = (&self.lead.sessions, self.config.grace);
+        match session.status {
+            Status::Attached => sessions.silence(session.attachment.node_boot) >= grace,
+            Status::Lingering(since) => {
+                self.ledger
+                    .time
+                    .since(since)
+                    .min(self.ledger.now.since(sessions.leading_since))
+                    >= grace
+            }
+            Status::Ended(since) => self.ledger.time.since(since) >= self.config.retention,
+        }
+    }
+
+    fn expire(&mut self, session: Session) -> Result<(), NotYet> {
+        if let Status::Ended(_) = session.status {
+            self.ledger.record(&Cause::Forget(session.stream));
+            return Ok(());
+        }
+        let status = Status::Ended(self.ledger.time);
+        self.change_session(Session { status, ..session }, self.may_hook())
+    }
+}
