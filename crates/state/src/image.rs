@@ -8,7 +8,7 @@ use crate::world::Position;
 use crate::{Module, PIECE_BYTES_MAX, Stream, World};
 use bytes::Bytes;
 use std::collections::VecDeque;
-use worldkeep_schema::{Codec, DecodeError, Reader, Schema, TableId};
+use worldkeep_schema::{Codec, DecodeError, Offset, Reader, Schema, TableId};
 use worldkeep_store::{CaptureId, Table};
 
 /// Covers the records too: a world is always replayed on top of an image of the same version.
@@ -228,6 +228,12 @@ impl ImageLoader {
             .try_for_each(|chunk| loader.push(chunk.as_ref()))?;
         loader.finish()
     }
+}
+
+/// The offset that an image is of, if this is its first chunk.
+pub fn image_offset(chunk: &[u8]) -> Option<Offset> {
+    let start: (u8, u32, Position) = Codec::decode(&mut Reader::new(chunk)).ok()?;
+    ((start.0, start.1) == (HEADER, FORMAT_VERSION)).then_some(start.2.offset)
 }
 
 fn load_header(reader: &mut Reader<'_>) -> Result<World, ImageError> {

@@ -20,7 +20,7 @@ mod undo;
 mod world;
 
 pub use applied::{Applied, Change, Published};
-pub use image::{ImageError, ImageId, ImageLoader};
+pub use image::{ImageError, ImageId, ImageLoader, image_offset};
 pub use input::{Attachment, CallInput, Input, ParsedInput, Receipt};
 pub use publish::{Migration, Module, PIECE_BYTES_MAX};
 pub use record::{Cause, RecordError};

@@ -1,0 +1,126 @@
+//! Replays a backup record by record, showing the rows before and after each.
+
+use crate::BackupError;
+use crate::frame::{CHUNK, END, FrameReader, IMAGE, Next, RECORDS};
+use std::io::Read;
+use std::ops::Range;
+use worldkeep_schema::{Codec, WorldId};
+use worldkeep_state::{Applied, ImageLoader, World};
+
+/// It holds the whole world in memory, as of the latest record that it has read.
+///
+/// ```no_run
+/// # fn main() -> Result<(), Box<dyn std::error::Error>> {
+/// let mut backup = worldkeep_backup::Reader::new(std::fs::File::open("world.backup")?)?;
+/// while backup.advance()? {
+///     for change in backup.applied().changes() {
+///         println!("{:?}: {change:?}", backup.applied().offset);
+///     }
+/// }
+/// # Ok(()) }
+/// ```
+#[derive(Debug)]
+pub struct Reader<R> {
+    frames: FrameReader<R>,
+    /// `None` until the first image is complete.
+    world_id: Option<WorldId>,
+    world: World,
+    loading: Option<(WorldId, ImageLoader)>,
+    /// The records of the current frame that are not applied yet.
+    records: Range<usize>,
+    applied: Applied,
+    finished: bool,
+}
+
+impl<R: Read> Reader<R> {
+    /// Loads the image that the backup starts with, and verifies its checksum.
+    pub fn new(source: R) -> Result<Self, BackupError> {
+        let mut reader = Reader {
+            frames: FrameReader::new(source)?,
+            world_id: None,
+            world: World::new(),
+            loading: None,
+            records: 0..0,
+            applied: Applied::default(),
+            finished: false,
+        };
+        while reader.world_id.is_none() {
+            if !reader.read_frame()? {
+                return Err(BackupError::NoImage);
+            }
+        }
+        Ok(reader)
+    }
+
+    /// The world that was backed up.
+    pub fn world_id(&self) -> WorldId {
+        self.world_id.expect("an image was loaded")
+    }
+
+    /// The schema, rows and streams, as of the latest record.
+    pub fn world(&self) -> &World {
+        &self.world
+    }
+
+    pub fn into_world(self) -> World {
+        self.world
+    }
+
+    /// What the latest record did.
+    pub fn applied(&self) -> &Applied {
+        &self.applied
+    }
+
+    /// Whether the mark that ends a backup has been read.
+    pub fn is_finished(&self) -> bool {
+        self.finished
+    }
+
+    /// Applies the next record. Returns false if the file has no more; it may be called again
+    /// when the file has grown.
+    #[inline]
+    pub fn advance(&mut self) -> Result<bool, BackupError> {
+        while self.records.is_empty() {
+            if !self.read_frame()? {
+                return Ok(false);
+            }
+        }
+        let mut records = worldkeep_schema::Reader::new(self.frames.payload(self.records.clone()));
+        self.world.apply_next(&mut records, &mut self.applied)?;
+        self.records.start = self.records.end - records.rest().len();
+        Ok(true)
+    }
+
+    fn read_frame(&mut self) -> Result<bool, BackupError> {
+        let intact_to = self.world_id.map(|_| self.world.offset());
+        let byte = self.frames.position;
+        let damaged = || BackupError::Damaged { byte, intact_to };
+        let (kind, place) = match self.frames.read()? {
+            Next::Frame(kind, place) if !self.finished => (kind, place),
+            Next::NotYet => return Ok(false),
+            Next::Frame(..) | Next::Damaged => return Err(damaged()),
+        };
+        let payload = self.frames.payload(place.clone());
+        match (kind, &mut self.loading) {
+            (IMAGE, _) => {
+                let id = WorldId::from_bytes(payload).ok();
+                let id = id.filter(|&id| self.world_id.is_none_or(|known| known == id));
+                self.loading = Some((id.ok_or_else(damaged)?, ImageLoader::new()));
+            }
+            (CHUNK, Some((_, loader))) => loader.push(payload)?,
+            (RECORDS, None) if self.world_id.is_some() => self.records = place,
+            (END, _) => self.finished = true,
+            _ => return Err(damaged()),
+        }
+        if let Some((id, loader)) = self.loading.take_if(|(_, loader)| loader.is_complete()) {
+            let old = std::mem::replace(&mut self.world, loader.finish()?);
+            if self.world_id.replace(id).is_some() && old.checksum() != self.world.checksum() {
+                return Err(BackupError::Gap {
+                    after: old.offset(),
+                    resumes: self.world.offset(),
+                });
+            }
+        }
+        Ok(true)
+    }
+}

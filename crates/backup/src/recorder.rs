@@ -1,0 +1,73 @@
+//! Writes a backup from what a following node is given.
+
+use crate::frame::{CHUNK, END, FrameWriter, IMAGE, RECORDS};
+use std::fs::{File, OpenOptions};
+use std::io::{self, BufWriter, Write};
+use std::path::Path;
+use worldkeep_schema::{Offset, WorldId};
+use worldkeep_state::image_offset;
+
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// After any error, the file holds a backup that ends early.
+#[derive(Debug)]
+pub struct Recorder {
+    frames: FrameWriter<BufWriter<File>>,
+    image_offset: Option<Offset>,
+}
+
+impl Recorder {
+    /// Refuses to overwrite a file. Only the owner may read the new one: it holds every private row.
+    pub fn create(path: &Path) -> io::Result<Self> {
+        let mut options = OpenOptions::new();
+        options.write(true).create_new(true);
+        #[cfg(unix)]
+        std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+        let file = options.open(path)?;
+        #[cfg(unix)]
+        File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()?;
+        let frames = FrameWriter::new(BufWriter::with_capacity(BUFFER_BYTES, file))?;
+        Ok(Recorder {
+            frames,
+            image_offset: None,
+        })
+    }
+
+    /// Comes first, and again if the node must start over. An unfinished image is then abandoned.
+    pub fn begin_image(&mut self, world: WorldId) -> io::Result<()> {
+        self.image_offset = None;
+        self.frames.write(IMAGE, &world.0)
+    }
+
+    pub fn chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+        self.image_offset = self.image_offset.or(image_offset(chunk));
+        self.frames.write(CHUNK, chunk)
+    }
+
+    /// The offset of the latest image, once its first chunk has come.
+    pub fn image_offset(&self) -> Option<Offset> {
+        self.image_offset
+    }
+
+    /// The next durable batch after the image.
+    pub fn records(&mut self, records: &[u8]) -> io::Result<()> {
+        self.frames.write(RECORDS, records)
+    }
+
+    /// Lets readers see all so far.
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.frames.sink.flush()
+    }
+
+    /// Makes all so far survive a loss of power.
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.flush()?;
+        self.frames.sink.get_ref().sync_data()
+    }
+
+    /// Marks the backup as ended on purpose, and syncs it.
+    pub fn finish(mut self) -> io::Result<()> {
+        self.frames.write(END, &[])?;
+        self.sync()
+    }
+}
