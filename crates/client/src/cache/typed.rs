@@ -47,6 +47,7 @@ pub(crate) struct RowTypes(Arc<BTreeMap<&'static str, Bind>>);
 impl RowTypes {
     pub fn register<R: Row + Send>(&mut self) {
         Arc::make_mut(&mut self.0).insert(R::TABLE, |shape| {
+            check_key::<R>(shape)?;
             Ok(Box::new(Store::new(TypedTable::<R>::new(shape)?, shape)))
         });
     }
@@ -119,6 +120,22 @@ fn find_column(shape: &TableShape, field: &Field) -> Result<Option<usize>, Reaso
         None => format!("`{table}` has no column `{name}`, or the queries do not select it"),
     };
     Err(Reason::Incompatible(problem))
+}
+
+fn check_key<R: Row>(shape: &TableShape) -> Result<(), Reason> {
+    let names = |fields: &[Field], key: &[u16]| {
+        let names = key.iter().map(|&at| fields[usize::from(at)].name.as_str());
+        names.collect::<Vec<_>>().join(", ")
+    };
+    let (theirs, ours) = (
+        names(&shape.columns, &shape.key),
+        names(&R::columns(), R::KEY),
+    );
+    if theirs != ours {
+        let problem = format!("the key of `{}` is ({theirs}), not ({ours})", shape.name);
+        return Err(Reason::Incompatible(problem));
+    }
+    Ok(())
 }
 
 /// For bytes that are valid in the world's types but not in the program's.

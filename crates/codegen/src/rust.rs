@@ -1,0 +1,166 @@
+//! Rust bindings. The derives of `worldkeep-schema` do the encoding.
+
+use crate::HEADER;
+use crate::names::{Names, inline_payload, is_tuple};
+use worldkeep_schema::{CallDef, Field, Schema, SchemaError, TableDef, Type};
+
+const KEYWORDS: &str = "abstract as async await become box break const continue do dyn else enum \
+    extern false final fn for gen if impl in let loop macro match mod move mut override priv pub \
+    ref return static struct trait true try type typeof unsafe unsized use virtual where while yield";
+/// Not even a raw identifier can be one of these.
+const FORBIDDEN: [&str; 5] = ["_", "crate", "self", "Self", "super"];
+
+type Written = Result<String, SchemaError>;
+
+pub fn write(schema: &Schema) -> Written {
+    let names = Names::new(schema);
+    let mut items = vec![format!(
+        "// {HEADER}\n\n\
+         #![allow(dead_code, non_camel_case_types, non_snake_case, unused_imports, clippy::all)]\n\n\
+         use worldkeep_client::schema;\n"
+    )];
+    let register = |(name, _): &(String, _)| format!("\n        .table::<{name}>()");
+    items.push(format!(
+        "/// Gives every table its row type.\n\
+         #[rustfmt::skip]\n\
+         pub fn with_tables(config: worldkeep_client::Config) -> worldkeep_client::Config {{\n    \
+         config{}\n}}\n",
+        names.tables.iter().map(register).collect::<String>()
+    ));
+    for (name, table) in &names.tables {
+        items.push(row(&names, name, table)?);
+    }
+    for (name, definition) in &names.calls {
+        items.push(call(&names, name, definition)?);
+    }
+    for named in names.types.iter().filter(|named| !named.is_row) {
+        items.push(declaration(&names, &named.name, named.ty)?);
+    }
+    Ok(items.join("\n"))
+}
+
+fn row(names: &Names, name: &str, table: &TableDef) -> Written {
+    let attributes = derives(&table.row_type(), ", schema::Row");
+    let body = named_fields(names, &table.columns, "    ", "pub ", &table.key)?;
+    let table = &table.name;
+    Ok(format!(
+        "{attributes}#[row(table = \"{table}\")]\npub struct {name} {body}\n"
+    ))
+}
+
+fn call(names: &Names, name: &str, call: &CallDef) -> Written {
+    let attributes = derives(&call.arguments_type(), "");
+    let body = named_fields(names, &call.parameters, "    ", "pub ", &[])?;
+    Ok(format!(
+        "{attributes}pub struct {name} {body}\n\n\
+         impl schema::Call for {name} {{\n    \
+         const NAME: &'static str = \"{}\";\n    type Value = {};\n    type Error = {};\n}}\n",
+        call.name,
+        spell(names, &call.value),
+        spell(names, &call.error),
+    ))
+}
+
+fn declaration(names: &Names, name: &str, ty: &Type) -> Written {
+    let item = match ty {
+        Type::Struct(inner) if inner.fields.len() > 1 && is_tuple(&inner.fields) => {
+            format!(
+                "struct {name}({});",
+                positional(names, &inner.fields, "pub ")
+            )
+        }
+        Type::Struct(inner) => {
+            format!(
+                "struct {name} {}",
+                named_fields(names, &inner.fields, "    ", "pub ", &[])?
+            )
+        }
+        Type::Enum(inner) => {
+            let variants = inner.fields.iter().map(|field| variant(names, field));
+            format!("enum {name} {{\n{}}}", variants.collect::<Written>()?)
+        }
+        _ => unreachable!("only structs and enums have names"),
+    };
+    Ok(format!("{}pub {item}\n", derives(ty, "")))
+}
+
+fn variant(names: &Names, variant: &Field) -> Written {
+    let payload = match inline_payload(&variant.ty) {
+        Some([]) => String::new(),
+        Some(fields) if is_tuple(fields) => format!("({})", positional(names, fields, "")),
+        Some(fields) => format!(" {}", named_fields(names, fields, "        ", "", &[])?),
+        None => format!("({})", spell(names, &variant.ty)),
+    };
+    Ok(format!("    {}{payload},\n", identifier(&variant.name)?))
+}
+
+/// A type without floats can be part of a key, which must be ordered and hashed.
+fn derives(ty: &Type, more: &str) -> String {
+    let has_float = ty.contains(&|ty| matches!(ty, Type::F32 | Type::F64));
+    let comparisons = if has_float {
+        "PartialEq"
+    } else {
+        "Eq, Hash, Ord, PartialEq, PartialOrd"
+    };
+    format!("#[derive(Clone, Debug, {comparisons}, schema::Codec, schema::Typed{more})]\n")
+}
+
+fn named_fields(
+    names: &Names,
+    fields: &[Field],
+    indent: &str,
+    access: &str,
+    key: &[u16],
+) -> Written {
+    if fields.is_empty() {
+        return Ok("{}".into());
+    }
+    let mut body = String::from("{\n");
+    for (position, field) in (0..).zip(fields) {
+        if key.contains(&position) {
+            body += &format!("{indent}#[key]\n");
+        }
+        let (name, ty) = (identifier(&field.name)?, spell(names, &field.ty));
+        body += &format!("{indent}{access}{name}: {ty},\n");
+    }
+    Ok(format!("{body}{}}}", &indent[4..]))
+}
+
+fn positional(names: &Names, fields: &[Field], access: &str) -> String {
+    let types = fields
+        .iter()
+        .map(|field| format!("{access}{}", spell(names, &field.ty)));
+    types.collect::<Vec<_>>().join(", ")
+}
+
+fn spell(names: &Names, ty: &Type) -> String {
+    if let Some(name) = names.of(ty) {
+        return name.into();
+    }
+    match ty {
+        Type::String => "String".into(),
+        Type::Bytes => "Vec<u8>".into(),
+        Type::Timestamp => "schema::Timestamp".into(),
+        Type::Duration => "std::time::Duration".into(),
+        Type::Identity => "schema::Identity".into(),
+        Type::Option(inner) => format!("Option<{}>", spell(names, inner)),
+        Type::List(inner) => format!("Vec<{}>", spell(names, inner)),
+        Type::Struct(inner) => {
+            let comma = if inner.fields.len() == 1 { "," } else { "" };
+            format!("({}{comma})", positional(names, &inner.fields, ""))
+        }
+        number_or_bool => number_or_bool.to_string(),
+    }
+}
+
+fn identifier(name: &str) -> Written {
+    if FORBIDDEN.contains(&name) || name.starts_with(|first: char| first.is_ascii_digit()) {
+        return Err(SchemaError(format!("`{name}` cannot be a name in Rust")));
+    }
+    let is_keyword = KEYWORDS.split_whitespace().any(|keyword| keyword == name);
+    Ok(if is_keyword {
+        format!("r#{name}")
+    } else {
+        name.into()
+    })
+}

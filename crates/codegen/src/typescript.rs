@@ -1,0 +1,201 @@
+//! TypeScript bindings: a static type for everything, and the descriptions that the SDK decodes by.
+
+use crate::HEADER;
+use crate::names::Names;
+use worldkeep_schema::{CallDef, Field, Schema, TableDef, Type};
+
+pub fn write(schema: &Schema) -> String {
+    let names = Names::new(schema);
+    let mut items = vec![format!(
+        "// {HEADER}\n\nimport * as worldkeep from \"worldkeep\";\n"
+    )];
+    for (name, table) in &names.tables {
+        items.push(interface(&names, name, &table.columns));
+    }
+    for (name, call) in names
+        .calls
+        .iter()
+        .filter(|(_, call)| !call.parameters.is_empty())
+    {
+        items.push(interface(&names, name, &call.parameters));
+    }
+    for named in &names.types {
+        if !named.is_row {
+            items.push(declaration(&names, &named.name, named.ty));
+        }
+        let description = describe_anew(&names, named.ty);
+        items.push(format!(
+            "const type{}: worldkeep.Type = {description};\n",
+            named.name
+        ));
+    }
+    let tables = names
+        .tables
+        .iter()
+        .map(|(name, def)| table(&names, name, def));
+    items.push(format!(
+        "export const tables = {{\n{}}};\n",
+        tables.collect::<String>()
+    ));
+    let calls = names
+        .calls
+        .iter()
+        .map(|(name, def)| call(&names, name, def));
+    items.push(format!(
+        "export const calls = {{\n{}}};\n",
+        calls.collect::<String>()
+    ));
+    items.join("\n")
+}
+
+fn table(names: &Names, row: &str, table: &TableDef) -> String {
+    let key = || table.key.iter().map(|&at| &table.columns[usize::from(at)]);
+    let key_type = match &key()
+        .map(|column| spell(names, &column.ty))
+        .collect::<Vec<_>>()[..]
+    {
+        [] => "never".into(),
+        [only] => only.clone(),
+        several => format!("readonly [{}]", several.join(", ")),
+    };
+    let arguments = [
+        format!("{:?}", table.name),
+        describe_fields(names, &table.columns),
+        format!(
+            "[{}]",
+            join(key().map(|column| format!("{:?}", column.name)), ", ")
+        ),
+    ];
+    definition(
+        &table.name,
+        &format!("TableDef<{row}, {key_type}>"),
+        &arguments,
+    )
+}
+
+fn call(names: &Names, takes: &str, call: &CallDef) -> String {
+    let takes = if call.parameters.is_empty() {
+        "Record<string, never>"
+    } else {
+        takes
+    };
+    let (value, error) = (spell(names, &call.value), spell(names, &call.error));
+    let arguments = [
+        format!("{:?}", call.name),
+        describe_fields(names, &call.parameters),
+        describe(names, &call.value),
+        describe(names, &call.error),
+    ];
+    definition(
+        &call.name,
+        &format!("CallDef<{takes}, {value}, {error}>"),
+        &arguments,
+    )
+}
+
+fn definition(name: &str, class: &str, arguments: &[String]) -> String {
+    let (name, arguments) = (property(name), arguments.join(",\n    "));
+    format!("  {name}: new worldkeep.{class}(\n    {arguments},\n  ),\n")
+}
+
+fn interface(names: &Names, name: &str, fields: &[Field]) -> String {
+    let members = fields
+        .iter()
+        .map(|field| format!("  {};\n", member(names, field)));
+    format!(
+        "export interface {name} {{\n{}}}\n",
+        members.collect::<String>()
+    )
+}
+
+fn declaration(names: &Names, name: &str, ty: &Type) -> String {
+    match ty {
+        Type::Struct(inner) if !inner.fields.is_empty() => interface(names, name, &inner.fields),
+        Type::Enum(inner) if !inner.fields.is_empty() => {
+            let variants = inner.fields.iter().map(|field| variant(names, field));
+            format!("export type {name} ={};\n", variants.collect::<String>())
+        }
+        _ => format!("export type {name} = undefined;\n"),
+    }
+}
+
+fn variant(names: &Names, Field { name, ty }: &Field) -> String {
+    let value = match ty {
+        Type::Struct(inner) if inner.fields.is_empty() => String::new(),
+        _ => format!("; readonly value: {}", spell(names, ty)),
+    };
+    format!("\n  | {{ readonly tag: {name:?}{value} }}")
+}
+
+fn member(names: &Names, field: &Field) -> String {
+    format!(
+        "readonly {}: {}",
+        property(&field.name),
+        spell(names, &field.ty)
+    )
+}
+
+fn property(name: &str) -> String {
+    match name {
+        // Written plainly in an object literal, it would set the prototype.
+        "__proto__" => format!("[{name:?}]"),
+        _ if name.starts_with(|first: char| first.is_ascii_digit()) => format!("{name:?}"),
+        _ => name.into(),
+    }
+}
+
+/// The static type.
+fn spell(names: &Names, ty: &Type) -> String {
+    if let Some(name) = names.of(ty) {
+        return name.into();
+    }
+    match ty {
+        Type::Bool => "boolean".into(),
+        Type::U64 | Type::I64 => "bigint".into(),
+        Type::String => "string".into(),
+        Type::Bytes => "Uint8Array".into(),
+        Type::Timestamp => "worldkeep.Timestamp".into(),
+        Type::Duration => "worldkeep.Duration".into(),
+        Type::Identity => "worldkeep.Identity".into(),
+        Type::Option(inner) => match **inner {
+            Type::Option(_) => format!("readonly [{}] | null", spell(names, inner)),
+            _ => format!("{} | null", spell(names, inner)),
+        },
+        Type::List(inner) => match **inner {
+            Type::Option(_) | Type::List(_) => format!("readonly ({})[]", spell(names, inner)),
+            _ => format!("readonly {}[]", spell(names, inner)),
+        },
+        Type::Struct(inner) if inner.fields.is_empty() => "undefined".into(),
+        Type::Struct(inner) => {
+            format!(
+                "{{ {} }}",
+                join(inner.fields.iter().map(|field| member(names, field)), "; ")
+            )
+        }
+        _ => "number".into(),
+    }
+}
+
+/// The `worldkeep.Type` value.
+fn describe(names: &Names, ty: &Type) -> String {
+    (names.of(ty)).map_or_else(|| describe_anew(names, ty), |name| format!("type{name}"))
+}
+
+fn describe_anew(names: &Names, ty: &Type) -> String {
+    match ty {
+        Type::Option(inner) => format!("{{ option: {} }}", describe(names, inner)),
+        Type::List(inner) => format!("{{ list: {} }}", describe(names, inner)),
+        Type::Struct(inner) => format!("{{ struct: {} }}", describe_fields(names, &inner.fields)),
+        Type::Enum(inner) => format!("{{ enum: {} }}", describe_fields(names, &inner.fields)),
+        scalar => format!("\"{scalar}\""),
+    }
+}
+
+fn describe_fields(names: &Names, fields: &[Field]) -> String {
+    let pair = |field: &Field| format!("[{:?}, {}]", field.name, describe(names, &field.ty));
+    format!("[{}]", join(fields.iter().map(pair), ", "))
+}
+
+fn join(parts: impl Iterator<Item = String>, separator: &str) -> String {
+    parts.collect::<Vec<_>>().join(separator)
+}

@@ -1,0 +1,156 @@
+//! Bindings for a schema full of clashes and odd shapes. Both files are committed: the Rust one is
+//! compiled here, and the TypeScript one with the SDK's tests. `UPDATE_BINDINGS=1` rewrites them.
+
+#[rustfmt::skip]
+#[path = "awkward/bindings.rs"]
+mod bindings;
+
+use std::path::Path;
+use worldkeep_schema::{
+    Access, Call, CallDef, CallId, Field, Row, Schema, TableDef, TableId, TableKind, Type, Typed,
+    Visibility,
+};
+
+fn fields<const N: usize>(fields: [(&str, Type); N]) -> Vec<Field> {
+    fields.map(|(name, ty)| Field::new(name, ty)).into()
+}
+
+fn table(id: u16, name: &str, columns: Vec<Field>, key: &[u16]) -> TableDef {
+    TableDef {
+        id: TableId(id),
+        name: name.into(),
+        kind: if key.is_empty() {
+            TableKind::Events
+        } else {
+            TableKind::Rows
+        },
+        columns,
+        key: key.into(),
+        indexes: Vec::new(),
+        visibility: Visibility::Public,
+    }
+}
+
+fn call(id: u32, name: &str, parameters: Vec<Field>, value: Type, access: Access) -> CallDef {
+    let (id, name, error) = (CallId(id), name.into(), Type::String);
+    CallDef {
+        id,
+        name,
+        parameters,
+        value,
+        error,
+        access,
+    }
+}
+
+fn schema() -> Schema {
+    let point = |ty: Type| Type::structure("Point", fields([("x", ty.clone()), ("y", ty)]));
+    let shape = Type::enumeration(
+        "Shape",
+        fields([
+            ("None", Type::unit()),
+            ("Dot", point(Type::F32)),
+            ("Pair", <(u8, String)>::ty()),
+            ("Single", <(u64,)>::ty()),
+            ("Boxed", Type::structure("", fields([("type", Type::Bool)]))),
+        ]),
+    );
+    let nine = (0..9).map(|at| Field::new(at.to_string(), Type::U8));
+    let trade = fields([
+        ("at", point(Type::I32)),
+        ("match", Type::U64),
+        ("shape", shape),
+    ]);
+    let odd = fields([
+        ("id", Type::Bytes),
+        ("maybe", <Option<Option<u8>>>::ty()),
+        ("grid", <Vec<Vec<Option<i64>>>>::ty()),
+        ("nine", Type::structure("", nine.collect())),
+        (
+            "loose",
+            Type::structure("", fields([("since", Type::Timestamp)])),
+        ),
+        ("marker", Type::structure("Vec", Vec::new())),
+        ("__proto__", Type::Duration),
+    ]);
+    Schema {
+        tables: vec![
+            table(0, "trade", trade.clone(), &[0, 1]),
+            table(1, "option", odd, &[0]),
+            table(2, "3d_ping", fields([("who", Type::Identity)]), &[]),
+        ],
+        calls: vec![
+            call(
+                0,
+                "trade",
+                fields([("in", Type::I8)]),
+                Type::structure("Trade", trade),
+                Access::Anyone,
+            ),
+            call(1, "reset", Vec::new(), Type::unit(), Access::Admin),
+            call(2, "tick", Vec::new(), Type::unit(), Access::Timer),
+        ],
+    }
+}
+
+#[test]
+fn the_committed_bindings_are_current() {
+    for (path, text) in [
+        (
+            "tests/awkward/bindings.rs",
+            worldkeep_codegen::rust(&schema()),
+        ),
+        (
+            "../../sdks/typescript/test/generated/awkward.ts",
+            worldkeep_codegen::typescript(&schema()),
+        ),
+    ] {
+        let (path, text) = (
+            Path::new(env!("CARGO_MANIFEST_DIR")).join(path),
+            text.unwrap(),
+        );
+        if std::env::var_os("UPDATE_BINDINGS").is_some() {
+            std::fs::write(&path, &text).unwrap();
+        }
+        assert_eq!(
+            std::fs::read_to_string(&path).unwrap().replace('\r', ""),
+            text
+        );
+        assert!(!text.contains("tick"), "only timers can make this call");
+    }
+}
+
+#[test]
+fn rust_bindings_describe_the_schema_that_they_came_from() {
+    fn check_table<R: Row>() {
+        let schema = schema();
+        let table = schema.table_named(R::TABLE).unwrap();
+        assert!(
+            Type::structure("", R::columns()).reads(&table.row_type()),
+            "{}",
+            R::TABLE
+        );
+        assert_eq!(R::KEY, table.key);
+    }
+    fn check_call<C: Call>() {
+        let schema = schema();
+        let call = schema.call_named(C::NAME).unwrap();
+        assert!(C::ty().reads(&call.arguments_type()) && C::Value::ty().reads(&call.value));
+    }
+    check_table::<bindings::Trade>();
+    check_table::<bindings::OptionRow>();
+    check_table::<bindings::Row3dPing>();
+    check_call::<bindings::TradeCall>();
+    check_call::<bindings::Reset>();
+}
+
+#[test]
+fn a_name_that_cannot_be_written_is_an_error() {
+    let with_column = |name| Schema {
+        tables: vec![table(0, "t", fields([(name, Type::U8)]), &[0])],
+        calls: Vec::new(),
+    };
+    let error = worldkeep_codegen::rust(&with_column("self")).unwrap_err();
+    assert_eq!(error.to_string(), "`self` cannot be a name in Rust");
+    assert!(worldkeep_codegen::typescript(&with_column("a\"; evil()")).is_err());
+}

@@ -1,0 +1,97 @@
+// Written by `worldkeep generate`. Do not edit.
+
+#![allow(dead_code, non_camel_case_types, non_snake_case, unused_imports, clippy::all)]
+
+use worldkeep_client::schema;
+
+/// Gives every table its row type.
+#[rustfmt::skip]
+pub fn with_tables(config: worldkeep_client::Config) -> worldkeep_client::Config {
+    config
+        .table::<Trade>()
+        .table::<OptionRow>()
+        .table::<Row3dPing>()
+}
+
+#[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed, schema::Row)]
+#[row(table = "trade")]
+pub struct Trade {
+    #[key]
+    pub at: Point,
+    #[key]
+    pub r#match: u64,
+    pub shape: Shape,
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed, schema::Row)]
+#[row(table = "option")]
+pub struct OptionRow {
+    #[key]
+    pub id: Vec<u8>,
+    pub maybe: Option<Option<u8>>,
+    pub grid: Vec<Vec<Option<i64>>>,
+    pub nine: Nine,
+    pub loose: Loose,
+    pub marker: VecData,
+    pub __proto__: std::time::Duration,
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed, schema::Row)]
+#[row(table = "3d_ping")]
+pub struct Row3dPing {
+    pub who: schema::Identity,
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct TradeCall {
+    pub r#in: i8,
+}
+
+impl schema::Call for TradeCall {
+    const NAME: &'static str = "trade";
+    type Value = Trade;
+    type Error = String;
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct Reset {}
+
+impl schema::Call for Reset {
+    const NAME: &'static str = "reset";
+    type Value = ();
+    type Error = String;
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct Point {
+    pub x: i32,
+    pub y: i32,
+}
+
+#[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed)]
+pub struct PointData {
+    pub x: f32,
+    pub y: f32,
+}
+
+#[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed)]
+pub enum Shape {
+    None,
+    Dot(PointData),
+    Pair(u8, String),
+    Single((u64,)),
+    Boxed {
+        r#type: bool,
+    },
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct Nine(pub u8, pub u8, pub u8, pub u8, pub u8, pub u8, pub u8, pub u8, pub u8);
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct Loose {
+    pub since: schema::Timestamp,
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct VecData {}

@@ -1,0 +1,151 @@
+/**
+ * Turns the bytes of one table's shape into rows.
+ *
+ * With a `TableDef`, columns are matched by name and read as the definition's types, and others
+ * are left out, so a client keeps playing after the schema has grown. Without, rows have all the
+ * shape's columns.
+ */
+
+import { DecodeError, type Reader, Writer } from "./binary.js";
+import { type Codec, record, template, tuple } from "./codec.js";
+import type { TableDef } from "./definitions.js";
+import { broken, incompatible } from "./errors.js";
+import type { Shape } from "./protocol.js";
+import { codecFor, type Field, isOption, typesAgree } from "./types.js";
+
+export type Row = Record<string, unknown>;
+
+interface Column {
+  readonly name: string;
+  readonly codec: Codec<unknown>;
+  /** False if the program's rows do not have it. */
+  readonly kept: boolean;
+}
+
+const keyWriter = new Writer();
+
+export class Binding {
+  private readonly columns: readonly Column[];
+  private readonly empty: Row;
+  private readonly keyNames: readonly string[];
+  private readonly keyCodec: Codec<unknown>;
+  /** Whether a key can be used in a `Map` as it is. */
+  private readonly plainKey: boolean;
+  private readonly rowCodec: Codec<Row>;
+  private readonly mask: Uint8Array;
+  /** Whether some column's type is not quite the definition's. */
+  private readonly approximate: boolean;
+
+  constructor(
+    readonly shape: Shape,
+    definition: TableDef | undefined,
+  ) {
+    const fields = definition?.columns ?? shape.columns;
+    for (const field of fields) checkColumn(shape, field);
+    const types = new Map(fields);
+    this.columns = shape.columns.map(([name, type]) => ({
+      name,
+      codec: codecFor(types.get(name) ?? type),
+      kept: types.has(name),
+    }));
+    this.approximate = shape.columns.some(
+      ([name, type]) => JSON.stringify(types.get(name) ?? type) !== JSON.stringify(type),
+    );
+    this.empty = template([...types.keys()]);
+    this.rowCodec = record(fields.map(([name, type]) => [name, codecFor(type)]));
+    this.mask = new Uint8Array(Math.ceil(shape.columns.length / 8));
+
+    const key = shape.key.flatMap((at) => this.columns[at] ?? []);
+    if (key.length < shape.key.length) throw broken(`\`${shape.name}\` has a bad shape`);
+    this.keyNames = key.map((column) => column.name);
+    const only = key.length === 1 ? key[0] : undefined;
+    this.keyCodec = only?.codec ?? tuple(...key.map((column) => column.codec));
+    const keyType = only && types.get(only.name);
+    this.plainKey = typeof keyType === "string" && keyType !== "bytes";
+  }
+
+  /** One-off queries need no key, so only the cache asks for this. */
+  checkKey(definition: TableDef): void {
+    const [theirs, ours] = [this.keyNames.join(", "), definition.key.join(", ")];
+    if (theirs !== ours) {
+      throw incompatible(`the key of \`${this.shape.name}\` is (${theirs}), not (${ours})`);
+    }
+  }
+
+  /** A key as the program gives it, in the form that the map uses. */
+  mapKey(key: unknown): unknown {
+    if (this.plainKey) return key;
+    keyWriter.length = 0;
+    this.keyCodec.write(keyWriter, key);
+    return keyWriter.toKey();
+  }
+
+  keyOf(row: Row): unknown {
+    const names = this.keyNames;
+    return this.mapKey(
+      names.length === 1 ? row[names[0] as string] : names.map((name) => row[name]),
+    );
+  }
+
+  readKey(reader: Reader): unknown {
+    return this.mapKey(this.keyCodec.read(reader));
+  }
+
+  readRow(reader: Reader): Row {
+    const row = { ...this.empty };
+    for (const column of this.columns) this.readColumn(column, reader, row);
+    return row;
+  }
+
+  /** Returns a new row, or `old` itself if the patch touched no column that it has. */
+  patch(old: Row, reader: Reader): Row {
+    const { mask, columns } = this;
+    for (let at = 0; at < mask.length; at++) mask[at] = reader.byte();
+    const row = { ...old };
+    let touched = false;
+    for (let at = 0; at < mask.length; at++) {
+      for (let bits = mask[at] as number; bits !== 0; bits &= bits - 1) {
+        const column = columns[8 * at + 31 - Math.clz32(bits & -bits)];
+        if (!column) throw new DecodeError("a patch names a column that does not exist");
+        this.readColumn(column, reader, row);
+        touched ||= column.kept;
+      }
+    }
+    return touched ? row : old;
+  }
+
+  private readColumn(column: Column, reader: Reader, row: Row): void {
+    try {
+      const value = column.codec.read(reader);
+      if (column.kept) row[column.name] = value;
+    } catch (error) {
+      if (!(this.approximate && error instanceof DecodeError)) throw error;
+      throw incompatible(`a value in \`${this.shape.name}\` does not fit: ${error.message}`);
+    }
+  }
+
+  /** `other` may be a row of an earlier shape. */
+  same(row: Row, other: Row, others: Binding): boolean {
+    const sameColumns = Object.keys(row).join() === Object.keys(other).join();
+    return sameColumns && this.fingerprint(row) === others.fingerprint(other);
+  }
+
+  private fingerprint(row: Row): string {
+    keyWriter.length = 0;
+    this.rowCodec.write(keyWriter, row);
+    return keyWriter.toKey();
+  }
+}
+
+function checkColumn(shape: Shape, [name, type]: Field): void {
+  const theirs = shape.columns.find((column) => column[0] === name)?.[1];
+  if (theirs === undefined && !isOption(type)) {
+    throw incompatible(
+      `\`${shape.name}\` has no column \`${name}\`, or the queries do not select it`,
+    );
+  }
+  if (theirs !== undefined && !typesAgree(theirs, type)) {
+    const [is, not] = [JSON.stringify(theirs), JSON.stringify(type)];
+    throw incompatible(`\`${shape.name}.${name}\` is ${is}, not ${not}`);
+  }
+}

@@ -1,0 +1,201 @@
+/**
+ * The rows that a client's queries select, all at one committed offset.
+ *
+ * A transaction or a block is applied whole: if any part of it is wrong, what was applied is
+ * undone. Rows are never changed in place, so a row that is still the same object has not changed.
+ */
+
+import { Reader } from "./binary.js";
+import { Binding, type Row } from "./binding.js";
+import type { TableDef } from "./definitions.js";
+import { broken } from "./errors.js";
+import { type Block, Item, type Shape } from "./protocol.js";
+
+/** An insert has no `old`, and a delete has no `new`. Entering and leaving a view count too. */
+export type Change<R = Row> =
+  | { readonly table: string; readonly old: null; readonly new: R }
+  | { readonly table: string; readonly old: R; readonly new: R }
+  | { readonly table: string; readonly old: R; readonly new: null };
+
+export interface GameEvent {
+  readonly table: string;
+  readonly row: Row;
+}
+
+/** What one update did. */
+export class Changes {
+  /** Net changes to the union of all queries: at most one for each row. */
+  all: Change[] = [];
+  /** In the order that they were emitted. */
+  readonly allEvents: GameEvent[] = [];
+
+  of<R>(table: TableDef<R>): Change<R>[] {
+    return this.all.filter((change) => change.table === table.name) as Change<R>[];
+  }
+
+  events<R>(table: TableDef<R>): R[] {
+    return this.allEvents.flatMap((event) => (event.table === table.name ? [event.row as R] : []));
+  }
+}
+
+/** A live view of one table. It is empty while no query selects from it. */
+export interface Table<R = Row, K = unknown> extends Iterable<R> {
+  readonly size: number;
+  get(key: K): R | undefined;
+}
+
+export interface Cache {
+  /** The commit that the rows are exact for. 0 before the first snapshot. */
+  readonly offset: number;
+  /** The names of the tables that the queries select from. */
+  tableNames(): string[];
+  table<R, K>(table: TableDef<R, K>): Table<R, K>;
+  table(name: string): Table;
+}
+
+class Store {
+  readonly rows = new Map<unknown, Row>();
+  readonly name: string;
+  readonly binding: Binding;
+  readonly shapeText: string;
+
+  constructor(shape: Shape, definition: TableDef | undefined) {
+    this.name = shape.name;
+    this.shapeText = JSON.stringify(shape);
+    this.binding = new Binding(shape, definition);
+    if (definition) this.binding.checkKey(definition);
+  }
+
+  /** On an error the rows are as they were. */
+  apply(kind: number, reader: Reader, changes: Changes): void {
+    const { name: table, binding, rows } = this;
+    if (kind === Item.Event) {
+      changes.allEvents.push({ table, row: binding.readRow(reader) });
+      return;
+    }
+    if (kind === Item.Insert) {
+      const row = binding.readRow(reader);
+      const key = binding.keyOf(row);
+      if (rows.has(key)) throw broken(`an insert of a row that is cached, in \`${table}\``);
+      rows.set(key, row);
+      changes.all.push({ table, old: null, new: row });
+      return;
+    }
+    const key = binding.readKey(reader);
+    const old = rows.get(key);
+    if (!old) throw broken(`a change to a row that is not cached, in \`${table}\``);
+    if (kind === Item.Delete) {
+      rows.delete(key);
+      changes.all.push({ table, old, new: null });
+      return;
+    }
+    const row = binding.patch(old, reader);
+    if (row === old) return;
+    rows.set(key, row);
+    changes.all.push({ table, old, new: row });
+  }
+
+  undo(change: Change): void {
+    if (change.old) this.rows.set(this.binding.keyOf(change.old), change.old);
+    else this.rows.delete(this.binding.keyOf(change.new));
+  }
+
+  /** Gives way to a table filled from nothing, turning its inserts into the difference. */
+  retire(heir: Store | undefined, changes: Changes): void {
+    const table = this.name;
+    changes.all = changes.all.flatMap((change): Change | [] => {
+      if (!heir || change.table !== table || change.old) return change;
+      const key = heir.binding.keyOf(change.new);
+      const old = this.rows.get(key);
+      if (!old) return change;
+      this.rows.delete(key);
+      if (!heir.binding.same(change.new, old, this.binding)) return { table, old, new: change.new };
+      heir.rows.set(key, old);
+      return [];
+    });
+    for (const old of this.rows.values()) changes.all.push({ table, old, new: null });
+  }
+}
+
+export class RowCache implements Cache {
+  offset = 0;
+  private byId = new Map<number, Store>();
+  private byName = new Map<string, Store>();
+  private readonly definitions: ReadonlyMap<string, TableDef>;
+
+  constructor(definitions: Iterable<TableDef>) {
+    this.definitions = new Map(Array.from(definitions, (table) => [table.name, table]));
+  }
+
+  tableNames(): string[] {
+    return [...this.byName.keys()];
+  }
+
+  table<R, K>(table: TableDef<R, K> | string): Table<R, K> {
+    const name = typeof table === "string" ? table : table.name;
+    if (typeof table !== "string" && !this.definitions.has(name)) {
+      throw new TypeError(`give \`${name}\` to the client, in its \`tables\` option`);
+    }
+    const store = () => this.byName.get(name);
+    return {
+      get size() {
+        return store()?.rows.size ?? 0;
+      },
+      get: (key) => store()?.rows.get(store()?.binding.mapKey(key)) as R | undefined,
+      [Symbol.iterator]: () => (store()?.rows ?? new Map()).values(),
+    };
+  }
+
+  apply(kind: number, table: number, reader: Reader, changes: Changes): void {
+    const store = this.byId.get(table);
+    if (!store) throw broken(`table ${table} has no shape`);
+    store.apply(kind, reader, changes);
+  }
+
+  undo(changes: Changes): void {
+    for (const change of changes.all.toReversed()) this.byName.get(change.table)?.undo(change);
+  }
+
+  /** Whether these are the shapes in force, so that a resumed session can go on with the rows. */
+  hasShapes(shapes: readonly Shape[]): boolean {
+    return shapes.length === this.byId.size && shapes.every((shape) => this.holding(shape));
+  }
+
+  /** Returns the block's net effect. */
+  applyBlock(block: Block, operations: Uint8Array): Changes {
+    const { byId, byName } = this;
+    const stores = block.shapes.map((shape) => {
+      const kept = block.reset ? undefined : this.holding(shape);
+      return [shape.id, kept ?? new Store(shape, this.definitions.get(shape.name))] as const;
+    });
+    this.byId = new Map(stores);
+    this.byName = new Map(stores.map(([, store]) => [store.name, store]));
+
+    const changes = new Changes();
+    try {
+      for (const reader = new Reader(operations); reader.left > 0; ) {
+        const header = reader.number();
+        if (!isRowOperation(header & 7)) throw broken("a block holds more than rows");
+        this.apply(header & 7, header >> 3, reader, changes);
+      }
+    } catch (error) {
+      this.undo(changes);
+      [this.byId, this.byName] = [byId, byName];
+      throw error;
+    }
+    for (const store of byId.values()) {
+      const heir = this.byName.get(store.name);
+      if (heir !== store) store.retire(heir, changes);
+    }
+    return changes;
+  }
+
+  private holding(shape: Shape): Store | undefined {
+    const store = this.byId.get(shape.id);
+    return store?.shapeText === JSON.stringify(shape) ? store : undefined;
+  }
+}
+
+export function isRowOperation(kind: number): boolean {
+  return kind >= Item.Insert && kind <= Item.Event;
+}

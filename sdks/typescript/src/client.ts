@@ -1,0 +1,286 @@
+/** What a program asks of a client. Anything can be asked at any time; offline, it waits. */
+
+import { Reader } from "./binary.js";
+import { Binding, type Row } from "./binding.js";
+import { type Cache, RowCache } from "./cache.js";
+import { Calls, decodeOutcome, type PendingCall, PUBLISH, type Work } from "./calls.js";
+import { bytes, counter, encode } from "./codec.js";
+import { CallDef, type TableDef } from "./definitions.js";
+import { Dialer } from "./dialer.js";
+import { CallError, type Outcome, QueryError } from "./errors.js";
+import { Emitter, type Events, type Listener } from "./events.js";
+import type { State } from "./frames.js";
+import * as wire from "./protocol.js";
+import { type Query, toWire } from "./query.js";
+import { Session, type Socket, type Status } from "./session.js";
+import { type Answer, checkSize, Questions, Subscriptions } from "./subscriptions.js";
+import type { Identity } from "./types.js";
+
+export interface ClientOptions {
+  /** The nodes to try, such as `ws://127.0.0.1:7400`. Any one of them is enough. */
+  readonly nodes: readonly string[];
+  /** A player's token or the administrator's key. Without one, the client is a new guest. */
+  readonly token?: string | undefined;
+  /** Generated tables. Others are cached with whatever columns the world sends. */
+  readonly tables?: readonly TableDef[] | Readonly<Record<string, TableDef>>;
+  /** Whether the session counts as its identity being online. Default: true. */
+  readonly presence?: boolean;
+  /** The position in `nodes` to start at, and to return to. Default: a random one. */
+  readonly preferredNode?: number | undefined;
+  /** Carries on from what `save()` returned in an earlier process or page. */
+  readonly saved?: string | null | undefined;
+  /** Leaves outcomes on the server until `acknowledge()`. */
+  readonly manualAcknowledge?: boolean;
+  /** Calls without an outcome, beyond which new ones throw. Default: 4,096. */
+  readonly pendingCallsMax?: number;
+  /** A node that says nothing for this long is given up. Default: 1,500. */
+  readonly silenceMaxMs?: number;
+  /** The longest wait between two attempts to connect. Default: 2,000. */
+  readonly retryDelayMaxMs?: number;
+  /** Makes the WebSocket, for instance with a certificate authority of your own in Node. */
+  readonly openSocket?: (url: string) => Socket;
+}
+
+/** Takes effect whole or not at all. Drops come first, and an id that is in use is replaced. */
+export interface QueryChange {
+  readonly drop?: readonly number[];
+  readonly set?: readonly (readonly [id: number, query: Query])[];
+}
+
+/** `pending`: no outcome yet, and it may still run. `gone`: it will never run from now on. */
+export type Found<V, E> = Outcome<V, E> | { readonly kind: "pending" } | { readonly kind: "gone" };
+
+export class Client {
+  private readonly state: State;
+  private readonly dialer: Dialer;
+  private readonly session: Session;
+  private readonly pendingCallsMax: number;
+  private nextTicket = 0;
+
+  /** Starts to connect, and keeps at it until `close()`. */
+  constructor(options: ClientOptions) {
+    this.state = {
+      cache: new RowCache(Object.values(options.tables ?? [])),
+      calls: new Calls(options.saved ?? undefined, options.manualAcknowledge ?? false),
+      subscriptions: new Subscriptions(),
+      questions: new Questions(),
+      events: new Emitter(),
+      token: options.token ?? "",
+      identity: null,
+      schema: null,
+      resumable: false,
+    };
+    this.pendingCallsMax = options.pendingCallsMax ?? 4096;
+    this.dialer = new Dialer(options.nodes, options.preferredNode, options.retryDelayMaxMs ?? 2000);
+    this.session = new Session(this.state, this.dialer, {
+      presence: options.presence ?? true,
+      silenceMaxMs: options.silenceMaxMs ?? 3 * wire.NODE_HEARTBEAT_MS,
+      openSocket: options.openSocket ?? ((url) => new WebSocket(url)),
+    });
+  }
+
+  get cache(): Cache {
+    return this.state.cache;
+  }
+
+  get status(): Status {
+    return this.session.status;
+  }
+
+  /** The position in `nodes` of the node that it is on, or will try next. */
+  get node(): number {
+    return this.dialer.node;
+  }
+
+  /** Known from the first welcome on. */
+  get identity(): Identity | null {
+    return this.state.identity;
+  }
+
+  /** The tables and calls that this identity may know of, once the client is live. */
+  get schema(): wire.Schema | null {
+    return this.state.schema?.schema ?? null;
+  }
+
+  /** After a guest's first welcome, the token to come back with. Set it to renew a token. */
+  get token(): string {
+    return this.state.token;
+  }
+
+  set token(token: string) {
+    this.state.token = token;
+  }
+
+  /** Payload bytes from all connections. */
+  get bytesReceived(): number {
+    return this.session.bytesReceived;
+  }
+
+  /** Calls that have no outcome yet. */
+  get pendingCalls(): number {
+    return this.state.calls.length;
+  }
+
+  /** Returns a function that removes the listener. */
+  on<K extends keyof Events>(name: K, listener: Listener<K>): () => void {
+    return this.state.events.on(name, listener);
+  }
+
+  /** Resolves once the client is live. Rejects if it stops first. */
+  async ready(): Promise<void> {
+    while (this.status !== "live") {
+      this.checkRunning();
+      await this.nextOf("update", "resumed", "stopped");
+    }
+  }
+
+  /** Resolves to the query's id once its rows are in the cache. */
+  async subscribe(query: Query): Promise<number> {
+    const id = this.newQueryId();
+    await this.replaceQuery(id, query);
+    return id;
+  }
+
+  /** Only the rows that enter or leave are sent. */
+  replaceQuery(id: number, query: Query): Promise<number> {
+    return this.changeQueries({ set: [[id, query]] });
+  }
+
+  unsubscribe(id: number): Promise<number> {
+    return this.changeQueries({ drop: [id] });
+  }
+
+  newQueryId(): number {
+    return this.state.subscriptions.newId();
+  }
+
+  /** Resolves to the offset at which the change took effect, or rejects with a `QueryError`. */
+  async changeQueries({ drop = [], set = [] }: QueryChange): Promise<number> {
+    this.checkRunning();
+    this.session.flushSoon();
+    return this.state.subscriptions.push({
+      drop,
+      set: set.map(([id, query]) => [id, toWire(query)]),
+    });
+  }
+
+  /** Runs a query once, and leaves the cache alone. Rows are in the query's order. */
+  async query<R = Row>(query: Query, table?: TableDef<R>): Promise<{ offset: number; rows: R[] }> {
+    const ticket = this.nextTicket++ >>> 0;
+    const { rows: result } = await this.ask<"Rows">({
+      tag: "Query",
+      value: { ticket, query: toWire(query) },
+    });
+    if (result.tag === "Err") throw new QueryError(result.value);
+    const binding = new Binding(result.value.shape, table);
+    const reader = new Reader(result.value.rows);
+    const rows = Array.from({ length: result.value.count }, () => binding.readRow(reader) as R);
+    reader.finish();
+    return { offset: result.value.offset, rows };
+  }
+
+  /** Asks about any request of this identity. Without `call`, its result stays encoded. */
+  lookup(request: wire.RequestId): Promise<Found<Uint8Array, Uint8Array>>;
+  lookup<A, V, E>(request: wire.RequestId, call: CallDef<A, V, E>): Promise<Found<V, E>>;
+  async lookup(request: wire.RequestId, call?: CallDef): Promise<Found<unknown, unknown>> {
+    const { found } = await this.ask<"Found">({ tag: "Lookup", value: request });
+    if (found.tag !== "Outcome") return { kind: found.tag === "Gone" ? "gone" : "pending" };
+    const raw = { ...bytes, read: (reader: Reader) => reader.take(reader.left) };
+    return decodeOutcome<unknown, unknown>(found.value, call?.codecs ?? { value: raw, error: raw });
+  }
+
+  /**
+   * Resolves to the call's value once the cache shows its changes, or rejects with a `CallError`.
+   * Calls run in the order that they are made, each at most once, through any number of reconnects.
+   */
+  async call<A, V, E>(call: CallDef<A, V, E>, args: NoInfer<A>): Promise<V> {
+    return resultOf(this.send(call, args));
+  }
+
+  /** Makes a call that can be cancelled. `label` comes back with its outcome, even after a save. */
+  send<A, V, E>(call: CallDef<A, V, E>, args: NoInfer<A>, label = 0): PendingCall<V, E> {
+    const encoded = encode(call.codecs.arguments, args);
+    checkSize("the arguments", encoded.length, wire.ARGUMENT_BYTES_MAX);
+    encode(counter, label);
+    return this.request(call, { arguments: encoded }, label);
+  }
+
+  /** For programs without bindings. It needs the client to have been live. */
+  callNamed(name: string): CallDef {
+    const call = this.schema?.calls.find((call) => call.name === name);
+    if (!call)
+      throw new TypeError(`the module has no call \`${name}\` that this identity may make`);
+    return new CallDef(name, call.parameters, call.value, call.error);
+  }
+
+  /** For administrators. Resolves to the report. */
+  async publish(
+    module: Uint8Array,
+    { allowDataLoss = false, dryRun = false } = {},
+  ): Promise<string> {
+    checkSize("the module", module.length, wire.MODULE_BYTES_MAX);
+    return resultOf(this.request(PUBLISH, { module, allowDataLoss, dryRun }, 0));
+  }
+
+  /**
+   * What the `saved` option needs to settle the pending calls in another process. `null` until the
+   * first welcome, before which nothing new can have been sent.
+   */
+  save(): string | null {
+    return this.state.calls.save();
+  }
+
+  /** With `manualAcknowledge`, lets the world forget the outcomes reported so far. */
+  acknowledge(): void {
+    this.state.calls.acknowledge();
+    this.session.flushSoon();
+  }
+
+  /** Drops the connection without warning, and makes a new one. Also restarts a stopped client. */
+  reconnect(): void {
+    this.session.reconnect();
+  }
+
+  /** Logs out. Calls that are pending afterwards reject, and can be saved. */
+  async close(): Promise<void> {
+    this.session.close();
+    if (this.status !== "stopped") await this.nextOf("stopped");
+  }
+
+  private request<A, V, E>(call: CallDef<A, V, E>, work: Work, label: number): PendingCall<V, E> {
+    this.checkRunning();
+    if (this.pendingCalls >= this.pendingCallsMax) {
+      throw new RangeError(`${this.pendingCalls} calls are waiting for their outcomes already`);
+    }
+    this.session.flushSoon();
+    return this.state.calls.push(call, work, label) as PendingCall<V, E>;
+  }
+
+  private async ask<T extends Answer["tag"]>(question: Parameters<Questions["push"]>[0]) {
+    this.checkRunning();
+    this.session.flushSoon();
+    const answer = await this.state.questions.push(question);
+    return answer.value as Extract<Answer, { tag: T }>["value"];
+  }
+
+  private checkRunning(): void {
+    if (this.session.stopReason) throw this.session.stopReason;
+  }
+
+  private nextOf(...names: (keyof Events)[]): Promise<void> {
+    return new Promise((resolve) => {
+      const removers = names.map((name) =>
+        this.on(name, () => {
+          for (const remove of removers) remove();
+          resolve();
+        }),
+      );
+    });
+  }
+}
+
+async function resultOf<V, E>(call: PendingCall<V, E>): Promise<V> {
+  const { request, outcome } = await call.finished;
+  if (outcome.kind !== "committed") throw new CallError(request, outcome);
+  return outcome.value;
+}

@@ -1,0 +1,45 @@
+/** Tables and calls, as `worldkeep generate` describes them. */
+
+import type { Codec } from "./codec.js";
+import { codecFor, type Field, type Type } from "./types.js";
+
+/** A table whose rows are `R`. `K` is its key: one value, or an array for several columns. */
+export class TableDef<R = unknown, K = unknown> {
+  /** Only carries the types. */
+  declare readonly types?: { row: R; key: K };
+
+  constructor(
+    readonly name: string,
+    readonly columns: readonly Field[],
+    readonly key: readonly string[],
+  ) {}
+
+  /** For queries that select only these columns. They must include the key. */
+  pick<C extends keyof R & string>(...names: readonly C[]): TableDef<Pick<R, C>, K> {
+    const picked = new Set<string>(names);
+    const missing = this.key.find((name) => !picked.has(name));
+    if (missing) throw new TypeError(`\`${this.name}.${missing}\` is in the key: pick it too`);
+    const columns = this.columns.filter(([name]) => picked.has(name));
+    return new TableDef(this.name, columns, this.key);
+  }
+}
+
+/** A call that takes `A`, and returns `V` or is rejected with `E`. */
+export class CallDef<A = unknown, V = unknown, E = unknown> {
+  readonly signature: readonly [arguments: Type, value: Type, error: Type];
+  readonly codecs: { arguments: Codec<A>; value: Codec<V>; error: Codec<E> };
+
+  constructor(
+    readonly name: string,
+    parameters: readonly Field[],
+    value: Type,
+    error: Type,
+  ) {
+    this.signature = [{ struct: parameters }, value, error];
+    this.codecs = {
+      arguments: codecFor(this.signature[0]) as Codec<A>,
+      value: codecFor(value) as Codec<V>,
+      error: codecFor(error) as Codec<E>,
+    };
+  }
+}

@@ -1,0 +1,70 @@
+/**
+ * Which node to try next, and when.
+ *
+ * The first retry is at once and goes to a random other node, so that a lost node's clients spread
+ * out. Later ones go round the list, with a growing, jittered delay.
+ */
+
+import { PATH } from "./protocol.js";
+
+const FIRST_DELAY_MS = 40;
+/** A shorter session counts as a failure, or a node that only drops clients would be hammered. */
+const STABLE_AFTER_MS = 1000;
+/** Timeouts grow with failures up to this factor, so that a slow link gets through in the end. */
+const PATIENCE_MAX = 4;
+
+export class Dialer {
+  node: number;
+  private readonly urls: readonly string[];
+  private failures = 0;
+  private liveSince: number | null = null;
+
+  constructor(
+    nodes: readonly string[],
+    private readonly preferred: number | undefined,
+    private readonly delayMaxMs: number,
+  ) {
+    if (nodes.length === 0) throw new TypeError("the list of nodes is empty");
+    this.urls = nodes.map(socketUrl);
+    this.node = (preferred ?? Math.floor(Math.random() * nodes.length)) % nodes.length;
+  }
+
+  get url(): string {
+    return this.urls[this.node] as string;
+  }
+
+  get patience(): number {
+    return Math.min(Math.max(this.failures, 1), PATIENCE_MAX);
+  }
+
+  live(): void {
+    this.liveSince ??= performance.now();
+  }
+
+  forgetFailures(): void {
+    this.failures = 0;
+  }
+
+  /** Picks the next node, and returns how many milliseconds to wait before trying it. */
+  lost(nodeAtFault: boolean): number {
+    const count = this.urls.length;
+    if (performance.now() - (this.liveSince ?? Infinity) >= STABLE_AFTER_MS) this.failures = 0;
+    this.liveSince = null;
+    const step = this.failures === 0 ? 1 + Math.floor(Math.random() * (count - 1)) : 1;
+    this.node = (nodeAtFault ? this.node + step : (this.preferred ?? this.node)) % count;
+    if (++this.failures === 1) return 0;
+    const delay = Math.min(FIRST_DELAY_MS * 2 ** (this.failures - 2), this.delayMaxMs);
+    return delay * (0.5 + Math.random() / 2);
+  }
+}
+
+function socketUrl(address: string): string {
+  const text = (address.includes("://") ? address : `ws://${address}`).replace(/^http/, "ws");
+  if (!/^wss?:/.test(text) || !URL.canParse(text)) {
+    throw new TypeError(`bad node address \`${address}\`; write it like ws://HOST:PORT`);
+  }
+  const url = new URL(text);
+  const path = url.pathname.replace(/\/+$/, "");
+  url.pathname = path.endsWith(PATH) ? path : path + PATH;
+  return url.href;
+}

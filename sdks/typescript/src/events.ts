@@ -1,0 +1,64 @@
+/** What a client tells its program. */
+
+import type { Changes } from "./cache.js";
+import type { Finished } from "./calls.js";
+import type { ConnectionError, QueryError } from "./errors.js";
+import type { Schema } from "./protocol.js";
+
+/** One whole step of the cache, which already shows all of it. */
+export interface Update {
+  /** A snapshot's changes are its difference from what the cache held. */
+  readonly cause: "transaction" | "snapshot" | "queries";
+  readonly offset: number;
+  /** What the game's logic attached to the transaction. */
+  readonly tag: Uint8Array;
+  readonly changes: Changes;
+  /** Set if this is the client's own call, unless it is replayed after a reconnect. */
+  readonly call: Finished | null;
+}
+
+export interface Events {
+  update: Update;
+  /** Comes once for every call, in the order of the calls, and never before the call's changes. */
+  finished: Finished;
+  /** A node has welcomed the client. `resumed` or a snapshot follows. */
+  connected: { readonly node: number };
+  /** The cache stands, and the transactions that it missed follow. */
+  resumed: undefined;
+  /** The cache's offset moved on, with no change to its rows. */
+  progress: number;
+  schema: Schema;
+  /** A standing query has stopped being valid, and was dropped. */
+  queryDropped: QueryError;
+  /** A connection, or an attempt at one, has ended. The client tries again by itself. */
+  disconnected: { readonly node: number; readonly reason: ConnectionError };
+  /** The client has stopped for good, unless it is told to reconnect. */
+  stopped: ConnectionError;
+}
+
+export type Listener<K extends keyof Events> = (event: Events[K]) => void;
+
+export class Emitter {
+  private readonly listeners: { [K in keyof Events]?: readonly Listener<never>[] } = {};
+
+  on<K extends keyof Events>(name: K, listener: Listener<K>): () => void {
+    this.listeners[name] = [...(this.listeners[name] ?? []), listener];
+    return () => {
+      const all = this.listeners;
+      all[name] = (all[name] ?? []).filter((other) => other !== listener);
+    };
+  }
+
+  /** A listener's exception is thrown again later, so that it cannot leave a frame half read. */
+  emit<K extends keyof Events>(name: K, event: Events[K]): void {
+    for (const listener of this.listeners[name] ?? []) {
+      try {
+        (listener as Listener<K>)(event);
+      } catch (error) {
+        queueMicrotask(() => {
+          throw error;
+        });
+      }
+    }
+  }
+}

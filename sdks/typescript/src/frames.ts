@@ -1,0 +1,217 @@
+/**
+ * Reads one connection's frames, strictly in order.
+ *
+ * A frame that does not continue from the last offset announced, or that does not fit the cache,
+ * throws, and leaves the cache as it was after the last whole transaction.
+ */
+
+import { Reader, Writer } from "./binary.js";
+import { Changes, isRowOperation, type RowCache } from "./cache.js";
+import type { Calls } from "./calls.js";
+import { broken, closedBy, QueryError } from "./errors.js";
+import type { Emitter } from "./events.js";
+import * as wire from "./protocol.js";
+import { Item } from "./protocol.js";
+import type { Questions, Subscriptions } from "./subscriptions.js";
+
+/** What outlives a connection. */
+export interface State {
+  readonly cache: RowCache;
+  readonly calls: Calls;
+  readonly subscriptions: Subscriptions;
+  readonly questions: Questions;
+  readonly events: Emitter;
+  token: string;
+  identity: string | null;
+  schema: { readonly hash: bigint; readonly schema: wire.Schema } | null;
+  /** Whether the cache holds exactly the results of the standing queries. */
+  resumable: boolean;
+}
+
+interface OpenTransaction {
+  readonly offset: number;
+  readonly tag: Uint8Array;
+  readonly changes: Changes;
+}
+
+const NO_TAG = new Uint8Array(0);
+
+export class FrameReader {
+  phase: "greeting" | "syncing" | "live" = "greeting";
+  /** Set once the connection is given up, which a listener may do in the middle of a frame. */
+  abandoned = false;
+  private open: OpenTransaction | null = null;
+  private block: { readonly start: wire.Block; readonly operations: Writer } | null = null;
+
+  constructor(
+    private readonly state: State,
+    /** The offset that the next frame must continue from. */
+    private announced: number,
+    private readonly node: number,
+  ) {}
+
+  read(frame: Uint8Array): void {
+    const reader = new Reader(frame);
+    const from = reader.number();
+    if (from !== this.announced) this.explainGap(from, reader);
+    try {
+      while (reader.left > 0 && !this.abandoned) this.item(reader);
+      this.commit(null);
+    } catch (error) {
+      if (this.open) this.state.cache.undo(this.open.changes);
+      throw error;
+    }
+  }
+
+  /** A node that could not read the Hello does not know its offset, and may still say why. */
+  private explainGap(from: number, reader: Reader): never {
+    if (reader.left > 0 && reader.number() === Item.Message) {
+      const message = wire.serverMessage.read(reader);
+      if (message.tag === "Close") throw closedBy(message.value);
+    }
+    throw broken(`a frame continues from offset ${from}, but the last was ${this.announced}`);
+  }
+
+  private item(reader: Reader): void {
+    const header = reader.number();
+    const kind = header % 8;
+    const argument = (header - kind) / 8;
+    if (isRowOperation(kind) || kind === Item.Committed) {
+      if (!this.open) throw broken("a row or a result outside a transaction");
+      if (kind === Item.Committed) this.commit(reader.take(argument));
+      else this.state.cache.apply(kind, argument, reader, this.open.changes);
+      return;
+    }
+    this.commit(null);
+    if (this.abandoned) return;
+    if (kind === Item.Transaction) this.begin(reader, argument);
+    else if (kind === Item.Outcome) this.outcome(argument, wire.outcome.read(reader));
+    else this.message(wire.serverMessage.read(reader));
+  }
+
+  private get followsWorld(): boolean {
+    return this.phase === "live" && !this.block;
+  }
+
+  private begin(reader: Reader, tagLength: number): void {
+    const advance = reader.number();
+    if (advance === 0 || !this.followsWorld) throw broken("a transaction is out of order");
+    const tag = tagLength === 0 ? NO_TAG : reader.take(tagLength);
+    this.open = { offset: this.announced + advance, tag, changes: new Changes() };
+  }
+
+  /** `value` is the result, if the open transaction is this client's call. */
+  private commit(value: Uint8Array | null): void {
+    if (!this.open) return;
+    const { offset, tag, changes } = this.open;
+    const { cache, calls, events } = this.state;
+    const call =
+      value && calls.settle(calls.expected, { tag: "Committed", value: { offset, value } });
+    this.open = null;
+    cache.offset = this.announced = offset;
+    events.emit("update", { cause: "transaction", offset, tag, changes, call });
+    if (call) events.emit("finished", call);
+  }
+
+  private outcome(sequence: number, outcome: wire.WireOutcome): void {
+    if (outcome.tag === "Committed" && outcome.value.offset > this.state.cache.offset) {
+      throw broken("a call's result came before its changes");
+    }
+    const call = this.state.calls.settle(sequence, outcome);
+    if (call) this.state.events.emit("finished", call);
+  }
+
+  private message(message: wire.ServerMessage): void {
+    if (message.tag === "Close") throw closedBy(message.value);
+    if ((message.tag === "Welcome") !== (this.phase === "greeting")) {
+      throw broken("the Welcome is missing or repeated");
+    }
+    const { state } = this;
+    switch (message.tag) {
+      case "Welcome":
+        this.welcome(message.value);
+        break;
+      case "Schema":
+        state.schema = message.value;
+        state.calls.useSchema(message.value.schema);
+        state.events.emit("schema", message.value.schema);
+        break;
+      case "Resumed":
+        this.resume(message.value);
+        break;
+      case "BlockStart":
+        this.startBlock(message.value);
+        break;
+      case "Piece":
+        if (!this.block || this.block.operations.length > wire.BLOCK_BYTES_MAX) {
+          throw broken("a piece is outside a block, or the block is too large");
+        }
+        this.block.operations.raw(message.value);
+        break;
+      case "BlockEnd":
+        this.endBlock();
+        break;
+      case "ChangeRefused":
+        state.subscriptions.answer(new QueryError(message.value));
+        break;
+      case "Progress":
+        this.progress(message.value);
+        break;
+      default:
+        state.questions.answer(message);
+    }
+  }
+
+  private welcome(welcome: wire.Welcome): void {
+    const { state } = this;
+    const lost = state.calls.welcomed(welcome);
+    state.identity = welcome.identity;
+    state.token = welcome.token ?? state.token;
+    this.phase = "syncing";
+    state.events.emit("connected", { node: this.node });
+    for (const call of lost) state.events.emit("finished", call);
+  }
+
+  private resume(shapes: readonly wire.Shape[]): void {
+    if (this.phase !== "syncing" || !this.state.resumable || !this.state.cache.hasShapes(shapes)) {
+      throw broken("the session was resumed with other tables than it had");
+    }
+    this.phase = "live";
+    this.state.events.emit("resumed", undefined);
+  }
+
+  private progress(offset: number): void {
+    if (offset < this.announced) throw broken("the offset went back");
+    this.announced = offset;
+    if (this.followsWorld && offset > this.state.cache.offset) {
+      this.state.cache.offset = offset;
+      this.state.events.emit("progress", offset);
+    }
+  }
+
+  private startBlock(start: wire.Block): void {
+    if (this.block || start.offset < this.state.cache.offset)
+      throw broken("a block is out of order");
+    if (!start.reset) this.state.subscriptions.expectAnswer();
+    this.block = { start, operations: new Writer() };
+  }
+
+  private endBlock(): void {
+    if (!this.block) throw broken("a block ends that did not start");
+    const { start, operations } = this.block;
+    const { offset, reset } = start;
+    const { cache, subscriptions, events } = this.state;
+    const changes = cache.applyBlock(start, operations.finish());
+    this.block = null;
+    cache.offset = this.announced = offset;
+    if (reset) {
+      this.phase = "live";
+      this.state.resumable = true;
+      subscriptions.snapshotApplied(offset);
+    } else {
+      subscriptions.answer(offset);
+    }
+    const cause = reset ? "snapshot" : "queries";
+    events.emit("update", { cause, offset, tag: NO_TAG, changes, call: null });
+  }
+}

@@ -1,0 +1,74 @@
+/** Queries and their parameters. */
+
+import { encode } from "./codec.js";
+import type { WireQuery, WireValue } from "./protocol.js";
+import { codecFor, isOption, type Type } from "./types.js";
+
+/** A parameter whose type JavaScript cannot tell, such as an identity or an enum. */
+export class Typed {
+  constructor(
+    readonly type: Type,
+    readonly value: unknown,
+  ) {
+    encode(codecFor(type), value);
+  }
+}
+
+export type Parameter =
+  boolean | number | bigint | string | null | Uint8Array | Date | Typed | readonly Parameter[];
+
+/** Parameters are named without their colon. */
+export type Query =
+  string | { readonly text: string; readonly parameters: Readonly<Record<string, Parameter>> };
+
+/** Makes each `${value}` a parameter, so no value is ever read as SQL. */
+export function sql(parts: TemplateStringsArray, ...values: readonly Parameter[]): Query {
+  return {
+    text: parts.reduce((text, part, at) => `${text}:p${at}${part}`),
+    parameters: Object.fromEntries(values.map((value, at) => [`p${at + 1}`, value])),
+  };
+}
+
+export function toWire(query: Query): WireQuery {
+  if (typeof query === "string") return { text: query, parameters: [] };
+  const named = Object.entries(query.parameters);
+  return { text: query.text, parameters: named.map(([name, value]) => [name, guess(value, name)]) };
+}
+
+function guess(value: Parameter, name: string): WireValue {
+  if (value === null) return { tag: "Option", value };
+  if (typeof value === "boolean") return { tag: "Bool", value };
+  if (typeof value === "string") return { tag: "String", value };
+  if (typeof value === "number" && !Number.isSafeInteger(value)) return { tag: "Float", value };
+  if (typeof value === "number" || typeof value === "bigint") {
+    return { tag: value < 0 ? "Signed" : "Unsigned", value: BigInt(value) };
+  }
+  if (value instanceof Uint8Array) return { tag: "Bytes", value };
+  if (value instanceof Date) return { tag: "Timestamp", value: BigInt(value.getTime()) * 1000n };
+  if (value instanceof Typed) return convert(value.type, value.value);
+  if (Array.isArray(value)) return { tag: "List", value: value.map((item) => guess(item, name)) };
+  throw new TypeError(`the parameter :${name} is ${typeof value}; wrap it in \`new Typed\``);
+}
+
+/** The value has been checked against the type. */
+function convert(type: Type, value: unknown): WireValue {
+  if (type === "f32" || type === "f64") return { tag: "Float", value: value as number };
+  if (type === "identity") return { tag: "Identity", value: value as string };
+  if (type === "timestamp") return { tag: "Timestamp", value: BigInt(value as bigint) };
+  if (type === "duration") return { tag: "Duration", value: BigInt(value as bigint) };
+  if (typeof type === "string") return guess(value as Parameter, type);
+  if ("option" in type) {
+    if (value === null || value === undefined) return { tag: "Option", value: null };
+    const inner = isOption(type.option) ? (value as unknown[])[0] : value;
+    return { tag: "Option", value: convert(type.option, inner) };
+  }
+  if ("list" in type) {
+    return { tag: "List", value: (value as unknown[]).map((item) => convert(type.list, item)) };
+  }
+  const parts = value as Record<string, unknown>;
+  if ("struct" in type) {
+    return { tag: "Struct", value: type.struct.map(([name, ty]) => convert(ty, parts[name])) };
+  }
+  const index = type.enum.findIndex(([tag]) => tag === parts.tag);
+  return { tag: "Enum", value: [index, convert(type.enum[index]?.[1] as Type, parts.value)] };
+}

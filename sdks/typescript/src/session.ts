@@ -1,0 +1,279 @@
+/** A client's connections: one at a time, and a new one whenever that may help. */
+
+import { DecodeError, Writer } from "./binary.js";
+import type { Dialer } from "./dialer.js";
+import { broken, ConnectionError, QueryError } from "./errors.js";
+import { FrameReader, type State } from "./frames.js";
+import * as wire from "./protocol.js";
+
+/** The part of a browser's `WebSocket` that is used. */
+export interface Socket {
+  binaryType: string;
+  addEventListener(name: "open" | "close", listener: () => void): void;
+  addEventListener(name: "error", listener: (event: object) => void): void;
+  addEventListener(name: "message", listener: (event: { data: unknown }) => void): void;
+  send(data: Uint8Array<ArrayBuffer>): void;
+  close(): void;
+  /** Closes without the handshake, where that is possible. */
+  terminate?(): void;
+}
+
+/** `offline`: between connections, with the cache still exact for its offset. */
+export type Status = "offline" | "connecting" | "live" | "closing" | "stopped";
+
+export interface SessionOptions {
+  readonly presence: boolean;
+  readonly silenceMaxMs: number;
+  readonly openSocket: (url: string) => Socket;
+}
+
+/** If this thread was busy, frames may be queued behind the timer. They get this long to show. */
+const SECOND_LOOK_MS = 50;
+
+export class Session {
+  stopReason: ConnectionError | null = null;
+  bytesReceived = 0;
+  private socket: Socket | null = null;
+  private frames: FrameReader | null = null;
+  private closing = false;
+  private flushQueued = false;
+  private heardAt = 0;
+  private sentAt = 0;
+  private timer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(
+    private readonly state: State,
+    private readonly dialer: Dialer,
+    private readonly options: SessionOptions,
+  ) {
+    this.after(0, () => this.connect());
+  }
+
+  get status(): Status {
+    if (this.stopReason) return "stopped";
+    if (!this.socket) return "offline";
+    if (this.closing) return "closing";
+    return this.frames?.phase === "live" ? "live" : "connecting";
+  }
+
+  /** Whatever is asked in one run of the program's code goes out in one message. */
+  flushSoon(): void {
+    if (this.flushQueued) return;
+    this.flushQueued = true;
+    queueMicrotask(() => {
+      this.flushQueued = false;
+      this.flush();
+    });
+  }
+
+  reconnect(): void {
+    this.stopReason = null;
+    this.closing = false;
+    this.dialer.forgetFailures();
+    if (this.socket)
+      this.lose(new ConnectionError("dropped", "the program dropped the connection"));
+    else this.after(0, () => this.connect());
+  }
+
+  close(): void {
+    if (this.stopReason || this.closing) return;
+    if (this.status !== "live") {
+      this.lose(closed());
+      return;
+    }
+    this.flush();
+    this.send([{ tag: "Acknowledge", value: this.state.calls.acknowledged }, { tag: "Goodbye" }]);
+    this.closing = true;
+    this.after(this.options.silenceMaxMs, () => this.lose(closed()));
+  }
+
+  private after(delayMs: number, act: () => void): void {
+    clearTimeout(this.timer);
+    this.timer = setTimeout(act, delayMs);
+  }
+
+  private connect(): void {
+    let socket: Socket;
+    try {
+      socket = this.options.openSocket(this.dialer.url);
+    } catch (error) {
+      // Such as a browser's ban on ws:// from a secure page, which no retry will lift.
+      this.stop(new ConnectionError("network", String(error)));
+      return;
+    }
+    const ifCurrent =
+      <T>(listener: (event: T) => void) =>
+      (event?: T) => {
+        if (this.socket === socket) listener(event as T);
+      };
+    const failed = ifCurrent((event: object | undefined) => {
+      const message = event && "message" in event ? String(event.message) : "";
+      this.lose(new ConnectionError("network", message || "the connection closed"));
+    });
+    this.socket = socket;
+    socket.binaryType = "arraybuffer";
+    socket.addEventListener(
+      "open",
+      ifCurrent(() => this.hello()),
+    );
+    socket.addEventListener(
+      "message",
+      ifCurrent((event: { data: unknown }) => this.receive(event.data)),
+    );
+    socket.addEventListener("error", failed);
+    socket.addEventListener("close", failed);
+    this.heardAt = performance.now();
+    this.watch();
+  }
+
+  private hello(): void {
+    const { cache, calls, subscriptions, questions, resumable, token, schema } = this.state;
+    const offset = resumable ? cache.offset : null;
+    const hello = {
+      version: wire.VERSION,
+      token,
+      presence: this.options.presence,
+      resume: calls.resume(offset),
+      schemaHash: schema?.hash ?? 0n,
+      queries: subscriptions.forHello(resumable),
+    };
+    questions.askAgain();
+    this.frames = new FrameReader(this.state, offset ?? 0, this.dialer.node);
+    this.heardAt = performance.now();
+    this.send([{ tag: "Hello", value: hello }]);
+  }
+
+  private receive(data: unknown): void {
+    const { frames } = this;
+    try {
+      if (!frames || !(data instanceof ArrayBuffer)) throw broken("it sent text");
+      this.bytesReceived += data.byteLength;
+      frames.read(new Uint8Array(data));
+    } catch (error) {
+      if (error instanceof DecodeError) this.lose(broken(error.message));
+      else if (error instanceof ConnectionError) this.lose(error);
+      else throw error;
+      return;
+    }
+    this.heardAt = performance.now();
+    if (this.status === "live") this.dialer.live();
+    this.flushSoon();
+  }
+
+  /** Notices a silent node, and keeps up the client's own heartbeat. */
+  private watch(secondLook = false): void {
+    const { silenceMaxMs } = this.options;
+    const phase = this.frames?.phase;
+    // A Welcome takes a commit, which may have to wait for an election.
+    const patience = phase === "live" ? 1 : this.dialer.patience * (phase === "greeting" ? 2 : 1);
+    const now = performance.now();
+    const left = this.heardAt + patience * silenceMaxMs - now;
+    if (left <= 0 && secondLook) {
+      this.lose(new ConnectionError("silent", "the node did not answer in time"));
+      return;
+    }
+    if (phase === "live" && now - this.sentAt >= wire.CLIENT_HEARTBEAT_MS) {
+      this.send([{ tag: "Acknowledge", value: this.state.calls.acknowledged }]);
+    }
+    const delay =
+      left <= 0 ? SECOND_LOOK_MS : Math.min(left, silenceMaxMs, wire.CLIENT_HEARTBEAT_MS);
+    this.after(delay, () => this.watch(left <= 0));
+  }
+
+  /** Changes of queries go first, so that a call's rows reach a query that was made before it. */
+  private flush(): void {
+    if (this.status !== "live") return;
+    const { subscriptions, calls, questions } = this.state;
+    const messages = [];
+    for (const source of [subscriptions, calls, questions]) {
+      for (let message = source.next(); message; message = source.next()) messages.push(message);
+    }
+    if (messages.length > 0) this.send(messages);
+  }
+
+  private send(messages: readonly wire.ClientMessage[]): void {
+    const writer = new Writer();
+    for (const message of messages) {
+      const start = writer.length;
+      wire.clientMessage.write(writer, message);
+      if (start > 0 && writer.length > wire.MESSAGE_BYTES_MAX) {
+        writer.length = start;
+        this.socket?.send(writer.finish());
+        writer.length = 0;
+        wire.clientMessage.write(writer, message);
+      }
+    }
+    this.socket?.send(writer.finish());
+    this.sentAt = performance.now();
+  }
+
+  /** Ends the connection, and decides whether and where to try again. */
+  private lose(cause: ConnectionError): void {
+    const reason = this.closing ? closed() : cause;
+    const { socket, frames } = this;
+    this.socket = this.frames = null;
+    this.closing = false;
+    if (frames) frames.abandoned = true;
+    if (socket?.terminate) socket.terminate();
+    else socket?.close();
+
+    const { node } = this.dialer;
+    const recovery = this.recover(reason);
+    if (this.stopReason) return;
+    if (recovery === "stop") {
+      this.stop(reason);
+      return;
+    }
+    this.after(this.dialer.lost(recovery === "elsewhere"), () => this.connect());
+    this.state.events.emit("disconnected", { node, reason });
+  }
+
+  private stop(reason: ConnectionError): void {
+    const { calls, subscriptions, questions, events } = this.state;
+    clearTimeout(this.timer);
+    this.stopReason = reason;
+    for (const part of [calls, subscriptions, questions]) part.stop(reason);
+    events.emit("stopped", reason);
+  }
+
+  /** `here` means that the node was not at fault. */
+  private recover({ kind, close }: ConnectionError): "here" | "elsewhere" | "stop" {
+    const { state } = this;
+    switch (close?.tag ?? kind) {
+      case "protocol":
+        state.resumable = false;
+        return "elsewhere";
+      case "network":
+      case "silent":
+      case "Superseded":
+      case "OverLimit":
+      case "Unavailable":
+        return "elsewhere";
+      case "dropped":
+      case "Lagging":
+      case "Silent":
+        return "here";
+      case "OtherWorld":
+      case "StreamGone":
+        if (close?.tag === "OtherWorld") state.cache.offset = 0;
+        state.resumable = false;
+        for (const call of state.calls.loseStream()) state.events.emit("finished", call);
+        return "here";
+      default:
+        return close?.tag === "BadQuery" && this.dropBadQuery(close.value) ? "here" : "stop";
+    }
+  }
+
+  private dropBadQuery(error: wire.WireQueryError): boolean {
+    const { state } = this;
+    if (state.subscriptions.blameHello()) return true;
+    if (!state.subscriptions.dropStanding(error.query)) return false;
+    state.resumable = false;
+    state.events.emit("queryDropped", new QueryError(error));
+    return true;
+  }
+}
+
+function closed(): ConnectionError {
+  return new ConnectionError("closed", "the client was closed");
+}

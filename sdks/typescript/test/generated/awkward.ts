@@ -1,0 +1,109 @@
+// Written by `worldkeep generate`. Do not edit.
+
+import * as worldkeep from "worldkeep";
+
+export interface Trade {
+  readonly at: Point;
+  readonly match: bigint;
+  readonly shape: Shape;
+}
+
+export interface OptionRow {
+  readonly id: Uint8Array;
+  readonly maybe: readonly [number | null] | null;
+  readonly grid: readonly (readonly (bigint | null)[])[];
+  readonly nine: Nine;
+  readonly loose: Loose;
+  readonly marker: VecData;
+  readonly ["__proto__"]: worldkeep.Duration;
+}
+
+export interface Row3dPing {
+  readonly who: worldkeep.Identity;
+}
+
+export interface TradeCall {
+  readonly in: number;
+}
+
+export interface Point {
+  readonly x: number;
+  readonly y: number;
+}
+
+const typePoint: worldkeep.Type = { struct: [["x", "i32"], ["y", "i32"]] };
+
+export interface PointData {
+  readonly x: number;
+  readonly y: number;
+}
+
+const typePointData: worldkeep.Type = { struct: [["x", "f32"], ["y", "f32"]] };
+
+export type Shape =
+  | { readonly tag: "None" }
+  | { readonly tag: "Dot"; readonly value: PointData }
+  | { readonly tag: "Pair"; readonly value: { readonly "0": number; readonly "1": string } }
+  | { readonly tag: "Single"; readonly value: { readonly "0": bigint } }
+  | { readonly tag: "Boxed"; readonly value: { readonly type: boolean } };
+
+const typeShape: worldkeep.Type = { enum: [["None", { struct: [] }], ["Dot", typePointData], ["Pair", { struct: [["0", "u8"], ["1", "string"]] }], ["Single", { struct: [["0", "u64"]] }], ["Boxed", { struct: [["type", "bool"]] }]] };
+
+export interface Nine {
+  readonly "0": number;
+  readonly "1": number;
+  readonly "2": number;
+  readonly "3": number;
+  readonly "4": number;
+  readonly "5": number;
+  readonly "6": number;
+  readonly "7": number;
+  readonly "8": number;
+}
+
+const typeNine: worldkeep.Type = { struct: [["0", "u8"], ["1", "u8"], ["2", "u8"], ["3", "u8"], ["4", "u8"], ["5", "u8"], ["6", "u8"], ["7", "u8"], ["8", "u8"]] };
+
+export interface Loose {
+  readonly since: worldkeep.Timestamp;
+}
+
+const typeLoose: worldkeep.Type = { struct: [["since", "timestamp"]] };
+
+export type VecData = undefined;
+
+const typeVecData: worldkeep.Type = { struct: [] };
+
+const typeTrade: worldkeep.Type = { struct: [["at", typePoint], ["match", "u64"], ["shape", typeShape]] };
+
+export const tables = {
+  trade: new worldkeep.TableDef<Trade, readonly [Point, bigint]>(
+    "trade",
+    [["at", typePoint], ["match", "u64"], ["shape", typeShape]],
+    ["at", "match"],
+  ),
+  option: new worldkeep.TableDef<OptionRow, Uint8Array>(
+    "option",
+    [["id", "bytes"], ["maybe", { option: { option: "u8" } }], ["grid", { list: { list: { option: "i64" } } }], ["nine", typeNine], ["loose", typeLoose], ["marker", typeVecData], ["__proto__", "duration"]],
+    ["id"],
+  ),
+  "3d_ping": new worldkeep.TableDef<Row3dPing, never>(
+    "3d_ping",
+    [["who", "identity"]],
+    [],
+  ),
+};
+
+export const calls = {
+  trade: new worldkeep.CallDef<TradeCall, Trade, string>(
+    "trade",
+    [["in", "i8"]],
+    typeTrade,
+    "string",
+  ),
+  reset: new worldkeep.CallDef<Record<string, never>, undefined, string>(
+    "reset",
+    [],
+    { struct: [] },
+    "string",
+  ),
+};
