@@ -125,10 +125,23 @@ impl Api {
 
     /// Makes a call under a new request ID. The answer's `outcome` says how it ended.
     pub fn call(&self, name: &str, arguments: Value) -> Result<Value, ApiError> {
-        self.post(
+        self.call_as(None, name, arguments)
+    }
+
+    /// Like [`Api::call`], under a request ID of the caller's choice. Repeating it is safe.
+    pub fn call_as(
+        &self,
+        request_id: Option<&str>,
+        name: &str,
+        arguments: Value,
+    ) -> Result<Value, ApiError> {
+        match self.post(
             &format!("/v1/call/{name}"),
-            &json!({ "arguments": arguments }),
-        )
+            &json!({ "arguments": arguments, "request_id": request_id }),
+        ) {
+            Err(ApiError::Refused { body, .. }) if body["outcome"].is_string() => Ok(body),
+            answer => answer,
+        }
     }
 
     /// Runs a one-off query. The answer has `offset` and `rows`.

@@ -20,4 +20,4 @@ pub use api::{Api, ApiError, PublishOptions};
 pub use binary::workspace_binary;
 pub use local::{LocalCluster, LocalError, LocalOptions};
 pub use process::ReservedPort;
-pub use status::{CallCost, Role, Status, VoterStatus};
+pub use status::{CallCost, ModuleLine, Role, Status, VoterStatus};

@@ -43,8 +43,11 @@ pub struct Status {
 
     pub clients: u64,
     pub connections_refused: u64,
+    pub requests: u64,
     pub frames_sent: u64,
     pub frame_bytes_sent: u64,
+    /// How long the oldest waiting frame has been held.
+    pub frame_hold_seconds: f64,
     /// Waiting for all clients together.
     pub outbox_bytes: u64,
     /// The most that waited for one client within the last few seconds.
@@ -94,6 +97,17 @@ pub struct VoterStatus {
     pub address: String,
     /// On the primary: the log position that this voter has synced.
     pub synced: Option<u64>,
+}
+
+/// Something that game logic logged, from `/v1/admin/logs`.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct ModuleLine {
+    /// Counts from 1 in each run of a node.
+    pub number: u64,
+    /// Microseconds since 1970.
+    pub time: i64,
+    pub level: String,
+    pub text: String,
 }
 
 /// What one of the module's calls has cost the writer.

@@ -14,6 +14,7 @@ use crate::keys::{ADMIN_KEY_FILE, KeyError, PLAYER_KEY_FILE, WorldKeys, read_sec
 pub(crate) const AUDIENCE: &str = "worldkeep";
 pub(crate) const PLAYER_ISSUER: &str = "worldkeep:player";
 pub(crate) const GUEST_ISSUER: &str = "worldkeep:guest";
+pub(crate) const PROBE_ISSUER: &str = "worldkeep:probe";
 pub(crate) const ADMIN_ISSUER: &str = "worldkeep:admin";
 
 /// Mints tokens of one kind.
@@ -47,6 +48,11 @@ impl Signer {
     /// Guests have an issuer of their own, so that no guest can share a player's identity.
     pub fn for_guests(keys: &WorldKeys) -> Self {
         Self::new(GUEST_ISSUER, &keys.player_secret)
+    }
+
+    /// For a node's checks of its own readiness, whose identity no player can have.
+    pub fn for_probes(keys: &WorldKeys) -> Self {
+        Self::new(PROBE_ISSUER, &keys.admin_secret)
     }
 
     fn new(issuer: &'static str, secret: &str) -> Self {

@@ -7,7 +7,9 @@ use worldkeep_config::SignIn;
 use worldkeep_schema::Principal;
 
 use crate::oidc::Provider;
-use crate::token::{ADMIN_ISSUER, AUDIENCE, GUEST_ISSUER, PLAYER_ISSUER, identity_of};
+use crate::token::{
+    ADMIN_ISSUER, AUDIENCE, GUEST_ISSUER, PLAYER_ISSUER, PROBE_ISSUER, identity_of,
+};
 use crate::{WorldKeys, crypto};
 
 /// How far the issuer's clock may differ from ours.
@@ -88,7 +90,7 @@ impl Verifier {
         match iss.as_str() {
             GUEST_ISSUER if !self.guests => Err(TokenError::NoGuests),
             PLAYER_ISSUER | GUEST_ISSUER => check(token, &self.player_key, &self.own_rules),
-            ADMIN_ISSUER => check(token, &self.admin_key, &self.own_rules),
+            ADMIN_ISSUER | PROBE_ISSUER => check(token, &self.admin_key, &self.own_rules),
             issuer => self.check_foreign(issuer, token),
         }?;
         if sub.is_empty() {

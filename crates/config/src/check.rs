@@ -91,7 +91,8 @@ fn check_peers(key: &str, peers: &[Peer]) -> Result<(), ConfigError> {
     Ok(())
 }
 
-fn is_host_and_port(address: &str) -> bool {
+/// Whether `address` has the form of a peer's address.
+pub fn is_host_and_port(address: &str) -> bool {
     address
         .rsplit_once(':')
         .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())

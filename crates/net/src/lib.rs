@@ -1,0 +1,15 @@
+//! The plumbing under a node's threads: sockets, their framing, and mailboxes.
+//!
+//! Whatever is slow or rare about a connection (names, TLS handshakes, proofs of membership) happens
+//! in asynchronous tasks elsewhere. A thread that serves traffic gets only finished [`Wire`]s.
+
+mod links;
+mod mailbox;
+mod stream;
+pub mod websocket;
+mod wire;
+
+pub use links::{Established, LinkSettings, Links};
+pub use mailbox::{Mailbox, WAKE_TOKEN};
+pub use stream::{Stream, accept, listen};
+pub use wire::{Received, Scratch, Wire};

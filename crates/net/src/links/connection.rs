@@ -1,0 +1,148 @@
+//! One lane of a link: messages behind a 32-bit length, and an empty one as a sign of life.
+
+use std::io::{self, Error};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tokio::sync::oneshot;
+use worldkeep_cluster::{Lane, MESSAGE_BYTES_MAX, Peer};
+
+use super::Established;
+use crate::{Scratch, Wire};
+
+const LENGTH_BYTES: usize = 4;
+const QUIET_MAX: Duration = Duration::from_millis(400);
+/// TCP backs off for many seconds after a cut. A new connection comes back at once.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// Past this, further messages are dropped. Replication's own windows are well below it.
+const QUEUED_BYTES_MAX: usize = 48 << 20;
+const STAGING_BYTES_KEPT: usize = 512 << 10;
+
+pub(super) struct Connection {
+    pub peer: Peer,
+    pub lane: Lane,
+    pub wire: Wire,
+    pub wants_read: bool,
+    redial: Option<oneshot::Sender<()>>,
+    /// This turn's messages, which leave in one write.
+    staged: Vec<u8>,
+    /// The start of a message, with its length.
+    partial: Vec<u8>,
+    heard_at: Instant,
+    written_at: Instant,
+}
+
+impl Connection {
+    pub fn new(
+        now: Instant,
+        Established {
+            peer,
+            lane,
+            wire,
+            redial,
+        }: Established,
+    ) -> Self {
+        let (staged, partial) = Default::default();
+        Self {
+            peer,
+            lane,
+            wire,
+            wants_read: true,
+            redial,
+            staged,
+            partial,
+            heard_at: now,
+            written_at: now,
+        }
+    }
+
+    pub fn is_dialled(&self) -> bool {
+        self.redial.is_some()
+    }
+
+    pub fn stage(&mut self, message: &[u8]) {
+        assert!(
+            message.len() <= MESSAGE_BYTES_MAX,
+            "a message of {} bytes",
+            message.len()
+        );
+        if self.staged.len() + self.wire.unsent_bytes() < QUEUED_BYTES_MAX {
+            self.staged
+                .extend_from_slice(&(message.len() as u32).to_le_bytes());
+            self.staged.extend_from_slice(message);
+        }
+    }
+
+    pub fn write(&mut self, now: Instant, scratch: &mut Scratch) -> io::Result<()> {
+        if self.staged.is_empty() && now - self.written_at >= QUIET_MAX {
+            self.stage(&[]);
+        }
+        if !self.staged.is_empty() {
+            self.wire.send(&self.staged, scratch)?;
+            self.staged.clear();
+            self.staged.shrink_to(STAGING_BYTES_KEPT);
+            self.written_at = now;
+        }
+        Ok(())
+    }
+
+    /// Reads once if there may be something. Silence is judged only after a read, so that this
+    /// process's own pause is not blamed on the peer.
+    pub fn read(
+        &mut self,
+        now: Instant,
+        scratch: &mut Scratch,
+        deliver: impl FnMut(Bytes),
+    ) -> io::Result<()> {
+        let overdue = now - self.heard_at > SILENCE_MAX;
+        if !self.wants_read && !overdue {
+            return Ok(());
+        }
+        let received = self.wire.read(scratch)?;
+        self.wants_read = received.more;
+        if received.bytes.is_empty() {
+            return if overdue {
+                Err(Error::other("it has gone silent"))
+            } else {
+                Ok(())
+            };
+        }
+        self.heard_at = now;
+        split_messages(&mut self.partial, received.bytes, deliver)
+    }
+}
+
+/// Copies each byte once, into a message that pins no larger buffer.
+fn split_messages(
+    partial: &mut Vec<u8>,
+    mut input: &[u8],
+    mut deliver: impl FnMut(Bytes),
+) -> io::Result<()> {
+    while !input.is_empty() {
+        let wanted = framed_length(partial)?;
+        let (piece, rest) = input.split_at(input.len().min(wanted - partial.len()));
+        partial.reserve_exact(wanted - partial.len());
+        partial.extend_from_slice(piece);
+        input = rest;
+        if partial.len() == framed_length(partial)? {
+            let message = Bytes::from(std::mem::take(partial)).slice(LENGTH_BYTES..);
+            if !message.is_empty() {
+                deliver(message);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The size of the message that starts with `partial`, as far as that is known.
+fn framed_length(partial: &[u8]) -> io::Result<usize> {
+    match partial
+        .first_chunk()
+        .map_or(0, |length| u32::from_le_bytes(*length) as usize)
+    {
+        length if length > MESSAGE_BYTES_MAX => {
+            Err(Error::other(format!("it sent a message of {length} bytes")))
+        }
+        length => Ok(LENGTH_BYTES + length),
+    }
+}

@@ -1,0 +1,162 @@
+//! Dials and accepts links on a thread of its own, so that a slow name server or a stranger cannot
+//! hold up replication.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::task::JoinSet;
+use worldkeep_cluster::{Lane, Peer};
+
+use super::handshake::Credentials;
+use crate::Wire;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+const HANDSHAKES_MAX: usize = 256;
+const REDIAL_MIN: Duration = Duration::from_millis(10);
+const REDIAL_MAX: Duration = Duration::from_millis(200);
+/// A peer that keeps failing is mentioned this often.
+const COMPLAINT_PERIOD: Duration = Duration::from_secs(30);
+
+/// An authenticated connection, on its way to [`Links::adopt`](super::Links::adopt).
+pub struct Established {
+    pub(super) peer: Peer,
+    pub(super) lane: Lane,
+    pub(super) wire: Wire,
+    /// Set if this node dialled. Dropping it makes the node dial again.
+    pub(super) redial: Option<oneshot::Sender<()>>,
+}
+
+type Deliver = Box<dyn Fn(Established) + Send + Sync>;
+
+pub(super) struct Connector {
+    runtime: Handle,
+    shared: Arc<Shared>,
+    _stop: oneshot::Sender<()>,
+}
+
+struct Shared {
+    credentials: Credentials,
+    deliver: Deliver,
+}
+
+impl Connector {
+    pub fn start(
+        credentials: Credentials,
+        listener: Option<std::net::TcpListener>,
+        deliver: Deliver,
+    ) -> io::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .thread_name("resolver")
+            .enable_all()
+            .build()?;
+        let (stop, stopped) = oneshot::channel();
+        let shared = Arc::new(Shared {
+            credentials,
+            deliver,
+        });
+        if let Some(listener) = listener {
+            let _inside = runtime.enter();
+            runtime.spawn(keep_accepting(
+                Arc::clone(&shared),
+                TcpListener::from_std(listener)?,
+            ));
+        }
+        let connector = Self {
+            runtime: runtime.handle().clone(),
+            shared,
+            _stop: stop,
+        };
+        std::thread::Builder::new()
+            .name("connector".to_owned())
+            .spawn(move || runtime.block_on(stopped))?;
+        Ok(connector)
+    }
+
+    /// Keeps both lanes to `peer` connected, until the result is dropped.
+    pub fn dial(&self, peer: Peer, address: &str) -> JoinSet<()> {
+        let mut tasks = JoinSet::new();
+        for lane in [Lane::Control, Lane::Bulk] {
+            tasks.spawn_on(
+                keep_dialling(Arc::clone(&self.shared), peer, lane, address.to_owned()),
+                &self.runtime,
+            );
+        }
+        tasks
+    }
+}
+
+async fn keep_dialling(shared: Arc<Shared>, peer: Peer, lane: Lane, address: String) {
+    let mut pause = REDIAL_MIN;
+    let mut complaints = Complaints::default();
+    loop {
+        match in_time(shared.credentials.dial(peer, lane, &address)).await {
+            Ok(wire) => {
+                let (redial, broken) = oneshot::channel();
+                (shared.deliver)(Established {
+                    peer,
+                    lane,
+                    wire,
+                    redial: Some(redial),
+                });
+                _ = broken.await;
+                pause = REDIAL_MIN;
+            }
+            Err(error) if lane == Lane::Control && complaints.is_due(&error) => {
+                tracing::warn!(%peer, address, %error, "cannot reach a peer");
+            }
+            Err(_) => pause = (2 * pause).min(REDIAL_MAX),
+        }
+        tokio::time::sleep(pause).await;
+    }
+}
+
+async fn keep_accepting(shared: Arc<Shared>, listener: TcpListener) {
+    let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
+    let complaints = Arc::new(std::sync::Mutex::new(Complaints::default()));
+    loop {
+        let permit = Arc::clone(&handshakes).acquire_owned().await;
+        let (socket, from) = crate::accept(&listener).await;
+        let (shared, complaints) = (Arc::clone(&shared), Arc::clone(&complaints));
+        tokio::spawn(async move {
+            match in_time(shared.credentials.accept(socket, from)).await {
+                Ok((peer, lane, wire)) => (shared.deliver)(Established {
+                    peer,
+                    lane,
+                    wire,
+                    redial: None,
+                }),
+                Err(error)
+                    if complaints
+                        .lock()
+                        .is_ok_and(|mut complaints| complaints.is_due(&error)) =>
+                {
+                    tracing::warn!(%from, %error, "refused a link");
+                }
+                Err(_) => {}
+            }
+            drop(permit);
+        });
+    }
+}
+
+async fn in_time<T>(handshake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?
+}
+
+/// When each kind of error was last logged.
+#[derive(Default)]
+struct Complaints(Vec<(io::ErrorKind, Instant)>);
+
+impl Complaints {
+    fn is_due(&mut self, error: &io::Error) -> bool {
+        self.0
+            .retain(|(_, logged)| logged.elapsed() < COMPLAINT_PERIOD);
+        let due = self.0.iter().all(|(kind, _)| *kind != error.kind());
+        self.0.extend(due.then(|| (error.kind(), Instant::now())));
+        due
+    }
+}

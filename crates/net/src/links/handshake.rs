@@ -1,0 +1,162 @@
+//! Sets up one connection of a link.
+//!
+//! Beyond loopback it starts with TLS, in which both ends show a certificate of the world's
+//! authority. With or without TLS, each end then names itself and proves that it holds the world's
+//! keys, over both ends' fresh challenges.
+
+use std::io::{self, Error};
+use std::net::SocketAddr;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use worldkeep_auth::tls::PeerTls;
+use worldkeep_auth::{WorldKeys, random_bytes};
+use worldkeep_cluster::{EdgeId, Lane, Peer, VoterId};
+use worldkeep_config::Encryption;
+
+use crate::{Stream, Wire};
+
+/// Ends in the version of everything that nodes say to each other.
+const MAGIC: &[u8; 8] = b"WKLINK01";
+const HELLO_BYTES: usize = MAGIC.len() + 2 + 8 + 16;
+const PROOF_BYTES: usize = 32;
+const TLS_HANDSHAKE_RECORD: u8 = 22;
+
+type Hello = [u8; HELLO_BYTES];
+
+/// What this node shows to others.
+pub(super) struct Credentials {
+    pub me: Peer,
+    pub keys: WorldKeys,
+    pub tls: PeerTls,
+    pub encryption: Encryption,
+}
+
+impl Credentials {
+    pub async fn dial(&self, expected: Peer, lane: Lane, address: &str) -> io::Result<Wire> {
+        let socket = TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        let mut stream = if self.must_encrypt(socket.peer_addr()?) {
+            let connector = TlsConnector::from(self.tls.dial.clone());
+            Stream::Tls(Box::new(
+                connector
+                    .connect(self.tls.name.clone(), socket)
+                    .await?
+                    .into(),
+            ))
+        } else {
+            Stream::Plain(socket)
+        };
+        let ours = hello(self.me, lane);
+        send(&mut stream, &ours).await?;
+        let (theirs, peer, _) = read_hello(&mut stream).await?;
+        self.check_proof(&mut stream, &claim(b"accept", &ours, &theirs))
+            .await?;
+        if peer != expected {
+            return Err(Error::other(format!("{peer} answers there")));
+        }
+        send(
+            &mut stream,
+            &self.keys.prove_membership(&claim(b"dial", &ours, &theirs)),
+        )
+        .await?;
+        stream.into_wire()
+    }
+
+    pub async fn accept(
+        &self,
+        socket: TcpStream,
+        from: SocketAddr,
+    ) -> io::Result<(Peer, Lane, Wire)> {
+        let mut first = [0];
+        socket.peek(&mut first).await?;
+        let mut stream = if first == [TLS_HANDSHAKE_RECORD] {
+            Stream::Tls(Box::new(
+                TlsAcceptor::from(self.tls.accept.clone())
+                    .accept(socket)
+                    .await?
+                    .into(),
+            ))
+        } else if self.must_encrypt(from) {
+            return Err(Error::other("it does not use TLS; check its `peers.tls`"));
+        } else {
+            Stream::Plain(socket)
+        };
+        let (theirs, peer, lane) = read_hello(&mut stream).await?;
+        let ours = hello(self.me, lane);
+        let proof = self
+            .keys
+            .prove_membership(&claim(b"accept", &theirs, &ours));
+        send(&mut stream, &[&ours[..], &proof].concat()).await?;
+        self.check_proof(&mut stream, &claim(b"dial", &theirs, &ours))
+            .await?;
+        Ok((peer, lane, stream.into_wire()?))
+    }
+
+    fn must_encrypt(&self, other_end: SocketAddr) -> bool {
+        self.encryption
+            .applies(other_end.ip().to_canonical().is_loopback())
+    }
+
+    async fn check_proof(&self, stream: &mut Stream, claim: &[u8]) -> io::Result<()> {
+        let mut proof = [0; PROOF_BYTES];
+        stream.read_exact(&mut proof).await?;
+        self.keys
+            .is_member(claim, &proof)
+            .then_some(())
+            .ok_or_else(|| Error::other("it holds another world's keys"))
+    }
+}
+
+/// `side` keeps one end's proof from being passed off as the other's.
+fn claim(side: &[u8], dialler: &Hello, acceptor: &Hello) -> Vec<u8> {
+    [side, dialler, acceptor].concat()
+}
+
+fn hello(me: Peer, lane: Lane) -> Hello {
+    let (is_edge, number) = match me {
+        Peer::Voter(VoterId(number)) => (false, number.into()),
+        Peer::Edge(EdgeId(number)) => (true, number),
+    };
+    let flags = [u8::from(lane == Lane::Bulk), u8::from(is_edge)];
+    let parts = [
+        &MAGIC[..],
+        &flags,
+        &number.to_le_bytes(),
+        &random_bytes::<16>(),
+    ];
+    parts.concat().try_into().expect("the parts add up")
+}
+
+async fn read_hello(stream: &mut Stream) -> io::Result<(Hello, Peer, Lane)> {
+    let mut hello = [0; HELLO_BYTES];
+    stream.read_exact(&mut hello).await?;
+    let foreign = || {
+        Error::other(
+            "it is not a Worldkeep node of this version, or this is not its `peers.listen`",
+        )
+    };
+    let Some([is_bulk, is_edge, rest @ ..]) = hello.strip_prefix(MAGIC) else {
+        return Err(foreign());
+    };
+    let number = u64::from_le_bytes(*rest.first_chunk().expect("the parts add up"));
+    let peer = match is_edge {
+        0 => Peer::Voter(VoterId(number.try_into().map_err(|_| foreign())?)),
+        _ => Peer::Edge(EdgeId(number)),
+    };
+    Ok((
+        hello,
+        peer,
+        if *is_bulk == 0 {
+            Lane::Control
+        } else {
+            Lane::Bulk
+        },
+    ))
+}
+
+async fn send(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
+}

@@ -1,0 +1,259 @@
+//! A node's links to other nodes, served by the thread that runs replication.
+//!
+//! A link is two connections, so that heartbeats and votes never queue behind the log. A message for
+//! a peer with no link, or with a full queue, is dropped: replication sends again what matters.
+
+mod connection;
+mod connector;
+mod handshake;
+
+use std::collections::HashMap;
+use std::io;
+use std::time::{Duration, Instant};
+
+use mio::{Events, Registry, Token};
+use slab::Slab;
+use tokio::task::JoinSet;
+use worldkeep_auth::WorldKeys;
+use worldkeep_auth::tls::PeerTls;
+use worldkeep_cluster::{Event, Lane, Peer};
+use worldkeep_config::Encryption;
+
+use crate::Scratch;
+use connection::Connection;
+use connector::Connector;
+pub use connector::Established;
+use handshake::Credentials;
+
+/// One connection's share of a turn.
+const READ_BYTES: usize = 256 << 10;
+const CHECK_PERIOD: Duration = Duration::from_millis(200);
+
+/// Who this node is, and how it meets others.
+pub struct LinkSettings {
+    pub me: Peer,
+    pub keys: WorldKeys,
+    pub encryption: Encryption,
+    /// From [`listen`](crate::listen), if others may dial this node.
+    pub listener: Option<std::net::TcpListener>,
+}
+
+/// Each turn: [`adopt`](Links::adopt), [`read`](Links::read), [`send`](Links::send), [`flush`](Links::flush).
+pub struct Links {
+    dials: HashMap<Peer, (String, JoinSet<()>)>,
+    connector: Connector,
+    registry: Registry,
+    connections: Slab<Connection>,
+    /// Two nodes may dial each other. Both connections are then read, and the dialled one is written.
+    routes: HashMap<(Peer, Lane), Route>,
+    events: Vec<Event>,
+    scratch: Scratch,
+}
+
+#[derive(Default)]
+struct Route {
+    dialled: Option<usize>,
+    accepted: Option<usize>,
+}
+
+impl Route {
+    fn place_of(&mut self, connection: &Connection) -> &mut Option<usize> {
+        if connection.is_dialled() {
+            &mut self.dialled
+        } else {
+            &mut self.accepted
+        }
+    }
+
+    fn preferred(&self) -> Option<usize> {
+        self.dialled.or(self.accepted)
+    }
+}
+
+impl Links {
+    /// `deliver` is called on another thread, and must pass its argument on to [`Links::adopt`].
+    pub fn start(
+        LinkSettings {
+            me,
+            keys,
+            encryption,
+            listener,
+        }: LinkSettings,
+        registry: &Registry,
+        deliver: impl Fn(Established) + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        let tls = PeerTls::new(&keys).map_err(io::Error::other)?;
+        Ok(Self {
+            dials: HashMap::new(),
+            connector: Connector::start(
+                Credentials {
+                    me,
+                    keys,
+                    tls,
+                    encryption,
+                },
+                listener,
+                Box::new(deliver),
+            )?,
+            registry: registry.try_clone()?,
+            connections: Slab::new(),
+            routes: HashMap::new(),
+            events: Vec::new(),
+            scratch: Scratch::new(READ_BYTES),
+        })
+    }
+
+    /// Keeps a link to `peer` at `address`, instead of any earlier address.
+    pub fn dial(&mut self, peer: Peer, address: String) {
+        if self
+            .dials
+            .get(&peer)
+            .is_none_or(|(current, _)| *current != address)
+        {
+            self.hang_up(peer);
+            let tasks = self.connector.dial(peer, &address);
+            self.dials.insert(peer, (address, tasks));
+        }
+    }
+
+    /// Undoes [`Links::dial`]. A link that the peer dialled stays.
+    pub fn hang_up(&mut self, peer: Peer) {
+        self.dials.remove(&peer);
+        for lane in [Lane::Control, Lane::Bulk] {
+            if let Some(key) = self
+                .routes
+                .get(&(peer, lane))
+                .and_then(|route| route.dialled)
+            {
+                // Its last words, if the kernel takes them.
+                _ = self.connections[key].write(Instant::now(), &mut self.scratch);
+                self.remove(key);
+            }
+        }
+    }
+
+    /// Starts to use a new connection, in place of an older one of the same kind.
+    pub fn adopt(&mut self, now: Instant, established: Established) {
+        if established
+            .redial
+            .as_ref()
+            .is_some_and(|redial| redial.is_closed())
+        {
+            return;
+        }
+        let mut connection = Connection::new(now, established);
+        let (peer, lane) = (connection.peer, connection.lane);
+        if let Some(older) = self
+            .routes
+            .get_mut(&(peer, lane))
+            .and_then(|route| *route.place_of(&connection))
+        {
+            self.remove(older);
+        }
+        let key = self.connections.vacant_key();
+        if let Err(error) = connection.wire.register(&self.registry, Token(key)) {
+            return tracing::warn!(%peer, %error, "cannot use a link");
+        }
+        let was_up = self.is_up(peer);
+        *self
+            .routes
+            .entry((peer, lane))
+            .or_default()
+            .place_of(&connection) = Some(key);
+        self.connections.insert(connection);
+        if !was_up && self.is_up(peer) {
+            tracing::info!(%peer, "link up");
+            self.events.push(Event::LinkUp(peer));
+        }
+    }
+
+    /// Yields what peers have sent, and which links came up or went down.
+    pub fn read(&mut self, now: Instant, ready: &Events) -> impl Iterator<Item = Event> {
+        let mut broken = Vec::new();
+        for event in ready {
+            if let Some(connection) = self.connections.get_mut(event.token().0) {
+                connection.wants_read |= connection.wire.is_readable(event);
+                broken.extend(
+                    connection
+                        .wire
+                        .flush()
+                        .err()
+                        .map(|error| (event.token().0, error)),
+                );
+            }
+        }
+        for (key, connection) in &mut self.connections {
+            let from = connection.peer;
+            let deliver = |message| self.events.push(Event::Message { from, message });
+            broken.extend(
+                connection
+                    .read(now, &mut self.scratch, deliver)
+                    .err()
+                    .map(|error| (key, error)),
+            );
+        }
+        self.remove_broken(broken);
+        self.events.drain(..)
+    }
+
+    /// Queues a message for the next [`Links::flush`].
+    pub fn send(&mut self, to: Peer, lane: Lane, message: &[u8]) {
+        if let Some(key) = self.routes.get(&(to, lane)).and_then(Route::preferred) {
+            self.connections[key].stage(message);
+        }
+    }
+
+    /// Writes each connection's messages at once. Returns how long the next turn may wait.
+    pub fn flush(&mut self, now: Instant) -> Duration {
+        let mut broken = Vec::new();
+        let mut unread = false;
+        for (key, connection) in &mut self.connections {
+            broken.extend(
+                connection
+                    .write(now, &mut self.scratch)
+                    .err()
+                    .map(|error| (key, error)),
+            );
+            unread |= connection.wants_read;
+        }
+        self.remove_broken(broken);
+        if unread || !self.events.is_empty() {
+            Duration::ZERO
+        } else {
+            CHECK_PERIOD
+        }
+    }
+
+    fn is_up(&self, peer: Peer) -> bool {
+        [Lane::Control, Lane::Bulk]
+            .iter()
+            .all(|&lane| self.routes.contains_key(&(peer, lane)))
+    }
+
+    fn remove_broken(&mut self, broken: Vec<(usize, io::Error)>) {
+        for (key, error) in broken {
+            if let Some(peer) = self.remove(key) {
+                tracing::info!(%peer, %error, "link down");
+            }
+        }
+    }
+
+    /// Returns the peer if that took its link down.
+    fn remove(&mut self, key: usize) -> Option<Peer> {
+        let connection = self.connections.try_remove(key)?;
+        let (peer, lane) = (connection.peer, connection.lane);
+        let was_up = self.is_up(peer);
+        let route = self
+            .routes
+            .get_mut(&(peer, lane))
+            .expect("every connection has a route");
+        *route.place_of(&connection) = None;
+        if route.preferred().is_none() {
+            self.routes.remove(&(peer, lane));
+        }
+        (was_up && !self.is_up(peer)).then(|| {
+            self.events.push(Event::LinkDown(peer));
+            peer
+        })
+    }
+}

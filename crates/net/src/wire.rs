@@ -1,0 +1,179 @@
+//! An established, non-blocking connection, with or without TLS.
+//!
+//! Each `read` and each `send` is one system call. An idle wire holds no buffer of its own: a
+//! thread's wires share one [`Scratch`].
+
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::net::Shutdown;
+
+use bytes::{Buf, BytesMut};
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+
+/// Buffers that are only needed during one call.
+pub struct Scratch {
+    raw: Box<[u8]>,
+    converted: Vec<u8>,
+}
+
+impl Scratch {
+    /// One [`Wire::read`] takes at most `read_bytes` from its socket.
+    pub fn new(read_bytes: usize) -> Self {
+        Self {
+            raw: vec![0; read_bytes].into(),
+            converted: Vec::new(),
+        }
+    }
+
+    fn reset(&mut self) {
+        self.converted.clear();
+        self.converted.shrink_to(4 * self.raw.len());
+    }
+}
+
+/// The result of one read.
+pub struct Received<'a> {
+    pub bytes: &'a mut [u8],
+    /// Whether to read again without waiting for an event.
+    pub more: bool,
+}
+
+/// One connection.
+pub struct Wire {
+    socket: TcpStream,
+    tls: Option<Box<rustls::Connection>>,
+    /// What the kernel had no room for, already encrypted.
+    unsent: BytesMut,
+    /// The end of the stream raises no further event, so a short read no longer means "drained".
+    hung_up: bool,
+}
+
+impl Wire {
+    /// `socket` must be non-blocking, and `tls` past its handshake.
+    pub fn new(socket: std::net::TcpStream, tls: Option<rustls::Connection>) -> Self {
+        let mut tls = tls.map(Box::new);
+        if let Some(tls) = &mut tls {
+            tls.set_buffer_limit(None);
+        }
+        Self {
+            socket: TcpStream::from_std(socket),
+            tls,
+            unsent: BytesMut::new(),
+            hung_up: false,
+        }
+    }
+
+    /// Read once after this, since TLS may hold data that will raise no event.
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(
+            &mut self.socket,
+            token,
+            Interest::READABLE | Interest::WRITABLE,
+        )
+    }
+
+    /// Bounds what the kernel holds for a peer that does not read.
+    pub fn limit_send_buffer(&self, bytes: usize) -> io::Result<()> {
+        socket2::SockRef::from(&self.socket).set_send_buffer_size(bytes)
+    }
+
+    /// Takes note of an event, and says whether it calls for a read.
+    pub fn is_readable(&mut self, event: &mio::event::Event) -> bool {
+        self.hung_up |= event.is_read_closed() || event.is_error();
+        self.hung_up || event.is_readable()
+    }
+
+    /// The end of the stream is an error.
+    pub fn read<'a>(&mut self, scratch: &'a mut Scratch) -> io::Result<Received<'a>> {
+        scratch.reset();
+        let length = match self.socket.read(&mut scratch.raw) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            result => unless_blocked(result)?,
+        };
+        let more = length == scratch.raw.len() || (self.hung_up && length > 0);
+        let Some(tls) = &mut self.tls else {
+            return Ok(Received {
+                bytes: &mut scratch.raw[..length],
+                more,
+            });
+        };
+        decrypt(tls, &scratch.raw[..length], &mut scratch.converted)?;
+        Ok(Received {
+            bytes: &mut scratch.converted,
+            more,
+        })
+    }
+
+    /// Takes all of `bytes`. What the kernel has no room for waits for [`Wire::flush`].
+    pub fn send(&mut self, plain: &[u8], scratch: &mut Scratch) -> io::Result<()> {
+        let mut bytes = plain;
+        if let Some(tls) = &mut self.tls {
+            scratch.reset();
+            tls.writer().write_all(bytes)?;
+            while tls.wants_write() {
+                tls.write_tls(&mut scratch.converted)?;
+            }
+            bytes = &scratch.converted;
+        }
+        if self.unsent.is_empty() {
+            bytes = &bytes[unless_blocked(self.socket.write(bytes))?..];
+        }
+        self.unsent.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    /// Call it when the socket is writable.
+    pub fn flush(&mut self) -> io::Result<()> {
+        while !self.unsent.is_empty() {
+            match unless_blocked(self.socket.write(&self.unsent))? {
+                0 => return Ok(()),
+                written => self.unsent.advance(written),
+            }
+        }
+        self.unsent = BytesMut::new();
+        Ok(())
+    }
+
+    /// How much waits for [`Wire::flush`].
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent.len()
+    }
+
+    /// Sends the record that ends a TLS stream, if this is one.
+    pub fn end_tls(&mut self, scratch: &mut Scratch) -> io::Result<()> {
+        let Some(tls) = &mut self.tls else {
+            return Ok(());
+        };
+        tls.send_close_notify();
+        self.send(&[], scratch)
+    }
+
+    /// Tells the peer that nothing follows what the kernel already has.
+    pub fn finish_writing(&self) -> io::Result<()> {
+        self.socket.shutdown(Shutdown::Write)
+    }
+}
+
+/// A non-blocking socket is never interrupted, so `WouldBlock` is the only harmless error.
+fn unless_blocked(result: io::Result<usize>) -> io::Result<usize> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
+        other => other,
+    }
+}
+
+fn decrypt(tls: &mut rustls::Connection, mut cipher: &[u8], plain: &mut Vec<u8>) -> io::Result<()> {
+    loop {
+        let mut reader = tls.reader();
+        while let Ok(chunk @ [_, ..]) = reader.fill_buf() {
+            plain.extend_from_slice(chunk);
+            let length = chunk.len();
+            reader.consume(length);
+        }
+        // After the peer's close_notify, TLS takes no more input.
+        if cipher.is_empty() || tls.read_tls(&mut cipher)? == 0 {
+            return Ok(());
+        }
+        tls.process_new_packets().map_err(io::Error::other)?;
+    }
+}
