@@ -1,0 +1,5 @@
+mod hostile;
+mod migrations;
+mod rig;
+mod sandbox;
+mod sdk;

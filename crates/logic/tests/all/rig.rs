@@ -1,0 +1,177 @@
+//! A world and its logic, with none of the machinery around them.
+
+use std::sync::LazyLock;
+use worldkeep_logic::migration::{self, Plan};
+use worldkeep_logic::{
+    Compiler, Context, Entry, Failure, Logic, Module, NativeCompiler, WasmCompiler, native_module,
+};
+use worldkeep_schema::{Call, CallId, Codec, Outcome, Reader, RequestId, Row, StreamId};
+use worldkeep_state::{Applied, Attachment, Cause, Session, Status, Undo, World};
+
+const PUBLISHER: StreamId = StreamId(1);
+
+pub struct Rig {
+    pub world: World,
+    pub logic: Box<dyn Logic>,
+    pub context: Context,
+    /// Replays all that is committed, without any logic.
+    replica: World,
+    pub applied: Applied,
+}
+
+pub fn native(module: &'static Module) -> Box<dyn Logic> {
+    let compiler = NativeCompiler::new().with(module);
+    compiler.compile(&native_module(module)).unwrap()
+}
+
+pub static WASM: LazyLock<WasmCompiler> = LazyLock::new(|| WasmCompiler::new().unwrap());
+
+pub fn wasm_probe() -> Box<dyn Logic> {
+    static BYTES: LazyLock<Vec<u8>> = LazyLock::new(|| {
+        worldkeep_devtools::build_module(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/probe"))
+            .unwrap()
+    });
+    WASM.compile(&BYTES).unwrap()
+}
+
+pub fn on_both_hosts(test: impl Fn(&mut Rig)) {
+    test(&mut Rig::new(native(&probe::MODULE)));
+    test(&mut Rig::new(wasm_probe()));
+}
+
+impl Rig {
+    pub fn new(logic: Box<dyn Logic>) -> Rig {
+        let mut rig = Rig {
+            world: World::new(),
+            logic: native(&probe::MODULE),
+            context: Context::default(),
+            replica: World::new(),
+            applied: Applied::default(),
+        };
+        rig.record(&Cause::Session(Session {
+            stream: PUBLISHER,
+            owner: Default::default(),
+            admin: true,
+            presence: false,
+            epoch: 1,
+            attachment: Attachment {
+                node_boot: 1,
+                connection: 1,
+            },
+            status: Status::Attached,
+        }));
+        rig.publish(logic).unwrap();
+        rig
+    }
+
+    pub fn plan(&mut self, logic: &dyn Logic) -> Result<Plan, String> {
+        migration::plan(&mut self.world, logic.description())
+    }
+
+    /// A publish that fails must leave the world as it was.
+    pub fn publish(&mut self, mut logic: Box<dyn Logic>) -> Result<Plan, String> {
+        let plan = self.plan(&*logic)?;
+        self.record(&Cause::Piece(b"module"));
+        self.record(&Cause::Stage);
+        let (before, mut undo) = (self.world.checksum(), Undo::default());
+        let migration = plan.apply(&mut self.world, &mut undo, &mut *logic, &self.context);
+        let migration = migration.inspect_err(|_| assert_eq!(self.world.checksum(), before))?;
+        let mut batch = Vec::new();
+        self.world
+            .record(&Cause::Piece(&migration), &mut undo, &mut batch);
+        let offset = self.world.offset().next();
+        let cause = Cause::Publish {
+            request: RequestId {
+                stream: PUBLISHER,
+                sequence: self.world.stream(PUBLISHER).unwrap().next_sequence(),
+            },
+            acknowledged: 0,
+            outcome: &Outcome::Committed {
+                offset,
+                value: Vec::new(),
+            }
+            .to_bytes(),
+        };
+        self.world.begin(&mut undo).commit(&cause, &mut batch);
+        self.replay(&batch);
+        self.logic = logic;
+        Ok(plan)
+    }
+
+    fn record(&mut self, cause: &Cause<'_>) {
+        let mut batch = Vec::new();
+        self.world.record(cause, &mut Undo::default(), &mut batch);
+        self.replay(&batch);
+    }
+
+    fn replay(&mut self, batch: &[u8]) {
+        let mut records = Reader::new(batch);
+        while !records.is_empty() {
+            self.replica
+                .apply_next(&mut records, &mut self.applied)
+                .unwrap();
+        }
+        assert_eq!(self.replica.checksum(), self.world.checksum());
+    }
+
+    /// Commits if the entry succeeds, and checks that it left no trace otherwise.
+    pub fn invoke(&mut self, entry: Entry, arguments: &[u8]) -> (Result<(), Failure>, Vec<u8>) {
+        let (mut undo, mut reply, mut batch) = (Undo::default(), Vec::new(), Vec::new());
+        let mut transaction = self.world.begin(&mut undo);
+        let result = (self.logic).invoke(
+            entry,
+            &self.context,
+            arguments,
+            &mut transaction,
+            &mut reply,
+        );
+        match result {
+            Ok(()) => transaction.commit(&Cause::Timer(CallId(0)), &mut batch),
+            Err(_) => drop(transaction),
+        }
+        self.replay(&batch);
+        (result, reply)
+    }
+
+    /// The outer error is a failure, the inner one a rejection.
+    pub fn attempt<C: Call>(&mut self, call: C) -> Result<Result<C::Value, C::Error>, String> {
+        match self.invoke(Entry::Call(self.call_id(C::NAME)), &call.to_bytes()) {
+            (Ok(()), value) => Ok(Ok(Codec::from_bytes(&value).unwrap())),
+            (Err(Failure::Rejected), error) => Ok(Err(Codec::from_bytes(&error).unwrap())),
+            (Err(Failure::Failed(text)), _) => Err(text),
+        }
+    }
+
+    pub fn call<C: Call>(&mut self, call: C) -> Result<C::Value, C::Error> {
+        self.attempt(call).unwrap()
+    }
+
+    pub fn call_id(&self, name: &str) -> CallId {
+        self.world.schema().call_named(name).unwrap().id
+    }
+
+    pub fn insert<R: Row>(&mut self, rows: impl IntoIterator<Item = R>) {
+        let table = self.world.schema().table_named(R::TABLE).unwrap().id;
+        let (mut undo, mut batch) = (Undo::default(), Vec::new());
+        let mut transaction = self.world.begin(&mut undo);
+        for row in rows {
+            transaction.insert(table, &row.to_bytes()).unwrap();
+        }
+        transaction.commit(&Cause::Timer(CallId(0)), &mut batch);
+        self.replay(&batch);
+    }
+
+    /// In the order of their keys.
+    pub fn rows<R: Row>(&self) -> Vec<R> {
+        let table = self.world.schema().table_named(R::TABLE).unwrap().id;
+        let rows = self.world.table(table).unwrap().rows();
+        let mut rows = Vec::from_iter(rows.map(|row| R::from_bytes(row).unwrap()));
+        rows.sort_by_key(R::key);
+        rows
+    }
+}
+
+#[track_caller]
+pub fn assert_mentions(text: &str, expected: &str) {
+    assert!(text.contains(expected), "{expected:?} is not in {text:?}");
+}

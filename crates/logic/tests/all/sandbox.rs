@@ -1,0 +1,46 @@
+//! Whatever a WebAssembly module does fails that call alone.
+
+use crate::rig::{Rig, assert_mentions, wasm_probe};
+use probe::{CountCalls, Misbehave, Misdeed};
+use std::thread;
+use std::time::Duration;
+
+#[test]
+fn each_misdeed_fails_its_call_and_resets_the_instance() {
+    let mut rig = Rig::new(wasm_probe());
+    rig.context.admin = true;
+    for (misdeed, expected) in [
+        (Misdeed::Panic, "the secret is 9"),
+        (Misdeed::Loop, "deadline of 20ms"),
+        (Misdeed::LoopOverRequests, "deadline of 20ms"),
+        (Misdeed::AllocateAtOnce, "more than 64 MiB"),
+        (Misdeed::AllocateForever, "more than 64 MiB"),
+        (Misdeed::Recurse, "overflowed its stack"),
+        (Misdeed::Abort, "aborted"),
+        (Misdeed::Overflow, "subtract with overflow"),
+    ] {
+        assert_eq!(rig.call(CountCalls {}), Ok(1));
+        assert_eq!(rig.call(CountCalls {}), Ok(2));
+        assert_mentions(&rig.attempt(Misbehave { misdeed }).unwrap_err(), expected);
+    }
+}
+
+/// The ticker sleeps between calls. Pauses of all lengths meet it going to sleep and asleep.
+#[test]
+fn an_endless_loop_is_stopped_after_any_pause() {
+    let mut rig = Rig::new(wasm_probe());
+    for pause in (0..8000).step_by(250) {
+        rig.call(CountCalls {}).unwrap();
+        thread::sleep(Duration::from_micros(pause));
+        let misdeed = Misdeed::Loop;
+        assert_mentions(&rig.attempt(Misbehave { misdeed }).unwrap_err(), "deadline");
+    }
+}
+
+#[test]
+fn time_does_not_add_up_over_calls() {
+    let mut rig = Rig::new(wasm_probe());
+    for calls in 1..300_000 {
+        assert_eq!(rig.call(CountCalls {}), Ok(calls));
+    }
+}
