@@ -1,5 +1,11 @@
-//! The work behind `worldkeep new`, `worldkeep build` and `worldkeep dev`.
+//! The work behind `worldkeep new` and `worldkeep dev`, and the building of modules.
 
 mod build;
+mod dev;
+mod new;
+mod sdk;
 
 pub use build::{BuildError, build_module};
+pub use dev::{DevWorld, dev};
+pub use new::{NewError, new_game};
+pub use sdk::Sdk;
