@@ -24,10 +24,13 @@ macro_rules! reject {
 #[macro_export]
 macro_rules! ensure {
     ($condition:expr, $format:literal $($arguments:tt)*) => {
-        let true = $condition else { $crate::reject!($format $($arguments)*) };
+        $crate::ensure!($condition, ::std::format!($format $($arguments)*))
     };
     ($condition:expr, $error:expr $(,)?) => {
-        let true = $condition else { return ::core::result::Result::Err($error.into()) };
+        match $condition {
+            true => {}
+            false => return ::core::result::Result::Err($error.into()),
+        }
     };
 }
 

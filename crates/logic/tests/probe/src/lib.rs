@@ -40,7 +40,7 @@ pub enum PayError {
 
 #[call]
 pub fn open(cx: &Context, name: String, guild: Option<u32>) -> Result<u32> {
-    ensure!(!name.is_empty(), "an account needs a name");
+    ensure!(!name.is_empty() && name != " ", "an account needs a name");
     let id = cx.next_id::<Account>() as u32;
     cx.try_insert(&Account {
         id,
