@@ -136,6 +136,11 @@ impl Config {
 }
 
 impl Tuning {
+    /// How long to bear with a peer or a lag where nothing urgent hangs on it.
+    pub(crate) fn patience(&self) -> Duration {
+        5 * self.election_timeout
+    }
+
     fn check(&self) -> Result<(), &'static str> {
         if self.heartbeat.is_zero() || self.election_timeout < 3 * self.heartbeat {
             Err("election_timeout must be at least three heartbeats, and those not zero")
@@ -148,6 +153,18 @@ impl Tuning {
         } else {
             Ok(())
         }
+    }
+}
+
+impl From<VoterId> for Peer {
+    fn from(id: VoterId) -> Self {
+        Peer::Voter(id)
+    }
+}
+
+impl From<EdgeId> for Peer {
+    fn from(id: EdgeId) -> Self {
+        Peer::Edge(id)
     }
 }
 

@@ -5,11 +5,29 @@
 //! [`advance`](Replica::advance) once, and perform every [`poll_effect`](Replica::poll_effect).
 
 mod admin;
+mod batch;
 mod config;
+mod context;
+mod download;
+mod edge;
 mod effect;
+mod feed;
+mod inputs;
+mod log;
+mod release;
+mod roster;
+mod voter;
+mod wire;
 
+use std::fmt::Display;
+
+use bytes::Bytes;
 use worldkeep_log::Recovered;
-use worldkeep_schema::Moment;
+use worldkeep_schema::{DecodeError, Moment};
+
+use context::Context;
+use edge::Edge;
+use voter::Voter;
 
 pub use admin::{Command, CommandError, Counters, Role, Status, VoterStatus};
 pub use config::{Config, ConfigError, EdgeId, Member, Peer, Tuning, VOTERS, VoterId};
@@ -20,45 +38,115 @@ pub const MESSAGE_BYTES_MAX: usize = 66 << 20;
 
 /// One node's share of replication.
 pub struct Replica {
-    id: Peer,
+    cx: Context,
+    node: Node,
+    /// When the log last complained of a refused message.
+    warned_at: Option<Moment>,
+}
+
+enum Node {
+    Voter(Box<Voter>),
+    Edge(Box<Edge>),
 }
 
 impl Replica {
     /// A voter, starting from what its disk held.
-    pub fn voter(id: VoterId, config: Config, _disk: Recovered) -> Result<Self, ConfigError> {
+    pub fn voter(id: VoterId, config: Config, disk: Recovered) -> Result<Self, ConfigError> {
         config.check()?;
+        let mut cx = Context::new(&config);
+        let node = Node::Voter(Box::new(Voter::new(&mut cx, id, &config, disk)?));
         Ok(Self {
-            id: Peer::Voter(id),
+            cx,
+            node,
+            warned_at: None,
         })
     }
 
     /// An edge. If it accepts links at `relay_address`, other edges may be fed through it.
-    pub fn edge(config: Config, _relay_address: Option<String>) -> Result<Self, ConfigError> {
+    pub fn edge(config: Config, relay_address: Option<String>) -> Result<Self, ConfigError> {
         config.check()?;
+        let mut cx = Context::new(&config);
+        let node = Node::Edge(Box::new(Edge::new(&mut cx, &config, relay_address)));
         Ok(Self {
-            id: Peer::Edge(EdgeId(config.boot)),
+            cx,
+            node,
+            warned_at: None,
         })
     }
 
     /// The name that this node gives on its links.
     pub fn id(&self) -> Peer {
-        self.id
+        match &self.node {
+            Node::Voter(voter) => voter.id().into(),
+            Node::Edge(edge) => edge.id().into(),
+        }
     }
 
-    pub fn handle(&mut self, _now: Moment, _event: Event) {
-        todo!()
+    pub fn handle(&mut self, now: Moment, event: Event) {
+        self.cx.set_time(now);
+        match (event, &mut self.node) {
+            _ if self.cx.is_stopped() => {}
+            (Event::Message { from, message }, _) => {
+                self.cx.counters.messages_received += 1;
+                self.cx.counters.bytes_received += message.len() as u64;
+                if let Err(error) = self.receive(from, &message) {
+                    self.refuse(from, &error);
+                }
+            }
+            (event, Node::Voter(voter)) => voter.handle(&mut self.cx, event),
+            (event, Node::Edge(edge)) => edge.handle(&mut self.cx, event),
+        }
+    }
+
+    fn receive(&mut self, from: Peer, message: &Bytes) -> Result<(), DecodeError> {
+        let received = wire::decode(message)?;
+        let is_foreign = self
+            .cx
+            .world
+            .zip(received.world)
+            .is_some_and(|(ours, theirs)| ours != theirs);
+        match &mut self.node {
+            Node::Voter(voter) if is_foreign => {
+                voter.heard_other_world(&mut self.cx, from, &received)
+            }
+            Node::Edge(edge) if is_foreign => edge.heard_other_world(&mut self.cx, from),
+            Node::Voter(voter) => return voter.receive(&mut self.cx, from, received),
+            Node::Edge(edge) => return edge.receive(&mut self.cx, from, received),
+        }
+        self.refuse(from, &"it belongs to another world");
+        Ok(())
+    }
+
+    fn refuse(&mut self, from: Peer, reason: &dyn Display) {
+        self.cx.counters.messages_refused += 1;
+        if !self
+            .cx
+            .is_recent(self.warned_at, self.cx.tuning.contact_timeout)
+        {
+            self.warned_at = Some(self.cx.now);
+            tracing::warn!(%from, %reason, "refused a message");
+        }
     }
 
     /// Acts on the events so far and on the time. Returns when to call it again at the latest.
-    pub fn advance(&mut self, _now: Moment) -> Moment {
-        todo!()
+    pub fn advance(&mut self, now: Moment) -> Moment {
+        self.cx.set_time(now);
+        match &mut self.node {
+            _ if self.cx.is_stopped() => {}
+            Node::Voter(voter) => voter.advance(&mut self.cx),
+            Node::Edge(edge) => edge.advance(&mut self.cx),
+        }
+        now + self.cx.take_sleep()
     }
 
     pub fn poll_effect(&mut self) -> Option<Effect> {
-        todo!()
+        self.cx.poll_effect()
     }
 
     pub fn status(&self) -> Status {
-        todo!()
+        match &self.node {
+            Node::Voter(voter) => voter.status(&self.cx),
+            Node::Edge(edge) => edge.status(&self.cx),
+        }
     }
 }

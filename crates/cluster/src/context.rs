@@ -1,0 +1,130 @@
+//! What every part of a replica needs: the time, the tuning, and somewhere to put effects.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use worldkeep_log::Job;
+use worldkeep_schema::{Moment, WorldId};
+
+use crate::wire::{self, Message, Payload};
+use crate::{Config, Counters, Effect, Fatal, Lane, Peer, Tuning};
+
+pub(crate) struct Context {
+    /// Time during which this replica was running. A pause of the process or the machine counts
+    /// only briefly, so that a node does not blame its peers for a silence that was its own.
+    pub now: Moment,
+    pub tuning: Tuning,
+    pub boot: u64,
+    pub world: Option<WorldId>,
+    pub counters: Counters,
+    pub rng: fastrand::Rng,
+    real_now: Option<Moment>,
+    wake: Option<Moment>,
+    tokens: u64,
+    effects: VecDeque<Effect>,
+    stopped: bool,
+}
+
+impl Context {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            now: Moment::default(),
+            tuning: config.tuning.clone(),
+            boot: config.boot,
+            world: None,
+            counters: Counters::default(),
+            rng: fastrand::Rng::with_seed(config.boot),
+            real_now: None,
+            wake: None,
+            tokens: 0,
+            effects: VecDeque::new(),
+            stopped: false,
+        }
+    }
+
+    pub fn set_time(&mut self, real_now: Moment) {
+        let before = self.real_now.unwrap_or(real_now);
+        self.now = self.now + real_now.since(before).min(2 * self.tuning.heartbeat);
+        self.real_now = Some(real_now.max(before));
+    }
+
+    /// Whether `deadline` has passed. If not, the replica wakes up for it.
+    pub fn is_due(&mut self, deadline: Moment) -> bool {
+        if deadline > self.now {
+            self.wake = Some(self.wake.map_or(deadline, |wake| wake.min(deadline)));
+        }
+        deadline <= self.now
+    }
+
+    /// Whether `next` has passed, in which case it moves to one `period` from now.
+    pub fn tick(&mut self, next: &mut Moment, period: Duration) -> bool {
+        let due = self.is_due(*next);
+        if due {
+            *next = self.now + period;
+            self.is_due(*next);
+        }
+        due
+    }
+
+    pub fn is_recent(&self, moment: Option<Moment>, limit: Duration) -> bool {
+        moment.is_some_and(|moment| self.now.since(moment) < limit)
+    }
+
+    /// How long until the nearest deadline. Never over a heartbeat, which serves coarse timeouts.
+    pub fn take_sleep(&mut self) -> Duration {
+        let heartbeat = self.tuning.heartbeat;
+        self.wake
+            .take()
+            .map_or(heartbeat, |wake| wake.since(self.now).min(heartbeat))
+    }
+
+    /// A duration from zero up to `limit`.
+    pub fn jitter(&mut self, limit: Duration) -> Duration {
+        limit.mul_f64(self.rng.f64())
+    }
+
+    /// A number that this run of the replica has not used yet. Never zero.
+    pub fn token(&mut self) -> u64 {
+        self.tokens += 1;
+        self.tokens
+    }
+
+    pub fn emit(&mut self, effect: Effect) {
+        if !self.stopped {
+            self.effects.push_back(effect);
+        }
+    }
+
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.effects.pop_front()
+    }
+
+    pub fn disk(&mut self, job: Job) {
+        self.emit(Effect::Disk(job));
+    }
+
+    pub fn send(&mut self, to: impl Into<Peer>, message: Message) {
+        self.send_with(to, message, Payload::None);
+    }
+
+    pub fn send_with(&mut self, to: impl Into<Peer>, message: Message, payload: Payload<'_>) {
+        let encoded = wire::encode(self.world, &message, payload);
+        self.send_encoded(to.into(), message.lane(), encoded);
+    }
+
+    pub fn send_encoded(&mut self, to: Peer, lane: Lane, message: Bytes) {
+        self.counters.messages_sent += 1;
+        self.counters.bytes_sent += message.len() as u64;
+        self.emit(Effect::Send { to, lane, message });
+    }
+
+    pub fn stop(&mut self, fatal: Fatal) {
+        self.emit(Effect::Fatal(fatal));
+        self.stopped = true;
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.stopped
+    }
+}

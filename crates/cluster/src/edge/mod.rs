@@ -1,0 +1,335 @@
+//! An edge: no vote and no disk. It loads a voter's checkpoint, then follows durable entries by
+//! index from whichever node feeds it, and feeds other edges in turn.
+
+mod upstream;
+
+use bytes::Bytes;
+use worldkeep_log::Position;
+use worldkeep_schema::{DecodeError, Moment, WorldId};
+
+use crate::context::Context;
+use crate::download::Download;
+use crate::feed::Feed;
+use crate::inputs::Inputs;
+use crate::log::Log;
+use crate::release::Release;
+use crate::roster::{Contacts, Roster};
+use crate::wire::{self, Beacon, Message, Offer, Received, Report};
+use crate::{
+    CommandError, Config, EdgeId, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus,
+};
+use upstream::Upstream;
+
+pub(crate) struct Edge {
+    id: EdgeId,
+    roster: Option<Roster>,
+    contacts: Contacts,
+    /// When a voter of this edge's world last spoke.
+    voter_heard_at: Moment,
+    upstream: Upstream,
+    bootstrap: Option<Bootstrap>,
+    log: Log,
+    release: Release,
+    feed: Feed,
+    inputs: Inputs,
+    next_report: Moment,
+    /// The gate's total of bytes at the last report.
+    reported_bytes: u64,
+}
+
+struct Bootstrap {
+    download: Download,
+    /// State is kept until the first chunk shows that the voter will send its checkpoint.
+    begun: bool,
+}
+
+impl Edge {
+    pub fn new(cx: &mut Context, config: &Config, relay_address: Option<String>) -> Self {
+        let id = EdgeId(config.boot);
+        let mut contacts = Contacts::new(&config.voters);
+        contacts.update(cx, None, |_| true);
+        Self {
+            id,
+            roster: None,
+            contacts,
+            voter_heard_at: cx.now,
+            upstream: Upstream::new(id, relay_address),
+            bootstrap: None,
+            log: Log::default(),
+            release: Release::default(),
+            feed: Feed::default(),
+            inputs: Inputs::default(),
+            next_report: cx.now,
+            reported_bytes: 0,
+        }
+    }
+
+    pub fn id(&self) -> EdgeId {
+        self.id
+    }
+
+    pub fn handle(&mut self, cx: &mut Context, event: Event) {
+        match event {
+            Event::LinkUp(peer) => self.upstream.link_up(cx, peer, self.log.end().index),
+            Event::LinkDown(peer) => {
+                self.upstream.link_down(peer);
+                if let Peer::Edge(edge) = peer {
+                    self.feed.forget(edge);
+                }
+            }
+            Event::Inputs(inputs) => self.inputs.push(inputs),
+            Event::Reached(mark) => self.release.reached(mark),
+            Event::Command { token, .. } => {
+                cx.emit(Effect::Reply {
+                    token,
+                    result: Err(CommandError::NotVoter),
+                });
+            }
+            Event::Message { .. }
+            | Event::Disk(_)
+            | Event::Propose { .. }
+            | Event::ImageChunk { .. } => {}
+        }
+    }
+
+    /// A stray voter of another world is ignored, unless those of this one have gone.
+    pub fn heard_other_world(&mut self, cx: &mut Context, from: Peer) {
+        let abandoned = cx.now.since(self.voter_heard_at) > cx.tuning.contact_timeout;
+        if matches!(from, Peer::Voter(_)) && abandoned && !self.release.is_serving() {
+            cx.stop(Fatal::WorldChanged);
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        cx: &mut Context,
+        from: Peer,
+        received: Received,
+    ) -> Result<(), DecodeError> {
+        let Received {
+            world,
+            message,
+            payload,
+        } = received;
+        if let Peer::Voter(_) = from {
+            self.voter_heard_at = cx.now;
+        }
+        match (from, message) {
+            (Peer::Voter(voter), Message::Offer(offer)) => self.offered(cx, voter, world, offer),
+            (
+                Peer::Voter(_),
+                Message::Chunk {
+                    manifest,
+                    chunk,
+                    found,
+                },
+            ) => {
+                if let Some(bootstrap) = &mut self.bootstrap {
+                    bootstrap
+                        .download
+                        .receive(cx, manifest, chunk, found.then_some(payload));
+                }
+            }
+            (_, Message::Feed { after, beacon }) => self.fed(cx, from, after, beacon, &payload)?,
+            (_, Message::Redirect { to, address }) => {
+                self.upstream.redirected(cx, from, to, address)
+            }
+            (_, Message::TooOld) => self.upstream.abandon(cx, from),
+            (
+                Peer::Edge(edge),
+                Message::Follow {
+                    after,
+                    relay_address,
+                },
+            ) => {
+                self.feed.follow(cx, edge, after, relay_address);
+            }
+            (Peer::Edge(edge), Message::Report(report)) => {
+                self.feed.report(cx, edge, report);
+                self.inputs.push(payload);
+            }
+            (Peer::Edge(edge), Message::Leave) => self.feed.forget(edge),
+            _ => cx.counters.messages_refused += 1,
+        }
+        Ok(())
+    }
+
+    fn offered(&mut self, cx: &mut Context, voter: VoterId, world: Option<WorldId>, offer: Offer) {
+        let roster = Roster::merged(self.roster.as_ref(), offer.roster.clone());
+        if world.is_none() || roster.seat(voter).is_none() {
+            return;
+        }
+        cx.world = world;
+        self.contacts.update(cx, Some(&roster), |_| true);
+        self.roster = Some(roster);
+        if self.bootstrap.is_some() || !self.upstream.would_take(cx, voter, &offer) {
+            return;
+        }
+        let has_state = self.release.released().is_some();
+        if has_state && offer.base <= self.log.end().index {
+            self.upstream.follow(cx, voter.into(), self.log.end().index);
+        } else if let Some(manifest) = offer.checkpoint
+            // Loading an image interrupts the clients, so first see if another voter has the log.
+            && (!has_state || self.upstream.has_searched_long(cx))
+        {
+            self.upstream.leave(cx);
+            self.bootstrap = Some(Bootstrap {
+                download: Download::new(cx, voter, manifest),
+                begun: false,
+            });
+        }
+    }
+
+    fn fed(
+        &mut self,
+        cx: &mut Context,
+        from: Peer,
+        after: u64,
+        beacon: Beacon,
+        payload: &Bytes,
+    ) -> Result<(), DecodeError> {
+        let entries = wire::decode_entries(
+            payload,
+            Position {
+                term: 0,
+                index: after,
+            },
+            u64::MAX,
+        )?;
+        if !self.upstream.accept(cx, from, beacon) {
+            return Ok(());
+        }
+        if self.upstream.take_route_change() {
+            self.inputs.route_changed(cx);
+        }
+        if let Some(tip) = self.upstream.tip() {
+            self.release.sight(cx, tip);
+        }
+        if self.log.is_congested(&cx.tuning) {
+            return Ok(());
+        }
+        let end = self.log.end().index;
+        match end.checked_sub(after) {
+            Some(known) => entries
+                .into_iter()
+                .skip(known as usize)
+                .for_each(|entry| self.log.append(entry)),
+            None => self.upstream.rewind(cx, end),
+        }
+        Ok(())
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        self.load_image(cx);
+        let end = self.log.end().index;
+        if self.bootstrap.is_none() {
+            self.upstream.advance(
+                cx,
+                &self.contacts,
+                self.roster.as_ref().map_or(0, Roster::version),
+                end,
+            );
+        }
+        let mut beacon = self.upstream.beacon_for_children(cx);
+        beacon.route = beacon.route.map(|_| self.inputs.stamp());
+        beacon.lagging |= self.release.is_lagging(cx);
+        // The voter's pace has joined the entries already; a relay should not hold them again.
+        self.feed.advance(
+            cx,
+            &self.log,
+            end,
+            &beacon,
+            cx.tuning.feed_messages_per_second.saturating_mul(2),
+        );
+        self.release.advance(cx, &self.log, end);
+        if let Some(released) = self.release.released() {
+            self.log.evict(released, cx.tuning.tail_bytes);
+            self.log.prune(self.log.evicted_through());
+        }
+        self.report(cx, beacon.route.is_some() && !beacon.lagging);
+    }
+
+    fn load_image(&mut self, cx: &mut Context) {
+        let Some(Bootstrap { download, begun }) = &mut self.bootstrap else {
+            return;
+        };
+        while self.release.has_room(cx) {
+            let chunk = download.next_chunk();
+            if (chunk.is_some() || download.is_complete()) && !std::mem::replace(begun, true) {
+                self.release.begin_image(cx);
+            }
+            let Some(chunk) = chunk else { break };
+            self.release.image_chunk(cx, chunk);
+        }
+        if *begun && download.is_complete() {
+            let position = download.position();
+            self.release.end_image(cx, position);
+            self.log = Log::starting_after(position);
+            self.upstream
+                .follow(cx, download.source().into(), position.index);
+            self.bootstrap = None;
+        } else if download.has_failed(cx) {
+            self.bootstrap = None;
+        } else {
+            download.request(cx);
+        }
+    }
+
+    /// Passes inputs upward. The acknowledgement rides with them, or goes alone when it is due.
+    fn report(&mut self, cx: &mut Context, current: bool) {
+        let (Some(source), Some(released)) = (self.upstream.source(), self.release.released())
+        else {
+            return self.inputs.discard();
+        };
+        let report = Message::Report(Report {
+            released,
+            descendants: self.feed.descendants(),
+            current,
+        });
+        let unreported = self.release.emitted_bytes() - self.reported_bytes;
+        if !self
+            .inputs
+            .flush(cx, source, report.clone(), cx.tuning.input_interval)
+        {
+            if unreported < cx.tuning.window_bytes as u64 / 4 && cx.now < self.next_report {
+                return;
+            }
+            cx.send(source, report);
+        }
+        self.reported_bytes = self.release.emitted_bytes();
+        self.next_report = cx.now + 2 * cx.tuning.heartbeat;
+    }
+
+    pub fn status(&self, cx: &Context) -> Status {
+        let beacon = self.upstream.beacon_for_children(cx);
+        let voters = self.contacts.members().iter().cloned();
+        Status {
+            id: self.id.into(),
+            role: Role::Edge,
+            world: cx.world,
+            term: beacon.term,
+            primary: beacon.route.and(beacon.primary),
+            serving: self.release.is_serving(),
+            waiting_for: match (&self.bootstrap, self.release.released()) {
+                (Some(bootstrap), _) => Some(bootstrap.download.describe()),
+                (None, None) => Some("a voter that is serving".into()),
+                (None, Some(_)) => self.release.waiting_for(cx),
+            },
+            log_end: self.log.end(),
+            durable: beacon.tip.max(self.log.end().index),
+            released: self.release.released().unwrap_or(0),
+            checkpoint: None,
+            disk_low: false,
+            voters: voters
+                .map(|member| VoterStatus {
+                    member,
+                    synced: None,
+                })
+                .collect(),
+            source: self.upstream.source(),
+            children: self.feed.children(),
+            descendants: self.feed.descendants().into(),
+            counters: cx.counters,
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! Feeds durable entries to the edges directly below a voter or an edge.
+//!
+//! Any edge that asks is fed at once, so losing a source costs one round trip. A source with more
+//! than its fanout then points the surplus at the edges that it keeps, and goes on feeding them
+//! until they have moved. That rule alone builds the tree and repairs it.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use worldkeep_schema::Moment;
+
+use crate::context::Context;
+use crate::log::{Log, Read, weight};
+use crate::wire::{self, Beacon, Message, Payload, Report};
+use crate::{EdgeId, Lane};
+
+#[derive(Default)]
+pub(crate) struct Feed {
+    children: BTreeMap<EdgeId, Child>,
+    next_round: Moment,
+    next_review: Moment,
+    /// The route that the children were last told of.
+    route: Option<u64>,
+}
+
+struct Child {
+    /// The last index sent.
+    sent: u64,
+    /// The last index and the weight of each message that the edge has not released yet.
+    in_flight: VecDeque<(u64, usize)>,
+    in_flight_bytes: usize,
+    report: Report,
+    relay_address: Option<String>,
+    joined_at: Moment,
+    heard_at: Moment,
+    told_at: Option<Moment>,
+    redirected_at: Option<Moment>,
+}
+
+/// An encoded message, shared by all the children that stand at the same index.
+struct Parcel {
+    after: u64,
+    last: u64,
+    weight: usize,
+    message: Bytes,
+}
+
+impl Feed {
+    pub fn children(&self) -> usize {
+        self.children.len()
+    }
+
+    pub fn descendants(&self) -> u32 {
+        let below = self
+            .children
+            .values()
+            .map(|child| child.report.descendants.saturating_add(1));
+        below.fold(0, u32::saturating_add)
+    }
+
+    pub fn follow(
+        &mut self,
+        cx: &Context,
+        edge: EdgeId,
+        after: u64,
+        relay_address: Option<String>,
+    ) {
+        let known = self.children.remove(&edge);
+        let child = Child {
+            sent: after,
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+            report: known.as_ref().map(|child| child.report).unwrap_or_default(),
+            relay_address,
+            joined_at: known.map_or(cx.now, |child| child.joined_at),
+            heard_at: cx.now,
+            told_at: None,
+            redirected_at: None,
+        };
+        self.children.insert(edge, child);
+    }
+
+    pub fn report(&mut self, cx: &Context, edge: EdgeId, report: Report) {
+        if let Some(child) = self.children.get_mut(&edge) {
+            child.report = report;
+            child.heard_at = cx.now;
+            while let Some((_, bytes)) = child
+                .in_flight
+                .pop_front_if(|(last, _)| *last <= report.released)
+            {
+                child.in_flight_bytes -= bytes;
+            }
+        }
+    }
+
+    pub fn forget(&mut self, edge: EdgeId) {
+        self.children.remove(&edge);
+    }
+
+    /// Sends each child what it lacks up to `durable`, at no more than `messages_per_second` in
+    /// all. After a quiet spell it sends at once; under load, entries gather between rounds.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        log: &Log,
+        durable: u64,
+        beacon: &Beacon,
+        messages_per_second: u32,
+    ) {
+        if self.children.is_empty() {
+            return;
+        }
+        if beacon.route != self.route {
+            self.route = beacon.route;
+            self.children
+                .values_mut()
+                .for_each(|child| child.told_at = None);
+        }
+        if cx.tick(&mut self.next_review, cx.tuning.heartbeat) {
+            self.children
+                .retain(|_, child| cx.is_recent(Some(child.heard_at), cx.tuning.patience()));
+            self.shed(cx);
+        }
+        let wanting = self
+            .children
+            .values()
+            .any(|child| child.wants_entries(cx, durable) || child.wants_beacon(cx));
+        if wanting && cx.is_due(self.next_round) {
+            let sent_before = cx.counters.messages_sent;
+            let mut parcel = None;
+            self.children
+                .retain(|edge, child| child.feed(cx, *edge, log, durable, beacon, &mut parcel));
+            // Catching up takes many full messages, which must not delay everyone's next round.
+            let sent = (cx.counters.messages_sent - sent_before).min(self.children.len() as u64);
+            self.next_round = cx.now + Duration::from_secs(sent) / messages_per_second;
+        }
+    }
+
+    /// Points surplus children at the smallest subtrees. Those with the most below them stay, so
+    /// that the tree does not deepen when an orphaned branch returns.
+    fn shed(&mut self, cx: &mut Context) {
+        if self.children.len() <= cx.tuning.fanout {
+            return;
+        }
+        let is_moving = |child: &Child| cx.is_recent(child.redirected_at, cx.tuning.patience());
+        let mut settled: Vec<_> = self
+            .children
+            .iter_mut()
+            .filter(|(_, child)| child.report.current && !is_moving(child))
+            .collect();
+        settled.sort_by_key(|(_, child)| {
+            (
+                child.relay_address.is_none(),
+                Reverse(child.report.descendants),
+                child.joined_at,
+            )
+        });
+        let Some((kept, surplus)) = settled.split_at_mut_checked(cx.tuning.fanout) else {
+            return;
+        };
+        for (edge, child) in surplus {
+            // An edge that could not reach its last target gets a random one.
+            let retrying = child.redirected_at.is_some();
+            let relays = kept
+                .iter_mut()
+                .filter(|(_, relay)| relay.relay_address.is_some());
+            let Some((to, relay)) = relays.min_by_key(|(_, relay)| {
+                if retrying {
+                    cx.rng.u32(..)
+                } else {
+                    relay.report.descendants
+                }
+            }) else {
+                return;
+            };
+            let moved = child.report.descendants.saturating_add(1);
+            relay.report.descendants = relay.report.descendants.saturating_add(moved);
+            child.redirected_at = Some(cx.now);
+            let address = relay.relay_address.clone().unwrap_or_default();
+            cx.send(**edge, Message::Redirect { to: **to, address });
+        }
+    }
+}
+
+impl Child {
+    fn wants_entries(&self, cx: &Context, durable: u64) -> bool {
+        self.sent < durable && self.in_flight_bytes < cx.tuning.window_bytes
+    }
+
+    fn wants_beacon(&self, cx: &Context) -> bool {
+        !cx.is_recent(self.told_at, cx.tuning.heartbeat)
+    }
+
+    /// Returns whether the child can still be fed from this log.
+    fn feed(
+        &mut self,
+        cx: &mut Context,
+        edge: EdgeId,
+        log: &Log,
+        durable: u64,
+        beacon: &Beacon,
+        shared: &mut Option<Parcel>,
+    ) -> bool {
+        while self.wants_entries(cx, durable) {
+            let after = self.sent;
+            let parcel = match shared {
+                Some(parcel) if parcel.after == after => parcel,
+                _ => match log.read(after + 1, durable, cx.tuning.entry_bytes_max) {
+                    Read::Entries(entries) => shared.insert(Parcel {
+                        after,
+                        last: after + entries.len() as u64,
+                        weight: entries.iter().map(weight).sum(),
+                        message: wire::encode(
+                            cx.world,
+                            &Message::Feed {
+                                after,
+                                beacon: beacon.clone(),
+                            },
+                            Payload::Entries(&entries),
+                        ),
+                    }),
+                    Read::Later => break,
+                    Read::Pruned => {
+                        cx.send(edge, Message::TooOld);
+                        return false;
+                    }
+                },
+            };
+            cx.send_encoded(edge.into(), Lane::Bulk, parcel.message.clone());
+            self.sent = parcel.last;
+            self.in_flight.push_back((parcel.last, parcel.weight));
+            self.in_flight_bytes += parcel.weight;
+            self.told_at = Some(cx.now);
+        }
+        if self.wants_beacon(cx) {
+            cx.send(
+                edge,
+                Message::Feed {
+                    after: self.sent,
+                    beacon: beacon.clone(),
+                },
+            );
+            self.told_at = Some(cx.now);
+        }
+        true
+    }
+}

@@ -1,0 +1,184 @@
+//! The one gate between the log and committed state.
+//!
+//! Only images and durable entries pass, in order, and no more than a window ahead of what has
+//! been applied. The gate also decides whether the node is current enough to serve.
+
+use bytes::Bytes;
+use worldkeep_log::{Entry, Position};
+use worldkeep_schema::Moment;
+
+use crate::batch::Unpacker;
+use crate::context::Context;
+use crate::log::{Log, Read, weight};
+use crate::{DurableBatch, Effect, Fatal, Mark, Restore};
+
+#[derive(Default)]
+pub(crate) struct Release {
+    /// The index of the last entry let through. `None` until an image has been loaded.
+    released: Option<u64>,
+    /// The position that committed state stands at, which is never inside a split batch.
+    boundary: Position,
+    unpacker: Unpacker,
+    /// Totals of bytes: passed on, covered by a mark, and covered by a mark that was reached.
+    emitted: u64,
+    marked: u64,
+    reached: u64,
+
+    /// The newest of the primary's commit indexes that were heard, and when.
+    latest: Option<Sighting>,
+    /// The one that is being caught up with.
+    chased: Option<Sighting>,
+    /// When the last one that was caught up with had been heard.
+    current_as_of: Option<Moment>,
+    serving: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Sighting {
+    commit: u64,
+    at: Moment,
+}
+
+impl Release {
+    pub fn released(&self) -> Option<u64> {
+        self.released
+    }
+
+    pub fn boundary(&self) -> Position {
+        self.boundary
+    }
+
+    pub fn emitted_bytes(&self) -> u64 {
+        self.emitted
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.serving
+    }
+
+    pub fn has_room(&self, cx: &Context) -> bool {
+        self.emitted - self.reached < cx.tuning.window_bytes as u64
+    }
+
+    pub fn reached(&mut self, mark: Mark) {
+        self.reached = self.reached.max(mark.0.min(self.marked));
+    }
+
+    fn count(&mut self, cx: &mut Context, bytes: usize) {
+        self.emitted += bytes as u64;
+        if self.emitted - self.marked >= cx.tuning.window_bytes as u64 / 4 {
+            self.marked = self.emitted;
+            cx.emit(Effect::Mark(Mark(self.marked)));
+        }
+    }
+
+    pub fn begin_image(&mut self, cx: &mut Context) {
+        self.set_serving(cx, false);
+        self.released = None;
+        self.current_as_of = None;
+        self.unpacker = Unpacker::default();
+        cx.counters.restores += 1;
+        let world = cx.world.expect("an image belongs to a world");
+        cx.emit(Effect::Restore(Restore::Begin { world }));
+    }
+
+    pub fn image_chunk(&mut self, cx: &mut Context, chunk: Bytes) {
+        let bytes = chunk.len();
+        cx.emit(Effect::Restore(Restore::Chunk(chunk)));
+        self.count(cx, bytes);
+    }
+
+    pub fn end_image(&mut self, cx: &mut Context, position: Position) {
+        cx.emit(Effect::Restore(Restore::End));
+        self.released = Some(position.index);
+        self.boundary = position;
+    }
+
+    /// Lets entries through, up to `durable`.
+    pub fn advance(&mut self, cx: &mut Context, log: &Log, durable: u64) {
+        while let Some(released) = self.released
+            && released < durable
+            && self.has_room(cx)
+        {
+            match log.read(released + 1, durable, cx.tuning.entry_bytes_max) {
+                Read::Entries(entries) => entries.into_iter().for_each(|e| self.pass(cx, e)),
+                Read::Later => break,
+                Read::Pruned => unreachable!("the log is pruned only behind what was released"),
+            }
+        }
+        self.judge_serving(cx);
+    }
+
+    fn pass(&mut self, cx: &mut Context, entry: Entry) {
+        let (position, bytes) = (entry.position, weight(&entry));
+        match self.unpacker.push(entry) {
+            Ok(Some(records)) if !records.is_empty() => {
+                cx.emit(Effect::Durable(DurableBatch { position, records }));
+            }
+            Ok(_) => {}
+            Err(fault) => cx.stop(Fatal::Inconsistent(format!(
+                "entry {} {fault}",
+                position.index
+            ))),
+        }
+        self.released = Some(position.index);
+        if self.unpacker.is_between_batches() {
+            self.boundary = position;
+        }
+        self.count(cx, bytes);
+    }
+
+    /// Notes that a working primary has committed up to here.
+    pub fn sight(&mut self, cx: &Context, commit: u64) {
+        self.latest = Some(Sighting { commit, at: cx.now });
+        self.chased = self.chased.or(self.latest);
+    }
+
+    /// Whether this node is too far behind to feed others or to take over.
+    pub fn is_lagging(&self, cx: &Context) -> bool {
+        self.released.is_none()
+            || self
+                .chased
+                .is_some_and(|chased| cx.now.since(chased.at) > cx.tuning.patience())
+    }
+
+    fn judge_serving(&mut self, cx: &mut Context) {
+        while let Some(chased) = self.chased
+            && self.released >= Some(chased.commit)
+        {
+            self.current_as_of = Some(chased.at);
+            self.chased = self.latest.filter(|latest| latest.at > chased.at);
+        }
+        let in_contact = cx.is_recent(
+            self.latest.map(|latest| latest.at),
+            cx.tuning.contact_timeout,
+        );
+        let lag_max = if self.serving {
+            cx.tuning.lag_max
+        } else {
+            cx.tuning.patience()
+        };
+        self.set_serving(cx, in_contact && cx.is_recent(self.current_as_of, lag_max));
+    }
+
+    fn set_serving(&mut self, cx: &mut Context, serving: bool) {
+        if serving != self.serving {
+            self.serving = serving;
+            cx.emit(Effect::Serving(serving));
+        }
+    }
+
+    pub fn waiting_for(&self, cx: &Context) -> Option<String> {
+        let latest = self
+            .latest
+            .filter(|latest| cx.is_recent(Some(latest.at), cx.tuning.contact_timeout));
+        match (self.serving, self.released, latest) {
+            (true, ..) => None,
+            (_, None, _) => Some("a checkpoint to load".into()),
+            (_, _, None) => Some("a working primary".into()),
+            (_, Some(released), Some(Sighting { commit, .. })) => Some(format!(
+                "the log to be applied: at entry {released} of {commit}"
+            )),
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Which machines hold the three seats.
+//!
+//! Raft knows only the seats, which never change. To Raft, a replacement is its seat's voter
+//! restarted with an empty disk, and the restart rule makes that safe; the roster shuts the old
+//! machine out. A seat only moves forward (to vacant, or to a higher id), so rosters merge in any
+//! order and need no agreement through the log, which may be stuck when one is changed.
+
+use std::collections::BTreeMap;
+
+use worldkeep_schema::Codec;
+
+use crate::context::Context;
+use crate::{Effect, Member, VOTERS, VoterId};
+
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub(crate) struct Roster {
+    seats: (Holder, Holder, Holder),
+}
+
+/// Ordered by age: of two holders of one seat, the greater came later.
+#[derive(Clone, Debug, Codec, Eq, Ord, PartialEq, PartialOrd)]
+struct Holder {
+    id: VoterId,
+    removed: bool,
+    address: String,
+}
+
+/// From 0.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) struct Seat(pub usize);
+
+impl Seat {
+    pub fn all() -> impl Iterator<Item = Seat> {
+        (0..VOTERS).map(Seat)
+    }
+
+    pub fn others(self) -> impl Iterator<Item = Seat> {
+        Seat::all().filter(move |seat| *seat != self)
+    }
+}
+
+impl From<Member> for Holder {
+    fn from(Member { id, address }: Member) -> Self {
+        Holder {
+            id,
+            removed: false,
+            address,
+        }
+    }
+}
+
+impl Roster {
+    pub fn founding(members: &[Member]) -> Self {
+        let mut members = members.to_vec();
+        members.sort();
+        let members: [Member; VOTERS] = members.try_into().expect("the config was checked");
+        Self {
+            seats: members.map(Holder::from).into(),
+        }
+    }
+
+    fn holders(&self) -> [&Holder; VOTERS] {
+        [&self.seats.0, &self.seats.1, &self.seats.2]
+    }
+
+    fn holders_mut(&mut self) -> [&mut Holder; VOTERS] {
+        [&mut self.seats.0, &mut self.seats.1, &mut self.seats.2]
+    }
+
+    pub fn voter(&self, seat: Seat) -> Option<VoterId> {
+        Some(self.holders()[seat.0])
+            .filter(|holder| !holder.removed)
+            .map(|holder| holder.id)
+    }
+
+    pub fn seat(&self, id: VoterId) -> Option<Seat> {
+        Seat::all().find(|seat| self.voter(*seat) == Some(id))
+    }
+
+    /// The seat that `id` holds, or held until it was removed.
+    pub fn last_seat(&self, id: VoterId) -> Option<Seat> {
+        self.holders()
+            .iter()
+            .position(|holder| holder.id == id)
+            .map(Seat)
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = Member> {
+        let present = self.holders().into_iter().filter(|holder| !holder.removed);
+        present.map(|holder| Member {
+            id: holder.id,
+            address: holder.address.clone(),
+        })
+    }
+
+    pub fn highest_id(&self) -> VoterId {
+        self.holders()
+            .iter()
+            .map(|holder| holder.id)
+            .fold(VoterId(0), VoterId::max)
+    }
+
+    /// Rises with every change.
+    pub fn version(&self) -> u64 {
+        let age = |holder: &Holder| 2 * u64::from(holder.id.0) + u64::from(holder.removed);
+        self.holders().into_iter().map(age).sum()
+    }
+
+    pub fn remove(&mut self, seat: Seat) {
+        self.holders_mut()[seat.0].removed = true;
+    }
+
+    pub fn replace(&mut self, seat: Seat, member: Member) {
+        assert!(member.id > self.highest_id(), "ids are never used twice");
+        *self.holders_mut()[seat.0] = member.into();
+    }
+
+    /// `theirs`, together with all that `ours` knows.
+    pub fn merged(ours: Option<&Roster>, mut theirs: Roster) -> Roster {
+        for (merged, own) in theirs
+            .holders_mut()
+            .into_iter()
+            .zip(ours.iter().flat_map(|r| r.holders()))
+        {
+            if own > merged {
+                *merged = own.clone();
+            }
+        }
+        theirs
+    }
+}
+
+/// The voters to talk to, and the links to them.
+pub(crate) struct Contacts {
+    configured: Vec<Member>,
+    members: Vec<Member>,
+    dialled: BTreeMap<VoterId, String>,
+}
+
+impl Contacts {
+    pub fn new(configured: &[Member]) -> Self {
+        Self {
+            configured: configured.to_vec(),
+            members: configured.to_vec(),
+            dialled: BTreeMap::new(),
+        }
+    }
+
+    pub fn configured(&self) -> &[Member] {
+        &self.configured
+    }
+
+    pub fn members(&self) -> &[Member] {
+        &self.members
+    }
+
+    /// Follows the roster, if there is one, and keeps links to the voters that `dials` picks.
+    pub fn update(
+        &mut self,
+        cx: &mut Context,
+        roster: Option<&Roster>,
+        dials: impl Fn(VoterId) -> bool,
+    ) {
+        if let Some(roster) = roster {
+            let configured = |id| {
+                self.configured
+                    .iter()
+                    .find(|member| member.id == id)
+                    .cloned()
+            };
+            self.members = roster
+                .members()
+                .map(|member| configured(member.id).unwrap_or(member))
+                .collect();
+        }
+        let wanted = self.members.iter().filter(|member| dials(member.id));
+        let wanted: BTreeMap<_, _> = wanted
+            .map(|member| (member.id, member.address.clone()))
+            .collect();
+        for id in self.dialled.keys().filter(|id| !wanted.contains_key(id)) {
+            cx.emit(Effect::HangUp((*id).into()));
+        }
+        for (id, address) in wanted
+            .iter()
+            .filter(|(id, address)| self.dialled.get(id) != Some(address))
+        {
+            cx.emit(Effect::Dial {
+                peer: (*id).into(),
+                address: address.clone(),
+            });
+        }
+        self.dialled = wanted;
+    }
+}

@@ -1,0 +1,285 @@
+//! Writes a voter's checkpoints: its own, a peer's, or the one that founds a world.
+//!
+//! One is written at a time, no more than a window ahead of the disk. The log is pruned only up to
+//! the checkpoint before the newest, so a peer that lags a little never needs one.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use worldkeep_log::{Checkpoint, Job, Position};
+use worldkeep_schema::Moment;
+
+use super::store::{Lineage, Store, to_stored};
+use crate::context::Context;
+use crate::download::Download;
+use crate::release::Release;
+use crate::wire::Manifest;
+use crate::{Effect, ImageId, VoterId};
+
+/// Where every world's log begins.
+pub(super) const FOUNDING: Position = Position { term: 1, index: 1 };
+
+pub(super) struct Checkpoints {
+    newest: Option<Checkpoint>,
+    writing: Option<Writing>,
+    /// The gate's total of bytes when the last image was taken or loaded.
+    taken_at_bytes: u64,
+    /// Keeps a full disk from being tried without rest.
+    not_before: Moment,
+}
+
+struct Writing {
+    position: Position,
+    source: Source,
+    is_own: bool,
+    /// The sizes of the chunks that the disk has not written yet.
+    unwritten: VecDeque<usize>,
+}
+
+enum Source {
+    Image {
+        image: ImageId,
+        pulling: bool,
+    },
+    Peer(Download),
+    Founder(VecDeque<Bytes>),
+    /// All chunks went to the disk.
+    Exhausted,
+    Finishing,
+}
+
+impl Checkpoints {
+    pub fn new(newest: Option<Checkpoint>) -> Self {
+        Self {
+            newest,
+            writing: None,
+            taken_at_bytes: 0,
+            not_before: Moment::default(),
+        }
+    }
+
+    pub fn position(&self) -> Option<Position> {
+        self.newest.as_ref().map(|checkpoint| checkpoint.position)
+    }
+
+    pub fn manifest(&self, cx: &Context) -> Option<Manifest> {
+        self.newest
+            .as_ref()
+            .map(|checkpoint| Manifest::new(cx.boot, checkpoint))
+    }
+
+    pub fn is_receiving(&self) -> bool {
+        self.writing.as_ref().is_some_and(|writing| !writing.is_own)
+    }
+
+    pub fn download(&self) -> Option<&Download> {
+        match &self.writing.as_ref()?.source {
+            Source::Peer(download) => Some(download),
+            _ => None,
+        }
+    }
+
+    fn begin(&mut self, cx: &mut Context, position: Position, lineage: &Lineage, source: Source) {
+        self.abandon(cx);
+        cx.disk(Job::BeginCheckpoint {
+            position,
+            metadata: to_stored(lineage),
+        });
+        let is_own = matches!(source, Source::Image { .. });
+        self.writing = Some(Writing {
+            position,
+            source,
+            is_own,
+            unwritten: VecDeque::new(),
+        });
+    }
+
+    fn abandon(&mut self, cx: &mut Context) {
+        if let Some(writing) = self.writing.take() {
+            if let Source::Image { image, .. } = writing.source {
+                cx.emit(Effect::DropImage(image));
+            }
+            cx.disk(Job::AbandonCheckpoint);
+        }
+    }
+
+    pub fn found(&mut self, cx: &mut Context, lineage: &Lineage, image: Vec<Bytes>) {
+        self.begin(cx, FOUNDING, lineage, Source::Founder(image.into()));
+    }
+
+    /// Fetches a peer's checkpoint, unless one is being fetched or finished.
+    pub fn receive(&mut self, cx: &mut Context, store: &Store, from: VoterId, manifest: Manifest) {
+        let busy = self
+            .writing
+            .as_ref()
+            .is_some_and(|w| !w.is_own || matches!(w.source, Source::Finishing));
+        if let Some(lineage) = store
+            .lineage()
+            .filter(|_| !busy && cx.now >= self.not_before)
+        {
+            let download = Download::new(cx, from, manifest);
+            self.begin(cx, manifest.position.0, lineage, Source::Peer(download));
+        }
+    }
+
+    pub fn peer_chunk(
+        &mut self,
+        cx: &Context,
+        manifest: Manifest,
+        chunk: u64,
+        data: Option<Bytes>,
+    ) {
+        if let Some(Writing {
+            source: Source::Peer(download),
+            ..
+        }) = &mut self.writing
+        {
+            download.receive(cx, manifest, chunk, data);
+        }
+    }
+
+    pub fn image_chunk(&mut self, cx: &mut Context, from: ImageId, chunk: Option<Bytes>) {
+        if let Some(writing) = &mut self.writing
+            && let Source::Image { image, pulling } = &mut writing.source
+            && *image == from
+        {
+            *pulling = false;
+            match chunk {
+                Some(chunk) => writing.write(cx, chunk),
+                None => writing.source = Source::Exhausted,
+            }
+        }
+    }
+
+    pub fn chunk_written(&mut self, position: Position) {
+        if let Some(writing) = self
+            .writing
+            .as_mut()
+            .filter(|writing| writing.position == position)
+        {
+            writing.unwritten.pop_front();
+        }
+    }
+
+    /// Counts the log toward the next checkpoint from here.
+    pub fn image_loaded(&mut self, release: &Release) {
+        self.taken_at_bytes = release.emitted_bytes();
+    }
+
+    pub fn failed(&mut self, cx: &mut Context, position: Position, reason: &str) {
+        tracing::warn!(
+            index = position.index,
+            reason,
+            "could not write a checkpoint"
+        );
+        if let Some(writing) = self
+            .writing
+            .as_ref()
+            .filter(|writing| writing.position == position)
+        {
+            self.not_before = cx.now + cx.tuning.patience() * if writing.is_own { 10 } else { 1 };
+            // The log that called for this checkpoint is still there.
+            self.taken_at_bytes = 0;
+            self.abandon(cx);
+        }
+    }
+
+    /// Returns the position of the checkpoint that this one succeeds.
+    pub fn saved(&mut self, cx: &mut Context, checkpoint: Checkpoint) -> Option<Position> {
+        cx.counters.checkpoints += 1;
+        self.writing.take_if(|w| {
+            w.position == checkpoint.position && matches!(w.source, Source::Finishing)
+        });
+        self.newest
+            .replace(checkpoint)
+            .map(|previous| previous.position)
+    }
+
+    /// `in_demand`: peers are fetching the newest checkpoint, and will need the log behind it.
+    pub fn advance(&mut self, cx: &mut Context, store: &Store, release: &Release, in_demand: bool) {
+        if self.writing.is_none()
+            && self.is_due(cx, release, in_demand)
+            && let Some(lineage) = store.lineage()
+        {
+            let image = ImageId(cx.token());
+            self.taken_at_bytes = release.emitted_bytes();
+            self.begin(
+                cx,
+                release.boundary(),
+                lineage,
+                Source::Image {
+                    image,
+                    pulling: false,
+                },
+            );
+            cx.emit(Effect::TakeImage(image));
+        }
+        if self
+            .writing
+            .as_mut()
+            .is_some_and(|writing| !writing.advance(cx, store))
+        {
+            self.abandon(cx);
+        }
+    }
+
+    fn is_due(&self, cx: &Context, release: &Release, in_demand: bool) -> bool {
+        let Some(newest) = &self.newest else {
+            return false;
+        };
+        let threshold = cx.tuning.checkpoint_log_bytes.max(newest.data_bytes);
+        let threshold = threshold.saturating_mul(if in_demand { 4 } else { 1 });
+        release.released().is_some()
+            && release.boundary().index > newest.position.index
+            && release.emitted_bytes() - self.taken_at_bytes >= threshold
+            && cx.now >= self.not_before
+    }
+}
+
+impl Writing {
+    fn write(&mut self, cx: &mut Context, chunk: Bytes) {
+        self.unwritten.push_back(chunk.len());
+        cx.disk(Job::WriteChunk(chunk));
+    }
+
+    /// Returns whether it is worth going on.
+    fn advance(&mut self, cx: &mut Context, store: &Store) -> bool {
+        while self.unwritten.iter().sum::<usize>() < cx.tuning.window_bytes
+            && let Some(chunk) = self.next_chunk(cx)
+        {
+            self.write(cx, chunk);
+        }
+        match &mut self.source {
+            Source::Peer(download)
+                if download.has_failed(cx) || store.log.covers(self.position) =>
+            {
+                return false;
+            }
+            Source::Peer(download) if download.is_complete() => self.source = Source::Exhausted,
+            Source::Peer(download) => download.request(cx),
+            Source::Founder(chunks) if chunks.is_empty() => self.source = Source::Exhausted,
+            _ => {}
+        }
+        // A standby releases entries before it has synced them, and its log must not end earlier.
+        let log_reaches = !self.is_own || store.synced_index() >= self.position.index;
+        if matches!(self.source, Source::Exhausted) && log_reaches {
+            self.source = Source::Finishing;
+            cx.disk(Job::FinishCheckpoint);
+        }
+        true
+    }
+
+    fn next_chunk(&mut self, cx: &mut Context) -> Option<Bytes> {
+        match &mut self.source {
+            Source::Image { image, pulling } => {
+                if !std::mem::replace(pulling, true) {
+                    cx.emit(Effect::PullImage(*image));
+                }
+                None
+            }
+            Source::Peer(download) => download.next_chunk(),
+            Source::Founder(chunks) => chunks.pop_front(),
+            Source::Exhausted | Source::Finishing => None,
+        }
+    }
+}

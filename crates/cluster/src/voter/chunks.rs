@@ -1,0 +1,164 @@
+//! Reads saved checkpoints: for this voter's own committed state, and for peers that fetch them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use worldkeep_log::Job;
+use worldkeep_schema::Moment;
+
+use crate::context::Context;
+use crate::download::chunks_in_window;
+use crate::release::Release;
+use crate::wire::{Manifest, Message, Payload};
+use crate::{Fatal, Peer};
+
+/// Each costs up to a window of memory in its link's queue. Voters are never turned away.
+const FETCHING_EDGES_MAX: usize = 4;
+
+/// Loads the voter's own checkpoint.
+pub(super) struct Loader {
+    manifest: Manifest,
+    requested: u64,
+    /// The tokens of the reads under way, which end in order.
+    reads: VecDeque<u64>,
+}
+
+impl Loader {
+    pub fn begin(cx: &mut Context, release: &mut Release, manifest: Manifest) -> Self {
+        release.begin_image(cx);
+        Self {
+            manifest,
+            requested: 0,
+            reads: VecDeque::new(),
+        }
+    }
+
+    /// Returns whether the image is loaded.
+    pub fn advance(&mut self, cx: &mut Context, release: &mut Release) -> bool {
+        let position = self.manifest.position.0;
+        while self.requested < self.manifest.chunk_count
+            && (self.reads.len() as u64) < chunks_in_window(&cx.tuning, &self.manifest)
+            && release.has_room(cx)
+        {
+            let token = cx.token();
+            cx.disk(Job::ReadChunk {
+                token,
+                position,
+                chunk: self.requested,
+            });
+            self.reads.push_back(token);
+            self.requested += 1;
+        }
+        let loaded = self.requested == self.manifest.chunk_count && self.reads.is_empty();
+        if loaded {
+            release.end_image(cx, position);
+        }
+        loaded
+    }
+
+    pub fn chunk_read(
+        &mut self,
+        cx: &mut Context,
+        release: &mut Release,
+        token: u64,
+        data: Option<Bytes>,
+    ) {
+        if self
+            .reads
+            .pop_front_if(|expected| *expected == token)
+            .is_some()
+        {
+            match data {
+                Some(data) => release.image_chunk(cx, data),
+                None => cx.stop(Fatal::Unreadable("the checkpoint".into())),
+            }
+        }
+    }
+}
+
+/// Answers peers' requests for chunks.
+#[derive(Default)]
+pub(super) struct Uploads {
+    /// When each peer that is fetching last asked.
+    peers: BTreeMap<Peer, Moment>,
+    reads: Vec<ChunkRead>,
+}
+
+struct ChunkRead {
+    token: u64,
+    to: Peer,
+    manifest: Manifest,
+    chunk: u64,
+}
+
+impl Uploads {
+    pub fn expire(&mut self, cx: &Context) {
+        self.peers
+            .retain(|_, asked_at| cx.is_recent(Some(*asked_at), cx.tuning.patience()));
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.peers.is_empty()
+    }
+
+    pub fn admits(&self, peer: Peer) -> bool {
+        matches!(peer, Peer::Voter(_))
+            || self.peers.contains_key(&peer)
+            || self.peers.len() < FETCHING_EDGES_MAX
+    }
+
+    /// An edge that follows the log has finished fetching.
+    pub fn finished(&mut self, peer: Peer) {
+        self.peers.remove(&peer);
+    }
+
+    pub fn fetch(&mut self, cx: &mut Context, to: Peer, manifest: Manifest, chunk: u64) {
+        if manifest.holder_boot != cx.boot || !self.admits(to) {
+            return cx.send(
+                to,
+                Message::Chunk {
+                    manifest,
+                    chunk,
+                    found: false,
+                },
+            );
+        }
+        self.peers.insert(to, cx.now);
+        // A slow disk must not be asked again with every retry.
+        if !self
+            .reads
+            .iter()
+            .any(|read| (read.to, read.manifest, read.chunk) == (to, manifest, chunk))
+        {
+            let token = cx.token();
+            self.reads.push(ChunkRead {
+                token,
+                to,
+                manifest,
+                chunk,
+            });
+            cx.disk(Job::ReadChunk {
+                token,
+                position: manifest.position.0,
+                chunk,
+            });
+        }
+    }
+
+    pub fn chunk_read(&mut self, cx: &mut Context, token: u64, data: Option<Bytes>) {
+        if let Some(place) = self.reads.iter().position(|read| read.token == token) {
+            let ChunkRead {
+                to,
+                manifest,
+                chunk,
+                ..
+            } = self.reads.remove(place);
+            let message = Message::Chunk {
+                manifest,
+                chunk,
+                found: data.is_some(),
+            };
+            cx.send_with(to, message, Payload::Joined(data.as_slice()));
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! Carries out an operator's commands, one at a time.
+
+use bytes::Bytes;
+use worldkeep_schema::{Moment, WorldId};
+
+use super::store::Lineage;
+use super::{Phase, Voter};
+use crate::context::Context;
+use crate::roster::{Roster, Seat};
+use crate::{Command, CommandError, Effect, Member, VoterId};
+
+/// A command that has been accepted, and not answered yet.
+pub(super) struct Pending {
+    token: u64,
+    deadline: Moment,
+    awaited: Awaited,
+}
+
+enum Awaited {
+    /// Word from both other voters that they hold no world.
+    NoWorld {
+        world: WorldId,
+        image: Vec<Bytes>,
+    },
+    Founding {
+        world: WorldId,
+    },
+    Successor {
+        term: u64,
+        to: Seat,
+    },
+    /// Word from the other remaining voter that it has synced this version of the roster.
+    Roster {
+        version: u64,
+        witness: VoterId,
+    },
+}
+
+impl Voter {
+    pub(super) fn command(&mut self, cx: &mut Context, token: u64, command: Command) {
+        let accepted = match command {
+            _ if self.pending.is_some() => Err(CommandError::Busy),
+            Command::Found { world, image } => Ok(Awaited::NoWorld { world, image }),
+            Command::HandOver { to } => self.hand_over(cx, to),
+            Command::Replace { old, new } => self.replace(cx, old, new),
+            Command::Remove(gone) => self.remove(cx, gone),
+        };
+        match accepted {
+            Ok(awaited) => {
+                self.pending = Some(Pending {
+                    token,
+                    deadline: cx.now + 5 * cx.tuning.patience(),
+                    awaited,
+                })
+            }
+            Err(error) => cx.emit(Effect::Reply {
+                token,
+                result: Err(error),
+            }),
+        }
+    }
+
+    fn roster(&self) -> Result<Roster, CommandError> {
+        self.store.roster().cloned().ok_or(CommandError::NoWorld)
+    }
+
+    fn hand_over(
+        &mut self,
+        cx: &mut Context,
+        to: Option<VoterId>,
+    ) -> Result<Awaited, CommandError> {
+        let (roster, not_primary) = (
+            self.roster()?,
+            CommandError::NotPrimary(self.primary_id(cx)),
+        );
+        let consensus = self.phase.consensus().ok_or(not_primary.clone())?;
+        let primary = consensus.primary().ok_or(not_primary)?;
+        let to = match to {
+            None => primary.best_successor(cx, consensus.library()),
+            Some(id) => {
+                let seat = roster
+                    .seat(id)
+                    .filter(|_| id != self.store.id())
+                    .ok_or(CommandError::UnknownVoter(id))?;
+                primary
+                    .active(cx)
+                    .any(|(active, health)| active == seat && health.fit)
+                    .then_some(seat)
+            }
+        };
+        let (term, to) = (primary.term, to.ok_or(CommandError::NoStandby)?);
+        if let Some(primary) = self.phase.primary_mut() {
+            primary.hand_over(cx, to);
+        }
+        Ok(Awaited::Successor { term, to })
+    }
+
+    /// The seat of `target`, and the voter that stays on besides this one.
+    fn seat_and_witness(
+        &self,
+        roster: &Roster,
+        target: VoterId,
+    ) -> Result<(Seat, VoterId), CommandError> {
+        let own = roster.seat(self.store.id()).ok_or(CommandError::NoWorld)?;
+        let seat = roster
+            .last_seat(target)
+            .filter(|seat| *seat != own)
+            .ok_or(CommandError::UnknownVoter(target))?;
+        let witness = own
+            .others()
+            .find(|other| *other != seat)
+            .and_then(|other| roster.voter(other));
+        Ok((seat, witness.ok_or(CommandError::NoStandby)?))
+    }
+
+    fn replace(
+        &mut self,
+        cx: &mut Context,
+        old: VoterId,
+        new: Member,
+    ) -> Result<Awaited, CommandError> {
+        let mut roster = self.roster()?;
+        let primary = self
+            .phase
+            .consensus()
+            .and_then(|consensus| consensus.primary());
+        let primary = primary.ok_or(CommandError::NotPrimary(self.primary_id(cx)))?;
+        let (seat, witness) = self.seat_and_witness(&roster, old)?;
+        if new.id <= roster.highest_id() {
+            return Err(CommandError::IdTooLow(roster.highest_id()));
+        }
+        // The newcomer's disk is empty, and only one may be at a time.
+        if !primary.is_leading() || !primary.active(cx).any(|(active, _)| active != seat) {
+            return Err(CommandError::NoStandby);
+        }
+        roster.replace(seat, new);
+        Ok(self.spread(cx, roster, witness))
+    }
+
+    fn remove(&mut self, cx: &mut Context, gone: VoterId) -> Result<Awaited, CommandError> {
+        let mut roster = self.roster()?;
+        let (seat, witness) = self.seat_and_witness(&roster, gone)?;
+        let answers =
+            |voter| cx.is_recent(self.heard_at.get(&voter).copied(), 2 * cx.tuning.patience());
+        if answers(gone) {
+            return Err(CommandError::StillAlive(gone));
+        }
+        if !answers(witness) {
+            return Err(CommandError::NoStandby);
+        }
+        roster.remove(seat);
+        Ok(self.spread(cx, roster, witness))
+    }
+
+    fn spread(&mut self, cx: &mut Context, roster: Roster, witness: VoterId) -> Awaited {
+        let version = roster.version();
+        let world = cx.world.expect("a roster belongs to a world");
+        self.learn(cx, Lineage { world, roster });
+        self.next_query = cx.now;
+        Awaited::Roster { version, witness }
+    }
+
+    pub(super) fn awaits_roster(&self) -> bool {
+        matches!(
+            self.pending,
+            Some(Pending {
+                awaited: Awaited::Roster { .. },
+                ..
+            })
+        )
+    }
+
+    pub(super) fn roster_confirmed(&mut self, cx: &mut Context, by: VoterId, theirs: &Roster) {
+        if let Some(Pending {
+            awaited: Awaited::Roster { version, witness },
+            ..
+        }) = self.pending
+            && witness == by
+            && theirs.version() >= version
+            && self.store.is_lineage_synced()
+        {
+            self.reply(cx, Ok(()));
+        }
+    }
+
+    pub(super) fn founding_failed(&mut self, cx: &mut Context, reason: String) {
+        if let Some(Pending {
+            awaited: Awaited::Founding { .. },
+            ..
+        }) = self.pending
+        {
+            self.reply(cx, Err(CommandError::Disk(reason)));
+        }
+    }
+
+    fn reply(&mut self, cx: &mut Context, result: Result<(), CommandError>) {
+        if let Some(Pending { token, .. }) = self.pending.take() {
+            cx.emit(Effect::Reply { token, result });
+        }
+    }
+
+    pub(super) fn advance_command(&mut self, cx: &mut Context) {
+        let Some(pending) = &mut self.pending else {
+            return;
+        };
+        let contact = self
+            .phase
+            .consensus()
+            .and_then(|consensus| consensus.contact());
+        let result = match &mut pending.awaited {
+            Awaited::NoWorld { .. } if cx.world.is_some() => Err(CommandError::AlreadyFounded),
+            Awaited::NoWorld { world, image } => {
+                if matches!(&self.phase, Phase::Recovering(recovery) if recovery.nobody_has_a_world())
+                {
+                    let lineage = Lineage {
+                        world: *world,
+                        roster: Roster::founding(self.contacts.configured()),
+                    };
+                    self.checkpoints.found(cx, &lineage, std::mem::take(image));
+                    pending.awaited = Awaited::Founding {
+                        world: lineage.world,
+                    };
+                }
+                return;
+            }
+            Awaited::Founding { .. } if self.checkpoints.is_receiving() => return,
+            Awaited::Founding { world } if cx.world == Some(*world) => Ok(()),
+            Awaited::Founding { .. } => Err(CommandError::AlreadyFounded),
+            Awaited::Successor { term, to }
+                if contact.is_some_and(|now| now.term > *term && now.primary == *to) =>
+            {
+                Ok(())
+            }
+            _ if cx.now >= pending.deadline => Err(CommandError::TimedOut),
+            _ => return,
+        };
+        self.reply(cx, result);
+    }
+}

@@ -1,0 +1,403 @@
+//! A voter that has passed the restart rule, and takes part in Raft.
+//!
+//! Votes, requests for votes and acknowledgements leave only once the disk holds what they
+//! promise. Heartbeats and their answers never wait for a disk, so a slow one causes no election.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use raft::StateRole;
+use worldkeep_log::{Entry, Position};
+use worldkeep_schema::{DecodeError, Moment};
+
+use super::election::ElectionTimer;
+use super::library::{Library, Outgoing};
+use super::primary::Primary;
+use super::store::{Store, Ticket};
+use crate::context::Context;
+use crate::roster::Seat;
+use crate::wire::{self, Health, Manifest, Message, Payload, Place, Raft, Round};
+use crate::{Fatal, Role};
+
+pub(super) struct Consensus {
+    seat: Seat,
+    library: Library,
+    /// Votes must echo it, which tells them from those given to an earlier run of this voter.
+    nonce: u64,
+    timer: ElectionTimer,
+    held: VecDeque<(Ticket, Outgoing)>,
+    health: Health,
+    primary: Option<Primary>,
+    /// The last heartbeat of this term from a primary whose writer runs.
+    contact: Option<Contact>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Contact {
+    pub term: u64,
+    pub primary: Seat,
+    pub commit: u64,
+    pub at: Moment,
+}
+
+impl Consensus {
+    pub fn new(cx: &mut Context, store: &mut Store, seat: Seat, commit: u64) -> Self {
+        Self {
+            seat,
+            library: Library::new(cx, store, seat, commit),
+            nonce: cx.rng.u64(..),
+            timer: ElectionTimer::new(cx, seat),
+            held: VecDeque::new(),
+            health: Health::default(),
+            primary: None,
+            contact: None,
+        }
+    }
+
+    pub fn seat(&self) -> Seat {
+        self.seat
+    }
+
+    pub fn role(&self) -> Role {
+        match self.library.role() {
+            StateRole::Leader => Role::Primary,
+            StateRole::Follower => Role::Standby,
+            StateRole::PreCandidate | StateRole::Candidate => Role::Candidate,
+        }
+    }
+
+    pub fn library(&self) -> &Library {
+        &self.library
+    }
+
+    pub fn primary(&self) -> Option<&Primary> {
+        self.primary.as_ref()
+    }
+
+    pub fn primary_mut(&mut self) -> Option<&mut Primary> {
+        self.primary.as_mut()
+    }
+
+    pub fn contact(&self) -> Option<Contact> {
+        self.contact
+    }
+
+    pub fn set_health(&mut self, health: Health) {
+        self.health = health;
+    }
+
+    pub fn link_down(&mut self, cx: &Context, peer: Seat) {
+        self.timer.link_down(cx, peer);
+    }
+
+    pub fn synced(&mut self, cx: &mut Context, store: &mut Store) {
+        self.library.note_synced(cx, store);
+    }
+
+    pub fn receive(
+        &mut self,
+        cx: &mut Context,
+        store: &mut Store,
+        from: Seat,
+        term: u64,
+        message: &Raft,
+        payload: &Bytes,
+    ) -> Result<(), DecodeError> {
+        let entries = match message {
+            Raft::Append { after, .. } => wire::decode_entries(payload, after.0, term)?,
+            _ => Vec::new(),
+        };
+        if !self.admits(cx, store, term, message, &entries) {
+            return Ok(());
+        }
+        let lease_holds = self.primary.is_some() || self.timer.lease_holds(cx);
+        let before = (store.term(), self.library.role());
+        self.library
+            .receive(cx, store, from, (term, message, entries), lease_holds);
+        if self.library.role() == StateRole::Candidate
+            && before != (store.term(), StateRole::Candidate)
+        {
+            self.timer.stood(cx, store);
+        }
+        self.note_role(cx, store);
+        if term == store.term() {
+            self.note_message(cx, store, from, message);
+        }
+        let asker_nonce = match message {
+            Raft::Solicit { nonce, .. } => *nonce,
+            _ => self.nonce,
+        };
+        for outgoing in self.library.take_outgoing(asker_nonce) {
+            self.note_own_vote(cx, store, &outgoing);
+            self.post(cx, store, outgoing);
+        }
+        Ok(())
+    }
+
+    /// Keeps from the library what it would trust, and must not.
+    fn admits(
+        &self,
+        cx: &mut Context,
+        store: &Store,
+        term: u64,
+        message: &Raft,
+        entries: &[Entry],
+    ) -> bool {
+        // Term 0 marks the library's own messages.
+        term > 0
+            && match *message {
+                Raft::Vote { nonce, .. } => nonce == self.nonce,
+                Raft::Appended { index } | Raft::Rejected { index, .. } => {
+                    term != store.term() || index <= store.log.end().index
+                }
+                Raft::Append { after, .. } => {
+                    let crowded = !entries.is_empty() && store.log.is_congested(&cx.tuning);
+                    !crowded
+                        && (term < store.term() || self.agrees_with_commits(cx, store, after.0))
+                }
+                _ => true,
+            }
+    }
+
+    /// Fails only if more disks were lost than the promises allow for.
+    fn agrees_with_commits(&self, cx: &mut Context, store: &Store, theirs: Position) -> bool {
+        let ours = store
+            .log
+            .position(theirs.index)
+            .filter(|ours| ours.index <= self.library.commit());
+        let agrees = ours.is_none_or(|ours| ours == theirs);
+        if !agrees {
+            cx.stop(Fatal::Inconsistent(format!(
+                "the primary has replaced committed entry {}",
+                theirs.index
+            )));
+        }
+        agrees
+    }
+
+    /// Draws conclusions from a message of the current term.
+    fn note_message(&mut self, cx: &mut Context, store: &Store, from: Seat, message: &Raft) {
+        if let Some(primary) = &mut self.primary {
+            match message {
+                Raft::Alive(health) => primary.standby(from).health = *health,
+                Raft::Appended { .. } | Raft::Rejected { .. } => {}
+                _ => return,
+            }
+            primary.standby(from).heard_at = Some(cx.now);
+            return;
+        }
+        match *message {
+            Raft::Append { .. } | Raft::Behind(_) => {
+                self.timer.heard_primary(cx, from, self.health.fit)
+            }
+            Raft::Commit(commit) => self.library.learn_commit(&store.log, commit.0),
+            Raft::Heartbeat { commit, leading } => {
+                self.timer.heard_primary(cx, from, self.health.fit);
+                self.library.learn_commit(&store.log, commit.0);
+                if leading {
+                    let (term, commit) = (store.term(), commit.0.index);
+                    self.contact = Some(Contact {
+                        term,
+                        primary: from,
+                        commit,
+                        at: cx.now,
+                    });
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn note_own_vote(&mut self, cx: &mut Context, store: &mut Store, outgoing: &Outgoing) {
+        let Raft::Vote {
+            pre_vote, granted, ..
+        } = outgoing.message
+        else {
+            return;
+        };
+        match (pre_vote, granted, self.library.role()) {
+            (false, true, _) => self.timer.restart(cx),
+            (true, true, StateRole::Follower) => drop(self.timer.give_way(cx)),
+            // Two that asked at the same moment would both stand, so one of them withdraws.
+            (true, true, StateRole::PreCandidate)
+                if outgoing.to.0 < self.seat.0 && self.timer.give_way(cx) =>
+            {
+                self.library.step_down(cx, store);
+            }
+            (true, false, StateRole::Follower) if !self.timer.lease_holds(cx) => {
+                self.timer.outranked_rival(cx);
+            }
+            _ => {}
+        }
+    }
+
+    /// Follows the library into and out of the primary's role.
+    fn note_role(&mut self, cx: &mut Context, store: &Store) {
+        let is_primary = self.library.role() == StateRole::Leader;
+        if let Some(mut deposed) = self
+            .primary
+            .take_if(|primary| !is_primary || primary.term != store.term())
+        {
+            tracing::info!(term = deposed.term, "no longer the primary");
+            deposed.stop_leading(cx);
+            self.contact = None;
+            self.timer.restart(cx);
+        }
+        if is_primary && self.primary.is_none() {
+            self.primary = Some(Primary::new(cx, store, self.seat));
+            self.timer.settled();
+        }
+        self.contact.take_if(|contact| contact.term != store.term());
+    }
+
+    /// Acts on the time and on what the disk has synced. `checkpoint` is for standbys far behind.
+    pub fn advance(&mut self, cx: &mut Context, store: &mut Store, checkpoint: Option<Manifest>) {
+        match &mut self.primary {
+            Some(primary) if primary.is_spent(cx) => self.library.step_down(cx, store),
+            Some(primary) => {
+                primary.hand_over_if_unfit(cx, store, &self.library);
+                primary.append_proposals(cx, store, &mut self.library);
+                self.seat
+                    .others()
+                    .for_each(|seat| self.library.replicate(cx, store, seat));
+            }
+            None if self.timer.is_due(cx, store) => self.library.campaign(cx, store),
+            None => {}
+        }
+        self.note_role(cx, store);
+        for outgoing in self.library.take_outgoing(self.nonce) {
+            self.post(cx, store, outgoing);
+        }
+        self.send_held(cx, store);
+        self.announce(cx, store, checkpoint);
+    }
+
+    /// The primary's messages that the library has no part in.
+    pub fn announce(&mut self, cx: &mut Context, store: &Store, checkpoint: Option<Manifest>) {
+        let Some(primary) = &mut self.primary else {
+            return;
+        };
+        let commit = store
+            .log
+            .position(self.library.commit())
+            .expect("only released entries are pruned");
+        let (term, leading) = (primary.term, primary.is_leading());
+        let tell = |cx: &mut Context, to, message| {
+            send(
+                cx,
+                store,
+                Outgoing {
+                    to,
+                    term,
+                    message,
+                    entries: Vec::new(),
+                },
+            )
+        };
+        let is_heartbeat_due = primary.is_heartbeat_due(cx);
+        for seat in self.seat.others() {
+            let next_index = self.library.next_index(seat);
+            if is_heartbeat_due {
+                tell(
+                    cx,
+                    seat,
+                    Raft::Heartbeat {
+                        commit: Place(commit),
+                        leading,
+                    },
+                );
+                if let Some(manifest) = checkpoint.filter(|_| next_index <= store.log.base().index)
+                {
+                    tell(cx, seat, Raft::Behind(manifest));
+                }
+            }
+            // A standby that has not been sent the entry yet learns of the commit along with it.
+            if primary.standby(seat).told_commit < commit.index && commit.index < next_index {
+                primary.standby(seat).told_commit = commit.index;
+                tell(cx, seat, Raft::Commit(Place(commit)));
+            }
+        }
+        if let Some(successor) = primary.successor_to_call(cx, store, &self.library) {
+            tell(cx, successor, Raft::TakeOver);
+        }
+        self.contact = leading.then_some(Contact {
+            term,
+            primary: self.seat,
+            commit: commit.index,
+            at: cx.now,
+        });
+    }
+
+    fn post(&mut self, cx: &mut Context, store: &Store, mut outgoing: Outgoing) {
+        match &mut outgoing.message {
+            Raft::Appended { .. }
+            | Raft::Solicit {
+                round: Round::Vote | Round::HandOver,
+                ..
+            }
+            | Raft::Vote {
+                pre_vote: false,
+                granted: true,
+                ..
+            } => return self.hold(store.ticket(), outgoing),
+            Raft::Alive(health) => *health = self.health,
+            Raft::Append { commit, .. } => {
+                if let Some(primary) = &mut self.primary {
+                    primary.standby(outgoing.to).told_commit = *commit;
+                }
+            }
+            _ => {}
+        }
+        send(cx, store, outgoing);
+    }
+
+    fn hold(&mut self, ticket: Ticket, outgoing: Outgoing) {
+        // While the disk is stuck, the primary's probes would pile up acknowledgements.
+        self.held.pop_back_if(|(held_for, earlier)| {
+            *held_for == ticket && supersedes(&outgoing, earlier)
+        });
+        self.held.push_back((ticket, outgoing));
+    }
+
+    fn send_held(&mut self, cx: &mut Context, store: &Store) {
+        while let Some((_, outgoing)) = self
+            .held
+            .pop_front_if(|(ticket, _)| store.is_synced(*ticket))
+        {
+            let next = self
+                .held
+                .front()
+                .filter(|(ticket, _)| store.is_synced(*ticket));
+            // An acknowledgement from an earlier term may speak of entries that were replaced since.
+            if outgoing.term == store.term()
+                && !next.is_some_and(|(_, next)| supersedes(next, &outgoing))
+            {
+                send(cx, store, outgoing);
+            }
+        }
+    }
+}
+
+fn supersedes(later: &Outgoing, earlier: &Outgoing) -> bool {
+    (later.to, later.term) == (earlier.to, earlier.term)
+        && matches!((&later.message, &earlier.message), (Raft::Appended { index: new }, Raft::Appended { index: old }) if new >= old)
+}
+
+fn send(
+    cx: &mut Context,
+    store: &Store,
+    Outgoing {
+        to,
+        term,
+        message,
+        entries,
+    }: Outgoing,
+) {
+    if let Some(voter) = store.roster().and_then(|roster| roster.voter(to)) {
+        cx.send_with(
+            voter,
+            Message::Raft { term, message },
+            Payload::Entries(&entries),
+        );
+    }
+}

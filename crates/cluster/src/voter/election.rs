@@ -1,0 +1,123 @@
+//! When a voter stands for election. Nothing here bears on safety, only on how soon a primary is
+//! replaced and how seldom without need.
+
+use std::time::Duration;
+
+use worldkeep_schema::Moment;
+
+use super::store::Store;
+use crate::VOTERS;
+use crate::context::Context;
+use crate::roster::Seat;
+
+pub(super) struct ElectionTimer {
+    seat: Seat,
+    deadline: Moment,
+    /// The primary that was last heard, and until when requests to replace it are ignored.
+    primary: Option<Seat>,
+    lease_until: Moment,
+    /// Elections that this voter has stood in since it last knew a primary.
+    attempts: u32,
+    /// Only once, or a rival that can send but not hear would hold this voter back for ever.
+    has_given_way: bool,
+    /// A voter that would take long to start leading lets the other go first.
+    handicap: Duration,
+}
+
+impl ElectionTimer {
+    pub fn new(cx: &mut Context, seat: Seat) -> Self {
+        let mut timer = Self {
+            seat,
+            deadline: cx.now,
+            primary: None,
+            lease_until: cx.now,
+            attempts: 0,
+            has_given_way: false,
+            handicap: Duration::ZERO,
+        };
+        timer.restart(cx);
+        timer
+    }
+
+    pub fn restart(&mut self, cx: &mut Context) {
+        self.deadline = cx.now + cx.tuning.election_timeout + cx.jitter(cx.tuning.election_timeout);
+    }
+
+    /// 0 for the standby that stands first when `primary` fails, and 1 for the other.
+    fn rank(&self, primary: Seat) -> u32 {
+        ((self.seat.0 + VOTERS - primary.0 - 1) % VOTERS) as u32
+    }
+
+    pub fn lease_holds(&self, cx: &Context) -> bool {
+        cx.now < self.lease_until
+    }
+
+    pub fn heard_primary(&mut self, cx: &mut Context, primary: Seat, fit: bool) {
+        let timeout = cx.tuning.election_timeout;
+        self.primary = Some(primary);
+        // A heartbeat shorter, since the other standby may have missed the last one.
+        self.lease_until = cx.now + (timeout - cx.tuning.heartbeat);
+        self.handicap = if fit { Duration::ZERO } else { timeout };
+        self.deadline = cx.now
+            + timeout
+            + timeout / 2 * self.rank(primary)
+            + cx.jitter(timeout / 4)
+            + self.handicap;
+        self.settled();
+    }
+
+    /// A primary exists, so the next election starts afresh.
+    pub fn settled(&mut self) {
+        self.attempts = 0;
+        self.has_given_way = false;
+    }
+
+    /// A broken link usually means a dead process. If it does not, the pre-vote fails.
+    pub fn link_down(&mut self, cx: &Context, peer: Seat) {
+        if self.primary == Some(peer) && self.lease_holds(cx) {
+            self.lease_until = cx.now;
+            let turn = cx.tuning.heartbeat / 5 + cx.tuning.heartbeat / 2 * self.rank(peer);
+            self.deadline = self.deadline.min(cx.now + turn + self.handicap);
+        }
+    }
+
+    /// A rival was refused for its shorter log, so this voter is the one that can win.
+    pub fn outranked_rival(&mut self, cx: &Context) {
+        if self.attempts == 0 {
+            self.deadline = self.deadline.min(cx.now);
+        }
+    }
+
+    /// Waits for a rival whose pre-vote was granted, so that the vote does not split.
+    pub fn give_way(&mut self, cx: &mut Context) -> bool {
+        let gives_way = !std::mem::replace(&mut self.has_given_way, true);
+        if gives_way {
+            self.restart(cx);
+        }
+        gives_way
+    }
+
+    /// A vote takes a sync on the other voter, so slow disks and lost rounds both earn more time.
+    pub fn stood(&mut self, cx: &mut Context, store: &Store) {
+        cx.counters.elections += 1;
+        self.attempts += 1;
+        self.has_given_way = false;
+        let timeout = cx.tuning.election_timeout * (1 << self.attempts.saturating_sub(2).min(3));
+        self.deadline = cx.now
+            + timeout
+            + cx.jitter(timeout)
+            + 2 * store.last_sync_took().min(cx.tuning.patience());
+    }
+
+    /// Whether to ask for pre-votes now. They disturb nobody, so they are repeated briskly.
+    pub fn is_due(&mut self, cx: &mut Context, store: &Store) -> bool {
+        if !store.is_vote_synced() {
+            // The election that this vote belongs to has not begun for the others yet.
+            let allowance =
+                cx.tuning.election_timeout + 2 * store.last_sync_took().min(cx.tuning.patience());
+            self.deadline = self.deadline.max(cx.now + allowance);
+        }
+        let retry = cx.tuning.heartbeat + cx.jitter(cx.tuning.heartbeat);
+        !store.is_stalled(cx) && cx.tick(&mut self.deadline, retry)
+    }
+}

@@ -1,0 +1,423 @@
+//! Everything that touches raft-rs.
+//!
+//! The library decides votes, appends and commits. It is never ticked, so its one source of
+//! randomness goes unused; it is never given a proposal to forward, a snapshot or a change of
+//! members; and it keeps no entries, since each call ends by moving them to the [`Store`].
+
+use bytes::Bytes;
+use raft::eraftpb::{self, ConfState, HardState, MessageType, Snapshot};
+use raft::{GetEntriesContext, RaftState, StateRole, StorageError};
+use worldkeep_log::{Entry, Position};
+
+use super::store::Store;
+use crate::batch::TERM_START;
+use crate::context::Context;
+use crate::log::{Log, Read};
+use crate::roster::Seat;
+use crate::wire::{Place, Raft, Round};
+
+/// The library compares `election_elapsed` with this to see whether a primary's lease holds.
+const LEASE_TICKS: usize = 2;
+
+pub(super) struct Library {
+    /// Its storage is the store's log during a call, and an empty one otherwise.
+    raft: raft::Raft<Log>,
+}
+
+/// A message that the library wants sent.
+pub(super) struct Outgoing {
+    pub to: Seat,
+    pub term: u64,
+    pub message: Raft,
+    pub entries: Vec<Entry>,
+}
+
+fn raft_id(seat: Seat) -> u64 {
+    seat.0 as u64 + 1
+}
+
+fn seat_of(raft_id: u64) -> Option<Seat> {
+    raft_id.checked_sub(1).map(|seat| Seat(seat as usize))
+}
+
+impl Library {
+    pub fn new(cx: &Context, store: &mut Store, seat: Seat, commit: u64) -> Self {
+        let config = raft::Config {
+            election_tick: LEASE_TICKS,
+            heartbeat_tick: 1,
+            max_size_per_msg: cx.tuning.entry_bytes_max as u64,
+            max_inflight_msgs: (cx.tuning.window_bytes / cx.tuning.entry_bytes_max).clamp(2, 256),
+            check_quorum: true,
+            pre_vote: true,
+            skip_bcast_commit: true,
+            ..raft::Config::new(raft_id(seat))
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let log = std::mem::take(&mut store.log);
+        let mut raft = raft::Raft::new(&config, log, &logger).expect("the configuration is valid");
+        raft.load_state(&HardState {
+            term: store.term(),
+            vote: store.vote(),
+            commit,
+            ..Default::default()
+        });
+        raft.raft_log.persisted = store.synced_index();
+        // A commit needs two groups, so two standbys cannot make one without the primary's sync.
+        raft.enable_group_commit(true);
+        let group = |other| if other == seat { 1 } else { 2 };
+        raft.assign_commit_groups(
+            &Seat::all()
+                .map(|other| (raft_id(other), group(other)))
+                .collect::<Vec<_>>(),
+        );
+        store.log = std::mem::take(raft.mut_store());
+        Self { raft }
+    }
+
+    /// Lends the log to the library for `action`, then writes what it changed.
+    fn call(
+        &mut self,
+        cx: &mut Context,
+        store: &mut Store,
+        action: impl FnOnce(&mut raft::Raft<Log>),
+    ) {
+        std::mem::swap(self.raft.mut_store(), &mut store.log);
+        // Before an election the library would read all unapplied entries, for changes of members.
+        self.raft.raft_log.applied = self.raft.raft_log.committed;
+        action(&mut self.raft);
+        std::mem::swap(self.raft.mut_store(), &mut store.log);
+
+        store.set_vote(cx, self.raft.term, self.raft.vote);
+        let entries: Vec<_> = self
+            .raft
+            .raft_log
+            .unstable_entries()
+            .iter()
+            .map(from_raft_entry)
+            .collect();
+        if let Some(last) = entries.last() {
+            self.raft
+                .raft_log
+                .stable_entries(last.position.index, last.position.term);
+            store.append(cx, entries);
+        }
+    }
+
+    fn step(&mut self, cx: &mut Context, store: &mut Store, message: eraftpb::Message) {
+        self.call(cx, store, |raft| {
+            raft.step(message).expect("only proposals are ever refused")
+        });
+    }
+
+    pub fn role(&self) -> StateRole {
+        self.raft.state
+    }
+
+    pub fn commit(&self) -> u64 {
+        self.raft.raft_log.committed
+    }
+
+    /// How far a standby is known to have synced the primary's log.
+    pub fn matched(&self, seat: Seat) -> u64 {
+        self.progress(seat).matched
+    }
+
+    /// The index of the next entry to send to a standby.
+    pub fn next_index(&self, seat: Seat) -> u64 {
+        self.progress(seat).next_idx
+    }
+
+    fn progress(&self, seat: Seat) -> &raft::Progress {
+        self.raft
+            .prs()
+            .get(raft_id(seat))
+            .expect("the seats never change")
+    }
+
+    /// `lease_holds`: a primary was heard lately, so a request for votes is to be ignored.
+    pub fn receive(
+        &mut self,
+        cx: &mut Context,
+        store: &mut Store,
+        from: Seat,
+        incoming: (u64, &Raft, Vec<Entry>),
+        lease_holds: bool,
+    ) {
+        let (term, message, entries) = incoming;
+        let Some(mut message) = to_raft_message(message, entries) else {
+            return;
+        };
+        (message.from, message.to, message.term) = (raft_id(from), self.raft.id, term);
+        self.raft.election_elapsed = if lease_holds { 0 } else { LEASE_TICKS };
+        self.step(cx, store, message);
+    }
+
+    /// Moves the commit index up to a position that a primary has committed, if the log holds it.
+    pub fn learn_commit(&mut self, log: &Log, commit: Position) {
+        if self.role() != StateRole::Leader && log.holds(commit) {
+            self.raft.raft_log.committed = self.commit().max(commit.index);
+        }
+    }
+
+    pub fn campaign(&mut self, cx: &mut Context, store: &mut Store) {
+        self.step(
+            cx,
+            store,
+            eraftpb::Message {
+                msg_type: MessageType::MsgHup,
+                ..Default::default()
+            },
+        );
+    }
+
+    pub fn step_down(&mut self, cx: &mut Context, store: &mut Store) {
+        self.call(cx, store, |raft| {
+            raft.become_follower(raft.term, raft::INVALID_ID)
+        });
+    }
+
+    pub fn note_synced(&mut self, cx: &mut Context, store: &mut Store) {
+        if let Some(synced) = store.log.position(store.synced_index()) {
+            self.call(cx, store, |raft| {
+                raft.on_persist_entries(synced.index, synced.term)
+            });
+        }
+    }
+
+    pub fn append(&mut self, cx: &mut Context, store: &mut Store, kind: u8, data: Bytes) {
+        assert_eq!(self.role(), StateRole::Leader, "only a primary appends");
+        let entry = to_raft_entry(Entry {
+            position: Position::default(),
+            kind,
+            data,
+        });
+        self.call(cx, store, |raft| {
+            assert!(raft.append_entry(&mut [entry]), "no limit is set")
+        });
+    }
+
+    /// Sends a standby as much of the log as its window takes.
+    pub fn replicate(&mut self, cx: &mut Context, store: &mut Store, to: Seat) {
+        while !self.progress(to).is_paused() && self.next_index(to) <= store.log.end().index {
+            let queued = self.raft.msgs.len();
+            self.call(cx, store, |raft| raft.send_append(raft_id(to)));
+            if self.raft.msgs.len() == queued {
+                break;
+            }
+        }
+    }
+
+    /// `nonce` goes into requests for votes and into votes.
+    pub fn take_outgoing(&mut self, nonce: u64) -> Vec<Outgoing> {
+        self.raft
+            .msgs
+            .drain(..)
+            .filter_map(|message| from_raft_message(message, nonce))
+            .collect()
+    }
+}
+
+fn to_raft_entry(entry: Entry) -> eraftpb::Entry {
+    static KINDS: [u8; 256] = {
+        let (mut kinds, mut kind) = ([0; 256], 0);
+        while kind < kinds.len() {
+            kinds[kind] = kind as u8;
+            kind += 1;
+        }
+        kinds
+    };
+    let Position { term, index } = entry.position;
+    let context = Bytes::from_static(std::slice::from_ref(&KINDS[usize::from(entry.kind)]));
+    eraftpb::Entry {
+        term,
+        index,
+        data: entry.data,
+        context,
+        ..Default::default()
+    }
+}
+
+fn from_raft_entry(entry: &eraftpb::Entry) -> Entry {
+    Entry {
+        position: Position {
+            term: entry.term,
+            index: entry.index,
+        },
+        kind: entry.context.first().copied().unwrap_or(TERM_START),
+        data: entry.data.clone(),
+    }
+}
+
+fn to_raft_message(message: &Raft, entries: Vec<Entry>) -> Option<eraftpb::Message> {
+    use MessageType::*;
+    let plain = |msg_type| eraftpb::Message {
+        msg_type,
+        ..Default::default()
+    };
+    let at = |msg_type, Place(place)| eraftpb::Message {
+        log_term: place.term,
+        index: place.index,
+        ..plain(msg_type)
+    };
+    Some(match *message {
+        Raft::Append { after, commit } => {
+            let entries = entries.into_iter().map(to_raft_entry).collect();
+            eraftpb::Message {
+                commit,
+                entries,
+                ..at(MsgAppend, after)
+            }
+        }
+        // A probe at the checkpoint, which a standby that has it accepts.
+        Raft::Behind(manifest) => eraftpb::Message {
+            commit: manifest.position.0.index,
+            ..at(MsgAppend, manifest.position)
+        },
+        Raft::Appended { index } => eraftpb::Message {
+            index,
+            ..plain(MsgAppendResponse)
+        },
+        Raft::Rejected { index, hint } => eraftpb::Message {
+            index,
+            reject: true,
+            reject_hint: hint.0.index,
+            ..at(MsgAppendResponse, hint)
+        },
+        Raft::Commit(_) => return None,
+        // Without a commit index, which the library would trust even beyond the end of its log.
+        Raft::Heartbeat { .. } => plain(MsgHeartbeat),
+        Raft::Alive(_) => plain(MsgHeartbeatResponse),
+        Raft::Solicit {
+            round: Round::PreVote,
+            end,
+            ..
+        } => at(MsgRequestPreVote, end),
+        Raft::Solicit {
+            round: Round::Vote,
+            end,
+            ..
+        } => at(MsgRequestVote, end),
+        Raft::Solicit {
+            round: Round::HandOver,
+            end,
+            ..
+        } => eraftpb::Message {
+            context: raft::CAMPAIGN_TRANSFER.into(),
+            ..at(MsgRequestVote, end)
+        },
+        Raft::Vote {
+            pre_vote, granted, ..
+        } => {
+            let msg_type = if pre_vote {
+                MsgRequestPreVoteResponse
+            } else {
+                MsgRequestVoteResponse
+            };
+            eraftpb::Message {
+                reject: !granted,
+                ..plain(msg_type)
+            }
+        }
+        Raft::TakeOver => plain(MsgTimeoutNow),
+    })
+}
+
+fn from_raft_message(raft: eraftpb::Message, nonce: u64) -> Option<Outgoing> {
+    use MessageType::*;
+    let place = |index| {
+        Place(if raft.log_term == 0 {
+            Position::default()
+        } else {
+            Position {
+                term: raft.log_term,
+                index,
+            }
+        })
+    };
+    let solicit = |round| Raft::Solicit {
+        round,
+        nonce,
+        end: place(raft.index),
+    };
+    let message = match raft.msg_type {
+        // The library reports term 0 for a pruned entry; the standby is sent `Behind` instead.
+        MsgAppend if raft.log_term == 0 => return None,
+        MsgAppend => Raft::Append {
+            after: place(raft.index),
+            commit: raft.commit,
+        },
+        MsgAppendResponse if raft.reject => Raft::Rejected {
+            index: raft.index,
+            hint: place(raft.reject_hint),
+        },
+        MsgAppendResponse => Raft::Appended { index: raft.index },
+        MsgHeartbeatResponse => Raft::Alive(Default::default()),
+        MsgRequestPreVote => solicit(Round::PreVote),
+        MsgRequestVote if raft.context.is_empty() => solicit(Round::Vote),
+        MsgRequestVote => solicit(Round::HandOver),
+        MsgRequestPreVoteResponse => Raft::Vote {
+            pre_vote: true,
+            nonce,
+            granted: !raft.reject,
+        },
+        MsgRequestVoteResponse => Raft::Vote {
+            pre_vote: false,
+            nonce,
+            granted: !raft.reject,
+        },
+        other => unreachable!("nothing makes the library send {other:?}"),
+    };
+    let entries = raft.entries.iter().map(from_raft_entry).collect();
+    Some(Outgoing {
+        to: seat_of(raft.to)?,
+        term: raft.term,
+        message,
+        entries,
+    })
+}
+
+impl raft::Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let conf_state = ConfState {
+            voters: Seat::all().map(raft_id).collect(),
+            ..Default::default()
+        };
+        Ok(RaftState::new(HardState::default(), conf_state))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        match self.read(
+            low,
+            high - 1,
+            max_size.into().map_or(usize::MAX, |bytes| bytes as usize),
+        ) {
+            Read::Entries(entries) => Ok(entries.into_iter().map(to_raft_entry).collect()),
+            Read::Later => Err(StorageError::LogTemporarilyUnavailable.into()),
+            Read::Pruned => Err(StorageError::Compacted.into()),
+        }
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        self.position(index)
+            .map(|position| position.term)
+            .ok_or(StorageError::Compacted.into())
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base().index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.end().index)
+    }
+
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

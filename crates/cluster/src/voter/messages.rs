@@ -1,0 +1,206 @@
+//! Hands a voter's messages to the part that they are for, and keeps out voters without a seat.
+
+use bytes::Bytes;
+use worldkeep_schema::{DecodeError, WorldId};
+
+use super::store::Lineage;
+use super::{Phase, Voter};
+use crate::context::Context;
+use crate::roster::Roster;
+use crate::wire::{Answer, Message, Offer, Place, Raft, Received};
+use crate::{EdgeId, Peer, VoterId};
+
+impl Voter {
+    pub fn receive(
+        &mut self,
+        cx: &mut Context,
+        from: Peer,
+        received: Received,
+    ) -> Result<(), DecodeError> {
+        match from {
+            Peer::Voter(voter) if voter != self.store.id() => {
+                return self.hear_voter(cx, voter, received);
+            }
+            Peer::Voter(_) => cx.counters.messages_refused += 1,
+            Peer::Edge(edge) => self.hear_edge(cx, edge, received),
+        }
+        Ok(())
+    }
+
+    /// An edge of another world is still made an offer, from which it learns of this one.
+    pub fn heard_other_world(&mut self, cx: &mut Context, from: Peer, received: &Received) {
+        if let (Peer::Edge(edge), Message::Seek) = (from, &received.message) {
+            self.offer(cx, edge);
+        }
+    }
+
+    fn hear_voter(
+        &mut self,
+        cx: &mut Context,
+        from: VoterId,
+        received: Received,
+    ) -> Result<(), DecodeError> {
+        let Received {
+            world,
+            message,
+            payload,
+        } = received;
+        if let Message::Query { roster, .. } | Message::Answer(Answer { roster, .. }) = &message {
+            self.hear_roster(cx, from, world, roster.as_ref());
+        }
+        if let Message::Query { nonce, .. } = message {
+            // Even a voter that was removed is answered, which is how it finds out.
+            self.queries.insert(from, nonce);
+        }
+        if self
+            .contacts
+            .members()
+            .iter()
+            .all(|member| member.id != from)
+        {
+            cx.counters.messages_refused += 1;
+            return Ok(());
+        }
+        self.heard_at.insert(from, cx.now);
+        match (message, &mut self.phase) {
+            (Message::Answer(answer), Phase::Recovering(recovery)) => {
+                recovery.answered(from, answer.clone());
+                answer
+                    .roster
+                    .inspect(|roster| self.roster_confirmed(cx, from, roster));
+            }
+            (
+                Message::Answer(Answer {
+                    roster: Some(roster),
+                    ..
+                }),
+                _,
+            ) => self.roster_confirmed(cx, from, &roster),
+            (Message::Copy { nonce, after }, _) => {
+                drop(self.copy_requests.insert(from, (nonce, after.0)))
+            }
+            (Message::Copied(copied), Phase::Recovering(recovery)) => {
+                recovery.copied(cx, &mut self.store, &mut self.checkpoints, copied, &payload)?;
+            }
+            (Message::Raft { term, message }, _) => {
+                self.hear_raft(cx, from, term, &message, &payload)?
+            }
+            // Passing them on again could send them round in a circle.
+            (Message::Inputs, Phase::Running(consensus)) if consensus.primary().is_some() => {
+                self.inputs.push(payload)
+            }
+            (Message::Fetch { manifest, chunk }, _) => {
+                self.uploads.fetch(cx, from.into(), manifest, chunk)
+            }
+            (
+                Message::Chunk {
+                    manifest,
+                    chunk,
+                    found,
+                },
+                _,
+            ) => {
+                self.checkpoints
+                    .peer_chunk(cx, manifest, chunk, found.then_some(payload));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// A voter that was shut out cannot shut out another.
+    fn hear_roster(
+        &mut self,
+        cx: &mut Context,
+        from: VoterId,
+        world: Option<WorldId>,
+        theirs: Option<&Roster>,
+    ) {
+        if let Some((world, theirs)) = world.zip(theirs) {
+            let roster = Roster::merged(self.store.roster(), theirs.clone());
+            if roster.seat(from).is_some() {
+                self.learn(cx, Lineage { world, roster });
+            }
+        }
+    }
+
+    fn hear_raft(
+        &mut self,
+        cx: &mut Context,
+        from: VoterId,
+        term: u64,
+        message: &Raft,
+        payload: &Bytes,
+    ) -> Result<(), DecodeError> {
+        let seat = self.store.roster().and_then(|roster| roster.seat(from));
+        let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat) else {
+            return Ok(());
+        };
+        consensus.receive(cx, &mut self.store, seat, term, message, payload)?;
+        if let Raft::Behind(manifest) = message
+            && !self.store.log.covers(manifest.position.0)
+        {
+            self.checkpoints.receive(cx, &self.store, from, *manifest);
+        }
+        Ok(())
+    }
+
+    /// An answer vouches that the roster in it will outlast a power cut, so it waits for that.
+    pub(super) fn answer_queries(&mut self, cx: &mut Context) {
+        while self.store.is_lineage_synced()
+            && let Some((voter, nonce)) = self.queries.pop_first()
+        {
+            let (roster, end) = (self.store.roster().cloned(), Place(self.store.log.end()));
+            cx.send(
+                voter,
+                Message::Answer(Answer {
+                    nonce,
+                    roster,
+                    term: self.store.term(),
+                    end,
+                }),
+            );
+        }
+    }
+
+    fn hear_edge(&mut self, cx: &mut Context, edge: EdgeId, received: Received) {
+        match received.message {
+            Message::Seek => self.offer(cx, edge),
+            Message::Fetch { manifest, chunk } => {
+                self.uploads.fetch(cx, edge.into(), manifest, chunk)
+            }
+            Message::Follow {
+                after,
+                relay_address,
+            } => {
+                self.uploads.finished(edge.into());
+                self.feed.follow(cx, edge, after, relay_address);
+            }
+            Message::Report(report) => {
+                self.feed.report(cx, edge, report);
+                self.inputs.push(received.payload);
+            }
+            Message::Leave => self.feed.forget(edge),
+            _ => cx.counters.messages_refused += 1,
+        }
+    }
+
+    fn offer(&mut self, cx: &mut Context, edge: EdgeId) {
+        let Some(roster) = self.store.roster().cloned() else {
+            return;
+        };
+        let offer = Offer {
+            roster,
+            current: self.primary_id(cx).is_some()
+                && self.release.is_serving()
+                && !self.release.is_lagging(cx),
+            is_primary: self.phase.primary_mut().is_some(),
+            base: self.store.log.base().index,
+            checkpoint: self
+                .checkpoints
+                .manifest(cx)
+                .filter(|_| self.uploads.admits(edge.into())),
+        };
+        cx.send(edge, Message::Offer(offer));
+    }
+}

@@ -1,0 +1,450 @@
+//! A voter: it keeps the log on disk, and is the primary or a standby.
+
+mod checkpoints;
+mod chunks;
+mod commands;
+mod consensus;
+mod election;
+mod library;
+mod messages;
+mod primary;
+mod recovery;
+mod store;
+
+use std::collections::BTreeMap;
+
+use worldkeep_log::{Checkpoint, Done, Job, Position, Recovered};
+use worldkeep_schema::Moment;
+
+use crate::context::Context;
+use crate::feed::Feed;
+use crate::inputs::Inputs;
+use crate::release::Release;
+use crate::roster::{Contacts, Roster};
+use crate::wire::{Beacon, Health, Message};
+use crate::{Config, ConfigError, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus};
+use checkpoints::Checkpoints;
+use chunks::{Loader, Uploads};
+use commands::Pending;
+use consensus::{Consensus, Contact};
+use primary::Primary;
+use recovery::Recovery;
+use store::{Lineage, Store, from_stored};
+
+pub(crate) struct Voter {
+    store: Store,
+    phase: Phase,
+    checkpoints: Checkpoints,
+    loader: Option<Loader>,
+    uploads: Uploads,
+    release: Release,
+    feed: Feed,
+    inputs: Inputs,
+    /// The contact that the route for inputs was last judged by.
+    route: Option<Contact>,
+    disk_full: bool,
+    next_space_check: Moment,
+
+    contacts: Contacts,
+    heard_at: BTreeMap<VoterId, Moment>,
+    next_query: Moment,
+    /// Requests of other voters that wait for the disk, with their nonces.
+    queries: BTreeMap<VoterId, u64>,
+    copy_requests: BTreeMap<VoterId, (u64, Position)>,
+    pending: Option<Pending>,
+}
+
+enum Phase {
+    Recovering(Box<Recovery>),
+    Running(Box<Consensus>),
+}
+
+impl Phase {
+    fn consensus(&self) -> Option<&Consensus> {
+        match self {
+            Phase::Recovering(_) => None,
+            Phase::Running(consensus) => Some(consensus),
+        }
+    }
+
+    fn primary_mut(&mut self) -> Option<&mut Primary> {
+        match self {
+            Phase::Recovering(_) => None,
+            Phase::Running(consensus) => consensus.primary_mut(),
+        }
+    }
+}
+
+impl Voter {
+    pub fn new(
+        cx: &mut Context,
+        id: VoterId,
+        config: &Config,
+        disk: Recovered,
+    ) -> Result<Self, ConfigError> {
+        if config.voters.iter().all(|member| member.id != id) {
+            return Err(ConfigError::NotListed(id));
+        }
+        let store = Store::open(cx, id, &disk)?;
+        let checkpoints = Checkpoints::new(disk.checkpoint);
+        let mut release = Release::default();
+        // A checkpoint holds only what committed, so it can load while the restart rule runs.
+        let loader = checkpoints
+            .manifest(cx)
+            .map(|manifest| Loader::begin(cx, &mut release, manifest));
+        let mut contacts = Contacts::new(&config.voters);
+        contacts.update(cx, store.roster(), |other| other < id);
+        Ok(Self {
+            phase: Phase::Recovering(Box::new(Recovery::new(cx, &store))),
+            store,
+            checkpoints,
+            loader,
+            uploads: Uploads::default(),
+            release,
+            feed: Feed::default(),
+            inputs: Inputs::default(),
+            route: None,
+            disk_full: false,
+            next_space_check: cx.now,
+            contacts,
+            heard_at: BTreeMap::new(),
+            next_query: cx.now,
+            queries: BTreeMap::new(),
+            copy_requests: BTreeMap::new(),
+            pending: None,
+        })
+    }
+
+    pub fn id(&self) -> VoterId {
+        self.store.id()
+    }
+
+    pub fn handle(&mut self, cx: &mut Context, event: Event) {
+        match event {
+            Event::LinkUp(Peer::Voter(voter)) => {
+                if let Phase::Recovering(recovery) = &mut self.phase {
+                    recovery.link_up(cx);
+                }
+                if self.primary_id(cx) == Some(voter) {
+                    self.route = None;
+                }
+            }
+            Event::LinkDown(Peer::Voter(voter)) => {
+                let seat = self.store.roster().and_then(|roster| roster.seat(voter));
+                if let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat) {
+                    consensus.link_down(cx, seat);
+                }
+            }
+            Event::LinkDown(Peer::Edge(edge)) => self.feed.forget(edge),
+            Event::Disk(done) => self.disk_answered(cx, done),
+            Event::Propose { term, batch } => {
+                if let Some(primary) = self.phase.primary_mut() {
+                    primary.propose(term, batch);
+                }
+            }
+            Event::Inputs(inputs) => self.inputs.push(inputs),
+            Event::ImageChunk { image, chunk } => self.checkpoints.image_chunk(cx, image, chunk),
+            Event::Reached(mark) => self.release.reached(mark),
+            Event::Command { token, command } => self.command(cx, token, command),
+            Event::LinkUp(Peer::Edge(_)) | Event::Message { .. } => {}
+        }
+    }
+
+    fn disk_answered(&mut self, cx: &mut Context, done: Done) {
+        match done {
+            Done::Synced { token } => {
+                self.store.synced(cx, token);
+                if let Phase::Running(consensus) = &mut self.phase {
+                    consensus.synced(cx, &mut self.store);
+                }
+            }
+            Done::Read { token, entries } => self.store.log.fetched(cx, token, entries),
+            Done::ChunkWritten { position } => self.checkpoints.chunk_written(position),
+            Done::CheckpointSaved(checkpoint) => self.checkpoint_saved(cx, checkpoint),
+            Done::CheckpointFailed { position, reason } => {
+                self.checkpoints.failed(cx, position, &reason);
+                self.founding_failed(cx, reason);
+            }
+            Done::Chunk { token, data, .. } => {
+                if let Some(loader) = &mut self.loader {
+                    loader.chunk_read(cx, &mut self.release, token, data.clone());
+                }
+                self.uploads.chunk_read(cx, token, data);
+            }
+            Done::Space { low, free_bytes } => {
+                tracing::warn!(low, free_bytes, "free disk space crossed its limit");
+                self.store.disk_low = low;
+                self.prune(cx, None);
+            }
+        }
+    }
+
+    fn checkpoint_saved(&mut self, cx: &mut Context, checkpoint: Checkpoint) {
+        let position = checkpoint.position;
+        let lineage: Lineage = from_stored(&checkpoint.metadata).expect("this voter wrote it");
+        if cx.world.is_some_and(|world| world != lineage.world) {
+            return cx.stop(Fatal::Inconsistent(
+                "two voters were told to found a world; empty their directories".into(),
+            ));
+        }
+        self.learn(cx, lineage);
+        let previous = self.checkpoints.saved(cx, checkpoint);
+        if self.store.log.covers(position) {
+            return self.prune(cx, previous);
+        }
+        tracing::info!(index = position.index, "starting over from a checkpoint");
+        self.store.restart_at(cx, position);
+        if let Phase::Running(consensus) = &mut self.phase {
+            consensus
+                .primary_mut()
+                .into_iter()
+                .for_each(|primary| primary.stop_leading(cx));
+            **consensus = Consensus::new(cx, &mut self.store, consensus.seat(), position.index);
+        }
+        self.loader = self
+            .checkpoints
+            .manifest(cx)
+            .map(|manifest| Loader::begin(cx, &mut self.release, manifest));
+    }
+
+    /// Prunes up to the `previous` checkpoint, or up to the newest if space is short.
+    fn prune(&mut self, cx: &mut Context, previous: Option<Position>) {
+        let checkpoint = if self.store.disk_low {
+            self.checkpoints.position()
+        } else {
+            previous
+        };
+        if let Some((checkpoint, released)) = checkpoint.zip(self.release.released()) {
+            self.store.prune(
+                cx,
+                checkpoint
+                    .index
+                    .min(released)
+                    .min(self.store.synced_index()),
+            );
+        }
+    }
+
+    fn learn(&mut self, cx: &mut Context, lineage: Lineage) {
+        let id = self.store.id();
+        if lineage.roster.seat(id).is_none() && id <= lineage.roster.highest_id() {
+            return cx.stop(Fatal::Removed(id));
+        }
+        self.store.learn(cx, lineage);
+        self.contacts
+            .update(cx, self.store.roster(), |other| other < id);
+    }
+
+    /// The index up to which the log is known to be durable.
+    fn durable(&self) -> u64 {
+        let checkpointed = self.checkpoints.position().unwrap_or_default().index;
+        self.phase
+            .consensus()
+            .map_or(checkpointed, |consensus| consensus.library().commit())
+    }
+
+    /// The primary, if its writer runs and it was heard lately.
+    fn primary_id(&self, cx: &Context) -> Option<VoterId> {
+        let contact = self.phase.consensus()?.contact()?;
+        let primary = self.store.roster()?.voter(contact.primary);
+        primary.filter(|_| cx.is_recent(Some(contact.at), cx.tuning.election_timeout))
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        self.advance_command(cx);
+        self.agree(cx);
+        self.store.flush(cx);
+        self.release_entries(cx);
+        self.pass_inputs(cx);
+        self.feed_edges(cx);
+        self.serve_voters(cx);
+        self.keep_disk(cx);
+        self.store.flush(cx);
+    }
+
+    fn agree(&mut self, cx: &mut Context) {
+        let durable = self.durable();
+        if let Phase::Recovering(recovery) = &mut self.phase
+            && recovery.advance(cx, &mut self.store, &self.checkpoints, &self.contacts)
+            && let Some(seat) = self
+                .store
+                .roster()
+                .and_then(|roster| roster.seat(self.store.id()))
+        {
+            tracing::info!(
+                term = self.store.term(),
+                index = self.store.log.end().index,
+                "log checked against the other voters"
+            );
+            self.phase =
+                Phase::Running(Box::new(Consensus::new(cx, &mut self.store, seat, durable)));
+        }
+        if let Phase::Running(consensus) = &mut self.phase {
+            let disk_low = self.store.disk_low;
+            let is_current = self.release.is_serving() && !self.release.is_lagging(cx);
+            consensus.set_health(Health {
+                fit: is_current && !disk_low && !self.store.is_stalled(cx),
+                disk_low,
+            });
+            consensus.advance(cx, &mut self.store, self.checkpoints.manifest(cx));
+        }
+    }
+
+    fn release_entries(&mut self, cx: &mut Context) {
+        if self
+            .loader
+            .take_if(|loader| loader.advance(cx, &mut self.release))
+            .is_some()
+        {
+            self.checkpoints.image_loaded(&self.release);
+        }
+        let contact = self.phase.consensus().and_then(Consensus::contact);
+        if let Some(contact) = contact.filter(|new| self.route.is_none_or(|old| new.at > old.at)) {
+            self.release.sight(cx, contact.commit);
+        }
+        self.release.advance(cx, &self.store.log, self.durable());
+        if let Phase::Running(consensus) = &mut self.phase
+            && let Some(primary) = consensus.primary_mut()
+            && primary.lead_if_ready(cx, self.release.released())
+        {
+            consensus.announce(cx, &self.store, None);
+        }
+    }
+
+    fn pass_inputs(&mut self, cx: &mut Context) {
+        let contact = self.phase.consensus().and_then(Consensus::contact);
+        let previous = std::mem::replace(&mut self.route, contact);
+        let primary = contact
+            .zip(self.store.roster())
+            .and_then(|(contact, roster)| roster.voter(contact.primary));
+        let (Some(contact), Some(primary)) = (contact, primary) else {
+            return self.inputs.discard();
+        };
+        let unbroken = |old: Contact| {
+            old.term == contact.term && contact.at.since(old.at) < 2 * cx.tuning.election_timeout
+        };
+        if !previous.is_some_and(unbroken) {
+            self.inputs.route_changed(cx);
+        }
+        if primary == self.store.id() {
+            self.inputs
+                .take()
+                .for_each(|inputs| cx.emit(Effect::Inputs(inputs)));
+        } else {
+            // Two standbys can afford more packets than hundreds of edges.
+            self.inputs.flush(
+                cx,
+                primary.into(),
+                Message::Inputs,
+                cx.tuning.input_interval / 4,
+            );
+        }
+    }
+
+    fn feed_edges(&mut self, cx: &mut Context) {
+        let (primary, durable) = (self.primary_id(cx), self.durable());
+        let beacon = Beacon {
+            route: primary.map(|_| self.inputs.stamp()),
+            lagging: self.release.is_lagging(cx),
+            term: self.store.term(),
+            primary,
+            tip: self.route.map_or(0, |contact| contact.commit).max(durable),
+            roster_version: self.store.roster().map_or(0, Roster::version),
+            path: Vec::new(),
+        };
+        self.feed.advance(
+            cx,
+            &self.store.log,
+            durable,
+            &beacon,
+            cx.tuning.feed_messages_per_second,
+        );
+    }
+
+    fn serve_voters(&mut self, cx: &mut Context) {
+        self.answer_queries(cx);
+        self.copy_requests.retain(|to, (nonce, after)| {
+            !recovery::supply(cx, &self.store, &self.checkpoints, *to, *nonce, *after)
+        });
+        let period = if self.awaits_roster() {
+            cx.tuning.heartbeat
+        } else {
+            cx.tuning.patience() / 2
+        };
+        if cx.tick(&mut self.next_query, period) {
+            for member in self
+                .contacts
+                .members()
+                .iter()
+                .filter(|member| member.id != self.store.id())
+            {
+                // Nonce 0 is never a recovery's, so the answer only compares rosters.
+                cx.send(
+                    member.id,
+                    Message::Query {
+                        nonce: 0,
+                        roster: self.store.roster().cloned(),
+                    },
+                );
+            }
+        }
+    }
+
+    fn keep_disk(&mut self, cx: &mut Context) {
+        self.uploads.expire(cx);
+        self.checkpoints
+            .advance(cx, &self.store, &self.release, !self.uploads.is_idle());
+        if cx.tick(&mut self.next_space_check, cx.tuning.patience()) {
+            cx.disk(Job::CheckSpace);
+        }
+        let standbys_are_full = self
+            .phase
+            .primary_mut()
+            .is_some_and(|primary| primary.standbys_are_full(cx));
+        let disk_full = self.store.disk_low || standbys_are_full;
+        if std::mem::replace(&mut self.disk_full, disk_full) != disk_full {
+            cx.emit(Effect::DiskFull(disk_full));
+        }
+    }
+
+    pub fn status(&self, cx: &Context) -> Status {
+        let consensus = self.phase.consensus();
+        let synced = |id| {
+            let seat = self.store.roster()?.seat(id)?;
+            consensus
+                .filter(|consensus| consensus.primary().is_some())
+                .map(|consensus| consensus.library().matched(seat))
+        };
+        let voters = self.contacts.members().iter();
+        Status {
+            id: self.store.id().into(),
+            role: consensus.map_or(Role::Recovering, Consensus::role),
+            world: cx.world,
+            term: self.store.term(),
+            primary: self.primary_id(cx),
+            serving: self.release.is_serving(),
+            waiting_for: match (self.checkpoints.download(), &self.phase) {
+                (Some(download), _) if !self.release.is_serving() => Some(download.describe()),
+                (_, Phase::Recovering(recovery)) => {
+                    Some(recovery.waiting_for(&self.store, &self.contacts))
+                }
+                _ => self.release.waiting_for(cx),
+            },
+            log_end: self.store.log.end(),
+            durable: self.durable(),
+            released: self.release.released().unwrap_or(0),
+            checkpoint: self.checkpoints.position(),
+            disk_low: self.store.disk_low,
+            voters: voters
+                .map(|member| VoterStatus {
+                    member: member.clone(),
+                    synced: synced(member.id),
+                })
+                .collect(),
+            source: None,
+            children: self.feed.children(),
+            descendants: self.feed.descendants().into(),
+            counters: cx.counters,
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! What a voter does during a term that it has won.
+//!
+//! The writer is told to lead at most once in a term, and only after the term's first entry was
+//! released. So a proposal of this term was made on top of exactly the log that precedes it.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use worldkeep_schema::Moment;
+
+use super::library::Library;
+use super::store::Store;
+use crate::batch::Packer;
+use crate::context::Context;
+use crate::roster::Seat;
+use crate::wire::Health;
+use crate::{Effect, VOTERS};
+
+pub(super) struct Primary {
+    pub term: u64,
+    seat: Seat,
+    /// The index of the term's first entry.
+    first_index: u64,
+    elected_at: Moment,
+    duty: Duty,
+    packer: Packer,
+    /// The index and size of each entry that is not durable yet.
+    in_flight: VecDeque<(u64, usize)>,
+    in_flight_bytes: usize,
+    standbys: [Standby; VOTERS],
+    next_heartbeat: Moment,
+}
+
+#[derive(Clone, Copy)]
+enum Duty {
+    Waiting,
+    Leading,
+    HandingOver {
+        to: Seat,
+        until: Moment,
+        next_ask: Moment,
+    },
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Standby {
+    pub heard_at: Option<Moment>,
+    pub health: Health,
+    /// The highest commit index sent to it.
+    pub told_commit: u64,
+}
+
+impl Primary {
+    pub fn new(cx: &Context, store: &Store, seat: Seat) -> Self {
+        tracing::info!(term = store.term(), "elected primary");
+        Self {
+            term: store.term(),
+            seat,
+            first_index: store.log.end().index,
+            elected_at: cx.now,
+            duty: Duty::Waiting,
+            packer: Packer::default(),
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+            standbys: Default::default(),
+            next_heartbeat: cx.now,
+        }
+    }
+
+    pub fn is_leading(&self) -> bool {
+        matches!(self.duty, Duty::Leading)
+    }
+
+    pub fn standby(&mut self, seat: Seat) -> &mut Standby {
+        &mut self.standbys[seat.0]
+    }
+
+    /// The standbys that answer.
+    pub fn active(&self, cx: &Context) -> impl Iterator<Item = (Seat, Health)> {
+        let standbys = self.seat.others().map(|seat| (seat, self.standbys[seat.0]));
+        let active = standbys
+            .filter(|(_, standby)| cx.is_recent(standby.heard_at, 2 * cx.tuning.election_timeout));
+        active.map(|(seat, standby)| (seat, standby.health))
+    }
+
+    /// Whether to step down: no standby answers, or a hand-over has failed.
+    pub fn is_spent(&self, cx: &Context) -> bool {
+        let is_new = cx.is_recent(Some(self.elected_at), 2 * cx.tuning.election_timeout);
+        let is_alone = !is_new && self.active(cx).next().is_none();
+        is_alone || matches!(self.duty, Duty::HandingOver { until, .. } if cx.now >= until)
+    }
+
+    pub fn is_heartbeat_due(&mut self, cx: &mut Context) -> bool {
+        cx.tick(&mut self.next_heartbeat, cx.tuning.heartbeat)
+    }
+
+    /// Starts the writer once all earlier terms have been released to it. Returns whether it did.
+    pub fn lead_if_ready(&mut self, cx: &mut Context, released: Option<u64>) -> bool {
+        let is_ready = matches!(self.duty, Duty::Waiting) && released >= Some(self.first_index);
+        if is_ready {
+            self.duty = Duty::Leading;
+            // The standbys hold back inputs until a heartbeat says so.
+            self.next_heartbeat = cx.now;
+            cx.emit(Effect::Lead { term: self.term });
+        }
+        is_ready
+    }
+
+    pub fn stop_leading(&mut self, cx: &mut Context) {
+        if self.is_leading() {
+            cx.emit(Effect::Follow);
+        }
+        self.packer = Packer::default();
+    }
+
+    pub fn propose(&mut self, term: u64, batch: Bytes) {
+        if self.is_leading() && term == self.term {
+            self.packer.push(batch);
+        }
+    }
+
+    /// Group commit, with no timer: proposals gather while a sync runs, and go when it ends.
+    pub fn append_proposals(&mut self, cx: &mut Context, store: &mut Store, library: &mut Library) {
+        while let Some((_, bytes)) = self
+            .in_flight
+            .pop_front_if(|(index, _)| *index <= library.commit())
+        {
+            self.in_flight_bytes -= bytes;
+        }
+        if !store.is_all_synced() {
+            return;
+        }
+        while self.in_flight_bytes < cx.tuning.window_bytes
+            && let Some((kind, data)) = self.packer.next_entry(cx.tuning.entry_bytes_max)
+        {
+            let bytes = data.len();
+            library.append(cx, store, kind, data);
+            self.in_flight.push_back((store.log.end().index, bytes));
+            self.in_flight_bytes += bytes;
+        }
+    }
+
+    /// The fit standby that is furthest along.
+    pub fn best_successor(&self, cx: &Context, library: &Library) -> Option<Seat> {
+        let fit = self.active(cx).filter(|(_, health)| health.fit);
+        fit.map(|(seat, _)| seat)
+            .max_by_key(|seat| library.matched(*seat))
+    }
+
+    pub fn hand_over(&mut self, cx: &mut Context, to: Seat) {
+        if !matches!(self.duty, Duty::HandingOver { .. }) {
+            self.stop_leading(cx);
+            self.duty = Duty::HandingOver {
+                to,
+                until: cx.now + cx.tuning.patience(),
+                next_ask: cx.now,
+            };
+        }
+    }
+
+    /// No commit can do without this disk, so when it is stuck or full, two good ones take over.
+    pub fn hand_over_if_unfit(&mut self, cx: &mut Context, store: &Store, library: &Library) {
+        if self.is_leading()
+            && (store.disk_low || store.is_stalled(cx))
+            && self.active(cx).filter(|(_, health)| health.fit).count() == VOTERS - 1
+            && let Some(successor) = self.best_successor(cx, library)
+        {
+            tracing::warn!(
+                disk_low = store.disk_low,
+                "handing over, because this disk is full or stalled"
+            );
+            self.hand_over(cx, successor);
+        }
+    }
+
+    /// The successor, when it has the whole log and it is time to tell it to stand.
+    pub fn successor_to_call(
+        &mut self,
+        cx: &mut Context,
+        store: &Store,
+        library: &Library,
+    ) -> Option<Seat> {
+        let Duty::HandingOver { to, next_ask, .. } = &mut self.duty else {
+            return None;
+        };
+        let is_ready = library.matched(*to) == store.log.end().index;
+        (is_ready && cx.tick(next_ask, cx.tuning.heartbeat)).then_some(*to)
+    }
+
+    /// Whether every standby that could take part in a commit is short of space.
+    pub fn standbys_are_full(&self, cx: &Context) -> bool {
+        self.active(cx).next().is_some() && self.active(cx).all(|(_, health)| health.disk_low)
+    }
+}

@@ -1,0 +1,269 @@
+//! What a voter keeps on its disk's log lane, and how much of that is synced.
+//!
+//! Every change takes effect in memory at once. Whatever must not be seen before it is on disk
+//! takes a [`Ticket`], and waits until that is synced.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use worldkeep_log::{Entry, Job, Position, Recovered};
+use worldkeep_schema::{Codec, Moment, Reader, WorldId};
+
+use crate::context::Context;
+use crate::log::Log;
+use crate::roster::Roster;
+use crate::{ConfigError, VoterId};
+
+const FORMAT: u8 = 1;
+
+/// A vote for nobody, which cannot be given again.
+pub(super) const VOTE_SPENT: u64 = u64::MAX;
+
+#[derive(Clone, Debug, Codec)]
+struct Metadata {
+    id: VoterId,
+    lineage: Option<Lineage>,
+    term: u64,
+    /// Raft's number for the seat voted for in `term`, zero, or [`VOTE_SPENT`].
+    vote: u64,
+}
+
+/// Kept in every checkpoint too, so that one is enough to start from.
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub(super) struct Lineage {
+    pub world: WorldId,
+    pub roster: Roster,
+}
+
+/// Stands for all changes made up to some point.
+#[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
+pub(super) struct Ticket(u64);
+
+struct Sync {
+    ticket: Ticket,
+    /// The log up to here is on disk when it ends.
+    index: u64,
+    started: Moment,
+}
+
+pub(super) struct Store {
+    pub log: Log,
+    pub disk_low: bool,
+    metadata: Metadata,
+    latest: Ticket,
+    requested: Ticket,
+    synced: Ticket,
+    vote_ticket: Ticket,
+    lineage_ticket: Ticket,
+    syncs: VecDeque<Sync>,
+    synced_index: u64,
+    last_sync_took: Duration,
+}
+
+pub(super) fn to_stored(value: &impl Codec) -> bytes::Bytes {
+    let mut stored = vec![FORMAT];
+    value.encode(&mut stored);
+    stored.into()
+}
+
+pub(super) fn from_stored<T: Codec>(stored: &[u8]) -> Result<T, ConfigError> {
+    let mut reader = Reader::new(stored);
+    match reader.byte() {
+        Ok(FORMAT) => {
+            T::from_bytes(reader.rest()).map_err(|e| ConfigError::UnreadableDisk(e.to_string()))
+        }
+        _ => Err(ConfigError::UnreadableDisk(format!(
+            "its format is not {FORMAT}"
+        ))),
+    }
+}
+
+impl Store {
+    pub fn open(cx: &mut Context, id: VoterId, disk: &Recovered) -> Result<Self, ConfigError> {
+        let metadata = match &disk.metadata {
+            Some(stored) => from_stored(stored)?,
+            None => Metadata {
+                id,
+                lineage: None,
+                term: 0,
+                vote: 0,
+            },
+        };
+        if metadata.id != id {
+            return Err(ConfigError::ForeignDisk {
+                expected: id,
+                found: metadata.id,
+            });
+        }
+        cx.world = metadata.lineage.as_ref().map(|lineage| lineage.world);
+        let mut store = Self {
+            log: Log::recovered(disk),
+            disk_low: false,
+            metadata,
+            latest: Ticket::default(),
+            requested: Ticket::default(),
+            synced: Ticket::default(),
+            vote_ticket: Ticket::default(),
+            lineage_ticket: Ticket::default(),
+            syncs: VecDeque::new(),
+            synced_index: disk.last().index,
+            last_sync_took: Duration::ZERO,
+        };
+        // After damage, or a crash just behind a checkpoint, the metadata can be the older.
+        if let Some(checkpoint) = &disk.checkpoint {
+            store.learn(cx, from_stored(&checkpoint.metadata)?);
+        }
+        store.adopt_term(cx, disk.last().term);
+        Ok(store)
+    }
+
+    pub fn id(&self) -> VoterId {
+        self.metadata.id
+    }
+
+    pub fn term(&self) -> u64 {
+        self.metadata.term
+    }
+
+    pub fn vote(&self) -> u64 {
+        self.metadata.vote
+    }
+
+    pub fn lineage(&self) -> Option<&Lineage> {
+        self.metadata.lineage.as_ref()
+    }
+
+    pub fn roster(&self) -> Option<&Roster> {
+        self.lineage().map(|lineage| &lineage.roster)
+    }
+
+    fn change(&mut self, cx: &mut Context, job: Job) -> Ticket {
+        cx.disk(job);
+        self.latest.0 += 1;
+        self.latest
+    }
+
+    fn write_metadata(&mut self, cx: &mut Context) -> Ticket {
+        self.change(cx, Job::Metadata(to_stored(&self.metadata)))
+    }
+
+    /// Adds what `lineage` says to what is known.
+    pub fn learn(&mut self, cx: &mut Context, lineage: Lineage) {
+        let merged = Lineage {
+            roster: Roster::merged(self.roster(), lineage.roster),
+            ..lineage
+        };
+        if self.lineage() != Some(&merged) {
+            cx.world = Some(merged.world);
+            self.metadata.lineage = Some(merged);
+            self.lineage_ticket = self.write_metadata(cx);
+        }
+    }
+
+    pub fn set_vote(&mut self, cx: &mut Context, term: u64, vote: u64) {
+        assert!(term >= self.term(), "a term never falls");
+        if (term, vote) != (self.term(), self.vote()) {
+            (self.metadata.term, self.metadata.vote) = (term, vote);
+            self.vote_ticket = self.write_metadata(cx);
+        }
+    }
+
+    /// Moves up to a term that was heard of outside Raft, in which this voter may have voted.
+    pub fn adopt_term(&mut self, cx: &mut Context, term: u64) {
+        if term > self.term() {
+            self.set_vote(cx, term, VOTE_SPENT);
+        }
+    }
+
+    /// Appends consecutive entries, in place of any from the first one's index on.
+    pub fn append(&mut self, cx: &mut Context, entries: Vec<Entry>) {
+        let Some(first) = entries.first() else { return };
+        self.unsync_after(first.position.index - 1);
+        entries
+            .iter()
+            .for_each(|entry| self.log.append(entry.clone()));
+        self.change(cx, Job::Append(entries));
+    }
+
+    /// Drops the whole log in favour of a saved checkpoint.
+    pub fn restart_at(&mut self, cx: &mut Context, checkpoint: Position) {
+        self.adopt_term(cx, checkpoint.term);
+        self.log = Log::starting_after(checkpoint);
+        self.unsync_after(checkpoint.index);
+        self.synced_index = checkpoint.index;
+        self.change(cx, Job::EndAt(checkpoint));
+        self.prune(cx, checkpoint.index);
+    }
+
+    fn unsync_after(&mut self, index: u64) {
+        self.synced_index = self.synced_index.min(index);
+        self.syncs
+            .iter_mut()
+            .for_each(|sync| sync.index = sync.index.min(index));
+    }
+
+    pub fn prune(&mut self, cx: &mut Context, through: u64) {
+        self.log.prune(through);
+        cx.disk(Job::Prune { through });
+    }
+
+    /// Asks for a sync of all changes so far, and for the entries that readers missed.
+    pub fn flush(&mut self, cx: &mut Context) {
+        if self.requested < self.latest {
+            self.requested = self.latest;
+            self.syncs.push_back(Sync {
+                ticket: self.latest,
+                index: self.log.end().index,
+                started: cx.now,
+            });
+            cx.counters.syncs += 1;
+            cx.disk(Job::Sync {
+                token: self.latest.0,
+            });
+        }
+        self.log.fetch_missed(cx);
+    }
+
+    pub fn synced(&mut self, cx: &Context, token: u64) {
+        while let Some(sync) = self.syncs.pop_front_if(|sync| sync.ticket.0 <= token) {
+            self.synced = sync.ticket;
+            self.synced_index = self.synced_index.max(sync.index);
+            self.last_sync_took = cx.now.since(sync.started);
+        }
+        self.log.evict(self.synced_index, cx.tuning.tail_bytes);
+    }
+
+    pub fn ticket(&self) -> Ticket {
+        self.latest
+    }
+
+    pub fn is_synced(&self, ticket: Ticket) -> bool {
+        ticket <= self.synced
+    }
+
+    pub fn is_all_synced(&self) -> bool {
+        self.is_synced(self.latest)
+    }
+
+    pub fn is_vote_synced(&self) -> bool {
+        self.is_synced(self.vote_ticket)
+    }
+
+    pub fn is_lineage_synced(&self) -> bool {
+        self.is_synced(self.lineage_ticket)
+    }
+
+    pub fn synced_index(&self) -> u64 {
+        self.synced_index
+    }
+
+    pub fn last_sync_took(&self) -> Duration {
+        self.last_sync_took
+    }
+
+    pub fn is_stalled(&self, cx: &Context) -> bool {
+        self.syncs
+            .front()
+            .is_some_and(|sync| cx.now.since(sync.started) > cx.tuning.disk_stall_max)
+    }
+}

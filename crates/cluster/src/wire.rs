@@ -1,0 +1,352 @@
+//! The messages between nodes.
+//!
+//! A message is the sender's world, a [`Message`], and then a payload that runs to its end and is
+//! never copied on receipt. Raft's messages have forms of their own here, so no byte from a peer
+//! reaches a protobuf parser, and no peer can name one of Raft's internal messages.
+
+use bytes::Bytes;
+use worldkeep_log::{Checkpoint, Entry, Position};
+use worldkeep_schema::{Codec, DecodeError, Reader, WorldId, write_bytes};
+
+use crate::roster::Roster;
+use crate::{EdgeId, Lane, VoterId};
+
+/// Terms and indexes are refused from here on, so arithmetic on them cannot overflow.
+const NUMBER_LIMIT: u64 = 1 << 62;
+
+#[derive(Clone, Debug, Codec)]
+pub(crate) enum Message {
+    /// Step 1 of the restart rule. Voters also ask it now and then, to compare rosters.
+    Query {
+        nonce: u64,
+        roster: Option<Roster>,
+    },
+    Answer(Answer),
+    /// Step 3 of the restart rule: asks for the entries that follow `after`.
+    Copy {
+        nonce: u64,
+        after: Place,
+    },
+    /// Payload: entries.
+    Copied(Copied),
+    Raft {
+        term: u64,
+        message: Raft,
+    },
+    /// Payload: inputs, from a standby to the primary.
+    Inputs,
+
+    Fetch {
+        manifest: Manifest,
+        chunk: u64,
+    },
+    /// Payload: the chunk, if it was `found`.
+    Chunk {
+        manifest: Manifest,
+        chunk: u64,
+        found: bool,
+    },
+
+    /// An edge looks for a source.
+    Seek,
+    Offer(Offer),
+    /// Starts a feed behind this index, or rewinds it.
+    Follow {
+        after: u64,
+        relay_address: Option<String>,
+    },
+    /// Payload: durable entries, or none to show that the source is alive.
+    Feed {
+        after: u64,
+        beacon: Beacon,
+    },
+    /// Payload: inputs, from the edge and those below it.
+    Report(Report),
+    /// The source feeds too many edges, and names one of them that could feed this one.
+    Redirect {
+        to: EdgeId,
+        address: String,
+    },
+    /// The source no longer has the entries that the edge needs.
+    TooOld,
+    Leave,
+}
+
+#[derive(Clone, Debug, Codec)]
+pub(crate) enum Raft {
+    /// Payload: entries.
+    Append {
+        after: Place,
+        commit: u64,
+    },
+    /// The primary has pruned entries that the standby may need, and has this checkpoint instead.
+    Behind(Manifest),
+    Appended {
+        index: u64,
+    },
+    Rejected {
+        index: u64,
+        hint: Place,
+    },
+    /// Needs no reply, unlike Raft's own way of saying it with an empty append.
+    Commit(Place),
+    /// `leading`: the primary's writer runs, so `commit` covers all earlier terms.
+    Heartbeat {
+        commit: Place,
+        leading: bool,
+    },
+    Alive(Health),
+    Solicit {
+        round: Round,
+        nonce: u64,
+        end: Place,
+    },
+    Vote {
+        pre_vote: bool,
+        nonce: u64,
+        granted: bool,
+    },
+    TakeOver,
+}
+
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub(crate) enum Round {
+    PreVote,
+    Vote,
+    /// A vote that the primary itself asked for, so its lease does not stand in the way.
+    HandOver,
+}
+
+#[derive(Clone, Copy, Debug, Default, Codec)]
+pub(crate) struct Health {
+    /// Could lead at once: it is caught up, and its disk has room and answers.
+    pub fit: bool,
+    pub disk_low: bool,
+}
+
+#[derive(Clone, Debug, Codec)]
+pub(crate) struct Answer {
+    pub nonce: u64,
+    pub roster: Option<Roster>,
+    pub term: u64,
+    /// Unsynced entries included.
+    pub end: Place,
+}
+
+#[derive(Clone, Debug, Codec)]
+pub(crate) struct Copied {
+    pub nonce: u64,
+    pub after: Place,
+    pub term: u64,
+    pub end: Place,
+    pub supply: Supply,
+}
+
+#[derive(Clone, Debug, Codec)]
+pub(crate) enum Supply {
+    Entries,
+    /// The source does not hold that position. The logs may agree at this one, or before it.
+    Mismatch(Place),
+    Checkpoint(Manifest),
+}
+
+/// Names a checkpoint on one run of one voter. Two voters may cut the same state differently.
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub(crate) struct Manifest {
+    pub holder_boot: u64,
+    pub position: Place,
+    pub chunk_count: u64,
+    pub data_bytes: u64,
+}
+
+#[derive(Clone, Debug, Codec)]
+pub(crate) struct Offer {
+    pub roster: Roster,
+    /// The voter is in touch with a working primary, and not far behind it.
+    pub current: bool,
+    pub is_primary: bool,
+    /// It can feed an edge that has the log up to here.
+    pub base: u64,
+    /// `None` while it is busy sending it to others.
+    pub checkpoint: Option<Manifest>,
+}
+
+/// What a source knows of the way up to the primary.
+#[derive(Clone, Debug, Default, Codec, Eq, PartialEq)]
+pub(crate) struct Beacon {
+    /// Changes whenever inputs may have been lost on the way. `None` while there is no way.
+    pub route: Option<u64>,
+    pub lagging: bool,
+    pub term: u64,
+    pub primary: Option<VoterId>,
+    /// The highest index that is known to be durable.
+    pub tip: u64,
+    pub roster_version: u64,
+    /// The edges that the feed came through, which shows up a loop.
+    pub path: Vec<EdgeId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Codec)]
+pub(crate) struct Report {
+    pub released: u64,
+    pub descendants: u32,
+    /// The edge keeps up with its feed, so it could be moved, or feed others.
+    pub current: bool,
+}
+
+/// A [`Position`] on the wire.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) struct Place(pub Position);
+
+pub(crate) enum Payload<'a> {
+    None,
+    Entries(&'a [Entry]),
+    Joined(&'a [Bytes]),
+}
+
+pub(crate) struct Received {
+    pub world: Option<WorldId>,
+    pub message: Message,
+    pub payload: Bytes,
+}
+
+impl Message {
+    pub fn lane(&self) -> Lane {
+        match self {
+            // What speaks of entries stays in line with them.
+            Message::Raft {
+                message: Raft::Append { .. } | Raft::Commit(_),
+                ..
+            }
+            | Message::Copied(_)
+            | Message::Inputs
+            | Message::Chunk { .. }
+            | Message::Feed { .. }
+            | Message::Report(_) => Lane::Bulk,
+            _ => Lane::Control,
+        }
+    }
+
+    /// The largest term or index that is not inside a [`Place`].
+    fn largest_number(&self) -> u64 {
+        match self {
+            Message::Raft {
+                term,
+                message: Raft::Append { commit: index, .. },
+            }
+            | Message::Raft {
+                term,
+                message: Raft::Appended { index },
+            }
+            | Message::Raft {
+                term,
+                message: Raft::Rejected { index, .. },
+            } => *term.max(index),
+            Message::Raft { term, .. }
+            | Message::Answer(Answer { term, .. })
+            | Message::Copied(Copied { term, .. }) => *term,
+            Message::Follow { after, .. } | Message::Feed { after, .. } => *after,
+            _ => 0,
+        }
+    }
+}
+
+impl Manifest {
+    pub fn new(holder_boot: u64, checkpoint: &Checkpoint) -> Self {
+        Self {
+            holder_boot,
+            position: Place(checkpoint.position),
+            chunk_count: checkpoint.chunk_count,
+            data_bytes: checkpoint.data_bytes,
+        }
+    }
+
+    pub fn mean_chunk_bytes(&self) -> u64 {
+        (self.data_bytes / self.chunk_count.max(1)).max(1)
+    }
+}
+
+impl Codec for Place {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.0.term, self.0.index).encode(out);
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let (term, index) = (bounded(reader.varint()?)?, bounded(reader.varint()?)?);
+        // Raft takes term 0 to match any index that it does not hold.
+        if (term == 0) != (index == 0) {
+            return Err(DecodeError::BadInteger);
+        }
+        Ok(Place(Position { term, index }))
+    }
+}
+
+fn bounded(number: u64) -> Result<u64, DecodeError> {
+    if number < NUMBER_LIMIT {
+        Ok(number)
+    } else {
+        Err(DecodeError::BadInteger)
+    }
+}
+
+pub(crate) fn encode(world: Option<WorldId>, message: &Message, payload: Payload<'_>) -> Bytes {
+    const HEADER_BYTES: usize = 96;
+    const ENTRY_HEADER_BYTES: usize = 16;
+    let payload_bytes = match payload {
+        Payload::None => 0,
+        Payload::Entries(all) => all.iter().map(|e| ENTRY_HEADER_BYTES + e.data.len()).sum(),
+        Payload::Joined(parts) => parts.iter().map(Bytes::len).sum(),
+    };
+    let mut out = Vec::with_capacity(HEADER_BYTES + payload_bytes);
+    world.encode(&mut out);
+    message.encode(&mut out);
+    match payload {
+        Payload::None => {}
+        Payload::Entries(entries) => {
+            for entry in entries {
+                (entry.position.term, entry.kind).encode(&mut out);
+                write_bytes(&mut out, &entry.data);
+            }
+        }
+        Payload::Joined(parts) => parts.iter().for_each(|part| out.extend_from_slice(part)),
+    }
+    out.into()
+}
+
+pub(crate) fn decode(bytes: &Bytes) -> Result<Received, DecodeError> {
+    let mut reader = Reader::new(bytes);
+    let (world, message) = <(Option<WorldId>, Message)>::decode(&mut reader)?;
+    bounded(message.largest_number())?;
+    Ok(Received {
+        world,
+        message,
+        payload: bytes.slice_ref(reader.rest()),
+    })
+}
+
+/// Reads the entries that follow `after`. Their terms must not fall, nor exceed `term_max`.
+pub(crate) fn decode_entries(
+    payload: &Bytes,
+    after: Position,
+    term_max: u64,
+) -> Result<Vec<Entry>, DecodeError> {
+    let mut reader = Reader::new(payload);
+    let mut entries = Vec::new();
+    let mut position = after;
+    while !reader.is_empty() {
+        let (term, kind) = <(u64, u8)>::decode(&mut reader)?;
+        if !(position.term.max(1)..=term_max).contains(&term) {
+            return Err(DecodeError::BadInteger);
+        }
+        position = Position {
+            term,
+            index: position.index + 1,
+        };
+        entries.push(Entry {
+            position,
+            kind,
+            data: payload.slice_ref(reader.bytes()?),
+        });
+    }
+    Ok(entries)
+}
