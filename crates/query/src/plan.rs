@@ -21,6 +21,7 @@ pub struct Plan {
     columns: ColumnMask,
     tables_read: Vec<TableId>,
     order: Option<Order>,
+    atoms: usize,
     pub(crate) limit: Option<Term>,
     pub(crate) branches: Vec<Branch>,
     pub(crate) subqueries: Vec<(Vec<Branch>, Term)>,
@@ -94,6 +95,7 @@ impl Plan {
             table,
             columns: statement.columns,
             tables_read,
+            atoms: ATOMS_MAX - atoms_left,
             order: ordered.then(|| Order::new(catalog.table(table), &statement.order)),
             limit: statement.limit,
             branches,
@@ -119,6 +121,12 @@ impl Plan {
 
     pub fn order(&self) -> Option<&Order> {
         self.order.as_ref()
+    }
+
+    /// Roughly the memory that it takes, if its text was `text_length` bytes long.
+    pub fn bytes(&self, text_length: usize) -> usize {
+        // A list such as `1,2,3` makes a term of every two bytes.
+        self.atoms * size_of::<Branch>() + text_length / 2 * size_of::<Term>()
     }
 
     pub(crate) fn filtered_columns(&self) -> ColumnMask {

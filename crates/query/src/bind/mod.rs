@@ -36,6 +36,8 @@ pub struct Bound {
     pub selections: Vec<Selection>,
     /// `LIMIT`, and the order in which it applies: the key's, if the query gave none.
     pub limit: Option<(usize, Order)>,
+    /// The work that binding took, in values handled.
+    pub steps: usize,
 }
 
 fn too_many_selections() -> QueryError {
@@ -87,7 +89,11 @@ impl Plan {
         if self.branches.len() > 1 && selections.len() <= PRUNED_MAX {
             prune(&mut selections, table);
         }
-        Ok(Bound { selections, limit })
+        Ok(Bound {
+            selections,
+            limit,
+            steps: binder.steps,
+        })
     }
 }
 

@@ -1,0 +1,329 @@
+//! The viewers, their queries, and the topics that they hold.
+
+mod commit;
+mod matching;
+mod shift;
+mod subscription;
+
+pub(crate) use subscription::{Subscription, blame};
+
+use crate::deltas::TopicId;
+use crate::read::Snapshot;
+use crate::topics::{Role, Topics};
+use crate::{Deltas, Eviction, Limits, Viewer};
+use hashbrown::{HashMap, HashSet};
+use matching::Hit;
+use shift::Shift;
+use slab::Slab;
+use std::collections::BTreeMap;
+use subscription::distinct;
+use worldkeep_protocol::{Query, QueryError, QueryErrorKind, QueryId, TableShape};
+use worldkeep_query::{Catalog, too_large};
+use worldkeep_schema::limits::{QUERIES_MAX, SNAPSHOT_BYTES_MAX};
+use worldkeep_schema::{ColumnMask, Principal, TableId};
+
+pub(crate) struct Audience {
+    pub topics: Topics,
+    pub evicted: Vec<(Viewer, Eviction)>,
+    /// Rows read in commits.
+    pub work: usize,
+    limits: Limits,
+    watchers: Slab<Watcher>,
+    by_viewer: HashMap<Viewer, WatcherId>,
+    /// Kept for its capacity.
+    hits: Vec<Hit>,
+}
+
+type WatcherId = u32;
+
+struct Watcher {
+    viewer: Viewer,
+    principal: Principal,
+    subscriptions: Box<[Subscription]>,
+    /// It holds no topics, and its cache is stale.
+    evicted: bool,
+}
+
+/// What a change of queries does about the rows that enter and leave.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(crate) enum Rows {
+    Send,
+    /// The client starts from an empty cache.
+    SendAll,
+    /// The client has them, so they are only counted.
+    Count,
+    Ignore,
+}
+
+pub(crate) struct Request<'r> {
+    pub viewer: Viewer,
+    pub principal: Principal,
+    pub drop: &'r [QueryId],
+    pub set: Vec<Subscription>,
+    pub rows: Rows,
+}
+
+type Shapes = BTreeMap<TableId, ColumnMask>;
+
+impl Audience {
+    pub fn new(limits: Limits) -> Audience {
+        Audience {
+            topics: Topics::default(),
+            evicted: Vec::new(),
+            work: 0,
+            limits,
+            watchers: Slab::new(),
+            by_viewer: HashMap::new(),
+            hits: Vec::new(),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.watchers.len()
+    }
+
+    pub fn queries_of(&self, viewer: Viewer) -> Option<(Principal, Vec<(QueryId, Query)>)> {
+        let watcher = &self.watchers[*self.by_viewer.get(&viewer)? as usize];
+        let queries = watcher.subscriptions.iter().map(|s| (s.id, s.query()));
+        Some((watcher.principal, queries.collect()))
+    }
+
+    /// Returns the operations and the shapes. On an error nothing has changed.
+    pub fn change(
+        &mut self,
+        snapshot: Snapshot,
+        request: Request,
+        deltas: &mut Deltas,
+    ) -> Result<(Vec<u8>, Vec<TableShape>), QueryError> {
+        let result = self.try_change(snapshot, request, deltas);
+        self.topics.sweep();
+        result
+    }
+
+    fn try_change(
+        &mut self,
+        snapshot: Snapshot,
+        request: Request,
+        deltas: &mut Deltas,
+    ) -> Result<(Vec<u8>, Vec<TableShape>), QueryError> {
+        let known = self.by_viewer.get(&request.viewer).copied();
+        let current = known.map(|id| &self.watchers[id as usize]);
+        let old = current.map_or(Vec::new(), |watcher| held(&watcher.subscriptions));
+        let (kept, mut subscriptions) = merge(current, &request)?;
+        let shapes = shapes_of(snapshot.catalog, &subscriptions)?;
+        for next in kept..subscriptions.len() {
+            subscriptions[next].bind(snapshot, &mut self.topics, request.principal.identity)?;
+            self.check_held_bytes(&subscriptions[..=next])?;
+        }
+        let new = held(&subscriptions);
+        self.check_topic_count(&new)?;
+        let mut ops = Vec::new();
+        if request.rows != Rows::Ignore {
+            // The client itself drops a table that it no longer has in the same shape.
+            let stays = |topic: &TopicId| {
+                let form = &self.topics.group_of(*topic).form;
+                shapes.get(&form.table).map(|&columns| Role::Rows(columns)) == Some(form.role)
+            };
+            let shift = Shift {
+                old: old
+                    .iter()
+                    .copied()
+                    .filter(|topic| request.rows == Rows::Send && stays(topic))
+                    .collect(),
+                new: self.watched(&new).collect(),
+            };
+            match request.rows {
+                Rows::Count => shift.count_rows(snapshot, &mut self.topics),
+                _ => shift.write_moved_rows(snapshot, &mut self.topics, &[], &mut ops),
+            }
+            snapshot.budget.check()?;
+            self.check_size(&shift.new, ops.len())?;
+        }
+        let watcher = Watcher {
+            viewer: request.viewer,
+            principal: request.principal,
+            subscriptions: subscriptions.into(),
+            evicted: false,
+        };
+        let id = known.unwrap_or(self.watchers.vacant_key() as WatcherId);
+        match known {
+            Some(_) => self.watchers[id as usize] = watcher,
+            None => drop(
+                self.by_viewer
+                    .insert(request.viewer, self.watchers.insert(watcher) as u32),
+            ),
+        }
+        self.rehold(id, &old, &new, deltas);
+        let shape = |(&table, &columns)| snapshot.catalog.table(table).shape(columns);
+        Ok((ops, shapes.iter().map(shape).collect()))
+    }
+
+    pub fn remove(&mut self, viewer: Viewer, deltas: &mut Deltas) {
+        if let Some(id) = self.by_viewer.remove(&viewer) {
+            self.release_all(id, deltas);
+            if self.watchers.remove(id as usize).evicted {
+                self.evicted.retain(|(other, _)| *other != viewer);
+            }
+            self.topics.sweep();
+        }
+    }
+
+    /// Evicts the viewers whose queries or rules read any of `tables`.
+    pub fn evict_readers(&mut self, tables: &HashSet<TableId>, deltas: &mut Deltas) {
+        let reads = |s: &Subscription| {
+            s.prepared
+                .plan
+                .tables_read()
+                .iter()
+                .any(|t| tables.contains(t))
+        };
+        for id in self.watchers_with(reads) {
+            self.evict(id, Eviction::SchemaChanged, deltas);
+        }
+        self.topics.sweep();
+    }
+
+    fn watchers_with(&self, wanted: impl Fn(&Subscription) -> bool) -> Vec<WatcherId> {
+        let watchers = self.watchers.iter();
+        let found = watchers.filter(|(_, w)| !w.evicted && w.subscriptions.iter().any(&wanted));
+        found.map(|(id, _)| id as WatcherId).collect()
+    }
+
+    fn evict(&mut self, id: WatcherId, eviction: Eviction, deltas: &mut Deltas) {
+        self.release_all(id, deltas);
+        let watcher = &mut self.watchers[id as usize];
+        watcher.evicted = true;
+        self.evicted.push((watcher.viewer, eviction));
+    }
+
+    fn release_all(&mut self, id: WatcherId, deltas: &mut Deltas) {
+        let subscriptions = &mut self.watchers[id as usize].subscriptions;
+        let old = held(subscriptions);
+        subscriptions
+            .iter_mut()
+            .for_each(|s| s.topics = Box::default());
+        self.rehold(id, &old, &[], deltas);
+    }
+
+    /// Makes a watcher hold `new` in place of `old`, and tells its shard.
+    fn rehold(&mut self, id: WatcherId, old: &[TopicId], new: &[TopicId], deltas: &mut Deltas) {
+        let removed: Vec<_> = lacking(old, new).collect();
+        let added: Vec<_> = lacking(new, old).collect();
+        added.iter().for_each(|&topic| self.topics.hold(topic, id));
+        removed
+            .iter()
+            .for_each(|&topic| self.topics.release(topic, id));
+        let viewer = self.watchers[id as usize].viewer;
+        deltas.rewatch(viewer, self.watched(&removed), self.watched(&added));
+    }
+
+    /// Those of `topics` whose rows viewers get.
+    fn watched(&self, topics: &[TopicId]) -> impl Iterator<Item = TopicId> {
+        (topics.iter().copied()).filter(|&topic| matches!(self.topics.role(topic), Role::Rows(_)))
+    }
+
+    fn check_held_bytes(&self, subscriptions: &[Subscription]) -> Result<(), QueryError> {
+        let bytes = subscriptions.iter().map(Subscription::held_bytes).sum();
+        at_most(
+            bytes,
+            self.limits.held_bytes_max,
+            "bytes of a node's memory",
+        )
+    }
+
+    fn check_topic_count(&self, topics: &[TopicId]) -> Result<(), QueryError> {
+        at_most(
+            topics.len(),
+            self.limits.topics_max,
+            "separate keys and ranges",
+        )
+    }
+
+    fn check_size(&self, watched: &[TopicId], op_bytes: usize) -> Result<(), QueryError> {
+        at_most(op_bytes, SNAPSHOT_BYTES_MAX, "bytes at once")?;
+        let counts = watched
+            .iter()
+            .filter_map(|&topic| self.topics[topic].row_count);
+        at_most(
+            counts.map(|count| count as usize).sum(),
+            self.limits.rows_max,
+            "rows",
+        )
+    }
+}
+
+pub(crate) fn at_most(count: usize, limit: usize, unit: &str) -> Result<(), QueryError> {
+    match count <= limit {
+        true => Ok(()),
+        false => Err(too_large(format!(
+            "the client's queries come to over {limit} {unit}"
+        ))),
+    }
+}
+
+/// The subscriptions after a request, and how many at their front are already bound.
+fn merge(
+    current: Option<&Watcher>,
+    request: &Request,
+) -> Result<(usize, Vec<Subscription>), QueryError> {
+    let invalid = |query, reason: &str| QueryError {
+        query,
+        kind: QueryErrorKind::Invalid,
+        reason: reason.to_owned(),
+    };
+    let is_stale = |watcher: &Watcher| watcher.evicted || watcher.principal != request.principal;
+    if request.rows != Rows::SendAll && current.is_some_and(is_stale) {
+        return Err(invalid(None, "the cache needs a fresh snapshot first"));
+    }
+    let mut replaced = HashSet::new();
+    if let Some(twice) = request.set.iter().find(|s| !replaced.insert(s.id)) {
+        return Err(invalid(Some(twice.id), "two queries have the same id"));
+    }
+    replaced.extend(request.drop);
+    let current = current.iter().flat_map(|watcher| &watcher.subscriptions);
+    let mut subscriptions: Vec<_> = current
+        .filter(|s| !replaced.contains(&s.id))
+        .cloned()
+        .collect();
+    let kept = subscriptions.len();
+    subscriptions.extend_from_slice(&request.set);
+    at_most(subscriptions.len(), QUERIES_MAX, "subscriptions")?;
+    Ok((kept, subscriptions))
+}
+
+fn shapes_of(catalog: &Catalog, subscriptions: &[Subscription]) -> Result<Shapes, QueryError> {
+    let mut shapes = Shapes::new();
+    for subscription in subscriptions {
+        let plan = &subscription.prepared.plan;
+        if *shapes.entry(plan.table()).or_insert(plan.columns()) != plan.columns() {
+            return Err(QueryError {
+                query: Some(subscription.id),
+                kind: QueryErrorKind::Unsupported,
+                reason: format!(
+                    "all of a client's queries on `{}` must choose the same columns",
+                    catalog.table(plan.table()).name()
+                ),
+            });
+        }
+    }
+    Ok(shapes)
+}
+
+/// Sorted and distinct.
+fn held(subscriptions: &[Subscription]) -> Vec<TopicId> {
+    let mut topics = Vec::with_capacity(subscriptions.iter().map(|s| s.topics.len()).sum());
+    subscriptions
+        .iter()
+        .for_each(|s| topics.extend_from_slice(&s.topics));
+    distinct(topics)
+}
+
+/// The topics of `these` that `those` lack. Both are sorted.
+fn lacking(these: &[TopicId], mut those: &[TopicId]) -> impl Iterator<Item = TopicId> {
+    these.iter().copied().filter(move |topic| {
+        while those.first().is_some_and(|other| other < topic) {
+            those = &those[1..];
+        }
+        those.first() != Some(topic)
+    })
+}

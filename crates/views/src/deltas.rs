@@ -1,0 +1,184 @@
+//! What [`crate::Views`] tells the shards: encoded operations, and who is to get them.
+
+use std::ops::{BitOr, Range};
+
+/// One connection. A slot may be used again once its viewer is removed; keep slots dense.
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct Viewer {
+    pub shard: u16,
+    pub slot: u32,
+}
+
+/// A buffer that many commits and subscriptions append to, and that every shard then reads.
+#[derive(Debug, Default)]
+pub struct Deltas {
+    pub(crate) steps: Vec<Step>,
+    pub(crate) ops: Vec<u8>,
+    pub(crate) topics: Vec<TopicId>,
+    pub(crate) sides: Vec<(TopicId, Sides)>,
+}
+
+/// The part of a [`Deltas`] that one call made. Every shard must run every one, in order.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+#[must_use]
+pub struct Steps(pub(crate) Span);
+
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub(crate) struct TopicId(pub u32);
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Step {
+    /// Spans of `topics`.
+    Rewatch {
+        viewer: Viewer,
+        removed: Span,
+        added: Span,
+    },
+    /// All that this viewer gets of the transaction. It comes before the shared steps.
+    Own { viewer: Viewer, ops: Span },
+    /// A row that only one topic has, before or after.
+    Row { topic: TopicId, op: Span },
+    /// A row that several topics have, as a span of `sides`. A viewer's sides pick its operation.
+    Netted { topics: Span, ops: [Span; 3] },
+}
+
+/// Whether a row is in a set before a transaction, after it, or both.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub(crate) struct Sides(u8);
+
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub(crate) struct Span {
+    start: u32,
+    end: u32,
+}
+
+impl Deltas {
+    pub fn clear(&mut self) {
+        self.steps.clear();
+        self.ops.clear();
+        self.topics.clear();
+        self.sides.clear();
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.steps.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.steps[..])
+            + self.ops.len()
+            + size_of_val(&self.topics[..])
+            + size_of_val(&self.sides[..])
+    }
+
+    /// The steps that `write` appends.
+    #[inline]
+    pub(crate) fn record<T>(&mut self, write: impl FnOnce(&mut Deltas) -> T) -> (Steps, T) {
+        let start = self.steps.len();
+        let result = write(self);
+        (Steps(Span::since(start, &self.steps)), result)
+    }
+
+    pub(crate) fn rewatch(
+        &mut self,
+        viewer: Viewer,
+        removed: impl Iterator<Item = TopicId>,
+        added: impl Iterator<Item = TopicId>,
+    ) {
+        let removed = Span::extending(&mut self.topics, |topics| topics.extend(removed));
+        let added = Span::extending(&mut self.topics, |topics| topics.extend(added));
+        if !removed.is_empty() || !added.is_empty() {
+            self.steps.push(Step::Rewatch {
+                viewer,
+                removed,
+                added,
+            });
+        }
+    }
+}
+
+impl Steps {
+    #[inline]
+    pub fn is_empty(self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl TopicId {
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+impl Sides {
+    pub const NEITHER: Sides = Sides(0);
+    pub const BEFORE: Sides = Sides(1);
+    pub const AFTER: Sides = Sides(2);
+    pub const BOTH: Sides = Sides(3);
+    /// In the order of [`Sides::pick`].
+    pub const SOME: [Sides; 3] = [Sides::BEFORE, Sides::AFTER, Sides::BOTH];
+
+    #[inline]
+    pub fn new(before: bool, after: bool) -> Sides {
+        Sides(u8::from(before) | u8::from(after) << 1)
+    }
+
+    #[inline]
+    pub fn before(self) -> bool {
+        self.0 & 1 != 0
+    }
+
+    #[inline]
+    pub fn after(self) -> bool {
+        self.0 & 2 != 0
+    }
+
+    /// How many rows the set gains.
+    #[inline]
+    pub fn growth(self) -> i32 {
+        i32::from(self.after()) - i32::from(self.before())
+    }
+
+    #[inline]
+    pub fn pick<T>(self, choices: &[T; 3]) -> Option<&T> {
+        choices.get(usize::from(self.0).wrapping_sub(1))
+    }
+}
+
+impl BitOr for Sides {
+    type Output = Sides;
+
+    #[inline]
+    fn bitor(self, other: Sides) -> Sides {
+        Sides(self.0 | other.0)
+    }
+}
+
+impl Span {
+    #[inline]
+    pub fn since<T>(start: usize, items: &[T]) -> Span {
+        Span {
+            start: start as u32,
+            end: items.len().try_into().expect("a buffer under 4 GiB"),
+        }
+    }
+
+    /// The items that `extend` appends.
+    #[inline]
+    pub fn extending<T>(items: &mut Vec<T>, extend: impl FnOnce(&mut Vec<T>)) -> Span {
+        let start = items.len();
+        extend(items);
+        Span::since(start, items)
+    }
+
+    #[inline]
+    pub fn is_empty(self) -> bool {
+        self.start == self.end
+    }
+
+    #[inline]
+    pub fn range(self) -> Range<usize> {
+        self.start as usize..self.end as usize
+    }
+}

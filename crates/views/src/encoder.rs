@@ -1,0 +1,68 @@
+//! Writes operations on the columns that a query chose.
+
+use crate::deltas::Sides;
+use std::borrow::Cow;
+use worldkeep_protocol::ops;
+use worldkeep_query::Table;
+use worldkeep_schema::{ColumnMask, RowLayout};
+use worldkeep_state::Change;
+
+pub(crate) struct Encoder {
+    columns: ColumnMask,
+    /// Set unless all columns are chosen.
+    narrowed: Option<RowLayout>,
+}
+
+impl Encoder {
+    pub fn new(table: &Table, columns: ColumnMask) -> Encoder {
+        Encoder {
+            columns,
+            narrowed: (columns != table.all_columns()).then(|| table.shape(columns).layout()),
+        }
+    }
+
+    #[inline]
+    pub fn columns(&self) -> ColumnMask {
+        self.columns
+    }
+
+    /// Writes what a viewer needs who has the row on `sides`, which may be nothing.
+    #[inline]
+    pub fn write_change(&self, table: &Table, change: &Change, sides: Sides, out: &mut Vec<u8>) {
+        let old = change.old.filter(|_| sides.before());
+        match (old, change.new.filter(|_| sides.after())) {
+            (Some(old), Some(new)) if change.columns.intersects(self.columns) => {
+                let layout = self.narrowed.as_ref().unwrap_or(table.layout());
+                let (old, new) = (self.narrow(table, old), self.narrow(table, new));
+                ops::write_update(out, table.id(), layout, &old, &new);
+            }
+            (Some(old), None) => self.write_delete(table, old, out),
+            (None, Some(new)) if table.holds_events() => {
+                ops::write_event(out, table.id(), &self.narrow(table, new));
+            }
+            (None, Some(new)) => self.write_insert(table, new, out),
+            _ => {}
+        }
+    }
+
+    #[inline]
+    pub fn write_insert(&self, table: &Table, row: &[u8], out: &mut Vec<u8>) {
+        ops::write_insert(out, table.id(), &self.narrow(table, row));
+    }
+
+    /// The key is always chosen, so it has the same bytes in any shape.
+    #[inline]
+    pub fn write_delete(&self, table: &Table, row: &[u8], out: &mut Vec<u8>) {
+        ops::write_delete(out, table.id(), table.layout(), row);
+    }
+
+    #[inline]
+    pub fn narrow<'r>(&self, table: &Table, row: &'r [u8]) -> Cow<'r, [u8]> {
+        if self.narrowed.is_none() {
+            return Cow::Borrowed(row);
+        }
+        let mut narrow = Vec::with_capacity(row.len());
+        (table.values(row, self.columns)).for_each(|value| narrow.extend_from_slice(value));
+        Cow::Owned(narrow)
+    }
+}

@@ -1,0 +1,127 @@
+//! Copies each encoded operation to the viewers of one shard.
+
+use crate::deltas::{Sides, Step, TopicId};
+use crate::{Deltas, Steps};
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+use smallvec::SmallVec;
+
+#[derive(Debug)]
+pub struct Fanout {
+    shard: u16,
+    watchers: HashMap<TopicId, SmallVec<[u32; 4]>, FixedState>,
+    /// By slot. All are blank between runs.
+    marks: Vec<Mark>,
+    served: Vec<u32>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Mark {
+    /// It has had operations of its own, and gets no shared ones from this transaction.
+    served: bool,
+    sides: Sides,
+}
+
+impl Fanout {
+    pub fn new(shard: u16) -> Fanout {
+        Fanout {
+            shard,
+            watchers: HashMap::default(),
+            marks: Vec::new(),
+            served: Vec::new(),
+        }
+    }
+
+    /// Calls `deliver` with a slot and one or more whole operations, perhaps often for one slot.
+    #[inline]
+    pub fn run(&mut self, deltas: &Deltas, steps: Steps, mut deliver: impl FnMut(u32, &[u8])) {
+        for step in &deltas.steps[steps.0.range()] {
+            match *step {
+                Step::Row { topic, op } => self.copy(topic, &deltas.ops[op.range()], &mut deliver),
+                Step::Netted { topics, ops } => {
+                    let ops = ops.map(|op| &deltas.ops[op.range()]);
+                    self.net(&deltas.sides[topics.range()], ops, &mut deliver);
+                }
+                Step::Own { viewer, ops } if viewer.shard == self.shard => {
+                    self.mark(viewer.slot).served = true;
+                    self.served.push(viewer.slot);
+                    if !ops.is_empty() {
+                        deliver(viewer.slot, &deltas.ops[ops.range()]);
+                    }
+                }
+                Step::Rewatch {
+                    viewer,
+                    removed,
+                    added,
+                } if viewer.shard == self.shard => {
+                    let topics = &deltas.topics;
+                    self.rewatch(
+                        viewer.slot,
+                        &topics[removed.range()],
+                        &topics[added.range()],
+                    );
+                }
+                Step::Own { .. } | Step::Rewatch { .. } => {}
+            }
+        }
+        while let Some(slot) = self.served.pop() {
+            self.marks[slot as usize].served = false;
+        }
+    }
+
+    #[inline]
+    fn copy(&self, topic: TopicId, op: &[u8], deliver: &mut impl FnMut(u32, &[u8])) {
+        for &slot in self.watchers.get(&topic).map_or(&[][..], |slots| slots) {
+            if self.served.is_empty() || !self.marks[slot as usize].served {
+                deliver(slot, op);
+            }
+        }
+    }
+
+    fn net(
+        &mut self,
+        topics: &[(TopicId, Sides)],
+        ops: [&[u8]; 3],
+        deliver: &mut impl FnMut(u32, &[u8]),
+    ) {
+        let watchers = |topic| self.watchers.get(topic).map_or(&[][..], |slots| slots);
+        for (topic, sides) in topics {
+            for &slot in watchers(topic) {
+                let mark = &mut self.marks[slot as usize];
+                mark.sides = mark.sides | *sides;
+            }
+        }
+        for &slot in topics.iter().flat_map(|(topic, _)| watchers(topic)) {
+            let mark = &mut self.marks[slot as usize];
+            if let Some(op) = std::mem::take(&mut mark.sides).pick(&ops)
+                && !mark.served
+                && !op.is_empty()
+            {
+                deliver(slot, op);
+            }
+        }
+    }
+
+    fn rewatch(&mut self, slot: u32, removed: &[TopicId], added: &[TopicId]) {
+        self.mark(slot);
+        for topic in removed {
+            let slots = self.watchers.get_mut(topic).expect("a watched topic");
+            let position = slots.iter().position(|&other| other == slot);
+            slots.swap_remove(position.expect("a watcher"));
+            if slots.is_empty() {
+                self.watchers.remove(topic);
+            }
+        }
+        for &topic in added {
+            self.watchers.entry(topic).or_default().push(slot);
+        }
+    }
+
+    fn mark(&mut self, slot: u32) -> &mut Mark {
+        let slot = slot as usize;
+        if self.marks.len() <= slot {
+            self.marks.resize(slot + 1, Mark::default());
+        }
+        &mut self.marks[slot]
+    }
+}

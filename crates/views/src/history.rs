@@ -1,0 +1,296 @@
+//! The latest commits, with the rows as they were before each. Bounded in bytes.
+//!
+//! Appending only copies. To find the changes to the rows with some key, a block builds a hash
+//! chain for those columns when it is first asked, and keeps it for the next resume. So a node
+//! that resumes nobody pays nothing for it, and one that resumes many pays once.
+
+use crate::budget::Budget;
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::ops::Range;
+use worldkeep_query::{Catalog, Filter, Table};
+use worldkeep_schema::{ColumnMask, Offset, TableId};
+use worldkeep_state::Change;
+
+/// A block is full at these. They lie just under powers of two, to which its buffers grow.
+const BLOCK_ENTRIES: usize = 8000;
+const BLOCK_BYTES: usize = 480 << 10;
+/// This many changes are read one by one rather than through a chain.
+const UNCHAINED_MAX: usize = 32;
+const CHAINS_MAX: usize = 64;
+/// Passing over this many changes to other tables is as much work as reading a row.
+const SKIPS_PER_ROW: usize = 32;
+
+pub(crate) struct History {
+    /// The oldest offset whose state can be read.
+    start: Offset,
+    blocks: VecDeque<Block>,
+    bytes_max: usize,
+}
+
+#[derive(Default)]
+struct Block {
+    first: Offset,
+    commits: Vec<Commit>,
+    entries: Vec<Entry>,
+    bytes: Vec<u8>,
+    chains: RefCell<Vec<Chains>>,
+}
+
+struct Commit {
+    first_entry: u32,
+    /// Where the tag's length is, with the tag after it.
+    tag: u32,
+}
+
+/// The old row and then the new one. Their lengths count from 1, so that 0 means absent.
+struct Entry {
+    start: u32,
+    lengths: [u32; 2],
+    table: TableId,
+    commit: u16,
+}
+
+/// For each hash of `columns`, the entries whose old or new row has it, newest first.
+struct Chains {
+    table: TableId,
+    columns: ColumnMask,
+    entries_seen: usize,
+    heads: HashMap<u32, u32, FixedState>,
+    /// An entry, and the link after it. The end of a chain is a link that does not exist.
+    links: Vec<(u32, u32)>,
+}
+
+/// A row before and after a commit.
+pub(crate) type Images<'a> = [Option<&'a [u8]>; 2];
+
+impl History {
+    pub fn new(start: Offset, bytes_max: usize) -> History {
+        History {
+            start,
+            blocks: VecDeque::new(),
+            bytes_max,
+        }
+    }
+
+    pub fn start(&self) -> Offset {
+        self.start
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.blocks.iter().map(Block::size).sum()
+    }
+
+    pub fn restart(&mut self, start: Offset) {
+        *self = History::new(start, self.bytes_max);
+    }
+
+    /// Events count as inserts. The latest commit is kept whatever its size.
+    #[inline]
+    pub fn append<'a>(
+        &mut self,
+        offset: Offset,
+        tag: &[u8],
+        changes: impl Iterator<Item = Change<'a>>,
+    ) {
+        if (self.blocks.back()).is_none_or(|block| block.is_full(self.bytes_max)) {
+            self.open_block(offset);
+        }
+        let block = self.blocks.back_mut().expect("an open block");
+        assert_eq!(offset, block.end(), "a gap in the commits");
+        let commit = block.commits.len() as u16;
+        block.commits.push(Commit {
+            first_entry: block.entries.len() as u32,
+            tag: block.bytes.len() as u32,
+        });
+        block.bytes.push(tag.len() as u8);
+        block.bytes.extend_from_slice(tag);
+        for change in changes {
+            let start = block.bytes.len() as u32;
+            let lengths = [change.old, change.new].map(|row| {
+                row.map_or(0, |row| {
+                    block.bytes.extend_from_slice(row);
+                    row.len() as u32 + 1
+                })
+            });
+            block.entries.push(Entry {
+                start,
+                lengths,
+                table: change.table,
+                commit,
+            });
+        }
+    }
+
+    #[cold]
+    fn open_block(&mut self, first: Offset) {
+        let (mut bytes, mut block) = (self.bytes(), Block::default());
+        let expected = self.blocks.back().map_or(0, Block::size);
+        while bytes + expected > self.bytes_max
+            && let Some(oldest) = self.blocks.pop_front()
+        {
+            bytes -= oldest.size();
+            self.start = Offset(oldest.end().0 - 1);
+            block = oldest;
+        }
+        block.first = first;
+        block.commits.clear();
+        block.entries.clear();
+        block.bytes.clear();
+        block.chains.take();
+        self.blocks.push_back(block);
+    }
+
+    /// The tag and the changes of a commit after [`History::start`].
+    pub fn commit<'a>(
+        &'a self,
+        offset: Offset,
+        catalog: &'a Catalog,
+    ) -> (&'a [u8], impl Iterator<Item = Change<'a>> + Clone) {
+        let block = &self.blocks[self.blocks.partition_point(|block| block.end() <= offset)];
+        let tag = &block.bytes[block.commits[(offset.0 - block.first.0) as usize].tag as usize..];
+        let entries = block.first_entry(offset)..block.first_entry(offset.next());
+        let changes = block.entries[entries].iter().map(|entry| {
+            let [old, new] = block.images(entry);
+            let layout = catalog.table(entry.table).layout();
+            let changed = old.zip(new).map(|(old, new)| layout.changed(old, new));
+            Change {
+                table: entry.table,
+                old,
+                new,
+                columns: changed.unwrap_or(ColumnMask(u128::MAX)),
+            }
+        });
+        (&tag[1..=tag[0].into()], changes)
+    }
+
+    /// Visits, newest first, the changes after `offset` whose old or new row has `filter`'s key,
+    /// and perhaps a few others to the same table.
+    pub fn changes_after<'a>(
+        &'a self,
+        offset: Offset,
+        (table, filter): (&Table, &Filter),
+        budget: &Budget,
+        mut visit: impl FnMut(Offset, Images<'a>),
+    ) {
+        assert!(offset >= self.start, "offset {offset} is forgotten");
+        let from = offset.next();
+        for block in self.blocks.iter().rev().take_while(|b| b.end() > from) {
+            if !budget.spend(1) {
+                return;
+            }
+            let entries = block.first_entry(from)..block.entries.len();
+            let mut found = |entry: &Entry| {
+                visit(
+                    Offset(block.first.0 + u64::from(entry.commit)),
+                    block.images(entry),
+                );
+                budget.spend(1)
+            };
+            if entries.len() <= UNCHAINED_MAX {
+                let recent = block.entries[entries].iter().rev();
+                recent.filter(|e| e.table == filter.table).all(&mut found);
+            } else {
+                block.follow_chain((table, filter), entries, budget, found);
+            }
+        }
+    }
+}
+
+impl Block {
+    fn end(&self) -> Offset {
+        Offset(self.first.0 + self.commits.len() as u64)
+    }
+
+    /// A small history has small blocks, so that it forgets little at a time.
+    #[inline]
+    fn is_full(&self, history_bytes_max: usize) -> bool {
+        self.commits.len().max(self.entries.len()) >= BLOCK_ENTRIES
+            || self.bytes.len() >= BLOCK_BYTES.min(history_bytes_max / 16)
+    }
+
+    fn size(&self) -> usize {
+        let chains = self.chains.borrow();
+        let pairs = (chains.iter()).map(|c| c.heads.capacity() + c.links.capacity());
+        self.commits.capacity() * size_of::<Commit>()
+            + self.entries.capacity() * size_of::<Entry>()
+            + self.bytes.capacity()
+            + pairs.sum::<usize>() * size_of::<(u32, u32)>()
+    }
+
+    /// Of the commits from `offset` on.
+    fn first_entry(&self, offset: Offset) -> usize {
+        let commit = self
+            .commits
+            .get(offset.0.saturating_sub(self.first.0) as usize);
+        commit.map_or(self.entries.len(), |commit| commit.first_entry as usize)
+    }
+
+    fn images(&self, entry: &Entry) -> Images<'_> {
+        let mut rest = &self.bytes[entry.start as usize..];
+        (entry.lengths).map(|length| rest.split_off(..length.checked_sub(1)? as usize))
+    }
+
+    fn follow_chain(
+        &self,
+        (table, filter): (&Table, &Filter),
+        entries: Range<usize>,
+        budget: &Budget,
+        mut found: impl FnMut(&Entry) -> bool,
+    ) {
+        let mut all = self.chains.borrow_mut();
+        let chains = Chains::find_or_add(&mut all, filter);
+        if chains.entries_seen < self.entries.len() {
+            budget.spend(chains.catch_up(self, table));
+        }
+        let mut link = chains.heads.get(&hash(&filter.key)).copied();
+        while let Some(&(entry, next)) = link.and_then(|link| chains.links.get(link as usize))
+            && entries.contains(&(entry as usize))
+            && found(&self.entries[entry as usize])
+        {
+            link = Some(next);
+        }
+    }
+}
+
+impl Chains {
+    fn find_or_add<'c>(all: &'c mut Vec<Chains>, filter: &Filter) -> &'c mut Chains {
+        let wanted = |c: &Chains| c.table == filter.table && c.columns == filter.equal;
+        let position = all.iter().position(wanted).unwrap_or_else(|| {
+            all.truncate(CHAINS_MAX - 1);
+            all.push(Chains {
+                table: filter.table,
+                columns: filter.equal,
+                entries_seen: 0,
+                heads: HashMap::default(),
+                links: Vec::new(),
+            });
+            all.len() - 1
+        });
+        &mut all[position]
+    }
+
+    /// Returns the work that it took.
+    fn catch_up(&mut self, block: &Block, table: &Table) -> usize {
+        let unseen = (0..).zip(&block.entries).skip(self.entries_seen);
+        let mut work = (block.entries.len() - self.entries_seen) / SKIPS_PER_ROW;
+        for (position, entry) in unseen.filter(|(_, entry)| entry.table == self.table) {
+            let key_hash = |row: Option<&[u8]>| Some(hash(&table.key_of(row?, self.columns)));
+            let [old, new] = block.images(entry).map(key_hash);
+            for hash in old.into_iter().chain(new.filter(|_| new != old)) {
+                let next = self.heads.insert(hash, self.links.len() as u32);
+                self.links.push((position, next.unwrap_or(u32::MAX)));
+            }
+            work += 1;
+        }
+        self.entries_seen = block.entries.len();
+        work
+    }
+}
+
+fn hash(key: &[u8]) -> u32 {
+    (foldhash::quality::FixedState::default().hash_one(key) >> 32) as u32
+}

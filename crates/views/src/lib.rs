@@ -1,0 +1,27 @@
+//! Turns commits into the row operations that keep each client's cache equal to its queries.
+//!
+//! [`Views`] lives beside the committed state. It holds *topics*: sets of rows, each shared by all
+//! the viewers whose queries and permissions come to it. A changed row finds its topics through an
+//! index and is encoded once, into [`Deltas`]. Each shard of sessions has a [`Fanout`], which knows
+//! who watches what and copies those bytes. A viewer costs `Views` time only when its topics shift.
+//!
+//! A viewer gets the net change to the union of its queries: at most one operation for each row in
+//! a transaction, and never a value from a transaction after which it may not see that row.
+
+mod audience;
+mod budget;
+mod deltas;
+mod encoder;
+mod fanout;
+mod history;
+mod once;
+mod plans;
+mod read;
+mod resume;
+mod topics;
+mod views;
+
+pub use budget::Limits;
+pub use deltas::{Deltas, Steps, Viewer};
+pub use fanout::Fanout;
+pub use views::{Eviction, Resumed, Statistics, Subscribed, Views};

@@ -1,0 +1,197 @@
+//! Reads the rows of a selection, at the latest offset or at any that the history reaches.
+
+mod ordered;
+mod path;
+
+pub(crate) use ordered::{Place, Start};
+
+use crate::budget::Budget;
+use crate::history::History;
+use hashbrown::HashSet;
+use path::Stored;
+use std::collections::BTreeMap;
+use worldkeep_query::{Catalog, Filter, Link, Selection, Table};
+use worldkeep_schema::Offset;
+use worldkeep_state::World;
+
+/// Rows that a scan passes over may be hidden from the viewer. They are charged only in whole
+/// pages, so that running out of budget does not tell whether some one row exists.
+const PAGE_ROWS: usize = 256;
+
+/// The world at one offset. What it reads is incomplete once the budget is exhausted.
+#[derive(Clone, Copy)]
+pub(crate) struct Snapshot<'a, 'b> {
+    pub catalog: &'a Catalog,
+    pub world: &'a World,
+    pub history: &'a History,
+    pub offset: Offset,
+    pub budget: &'b Budget,
+}
+
+/// The rows that pass a filter, and a second one if it is given.
+pub(crate) struct Scan<'a, 'f> {
+    table: &'a Table,
+    filters: (&'f Filter, Option<&'f Filter>),
+    stored: Stored<'a>,
+    /// Whether every stored row that was found has the first filter's key.
+    keyed: bool,
+    /// The rows written since the offset, and whether each was there at it.
+    rewritten: BTreeMap<&'a [u8], bool>,
+    /// The rows that pass and are no longer stored. They come first, in no useful order.
+    restored: Vec<&'a [u8]>,
+    passed_over: usize,
+    budget: &'f Budget,
+}
+
+impl<'a, 'b> Snapshot<'a, 'b> {
+    #[must_use]
+    pub fn at(self, offset: Offset) -> Self {
+        Snapshot { offset, ..self }
+    }
+
+    pub fn spending(self, budget: &Budget) -> Snapshot<'a, '_> {
+        Snapshot {
+            catalog: self.catalog,
+            world: self.world,
+            history: self.history,
+            offset: self.offset,
+            budget,
+        }
+    }
+
+    pub fn scan<'f>(self, filter: &'f Filter) -> Scan<'a, 'f>
+    where
+        'b: 'f,
+    {
+        self.scan_both(filter, None)
+    }
+
+    /// Finds rows by `filter`, and returns those that also pass `also`.
+    fn scan_both<'f>(self, filter: &'f Filter, also: Option<&'f Filter>) -> Scan<'a, 'f>
+    where
+        'b: 'f,
+    {
+        let table = self.catalog.table(filter.table);
+        self.scan_stored(
+            (filter, also),
+            path::open(self.stored(table), table, filter),
+        )
+    }
+
+    fn scan_stored<'f>(
+        self,
+        filters: (&'f Filter, Option<&'f Filter>),
+        (stored, keyed): (Stored<'a>, bool),
+    ) -> Scan<'a, 'f>
+    where
+        'b: 'f,
+    {
+        self.budget.spend(1);
+        let mut scan = Scan {
+            table: self.catalog.table(filters.0.table),
+            filters,
+            stored,
+            keyed,
+            rewritten: BTreeMap::new(),
+            restored: Vec::new(),
+            passed_over: 0,
+            budget: self.budget,
+        };
+        if self.offset < self.world.offset() && !scan.table.holds_events() {
+            scan.rewind(self.history, self.offset);
+        }
+        scan
+    }
+
+    fn stored(self, table: &Table) -> &'a worldkeep_state::Table {
+        self.world
+            .table(table.id())
+            .expect("a table of this schema")
+    }
+
+    /// Visits each row of `selection` once, until `visit` returns false.
+    #[inline]
+    pub fn for_each(self, selection: &Selection, mut visit: impl FnMut(&'a [u8]) -> bool) {
+        let Some(link) = path::best_link(self.catalog, selection) else {
+            let linked = |row: &&[u8]| self.is_linked(selection, row);
+            self.scan(&selection.filter).filter(linked).all(visit);
+            return;
+        };
+        let (table, far) = self.tables(selection, link);
+        let mut seen = HashSet::new();
+        self.scan(&link.filter).all(|partner| {
+            let on = link.on.iter().map(|&(near, far)| (far, near));
+            Filter::joining(table, (far, partner), on).is_none_or(|joined| {
+                (self.scan_both(&joined, Some(&selection.filter)))
+                    .filter(|row| seen.insert(*row) && self.is_linked(selection, row))
+                    .all(&mut visit)
+            })
+        });
+    }
+
+    /// Whether `selection` has `row`, which need not be stored.
+    #[inline]
+    pub fn selects(self, selection: &Selection, row: &[u8]) -> bool {
+        let table = self.catalog.table(selection.filter.table);
+        selection.filter.matches(table, row) && self.is_linked(selection, row)
+    }
+
+    #[inline]
+    fn is_linked(self, selection: &Selection, row: &[u8]) -> bool {
+        selection.links.iter().all(|link| {
+            let (table, far) = self.tables(selection, link);
+            Filter::joining(far, (table, row), link.on.iter().copied())
+                .is_some_and(|joined| self.scan_both(&joined, Some(&link.filter)).next().is_some())
+        })
+    }
+
+    fn tables(self, selection: &Selection, link: &Link) -> (&'a Table, &'a Table) {
+        let table = |filter: &Filter| self.catalog.table(filter.table);
+        (table(&selection.filter), table(&link.filter))
+    }
+}
+
+impl<'a> Scan<'a, '_> {
+    /// A row's bytes include its key, so the oldest change that mentions them says it all.
+    fn rewind(&mut self, history: &'a History, offset: Offset) {
+        let (table, filter) = (self.table, self.filters.0);
+        history.changes_after(offset, (table, filter), self.budget, |_, [old, new]| {
+            self.rewritten.extend(new.map(|row| (row, false)));
+            self.rewritten.extend(old.map(|row| (row, true)));
+        });
+        let present = self.rewritten.iter().filter(|(_, present)| **present);
+        let passing = present
+            .map(|(row, _)| *row)
+            .filter(|row| self.passes(row, false));
+        self.restored = passing.collect();
+    }
+
+    #[inline]
+    fn passes(&self, row: &[u8], keyed: bool) -> bool {
+        let (filter, also) = self.filters;
+        (keyed || filter.matches_key(self.table, row))
+            && filter.passes_tests(self.table, row)
+            && also.is_none_or(|also| also.matches(self.table, row))
+    }
+}
+
+impl<'a> Iterator for Scan<'a, '_> {
+    type Item = &'a [u8];
+
+    #[inline]
+    fn next(&mut self) -> Option<&'a [u8]> {
+        if let Some(row) = self.restored.pop() {
+            return self.budget.spend(1).then_some(row);
+        }
+        loop {
+            let row = self.stored.next()?;
+            if self.passes(row, self.keyed) && !self.rewritten.contains_key(row) {
+                return self.budget.spend(1).then_some(row);
+            }
+            self.passed_over += 1;
+            if self.passed_over.is_multiple_of(PAGE_ROWS) && !self.budget.spend(PAGE_ROWS) {
+                return None;
+            }
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! Finds the first rows of a union of selections in some order.
+//!
+//! With an index in that order this seeks, and reads little more than it returns. An index that
+//! agrees on only the leading columns serves too, with ties read whole. Else all rows are sorted.
+
+use super::Snapshot;
+use super::path::{self, KeyRange, Stored};
+use worldkeep_query::{Filter, Order, Path, Selection, SortColumn, Table};
+
+/// A position in an order. The row need not exist any more.
+#[derive(Clone, Debug)]
+pub(crate) struct Place {
+    pub sort_key: Vec<u8>,
+    pub row: Vec<u8>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Start<'r> {
+    First,
+    At(&'r [u8]),
+    After(&'r [u8]),
+}
+
+/// How far an index agrees with an order.
+struct Walk<'t> {
+    path: &'t Path,
+    descending: bool,
+    /// The leading columns of the index's keys, which are fixed by the filter or in the order.
+    columns: Vec<u16>,
+    known_columns: usize,
+    /// Whether those leave no ties.
+    complete: bool,
+    /// The columns of the order that the filter fixes, and so the index need not have.
+    fixed_in_order: Vec<u16>,
+}
+
+impl Place {
+    pub fn new(table: &Table, order: &Order, row: &[u8]) -> Place {
+        Place {
+            sort_key: order.sort_key(table, row),
+            row: row.to_vec(),
+        }
+    }
+}
+
+impl<'a> Snapshot<'a, '_> {
+    /// The first `count` distinct rows from `start`, in order.
+    pub fn first_rows<'s>(
+        self,
+        selections: impl Iterator<Item = &'s Selection>,
+        order: &Order,
+        start: Start,
+        count: usize,
+    ) -> Vec<&'a [u8]> {
+        let mut found = Vec::new();
+        for selection in selections.filter(|_| count > 0) {
+            self.gather(selection, order, (start, count), &mut found);
+        }
+        found.sort_unstable();
+        found.dedup();
+        found.into_iter().take(count).map(|(_, row)| row).collect()
+    }
+
+    /// Adds at least the first `count` rows of `selection` from `start`, with their sort keys.
+    fn gather(
+        self,
+        selection: &Selection,
+        order: &Order,
+        (start, count): (Start, usize),
+        found: &mut Vec<(Vec<u8>, &'a [u8])>,
+    ) {
+        let filter = &selection.filter;
+        let table = self.catalog.table(filter.table);
+        let (start_row, inclusive) = match start {
+            Start::First => (None, true),
+            Start::At(row) => (Some(row), true),
+            Start::After(row) => (Some(row), false),
+        };
+        let start_key = start_row.map_or(Vec::new(), |row| order.sort_key(table, row));
+        let mut offer = |row: &'a [u8]| {
+            let key = order.sort_key(table, row);
+            let wanted = key > start_key || inclusive && key == start_key;
+            found.extend(wanted.then_some((key, row)));
+            wanted
+        };
+        let from_link = path::best_link(self.catalog, selection).is_some();
+        let Some(walk) = Walk::best(table, filter, order).filter(|_| !from_link) else {
+            return self.for_each(selection, |row| {
+                offer(row);
+                true
+            });
+        };
+        let stored = walk.open(self.stored(table), (table, filter), start_row);
+        let mut scan = self.scan_stored((filter, None), (stored, false));
+        let mut take = |row| self.is_linked(selection, row) && offer(row);
+        for row in std::mem::take(&mut scan.restored) {
+            take(row);
+        }
+        let Some(last) = scan.by_ref().filter(|row| take(row)).nth(count - 1) else {
+            return;
+        };
+        for row in scan.take_while(|row| !walk.complete && walk.ties(table, last, row)) {
+            take(row);
+        }
+    }
+}
+
+impl<'t> Walk<'t> {
+    /// `None` if no index has the order, or if another narrows the search by more columns.
+    fn best(table: &'t Table, filter: &Filter, order: &Order) -> Option<Walk<'t>> {
+        let (merit, _) = path::best(table, filter);
+        let ordered = table
+            .paths()
+            .iter()
+            .filter(|path| path.ordered && !merit.unique);
+        (ordered.filter_map(|path| Walk::new(table, path, filter, order)))
+            .filter(|walk| walk.known_columns >= merit.known_columns)
+            .max_by_key(|walk| (walk.complete, walk.columns.len()))
+    }
+
+    fn new(table: &Table, path: &'t Path, filter: &Filter, order: &Order) -> Option<Walk<'t>> {
+        let is_fixed = |column: u16| filter.equal.contains(column.into());
+        let mut wanted = (order.columns().iter().filter(|sort| !is_fixed(sort.column))).peekable();
+        let first = **wanted.peek()?;
+        let mut columns = Vec::new();
+        for &column in path.columns.iter().chain(&table.definition().key) {
+            let is_next =
+                |sort: &&SortColumn| sort.column == column && sort.descending == first.descending;
+            if !is_fixed(column) && !columns.contains(&column) && wanted.next_if(is_next).is_none()
+            {
+                break;
+            }
+            columns.push(column);
+        }
+        columns.contains(&first.column).then(|| Walk {
+            path,
+            descending: first.descending,
+            columns,
+            known_columns: path.known_prefix(filter.equal),
+            complete: wanted.next().is_none(),
+            fixed_in_order: (order.columns().iter().map(|sort| sort.column))
+                .filter(|&column| is_fixed(column))
+                .collect(),
+        })
+    }
+
+    fn open<'a>(
+        &self,
+        stored: &'a worldkeep_state::Table,
+        (table, filter): (&Table, &Filter),
+        start: Option<&[u8]>,
+    ) -> Stored<'a> {
+        let mut range = KeyRange::new(table, self.path, filter);
+        let value = |row, column: u16| {
+            let fixed = filter.value_of(table, column.into());
+            fixed.unwrap_or_else(|| table.layout().column(row, column.into()))
+        };
+        // A row of another selection marks no place here if it sorts apart by a fixed column.
+        let agrees =
+            |row, column: u16| value(row, column) == table.layout().column(row, column.into());
+        if let Some(row) = start.filter(|row| self.fixed_in_order.iter().all(|&c| agrees(row, c))) {
+            let mut prefix = Vec::new();
+            for &column in &self.columns {
+                path::write_sort_key(table, column, value(row, column), &mut prefix);
+            }
+            range.start_at(prefix, self.descending);
+        }
+        let rows = range.rows(stored, self.path.index.expect("an ordered index"));
+        match self.descending {
+            true => Stored::Backward(rows),
+            false => Stored::Forward(rows),
+        }
+    }
+
+    fn ties(&self, table: &Table, left: &[u8], right: &[u8]) -> bool {
+        let mut columns = self.columns.iter().map(|&column| usize::from(column));
+        columns.all(|column| table.value(left, column) == table.value(right, column))
+    }
+}

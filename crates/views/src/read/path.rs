@@ -1,0 +1,178 @@
+//! Chooses the index through which to find a filter's rows.
+
+use smallvec::SmallVec;
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use worldkeep_query::{Catalog, Filter, Link, Path, Scalar, Selection, Table};
+use worldkeep_schema::{ColumnMask, Reader};
+use worldkeep_state::{Rows, Table as StoredTable};
+
+/// A hash index with this few rows under the key beats a range of unknown size.
+const FEW_ROWS: usize = 256;
+
+/// Stored rows, among which are all those of a filter.
+pub(super) enum Stored<'a> {
+    One(Option<&'a [u8]>),
+    Forward(Rows<'a>),
+    Backward(Rows<'a>),
+    All(Box<dyn Iterator<Item = &'a [u8]> + 'a>),
+}
+
+/// Greater is better. The default is that of reading the whole table.
+#[derive(Clone, Copy, Default, Eq, Ord, PartialEq, PartialOrd)]
+pub(super) struct Merit {
+    pub unique: bool,
+    pub known_columns: usize,
+    ranged: bool,
+    /// It narrows by a column of the visibility rule, so it passes over fewer hidden rows.
+    guarded: bool,
+}
+
+/// Inclusive prefixes of an ordered index's keys.
+pub(super) struct KeyRange {
+    pub low: Vec<u8>,
+    pub high: Vec<u8>,
+}
+
+impl<'a> Iterator for Stored<'a> {
+    type Item = &'a [u8];
+
+    #[inline]
+    fn next(&mut self) -> Option<&'a [u8]> {
+        match self {
+            Stored::One(row) => row.take(),
+            Stored::Forward(rows) => rows.next(),
+            Stored::Backward(rows) => rows.next_back(),
+            Stored::All(rows) => rows.next(),
+        }
+    }
+}
+
+fn range_on<'f>(
+    filter: &'f Filter,
+    column: &u16,
+) -> Option<(&'f Bound<Scalar>, &'f Bound<Scalar>)> {
+    let mut ranges = filter.ranges();
+    ranges.find_map(|(at, low, high)| (at == usize::from(*column)).then_some((low, high)))
+}
+
+fn merit(table: &Table, path: &Path, filter: &Filter) -> Merit {
+    let known_columns = path.known_prefix(filter.equal);
+    let (known, rest) = path.columns.split_at(known_columns);
+    Merit {
+        unique: path.unique && rest.is_empty(),
+        known_columns,
+        ranged: path.ordered && rest.first().and_then(|c| range_on(filter, c)).is_some(),
+        guarded: ColumnMask::of(known).intersects(table.rule_columns()),
+    }
+}
+
+pub(super) fn best<'t>(table: &'t Table, filter: &Filter) -> (Merit, Option<&'t Path>) {
+    let rated = table
+        .paths()
+        .iter()
+        .map(|path| (merit(table, path, filter), Some(path)));
+    let useful = rated.filter(|(merit, _)| *merit > Merit::default());
+    useful.max_by_key(|(merit, _)| *merit).unwrap_or_default()
+}
+
+/// The link from which to start, if that beats starting from the selected table.
+#[inline]
+pub(super) fn best_link<'s>(catalog: &Catalog, selection: &'s Selection) -> Option<&'s Link> {
+    let merit = |filter: &Filter| best(catalog.table(filter.table), filter).0;
+    let link = selection
+        .links
+        .iter()
+        .max_by_key(|link| merit(&link.filter))?;
+    (merit(&link.filter) > merit(&selection.filter)).then_some(link)
+}
+
+/// Also returns whether all the rows have the filter's key.
+pub(super) fn open<'a>(
+    stored: &'a StoredTable,
+    table: &Table,
+    filter: &Filter,
+) -> (Stored<'a>, bool) {
+    let (merit, Some(path)) = best(table, filter) else {
+        return (
+            Stored::All(Box::new(stored.rows())),
+            filter.equal.is_empty(),
+        );
+    };
+    let Some(index) = path.index else {
+        let row = stored.get(&hash_key(table, path, filter));
+        return (Stored::One(row), path.mask == filter.equal);
+    };
+    let mut rows = match path.ordered {
+        true => KeyRange::new(table, path, filter).rows(stored, index),
+        false => stored.lookup(index, &hash_key(table, path, filter)),
+    };
+    let mut keyed = merit.known_columns == filter.equal.0.count_ones() as usize;
+    let rivals = table.paths().iter().filter(|other| {
+        !merit.unique
+            && !other.ordered
+            && other.index != path.index
+            && other.is_covered_by(filter.equal)
+    });
+    for (other, index) in rivals.filter_map(|other| Some((other, other.index?))) {
+        let fewer = stored.lookup(index, &hash_key(table, other, filter));
+        if fewer.size_hint().0 < rows.size_hint().1.unwrap_or(FEW_ROWS) {
+            (rows, keyed) = (fewer, false);
+        }
+    }
+    (Stored::Forward(rows), keyed)
+}
+
+fn hash_key(table: &Table, path: &Path, filter: &Filter) -> SmallVec<[u8; 32]> {
+    if path.mask == filter.equal && path.columns.is_sorted() {
+        return SmallVec::from_slice(&filter.key);
+    }
+    let values = (path.columns.iter()).filter_map(|&c| filter.value_of(table, c.into()));
+    values.flatten().copied().collect()
+}
+
+pub(super) fn write_sort_key(table: &Table, column: u16, value: &[u8], out: &mut Vec<u8>) {
+    let ty = table.column_type(column.into());
+    (ty.write_ordered(&mut Reader::new(value), out)).expect("a valid value");
+}
+
+impl KeyRange {
+    pub fn new(table: &Table, path: &Path, filter: &Filter) -> KeyRange {
+        let (known, rest) = path.columns.split_at(path.known_prefix(filter.equal));
+        let mut low = Vec::new();
+        for &column in known {
+            let value = filter
+                .value_of(table, column.into())
+                .expect("a known column");
+            write_sort_key(table, column, value, &mut low);
+        }
+        let mut high = low.clone();
+        if let Some(column) = rest.first()
+            && let Some((from, to)) = range_on(filter, column)
+        {
+            for (bound, key) in [(from, &mut low), (to, &mut high)] {
+                match bound {
+                    Included(value) | Excluded(value) => {
+                        value.write_bound(table.column_type((*column).into()), key);
+                    }
+                    Unbounded => {}
+                }
+            }
+        }
+        KeyRange { low, high }
+    }
+
+    /// Leaves out the keys that a scan in this direction meets before `prefix`.
+    pub fn start_at(&mut self, prefix: Vec<u8>, descending: bool) {
+        if !descending {
+            self.low = prefix.max(std::mem::take(&mut self.low));
+        } else if prefix.starts_with(&self.high)
+            || prefix < self.high && !self.high.starts_with(&prefix)
+        {
+            self.high = prefix;
+        }
+    }
+
+    pub fn rows<'a>(&self, stored: &'a StoredTable, index: usize) -> Rows<'a> {
+        stored.range(index, Included(&self.low), Included(&self.high))
+    }
+}

@@ -1,0 +1,373 @@
+//! The subscriptions of one node. Every call takes the world at the latest offset that it was given.
+
+use crate::audience::{Audience, Request, Rows, Subscription, at_most, blame};
+use crate::budget::Budget;
+use crate::history::History;
+use crate::plans::Plans;
+use crate::read::Snapshot;
+use crate::resume::{self, Allowance, Transaction};
+use crate::{Deltas, Limits, Steps, Viewer, once};
+use hashbrown::HashSet;
+use std::fmt;
+use worldkeep_protocol::{self as protocol, Query, QueryChange, QueryError, QueryId, TableShape};
+use worldkeep_query::{Catalog, Table};
+use worldkeep_schema::limits::{QUERIES_MAX, TRANSACTION_BYTES_MAX};
+use worldkeep_schema::{ColumnMask, Offset, Principal, TableDef};
+use worldkeep_state::{Applied, Change, Published, World};
+
+/// Added to a commit's budget for links, for each row that it writes.
+const LINK_WORK_PER_CHANGE: usize = 32;
+
+pub struct Views {
+    past: Past,
+    plans: Plans,
+    audience: Audience,
+    allowance: Allowance,
+    limits: Limits,
+    work: usize,
+}
+
+/// With the world, all that is needed to read it.
+struct Past {
+    catalog: Catalog,
+    history: History,
+}
+
+/// Run the steps in turn with all others; they deliver nothing. `ops` bring the cache up to date.
+#[derive(Debug)]
+pub struct Subscribed {
+    pub steps: Steps,
+    pub ops: Vec<u8>,
+    /// Of all the viewer's tables. `ops` assume that any other, or any in another shape, is dropped.
+    pub shapes: Vec<TableShape>,
+}
+
+#[derive(Debug)]
+pub struct Resumed {
+    pub steps: Steps,
+    pub shapes: Vec<TableShape>,
+    /// Each missed transaction that touches the queries: its offset, its tag and its operations.
+    pub transactions: Vec<Transaction>,
+}
+
+/// Why a viewer's cache can no longer be kept exact.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Eviction {
+    SchemaChanged,
+    TooLarge(QueryError),
+}
+
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct Statistics {
+    pub viewers: usize,
+    pub topics: usize,
+    /// Distinct forms of topic. A commit looks at each one on the tables that it writes.
+    pub groups: usize,
+    pub history_bytes: usize,
+    /// The oldest offset that can be resumed from.
+    pub history_start: Offset,
+}
+
+impl Past {
+    #[inline]
+    fn latest<'a, 'b>(&'a self, world: &'a World, budget: &'b Budget) -> Snapshot<'a, 'b> {
+        Snapshot {
+            catalog: &self.catalog,
+            world,
+            history: &self.history,
+            offset: world.offset(),
+            budget,
+        }
+    }
+}
+
+/// The rows that a commit wrote, then its events as if they were inserted.
+#[inline]
+fn changes_of(applied: &Applied) -> impl Iterator<Item = Change<'_>> + Clone {
+    let events = applied.events().map(|(table, row)| Change {
+        table,
+        old: None,
+        new: Some(row),
+        columns: ColumnMask(u128::MAX),
+    });
+    applied.changes().chain(events)
+}
+
+impl Views {
+    /// After the world is replaced, as by a restore, make a new one.
+    pub fn new(world: &World, limits: Limits) -> Views {
+        Views {
+            past: Past {
+                catalog: Catalog::new(world.schema()),
+                history: History::new(world.offset(), limits.history_bytes_max),
+            },
+            plans: Plans::default(),
+            audience: Audience::new(limits),
+            allowance: Allowance::new(world.offset()),
+            limits,
+            work: 0,
+        }
+    }
+
+    /// Takes every record that has an offset, straight after `world` applied it; others are ignored.
+    /// The steps are empty if no viewer is affected. Call [`Views::take_evicted`] next.
+    pub fn commit(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) -> Steps {
+        let (steps, ()) = deltas.record(|deltas| match (applied.offset, &applied.published) {
+            (None, _) => {}
+            (Some(_), None) => self.write_commit(world, applied, deltas),
+            (Some(_), Some(published)) => self.publish(world, applied, published, deltas),
+        });
+        steps
+    }
+
+    #[inline]
+    fn write_commit(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
+        (self.past.history).append(world.offset(), applied.tag(), changes_of(applied));
+        let written = applied.changes().len() + applied.events().len();
+        let budget = Budget::new(self.limits.commit_work_max + written * LINK_WORK_PER_CHANGE);
+        (self.audience).commit(
+            self.past.latest(world, &budget),
+            changes_of(applied),
+            deltas,
+        );
+        self.work += budget.spent();
+    }
+
+    #[cold]
+    fn publish(
+        &mut self,
+        world: &World,
+        applied: &Applied,
+        published: &Published,
+        deltas: &mut Deltas,
+    ) {
+        let sizes =
+            changes_of(applied).map(|change| change.new.or(change.old).map_or(0, <[u8]>::len));
+        let oversized = sizes.sum::<usize>() > TRANSACTION_BYTES_MAX;
+        if !published.schema_changed && published.rewritten.is_empty() && !oversized {
+            return self.write_commit(world, applied, deltas);
+        }
+        let catalog = Catalog::new(world.schema());
+        let altered = |old: &&Table| {
+            catalog
+                .get(old.id())
+                .is_none_or(|new| !reads_alike(old, new))
+        };
+        let mut tables: HashSet<_> = self
+            .past
+            .catalog
+            .tables()
+            .filter(altered)
+            .map(Table::id)
+            .collect();
+        tables.extend(&published.rewritten);
+        tables.extend(
+            changes_of(applied)
+                .filter(|_| oversized)
+                .map(|change| change.table),
+        );
+        self.audience.evict_readers(&tables, deltas);
+        (self.past.catalog, self.plans) = (catalog, Plans::default());
+        if !oversized {
+            self.past.history.restart(Offset(world.offset().0 - 1));
+            self.write_commit(world, applied, deltas);
+        }
+        self.past.history.restart(world.offset());
+    }
+
+    /// Adds, replaces and drops queries at once, or on an error changes nothing.
+    /// The first call for a viewer adds it, and its operations are a snapshot.
+    pub fn subscribe(
+        &mut self,
+        world: &World,
+        viewer: Viewer,
+        principal: Principal,
+        change: &QueryChange,
+        deltas: &mut Deltas,
+    ) -> Result<Subscribed, QueryError> {
+        let request = Request {
+            viewer,
+            principal,
+            drop: &change.drop,
+            set: self.prepare(principal, &change.set)?,
+            rows: Rows::Send,
+        };
+        self.change(world, request, deltas)
+    }
+
+    /// Adds a viewer whose cache holds the result of `queries` at the offset `from`.
+    /// `None` if what it missed is forgotten or too costly to replay; it is not added then.
+    pub fn resume(
+        &mut self,
+        world: &World,
+        viewer: Viewer,
+        principal: Principal,
+        queries: &[(QueryId, Query)],
+        from: Offset,
+        deltas: &mut Deltas,
+    ) -> Result<Option<Resumed>, QueryError> {
+        assert!(
+            self.audience.queries_of(viewer).is_none(),
+            "{viewer:?} is in use"
+        );
+        let set = self.prepare(principal, queries)?;
+        let Some(transactions) = self.replay(world, principal, &set, from) else {
+            return Ok(None);
+        };
+        let request = Request {
+            viewer,
+            principal,
+            drop: &[],
+            set,
+            rows: Rows::Count,
+        };
+        let Subscribed { steps, shapes, .. } = self.change(world, request, deltas)?;
+        Ok(Some(Resumed {
+            steps,
+            shapes,
+            transactions,
+        }))
+    }
+
+    /// Plans a viewer's queries afresh, and returns all their rows. On an error a viewer that was
+    /// evicted stays so, and is to be removed; any other is left as it was.
+    pub fn resnapshot(
+        &mut self,
+        world: &World,
+        viewer: Viewer,
+        deltas: &mut Deltas,
+    ) -> Result<Subscribed, QueryError> {
+        let (principal, queries) = self
+            .audience
+            .queries_of(viewer)
+            .expect("a viewer that was added");
+        let request = Request {
+            viewer,
+            principal,
+            drop: &[],
+            set: self.prepare(principal, &queries)?,
+            rows: Rows::SendAll,
+        };
+        self.change(world, request, deltas)
+    }
+
+    /// A viewer that is not here is ignored.
+    pub fn remove(&mut self, viewer: Viewer, deltas: &mut Deltas) -> Steps {
+        deltas
+            .record(|deltas| self.audience.remove(viewer, deltas))
+            .0
+    }
+
+    pub fn query_once(
+        &mut self,
+        world: &World,
+        principal: Principal,
+        query: &Query,
+    ) -> Result<protocol::Rows, QueryError> {
+        let prepared = self
+            .plans
+            .get(&self.past.catalog, &query.text, principal.admin)?;
+        let budget = Budget::new(self.limits.request_work_max);
+        let rows = once::answer(
+            self.past.latest(world, &budget),
+            (&prepared.plan, query),
+            principal.identity,
+        );
+        self.work += budget.spent();
+        rows
+    }
+
+    /// The viewers that did not get the latest commit, and will get no more. Each needs a
+    /// [`Views::resnapshot`] or a [`Views::remove`] before it is told of that commit's offset.
+    #[inline]
+    pub fn take_evicted(&mut self) -> Vec<(Viewer, Eviction)> {
+        std::mem::take(&mut self.audience.evicted)
+    }
+
+    /// The rows read so far, each about 40 ns. Its growth over a call is what that call cost,
+    /// by which a caller can pace requests without a clock.
+    pub fn work(&self) -> usize {
+        self.work + self.audience.work
+    }
+
+    pub fn statistics(&self) -> Statistics {
+        Statistics {
+            viewers: self.audience.len(),
+            topics: self.audience.topics.len(),
+            groups: self.audience.topics.group_count(),
+            history_bytes: self.past.history.bytes(),
+            history_start: self.past.history.start(),
+        }
+    }
+
+    fn prepare(
+        &mut self,
+        principal: Principal,
+        queries: &[(QueryId, Query)],
+    ) -> Result<Vec<Subscription>, QueryError> {
+        at_most(queries.len(), QUERIES_MAX, "subscriptions")?;
+        let prepare = |(id, query): &(QueryId, Query)| {
+            let prepared = self
+                .plans
+                .get(&self.past.catalog, &query.text, principal.admin);
+            Ok(Subscription::new(
+                *id,
+                prepared.map_err(|error| blame(*id, error))?,
+                query,
+            ))
+        };
+        queries.iter().map(prepare).collect()
+    }
+
+    fn change(
+        &mut self,
+        world: &World,
+        request: Request,
+        deltas: &mut Deltas,
+    ) -> Result<Subscribed, QueryError> {
+        let budget = Budget::new(self.limits.request_work_max);
+        let snapshot = self.past.latest(world, &budget);
+        let (steps, changed) =
+            deltas.record(|deltas| self.audience.change(snapshot, request, deltas));
+        self.work += budget.spent();
+        changed.map(|(ops, shapes)| Subscribed { steps, ops, shapes })
+    }
+
+    fn replay(
+        &mut self,
+        world: &World,
+        principal: Principal,
+        set: &[Subscription],
+        from: Offset,
+    ) -> Option<Vec<Transaction>> {
+        if !(self.past.history.start()..world.offset()).contains(&from) {
+            return (from == world.offset()).then(Vec::new);
+        }
+        let budget = Budget::new(self.allowance.grant(world.offset(), &self.limits));
+        let start = self.past.latest(world, &budget).at(from);
+        let missed = resume::replay(start, self.limits, principal, set.to_vec());
+        self.allowance.spend(budget.spent());
+        self.work += budget.spent();
+        missed
+    }
+}
+
+/// Whether a query means the same on both. Indexes decide only how fast it is answered.
+fn reads_alike(old: &Table, new: &Table) -> bool {
+    let without_indexes = |table: &Table| TableDef {
+        indexes: Vec::new(),
+        ..table.definition().clone()
+    };
+    without_indexes(old) == without_indexes(new)
+}
+
+impl fmt::Display for Eviction {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Eviction::SchemaChanged => {
+                f.write_str("a publish changed a table or a rule that its queries read")
+            }
+            Eviction::TooLarge(error) => error.fmt(f),
+        }
+    }
+}
