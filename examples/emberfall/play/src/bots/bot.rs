@@ -1,0 +1,326 @@
+//! One player: what it subscribes to, and what it makes of each event from its client.
+
+use super::scorer::{self, Scorer};
+use super::{Briefing, diary};
+use crate::access;
+use crate::evidence::{Confirmed, Span};
+use crate::plan::{Area, Player};
+use crate::tally::Class;
+use anyhow::Result;
+use emberfall_module::{Avatar, Item, Place, Stamp, Stride};
+use std::collections::VecDeque;
+use std::time::Duration;
+use worldkeep_client::{
+    Cause, Client, ClientId, Conditions, Event, Finished, Query, Reason, Update,
+};
+use worldkeep_schema::{Codec, Outcome, Timestamp};
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Presence {
+    Offline,
+    /// Until the cache has the bot's own avatar, and so all that is around it.
+    LoggingIn,
+    Playing,
+    /// Waiting for its last outcomes, then for its goodbye to be heard.
+    Leaving,
+}
+
+/// Why a bot is scored apart for now.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Trouble {
+    Stalled {
+        until: Timestamp,
+    },
+    /// Its node is about to be hit.
+    Doomed,
+    /// Until it is live, and has seen a call that was due after `since`.
+    CatchingUp {
+        since: Timestamp,
+    },
+}
+
+pub struct Bot {
+    pub id: u32,
+    pub presence: Presence,
+    pub trouble: Option<Trouble>,
+    pub link: Conditions,
+    pub shaped: bool,
+    pub client: Option<ClientId>,
+    /// The node that it was last welcomed by.
+    pub node: usize,
+    /// Has a cache that follows the world.
+    following: bool,
+    span: Option<Span>,
+    pub calls: VecDeque<Pending>,
+
+    pub home: Area,
+    /// Where it will be once its calls have run.
+    pub place: Place,
+    pub heading: Stride,
+    /// How many items it had at its first login.
+    pub usual_items: Option<usize>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Pending {
+    pub stamp: Stamp,
+    pub meant_to_fail: bool,
+}
+
+impl Bot {
+    pub fn new(id: u32, player: &Player) -> Self {
+        let link = player.link.map(|link| Conditions {
+            round_trip: Duration::from_secs_f64(link.rtt_ms / 1e3),
+            kbit_per_second: link.kbit_s.map(|kbit| kbit as u64),
+            black_hole: false,
+        });
+        Self {
+            id,
+            presence: Presence::Offline,
+            trouble: None,
+            link: link.unwrap_or_default(),
+            shaped: link.is_some(),
+            client: None,
+            node: 0,
+            following: false,
+            span: None,
+            calls: VecDeque::new(),
+            home: player.home,
+            place: player.start,
+            heading: Stride::heading(id.into()),
+            usual_items: None,
+        }
+    }
+
+    #[inline]
+    pub fn is_healthy(&self) -> bool {
+        !self.shaped && self.trouble.is_none()
+    }
+
+    /// A client with an empty cache and all of this player's queries.
+    pub fn new_client(&self, briefing: &Briefing) -> Result<Client> {
+        let token = briefing
+            .signer
+            .sign(&access::subject(self.id), access::TOKEN_LIFETIME);
+        let mut config = briefing.config.clone().token(token);
+        config.preferred_node = Some(self.id as usize % config.nodes.len());
+        let mut client = Client::new(config);
+        for table in ["avatar", "monster", "node"] {
+            let text = format!(
+                "SELECT t.* FROM {table} t JOIN avatar me \
+                 ON t.cell_x BETWEEN me.cell_x - :radius AND me.cell_x + :radius \
+                 AND t.cell_y BETWEEN me.cell_y - :radius AND me.cell_y + :radius WHERE me.id = :me"
+            );
+            client.subscribe(
+                Query::new(text)
+                    .bind("radius", briefing.plan.realm.view_radius)
+                    .bind("me", self.id),
+            )?;
+        }
+        for text in [
+            "SELECT * FROM character WHERE id = :me",
+            "SELECT c.* FROM character c JOIN character me ON c.guild = me.guild WHERE me.id = :me",
+            "SELECT g.* FROM guild g JOIN character me ON g.id = me.guild WHERE me.id = :me",
+            "SELECT * FROM item WHERE owner = :me",
+            "SELECT * FROM offer WHERE seller = :me OR buyer = :me",
+        ] {
+            client.subscribe(Query::new(text).bind("me", self.id))?;
+        }
+        let markets = &briefing.plan.players[self.id as usize].markets;
+        let names: Vec<_> = (0..markets.len())
+            .map(|index| format!(":m{index}"))
+            .collect();
+        let query = Query::new(format!(
+            "SELECT * FROM market WHERE id IN ({})",
+            names.join(", ")
+        ));
+        client.subscribe(
+            names
+                .iter()
+                .zip(markets)
+                .fold(query, |query, (name, id)| query.bind(&name[1..], *id)),
+        )?;
+        Ok(client)
+    }
+
+    #[inline]
+    pub fn handle(
+        &mut self,
+        client: &Client,
+        event: &Event,
+        scorer: &mut Scorer,
+        briefing: &Briefing,
+    ) {
+        match event {
+            Event::Update(update) => {
+                match update.cause {
+                    Cause::Transaction => self.take_delivery(update, scorer),
+                    Cause::Snapshot => self.take_snapshot(client, scorer, briefing),
+                    Cause::Queries(_) => {}
+                }
+                if self.presence == Presence::LoggingIn {
+                    self.finish_login(client);
+                }
+            }
+            Event::Finished(finished) => self.take_outcome(finished, scorer),
+            Event::Connected { node } => self.node = *node,
+            Event::Resumed => {
+                self.following = true;
+                self.span.iter_mut().for_each(diary::unseal);
+                scorer.count(|counts| &mut counts.resumes);
+            }
+            Event::Disconnected { reason, .. } | Event::Stopped(reason) => {
+                self.lose_connection(client, reason, scorer)
+            }
+            Event::QueryRefused { error, .. } => {
+                self.complain(format!("a query was refused: {error}"), scorer)
+            }
+            _ => {}
+        }
+    }
+
+    #[inline]
+    fn take_delivery(&mut self, update: &Update, scorer: &mut Scorer) {
+        let healthy = self.is_healthy();
+        if let Some(span) = self.span.as_mut().filter(|_| !update.changes.is_empty()) {
+            let stamp = Stamp::from_tag(update.tag);
+            diary::note_delivery(span, update, stamp);
+            let classes = scorer::classify(update.changes, update.call.is_some());
+            scorer.delivery(update.offset, stamp, classes, healthy, self.node);
+        }
+    }
+
+    fn take_snapshot(&mut self, client: &Client, scorer: &mut Scorer, briefing: &Briefing) {
+        if self.following {
+            let healthy = self.is_healthy();
+            self.span
+                .iter_mut()
+                .for_each(|span| span.owed_more = healthy);
+        }
+        let traced = self.id.is_multiple_of(briefing.trace_one_in);
+        let ended = self
+            .span
+            .replace(diary::open(self.id, client.cache(), traced));
+        scorer.results.evidence.spans.extend(ended);
+        scorer.count(|counts| &mut counts.snapshots);
+        self.following = true;
+    }
+
+    fn finish_login(&mut self, client: &Client) {
+        if client.cache().table::<Avatar>().get(&self.id).is_some() {
+            self.presence = Presence::Playing;
+            self.usual_items
+                .get_or_insert(client.cache().table::<Item>().len());
+        }
+    }
+
+    fn take_outcome(&mut self, finished: &Finished, scorer: &mut Scorer) {
+        let Some(call) = self.calls.pop_front() else {
+            return self.complain(format!("request {} ended twice", finished.request), scorer);
+        };
+        if call.meant_to_fail && finished.offset().is_some() {
+            self.complain(
+                format!("request {} failed, yet committed", finished.request),
+                scorer,
+            );
+        }
+        self.settle(call, finished.outcome.as_ref(), scorer);
+    }
+
+    /// With no `outcome`, the call may or may not have run.
+    pub fn settle(&self, call: Pending, outcome: Option<&Outcome>, scorer: &mut Scorer) {
+        let Pending {
+            stamp,
+            meant_to_fail,
+        } = call;
+        let results = &mut scorer.results;
+        match outcome {
+            Some(Outcome::Committed { offset, .. }) => results.evidence.confirmed.push(Confirmed {
+                offset: *offset,
+                stamp,
+            }),
+            Some(Outcome::Rejected(_)) if meant_to_fail => {}
+            Some(Outcome::Rejected(why)) => {
+                let why = String::from_bytes(why).unwrap_or_default();
+                results.count_reason(
+                    format!("rejected: {}", why.trim_end_matches(char::is_numeric)),
+                    1,
+                );
+            }
+            Some(Outcome::Failed(why)) => results.count_reason(format!("failed: {why}"), 1),
+            Some(Outcome::Refused(why)) => results.count_reason(format!("refused: {why}"), 1),
+            None => {
+                results.evidence.unsettled.push(stamp);
+                results.count_reason("no outcome came".into(), 1);
+            }
+        }
+        let (now, due) = (scorer.now, stamp.due(scorer.now));
+        let healthy = self.is_healthy() && scorer.is_fair(stamp, due);
+        let Some(tally) = scorer.tally_at(due) else {
+            return;
+        };
+        match outcome {
+            Some(Outcome::Committed { .. }) => tally.counts.calls_committed += 1,
+            Some(Outcome::Rejected(_) | Outcome::Failed(_)) => {
+                tally.counts.calls_rejected += 1;
+                tally.counts.calls_failing += u64::from(meant_to_fail);
+            }
+            Some(Outcome::Refused(_)) => tally.counts.calls_refused += 1,
+            None => {}
+        }
+        match outcome {
+            Some(Outcome::Committed { .. } | Outcome::Rejected(_)) => {
+                tally.latencies(Class::Own, healthy).record(now.since(due))
+            }
+            _ => tally.latencies(Class::Own, healthy).record_never(1),
+        }
+    }
+
+    fn lose_connection(&mut self, client: &Client, reason: &Reason, scorer: &mut Scorer) {
+        if matches!(reason, Reason::Protocol(_)) {
+            self.complain(reason.to_string(), scorer);
+        }
+        let unasked = self.is_healthy() && self.presence != Presence::Leaving;
+        if !self.following {
+            return;
+        }
+        self.seal(client);
+        if !matches!(reason, Reason::Dropped | Reason::Closed) {
+            let who = if unasked { "a healthy" } else { "an unhealthy" };
+            scorer
+                .results
+                .count_reason(format!("{who} client was disconnected: {reason}"), 1);
+        }
+        if let Some(tally) = scorer.tally_at(scorer.now).filter(|_| unasked) {
+            tally.counts.healthy_disconnects += 1;
+            tally.latencies(Class::Own, true).record_never(1);
+        }
+    }
+
+    fn seal(&mut self, client: &Client) {
+        let owed_more = self.is_healthy() && self.presence != Presence::Leaving;
+        if let Some(span) = self.span.as_mut().filter(|_| self.following) {
+            diary::seal(span, client.cache());
+            span.owed_more = owed_more;
+        }
+        self.following = false;
+    }
+
+    /// Hands in the last of what the bot knows, at a logout or at the end of the run.
+    pub fn retire(&mut self, client: &Client, scorer: &mut Scorer) {
+        self.seal(client);
+        scorer.results.evidence.spans.extend(self.span.take());
+        while let Some(call) = self.calls.pop_front() {
+            self.settle(call, None, scorer);
+        }
+        (self.presence, self.trouble, self.client) = (Presence::Offline, None, None);
+    }
+
+    pub fn complain(&self, problem: String, scorer: &mut Scorer) {
+        scorer
+            .results
+            .evidence
+            .complaints
+            .push(format!("player {}: {problem}", self.id));
+    }
+}

@@ -1,0 +1,187 @@
+//! Times what a squad's bots receive, and knows how far the world has got.
+
+use crate::tally::{Class, Classes, Counts, Tally};
+use crate::timeline::Timeline;
+use crate::wire::PlayResults;
+use emberfall_module::{Avatar, Market, Monster, Node, Stamp};
+use std::collections::VecDeque;
+use std::time::Duration;
+use worldkeep_client::{Change, Changes};
+use worldkeep_schema::{Offset, Timestamp};
+
+/// A cache is live when it is within this of the newest commit.
+const LIVE_WITHIN: Duration = Duration::from_millis(50);
+/// Longer than any link's round trip.
+const MARKS_KEPT: Duration = Duration::from_secs(61);
+const NEVER: Timestamp = Timestamp(i64::MAX);
+
+pub struct Scorer {
+    pub results: PlayResults,
+    /// `None` until the start is known. Nothing is scored before.
+    pub timeline: Option<Timeline>,
+    pub now: Timestamp,
+    /// When something that was due during the run last arrived.
+    pub last_scored: Timestamp,
+    /// The latest that any of the squad's bots has seen.
+    newest: Mark,
+    marks: VecDeque<Mark>,
+    /// The times with no primary. Calls due in them are scored apart.
+    outages: Vec<(Timestamp, Timestamp)>,
+    /// The time of the current fault, and for each node when it first delivered a later call.
+    hit_at: Timestamp,
+    pub resumed: Vec<Option<Duration>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Mark {
+    at: Timestamp,
+    offset: Offset,
+    due: Timestamp,
+}
+
+impl Scorer {
+    pub fn new(phases: usize, nodes: usize) -> Self {
+        Self {
+            results: PlayResults {
+                phases: vec![Tally::default(); phases],
+                ..PlayResults::default()
+            },
+            timeline: None,
+            now: Timestamp(0),
+            last_scored: Timestamp(0),
+            newest: Mark::default(),
+            marks: VecDeque::new(),
+            outages: Vec::new(),
+            hit_at: NEVER,
+            resumed: vec![None; nodes],
+        }
+    }
+
+    #[inline]
+    pub fn tally_at(&mut self, time: Timestamp) -> Option<&mut Tally> {
+        let phase = self.timeline.as_ref()?.phase_at(time)?;
+        Some(&mut self.results.phases[phase])
+    }
+
+    /// Counts something that has just happened.
+    pub fn count(&mut self, counter: fn(&mut Counts) -> &mut u64) {
+        if let Some(tally) = self.tally_at(self.now) {
+            *counter(&mut tally.counts) += 1;
+        }
+    }
+
+    /// Whether a call counts in the score, as far as its caller and the cluster go.
+    #[inline]
+    pub fn is_fair(&self, stamp: Stamp, due: Timestamp) -> bool {
+        let mut outages = self.outages.iter().rev();
+        let latest = outages.find(|(start, _)| *start <= due);
+        stamp.healthy() && latest.is_none_or(|(_, end)| due > *end)
+    }
+
+    #[inline]
+    pub fn delivery(
+        &mut self,
+        offset: Offset,
+        stamp: Option<Stamp>,
+        classes: Classes,
+        healthy: bool,
+        node: usize,
+    ) {
+        self.newest.offset = self.newest.offset.max(offset);
+        let Some(stamp) = stamp else {
+            return self.count(|counts| &mut counts.deliveries);
+        };
+        let (now, due) = (self.now, stamp.due(self.now));
+        self.newest.due = self.newest.due.max(due);
+        if due > self.hit_at && self.resumed[node].is_none() {
+            self.note_resumed(node);
+        }
+        let healthy = healthy && self.is_fair(stamp, due);
+        if let Some(tally) = self.tally_at(due) {
+            tally.counts.deliveries += 1;
+            classes
+                .iter()
+                .for_each(|class| tally.latencies(class, healthy).record(now.since(due)));
+            self.last_scored = now;
+        }
+    }
+
+    #[cold]
+    fn note_resumed(&mut self, node: usize) {
+        self.resumed[node] = Some(self.now.since(self.hit_at));
+        if let Some((_, end)) = self.outages.last_mut() {
+            *end = self.now.min(*end);
+        }
+    }
+
+    pub fn expect_fault(&mut self, primary: bool) {
+        self.hit_at = NEVER;
+        self.resumed.fill(None);
+        if primary {
+            self.outages.push((self.now, NEVER));
+        }
+    }
+
+    pub fn fault_struck(&mut self, at: Timestamp) {
+        self.hit_at = at;
+    }
+
+    /// Call this every few milliseconds.
+    pub fn mark(&mut self) {
+        self.marks.push_back(Mark {
+            at: self.now,
+            ..self.newest
+        });
+        self.marks
+            .pop_front_if(|mark| self.now.since(mark.at) > MARKS_KEPT);
+    }
+
+    /// Whether a cache at `offset` is close behind the newest commit. That must be one that was
+    /// due after `since`: until then the squad's own idea of the newest may be stale.
+    pub fn is_live(&self, offset: Offset, since: Timestamp, link_delay: Duration) -> bool {
+        let recent = self.now - (LIVE_WITHIN + link_delay);
+        let first_recent = self
+            .marks
+            .partition_point(|mark| mark.at < recent || mark.due <= since);
+        self.marks
+            .get(first_recent)
+            .is_some_and(|mark| offset >= mark.offset)
+    }
+}
+
+/// The classes of a delivery. The caller's own is timed as `own` when its result comes, so only
+/// the rows that it brings into view count here.
+#[inline]
+pub fn classify(changes: &Changes, own: bool) -> Classes {
+    #[inline]
+    fn on_map<R>(changes: &[Change<R>], classes: &mut Classes) -> usize {
+        if changes
+            .iter()
+            .any(|change| matches!(change, Change::Insert(_)))
+        {
+            classes.insert(Class::View);
+        }
+        changes.len()
+    }
+    let (mut classes, all) = (Classes::default(), changes.len());
+    let mut nearby = on_map(changes.of::<Avatar>(), &mut classes);
+    if nearby < all {
+        nearby += on_map(changes.of::<Monster>(), &mut classes)
+            + on_map(changes.of::<Node>(), &mut classes);
+    }
+    let market = if nearby < all {
+        changes.of::<Market>().len()
+    } else {
+        0
+    };
+    for (class, rows) in [
+        (Class::Nearby, nearby),
+        (Class::Market, market),
+        (Class::Social, all - nearby - market),
+    ] {
+        if rows > 0 && !own {
+            classes.insert(class);
+        }
+    }
+    classes
+}

@@ -1,0 +1,250 @@
+//! The troubles that a workload or a fault brings on a squad's bots, and their recovery.
+//!
+//! Only this file makes a bot unhealthy. One that the cluster drops stays in the score.
+
+use super::bot::{Bot, Presence, Trouble};
+use super::scorer::Scorer;
+use super::squad::Roster;
+use crate::wire::{Notice, Recovery};
+use crate::workload::Phase;
+use fastrand::Rng;
+use std::ops::Range;
+use std::time::Duration;
+use worldkeep_client::{Conditions, Pool, Status};
+use worldkeep_schema::Timestamp;
+
+#[derive(Default)]
+pub struct Troubles {
+    /// The bots that have a trouble.
+    troubled: Vec<usize>,
+    slow: Vec<usize>,
+    stall: Duration,
+    /// Whether the next bot to make a call loses its socket.
+    owes_drop: bool,
+    dropping: Vec<usize>,
+    fault: Option<Fault>,
+}
+
+struct Fault {
+    nodes: Range<usize>,
+    at: Option<Timestamp>,
+    cut_off: bool,
+    /// The hit nodes' bots that are not live again yet, and when the last of the others was.
+    victims: Vec<usize>,
+    last_live: Timestamp,
+}
+
+impl Troubles {
+    pub fn start_phase(&mut self, phase: &Phase, slow: Vec<usize>, roster: &mut Roster) {
+        (self.slow, self.stall) = (slow, Duration::from_secs_f64(phase.slow_seconds));
+        if phase.reconnect_all {
+            (0..roster.bots.len()).for_each(|bot| self.drop_socket(bot, roster));
+        }
+    }
+
+    pub fn end_phase(&mut self, roster: &mut Roster) {
+        for index in std::mem::take(&mut self.slow) {
+            if let Some(Trouble::Stalled { until }) = &mut roster.bots[index].trouble {
+                *until = roster.scorer.now;
+            }
+        }
+    }
+
+    fn afflict(&mut self, index: usize, trouble: Trouble, roster: &mut Roster) {
+        if roster.bots[index].trouble.replace(trouble).is_none() {
+            self.troubled.push(index);
+        }
+    }
+
+    /// A socket is to be dropped, if possible with a call in flight.
+    pub fn owe_drop(&mut self, roster: &mut Roster, rng: &mut Rng) {
+        // If no call has come since the last one was owed, waiting for one would lower the rate.
+        if std::mem::replace(&mut self.owes_drop, true) {
+            self.drop_socket(rng.usize(..roster.bots.len()), roster);
+        }
+    }
+
+    pub fn owes_drop(&self) -> bool {
+        self.owes_drop
+    }
+
+    pub fn drop_after_sending(&mut self, index: usize, roster: &mut Roster) {
+        self.owes_drop = false;
+        self.afflict(
+            index,
+            Trouble::CatchingUp {
+                since: roster.scorer.now,
+            },
+            roster,
+        );
+        self.dropping.push(index);
+    }
+
+    /// Call this when what the bots had to send has gone out.
+    pub fn drop_senders(&mut self, roster: &mut Roster) {
+        while let Some(index) = self.dropping.pop() {
+            self.drop_socket(index, roster);
+        }
+    }
+
+    fn drop_socket(&mut self, index: usize, roster: &mut Roster) {
+        let bot = &roster.bots[index];
+        if let Some(id) = bot.client.filter(|_| bot.presence == Presence::Playing) {
+            if !matches!(bot.trouble, Some(Trouble::Stalled { .. } | Trouble::Doomed)) {
+                self.afflict(
+                    index,
+                    Trouble::CatchingUp {
+                        since: roster.scorer.now,
+                    },
+                    roster,
+                );
+            }
+            roster.pool.client_mut(id).reconnect();
+        }
+    }
+
+    /// Ends stalls that are over, notices who has caught up, and stalls the slow ones again.
+    pub fn tend(&mut self, roster: &mut Roster) {
+        let Roster {
+            pool, bots, scorer, ..
+        } = roster;
+        let now = scorer.now;
+        self.troubled.retain(|index| {
+            let bot = &mut bots[*index];
+            match bot.client.zip(bot.trouble) {
+                Some((id, Trouble::Stalled { until })) if until <= now => {
+                    pool.set_reading(id, true);
+                    bot.trouble = Some(Trouble::CatchingUp { since: now });
+                }
+                Some((id, Trouble::CatchingUp { since })) => {
+                    let client = pool.client(id);
+                    if client.status() == Status::Live
+                        && scorer.is_live(client.offset(), since, bot.link.round_trip)
+                    {
+                        bot.trouble = None;
+                    }
+                }
+                _ => {}
+            }
+            bot.trouble.is_some()
+        });
+        if let Some(fault) = &mut self.fault {
+            for _ in fault
+                .victims
+                .extract_if(.., |bot| bots[*bot].trouble.is_none())
+            {
+                fault.last_live = now;
+            }
+        }
+        for slow in 0..self.slow.len() {
+            let index = self.slow[slow];
+            let bot = &roster.bots[index];
+            if let Some(id) = bot
+                .client
+                .filter(|_| bot.trouble.is_none() && bot.presence == Presence::Playing)
+            {
+                roster.pool.set_reading(id, false);
+                self.afflict(
+                    index,
+                    Trouble::Stalled {
+                        until: now + self.stall,
+                    },
+                    roster,
+                );
+            }
+        }
+    }
+
+    pub fn hear(&mut self, notice: Notice, roster: &mut Roster) {
+        match (notice, &mut self.fault) {
+            (
+                Notice::Coming {
+                    first,
+                    end,
+                    primary,
+                },
+                _,
+            ) => self.expect(first as usize..end as usize, primary, roster),
+            (Notice::Hit { at, cut_off }, Some(fault)) => {
+                (fault.at, fault.cut_off) = (Some(at), cut_off);
+                roster.scorer.fault_struck(at);
+                for bot in &mut roster.bots {
+                    let doomed = bot
+                        .trouble
+                        .as_mut()
+                        .filter(|trouble| **trouble == Trouble::Doomed);
+                    doomed
+                        .into_iter()
+                        .for_each(|trouble| *trouble = Trouble::CatchingUp { since: at });
+                }
+            }
+            (Notice::Healed, Some(fault)) => fault.cut_off = false,
+            (_, None) => {}
+        }
+        roster
+            .bots
+            .iter_mut()
+            .for_each(|bot| self.rewire(bot, &mut roster.pool));
+    }
+
+    fn expect(&mut self, nodes: Range<usize>, primary: bool, roster: &mut Roster) {
+        self.finish(&mut roster.scorer);
+        roster.scorer.expect_fault(primary);
+        let mut victims = Vec::new();
+        for index in 0..roster.bots.len() {
+            let bot = &roster.bots[index];
+            let on_the_node = bot
+                .client
+                .is_some_and(|id| nodes.contains(&roster.pool.client(id).node()));
+            if on_the_node && !matches!(bot.trouble, Some(Trouble::Stalled { .. })) {
+                victims.extend((!bot.shaped && !self.slow.contains(&index)).then_some(index));
+                self.afflict(index, Trouble::Doomed, roster);
+            }
+        }
+        self.fault = Some(Fault {
+            nodes,
+            at: None,
+            cut_off: false,
+            victims,
+            last_live: Timestamp(0),
+        });
+    }
+
+    /// Makes the bot's socket silent if, and only if, it leads to a node that is cut off.
+    pub fn rewire(&self, bot: &mut Bot, pool: &mut Pool) {
+        let Some((id, fault)) = bot.client.zip(self.fault.as_ref()) else {
+            return;
+        };
+        let black_hole = fault.cut_off && fault.nodes.contains(&pool.client(id).node());
+        if bot.link.black_hole != black_hole {
+            bot.link = Conditions {
+                black_hole,
+                ..bot.link
+            };
+            pool.set_conditions(id, bot.link);
+        }
+    }
+
+    /// Records how the latest fault went.
+    pub fn finish(&mut self, scorer: &mut Scorer) {
+        let Some(Fault {
+            at: Some(at),
+            victims,
+            last_live,
+            nodes,
+            ..
+        }) = self.fault.take()
+        else {
+            return;
+        };
+        let resumed = scorer.resumed.iter().enumerate();
+        let bystanders = resumed
+            .filter(|(node, _)| !nodes.contains(node))
+            .filter_map(|(_, after)| *after);
+        let caches_live = bystanders.fold(last_live.since(at), Duration::max);
+        scorer.results.recoveries.push(Recovery {
+            commits_resumed: scorer.resumed.iter().flatten().min().copied(),
+            caches_live: victims.is_empty().then_some(caches_live),
+        });
+    }
+}

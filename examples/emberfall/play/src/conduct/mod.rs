@@ -1,0 +1,256 @@
+//! The coordinator: seeds a world, has workers play it, and gathers what the audit and the report
+//! need. It treats a local cluster and a remote one alike.
+
+mod crew;
+mod monitor;
+mod recorder;
+mod steward;
+
+pub use monitor::Usage;
+
+use crate::audit::{self, Audit, Findings, Position, Violation};
+use crate::clock::{RunClock, Skew};
+use crate::plan::Plan;
+use crate::timeline::Timeline;
+use crate::wire::{FromWorker, Machine, PlayResults, Progress, Script, ToWorker};
+use anyhow::{Context, Result, bail, ensure};
+use crew::Crew;
+use recorder::Recorder;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+use steward::Steward;
+use worldkeep_admin::{Api, PublishOptions, Role};
+use worldkeep_config::Peers;
+use worldkeep_schema::Timestamp;
+
+/// Time for the start to reach every worker, and for the last logins' hooks to be delivered.
+const LEAD_IN: Duration = Duration::from_secs(1);
+const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
+const WORKER_PATIENCE: Duration = Duration::from_secs(300);
+
+/// A cluster with an empty world, and the means to play on it.
+pub struct Stage {
+    /// Every node, for its status.
+    pub nodes: Vec<String>,
+    /// How the recorder reaches the voters.
+    pub peers: Peers,
+    pub keys: PathBuf,
+    pub program: PathBuf,
+    pub module: Vec<u8>,
+    pub directory: PathBuf,
+    pub listener: TcpListener,
+    pub workers: u32,
+}
+
+/// Does things to the cluster while it is played.
+pub trait Mischief: Send {
+    /// Called once the world is seeded, before anyone logs in.
+    fn prepare(&mut self) -> Result<()>;
+
+    /// Returns by the end of the timeline, or once its last fault has healed.
+    fn run(&mut self, timeline: &Timeline, clock: RunClock) -> Result<Vec<Fault>>;
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Fault {
+    pub kind: &'static str,
+    pub role: &'static str,
+    /// From the start of the first phase.
+    pub at: Duration,
+    /// From the node's restart or release until all nodes served.
+    pub serving_after: Duration,
+}
+
+/// A run that was played to its end.
+pub struct Played {
+    pub plan: Plan,
+    pub timeline: Timeline,
+    pub results: PlayResults,
+    pub machines: Vec<Machine>,
+    /// For each node, its role at the start and its usage in each phase.
+    pub nodes: Vec<(Role, Vec<Usage>)>,
+    pub faults: Vec<Fault>,
+    pub rows: u64,
+    pub seeding: Duration,
+    pub login: Duration,
+    /// Of the primary's clock, which timers follow.
+    pub primary_skew: Skew,
+    /// Where the replicas agreed, or how they differ.
+    pub agreement: Result<Position, String>,
+    recorder: Recorder,
+}
+
+pub fn play(
+    stage: &Stage,
+    script: &Script,
+    mut mischief: Option<&mut dyn Mischief>,
+) -> Result<Played> {
+    let (plan, clock) = (Plan::new(script.workload()?), RunClock::start());
+    let apis = stage.nodes.iter().map(|url| {
+        Api::admin(
+            &url.replacen("ws", "http", usize::from(url.starts_with("ws"))),
+            &stage.keys,
+        )
+    });
+    let apis = apis.collect::<Result<Vec<_>, _>>()?;
+
+    let seeding = Instant::now();
+    apis[0]
+        .publish(&stage.module, PublishOptions::default())
+        .context("cannot publish the game")?;
+    let mut steward = Steward::connect(&stage.nodes, &stage.keys)?;
+    let rows = steward.seed(&plan).context("cannot seed the world")?;
+    let seeding = seeding.elapsed();
+    eprintln!("Seeded {rows} rows in {seeding:.1?}.");
+    mischief
+        .as_mut()
+        .map_or(Ok(()), |mischief| mischief.prepare())?;
+    let recorder = Recorder::start(
+        &stage.program,
+        &stage.keys,
+        stage.peers.clone(),
+        &stage.directory,
+    )?;
+    let primary_skew = clock.measure(|| steward.read_clock())?;
+
+    let crew = Crew::gather(&stage.listener, stage.workers, script, clock)?;
+    let login = wait_for_logins(&crew)?;
+    eprintln!(
+        "Logged in within {login:.1?}. Playing for {:.0?}.",
+        plan.workload.duration()
+    );
+    let roles = apis
+        .iter()
+        .map(|api| Ok(api.status()?.role))
+        .collect::<Result<Vec<_>>>()?;
+    let timeline = Timeline::new(&plan.workload, clock.now() + LEAD_IN);
+    crew.tell(&ToWorker::Start(timeline.start()))?;
+    steward.start_timers(&plan, &timeline, primary_skew)?;
+    drop(steward);
+
+    // Scoped threads cannot be cut short, so a failure is reported when the timeline ends.
+    let (finished, faults, usage) = std::thread::scope(|scope| {
+        let (timeline, phases) = (&timeline, plan.workload.phases.len());
+        let watch = |api| scope.spawn(move || monitor::watch(api, timeline, phases, clock));
+        let monitors: Vec<_> = apis.iter().map(watch).collect();
+        let faults = mischief.map(|mischief| scope.spawn(move || mischief.run(timeline, clock)));
+        let finished = wait_for_results(&crew, &plan, timeline, clock);
+        let faults = faults.map_or(Ok(Vec::new()), |thread| {
+            thread.join().expect("the faults panicked")
+        });
+        let usage = monitors
+            .into_iter()
+            .map(|thread| thread.join().expect("a monitor panicked"));
+        (finished, faults, usage.collect::<Vec<_>>())
+    });
+    let (faults, (results, machines)) = (faults?, finished?);
+    let agreement = monitor::wait_for_agreement(&apis);
+    let nodes = roles.into_iter().zip(usage).collect();
+    Ok(Played {
+        plan,
+        timeline,
+        results,
+        machines,
+        nodes,
+        faults,
+        rows,
+        seeding,
+        login,
+        primary_skew,
+        agreement,
+        recorder,
+    })
+}
+
+fn wait_for_logins(crew: &Crew) -> Result<Duration> {
+    let (mut first, mut last) = (Timestamp(i64::MAX), Timestamp(i64::MIN));
+    for _ in 0..crew.size() {
+        match crew.hear(WORKER_PATIENCE)? {
+            Some(FromWorker::LoggedIn(began, ended)) => {
+                (first, last) = (first.min(began), last.max(ended))
+            }
+            _ => bail!("a worker did not finish its logins"),
+        }
+    }
+    Ok(last.since(first))
+}
+
+fn wait_for_results(
+    crew: &Crew,
+    plan: &Plan,
+    timeline: &Timeline,
+    clock: RunClock,
+) -> Result<(PlayResults, Vec<Machine>)> {
+    let (mut results, mut machines) = (PlayResults::default(), Vec::new());
+    let mut recent = Vec::new();
+    // Workers report on each whole second, so halfway between two is when all have.
+    let mut next_line = timeline.start() + PROGRESS_PERIOD + Duration::from_millis(500);
+    while machines.len() < crew.size() {
+        ensure!(
+            clock.now() < timeline.end() + WORKER_PATIENCE,
+            "a worker sent no results"
+        );
+        match crew.hear(next_line.since(clock.now()))? {
+            Some(FromWorker::Progress(progress)) => recent.push(progress),
+            Some(FromWorker::Finished(worker)) => {
+                results.merge(worker.play);
+                machines.push(worker.machine);
+            }
+            Some(_) => bail!("a worker spoke out of turn"),
+            None => {
+                if let Some(phase) = timeline.phase_at(next_line - Duration::from_secs(1)) {
+                    let seconds = next_line.since(timeline.start()).as_secs();
+                    show_progress(
+                        seconds,
+                        &plan.workload.phases[phase].name,
+                        &std::mem::take(&mut recent),
+                    );
+                }
+                next_line = next_line + PROGRESS_PERIOD;
+            }
+        }
+    }
+    Ok((results, machines))
+}
+
+fn show_progress(seconds: u64, phase: &str, recent: &[Progress]) {
+    let rate = |count: fn(&Progress) -> u64| {
+        recent.iter().map(count).sum::<u64>() / PROGRESS_PERIOD.as_secs()
+    };
+    let (calls, deliveries, refused) = (
+        rate(|p| p.commits),
+        rate(|p| p.deliveries),
+        rate(|p| p.refusals),
+    );
+    eprintln!(
+        "{seconds:>5} s  {phase}: {calls} commits/s, {deliveries} deliveries/s, {refused} refusals/s"
+    );
+}
+
+impl Played {
+    /// Hands `visit` what committed, as far as any replica or client has seen.
+    pub fn read_history(&self, visit: impl FnMut(&audit::Entry)) -> Result<Position> {
+        let seen = self.results.evidence.spans.iter().map(|span| span.to);
+        let until = self.agreement.clone().unwrap_or_else(|_| Position {
+            offset: seen.max().unwrap_or_default(),
+            checksum: None,
+        });
+        audit::read_history(&self.recorder.file, until, visit)
+            .context("cannot read the record of what committed")
+    }
+
+    pub fn audit(&self) -> Result<Findings> {
+        let mut audit = Audit::new(&self.plan, &self.timeline, &self.results.evidence);
+        let replayed = self.read_history(|entry| audit.replay(entry))?;
+        let mut findings = audit.finish();
+        match &self.agreement {
+            Ok(agreed) if *agreed == replayed => {}
+            Ok(agreed) => findings.report(Violation::ReplicasDisagree(format!(
+                "the nodes are at {agreed:?}, but what committed leads to {replayed:?}"
+            ))),
+            Err(states) => findings.report(Violation::ReplicasDisagree(states.clone())),
+        }
+        Ok(findings)
+    }
+}

@@ -1,0 +1,91 @@
+//! What the nodes say about themselves during and after a run.
+
+use crate::audit::Position;
+use crate::clock::RunClock;
+use crate::timeline::Timeline;
+use std::time::{Duration, Instant};
+use worldkeep_admin::{Api, Status};
+use worldkeep_schema::Offset;
+
+const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
+const AGREEMENT_PATIENCE: Duration = Duration::from_secs(60);
+
+/// What one node used in one phase.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub cores: f64,
+    pub rss_bytes: u64,
+    pub outbox_bytes_max: u64,
+    pub frames: u64,
+    /// By how much the term rose.
+    pub elections: u64,
+}
+
+/// Samples one node until the run ends. A node that does not answer adds nothing.
+pub fn watch(node: &Api, timeline: &Timeline, phases: usize, clock: RunClock) -> Vec<Usage> {
+    let node = node.with_timeout(SAMPLE_PERIOD);
+    clock.sleep_until(timeline.start());
+    let mut last = node.status().ok();
+    let watch_phase = |phase| {
+        let (start, end) = timeline.span(phase);
+        let mut usage = Usage::default();
+        while clock.now() < end {
+            clock.sleep_until(end.min(clock.now() + SAMPLE_PERIOD));
+            let Ok(now) = node.status() else { continue };
+            let last = last.replace(now.clone()).unwrap_or_else(|| now.clone());
+            // A node that was restarted counts from zero again.
+            let base = if last.pid == now.pid {
+                last
+            } else {
+                Status {
+                    term: last.term,
+                    ..Status::default()
+                }
+            };
+            usage.cores += (now.cpu_seconds - base.cpu_seconds) / end.since(start).as_secs_f64();
+            usage.frames += now.frames_sent.saturating_sub(base.frames_sent);
+            usage.elections += now.term.saturating_sub(base.term);
+            usage.rss_bytes = usage.rss_bytes.max(now.rss_bytes);
+            usage.outbox_bytes_max = usage.outbox_bytes_max.max(now.outbox_bytes_max);
+        }
+        usage
+    };
+    (0..phases).map(watch_phase).collect()
+}
+
+/// Waits until all nodes hold the same world, and returns where it is. Otherwise the
+/// error has what each said last.
+pub fn wait_for_agreement(nodes: &[Api]) -> Result<Position, String> {
+    let deadline = Instant::now() + AGREEMENT_PATIENCE;
+    loop {
+        let answers: Vec<_> = nodes.iter().map(Api::status).collect();
+        let state = |answer: &Result<Status, _>| match answer {
+            Ok(status) if status.serving => Ok(format!(
+                "offset {}, checksum {}",
+                status.offset, status.checksum
+            )),
+            Ok(status) => Err(format!("not serving ({:?})", status.waiting_for)),
+            Err(error) => Err(format!("{error}")),
+        };
+        let states: Vec<_> = answers.iter().map(state).collect();
+        if let Some(Ok(first)) = answers.into_iter().next()
+            && states
+                .iter()
+                .all(|state| state.is_ok() && *state == states[0])
+        {
+            let checksum = u64::from_str_radix(&first.checksum, 16)
+                .map_err(|error| format!("bad checksum: {error}"))?;
+            return Ok(Position {
+                offset: Offset(first.offset),
+                checksum: Some(checksum),
+            });
+        }
+        if Instant::now() > deadline {
+            let states = states
+                .into_iter()
+                .map(|state| state.unwrap_or_else(|problem| problem));
+            return Err(states.collect::<Vec<_>>().join("; "));
+        }
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}

@@ -1,0 +1,230 @@
+//! Hits the nodes of a local cluster while it is played.
+
+use super::relay::Switchboard;
+use super::{Servers, VOTERS};
+use crate::children::Child;
+use crate::clock::RunClock;
+use crate::conduct::{Fault, Mischief};
+use crate::timeline::Timeline;
+use crate::wire::{self, Notice};
+use anyhow::{Context, Result};
+use fastrand::Rng;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+const FIRST_AFTER: Duration = Duration::from_secs(2);
+const PERIOD: Duration = Duration::from_secs(10);
+const LASTING: Duration = Duration::from_secs(3);
+/// Time for the workers to hear of a fault before it strikes.
+const WARNING: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, Debug)]
+pub enum Schedule {
+    /// One node at a time, drawn from this seed.
+    Seeded(u64),
+    /// Every node is killed at once, halfway through the run.
+    Blackout,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+enum Kind {
+    Kill,
+    Pause,
+    Cut,
+    OldDisk,
+    EmptyDisk,
+}
+
+impl Kind {
+    const ALL: [Kind; 5] = [
+        Kind::Kill,
+        Kind::Pause,
+        Kind::Cut,
+        Kind::OldDisk,
+        Kind::EmptyDisk,
+    ];
+
+    fn name(self) -> &'static str {
+        ["kill", "pause", "cut", "old_disk", "empty_disk"][self as usize]
+    }
+}
+
+pub struct Faults<'a> {
+    pub schedule: Schedule,
+    /// The workers know only the nodes from this one on.
+    pub first_host: usize,
+    pub servers: &'a mut Servers,
+    pub switchboard: Switchboard,
+    pub workers: &'a mut [Child],
+}
+
+impl Mischief for Faults<'_> {
+    /// Copies each voter's disk as a power cut would leave it, to come back to later.
+    fn prepare(&mut self) -> Result<()> {
+        if let Schedule::Seeded(_) = self.schedule {
+            for voter in 0..VOTERS {
+                self.servers.cluster.pause(voter);
+                copy_directory(&self.disk(voter), &self.old_disk(voter))?;
+                self.servers.cluster.resume(voter);
+                self.servers.cluster.wait_until_serving()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn run(&mut self, timeline: &Timeline, clock: RunClock) -> Result<Vec<Fault>> {
+        let Schedule::Seeded(seed) = self.schedule else {
+            clock.sleep_until(timeline.start() + timeline.end().since(timeline.start()) / 2);
+            return Ok(vec![self.strike(Kind::Kill, None, timeline, clock)?]);
+        };
+        let mut rng = crate::random::stream(seed, "faults", 0);
+        let (mut faults, mut deck) = (Vec::new(), Vec::new());
+        let mut next = timeline.start() + FIRST_AFTER;
+        while next.max(clock.now()) + LASTING <= timeline.end() {
+            clock.sleep_until(next);
+            next = clock.now() + PERIOD;
+            let anyone = rng.usize(..self.servers.cluster.node_count());
+            let node = if faults.len() % 2 == 0 {
+                self.servers.cluster.primary()?
+            } else {
+                anyone
+            };
+            let kind = match deal(&mut deck, &mut rng) {
+                Kind::OldDisk | Kind::EmptyDisk if node >= VOTERS => Kind::Kill,
+                kind => kind,
+            };
+            faults.push(self.strike(kind, Some(node), timeline, clock)?);
+        }
+        Ok(faults)
+    }
+}
+
+/// Every kind comes once before any comes again.
+fn deal(deck: &mut Vec<Kind>, rng: &mut Rng) -> Kind {
+    if deck.is_empty() {
+        deck.extend(Kind::ALL);
+    }
+    deck.swap_remove(rng.usize(..deck.len()))
+}
+
+impl Faults<'_> {
+    /// Hits one node or all, heals them, and waits until every node serves.
+    fn strike(
+        &mut self,
+        kind: Kind,
+        node: Option<usize>,
+        timeline: &Timeline,
+        clock: RunClock,
+    ) -> Result<Fault> {
+        let primary = self.servers.cluster.primary()?;
+        let victims = node.map_or(0..self.servers.cluster.node_count(), |node| node..node + 1);
+        let role = match node {
+            None => "all",
+            Some(node) if node == primary => "primary",
+            Some(node) if node < VOTERS => "standby",
+            Some(_) => "edge",
+        };
+        let [first, end] =
+            [victims.start, victims.end].map(|node| node.saturating_sub(self.first_host) as u32);
+        self.notify(Notice::Coming {
+            first,
+            end,
+            primary: victims.contains(&primary),
+        })?;
+        std::thread::sleep(WARNING);
+        for victim in victims.clone() {
+            match kind {
+                Kind::Cut => self.switchboard.cut_off(Some(victim)),
+                // A node to be killed is frozen first, since reaping it takes long and would
+                // make the fault's time late and the nodes of a blackout die one by one.
+                _ => self.servers.cluster.pause(victim),
+            }
+        }
+        let at = clock.now();
+        self.notify(Notice::Hit {
+            at,
+            cut_off: kind == Kind::Cut,
+        })?;
+        eprintln!("         fault: {} ({role})", kind.name());
+        victims
+            .clone()
+            .try_for_each(|victim| self.take_down(kind, victim))?;
+        clock.sleep_until(at + LASTING);
+        victims
+            .into_iter()
+            .try_for_each(|victim| self.heal(kind, victim))?;
+        self.notify(Notice::Healed)?;
+        let healed = Instant::now();
+        let serving = self.servers.cluster.wait_until_serving();
+        serving.with_context(|| format!("after the fault {} ({role})", kind.name()))?;
+        Ok(Fault {
+            kind: kind.name(),
+            role,
+            at: at.since(timeline.start()),
+            serving_after: healed.elapsed(),
+        })
+    }
+
+    fn take_down(&mut self, kind: Kind, node: usize) -> Result<()> {
+        if !matches!(kind, Kind::Pause | Kind::Cut) {
+            self.servers.cluster.kill(node);
+        }
+        let (disk, old_disk) = (self.disk(node), self.old_disk(node));
+        match kind {
+            Kind::OldDisk => {
+                // The disk of this moment is what the voter gets back next time.
+                let spare = disk.with_extension("spare");
+                for (from, to) in [(&disk, &spare), (&old_disk, &disk), (&spare, &old_disk)] {
+                    std::fs::rename(from, to)?;
+                }
+            }
+            Kind::EmptyDisk => {
+                std::fs::remove_dir_all(&old_disk)?;
+                std::fs::rename(&disk, &old_disk)?;
+            }
+            Kind::Kill | Kind::Pause | Kind::Cut => {}
+        }
+        Ok(())
+    }
+
+    fn heal(&mut self, kind: Kind, node: usize) -> Result<()> {
+        match kind {
+            Kind::Pause => self.servers.cluster.resume(node),
+            Kind::Cut => self.switchboard.cut_off(None),
+            Kind::Kill | Kind::OldDisk | Kind::EmptyDisk => self.servers.restart(node)?,
+        }
+        Ok(())
+    }
+
+    fn notify(&mut self, notice: Notice) -> Result<()> {
+        let mut inputs = self
+            .workers
+            .iter_mut()
+            .filter_map(|worker| worker.stdin.as_mut());
+        inputs
+            .try_for_each(|input| wire::send(input, &notice))
+            .context("a worker has gone")
+    }
+
+    fn disk(&self, voter: usize) -> PathBuf {
+        self.servers.cluster.node_directory(voter).join("data")
+    }
+
+    fn old_disk(&self, voter: usize) -> PathBuf {
+        self.disk(voter).with_extension("old")
+    }
+}
+
+fn copy_directory(from: &Path, to: &Path) -> Result<()> {
+    std::fs::create_dir(to)?;
+    for entry in std::fs::read_dir(from)? {
+        let entry = entry?;
+        let copy = to.join(entry.file_name());
+        if entry.file_type()?.is_dir() {
+            copy_directory(&entry.path(), &copy)?;
+        } else {
+            std::fs::copy(entry.path(), copy)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,216 @@
+//! A whole run on this machine: three voters, any edges, and the workers, each its own process.
+
+mod faults;
+mod relay;
+
+pub use faults::Schedule;
+
+use crate::children::Child;
+use crate::conduct::{self, Mischief, Played, Stage};
+use crate::machine::{self, Cpus};
+use crate::wire::Script;
+use anyhow::{Context, Result};
+use faults::Faults;
+use relay::Switchboard;
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::PathBuf;
+use std::process::Command;
+use worldkeep_admin::{LocalCluster, LocalOptions};
+use worldkeep_config::{Encryption, NodeConfig, Peer, Peers};
+
+const VOTERS: usize = 3;
+/// Of a process's limit on open files, this share may go to players' sockets.
+const SOCKET_SHARE: f64 = 0.75;
+const OPEN_FILES_ASSUMED_MAX: u64 = 20_000;
+const PLAYERS_PER_BOT_THREAD: usize = 1000;
+
+/// How to lay a run out on this machine. What is `None` is chosen to fit.
+#[derive(Clone, Debug, Default)]
+pub struct Layout {
+    pub worldkeep: PathBuf,
+    pub emberfall: PathBuf,
+    pub module: Vec<u8>,
+    pub directory: PathBuf,
+    pub edges: Option<usize>,
+    /// Keeps players off the voters.
+    pub edges_only: bool,
+    pub node_threads: Option<usize>,
+    pub bot_threads: Option<usize>,
+    pub server_cpus: Option<Cpus>,
+    pub tls: bool,
+    pub faults: Option<Schedule>,
+}
+
+/// A run whose cluster is still up, since the record of what committed may still be arriving.
+pub struct LocalRun {
+    pub played: Played,
+    _servers: Servers,
+}
+
+struct Servers {
+    cluster: LocalCluster,
+    cpus: Option<Cpus>,
+}
+
+impl Servers {
+    fn restart(&mut self, node: usize) -> Result<()> {
+        on(self.cpus.as_ref(), || Ok(self.cluster.restart(node)?))
+    }
+}
+
+fn on<T>(cpus: Option<&Cpus>, start: impl FnOnce() -> Result<T>) -> Result<T> {
+    match cpus {
+        Some(cpus) => cpus.during(start),
+        None => start(),
+    }
+}
+
+pub fn play(layout: &Layout, script: &Script) -> Result<LocalRun> {
+    let players = script.workload()?.players as usize;
+    let sockets_max =
+        (machine::open_files_max().min(OPEN_FILES_ASSUMED_MAX) as f64 * SOCKET_SHARE) as usize;
+    let (server_cores, bot_cores) = match &layout.server_cpus {
+        Some(cpus) => {
+            let others = cpus.others().context("--server-cpus")?;
+            others.confine_this_thread()?;
+            (cpus.count(), others.count())
+        }
+        None => (machine::cores().div_ceil(2), machine::cores().div_ceil(2)),
+    };
+    // There is room for everyone even with one node down.
+    let hosts_needed = players.div_ceil(sockets_max) + 1;
+    let voter_hosts = if layout.edges_only { 0 } else { VOTERS };
+    let edges = layout
+        .edges
+        .unwrap_or(hosts_needed.saturating_sub(voter_hosts));
+    let hosts = voter_hosts + edges;
+    anyhow::ensure!(
+        hosts + 1 >= hosts_needed,
+        "{players} players need more --edges: a node holds {sockets_max}"
+    );
+    eprintln!("Starting 3 voters and {edges} edges for {players} players.");
+
+    let switchboard = Switchboard::default();
+    let threads = layout.node_threads.unwrap_or((server_cores / hosts).max(1));
+    let mut servers = start_servers(layout, edges, threads, &switchboard)?;
+    let cluster = &servers.cluster;
+    let voter = |node: usize| {
+        let config = cluster.config(node);
+        Some(Peer {
+            id: config.id?,
+            address: config.peers.listen?.to_string(),
+        })
+    };
+    let peers = Peers {
+        voters: (0..VOTERS).filter_map(voter).collect(),
+        tls: cluster.config(0).peers.tls,
+        ..Peers::default()
+    };
+    let stage = Stage {
+        nodes: cluster.urls(),
+        peers,
+        keys: cluster.keys(),
+        program: layout.worldkeep.clone(),
+        module: layout.module.clone(),
+        directory: layout.directory.clone(),
+        listener: TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?,
+        workers: players.div_ceil(sockets_max) as u32,
+    };
+    let bot_threads = layout
+        .bot_threads
+        .unwrap_or(players.div_ceil(PLAYERS_PER_BOT_THREAD).min(bot_cores));
+    let first_host = VOTERS - voter_hosts;
+    let start_worker = |_| {
+        start_worker(
+            layout,
+            &stage,
+            first_host,
+            bot_threads.div_ceil(stage.workers as usize),
+        )
+    };
+    let mut workers = (0..stage.workers)
+        .map(start_worker)
+        .collect::<Result<Vec<_>>>()?;
+
+    let mut faults = (layout.faults).map(|schedule| Faults {
+        schedule,
+        first_host,
+        servers: &mut servers,
+        switchboard,
+        workers: &mut workers,
+    });
+    let played = conduct::play(
+        &stage,
+        script,
+        faults.as_mut().map(|faults| faults as &mut dyn Mischief),
+    );
+    // A node that ended by itself explains whatever else went wrong.
+    servers.cluster.check_running()?;
+    Ok(LocalRun {
+        played: played?,
+        _servers: servers,
+    })
+}
+
+fn start_servers(
+    layout: &Layout,
+    edges: usize,
+    threads: usize,
+    switchboard: &Switchboard,
+) -> Result<Servers> {
+    let relays = matches!(layout.faults, Some(Schedule::Seeded(_))).then(|| switchboard.clone());
+    let tls = if layout.tls {
+        Encryption::On
+    } else {
+        Encryption::Auto
+    };
+    let configure = move |node: usize, config: &mut NodeConfig| {
+        (config.clients.tls, config.peers.tls) = (tls, tls);
+        let Some(switchboard) = &relays else { return };
+        for (voter, peer) in config
+            .peers
+            .voters
+            .iter_mut()
+            .enumerate()
+            .filter(|(voter, _)| *voter != node)
+        {
+            let relay = switchboard.relay([node, voter], peer.address.clone());
+            peer.address = relay.expect("loopback has a free port").to_string();
+        }
+        if node >= VOTERS {
+            // An edge that fed other edges would have links which no relay can cut.
+            config.peers.listen = None;
+        }
+    };
+    let options = LocalOptions::new(&layout.worldkeep)
+        .directory(&layout.directory)
+        .edges(edges)
+        .threads(threads);
+    let cpus = layout.server_cpus.clone();
+    let cluster = on(cpus.as_ref(), || {
+        Ok(LocalCluster::start(options.configure(configure))?)
+    })?;
+    Ok(Servers { cluster, cpus })
+}
+
+fn start_worker(
+    layout: &Layout,
+    stage: &Stage,
+    first_host: usize,
+    threads: usize,
+) -> Result<Child> {
+    let mut command = Command::new(&layout.emberfall);
+    command
+        .arg("work")
+        .arg("--supervised")
+        .arg("--keys")
+        .arg(&stage.keys);
+    command.args(["--coordinator", &stage.listener.local_addr()?.to_string()]);
+    command.args([
+        "--nodes",
+        &stage.nodes[first_host..].join(","),
+        "--threads",
+        &threads.to_string(),
+    ]);
+    Child::spawn(&mut command)
+}

@@ -1,0 +1,139 @@
+//! What this machine has, and how much of it is in use.
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+use std::collections::BTreeSet;
+use std::str::FromStr;
+
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+pub fn name() -> String {
+    rustix::system::uname()
+        .nodename()
+        .to_string_lossy()
+        .into_owned()
+}
+
+/// Raises this process's limit on open files as far as it goes, and returns it.
+pub fn open_files_max() -> u64 {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // If this fails, the limit read below is simply the old one.
+    _ = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    );
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Seconds of CPU used so far by this process, and by the whole machine (0 except on Linux).
+pub fn cpu_seconds() -> (f64, f64) {
+    let process = clock_gettime(ClockId::ProcessCPUTime);
+    let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+    // The columns are user, nice, system, idle, iowait, irq, softirq and steal.
+    let columns = stat.split_whitespace().skip(1).take(8).enumerate();
+    let busy = columns.filter(|(column, _)| !matches!(column, 3 | 4));
+    let ticks: f64 = busy
+        .filter_map(|(_, ticks)| ticks.parse::<f64>().ok())
+        .sum();
+    let machine = ticks / rustix::param::clock_ticks_per_second() as f64;
+    (
+        process.tv_sec as f64 + process.tv_nsec as f64 / 1e9,
+        machine,
+    )
+}
+
+/// CPUs by number, written as for `taskset`: `0-7,16`.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Cpus(BTreeSet<usize>);
+
+impl FromStr for Cpus {
+    type Err = anyhow::Error;
+
+    fn from_str(list: &str) -> Result<Self> {
+        let mut cpus = BTreeSet::new();
+        for range in list.split(',') {
+            let (first, last) = range.split_once('-').unwrap_or((range, range));
+            let number = |text: &str| {
+                text.trim()
+                    .parse::<u16>()
+                    .context("write a list like 0-7,16")
+            };
+            let (first, last) = (number(first)?, number(last)?);
+            ensure!(first <= last, "the range {range} runs backwards");
+            cpus.extend(usize::from(first)..=usize::from(last));
+        }
+        Ok(Self(cpus))
+    }
+}
+
+impl Cpus {
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The other CPUs that this thread may use.
+    pub fn others(&self) -> Result<Self> {
+        let allowed = Self::allowed()?.0;
+        let missing = self.0.difference(&allowed).next();
+        ensure!(
+            missing.is_none(),
+            "CPU {} is not available",
+            missing.unwrap_or(&0)
+        );
+        ensure!(allowed.len() > self.0.len(), "no CPU is left for the bots");
+        Ok(Self(&allowed - &self.0))
+    }
+
+    /// Runs `start` on these CPUs, so that the processes which it starts stay on them.
+    pub fn during<T>(&self, start: impl FnOnce() -> Result<T>) -> Result<T> {
+        let before = Self::allowed()?;
+        self.confine_this_thread()?;
+        let started = start();
+        before.confine_this_thread()?;
+        started
+    }
+}
+
+#[cfg(target_os = "linux")]
+impl Cpus {
+    fn allowed() -> Result<Self> {
+        let set = rustix::thread::sched_getaffinity(None)?;
+        Ok(Self(
+            (0..rustix::thread::CpuSet::MAX_CPU)
+                .filter(|cpu| set.is_set(*cpu))
+                .collect(),
+        ))
+    }
+
+    pub fn confine_this_thread(&self) -> Result<()> {
+        let mut set = rustix::thread::CpuSet::new();
+        self.0.iter().for_each(|cpu| set.set(*cpu));
+        Ok(rustix::thread::sched_setaffinity(None, &set)?)
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+impl Cpus {
+    fn allowed() -> Result<Self> {
+        anyhow::bail!("choosing CPUs needs Linux")
+    }
+
+    pub fn confine_this_thread(&self) -> Result<()> {
+        Self::allowed().map(drop)
+    }
+}
+
+#[test]
+fn cpu_lists_read_as_for_taskset() {
+    assert_eq!("0-2,7".parse::<Cpus>().unwrap(), Cpus([0, 1, 2, 7].into()));
+    for bad in ["", "3-1", "a", "1,", "1-2-3"] {
+        assert!(bad.parse::<Cpus>().is_err(), "{bad}");
+    }
+    assert!("60000".parse::<Cpus>().unwrap().others().is_err());
+}

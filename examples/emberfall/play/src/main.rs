@@ -1,0 +1,266 @@
+//! The `emberfall` program: a whole run on this machine, or one part of a run on many.
+
+use anyhow::{Context, Result};
+use clap::{Args, Parser, Subcommand};
+use emberfall::bots::{self, WorkerOptions};
+use emberfall::conduct::{self, Played, Stage};
+use emberfall::local::{self, Layout, Schedule};
+use emberfall::machine::{self, Cpus};
+use emberfall::{Report, Script, children};
+use std::fs::File;
+use std::net::{SocketAddr, TcpListener};
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use worldkeep_config::NodeConfig;
+
+const DEFAULT_WORKLOAD: &str = include_str!("../../../../workloads/steady.toml");
+const DEFAULT_PLAYERS_PER_CORE: usize = 250;
+const DEFAULT_PLAYERS_MAX: usize = 10_000;
+/// In a run with faults and at most this many players, every delivery's rows are audited.
+const ALL_TRACED_MAX: u32 = 2000;
+
+#[derive(Parser)]
+#[command(about = "Plays Emberfall on Worldkeep, times it and audits it")]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Starts a cluster on this machine, plays, audits and stops.
+    #[command(override_usage = "./run [WORKLOAD] [OPTIONS]")]
+    Run(Run),
+    /// Leads workers on other machines in a run against a new, empty cluster.
+    Coordinate(Coordinate),
+    /// Plays a share of a coordinator's run.
+    Work(WorkerOptions),
+}
+
+#[derive(Args)]
+struct Common {
+    /// A workload file. Without one: steady.toml, with as many players as fit this machine.
+    workload: Option<PathBuf>,
+    /// Writes the report here, as JSON.
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Overrides the file's number, and scales the map, the timers and the phases' counts with it.
+    #[arg(long, value_name = "N")]
+    players: Option<u32>,
+    /// Overrides the file's seed.
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// The game, built for WebAssembly. By default it is built from this program's source tree.
+    #[arg(long, value_name = "FILE")]
+    module: Option<PathBuf>,
+    /// The `worldkeep` program. By default, the one beside this program.
+    #[arg(long, value_name = "FILE", env = "WORLDKEEP_BIN")]
+    worldkeep: Option<PathBuf>,
+    /// Data and logs go in a new folder in here, which is kept only if the run fails.
+    #[arg(
+        long,
+        value_name = "DIR",
+        env = "EMBERFALL_DIRECTORY",
+        default_value = ".worldkeep"
+    )]
+    directory: PathBuf,
+}
+
+#[derive(Args)]
+struct Run {
+    #[command(flatten)]
+    common: Common,
+    /// Keeps every server process on these CPUs, such as 0-7, and the bots off them.
+    #[arg(long, value_name = "LIST")]
+    server_cpus: Option<Cpus>,
+    /// Every 10 s, hits one node for 3 s.
+    #[arg(long, value_name = "SEED")]
+    faults: Option<u64>,
+    /// Kills every node at once, halfway through, and starts them again.
+    #[arg(long, conflicts_with = "faults")]
+    blackout: bool,
+    /// By default, enough that the other nodes can hold all players when one is down.
+    #[arg(long, value_name = "N")]
+    edges: Option<usize>,
+    /// Connects players to edges only.
+    #[arg(long)]
+    edges_only: bool,
+    /// Encrypts the players' links and the nodes' own.
+    #[arg(long)]
+    tls: bool,
+    /// Session threads for each node.
+    #[arg(long, value_name = "N")]
+    node_threads: Option<NonZero<usize>>,
+    /// Threads for all the bots together.
+    #[arg(long, value_name = "N")]
+    bot_threads: Option<NonZero<usize>>,
+}
+
+#[derive(Args)]
+struct Coordinate {
+    #[command(flatten)]
+    common: Common,
+    /// Where workers reach this coordinator.
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7600")]
+    listen: SocketAddr,
+    /// How many workers to wait for.
+    #[arg(long, value_name = "N")]
+    workers: NonZero<u32>,
+    /// Every node of the cluster, as ws:// or wss:// URLs, for seeding and for their status.
+    #[arg(long, value_name = "URL,...", value_delimiter = ',', required = true)]
+    nodes: Vec<String>,
+    /// An edge's file, which says where the voters and the world's keys are.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+fn main() -> ExitCode {
+    let outcome = match Arguments::parse().command {
+        Command::Run(arguments) => run(&arguments),
+        Command::Coordinate(arguments) => coordinate(&arguments),
+        Command::Work(options) => bots::work(&options).map(|()| true),
+    };
+    children::wait_if_interrupted();
+    match outcome {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}
+
+fn run(run: &Run) -> Result<bool> {
+    let faults = run
+        .faults
+        .map(Schedule::Seeded)
+        .or(run.blackout.then_some(Schedule::Blackout));
+    let script = run.common.script(faults.is_some())?;
+    let (module, worldkeep) = (run.common.module()?, run.common.worldkeep()?);
+    run.common.in_new_directory(|directory| {
+        let layout = Layout {
+            worldkeep,
+            emberfall: std::env::current_exe()?,
+            module,
+            directory: directory.to_owned(),
+            edges: run.edges,
+            edges_only: run.edges_only,
+            node_threads: run.node_threads.map(NonZero::get),
+            bot_threads: run.bot_threads.map(NonZero::get),
+            server_cpus: run.server_cpus.clone(),
+            tls: run.tls,
+            faults,
+        };
+        run.common
+            .conclude(&local::play(&layout, &script)?.played, faults.is_some())
+    })
+}
+
+fn coordinate(arguments: &Coordinate) -> Result<bool> {
+    let Coordinate {
+        common,
+        listen,
+        workers,
+        nodes,
+        config,
+    } = arguments;
+    let script = common.script(false)?;
+    let edge = NodeConfig::load(config).with_context(|| config.display().to_string())?;
+    let listener =
+        TcpListener::bind(listen).with_context(|| format!("cannot listen at {listen}"))?;
+    let (module, program) = (common.module()?, common.worldkeep()?);
+    machine::open_files_max();
+    common.in_new_directory(|directory| {
+        let stage = Stage {
+            nodes: nodes.clone(),
+            peers: worldkeep_config::Peers {
+                listen: None,
+                advertise: None,
+                ..edge.peers
+            },
+            keys: edge.keys,
+            program,
+            module,
+            directory: directory.to_owned(),
+            listener,
+            workers: workers.get(),
+        };
+        common.conclude(&conduct::play(&stage, &script, None)?, false)
+    })
+}
+
+impl Common {
+    fn script(&self, with_faults: bool) -> Result<Script> {
+        let mut script = Script {
+            text: DEFAULT_WORKLOAD.into(),
+            players: self.players,
+            seed: self.seed,
+            trace_one_in: 100,
+        };
+        let mut name = "the default workload".to_owned();
+        if let Some(file) = &self.workload {
+            name = file.display().to_string();
+            script.text =
+                std::fs::read_to_string(file).with_context(|| format!("cannot read {name}"))?;
+        } else {
+            let fitting = (machine::cores() * DEFAULT_PLAYERS_PER_CORE).min(DEFAULT_PLAYERS_MAX);
+            script.players.get_or_insert(fitting as u32);
+        }
+        if script.workload().context(name)?.players <= ALL_TRACED_MAX && with_faults {
+            script.trace_one_in = 1;
+        }
+        Ok(script)
+    }
+
+    fn module(&self) -> Result<Vec<u8>> {
+        match &self.module {
+            Some(file) => {
+                std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))
+            }
+            None => emberfall::build_module(),
+        }
+    }
+
+    fn worldkeep(&self) -> Result<PathBuf> {
+        let beside = std::env::current_exe()?.with_file_name("worldkeep");
+        let program = self.worldkeep.clone().unwrap_or(beside);
+        anyhow::ensure!(
+            program.is_file(),
+            "there is no program at {}",
+            program.display()
+        );
+        Ok(program)
+    }
+
+    fn in_new_directory(&self, run: impl FnOnce(&Path) -> Result<bool>) -> Result<bool> {
+        if let Some(file) = &self.report {
+            // Better to hear of a bad path now than after the run.
+            File::create(file).with_context(|| format!("cannot write {}", file.display()))?;
+        }
+        std::fs::create_dir_all(&self.directory)?;
+        let mut directory = tempfile::Builder::new()
+            .prefix("emberfall-")
+            .tempdir_in(&self.directory)?;
+        children::clean_up_when_interrupted(directory.path().to_owned())?;
+        let clean = run(directory.path());
+        children::wait_if_interrupted();
+        if !matches!(clean, Ok(true)) && directory.path().read_dir()?.next().is_some() {
+            directory.disable_cleanup(true);
+            eprintln!("Logs and data are kept in {}.", directory.path().display());
+        }
+        clean
+    }
+
+    /// Audits and reports. Returns whether the audit was clean.
+    fn conclude(&self, played: &Played, with_faults: bool) -> Result<bool> {
+        eprintln!("Auditing.");
+        let report = Report::new(played, &played.audit()?, with_faults);
+        if let Some(file) = &self.report {
+            std::fs::write(file, serde_json::to_string_pretty(&report)? + "\n")?;
+        }
+        println!("{report}");
+        Ok(report.audit.violations == 0)
+    }
+}

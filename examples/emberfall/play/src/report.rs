@@ -1,0 +1,388 @@
+//! The report of a run, as JSON and as a table.
+
+use crate::audit::Findings;
+use crate::clock::milliseconds;
+use crate::conduct::{Fault, Played, Usage};
+use crate::latency::{NEVER_MS, Summary};
+use crate::tally::{Class, Tally};
+use crate::wire::Machine;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+use worldkeep_admin::Role;
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub players: u32,
+    pub seed: u64,
+    pub rows: u64,
+    pub voters: usize,
+    pub edges: usize,
+    pub logic: &'static str,
+    pub seed_seconds: f64,
+    pub login_seconds: f64,
+    /// No latency is off by more than this because of the workers' clocks.
+    pub clock_error_ms: f64,
+    /// The same for timers, which follow the primary's clock.
+    pub timer_clock_error_ms: f64,
+    pub audit: AuditReport,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub faults: Option<Vec<FaultReport>>,
+    pub phases: Vec<PhaseReport>,
+    pub reasons: BTreeMap<String, u64>,
+    pub workers: Vec<WorkerReport>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct AuditReport {
+    pub violations: u64,
+    pub clients_checked: u64,
+    pub clients_traced: u64,
+    pub transactions_checked: u64,
+    pub deliveries_checked: u64,
+    pub trades_checked: u64,
+    pub first_violations: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct FaultReport {
+    pub kind: &'static str,
+    pub role: &'static str,
+    pub at_seconds: f64,
+    pub commits_resumed_ms: f64,
+    pub caches_live_ms: f64,
+    pub serving_again_ms: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct PhaseReport {
+    pub name: String,
+    pub seconds: f64,
+    /// The worst class's p99.
+    pub score_ms: f64,
+    pub calls_due: u64,
+    pub calls_committed: u64,
+    pub calls_rejected: u64,
+    pub calls_failing: u64,
+    pub calls_refused: u64,
+    pub deliveries: u64,
+    pub healthy_disconnects: u64,
+    pub resumes: u64,
+    pub snapshots: u64,
+    pub elections: u64,
+    pub frames: u64,
+    pub server_cores: f64,
+    pub server_rss_bytes: u64,
+    pub outbox_bytes_max: u64,
+    pub bytes_per_player_s: f64,
+    pub bytes_per_delivery: f64,
+    pub latency_ms: BTreeMap<&'static str, Summary>,
+    pub unhealthy_latency_ms: BTreeMap<&'static str, Summary>,
+    pub bot_cores: f64,
+    pub send_lag_ms: Summary,
+    pub read_lag_ms: Summary,
+    pub nodes: Vec<NodeReport>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct NodeReport {
+    /// At the start of the run.
+    pub role: Role,
+    pub cores: f64,
+    pub rss_bytes: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct WorkerReport {
+    pub machine: String,
+    pub players: u32,
+    pub cores: u32,
+    /// In each phase.
+    pub worker_cores_used: Vec<f64>,
+    pub machine_cores_used: Vec<f64>,
+    pub clock_offset_ms: f64,
+    pub clock_error_ms: f64,
+}
+
+impl Report {
+    pub fn new(played: &Played, findings: &Findings, with_faults: bool) -> Self {
+        let workload = &played.plan.workload;
+        let edges = played
+            .nodes
+            .iter()
+            .filter(|(role, _)| *role == Role::Edge)
+            .count();
+        let worker_error = played
+            .machines
+            .iter()
+            .map(|machine| machine.skew.error)
+            .max()
+            .unwrap_or_default();
+        let fault = |(index, fault)| FaultReport::new(fault, played, index);
+        Self {
+            players: workload.players,
+            seed: workload.seed,
+            rows: played.rows,
+            voters: played.nodes.len() - edges,
+            edges,
+            logic: "wasm",
+            seed_seconds: played.seeding.as_secs_f64(),
+            login_seconds: played.login.as_secs_f64(),
+            // A latency is read from two workers' clocks.
+            clock_error_ms: milliseconds(2 * worker_error),
+            timer_clock_error_ms: milliseconds(worker_error + played.primary_skew.error),
+            audit: AuditReport {
+                violations: findings.violations,
+                clients_checked: findings.clients_checked,
+                clients_traced: findings.clients_traced,
+                transactions_checked: findings.transactions_checked,
+                deliveries_checked: findings.deliveries_checked,
+                trades_checked: findings.trades_checked,
+                first_violations: findings
+                    .first_violations
+                    .iter()
+                    .map(ToString::to_string)
+                    .collect(),
+            },
+            faults: with_faults.then(|| played.faults.iter().enumerate().map(fault).collect()),
+            phases: (0..workload.phases.len())
+                .map(|phase| PhaseReport::new(played, findings, phase))
+                .collect(),
+            reasons: played.results.reasons.iter().cloned().collect(),
+            workers: played.machines.iter().map(WorkerReport::new).collect(),
+        }
+    }
+}
+
+impl FaultReport {
+    fn new(fault: &Fault, played: &Played, index: usize) -> Self {
+        let recovery = played
+            .results
+            .recoveries
+            .get(index)
+            .copied()
+            .unwrap_or_default();
+        let or_never = |time: Option<Duration>| time.map_or(NEVER_MS, milliseconds);
+        Self {
+            kind: fault.kind,
+            role: fault.role,
+            at_seconds: fault.at.as_secs_f64(),
+            commits_resumed_ms: or_never(recovery.commits_resumed),
+            caches_live_ms: or_never(recovery.caches_live),
+            serving_again_ms: milliseconds(fault.serving_after),
+        }
+    }
+}
+
+impl PhaseReport {
+    fn new(played: &Played, findings: &Findings, index: usize) -> Self {
+        let workload = &played.plan.workload;
+        let (phase, (online_at_start, online_at_end)) =
+            (&workload.phases[index], workload.online(index));
+        let player_seconds =
+            f64::from(workload.players) * online_at_start.midpoint(online_at_end) * phase.seconds;
+        let mut tally: Tally = played.results.phases[index].clone();
+        tally.merge(&findings.missing[index]);
+        let [unhealthy_latency_ms, latency_ms] = [false, true].map(|healthy| {
+            BTreeMap::from(
+                Class::ALL.map(|class| (class.name(), tally.latencies(class, healthy).summary())),
+            )
+        });
+        let usage = || played.nodes.iter().map(|(_, usage)| usage[index]);
+        let node = |(role, usage): &(Role, Vec<Usage>)| {
+            let Usage {
+                cores, rss_bytes, ..
+            } = usage[index];
+            NodeReport {
+                role: *role,
+                cores,
+                rss_bytes,
+            }
+        };
+        let counts = tally.counts;
+        Self {
+            name: phase.name.clone(),
+            seconds: phase.seconds,
+            score_ms: latency_ms
+                .values()
+                .map(|class| class.p99)
+                .fold(0.0, f64::max),
+            calls_due: counts.calls_due,
+            calls_committed: counts.calls_committed,
+            calls_rejected: counts.calls_rejected,
+            calls_failing: counts.calls_failing,
+            calls_refused: counts.calls_refused,
+            deliveries: counts.deliveries,
+            healthy_disconnects: counts.healthy_disconnects,
+            resumes: counts.resumes,
+            snapshots: counts.snapshots,
+            elections: usage().map(|node| node.elections).max().unwrap_or(0),
+            frames: usage().map(|node| node.frames).sum(),
+            server_cores: usage().map(|node| node.cores).sum(),
+            server_rss_bytes: usage().map(|node| node.rss_bytes).sum(),
+            outbox_bytes_max: usage().map(|node| node.outbox_bytes_max).max().unwrap_or(0),
+            bytes_per_player_s: counts.payload_bytes as f64 / player_seconds.max(1e-3),
+            bytes_per_delivery: counts.payload_bytes as f64 / counts.deliveries.max(1) as f64,
+            latency_ms,
+            unhealthy_latency_ms,
+            bot_cores: played
+                .machines
+                .iter()
+                .map(|machine| machine.cores_used[index].0)
+                .sum(),
+            send_lag_ms: tally.send_lag.summary(),
+            read_lag_ms: tally.read_lag.summary(),
+            nodes: played.nodes.iter().map(node).collect(),
+        }
+    }
+}
+
+impl WorkerReport {
+    fn new(machine: &Machine) -> Self {
+        let (worker_cores_used, machine_cores_used) = machine.cores_used.iter().copied().unzip();
+        Self {
+            machine: machine.name.clone(),
+            players: machine.players,
+            cores: machine.cores,
+            worker_cores_used,
+            machine_cores_used,
+            clock_offset_ms: machine.skew.micros as f64 / 1e3,
+            clock_error_ms: milliseconds(machine.skew.error),
+        }
+    }
+}
+
+fn shown(ms: f64) -> String {
+    if ms >= NEVER_MS {
+        "never".into()
+    } else {
+        format!("{ms:.1}")
+    }
+}
+
+impl fmt::Display for PhaseReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            name,
+            calls_due,
+            calls_committed,
+            calls_rejected,
+            calls_failing,
+            calls_refused,
+            ..
+        } = self;
+        let Self {
+            healthy_disconnects,
+            resumes,
+            snapshots,
+            elections,
+            ..
+        } = self;
+        writeln!(
+            f,
+            "Phase {name}: {:.0} deliveries/s of {:.1} bytes, in {:.0} frames/s",
+            self.deliveries as f64 / self.seconds,
+            self.bytes_per_delivery,
+            self.frames as f64 / self.seconds
+        )?;
+        writeln!(
+            f,
+            "  {calls_due} calls: {calls_committed} committed, {calls_rejected} rejected \
+            ({calls_failing} on purpose), {calls_refused} refused"
+        )?;
+        writeln!(
+            f,
+            "  {healthy_disconnects} healthy disconnects, {resumes} resumes, {snapshots} snapshots, {elections} elections"
+        )?;
+        writeln!(
+            f,
+            "  servers: {:.1} cores, {} MiB; bots: {:.1} cores, p99 lag {} ms to send and {} ms to read",
+            self.server_cores,
+            self.server_rss_bytes >> 20,
+            self.bot_cores,
+            shown(self.send_lag_ms.p99),
+            shown(self.read_lag_ms.p99)
+        )?;
+        writeln!(
+            f,
+            "  {:<8}{:>12}{:>10}{:>10}{:>10}{:>10}",
+            "ms", "count", "p50", "p99", "p99.9", "max"
+        )?;
+        for class in Class::ALL.map(Class::name) {
+            let Summary {
+                count,
+                p50,
+                p99,
+                p999,
+                max,
+            } = self.latency_ms[class];
+            let [p50, p99, p999, max] = [p50, p99, p999, max].map(shown);
+            writeln!(
+                f,
+                "  {class:<8}{count:>12}{p50:>10}{p99:>10}{p999:>10}{max:>10}"
+            )?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const SHOWN: usize = 8;
+        let Self {
+            players,
+            rows,
+            voters,
+            edges,
+            login_seconds,
+            ..
+        } = self;
+        writeln!(
+            f,
+            "\n{players} players, {rows} rows, {voters} voters, {edges} edges; logins took {login_seconds:.1} s\n"
+        )?;
+        self.phases
+            .iter()
+            .try_for_each(|phase| writeln!(f, "{phase}"))?;
+        for fault in self.faults.iter().flatten() {
+            writeln!(
+                f,
+                "Fault at {:.0} s, {} ({}): commits resumed in {} ms, caches live in {} ms, serving {} ms after healing",
+                fault.at_seconds,
+                fault.kind,
+                fault.role,
+                shown(fault.commits_resumed_ms),
+                shown(fault.caches_live_ms),
+                shown(fault.serving_again_ms)
+            )?;
+        }
+        let mut reasons: Vec<_> = self.reasons.iter().collect();
+        reasons.sort_by_key(|(_, count)| std::cmp::Reverse(**count));
+        reasons
+            .iter()
+            .take(SHOWN)
+            .try_for_each(|(reason, count)| writeln!(f, "{count:>8} {reason}"))?;
+        let AuditReport {
+            violations,
+            clients_checked,
+            clients_traced,
+            transactions_checked,
+            ..
+        } = self.audit;
+        self.audit
+            .first_violations
+            .iter()
+            .take(SHOWN)
+            .try_for_each(|violation| writeln!(f, "Violation: {violation}"))?;
+        let verdict = if violations == 0 {
+            "clean".into()
+        } else {
+            format!("FAILED with {violations} violations")
+        };
+        write!(
+            f,
+            "Audit {verdict}: {transactions_checked} transactions, {clients_checked} clients, {clients_traced} of them row by row."
+        )
+    }
+}

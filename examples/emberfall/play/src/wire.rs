@@ -1,0 +1,197 @@
+//! What the coordinator and its workers say to each other.
+//!
+//! A worker is told the workload, its share of it and the time, and nothing else. Which nodes it
+//! dials, and with which keys, is on its own command line. The link is neither signed nor
+//! encrypted, so it belongs on a private network.
+
+use crate::clock::Skew;
+use crate::evidence::Evidence;
+use crate::tally::{Counts, Tally};
+use crate::workload::Workload;
+use anyhow::{Context, Result, ensure};
+use std::io::{Read, Write};
+use std::time::Duration;
+use worldkeep_schema::{Codec, Timestamp};
+
+const MESSAGE_BYTES_MAX: u64 = 1 << 31;
+
+/// A workload file and the options that change it.
+#[derive(Clone, Debug, Codec)]
+pub struct Script {
+    pub text: String,
+    pub players: Option<u32>,
+    pub seed: Option<u64>,
+    /// Every this-many-th player keeps a trace of each delivery.
+    pub trace_one_in: u32,
+}
+
+impl Script {
+    pub fn workload(&self) -> Result<Workload> {
+        Workload::parse(&self.text, self.players, self.seed)
+    }
+}
+
+#[derive(Debug, Codec)]
+pub enum ToWorker {
+    Assignment {
+        script: Script,
+        worker: u32,
+        workers: u32,
+    },
+    Time(Timestamp),
+    Start(Timestamp),
+}
+
+#[derive(Debug, Codec)]
+pub enum FromWorker {
+    Hello {
+        version: String,
+    },
+    WhatTime,
+    /// When the first login began, and when the last cache was complete.
+    LoggedIn(Timestamp, Timestamp),
+    /// One of the worker's squads has counted this since its last such message.
+    Progress(Progress),
+    Finished(Box<WorkerResults>),
+    Failed(String),
+}
+
+#[derive(Clone, Copy, Debug, Default, Codec)]
+pub struct Progress {
+    pub commits: u64,
+    pub deliveries: u64,
+    pub refusals: u64,
+}
+
+impl From<Counts> for Progress {
+    fn from(counts: Counts) -> Self {
+        Self {
+            commits: counts.calls_committed,
+            deliveries: counts.deliveries,
+            refusals: counts.calls_refused,
+        }
+    }
+}
+
+impl std::ops::Sub for Progress {
+    type Output = Self;
+
+    fn sub(self, earlier: Self) -> Self {
+        Self {
+            commits: self.commits - earlier.commits,
+            deliveries: self.deliveries - earlier.deliveries,
+            refusals: self.refusals - earlier.refusals,
+        }
+    }
+}
+
+#[derive(Debug, Codec)]
+pub struct WorkerResults {
+    pub machine: Machine,
+    pub play: PlayResults,
+}
+
+#[derive(Clone, Debug, Codec)]
+pub struct Machine {
+    pub name: String,
+    pub cores: u32,
+    pub players: u32,
+    /// Its error includes any drift during the run.
+    pub skew: Skew,
+    /// For each phase: the cores that the worker used, and that its whole machine did.
+    pub cores_used: Vec<(f64, f64)>,
+}
+
+#[derive(Debug, Default, Codec)]
+pub struct PlayResults {
+    pub phases: Vec<Tally>,
+    pub recoveries: Vec<Recovery>,
+    pub evidence: Evidence,
+    /// Why calls were rejected or refused and healthy clients lost, and how often.
+    pub reasons: Vec<(String, u64)>,
+}
+
+/// How long after a fault things were back. `None` is never.
+#[derive(Clone, Copy, Debug, Default, Codec)]
+pub struct Recovery {
+    pub commits_resumed: Option<Duration>,
+    pub caches_live: Option<Duration>,
+}
+
+impl PlayResults {
+    pub fn merge(&mut self, other: Self) {
+        self.phases
+            .resize_with(self.phases.len().max(other.phases.len()), Tally::default);
+        for (ours, theirs) in self.phases.iter_mut().zip(&other.phases) {
+            ours.merge(theirs);
+        }
+        for (index, theirs) in other.recoveries.into_iter().enumerate() {
+            let Some(ours) = self.recoveries.get_mut(index) else {
+                self.recoveries.push(theirs);
+                continue;
+            };
+            ours.commits_resumed = ours
+                .commits_resumed
+                .into_iter()
+                .chain(theirs.commits_resumed)
+                .min();
+            ours.caches_live = ours
+                .caches_live
+                .zip(theirs.caches_live)
+                .map(|(a, b)| a.max(b));
+        }
+        self.evidence.merge(other.evidence);
+        for (reason, count) in other.reasons {
+            self.count_reason(reason, count);
+        }
+    }
+
+    pub fn count_reason(&mut self, reason: String, count: u64) {
+        const REASONS_MAX: usize = 64;
+        let full = self.reasons.len() >= REASONS_MAX;
+        match self.reasons.iter_mut().find(|(known, _)| *known == reason) {
+            Some((_, total)) => *total += count,
+            None if full => {}
+            None => self.reasons.push((reason, count)),
+        }
+    }
+}
+
+/// News of a fault. A local run writes these to the standard input of the workers that it started.
+#[derive(Clone, Copy, Debug, Codec)]
+pub enum Notice {
+    /// The victims are `first..end` in the worker's list of nodes, which may lack the primary.
+    Coming {
+        first: u32,
+        end: u32,
+        primary: bool,
+    },
+    /// If `cut_off`, the workers' sockets to the node must go silent too.
+    Hit {
+        at: Timestamp,
+        cut_off: bool,
+    },
+    Healed,
+}
+
+pub fn send(mut to: impl Write, message: &impl Codec) -> Result<()> {
+    let mut frame = vec![0; 8];
+    message.encode(&mut frame);
+    let length = frame.len() as u64 - 8;
+    frame[..8].copy_from_slice(&length.to_le_bytes());
+    Ok(to.write_all(&frame)?)
+}
+
+pub fn receive<T: Codec>(mut from: impl Read) -> Result<T> {
+    let mut length = [0; 8];
+    from.read_exact(&mut length)
+        .context("the other end has gone")?;
+    let length = u64::from_le_bytes(length);
+    ensure!(
+        length <= MESSAGE_BYTES_MAX,
+        "the other end is not Emberfall"
+    );
+    let mut message = Vec::new();
+    from.take(length).read_to_end(&mut message)?;
+    T::from_bytes(&message).context("the other end is not this version of Emberfall")
+}

@@ -1,0 +1,138 @@
+//! The `emberfall` program, as a user runs it.
+
+use rustix::process::{Pid, Signal};
+use serde_json::Value;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use worldkeep_admin::{LocalCluster, LocalOptions, ReservedPort, workspace_binary};
+use worldkeep_config::{Encryption, NodeConfig};
+
+fn emberfall(subcommand: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_emberfall"));
+    command.arg(subcommand);
+    command
+}
+
+fn leader(subcommand: &str, directory: &Path, workload: &str) -> Command {
+    std::fs::write(directory.join("workload.toml"), workload).unwrap();
+    std::fs::write(directory.join("game.wasm"), &*crate::MODULE).unwrap();
+    let mut command = emberfall(subcommand);
+    command
+        .current_dir(directory)
+        .env("WORLDKEEP_BIN", workspace_binary());
+    command
+        .args([
+            "workload.toml",
+            "--module",
+            "game.wasm",
+            "--players",
+            "60",
+            "--directory",
+        ])
+        .arg(directory.join("runs"));
+    command
+}
+
+#[test]
+fn a_bad_workload_names_its_file_and_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let workload = crate::STEADY.replace("town_share = 0.2", "town_share = 2");
+    let output = leader("run", directory.path(), &workload).output().unwrap();
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(
+        error.contains("workload.toml: `world.town_share` must be between 0 and 1"),
+        "{error}"
+    );
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn an_interrupt_leaves_no_process_and_no_data() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut run = leader("run", directory.path(), &crate::steady(600))
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut progress = BufReader::new(run.stderr.take().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap().starts_with("Logged in")));
+    let children =
+        std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", run.id())).unwrap();
+    assert_eq!(
+        children.split_whitespace().count(),
+        5,
+        "three voters, a worker and the recorder"
+    );
+
+    rustix::process::kill_process(Pid::from_child(&run), Signal::INT).unwrap();
+    assert_eq!(run.wait().unwrap().code(), Some(130));
+    assert!(
+        !children
+            .split_whitespace()
+            .any(|pid| Path::new("/proc").join(pid).exists())
+    );
+    assert_eq!(directory.path().join("runs").read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn workers_play_an_existing_cluster_over_tls_and_give_one_report() {
+    let directory = tempfile::tempdir().unwrap();
+    let options =
+        LocalOptions::for_tests().configure(|_, config| config.clients.tls = Encryption::On);
+    let cluster = LocalCluster::start(options).unwrap();
+    let edge = NodeConfig {
+        peers: cluster.config(0).peers.clone(),
+        ..NodeConfig::edge(cluster.keys())
+    };
+    edge.save(&directory.path().join("edge.toml")).unwrap();
+    let port = ReservedPort::any().unwrap();
+    let (address, nodes) = (port.address.to_string(), cluster.urls().join(","));
+
+    let mut coordinator = leader("coordinate", directory.path(), &crate::steady(2));
+    coordinator.args([
+        "--workers",
+        "3",
+        "--listen",
+        &address,
+        "--nodes",
+        &nodes,
+        "--config",
+        "edge.toml",
+        "--report",
+        "report.json",
+    ]);
+    let mut worker = emberfall("work");
+    worker
+        .args([
+            "--coordinator",
+            &address,
+            "--nodes",
+            &nodes,
+            "--threads",
+            "1",
+            "--keys",
+        ])
+        .arg(cluster.keys());
+    let workers = [(); 3].map(|()| emberfall::children::Child::spawn(&mut worker).unwrap());
+    assert!(coordinator.status().unwrap().success());
+    assert!(
+        workers
+            .into_iter()
+            .all(|mut worker| worker.wait().unwrap().success())
+    );
+
+    let report: Value =
+        serde_json::from_slice(&std::fs::read(directory.path().join("report.json")).unwrap())
+            .unwrap();
+    assert_eq!(report["audit"]["clients_checked"], 60);
+    assert_eq!(report["workers"].as_array().unwrap().len(), 3);
+    assert!(report.get("faults").is_none());
+    assert!(
+        report["phases"][0]["latency_ms"]["own"]["count"]
+            .as_u64()
+            .unwrap()
+            > 0
+    );
+    assert!(report["phases"][0]["server_rss_bytes"].as_u64().unwrap() > 0);
+}

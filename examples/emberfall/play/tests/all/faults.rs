@@ -1,0 +1,40 @@
+//! The promises hold for real processes that are hit under load.
+
+use emberfall::Report;
+use emberfall::local::{Layout, Schedule};
+
+fn play_through(schedule: Schedule, seconds: u32, edges: usize) -> Report {
+    let layout = Layout {
+        faults: Some(schedule),
+        edges: Some(edges),
+        ..Layout::default()
+    };
+    let (run, _directory) = crate::play(&crate::steady(seconds), Some(200), layout);
+    let report = Report::new(&run.played, &run.played.audit().unwrap(), true);
+    assert_eq!(report.audit.violations, 0, "{report}");
+    assert!(run.played.results.evidence.unsettled.is_empty(), "{report}");
+    let faults = report.faults.as_deref().unwrap();
+    assert!(!faults.is_empty(), "{report}");
+    assert!(
+        faults
+            .iter()
+            .all(|fault| fault.commits_resumed_ms.max(fault.caches_live_ms) < 1e9),
+        "{report}"
+    );
+    report
+}
+
+/// The audit finds every confirmed call in a history whose checksum the restarted nodes share.
+#[test]
+fn a_cluster_killed_whole_under_load_restarts_with_every_confirmed_call() {
+    let report = play_through(Schedule::Blackout, 16, 0);
+    let phase = &report.phases[0];
+    assert!(phase.calls_committed > phase.calls_due / 3, "{report}");
+    assert!(report.faults.unwrap()[0].commits_resumed_ms >= 3000.0);
+}
+
+#[test]
+fn single_nodes_are_hit_and_the_audit_stays_clean() {
+    let report = play_through(Schedule::Seeded(1), 30, 1);
+    assert_eq!(report.faults.unwrap()[0].role, "primary");
+}
