@@ -1,0 +1,53 @@
+//! The two workers of a voter's disk. Jobs that wait together are performed together, which is
+//! what makes group commit need no timer.
+
+use crate::{Mail, Part, Post};
+use worldkeep_cluster::Event;
+use worldkeep_log::{Background, Disk, Job, Log, Output};
+use worldkeep_schema::{Clock, Moment};
+
+/// Appends and syncs.
+pub type LogPart<D> = DiskPart<Log<D>>;
+/// Writes checkpoints and prepares segments.
+pub type BackgroundPart<D> = DiskPart<Background<D>>;
+
+pub struct DiskPart<Worker> {
+    worker: Worker,
+    jobs: Vec<Job>,
+}
+
+impl<Worker> DiskPart<Worker> {
+    pub(crate) fn new(worker: Worker) -> Self {
+        DiskPart {
+            worker,
+            jobs: Vec::new(),
+        }
+    }
+}
+
+macro_rules! disk_part {
+    ($part:ident) => {
+        impl<D: Disk> Part for $part<D> {
+            type Message = Job;
+
+            fn handle(&mut self, _: Clock, job: Job, _: &mut Post) {
+                self.jobs.push(job);
+            }
+
+            fn poll(&mut self, _: Clock, post: &mut Post) -> Option<Moment> {
+                let mut output = Output::default();
+                match self.worker.perform(self.jobs.drain(..), &mut output) {
+                    Ok(()) => {
+                        post.extend(output.done.into_iter().map(|done| Event::Disk(done).into()));
+                        post.extend(output.jobs.into_iter().map(Mail::Disk));
+                    }
+                    Err(error) => post.push(Mail::Fatal(error.to_string())),
+                }
+                None
+            }
+        }
+    };
+}
+
+disk_part!(LogPart);
+disk_part!(BackgroundPart);

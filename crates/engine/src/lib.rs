@@ -1,0 +1,120 @@
+//! A node, as parts that exchange mail. A real node gives each part a thread, and the simulator
+//! runs the same parts on one.
+//!
+//! Drive a part like this: [`handle`](Part::handle) all its waiting mail, [`poll`](Part::poll) it
+//! once, deliver what it posted, and sleep until there is mail or the time that `poll` named.
+//! Mail from one part to another must arrive in order. Poll every part once at the start.
+
+mod committed;
+mod compiler;
+mod disk;
+mod mail;
+mod replica;
+mod restore;
+mod shard;
+mod writer;
+
+pub use committed::CommittedPart;
+pub use compiler::CompilerPart;
+pub use disk::{BackgroundPart, LogPart};
+pub use mail::{Link, Mail, Post, ToCommitted, ToReplica, ToShard, ToWriter};
+pub use replica::ReplicaPart;
+pub use restore::empty_image;
+pub use shard::ShardPart;
+pub use worldkeep_sessions::{
+    Authenticator, CommittedStatus, ConnectionId, Sent, ShardStatus, SignedIn, Sockets,
+};
+pub use writer::WriterPart;
+
+use std::sync::Arc;
+use worldkeep_cluster::{ConfigError, Replica, VoterId};
+use worldkeep_log::{Disk, Storage};
+use worldkeep_logic::Compiler;
+use worldkeep_schema::{Clock, Moment};
+
+pub trait Part: Send {
+    type Message: Send;
+
+    fn handle(&mut self, clock: Clock, message: Self::Message, post: &mut Post);
+
+    /// Finishes the work that the mail began. Returns when to poll again if no mail comes.
+    fn poll(&mut self, clock: Clock, post: &mut Post) -> Option<Moment>;
+}
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Its `boot` seeds everything random in the node.
+    pub cluster: worldkeep_cluster::Config,
+    pub writer: worldkeep_writer::WriterConfig,
+    pub views: worldkeep_sessions::ViewsConfig,
+    pub sessions: worldkeep_sessions::Config,
+    pub shards: u16,
+    /// The size of the slices in which committed state is copied into an image.
+    pub image_chunk_bytes: usize,
+}
+
+impl Config {
+    pub fn new(cluster: worldkeep_cluster::Config, shards: u16) -> Self {
+        Config {
+            cluster,
+            writer: Default::default(),
+            views: Default::default(),
+            sessions: Default::default(),
+            shards,
+            image_chunk_bytes: 128 << 10,
+        }
+    }
+}
+
+/// What every node runs.
+pub struct Parts {
+    pub replica: ReplicaPart,
+    pub committed: CommittedPart,
+    pub shards: Vec<ShardPart>,
+}
+
+/// What only a voter runs.
+pub struct VoterParts<D: Disk> {
+    pub log: LogPart<D>,
+    pub background: BackgroundPart<D>,
+    pub writer: WriterPart,
+    pub compiler: CompilerPart,
+}
+
+impl Parts {
+    pub fn voter<D: Disk>(
+        id: VoterId,
+        config: &Config,
+        storage: Storage<D>,
+        compiler: Arc<dyn Compiler>,
+        authenticator: &Arc<dyn Authenticator>,
+    ) -> Result<(Parts, VoterParts<D>), ConfigError> {
+        let replica = Replica::voter(id, config.cluster.clone(), storage.recovered)?;
+        let voter = VoterParts {
+            log: LogPart::new(storage.log),
+            background: BackgroundPart::new(storage.background),
+            writer: WriterPart::new(config),
+            compiler: CompilerPart::new(compiler),
+        };
+        Ok((Parts::around(replica, config, authenticator), voter))
+    }
+
+    /// Other edges may be fed through this one if it accepts links at `relay_address`.
+    pub fn edge(
+        config: &Config,
+        relay_address: Option<String>,
+        authenticator: &Arc<dyn Authenticator>,
+    ) -> Result<Parts, ConfigError> {
+        let replica = Replica::edge(config.cluster.clone(), relay_address)?;
+        Ok(Parts::around(replica, config, authenticator))
+    }
+
+    fn around(replica: Replica, config: &Config, authenticator: &Arc<dyn Authenticator>) -> Parts {
+        let shard = |number| ShardPart::new(number, config, authenticator.clone());
+        Parts {
+            replica: ReplicaPart::new(replica, config.shards),
+            committed: CommittedPart::new(config),
+            shards: (0..config.shards).map(shard).collect(),
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! What the parts of a node send each other, and what they ask of the process around them.
+
+use bytes::Bytes;
+use std::sync::Arc;
+use worldkeep_cluster::{CommandError, DurableBatch, Event, ImageId, Lane, Mark, Peer, Restore};
+use worldkeep_log::Job;
+use worldkeep_logic::{LogLine, Logic};
+use worldkeep_sessions::{Ask, Release};
+use worldkeep_state::Module;
+
+/// Mail in the order in which it was posted. The driver drains it.
+pub type Post = Vec<Mail>;
+
+pub enum Mail {
+    Replica(ToReplica),
+    /// For the log part or the background part, as [`Job::lane`] says.
+    Disk(Job),
+    Writer(ToWriter),
+    Compiler(Module),
+    Committed(ToCommitted),
+    Shard(u16, ToShard),
+    Link(Link),
+    /// Answers an [`Event::Command`].
+    Reply {
+        token: u64,
+        result: Result<(), CommandError>,
+    },
+    /// Something that the game's logic logged, or a panic of its.
+    ModuleLog(LogLine),
+    /// The process must end, with this message.
+    Fatal(String),
+}
+
+/// See `worldkeep_cluster::Effect` for what links must do.
+#[derive(Clone, Debug)]
+pub enum Link {
+    Send {
+        to: Peer,
+        lane: Lane,
+        message: Bytes,
+    },
+    Dial {
+        peer: Peer,
+        address: String,
+    },
+    HangUp(Peer),
+}
+
+pub enum ToReplica {
+    /// From outside: peers' messages, links that came and went, and operators' commands.
+    Event(Event),
+    WriterReached(Mark),
+    CommittedReached(Mark),
+}
+
+pub enum ToWriter {
+    Restore(Restore),
+    Durable(DurableBatch),
+    Mark(Mark),
+    Lead {
+        term: u64,
+    },
+    Follow,
+    Inputs(Bytes),
+    DiskFull(bool),
+    Compiled {
+        module: Module,
+        logic: Result<Box<dyn Logic>, String>,
+    },
+}
+
+pub enum ToCommitted {
+    Restore(Restore),
+    Durable(DurableBatch),
+    Mark(Mark),
+    TakeImage(ImageId),
+    PullImage(ImageId),
+    DropImage(ImageId),
+    RouteChanged,
+    Serving(bool),
+    Asks(Vec<Ask>),
+}
+
+pub enum ToShard {
+    Release(Arc<Release>),
+    RouteChanged,
+}
+
+impl From<Event> for Mail {
+    fn from(event: Event) -> Mail {
+        Mail::Replica(ToReplica::Event(event))
+    }
+}

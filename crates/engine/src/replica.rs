@@ -1,0 +1,107 @@
+//! Addresses a replica's effects to the parts that perform them.
+
+use crate::{Link, Mail, Part, Post, ToCommitted, ToReplica, ToShard, ToWriter};
+use worldkeep_cluster::{Effect, Event, Mark, Peer, Replica, Status};
+use worldkeep_schema::{Clock, Moment};
+
+pub struct ReplicaPart {
+    replica: Replica,
+    shards: u16,
+    writer_reached: Option<Mark>,
+    committed_reached: Option<Mark>,
+}
+
+impl ReplicaPart {
+    pub(crate) fn new(replica: Replica, shards: u16) -> Self {
+        ReplicaPart {
+            replica,
+            shards,
+            writer_reached: None,
+            committed_reached: None,
+        }
+    }
+
+    pub fn id(&self) -> Peer {
+        self.replica.id()
+    }
+
+    pub fn status(&self) -> Status {
+        self.replica.status()
+    }
+
+    fn has_writer(&self) -> bool {
+        matches!(self.id(), Peer::Voter(_))
+    }
+
+    /// The last mark that all who apply records have passed.
+    fn reached(&self) -> Option<Mark> {
+        match self.has_writer() {
+            true => self.committed_reached.min(self.writer_reached),
+            false => self.committed_reached,
+        }
+    }
+
+    fn address(&self, effect: Effect, post: &mut Post) {
+        let mut both = |committed, writer| {
+            post.push(Mail::Committed(committed));
+            post.extend(self.has_writer().then_some(Mail::Writer(writer)));
+        };
+        let mail = match effect {
+            Effect::Restore(step) => {
+                return both(ToCommitted::Restore(step.clone()), ToWriter::Restore(step));
+            }
+            Effect::Durable(batch) => {
+                return both(
+                    ToCommitted::Durable(batch.clone()),
+                    ToWriter::Durable(batch),
+                );
+            }
+            Effect::Mark(mark) => return both(ToCommitted::Mark(mark), ToWriter::Mark(mark)),
+            Effect::Send { to, lane, message } => Mail::Link(Link::Send { to, lane, message }),
+            Effect::Dial { peer, address } => Mail::Link(Link::Dial { peer, address }),
+            Effect::HangUp(peer) => Mail::Link(Link::HangUp(peer)),
+            Effect::Disk(job) => Mail::Disk(job),
+            Effect::TakeImage(image) => Mail::Committed(ToCommitted::TakeImage(image)),
+            Effect::PullImage(image) => Mail::Committed(ToCommitted::PullImage(image)),
+            Effect::DropImage(image) => Mail::Committed(ToCommitted::DropImage(image)),
+            Effect::Serving(serving) => Mail::Committed(ToCommitted::Serving(serving)),
+            Effect::Lead { term } => Mail::Writer(ToWriter::Lead { term }),
+            Effect::Follow => Mail::Writer(ToWriter::Follow),
+            Effect::Inputs(inputs) => Mail::Writer(ToWriter::Inputs(inputs)),
+            Effect::DiskFull(full) => Mail::Writer(ToWriter::DiskFull(full)),
+            Effect::RouteChanged => {
+                post.extend(
+                    (0..self.shards).map(|shard| Mail::Shard(shard, ToShard::RouteChanged)),
+                );
+                Mail::Committed(ToCommitted::RouteChanged)
+            }
+            Effect::Reply { token, result } => Mail::Reply { token, result },
+            Effect::Fatal(fatal) => Mail::Fatal(fatal.to_string()),
+        };
+        post.push(mail);
+    }
+}
+
+impl Part for ReplicaPart {
+    type Message = ToReplica;
+
+    fn handle(&mut self, clock: Clock, message: ToReplica, _: &mut Post) {
+        let before = self.reached();
+        match message {
+            ToReplica::Event(event) => return self.replica.handle(clock.now, event),
+            ToReplica::WriterReached(mark) => self.writer_reached = Some(mark),
+            ToReplica::CommittedReached(mark) => self.committed_reached = Some(mark),
+        }
+        if let Some(mark) = self.reached().filter(|&mark| Some(mark) != before) {
+            self.replica.handle(clock.now, Event::Reached(mark));
+        }
+    }
+
+    fn poll(&mut self, clock: Clock, post: &mut Post) -> Option<Moment> {
+        let wake = self.replica.advance(clock.now);
+        while let Some(effect) = self.replica.poll_effect() {
+            self.address(effect, post);
+        }
+        Some(wake)
+    }
+}

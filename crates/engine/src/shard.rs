@@ -1,0 +1,43 @@
+//! A shard of sessions as a part.
+//!
+//! Its driver also owns the sockets. In each turn it reports what they did through `sessions`,
+//! handles the mail, calls `sessions.flush`, and polls last.
+
+use crate::{Config, Mail, Part, Post, ToCommitted, ToShard};
+use std::sync::Arc;
+use worldkeep_cluster::Event;
+use worldkeep_schema::{Clock, Moment};
+use worldkeep_sessions::{Authenticator, Shard, ShardOutput};
+
+pub struct ShardPart {
+    pub sessions: Shard,
+}
+
+impl ShardPart {
+    pub(crate) fn new(number: u16, config: &Config, authenticator: Arc<dyn Authenticator>) -> Self {
+        ShardPart {
+            sessions: Shard::new(number, config.sessions.clone(), authenticator),
+        }
+    }
+}
+
+impl Part for ShardPart {
+    type Message = ToShard;
+
+    fn handle(&mut self, clock: Clock, message: ToShard, _: &mut Post) {
+        match message {
+            ToShard::Release(release) => self.sessions.release(clock.now, &release),
+            ToShard::RouteChanged => self.sessions.route_changed(clock.now),
+        }
+    }
+
+    fn poll(&mut self, clock: Clock, post: &mut Post) -> Option<Moment> {
+        let mut output = ShardOutput::default();
+        let wake = self.sessions.poll(clock.now, &mut output);
+        post.extend(output.inputs.map(|inputs| Event::Inputs(inputs).into()));
+        if !output.asks.is_empty() {
+            post.push(Mail::Committed(ToCommitted::Asks(output.asks)));
+        }
+        wake
+    }
+}

@@ -1,0 +1,70 @@
+//! The writer as a part.
+
+use crate::restore::Restorer;
+use crate::{Config, Mail, Part, Post, ToReplica, ToWriter};
+use worldkeep_cluster::Event;
+use worldkeep_schema::{Clock, Moment};
+use worldkeep_writer::{Effect, Stats, Writer, WriterConfig};
+
+pub struct WriterPart {
+    writer: Writer,
+    restorer: Restorer,
+}
+
+impl WriterPart {
+    pub(crate) fn new(config: &Config) -> Self {
+        let writer = WriterConfig {
+            seed: config.cluster.boot,
+            ..config.writer.clone()
+        };
+        WriterPart {
+            writer: Writer::new(writer),
+            restorer: Restorer::default(),
+        }
+    }
+
+    pub fn status(&self) -> Stats {
+        self.writer.stats()
+    }
+}
+
+impl Part for WriterPart {
+    type Message = ToWriter;
+
+    fn handle(&mut self, clock: Clock, message: ToWriter, post: &mut Post) {
+        match message {
+            _ if self.restorer.has_failed() => {}
+            ToWriter::Restore(step) => {
+                if let Some((_, world)) = self.restorer.step(step, post) {
+                    self.writer.restore(world);
+                }
+            }
+            ToWriter::Durable(batch) => {
+                if let Err(error) = self.writer.durable(batch.records(), batch.term()) {
+                    self.restorer.fail_to_replay(&batch, &error, post);
+                }
+            }
+            ToWriter::Mark(mark) => post.push(Mail::Replica(ToReplica::WriterReached(mark))),
+            ToWriter::Lead { term } => self.writer.lead(clock, term),
+            ToWriter::Follow => self.writer.follow(),
+            ToWriter::Inputs(inputs) => self.writer.inputs(clock, inputs),
+            ToWriter::DiskFull(full) => self.writer.set_refusing(full),
+            ToWriter::Compiled { module, logic } => self.writer.compiled(module.digest(), logic),
+        }
+    }
+
+    fn poll(&mut self, clock: Clock, post: &mut Post) -> Option<Moment> {
+        if self.restorer.has_failed() {
+            return None;
+        }
+        let wake = self.writer.poll(clock);
+        while let Some(effect) = self.writer.next_effect() {
+            post.push(match effect {
+                Effect::Propose { term, batch } => Event::Propose { term, batch }.into(),
+                Effect::Compile(module) => Mail::Compiler(module),
+                Effect::Log(line) => Mail::ModuleLog(line),
+            });
+        }
+        wake
+    }
+}

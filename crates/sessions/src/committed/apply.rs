@@ -1,0 +1,126 @@
+//! Applies durable records one at a time, and writes what each means for clients into the release.
+
+use super::Committed;
+use super::members::Stage;
+use super::reads::Work;
+use super::schemas::Schemas;
+use crate::messages::{News, Notice};
+use worldkeep_protocol::CloseReason;
+use worldkeep_schema::{Offset, Outcome, Reader, RequestId, StreamId};
+use worldkeep_state::{Receipt, RecordError};
+use worldkeep_views::Viewer;
+
+impl Committed {
+    /// Takes the records of a durable batch. After an error the world is not to be trusted.
+    pub fn apply(&mut self, records: &[u8]) -> Result<(), RecordError> {
+        let mut reader = Reader::new(records);
+        while !reader.is_empty() {
+            let loaded = self
+                .loaded
+                .as_mut()
+                .expect("a world is loaded before its log");
+            loaded.world.apply_next(&mut reader, &mut self.applied)?;
+            if let Some(offset) = self.applied.offset {
+                self.publish_transaction(offset);
+            }
+            if let Some(receipt) = self.applied.receipt.take() {
+                self.act_on(receipt);
+            }
+        }
+        Ok(())
+    }
+
+    fn publish_transaction(&mut self, offset: Offset) {
+        let loaded = self.loaded.as_mut().expect("a record was applied");
+        let release = &mut self.releases.open;
+        let steps = loaded
+            .views
+            .commit(&loaded.world, &self.applied, &mut release.deltas);
+        let evicted = loaded.views.take_evicted();
+        // An evicted caller gets its changes in a snapshot, so its outcome must wait for that.
+        let caller = match &self.applied.receipt {
+            Some(Receipt::Outcome {
+                request,
+                outcome: Outcome::Committed { value, .. },
+            }) => (self.members.attached_to(request.stream))
+                .filter(|caller| evicted.iter().all(|(viewer, _)| viewer != caller))
+                .map(|caller| (caller, request.sequence, value)),
+            _ => None,
+        };
+        if !steps.is_empty() || caller.is_some() {
+            let tag = release.keep(self.applied.tag());
+            release
+                .notices
+                .push(Notice::Transaction { offset, tag, steps });
+        }
+        if let Some((viewer, sequence, value)) = caller {
+            let value = release.keep(value);
+            release.notices.push(Notice::Committed {
+                viewer,
+                sequence,
+                value,
+            });
+            self.applied.receipt = None;
+        }
+        if self.applied.published.is_some() {
+            let schemas = Schemas::of(loaded.world.schema());
+            if schemas != loaded.schemas {
+                let (players, admins) = (schemas.players.item.clone(), schemas.admins.item.clone());
+                release.notices.push(Notice::Schema { players, admins });
+                loaded.schemas = schemas;
+            }
+        }
+        for (viewer, _) in evicted {
+            self.refresh(viewer);
+        }
+    }
+
+    fn act_on(&mut self, receipt: Receipt) {
+        match receipt {
+            Receipt::Outcome {
+                request: RequestId { stream, sequence },
+                outcome,
+            } => {
+                if let Some(viewer) = self.members.attached_to(stream) {
+                    self.releases
+                        .open
+                        .tell(viewer, News::Outcome { sequence, outcome });
+                }
+            }
+            Receipt::Opened {
+                attachment,
+                stream,
+                epoch,
+                ..
+            } => {
+                match self.holder(stream) {
+                    Some((_, held)) if held == epoch => return,
+                    Some((viewer, _)) => self.close(viewer, CloseReason::Superseded),
+                    None => {}
+                }
+                if let Some((viewer, greeting)) = self.members.opened(attachment, stream, epoch) {
+                    self.work.push_back((viewer, Work::Welcome(greeting)));
+                }
+            }
+            Receipt::OpenRefused { attachment, reason } => {
+                if let Some(viewer) = self.members.opener(attachment) {
+                    self.close(viewer, reason);
+                }
+            }
+            Receipt::Detached { stream, epoch } => {
+                if let Some((viewer, _)) = self.holder(stream).filter(|(_, held)| *held <= epoch) {
+                    self.close(viewer, CloseReason::Unavailable("its lease ran out".into()));
+                }
+            }
+        }
+    }
+
+    /// The connection here that is attached to a stream, and its epoch.
+    fn holder(&mut self, stream: StreamId) -> Option<(Viewer, u64)> {
+        let viewer = self.members.attached_to(stream)?;
+        match self.members.get(viewer)?.stage {
+            Stage::Attached { epoch, .. } => Some((viewer, epoch)),
+            Stage::Opening { .. } => None,
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! Ties this node's connections to streams, through the log.
+//!
+//! An `Open` or a `Detach` is sent until committed state shows its effect. If the node dies first,
+//! its lease runs out and the primary ends its sessions, so none is ever left behind.
+
+use crate::messages::Greeting;
+use bytes::Bytes;
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+use worldkeep_schema::{Codec, Moment, Principal, StreamId};
+use worldkeep_state::{Attachment, Input, Status, World};
+use worldkeep_views::Viewer;
+
+const LEASE_RENEWAL: Duration = Duration::from_secs(1);
+
+type Map<K, V> = HashMap<K, V, foldhash::fast::FixedState>;
+
+pub(super) struct Members {
+    node_boot: u64,
+    connections: u64,
+    members: BTreeMap<Viewer, Member>,
+    opening: BTreeMap<u64, Opening>,
+    by_stream: Map<StreamId, Viewer>,
+    /// Keyed by stream and epoch. The value says whether the client said goodbye.
+    detaching: BTreeMap<(StreamId, u64), bool>,
+    inputs: Vec<u8>,
+    resend_after: Duration,
+    resend_at: Moment,
+    /// Set when even the newest `Open` must be sent again.
+    route_changed: bool,
+}
+
+pub(super) struct Member {
+    pub principal: Principal,
+    pub stage: Stage,
+    /// Whether the views know it.
+    pub is_watching: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Stage {
+    Opening { connection: u64 },
+    Attached { stream: StreamId, epoch: u64 },
+}
+
+struct Opening {
+    viewer: Viewer,
+    greeting: Box<Greeting>,
+    since: Moment,
+}
+
+impl Opening {
+    fn input(&self, node_boot: u64, connection: u64) -> Input {
+        let Greeting {
+            hello, principal, ..
+        } = &*self.greeting;
+        Input::Open {
+            attachment: Attachment {
+                node_boot,
+                connection,
+            },
+            identity: principal.identity,
+            admin: principal.admin,
+            presence: hello.presence,
+            stream: hello.resume.as_ref().map(|resume| resume.stream),
+        }
+    }
+}
+
+impl Members {
+    pub fn new(node_boot: u64, resend_after: Duration) -> Self {
+        Members {
+            node_boot,
+            connections: 0,
+            members: BTreeMap::new(),
+            opening: BTreeMap::new(),
+            by_stream: Map::default(),
+            detaching: BTreeMap::new(),
+            inputs: Vec::new(),
+            resend_after,
+            resend_at: Moment(0),
+            route_changed: false,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.members.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.members.is_empty()
+    }
+
+    pub fn viewers(&self) -> Vec<Viewer> {
+        self.members.keys().copied().collect()
+    }
+
+    pub fn get(&mut self, viewer: Viewer) -> Option<&mut Member> {
+        self.members.get_mut(&viewer)
+    }
+
+    #[inline]
+    pub fn attached_to(&self, stream: StreamId) -> Option<Viewer> {
+        self.by_stream.get(&stream).copied()
+    }
+
+    pub fn take_new_lease(&mut self) {
+        assert!(self.members.is_empty());
+        self.node_boot = xxhash_rust::xxh3::xxh3_64(&self.node_boot.to_le_bytes());
+    }
+
+    pub fn open(&mut self, now: Moment, viewer: Viewer, greeting: Box<Greeting>) {
+        self.connections += 1;
+        let connection = self.connections;
+        let stage = Stage::Opening { connection };
+        let member = Member {
+            principal: greeting.principal,
+            stage,
+            is_watching: false,
+        };
+        assert!(
+            self.members.insert(viewer, member).is_none(),
+            "a viewer was reused early"
+        );
+        let opening = Opening {
+            viewer,
+            greeting,
+            since: now,
+        };
+        opening
+            .input(self.node_boot, connection)
+            .encode(&mut self.inputs);
+        self.opening.insert(connection, opening);
+    }
+
+    /// Who is waiting for the answer to this `Open`.
+    pub fn opener(&self, attachment: Attachment) -> Option<Viewer> {
+        let opening = self.opening.get(&attachment.connection);
+        opening
+            .filter(|_| attachment.node_boot == self.node_boot)
+            .map(|opening| opening.viewer)
+    }
+
+    /// An `Open` has committed. Returns the connection that asked, if it is still here.
+    pub fn opened(
+        &mut self,
+        attachment: Attachment,
+        stream: StreamId,
+        epoch: u64,
+    ) -> Option<(Viewer, Box<Greeting>)> {
+        if attachment.node_boot != self.node_boot {
+            return None;
+        }
+        let Some(Opening {
+            viewer, greeting, ..
+        }) = self.opening.remove(&attachment.connection)
+        else {
+            self.detach(stream, epoch, false);
+            return None;
+        };
+        self.members
+            .get_mut(&viewer)
+            .expect("an opener is a member")
+            .stage = Stage::Attached { stream, epoch };
+        self.by_stream.insert(stream, viewer);
+        Some((viewer, greeting))
+    }
+
+    pub fn remove(&mut self, viewer: Viewer, clean: bool) -> Option<Member> {
+        let member = self.members.remove(&viewer)?;
+        match member.stage {
+            Stage::Opening { connection } => drop(self.opening.remove(&connection)),
+            Stage::Attached { stream, epoch } => {
+                self.by_stream.remove(&stream);
+                self.detach(stream, epoch, clean);
+            }
+        }
+        Some(member)
+    }
+
+    fn detach(&mut self, stream: StreamId, epoch: u64, clean: bool) {
+        self.detaching.insert((stream, epoch), clean);
+        Input::Detach {
+            stream,
+            epoch,
+            clean,
+        }
+        .encode(&mut self.inputs);
+    }
+
+    pub fn resend_all(&mut self) {
+        self.route_changed = true;
+    }
+
+    /// Renews the lease and repeats what has had no effect. Returns when to do so again.
+    pub fn poll(&mut self, now: Moment, world: Option<&World>) -> Option<Moment> {
+        let world = world?;
+        if self.members.is_empty() && self.detaching.is_empty() {
+            return None;
+        }
+        if now < self.resend_at && !self.route_changed {
+            return Some(self.resend_at);
+        }
+        Input::Alive {
+            node_boot: self.node_boot,
+        }
+        .encode(&mut self.inputs);
+        for (&connection, opening) in &self.opening {
+            if self.route_changed || now.since(opening.since) >= self.resend_after {
+                opening
+                    .input(self.node_boot, connection)
+                    .encode(&mut self.inputs);
+            }
+        }
+        self.detaching.retain(|&(stream, epoch), &mut clean| {
+            let attached = world
+                .stream(stream)
+                .is_some_and(|s| s.epoch() == epoch && s.session().status == Status::Attached);
+            if attached {
+                Input::Detach {
+                    stream,
+                    epoch,
+                    clean,
+                }
+                .encode(&mut self.inputs);
+            }
+            attached
+        });
+        self.route_changed = false;
+        self.resend_at = now + self.resend_after.min(LEASE_RENEWAL);
+        Some(self.resend_at)
+    }
+
+    pub fn take_inputs(&mut self) -> Option<Bytes> {
+        (!self.inputs.is_empty()).then(|| std::mem::take(&mut self.inputs).into())
+    }
+}

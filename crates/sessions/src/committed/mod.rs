@@ -1,0 +1,213 @@
+//! The one copy of the world that clients learn from, and the views on it.
+
+mod apply;
+mod members;
+mod reads;
+mod releases;
+mod schemas;
+
+use crate::messages::{Ask, News, Notice, Question, Release};
+use crate::{Config, ViewsConfig};
+use bytes::Bytes;
+use members::Members;
+use reads::Work;
+use releases::Releases;
+use schemas::Schemas;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+use worldkeep_protocol::CloseReason;
+use worldkeep_schema::{Moment, Offset, WorldId};
+use worldkeep_state::{Applied, World};
+use worldkeep_views::{Viewer, Views};
+
+/// How soon to look again whether the shards have caught up.
+const BACKLOG_RECHECK: Duration = Duration::from_millis(1);
+
+pub struct Committed {
+    config: Config,
+    views_config: ViewsConfig,
+    loaded: Option<Loaded>,
+    serving: bool,
+    members: Members,
+    /// Snapshots and queries, which take turns with live traffic.
+    work: VecDeque<(Viewer, Work)>,
+    releases: Releases,
+    applied: Applied,
+    resumes: u64,
+    snapshots: u64,
+}
+
+struct Loaded {
+    id: WorldId,
+    world: World,
+    views: Views,
+    schemas: Schemas,
+}
+
+#[derive(Default)]
+pub struct CommittedOutput {
+    /// For every shard.
+    pub release: Option<Arc<Release>>,
+    /// For the writer.
+    pub inputs: Option<Bytes>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct CommittedStatus {
+    pub serving: bool,
+    pub offset: Offset,
+    /// Equal on all nodes at the same place in the log.
+    pub checksum: u64,
+    pub rows: u64,
+    pub sessions: usize,
+    /// Totals since the start.
+    pub resumes: u64,
+    pub snapshots: u64,
+}
+
+impl Committed {
+    /// `boot` is a random number drawn anew at every start.
+    pub fn new(config: Config, views_config: ViewsConfig, boot: u64) -> Self {
+        Committed {
+            members: Members::new(boot, config.resend_after),
+            config,
+            views_config,
+            loaded: None,
+            serving: false,
+            work: VecDeque::new(),
+            releases: Releases::default(),
+            applied: Applied::default(),
+            resumes: 0,
+            snapshots: 0,
+        }
+    }
+
+    pub fn world(&self) -> Option<&World> {
+        self.loaded.as_ref().map(|loaded| &loaded.world)
+    }
+
+    /// For taking images. Records must go through [`Committed::apply`].
+    pub fn world_mut(&mut self) -> Option<&mut World> {
+        self.loaded.as_mut().map(|loaded| &mut loaded.world)
+    }
+
+    /// Forgets the world, ahead of loading another copy. Receipts are skipped in between, so every
+    /// session ends, and the node goes on under a new lease.
+    pub fn unload(&mut self) {
+        self.set_serving(false);
+        self.members.take_new_lease();
+        self.loaded = None;
+    }
+
+    pub fn load(&mut self, id: WorldId, world: World) {
+        let views = Views::new(&world, self.views_config);
+        let schemas = Schemas::of(world.schema());
+        self.loaded = Some(Loaded {
+            id,
+            world,
+            views,
+            schemas,
+        });
+    }
+
+    pub fn set_serving(&mut self, serving: bool) {
+        self.serving = serving;
+        if !serving {
+            for viewer in self.members.viewers() {
+                self.close(viewer, not_serving());
+            }
+        }
+    }
+
+    /// Earlier inputs may have been lost.
+    pub fn route_changed(&mut self) {
+        self.members.resend_all();
+    }
+
+    pub fn ask(&mut self, now: Moment, Ask { viewer, question }: Ask) {
+        match question {
+            Question::Open(greeting) => match self.loaded.as_ref().filter(|_| self.serving) {
+                None => self.releases.open.tell(viewer, News::Close(not_serving())),
+                Some(loaded)
+                    if greeting
+                        .hello
+                        .resume
+                        .as_ref()
+                        .is_some_and(|r| r.world != loaded.id) =>
+                {
+                    self.releases
+                        .open
+                        .tell(viewer, News::Close(CloseReason::OtherWorld));
+                }
+                Some(_) => self.members.open(now, viewer, greeting),
+            },
+            Question::Read(read) if self.members.get(viewer).is_some() => {
+                self.work.push_back((viewer, Work::Read(read)));
+            }
+            Question::Read(_) => {}
+            Question::Leave { clean } => {
+                self.remove(viewer, clean);
+                self.releases.open.tell(viewer, News::Left);
+            }
+        }
+    }
+
+    /// Whether the shards are so far behind that no more records should be sent here.
+    pub fn is_backlogged(&self) -> bool {
+        self.releases.unread_bytes() > self.config.release_bytes_max
+    }
+
+    /// Does a turn's work, and returns when there will be more.
+    pub fn poll(&mut self, now: Moment, output: &mut CommittedOutput) -> Option<Moment> {
+        self.releases.reclaim();
+        if !self.is_backlogged() {
+            self.work_one_turn();
+        }
+        let resend_at = self
+            .members
+            .poll(now, self.loaded.as_ref().map(|loaded| &loaded.world));
+        output.inputs = self.members.take_inputs();
+        let offset = self.world().map_or(Offset(0), World::offset);
+        output.release = self.releases.close(offset, !self.members.is_empty());
+        match (self.is_backlogged(), self.work.is_empty()) {
+            (true, _) => Some(now + BACKLOG_RECHECK),
+            (false, false) => Some(now),
+            (false, true) => resend_at,
+        }
+    }
+
+    pub fn status(&self) -> CommittedStatus {
+        let world = self.world();
+        CommittedStatus {
+            serving: self.serving,
+            offset: world.map_or(Offset(0), World::offset),
+            checksum: world.map_or(0, World::checksum),
+            rows: world.map_or(0, World::row_count) as u64,
+            sessions: self.members.len(),
+            resumes: self.resumes,
+            snapshots: self.snapshots,
+        }
+    }
+
+    fn close(&mut self, viewer: Viewer, reason: CloseReason) {
+        self.remove(viewer, false);
+        self.releases.open.tell(viewer, News::Close(reason));
+    }
+
+    fn remove(&mut self, viewer: Viewer, clean: bool) {
+        let Some(member) = self.members.remove(viewer, clean) else {
+            return;
+        };
+        self.work.retain(|(worker, _)| *worker != viewer);
+        if let (true, Some(loaded)) = (member.is_watching, &mut self.loaded) {
+            let release = &mut self.releases.open;
+            let steps = loaded.views.remove(viewer, &mut release.deltas);
+            release.notices.push(Notice::Watching(steps));
+        }
+    }
+}
+
+fn not_serving() -> CloseReason {
+    CloseReason::Unavailable("it is out of touch with the primary, or catching up".into())
+}

@@ -1,0 +1,53 @@
+//! The release being written, and those that shards are still reading.
+
+use crate::messages::Release;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use worldkeep_schema::Offset;
+
+/// A finished release's buffers are used again unless they are larger than this.
+const REUSED_BYTES_MAX: usize = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct Releases {
+    pub open: Release,
+    unread: VecDeque<(Arc<Release>, usize)>,
+    unread_bytes: usize,
+    spare: Option<Release>,
+    last_offset: Offset,
+}
+
+impl Releases {
+    pub fn unread_bytes(&self) -> usize {
+        self.unread_bytes
+    }
+
+    /// Takes back the releases that every shard has dropped.
+    pub fn reclaim(&mut self) {
+        while let Some((release, size)) =
+            self.unread.pop_front_if(|(r, _)| Arc::strong_count(r) == 1)
+        {
+            self.unread_bytes -= size;
+            if size <= REUSED_BYTES_MAX {
+                self.spare = Arc::into_inner(release);
+            }
+        }
+    }
+
+    /// Ends the open release at `offset`, if shards have a use for it.
+    pub fn close(&mut self, offset: Offset, has_clients: bool) -> Option<Arc<Release>> {
+        if self.open.notices.is_empty() && (offset == self.last_offset || !has_clients) {
+            self.open.clear();
+            return None;
+        }
+        self.last_offset = offset;
+        self.open.offset = offset;
+        let mut next = self.spare.take().unwrap_or_default();
+        next.clear();
+        let release = Arc::new(std::mem::replace(&mut self.open, next));
+        let size = release.size();
+        self.unread_bytes += size;
+        self.unread.push_back((release.clone(), size));
+        Some(release)
+    }
+}

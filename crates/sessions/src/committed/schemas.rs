@@ -1,0 +1,37 @@
+//! The schema as players and administrators receive it, encoded once.
+
+use bytes::Bytes;
+use worldkeep_protocol::{ServerMessage, ops};
+use worldkeep_schema::{Codec, Schema};
+
+#[derive(Eq, PartialEq)]
+pub(super) struct Schemas {
+    pub players: EncodedSchema,
+    pub admins: EncodedSchema,
+}
+
+#[derive(Eq, PartialEq)]
+pub(super) struct EncodedSchema {
+    pub hash: u64,
+    pub item: Bytes,
+}
+
+impl Schemas {
+    pub fn of(schema: &Schema) -> Self {
+        Schemas {
+            players: encode(schema.for_players()),
+            admins: encode(schema.clone()),
+        }
+    }
+}
+
+fn encode(schema: Schema) -> EncodedSchema {
+    // A Hello uses 0 for no schema at all.
+    let hash = xxhash_rust::xxh3::xxh3_64(&schema.to_bytes()).max(1);
+    let mut item = Vec::new();
+    ops::write_message(&mut item, &ServerMessage::Schema { hash, schema });
+    EncodedSchema {
+        hash,
+        item: item.into(),
+    }
+}

@@ -1,0 +1,52 @@
+//! The sizes and periods of sessions. Tests shrink them.
+
+use std::time::Duration;
+use worldkeep_schema::limits::OUTBOX_BYTES_MAX;
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+
+/// Figures are for one shard unless they say otherwise.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The packet budget. Below it frames leave at once; above it they wait and grow.
+    pub frames_per_second: u64,
+    /// No frame waits longer than this for the budget.
+    pub hold_max: Duration,
+    /// Live traffic held for one client. The default leaves room for the kernel's buffer.
+    pub outbox_bytes_max: usize,
+    /// Everything held for all clients, snapshots included. Past it, the largest holders go.
+    pub queued_bytes_max: usize,
+    /// A client whose socket takes nothing for this long is dropped.
+    pub stall_max: Duration,
+    /// The size of a snapshot's pieces.
+    pub piece_bytes: usize,
+    /// Arguments kept for requests that have no outcome yet. Past it, new ones are refused.
+    pub request_bytes_max: usize,
+    /// How long to wait for a receipt before sending an input again.
+    pub resend_after: Duration,
+    /// From a connection's start to its Welcome.
+    pub greeting_max: Duration,
+    /// For the node: estimated work on snapshots and queries before live traffic gets its turn.
+    pub read_turn: Duration,
+    /// For the node: releases that shards have not finished. Past it, committed state falls behind.
+    pub release_bytes_max: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Config {
+            frames_per_second: 100_000,
+            hold_max: Duration::from_millis(35),
+            outbox_bytes_max: OUTBOX_BYTES_MAX - 128 * KIB,
+            queued_bytes_max: 128 * MIB,
+            stall_max: Duration::from_secs(30),
+            piece_bytes: 32 * KIB,
+            request_bytes_max: 32 * MIB,
+            resend_after: Duration::from_secs(1),
+            greeting_max: Duration::from_secs(10),
+            read_turn: Duration::from_micros(400),
+            release_bytes_max: 64 * MIB,
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! Everything between durable records and client sockets. Nothing here does I/O.
+//!
+//! One [`Committed`] applies records and evaluates views, transaction by transaction. It tells
+//! every [`Shard`] the same story, as a series of [`Release`]s. A shard holds some of the node's
+//! connections, copies their part of the story into outboxes, and decides when to write them.
+//! A client therefore learns nothing that did not pass through `Committed::apply`.
+
+mod committed;
+mod config;
+mod messages;
+mod shard;
+
+pub use committed::{Committed, CommittedOutput, CommittedStatus};
+pub use config::Config;
+pub use messages::{Ask, Release};
+pub use shard::{
+    Authenticator, ConnectionId, Sent, Shard, ShardOutput, ShardStatus, SignedIn, Sockets,
+};
+pub use worldkeep_views::Limits as ViewsConfig;

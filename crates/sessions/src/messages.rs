@@ -1,0 +1,138 @@
+//! What shards and committed state say to each other.
+
+use bytes::Bytes;
+use std::ops::Range;
+use std::time::Duration;
+use worldkeep_protocol::{Block, CloseReason, Hello, Query, QueryChange, Welcome};
+use worldkeep_schema::{Offset, Outcome, Principal, RequestId};
+use worldkeep_views::{Deltas, Steps, Viewer};
+
+/// From a shard. A viewer is not reused until its `Leave` has been answered.
+#[derive(Debug)]
+pub struct Ask {
+    pub(crate) viewer: Viewer,
+    pub(crate) question: Question,
+}
+
+#[derive(Debug)]
+pub(crate) enum Question {
+    Open(Box<Greeting>),
+    /// A viewer has at most one of these outstanding, until `News::Answered`.
+    Read(Read),
+    Leave {
+        clean: bool,
+    },
+}
+
+#[derive(Debug)]
+pub(crate) struct Greeting {
+    pub hello: Hello,
+    pub principal: Principal,
+    pub new_token: Option<String>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Read {
+    Change(QueryChange),
+    Query { ticket: u32, query: Query },
+    Lookup(RequestId),
+}
+
+/// A stretch of a node's story, which every shard reads in order.
+#[derive(Default)]
+pub struct Release {
+    pub(crate) notices: Vec<Notice>,
+    pub(crate) deltas: Deltas,
+    /// Tags and callers' values.
+    pub(crate) bytes: Vec<u8>,
+    /// The size of what the notices own.
+    pub(crate) owned_bytes: usize,
+    /// Committed state's offset at the end of this stretch.
+    pub(crate) offset: Offset,
+}
+
+pub(crate) enum Notice {
+    Transaction {
+        offset: Offset,
+        tag: Range<u32>,
+        steps: Steps,
+    },
+    /// Follows the transaction that this viewer's call made.
+    Committed {
+        viewer: Viewer,
+        sequence: u64,
+        value: Range<u32>,
+    },
+    /// Changes in who watches what, with no rows.
+    Watching(Steps),
+    /// Encoded `Schema` messages for everyone who is live.
+    Schema {
+        players: Bytes,
+        admins: Bytes,
+    },
+    For(Viewer, Box<News>),
+}
+
+pub(crate) enum News {
+    Welcome {
+        welcome: Welcome,
+        epoch: u64,
+        from: Offset,
+    },
+    /// Encoded items that announce no offset.
+    Items(Bytes),
+    /// Like `Items`, but large enough to be counted as a snapshot is.
+    Bulk(Bytes),
+    Block(Block, Vec<u8>),
+    /// A missed transaction, with its `Committed` item if it was this client's call.
+    Replay {
+        offset: Offset,
+        tag: Vec<u8>,
+        ops: Vec<u8>,
+    },
+    Progress(Offset),
+    Outcome {
+        sequence: u64,
+        outcome: Outcome,
+    },
+    /// The read is over, and took about this much of the views' time.
+    Answered {
+        cost: Duration,
+    },
+    Close(CloseReason),
+    Left,
+}
+
+impl Release {
+    pub(crate) fn keep(&mut self, bytes: &[u8]) -> Range<u32> {
+        let start = self.bytes.len() as u32;
+        self.bytes.extend_from_slice(bytes);
+        start..self.bytes.len() as u32
+    }
+
+    pub(crate) fn kept(&self, range: &Range<u32>) -> &[u8] {
+        &self.bytes[range.start as usize..range.end as usize]
+    }
+
+    pub(crate) fn tell(&mut self, viewer: Viewer, news: News) {
+        self.owned_bytes += size_of::<News>()
+            + match &news {
+                News::Items(bytes) | News::Bulk(bytes) => bytes.len(),
+                News::Block(_, ops) | News::Replay { ops, .. } => ops.len(),
+                _ => 0,
+            };
+        self.notices.push(Notice::For(viewer, Box::new(news)));
+    }
+
+    pub(crate) fn size(&self) -> usize {
+        let notices = self.notices.len() * size_of::<Notice>();
+        notices + self.deltas.bytes() + self.bytes.len() + self.owned_bytes
+    }
+
+    pub(crate) fn clear(&mut self) {
+        self.notices.clear();
+        self.deltas.clear();
+        self.bytes.clear();
+        self.owned_bytes = 0;
+    }
+}

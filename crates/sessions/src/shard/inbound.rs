@@ -1,0 +1,151 @@
+//! What clients send.
+
+use super::requests::{Worth, screen};
+use super::{ConnectionId, Phase, Shard};
+use crate::messages::{Greeting, Question, Read};
+use worldkeep_protocol::{ClientMessage, CloseReason, Hello, VERSION};
+use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader};
+
+/// Messages that change nothing, in one sweep's time. A reconnect repeats a window of requests.
+const IDLE_MESSAGES_MAX: u32 = 2048;
+/// The encoding of `ClientMessage::Hello`'s variant, which its version follows.
+const HELLO: u8 = 0;
+
+impl Shard {
+    /// One binary WebSocket message has arrived.
+    pub fn received(&mut self, clock: Clock, connection: ConnectionId, message: &[u8]) {
+        if let Err(reason) = self.read_messages(clock, connection, message) {
+            self.close(connection, reason);
+        }
+    }
+
+    fn read_messages(
+        &mut self,
+        clock: Clock,
+        id: ConnectionId,
+        bytes: &[u8],
+    ) -> Result<(), CloseReason> {
+        let limit = self.message_bytes_max(id);
+        if bytes.len() > limit {
+            return Err(CloseReason::TooLarge {
+                limit: limit as u64,
+            });
+        }
+        let mut reader = Reader::new(bytes);
+        loop {
+            let before = reader.rest().len();
+            match self.connections[id.0 as usize].phase {
+                Phase::Ended => return Ok(()),
+                Phase::Greeting => self.greet(clock, id.0, read_hello(&mut reader)?)?,
+                Phase::Opening => return Err(malformed("a message came before the Welcome")),
+                Phase::Live(_) => {
+                    let message = ClientMessage::decode(&mut reader).map_err(undecodable)?;
+                    self.obey(clock.now, id.0, message, before - reader.rest().len())?;
+                }
+            }
+            if reader.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn greet(&mut self, clock: Clock, slot: u32, hello: Hello) -> Result<(), CloseReason> {
+        if self.draining {
+            return Err(CloseReason::Unavailable("it is being drained".into()));
+        }
+        let signed_in = self.authenticator.sign_in(&hello.token, clock.wall)?;
+        let connection = &mut self.connections[slot as usize];
+        connection.phase = Phase::Opening;
+        connection.is_viewer = true;
+        connection.admin = signed_in.principal.admin;
+        let greeting = Greeting {
+            hello,
+            principal: signed_in.principal,
+            new_token: signed_in.new_token,
+        };
+        self.ask(slot, Question::Open(Box::new(greeting)));
+        Ok(())
+    }
+
+    fn obey(
+        &mut self,
+        now: Moment,
+        slot: u32,
+        message: ClientMessage,
+        bytes: usize,
+    ) -> Result<(), CloseReason> {
+        let connection = &mut self.connections[slot as usize];
+        let Phase::Live(session) = &mut connection.phase else {
+            unreachable!("the caller checked the phase");
+        };
+        connection.heard_at = now;
+        let mut read = |read| session.reads.push(read, bytes).map(|()| Worth::Something);
+        let worth = match message {
+            ClientMessage::Hello(_) => return Err(malformed("a second Hello")),
+            ClientMessage::Change(change) => read(Read::Change(change))?,
+            ClientMessage::Query { ticket, query } => read(Read::Query { ticket, query })?,
+            ClientMessage::Lookup(request) => read(Read::Lookup(request))?,
+            ClientMessage::Request(mut request) => {
+                // A client with nothing pending always gets one small request in, so that a few
+                // heavy callers cannot shut out the rest.
+                let has_room = self.uplink.pending_bytes < self.config.request_bytes_max
+                    || (session.requests.is_idle() && bytes <= 1024);
+                request.action = screen(request.action, connection.admin, has_room)?;
+                self.status.requests += 1;
+                session.requests.accept(now, request, &mut self.uplink)?
+            }
+            ClientMessage::Acknowledge(through) => {
+                session.requests.acknowledge(through, &mut self.uplink)?
+            }
+            ClientMessage::Goodbye => {
+                session.said_goodbye = true;
+                Worth::Nothing
+            }
+        };
+        connection.idle_messages += u32::from(matches!(worth, Worth::Nothing));
+        if connection.idle_messages > IDLE_MESSAGES_MAX {
+            return Err(CloseReason::OverLimit(
+                "too many messages that do nothing".into(),
+            ));
+        }
+        self.advance_session(now, slot);
+        Ok(())
+    }
+
+    /// Starts the next read, or ends a session whose client has said goodbye and has no request
+    /// left that could still be lost.
+    pub(super) fn advance_session(&mut self, now: Moment, slot: u32) {
+        let connection = &mut self.connections[slot as usize];
+        let Phase::Live(session) = &mut connection.phase else {
+            return;
+        };
+        if !connection.sealed.is_empty() || connection.blocked.is_some() {
+            return;
+        }
+        if session.said_goodbye && session.requests.is_idle() {
+            self.end_session(slot);
+            self.closing.push(slot);
+        } else if let Some(read) = session.reads.start(now, connection.admin) {
+            self.ask(slot, Question::Read(read));
+        }
+    }
+}
+
+/// Reads the version before the rest, which another version may lay out differently.
+fn read_hello(reader: &mut Reader<'_>) -> Result<Hello, CloseReason> {
+    if reader.byte().map_err(undecodable)? != HELLO {
+        return Err(malformed("the first message must be a Hello"));
+    }
+    if u32::decode(&mut reader.clone()).map_err(undecodable)? != VERSION {
+        return Err(CloseReason::UnsupportedVersion { supported: VERSION });
+    }
+    Hello::decode(reader).map_err(undecodable)
+}
+
+fn malformed(problem: &str) -> CloseReason {
+    CloseReason::Malformed(problem.into())
+}
+
+fn undecodable(error: DecodeError) -> CloseReason {
+    CloseReason::Malformed(error.to_string())
+}

@@ -1,0 +1,296 @@
+//! Some of a node's connections: the protocol, the outboxes and the calls in flight.
+
+mod inbound;
+mod news;
+mod outbox;
+mod pacer;
+mod reads;
+mod requests;
+mod sweep;
+mod write;
+
+use crate::Config;
+use crate::messages::{Ask, Question};
+use bytes::Bytes;
+use outbox::{OpenFrame, SealedFrames};
+use pacer::Pacer;
+use reads::Reads;
+use requests::{Requests, Uplink};
+use std::sync::Arc;
+use std::time::Duration;
+use sweep::Sweep;
+use worldkeep_protocol::{ADMIN_MESSAGE_BYTES_MAX, CloseReason, MESSAGE_BYTES_MAX};
+use worldkeep_schema::{Moment, Offset, Principal, Timestamp};
+use worldkeep_views::{Fanout, Viewer};
+
+/// Small and dense, so that it can index a vector. It is valid from [`Shard::connected`] until
+/// [`Shard::disconnected`] or [`Sockets::close`], and may be given out again after that.
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct ConnectionId(pub u32);
+
+/// A shard's sockets.
+pub trait Sockets {
+    /// Takes the whole frame, as one binary message.
+    fn send(&mut self, connection: ConnectionId, frame: &[u8]) -> Sent;
+
+    /// Ends a connection once all that `send` took is written, or that has taken too long.
+    fn close(&mut self, connection: ConnectionId);
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Sent {
+    Done,
+    /// Some of the frame is still buffered. Only a closing frame follows before [`Shard::writable`].
+    Blocked,
+    /// The connection is gone, as if by [`Shard::disconnected`].
+    Broken,
+}
+
+pub trait Authenticator: Send + Sync {
+    /// Checks a token, which is empty for a new guest. The error is `Unauthenticated`, or
+    /// `Unavailable` if the token cannot be checked yet.
+    fn sign_in(&self, token: &str, now: Timestamp) -> Result<SignedIn, CloseReason>;
+}
+
+#[derive(Clone, Debug)]
+pub struct SignedIn {
+    pub principal: Principal,
+    /// For a new guest to come back with.
+    pub new_token: Option<String>,
+}
+
+#[derive(Default)]
+pub struct ShardOutput {
+    /// For the writer.
+    pub inputs: Option<Bytes>,
+    pub asks: Vec<Ask>,
+}
+
+/// Counts are totals since the start.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct ShardStatus {
+    pub connections: usize,
+    pub requests: u64,
+    pub frames: u64,
+    pub frame_bytes: u64,
+    pub dropped_for_lagging: u64,
+    /// Held for all clients, as of the last sweep.
+    pub queued_bytes: usize,
+    /// The most live traffic that one client has had waiting in the last 5 to 10 seconds.
+    pub outbox_bytes_max: usize,
+    /// How long the oldest waiting frame has been held.
+    pub hold: Duration,
+}
+
+pub struct Shard {
+    number: u16,
+    config: Config,
+    authenticator: Arc<dyn Authenticator>,
+    /// These two are indexed by slot.
+    frames: Vec<OpenFrame>,
+    connections: Vec<Connection>,
+    free: Vec<u32>,
+    /// Slots whose socket is to be closed at the next flush.
+    closing: Vec<u32>,
+    fanout: Fanout,
+    pacer: Pacer,
+    sweep: Sweep,
+    uplink: Uplink,
+    asks: Vec<Ask>,
+    /// Every live connection has been given all that touches it up to here.
+    offset: Offset,
+    draining: bool,
+    status: ShardStatus,
+}
+
+#[derive(Default)]
+struct Connection {
+    phase: Phase,
+    has_socket: bool,
+    /// Whether committed state knows this slot. It is not reused until it has been forgotten.
+    is_viewer: bool,
+    admin: bool,
+    sealed: SealedFrames,
+    blocked: Option<Blocked>,
+    heard_at: Moment,
+    written_at: Moment,
+    /// Messages since the last sweep that changed nothing.
+    idle_messages: u32,
+}
+
+/// A full socket, and the frame that filled it.
+#[derive(Clone, Copy)]
+struct Blocked {
+    since: Moment,
+    bytes: usize,
+    /// Zero if the frame was a sealed one.
+    live_bytes: usize,
+}
+
+#[derive(Default)]
+enum Phase {
+    Greeting,
+    Opening,
+    Live(Session),
+    #[default]
+    Ended,
+}
+
+struct Session {
+    requests: Requests,
+    reads: Reads,
+    said_goodbye: bool,
+}
+
+impl Shard {
+    /// Shards are numbered from 0.
+    pub fn new(number: u16, config: Config, authenticator: Arc<dyn Authenticator>) -> Self {
+        Shard {
+            number,
+            authenticator,
+            frames: Vec::new(),
+            connections: Vec::new(),
+            free: Vec::new(),
+            closing: Vec::new(),
+            fanout: Fanout::new(number),
+            pacer: Pacer::new(&config),
+            sweep: Sweep::default(),
+            uplink: Uplink::default(),
+            asks: Vec::new(),
+            offset: Offset(0),
+            draining: false,
+            status: ShardStatus::default(),
+            config,
+        }
+    }
+
+    /// A WebSocket has opened.
+    pub fn connected(&mut self, now: Moment) -> ConnectionId {
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.frames.push(OpenFrame::default());
+            self.connections.push(Connection::default());
+            self.connections.len() as u32 - 1
+        });
+        let frame = &mut self.frames[slot as usize];
+        *frame = OpenFrame::new(self.config.outbox_bytes_max, frame.ticket.wrapping_add(1));
+        self.connections[slot as usize] = Connection {
+            phase: Phase::Greeting,
+            has_socket: true,
+            heard_at: now,
+            ..Connection::default()
+        };
+        self.status.connections += 1;
+        ConnectionId(slot)
+    }
+
+    /// The socket has closed or broken.
+    pub fn disconnected(&mut self, connection: ConnectionId) {
+        let slot = connection.0;
+        self.end_session(slot);
+        self.closing.retain(|&closing| closing != slot);
+        self.forget_socket(slot);
+    }
+
+    /// Ends a connection, and tells its client why.
+    pub fn close(&mut self, connection: ConnectionId, reason: CloseReason) {
+        let slot = connection.0;
+        if !self.end_session(slot) {
+            return;
+        }
+        self.status.dropped_for_lagging += u64::from(reason == CloseReason::Lagging);
+        let sealed = &mut self.connections[slot as usize].sealed;
+        self.frames[slot as usize].replace_with_close(sealed, reason);
+        self.closing.push(slot);
+    }
+
+    /// The largest message that this connection may send now.
+    pub fn message_bytes_max(&self, connection: ConnectionId) -> usize {
+        match self.connections[connection.0 as usize].admin {
+            true => ADMIN_MESSAGE_BYTES_MAX,
+            false => MESSAGE_BYTES_MAX,
+        }
+    }
+
+    /// While draining, new clients are turned away, and the others are sent elsewhere by and by.
+    pub fn set_draining(&mut self, draining: bool) {
+        self.draining = draining;
+    }
+
+    /// Earlier inputs may have been lost.
+    pub fn route_changed(&mut self, now: Moment) {
+        for connection in &mut self.connections {
+            if let Phase::Live(session) = &mut connection.phase {
+                session.requests.resend(now, &mut self.uplink);
+            }
+        }
+    }
+
+    /// Does what is due, and returns when there will be more to do or to flush.
+    pub fn poll(&mut self, now: Moment, output: &mut ShardOutput) -> Option<Moment> {
+        let sweep_at = self.sweep(now);
+        if !self.uplink.inputs.is_empty() {
+            output.inputs = Some(Bytes::from(std::mem::take(&mut self.uplink.inputs)));
+        }
+        output.asks.append(&mut self.asks);
+        let close_at = (!self.closing.is_empty()).then_some(now);
+        [sweep_at, self.pacer.due(now), close_at]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    pub fn status(&self, now: Moment) -> ShardStatus {
+        ShardStatus {
+            hold: self.pacer.hold(now),
+            queued_bytes: self.sweep.queued_bytes(),
+            outbox_bytes_max: self.sweep.outbox_bytes_max(),
+            ..self.status
+        }
+    }
+
+    fn ask(&mut self, slot: u32, question: Question) {
+        let viewer = Viewer {
+            shard: self.number,
+            slot,
+        };
+        self.asks.push(Ask { viewer, question });
+    }
+
+    /// Returns false if it had ended already.
+    fn end_session(&mut self, slot: u32) -> bool {
+        let connection = &mut self.connections[slot as usize];
+        let clean = match std::mem::take(&mut connection.phase) {
+            Phase::Ended => return false,
+            Phase::Greeting | Phase::Opening => false,
+            Phase::Live(mut session) => {
+                session.requests.abandon(&mut self.uplink);
+                session.said_goodbye
+            }
+        };
+        // Its topics go on delivering until committed state has heard of this.
+        let frame = &mut self.frames[slot as usize];
+        frame.limit = 0;
+        if connection.is_viewer {
+            self.ask(slot, Question::Leave { clean });
+        }
+        true
+    }
+
+    fn forget_socket(&mut self, slot: u32) {
+        let connection = &mut self.connections[slot as usize];
+        assert!(connection.has_socket, "connection {slot} ended twice");
+        connection.has_socket = false;
+        connection.sealed = SealedFrames::default();
+        let frame = &mut self.frames[slot as usize];
+        *frame = OpenFrame::new(0, frame.ticket.wrapping_add(1));
+        self.status.connections -= 1;
+        self.free_if_unused(slot);
+    }
+
+    fn free_if_unused(&mut self, slot: u32) {
+        let connection = &self.connections[slot as usize];
+        if !connection.has_socket && !connection.is_viewer {
+            self.free.push(slot);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Copies each connection's part of a release into its outbox.
+
+use super::reads::Reads;
+use super::requests::Requests;
+use super::{ConnectionId, Phase, Session, Shard};
+use crate::messages::{News, Notice, Release};
+use worldkeep_protocol::{CloseReason, ServerMessage, ops};
+use worldkeep_schema::{Moment, Offset, Outcome, Refusal};
+use worldkeep_views::Steps;
+
+impl Shard {
+    pub fn release(&mut self, now: Moment, release: &Release) {
+        let mut transaction = (Offset(0), &[][..]);
+        for notice in &release.notices {
+            match notice {
+                Notice::Transaction { offset, tag, steps } => {
+                    transaction = (*offset, release.kept(tag));
+                    self.fan_out(now, release, *steps, transaction);
+                }
+                Notice::Committed {
+                    viewer,
+                    sequence,
+                    value,
+                } if viewer.shard == self.number => {
+                    self.committed(
+                        now,
+                        viewer.slot,
+                        *sequence,
+                        release.kept(value),
+                        transaction,
+                    );
+                }
+                Notice::For(viewer, news) if viewer.shard == self.number => {
+                    self.hear(now, viewer.slot, news);
+                }
+                Notice::Committed { .. } | Notice::For(..) => {}
+                Notice::Watching(steps) => self.fanout.run(&release.deltas, *steps, |_, _| {
+                    unreachable!("rows travel in transactions and blocks")
+                }),
+                Notice::Schema { players, admins } => {
+                    for slot in 0..self.connections.len() {
+                        let items = if self.connections[slot].admin {
+                            admins
+                        } else {
+                            players
+                        };
+                        self.hear(now, slot as u32, &News::Items(items.clone()));
+                    }
+                }
+            }
+        }
+        self.offset = release.offset;
+    }
+
+    /// Runs once for each delivery, so it touches nothing of a connection but its open frame.
+    #[inline]
+    fn fan_out(
+        &mut self,
+        now: Moment,
+        release: &Release,
+        steps: Steps,
+        (offset, tag): (Offset, &[u8]),
+    ) {
+        let (frames, pacer) = (&mut self.frames, &mut self.pacer);
+        let mut overflowed = Vec::new();
+        self.fanout.run(&release.deltas, steps, |slot, ops| {
+            let frame = &mut frames[slot as usize];
+            if frame.limit == 0 {
+                return;
+            }
+            frame.transaction(offset, tag).extend_from_slice(ops);
+            pacer.schedule(now, slot, frame);
+            if frame.has_overflowed() {
+                frame.limit = 0;
+                overflowed.push(slot);
+            }
+        });
+        for slot in overflowed {
+            self.close(ConnectionId(slot), CloseReason::Lagging);
+        }
+    }
+
+    fn committed(
+        &mut self,
+        now: Moment,
+        slot: u32,
+        sequence: u64,
+        value: &[u8],
+        (offset, tag): (Offset, &[u8]),
+    ) {
+        if let Phase::Live(session) = &mut self.connections[slot as usize].phase {
+            session.requests.settle(now, sequence, &mut self.uplink);
+            ops::write_committed(self.frames[slot as usize].transaction(offset, tag), value);
+            self.send_soon(now, slot);
+        }
+    }
+
+    fn hear(&mut self, now: Moment, slot: u32, news: &News) {
+        let connection = &mut self.connections[slot as usize];
+        let frame = &mut self.frames[slot as usize];
+        match (news, &mut connection.phase) {
+            (News::Left, _) => {
+                connection.is_viewer = false;
+                return self.free_if_unused(slot);
+            }
+            (News::Close(reason), _) => return self.close(ConnectionId(slot), reason.clone()),
+            (
+                News::Welcome {
+                    welcome,
+                    epoch,
+                    from,
+                },
+                Phase::Opening,
+            ) => {
+                connection.phase = Phase::Live(Session {
+                    requests: Requests::new(welcome, *epoch),
+                    reads: Reads::default(),
+                    said_goodbye: false,
+                });
+                frame.start_at(*from);
+                frame.message(&ServerMessage::Welcome(welcome.clone()));
+            }
+            (News::Welcome { .. }, _) | (_, Phase::Greeting | Phase::Opening | Phase::Ended) => {
+                return;
+            }
+            (News::Items(items), Phase::Live(_)) => frame.items().extend_from_slice(items),
+            (News::Bulk(items), Phase::Live(_)) => {
+                frame.items().extend_from_slice(items);
+                frame.seal(&mut connection.sealed);
+            }
+            (News::Block(block, ops), Phase::Live(_)) => {
+                frame.block(&mut connection.sealed, block, ops, self.config.piece_bytes);
+            }
+            (News::Replay { offset, tag, ops }, Phase::Live(_)) => {
+                frame.transaction(*offset, tag).extend_from_slice(ops);
+            }
+            (News::Progress(offset), Phase::Live(_)) => frame.progress(*offset),
+            (News::Outcome { sequence, outcome }, Phase::Live(session)) => {
+                session.requests.settle(now, *sequence, &mut self.uplink);
+                if *outcome == Outcome::Refused(Refusal::OverBudget) {
+                    session.requests.throttle();
+                }
+                ops::write_outcome(frame.items(), *sequence, outcome);
+            }
+            (News::Answered { cost }, Phase::Live(session)) => session.reads.finish(now, *cost),
+        }
+        // What a client asked for, or missed, is bounded by other limits, and must not count as
+        // lag: it would be dropped again at every reconnect.
+        if frame.bytes().len() > self.config.piece_bytes && connection.blocked.is_none() {
+            frame.seal(&mut connection.sealed);
+        }
+        self.send_soon(now, slot);
+    }
+
+    fn send_soon(&mut self, now: Moment, slot: u32) {
+        let frame = &mut self.frames[slot as usize];
+        if frame.has_overflowed() {
+            return self.close(ConnectionId(slot), CloseReason::Lagging);
+        }
+        self.pacer.hurry(slot, frame);
+        self.advance_session(now, slot);
+    }
+}

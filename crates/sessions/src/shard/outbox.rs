@@ -1,0 +1,153 @@
+//! What waits to be written to one client.
+//!
+//! Items gather in one open frame, which is only ever cut between transactions. Snapshots are
+//! sealed frames that queue ahead of it, so that they can leave a piece at a time.
+
+use std::collections::VecDeque;
+use worldkeep_protocol::{Block, CloseReason, ServerMessage, ops};
+use worldkeep_schema::{Codec, Offset, Reader, write_varint};
+
+/// An open frame's buffer is kept for the next one unless it grew past this.
+const KEPT_CAPACITY_MAX: usize = 2048;
+
+/// Every delivery touches the open frame, so that half stands apart, in one cache line.
+#[derive(Default)]
+#[repr(align(64))]
+pub(super) struct OpenFrame {
+    bytes: Vec<u8>,
+    /// The last offset that this connection was told of.
+    announced: Offset,
+    /// The frame stops growing at this size, and its client must then be dropped.
+    pub limit: usize,
+    /// Tells this frame's entry in the pacer from those of frames that have left.
+    pub ticket: u32,
+    pub scheduled: bool,
+}
+
+#[derive(Default)]
+pub(super) struct SealedFrames {
+    frames: VecDeque<Vec<u8>>,
+    bytes: usize,
+}
+
+impl OpenFrame {
+    pub fn new(limit: usize, ticket: u32) -> Self {
+        OpenFrame {
+            limit,
+            ticket,
+            ..OpenFrame::default()
+        }
+    }
+
+    /// Sets the offset that the first frame continues from.
+    pub fn start_at(&mut self, offset: Offset) {
+        assert!(self.bytes.is_empty());
+        self.announced = offset;
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    #[inline]
+    pub fn has_overflowed(&self) -> bool {
+        self.bytes.len() > self.limit
+    }
+
+    /// The buffer to append whole items to.
+    #[inline]
+    pub fn items(&mut self) -> &mut Vec<u8> {
+        if self.bytes.is_empty() {
+            write_varint(&mut self.bytes, self.announced.0);
+        }
+        &mut self.bytes
+    }
+
+    /// Opens the transaction at `offset` unless it is open, and returns the buffer for its items.
+    #[inline]
+    pub fn transaction(&mut self, offset: Offset, tag: &[u8]) -> &mut Vec<u8> {
+        if self.announced != offset {
+            let advance = offset
+                .0
+                .checked_sub(self.announced.0)
+                .expect("offsets never go back");
+            ops::write_transaction(self.items(), advance, tag);
+            self.announced = offset;
+        }
+        &mut self.bytes
+    }
+
+    pub fn message(&mut self, message: &ServerMessage) {
+        ops::write_message(self.items(), message);
+    }
+
+    pub fn progress(&mut self, offset: Offset) {
+        self.message(&ServerMessage::Progress(offset));
+        self.announced = offset;
+    }
+
+    pub fn clear(&mut self) {
+        if self.bytes.capacity() > KEPT_CAPACITY_MAX.max(4 * self.bytes.len()) {
+            self.bytes = Vec::new();
+        }
+        self.bytes.clear();
+    }
+
+    /// Gives back a large buffer that is not in use.
+    pub fn trim(&mut self) {
+        if self.bytes.is_empty() {
+            self.clear();
+        }
+    }
+
+    /// Queues a block. Its last piece stays in the open frame, where live traffic can join it.
+    pub fn block(
+        &mut self,
+        sealed: &mut SealedFrames,
+        block: &Block,
+        ops: &[u8],
+        piece_bytes: usize,
+    ) {
+        self.message(&ServerMessage::BlockStart(block.clone()));
+        for (number, piece) in ops.chunks(piece_bytes).enumerate() {
+            if number > 0 {
+                self.seal(sealed);
+            }
+            self.message(&ServerMessage::Piece(piece.to_vec()));
+        }
+        self.message(&ServerMessage::BlockEnd);
+        self.announced = block.offset;
+    }
+
+    pub fn seal(&mut self, sealed: &mut SealedFrames) {
+        sealed.bytes += self.bytes.len();
+        sealed.frames.push_back(std::mem::take(&mut self.bytes));
+    }
+
+    /// Drops all that waits, in favour of one frame that says why the connection ends.
+    pub fn replace_with_close(&mut self, sealed: &mut SealedFrames, reason: CloseReason) {
+        let oldest = sealed.frames.front().unwrap_or(&self.bytes);
+        if let Ok(from) = Offset::decode(&mut Reader::new(oldest)) {
+            self.announced = from;
+        }
+        *sealed = SealedFrames::default();
+        self.bytes = Vec::new();
+        self.message(&ServerMessage::Close(reason));
+    }
+}
+
+impl SealedFrames {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty()
+    }
+
+    pub fn pop(&mut self) -> Option<Vec<u8>> {
+        let frame = self.frames.pop_front()?;
+        self.bytes -= frame.len();
+        Some(frame)
+    }
+}

@@ -1,0 +1,201 @@
+//! One connection's requests, from their arrival to their outcome.
+//!
+//! A request that was passed on is never refused here, since it may have run. It is kept and sent
+//! again until its outcome commits. Refusals are passed on too, and become final the same way.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+use worldkeep_protocol::{Action, CloseReason, Request, Welcome};
+use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX};
+use worldkeep_schema::{Codec, Moment, Refusal, StreamId};
+use worldkeep_state::Input;
+
+/// The shard's side of all connections' requests.
+#[derive(Default)]
+pub(super) struct Uplink {
+    /// Encoded inputs for the writer.
+    pub inputs: Vec<u8>,
+    /// The size of all requests without an outcome.
+    pub pending_bytes: usize,
+}
+
+pub(super) struct Requests {
+    stream: StreamId,
+    epoch: u64,
+    /// Every request up to this one has an outcome.
+    settled: u64,
+    acknowledged: u64,
+    /// The encoded inputs of the requests after `settled`, back to back, and their sizes.
+    pending: VecDeque<u8>,
+    sizes: VecDeque<u32>,
+    /// When the oldest pending request was last sent, or became the oldest.
+    waiting_since: Moment,
+    /// Set by a refusal for being over budget. New requests then wait for [`Requests::retry`], so
+    /// that a client in a tight loop cannot fill the log with refusals.
+    throttled: bool,
+}
+
+/// Whether a message changed anything.
+pub(super) enum Worth {
+    Something,
+    Nothing,
+}
+
+impl Requests {
+    pub fn new(welcome: &Welcome, epoch: u64) -> Self {
+        Requests {
+            stream: welcome.stream,
+            epoch,
+            settled: welcome.next_sequence - 1,
+            acknowledged: 0,
+            pending: VecDeque::new(),
+            sizes: VecDeque::new(),
+            waiting_since: Moment(0),
+            throttled: false,
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.sizes.is_empty()
+    }
+
+    pub fn accept(
+        &mut self,
+        now: Moment,
+        request: Request,
+        uplink: &mut Uplink,
+    ) -> Result<Worth, CloseReason> {
+        let Request {
+            sequence,
+            acknowledged,
+            action,
+        } = request;
+        let expected = self.settled + self.sizes.len() as u64 + 1;
+        if sequence < expected {
+            return Ok(Worth::Nothing);
+        }
+        if sequence > expected {
+            let problem = format!("request {sequence} came where {expected} was due");
+            return Err(CloseReason::Malformed(problem));
+        }
+        self.note_acknowledged(acknowledged)?;
+        if sequence - self.acknowledged > REQUESTS_IN_FLIGHT_MAX {
+            let problem = format!("more than {REQUESTS_IN_FLIGHT_MAX} requests are unacknowledged");
+            return Err(CloseReason::Malformed(problem));
+        }
+        if self.is_idle() {
+            self.waiting_since = now;
+        }
+        let (stream, epoch, acknowledged) = (self.stream, self.epoch, self.acknowledged);
+        let start = uplink.inputs.len();
+        Input::Request {
+            stream,
+            epoch,
+            sequence,
+            acknowledged,
+            action,
+        }
+        .encode(&mut uplink.inputs);
+        let encoded = &uplink.inputs[start..];
+        self.pending.extend(encoded);
+        self.sizes.push_back(encoded.len() as u32);
+        uplink.pending_bytes += encoded.len();
+        if self.throttled {
+            uplink.inputs.truncate(start);
+        }
+        Ok(Worth::Something)
+    }
+
+    pub fn acknowledge(&mut self, through: u64, uplink: &mut Uplink) -> Result<Worth, CloseReason> {
+        if through <= self.acknowledged {
+            return Ok(Worth::Nothing);
+        }
+        self.note_acknowledged(through)?;
+        let (stream, epoch) = (self.stream, self.epoch);
+        Input::Acknowledge {
+            stream,
+            epoch,
+            acknowledged: through,
+        }
+        .encode(&mut uplink.inputs);
+        Ok(Worth::Something)
+    }
+
+    fn note_acknowledged(&mut self, through: u64) -> Result<(), CloseReason> {
+        if through > self.settled {
+            let problem = format!("request {through} was acknowledged before it had an outcome");
+            return Err(CloseReason::Malformed(problem));
+        }
+        self.acknowledged = self.acknowledged.max(through);
+        Ok(())
+    }
+
+    /// Forgets a request whose outcome has committed. Those from before the Welcome are not here.
+    pub fn settle(&mut self, now: Moment, sequence: u64, uplink: &mut Uplink) {
+        if sequence <= self.settled {
+            return;
+        }
+        assert_eq!(sequence, self.settled + 1, "outcomes commit in sequence");
+        let size = self
+            .sizes
+            .pop_front()
+            .expect("only this connection has the stream's epoch");
+        self.pending.drain(..size as usize);
+        uplink.pending_bytes -= size as usize;
+        self.settled = sequence;
+        self.waiting_since = now;
+    }
+
+    pub fn throttle(&mut self) {
+        self.throttled = true;
+    }
+
+    /// Sends what was throttled or has waited too long, and gives back memory that is not in use.
+    pub fn retry(&mut self, now: Moment, after: Duration, uplink: &mut Uplink) {
+        if self.throttled || now.since(self.waiting_since) >= after {
+            self.resend(now, uplink);
+        }
+        if self.is_idle() {
+            self.pending.shrink_to(256);
+        }
+    }
+
+    pub fn resend(&mut self, now: Moment, uplink: &mut Uplink) {
+        let (front, back) = self.pending.as_slices();
+        uplink.inputs.extend_from_slice(front);
+        uplink.inputs.extend_from_slice(back);
+        self.waiting_since = now;
+        self.throttled = false;
+    }
+
+    pub fn abandon(&mut self, uplink: &mut Uplink) {
+        uplink.pending_bytes -= self.pending.len();
+        self.pending.clear();
+        self.sizes.clear();
+    }
+}
+
+/// What to pass on for a client's action: itself, or its refusal. `has_room` is false once the
+/// shard holds all the arguments that it may.
+pub(super) fn screen(action: Action, admin: bool, has_room: bool) -> Result<Action, CloseReason> {
+    let (bytes, limit) = match &action {
+        Action::Refuse(Refusal::Cancelled) => return Ok(action),
+        Action::Refuse(_) => {
+            let problem = "the only refusal that a client may ask for is Cancelled";
+            return Err(CloseReason::Malformed(problem.into()));
+        }
+        Action::Publish(_) if !admin => return Ok(Action::Refuse(Refusal::Forbidden)),
+        Action::Publish(publish) => (publish.module.len(), MODULE_BYTES_MAX),
+        Action::Call { arguments, .. } => (arguments.len(), ARGUMENT_BYTES_MAX),
+    };
+    Ok(if bytes > limit {
+        Action::Refuse(Refusal::TooLarge {
+            bytes: bytes as u64,
+            limit: limit as u64,
+        })
+    } else if has_room {
+        action
+    } else {
+        Action::Refuse(Refusal::Overloaded)
+    })
+}

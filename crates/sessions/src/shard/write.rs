@@ -1,0 +1,83 @@
+//! Hands frames to the sockets.
+
+use super::{Blocked, ConnectionId, Phase, Sent, Shard, Sockets};
+use worldkeep_schema::Moment;
+
+/// Frames written before calls and new releases get their turn.
+const FRAMES_PER_FLUSH: usize = 96;
+
+impl Shard {
+    /// Writes frames that are due. Call [`Shard::poll`] afterwards: there may be more.
+    pub fn flush(&mut self, now: Moment, sockets: &mut impl Sockets) {
+        for _ in 0..FRAMES_PER_FLUSH {
+            let Some(slot) = self.pacer.next(now, &mut self.frames) else {
+                break;
+            };
+            self.write_frame(now, slot, sockets);
+        }
+        for slot in std::mem::take(&mut self.closing) {
+            let last = self.frames[slot as usize].bytes();
+            if last.is_empty() || sockets.send(ConnectionId(slot), last) != Sent::Broken {
+                sockets.close(ConnectionId(slot));
+            }
+            self.forget_socket(slot);
+        }
+    }
+
+    /// All that a blocked socket had buffered is written.
+    pub fn writable(&mut self, now: Moment, connection: ConnectionId) {
+        let slot = connection.0;
+        let connection = &mut self.connections[slot as usize];
+        if connection.blocked.take().is_some() && matches!(connection.phase, Phase::Live(_)) {
+            let frame = &mut self.frames[slot as usize];
+            frame.limit = self.config.outbox_bytes_max;
+            self.pacer.hurry(slot, frame);
+            self.advance_session(now, slot);
+        }
+    }
+
+    fn write_frame(&mut self, now: Moment, slot: u32, sockets: &mut impl Sockets) {
+        let connection = &mut self.connections[slot as usize];
+        let frame = &mut self.frames[slot as usize];
+        if connection.blocked.is_some() || !matches!(connection.phase, Phase::Live(_)) {
+            // Marked as scheduled, it stays out of the pacer's queue until it is writable.
+            frame.scheduled = true;
+            return;
+        }
+        let sealed = connection.sealed.pop();
+        let bytes = sealed.as_deref().unwrap_or(frame.bytes());
+        if bytes.is_empty() {
+            return;
+        }
+        let (sent, size) = (sockets.send(ConnectionId(slot), bytes), bytes.len());
+        self.pacer.spend(now);
+        self.status.frames += 1;
+        self.status.frame_bytes += size as u64;
+        connection.written_at = now;
+        if sealed.is_none() {
+            frame.clear();
+        }
+        match sent {
+            Sent::Broken => self.disconnected(ConnectionId(slot)),
+            Sent::Blocked => {
+                let live_bytes = if sealed.is_none() { size } else { 0 };
+                connection.blocked = Some(Blocked {
+                    since: now,
+                    bytes: size,
+                    live_bytes,
+                });
+                frame.limit = self
+                    .config
+                    .outbox_bytes_max
+                    .saturating_sub(live_bytes)
+                    .max(1);
+                frame.scheduled = true;
+            }
+            Sent::Done if sealed.is_some() => {
+                self.pacer.hurry(slot, frame);
+                self.advance_session(now, slot);
+            }
+            Sent::Done => {}
+        }
+    }
+}

@@ -1,0 +1,178 @@
+use crate::rig::{NOTES, Rig, hello};
+use worldkeep_protocol::*;
+use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX};
+use worldkeep_schema::{CallId, Codec, Outcome, Refusal, StreamId, WorldId};
+use worldkeep_sessions::Config;
+
+#[test]
+fn a_bad_hello_is_refused_with_its_cause() {
+    let mut rig = Rig::new(Config::default());
+    let resume = Some(Resume {
+        world: WorldId([0; 16]),
+        stream: StreamId(1),
+        acknowledged: 0,
+        offset: None,
+    });
+    let cases = [
+        (
+            Hello {
+                version: 99,
+                ..hello(1, &[])
+            },
+            "version 1",
+        ),
+        (
+            Hello {
+                token: "x".into(),
+                ..hello(1, &[])
+            },
+            "not signed in",
+        ),
+        (
+            Hello {
+                resume,
+                ..hello(1, &[])
+            },
+            "another world",
+        ),
+        (hello(1, &["SELECT * FROM nowhere"]), "nowhere"),
+    ];
+    for (hello, cause) in cases {
+        let peer = rig.join(hello);
+        let reason = rig.heard(peer).close_reason().unwrap().to_string();
+        assert!(reason.contains(cause), "{reason}");
+    }
+    let mute = rig.connect();
+    rig.run_ms(10_200);
+    assert_eq!(rig.heard(mute).close_reason(), Some(&CloseReason::Silent));
+    assert_eq!(rig.shard.status(rig.clock.now).connections, 0);
+}
+
+#[test]
+fn a_protocol_violation_ends_that_connection_with_its_cause() {
+    let mut rig = Rig::new(Config::default());
+    let request = |sequence, acknowledged| {
+        let action = Action::Refuse(Refusal::Cancelled);
+        ClientMessage::Request(Request {
+            sequence,
+            acknowledged,
+            action,
+        })
+        .to_bytes()
+    };
+    let cases = [
+        (vec![], "ends in the middle"),
+        (vec![200, 1], "no variant number 200"),
+        (vec![0; MESSAGE_BYTES_MAX + 1], "over the limit"),
+        (
+            ClientMessage::Hello(hello(1, &[])).to_bytes(),
+            "second Hello",
+        ),
+        (request(2, 0), "where 1 was due"),
+        (request(1, 1), "before it had an outcome"),
+        (
+            (1..=REQUESTS_IN_FLIGHT_MAX + 1)
+                .flat_map(|n| request(n, 0))
+                .collect(),
+            "unacknowledged",
+        ),
+        (
+            ClientMessage::Acknowledge(0).to_bytes().repeat(5000),
+            "do nothing",
+        ),
+    ];
+    for (bytes, cause) in cases {
+        let peer = rig.join(hello(1, &[NOTES]));
+        rig.send_bytes(peer, &bytes);
+        rig.run_ms(1);
+        let reason = rig.heard(peer).close_reason().unwrap().to_string();
+        assert!(reason.contains(cause), "{reason}");
+    }
+}
+
+#[test]
+fn a_bad_request_is_refused_and_the_next_one_runs() {
+    let mut rig = Rig::new(Config::default());
+    let peer = rig.join(hello(1, &[]));
+    let Action::Call { call, .. } = rig.writing(1, vec![1]) else {
+        unreachable!()
+    };
+    rig.request(
+        peer,
+        Action::Call {
+            call: CallId(999),
+            arguments: vec![],
+        },
+    );
+    rig.request(
+        peer,
+        Action::Call {
+            call,
+            arguments: vec![1],
+        },
+    );
+    rig.request(
+        peer,
+        Action::Call {
+            call,
+            arguments: vec![0; ARGUMENT_BYTES_MAX + 1],
+        },
+    );
+    rig.request(
+        peer,
+        Action::Publish(Publish {
+            module: vec![],
+            allow_data_loss: true,
+            dry_run: false,
+        }),
+    );
+    rig.write(peer, 1, 8);
+    let outcomes = rig.heard(peer).outcomes;
+    use {Outcome::Refused, Refusal::*};
+    assert!(
+        matches!(
+            outcomes[..],
+            [
+                Refused(UnknownCall),
+                Refused(BadArguments(_)),
+                Refused(TooLarge { .. }),
+                Refused(Forbidden),
+                Outcome::Committed { .. }
+            ]
+        ),
+        "{outcomes:?}"
+    );
+}
+
+#[test]
+fn damaged_messages_never_harm_another_client() {
+    let mut rig = Rig::new(Config::default());
+    let bystander = rig.join(hello(1, &["SELECT * FROM note WHERE id = 1000000"]));
+    let query = Query::new("SELECT * FROM note WHERE id > :low").bind("low", 3u32);
+    let samples = [
+        ClientMessage::Request(Request {
+            sequence: 1,
+            acknowledged: 0,
+            action: rig.writing(1, vec![1, 2]),
+        }),
+        ClientMessage::Change(QueryChange {
+            drop: vec![QueryId(0)],
+            set: vec![(QueryId(1), query.clone())],
+        }),
+        ClientMessage::Query { ticket: 1, query },
+    ];
+    let mut rng = fastrand::Rng::with_seed(1);
+    for round in 0..3_000 {
+        let peer = rig.join(hello(2, &[NOTES]));
+        let mut bytes = samples[round % samples.len()].to_bytes();
+        let at = rng.usize(..bytes.len());
+        bytes[at] = rng.u8(..) >> rng.u32(..8);
+        rig.send_bytes(peer, &bytes);
+        rig.write(bystander, 1_000_000, 8);
+        rig.heard(peer);
+        if !rig.wire(peer).closed {
+            rig.hang_up(peer);
+        }
+    }
+    assert_eq!(rig.heard(bystander).transactions.len(), 3_000);
+}

@@ -1,0 +1,170 @@
+use crate::rig::{NOTES, Peer, Rig, hello};
+use std::time::Duration;
+use worldkeep_protocol::{CloseReason, HEARTBEAT_PERIOD, ServerMessage};
+use worldkeep_schema::limits::OUTBOX_BYTES_MAX;
+use worldkeep_sessions::Config;
+
+fn watchers(rig: &mut Rig, count: u32) -> Vec<Peer> {
+    (100..100 + count)
+        .map(|player| rig.join(hello(player, &[NOTES])))
+        .collect()
+}
+
+#[test]
+fn within_the_budget_each_transaction_leaves_at_once() {
+    let mut rig = Rig::new(Config::default());
+    let (author, watcher) = (rig.join(hello(1, &[])), rig.join(hello(2, &[NOTES])));
+    for count in 1..=20 {
+        rig.write(author, 1, 8);
+        assert_eq!(rig.heard(watcher).transactions.len(), count);
+    }
+}
+
+#[test]
+fn over_the_budget_frames_grow_and_none_waits_past_the_limit() {
+    let hold_max = Duration::from_millis(30);
+    for (frames_per_second, frames_expected) in [(11_000, 80..110), (100, 30..36)] {
+        let mut rig = Rig::new(Config {
+            frames_per_second,
+            hold_max,
+            ..Config::default()
+        });
+        let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, 100));
+        (0..1000).for_each(|_| rig.write(author, 1, 8));
+        rig.run_ms(31);
+        assert_eq!(rig.heard(author).outcomes.len(), 1000);
+        for watcher in watchers {
+            assert_eq!(rig.heard(watcher).transactions.len(), 1000);
+            let live = &rig.wire(watcher).frames[2..];
+            assert!(
+                frames_expected.contains(&live.len()),
+                "{} frames",
+                live.len()
+            );
+            let gaps = live.windows(2).map(|pair| pair[1].0.since(pair[0].0));
+            assert!(gaps.max().unwrap() <= hold_max + Duration::from_millis(1));
+        }
+    }
+}
+
+#[test]
+fn a_stalled_reader_catches_up_with_every_transaction() {
+    let mut rig = Rig::new(Config::default());
+    let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, 2));
+    rig.wire(watchers[0]).stalled = true;
+    (0..10_000).for_each(|_| rig.write(author, 1, 40));
+    assert_eq!(rig.heard(watchers[0]).transactions.len(), 1);
+    rig.unstall(watchers[0]);
+    rig.run_ms(1);
+    assert_eq!(
+        rig.heard(watchers[0]).transactions,
+        rig.heard(watchers[1]).transactions
+    );
+    assert_eq!(rig.heard(watchers[0]).transactions.len(), 10_000);
+}
+
+#[test]
+fn a_reader_past_its_bound_is_dropped_with_the_reason_and_alone() {
+    let mut rig = Rig::new(Config::default());
+    let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, 2));
+    rig.wire(watchers[0]).stalled = true;
+    (0..300).for_each(|_| rig.write(author, 1, 4000));
+    assert_eq!(
+        rig.heard(watchers[0]).close_reason(),
+        Some(&CloseReason::Lagging)
+    );
+    assert_eq!(rig.heard(watchers[1]).transactions.len(), 300);
+    let status = rig.shard.status(rig.clock.now);
+    assert!((OUTBOX_BYTES_MAX / 4..OUTBOX_BYTES_MAX).contains(&status.outbox_bytes_max));
+}
+
+#[test]
+fn a_reader_that_stays_stalled_is_dropped_however_little_it_holds() {
+    let mut rig = Rig::new(Config::default());
+    let watcher = rig.join(hello(1, &[NOTES]));
+    rig.wire(watcher).stalled = true;
+    rig.run_ms(29_000);
+    assert!(!rig.wire(watcher).closed);
+    rig.run_ms(2_000);
+    assert_eq!(
+        rig.heard(watcher).close_reason(),
+        Some(&CloseReason::Lagging)
+    );
+}
+
+#[test]
+fn all_outboxes_together_are_bounded() {
+    let mut rig = Rig::new(Config {
+        queued_bytes_max: 1 << 20,
+        ..Config::default()
+    });
+    let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, 11));
+    watchers[1..]
+        .iter()
+        .for_each(|&watcher| rig.wire(watcher).stalled = true);
+    (0..300).for_each(|_| rig.write(author, 1, 1000));
+    rig.run_ms(300);
+    let kept = watchers[1..]
+        .iter()
+        .filter(|&&watcher| !rig.wire(watcher).closed);
+    assert_eq!(kept.count(), 3, "three outboxes of 300 kB fit");
+    assert_eq!(rig.heard(watchers[0]).transactions.len(), 300);
+}
+
+#[test]
+fn a_snapshot_larger_than_an_outbox_arrives_in_pieces_before_later_transactions() {
+    let mut rig = Rig::new(Config::default());
+    let author = rig.join(hello(1, &[]));
+    (0..100).for_each(|id| rig.write(author, id, 30_000));
+    let reader = rig.connect();
+    rig.wire(reader).stalled = true;
+    rig.send(
+        reader,
+        &worldkeep_protocol::ClientMessage::Hello(hello(2, &[NOTES])),
+    );
+    rig.run_ms(3);
+    rig.write(author, 1, 8);
+    rig.unstall(reader);
+    rig.run_ms(2);
+    let heard = rig.heard(reader);
+    assert!(heard.messages.contains(&ServerMessage::BlockEnd));
+    assert_eq!(heard.transactions, [rig.world().offset()]);
+    let largest = rig
+        .wire(reader)
+        .frames
+        .iter()
+        .map(|(_, frame)| frame.len())
+        .max();
+    assert!(largest.unwrap() < 2 * Config::default().piece_bytes);
+}
+
+#[test]
+fn a_quiet_client_hears_heartbeats_that_move_its_offset() {
+    let mut rig = Rig::new(Config::default());
+    let (author, idler) = (rig.join(hello(1, &[])), rig.join(hello(2, &[])));
+    rig.write(author, 1, 8);
+    rig.run_ms(5_000);
+    assert_eq!(rig.heard(idler).offset, rig.world().offset());
+    let frames = &rig.wire(idler).frames;
+    assert!(frames.len() >= 10);
+    assert!(
+        frames
+            .windows(2)
+            .all(|pair| pair[1].0.since(pair[0].0) <= HEARTBEAT_PERIOD)
+    );
+}
+
+#[test]
+fn draining_sends_every_client_elsewhere_and_admits_none() {
+    let mut rig = Rig::new(Config::default());
+    let mut clients = watchers(&mut rig, 200);
+    rig.shard.set_draining(true);
+    clients.push(rig.join(hello(1, &[])));
+    rig.run_ms(1_000);
+    for client in clients {
+        assert!(matches!(
+            rig.heard(client).close_reason(),
+            Some(CloseReason::Unavailable(_))
+        ));
+    }
+}

@@ -1,0 +1,155 @@
+use crate::rig::{NOTES, Peer, Rig, WORLD, hello};
+use worldkeep_protocol::*;
+use worldkeep_schema::{Outcome, Refusal, RequestId};
+use worldkeep_sessions::Config;
+
+/// The Hello with which this connection's client would come back.
+fn coming_back(rig: &Rig, peer: Peer, player: u32) -> Hello {
+    let heard = rig.heard(peer);
+    let resume = Resume {
+        world: WORLD,
+        stream: heard.welcome().stream,
+        acknowledged: heard.outcomes.len() as u64,
+        offset: Some(heard.offset),
+    };
+    Hello {
+        resume: Some(resume),
+        ..hello(player, &[NOTES])
+    }
+}
+
+#[test]
+fn a_lost_request_is_sent_again_and_runs_once() {
+    let mut rig = Rig::new(Config::default());
+    let author = rig.join(hello(1, &[NOTES]));
+    let before = rig.world().offset();
+    rig.has_primary = false;
+    rig.request(author, rig.writing(1, vec![1]));
+    rig.run_ms(300);
+    rig.has_primary = true;
+    assert!(rig.heard(author).outcomes.is_empty());
+    rig.shard.route_changed(rig.clock.now);
+    rig.shard.route_changed(rig.clock.now);
+    rig.run_ms(3_000);
+    assert_eq!(
+        rig.heard(author).outcomes,
+        [Outcome::Committed {
+            offset: before.next(),
+            value: vec![1]
+        }]
+    );
+    assert_eq!(rig.world().offset(), before.next());
+}
+
+#[test]
+fn a_resume_brings_missed_transactions_and_outcomes_in_order() {
+    let mut rig = Rig::new(Config::default());
+    let (other, first) = (rig.join(hello(2, &[])), rig.join(hello(1, &[NOTES])));
+    let (hello, start) = (coming_back(&rig, first, 1), rig.world().offset().0);
+    for text in [vec![1], vec![], vec![2]] {
+        rig.request(first, rig.writing(1, text));
+        rig.write(other, 2, 8);
+    }
+    let second = rig.join(hello);
+    let (old, new) = (rig.heard(first), rig.heard(second));
+    assert_eq!(old.close_reason(), Some(&CloseReason::Superseded));
+    assert!(
+        new.messages
+            .iter()
+            .any(|message| matches!(message, ServerMessage::Resumed { .. }))
+    );
+    assert!(
+        new.transactions
+            .iter()
+            .map(|offset| offset.0)
+            .eq(start + 1..=start + 5)
+    );
+    assert_eq!(new.outcomes, old.outcomes);
+    assert!(matches!(new.outcomes[1], Outcome::Rejected(_)));
+    assert_eq!(new.welcome().next_sequence, 4);
+}
+
+#[test]
+fn only_the_owner_finds_an_outcome_or_takes_the_stream() {
+    let mut rig = Rig::new(Config::default());
+    let owner = rig.join(hello(1, &[]));
+    rig.request(owner, rig.writing(1, vec![1]));
+    rig.run_ms(1);
+    let (stream, outcome) = (
+        rig.heard(owner).welcome().stream,
+        rig.heard(owner).outcomes[0].clone(),
+    );
+    for (player, sequence, found) in [
+        (1, 1, Found::Outcome(outcome)),
+        (1, 2, Found::Pending),
+        (2, 1, Found::Gone),
+    ] {
+        let (asker, request) = (rig.join(hello(player, &[])), RequestId { stream, sequence });
+        rig.send(asker, &ClientMessage::Lookup(request));
+        rig.run_ms(1);
+        assert_eq!(
+            rig.heard(asker).messages.last(),
+            Some(&ServerMessage::Found { request, found })
+        );
+    }
+    let thief = rig.join(coming_back(&rig, owner, 2));
+    assert_eq!(
+        rig.heard(thief).close_reason(),
+        Some(&CloseReason::StreamGone)
+    );
+    assert!(!rig.wire(owner).closed);
+}
+
+#[test]
+fn a_full_shard_refuses_the_heavy_caller_and_still_admits_a_light_one() {
+    let mut rig = Rig::new(Config {
+        request_bytes_max: 10_000,
+        ..Config::default()
+    });
+    let (heavy, light) = (rig.join(hello(1, &[])), rig.join(hello(2, &[])));
+    (0..10).for_each(|id| rig.request(heavy, rig.writing(id, vec![1; 4000])));
+    rig.request(light, rig.writing(99, vec![1]));
+    rig.run_ms(2);
+    assert_eq!(
+        rig.heard(heavy).outcomes[3..],
+        vec![Outcome::Refused(Refusal::Overloaded); 7]
+    );
+    assert!(matches!(
+        rig.heard(light).outcomes[..],
+        [Outcome::Committed { .. }]
+    ));
+    rig.write(heavy, 50, 4000);
+    assert_eq!(rig.rows("note"), 5);
+}
+
+#[test]
+fn a_goodbye_lets_pending_calls_finish_and_ends_the_session_at_once() {
+    let mut rig = Rig::new(Config::default());
+    let (polite, vanishing) = (rig.join(hello(1, &[])), rig.join(hello(2, &[])));
+    rig.request(polite, rig.writing(1, vec![1]));
+    rig.send(polite, &ClientMessage::Goodbye);
+    rig.hang_up(vanishing);
+    rig.run_ms(50);
+    assert!(rig.wire(polite).closed);
+    assert_eq!(rig.heard(polite).outcomes.len(), 1);
+    assert_eq!(rig.rows("online"), 1);
+    rig.run_ms(12_000);
+    assert_eq!(rig.rows("online"), 0);
+}
+
+#[test]
+fn no_session_outlives_a_connection_that_left_while_opening_or_without_a_primary() {
+    let mut rig = Rig::new(Config::default());
+    let (_stays, leaves_unheard) = (rig.join(hello(1, &[])), rig.join(hello(2, &[])));
+    let leaves_early = rig.connect();
+    rig.send(leaves_early, &ClientMessage::Hello(hello(3, &[])));
+    rig.hang_up(leaves_early);
+    rig.run_ms(5);
+    rig.has_primary = false;
+    rig.hang_up(leaves_unheard);
+    rig.run_ms(5);
+    rig.has_primary = true;
+    assert_eq!(rig.rows("online"), 3);
+    rig.run_ms(14_000);
+    assert_eq!(rig.rows("online"), 1);
+}

@@ -1,0 +1,351 @@
+use crate::game;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use worldkeep_logic::{Compiler, NativeCompiler, native_module};
+use worldkeep_protocol::ops::{self, Item};
+use worldkeep_protocol::*;
+use worldkeep_schema::*;
+use worldkeep_sessions::*;
+use worldkeep_state::World;
+use worldkeep_writer::{Effect, Writer, WriterConfig};
+
+pub const WORLD: WorldId = WorldId([7; 16]);
+pub const NOTES: &str = "SELECT * FROM note";
+
+pub struct Rig {
+    pub clock: Clock,
+    pub shard: Shard,
+    pub committed: Committed,
+    writer: Writer,
+    wires: Wires,
+    /// While false, inputs are lost, as in a failover.
+    pub has_primary: bool,
+}
+
+/// One connection, as its client sees it. Numbered apart from ids, which are reused.
+#[derive(Clone, Copy)]
+pub struct Peer(usize);
+
+#[derive(Default)]
+pub struct Wire {
+    pub frames: Vec<(Moment, Vec<u8>)>,
+    pub stalled: bool,
+    pub closed: bool,
+    id: u32,
+    sequence: u64,
+}
+
+#[derive(Default)]
+struct Wires {
+    all: Vec<Wire>,
+    by_id: BTreeMap<ConnectionId, usize>,
+    now: Moment,
+}
+
+/// All that a connection has received.
+#[derive(Debug, Default)]
+pub struct Heard {
+    pub messages: Vec<ServerMessage>,
+    pub transactions: Vec<Offset>,
+    pub outcomes: Vec<Outcome>,
+    pub offset: Offset,
+}
+
+impl Heard {
+    pub fn close_reason(&self) -> Option<&CloseReason> {
+        match self.messages.last()? {
+            ServerMessage::Close(reason) => Some(reason),
+            _ => None,
+        }
+    }
+
+    pub fn welcome(&self) -> &Welcome {
+        match &self.messages[0] {
+            ServerMessage::Welcome(welcome) => welcome,
+            other => panic!("{other:?} came first"),
+        }
+    }
+}
+
+impl Sockets for Wires {
+    fn send(&mut self, connection: ConnectionId, frame: &[u8]) -> Sent {
+        let wire = &mut self.all[self.by_id[&connection]];
+        wire.frames.push((self.now, frame.to_vec()));
+        if wire.stalled {
+            Sent::Blocked
+        } else {
+            Sent::Done
+        }
+    }
+
+    fn close(&mut self, connection: ConnectionId) {
+        self.all[self.by_id.remove(&connection).unwrap()].closed = true;
+    }
+}
+
+/// A token is a number, and 0 is the administrator.
+struct Numbers;
+
+impl Authenticator for Numbers {
+    fn sign_in(&self, token: &str, _: Timestamp) -> Result<SignedIn, CloseReason> {
+        let number: u128 = token
+            .parse()
+            .or(Err(CloseReason::Unauthenticated("no number".into())))?;
+        let principal = Principal {
+            identity: Identity(number.to_le_bytes()),
+            admin: number == 0,
+        };
+        Ok(SignedIn {
+            principal,
+            new_token: None,
+        })
+    }
+}
+
+pub fn hello(player: u32, queries: &[&str]) -> Hello {
+    Hello {
+        version: VERSION,
+        token: player.to_string(),
+        presence: player != 0,
+        resume: None,
+        schema_hash: 0,
+        queries: (0..)
+            .map(QueryId)
+            .zip(queries.iter().map(|&text| text.into()))
+            .collect(),
+    }
+}
+
+impl Rig {
+    pub fn new(config: Config) -> Self {
+        let mut rig = Rig {
+            clock: Clock::default(),
+            shard: Shard::new(0, config.clone(), Arc::new(Numbers)),
+            committed: Committed::new(config, ViewsConfig::default(), 1),
+            writer: Writer::new(WriterConfig {
+                stopwatch: None,
+                ..WriterConfig::default()
+            }),
+            wires: Wires::default(),
+            has_primary: true,
+        };
+        rig.committed.load(WORLD, World::new());
+        rig.committed.set_serving(true);
+        rig.writer.lead(rig.clock, 1);
+        let admin = rig.join(hello(0, &[]));
+        let module = native_module(&game::MODULE).to_vec();
+        rig.request(
+            admin,
+            Action::Publish(Publish {
+                module,
+                allow_data_loss: false,
+                dry_run: false,
+            }),
+        );
+        rig.run_ms(5);
+        assert!(matches!(
+            rig.heard(admin).outcomes[..],
+            [Outcome::Committed { .. }]
+        ));
+        rig.hang_up(admin);
+        rig
+    }
+
+    pub fn connect(&mut self) -> Peer {
+        let id = self.shard.connected(self.clock.now);
+        self.wires.by_id.insert(id, self.wires.all.len());
+        self.wires.all.push(Wire {
+            id: id.0,
+            ..Wire::default()
+        });
+        Peer(self.wires.all.len() - 1)
+    }
+
+    pub fn join(&mut self, hello: Hello) -> Peer {
+        let peer = self.connect();
+        self.send(peer, &ClientMessage::Hello(hello));
+        self.run_ms(3);
+        peer
+    }
+
+    pub fn hang_up(&mut self, peer: Peer) {
+        let id = ConnectionId(self.wire(peer).id);
+        self.wires.by_id.remove(&id);
+        self.shard.disconnected(id);
+    }
+
+    pub fn wire(&mut self, peer: Peer) -> &mut Wire {
+        &mut self.wires.all[peer.0]
+    }
+
+    pub fn unstall(&mut self, peer: Peer) {
+        self.wire(peer).stalled = false;
+        let id = ConnectionId(self.wire(peer).id);
+        self.shard.writable(self.clock.now, id);
+    }
+
+    pub fn send(&mut self, peer: Peer, message: &ClientMessage) {
+        self.send_bytes(peer, &message.to_bytes());
+    }
+
+    pub fn send_bytes(&mut self, peer: Peer, bytes: &[u8]) {
+        assert!(
+            !self.wire(peer).closed,
+            "{:?}",
+            self.heard(peer).close_reason()
+        );
+        let id = ConnectionId(self.wire(peer).id);
+        self.shard.received(self.clock, id, bytes);
+    }
+
+    /// Sends the connection's next request, acknowledging nothing.
+    pub fn request(&mut self, peer: Peer, action: Action) {
+        self.wire(peer).sequence += 1;
+        let sequence = self.wire(peer).sequence;
+        self.send(
+            peer,
+            &ClientMessage::Request(Request {
+                sequence,
+                acknowledged: 0,
+                action,
+            }),
+        );
+    }
+
+    pub fn writing(&self, id: u32, text: Vec<u8>) -> Action {
+        let call = self.world().schema().call_named("write").unwrap().id;
+        Action::Call {
+            call,
+            arguments: game::Write { id, text }.to_bytes(),
+        }
+    }
+
+    /// Commits one note, and takes a millisecond.
+    pub fn write(&mut self, peer: Peer, id: u32, bytes: usize) {
+        let text = vec![self.world().offset().0 as u8; bytes];
+        self.request(peer, self.writing(id, text));
+        self.run_ms(1);
+        let sequence = self.wire(peer).sequence;
+        self.send(peer, &ClientMessage::Acknowledge(sequence));
+    }
+
+    pub fn world(&self) -> &World {
+        self.committed.world().unwrap()
+    }
+
+    pub fn rows(&self, table: &str) -> usize {
+        let id = self.world().schema().table_named(table).unwrap().id;
+        self.world().table(id).unwrap().len()
+    }
+
+    pub fn run_ms(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds {
+            for _ in 0..3 {
+                self.turn();
+            }
+            self.clock.now = self.clock.now + Duration::from_millis(1);
+            self.clock.wall = self.clock.wall + Duration::from_millis(1);
+        }
+    }
+
+    fn turn(&mut self) {
+        let now = self.clock.now;
+        let (mut from_shard, mut from_committed) =
+            (ShardOutput::default(), CommittedOutput::default());
+        self.shard.poll(now, &mut from_shard);
+        for ask in from_shard.asks {
+            self.committed.ask(now, ask);
+        }
+        self.run_writer(from_shard.inputs);
+        self.committed.poll(now, &mut from_committed);
+        self.run_writer(from_committed.inputs);
+        if let Some(release) = from_committed.release {
+            self.shard.release(now, &release);
+        }
+        self.wires.now = now;
+        self.shard.flush(now, &mut self.wires);
+    }
+
+    fn run_writer(&mut self, inputs: Option<bytes::Bytes>) {
+        if let Some(inputs) = inputs.filter(|_| self.has_primary) {
+            self.writer.inputs(self.clock, inputs);
+        }
+        self.writer.poll(self.clock);
+        while let Some(effect) = self.writer.next_effect() {
+            match effect {
+                Effect::Propose { term, batch } => {
+                    self.committed.apply(&batch).unwrap();
+                    self.writer.durable(&batch, term).unwrap();
+                }
+                Effect::Compile(module) => {
+                    let logic = NativeCompiler::new()
+                        .with(&game::MODULE)
+                        .compile(module.bytes());
+                    self.writer
+                        .compiled(module.digest(), logic.map_err(|error| error.to_string()));
+                }
+                Effect::Log(_) => {}
+            }
+        }
+    }
+
+    /// Decodes a connection's frames, and checks that each continues from the last.
+    pub fn heard(&self, peer: Peer) -> Heard {
+        let (mut heard, mut block_offset) = (Heard::default(), Offset(0));
+        for (number, (_, frame)) in self.wires.all[peer.0].frames.iter().enumerate() {
+            let mut reader = Reader::new(frame);
+            let from = Offset::decode(&mut reader).unwrap();
+            assert!(
+                number == 0 || from == heard.offset,
+                "frame {number} leaves a gap"
+            );
+            heard.offset = from;
+            while !reader.is_empty() {
+                self.read_item(&mut reader, &mut heard, &mut block_offset);
+            }
+        }
+        heard
+    }
+
+    fn read_item(&self, reader: &mut Reader<'_>, heard: &mut Heard, block_offset: &mut Offset) {
+        let layout = |table| self.world().table(table).unwrap().layout();
+        match ops::read_item(reader).unwrap() {
+            Item::Transaction { advance, .. } => {
+                heard.offset.0 += advance;
+                heard.transactions.push(heard.offset);
+            }
+            Item::Insert(table) | Item::Event(table) => {
+                drop(layout(table).read_row(reader).unwrap())
+            }
+            Item::Delete(table) => drop(layout(table).read_key(reader).unwrap()),
+            Item::Update(table) => {
+                let old = game::Note {
+                    id: 0,
+                    text: Vec::new(),
+                }
+                .to_bytes();
+                layout(table).read_key(reader).unwrap();
+                layout(table)
+                    .apply_patch(&old, reader, &mut Vec::new())
+                    .unwrap();
+            }
+            Item::Committed { value } => {
+                heard.outcomes.push(Outcome::Committed {
+                    offset: heard.offset,
+                    value: value.to_vec(),
+                });
+            }
+            Item::Outcome { outcome, .. } => heard.outcomes.push(outcome),
+            Item::Message(message) => {
+                match &*message {
+                    ServerMessage::BlockStart(block) => *block_offset = block.offset,
+                    ServerMessage::BlockEnd => heard.offset = *block_offset,
+                    ServerMessage::Progress(offset) => heard.offset = *offset,
+                    _ => {}
+                }
+                heard.messages.push(*message);
+            }
+        }
+    }
+}
