@@ -316,9 +316,11 @@ impl Rig {
                 heard.transactions.push(heard.offset);
             }
             Item::Insert(table) | Item::Event(table) => {
-                drop(layout(table).read_row(reader).unwrap())
+                layout(table).read_row(reader).unwrap();
             }
-            Item::Delete(table) => drop(layout(table).read_key(reader).unwrap()),
+            Item::Delete(table) => {
+                layout(table).read_key(reader).unwrap();
+            }
             Item::Update(table) => {
                 let old = game::Note {
                     id: 0,
