@@ -265,8 +265,9 @@ impl Edge {
             let position = download.position();
             self.release.end_image(cx, position);
             self.log = Log::starting_after(position);
-            self.upstream
-                .follow(cx, download.source().into(), position.index);
+            // The voter that had room to send its checkpoint may be the primary.
+            cx.send(download.source(), Message::Leave);
+            self.upstream.search_afresh();
             self.bootstrap = None;
         } else if download.has_failed(cx) {
             self.bootstrap = None;

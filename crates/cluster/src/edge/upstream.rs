@@ -27,6 +27,8 @@ pub(super) struct Upstream {
     invitation: Option<Invitation>,
     searching_since: Option<Moment>,
     sought_at: Option<Moment>,
+    /// When the primary first answered in this search.
+    primary_offered_at: Option<Moment>,
 }
 
 struct Source {
@@ -65,6 +67,7 @@ impl Upstream {
             invitation: None,
             searching_since: None,
             sought_at: None,
+            primary_offered_at: None,
         }
     }
 
@@ -120,7 +123,15 @@ impl Upstream {
         self.has_searched(cx, cx.tuning.election_timeout)
     }
 
-    pub fn would_take(&self, cx: &Context, voter: VoterId, offer: &Offer) -> bool {
+    pub fn search_afresh(&mut self) {
+        (
+            self.searching_since,
+            self.sought_at,
+            self.primary_offered_at,
+        ) = (None, None, None);
+    }
+
+    pub fn would_take(&mut self, cx: &Context, voter: VoterId, offer: &Offer) -> bool {
         offer.current
             && match self.need(cx) {
                 Need::Nothing => false,
@@ -129,7 +140,12 @@ impl Upstream {
                         && self.source() != Some(voter.into())
                         && self.invitation.is_none()
                 }
-                Need::AnyVoter => !offer.is_primary || self.has_searched(cx, cx.tuning.heartbeat),
+                // A new primary is ready before its standbys are, so they get one more round.
+                Need::AnyVoter if offer.is_primary => {
+                    cx.now.since(*self.primary_offered_at.get_or_insert(cx.now))
+                        >= cx.tuning.heartbeat / 2
+                }
+                Need::AnyVoter => true,
             }
     }
 
@@ -143,6 +159,7 @@ impl Upstream {
         let need = self.need(cx);
         self.searching_since =
             (need == Need::AnyVoter).then(|| self.searching_since.unwrap_or(cx.now));
+        self.primary_offered_at.take_if(|_| need != Need::AnyVoter);
         let period = match need {
             // Hundreds of edges may be waiting for a world to be founded.
             Need::AnyVoter if self.has_searched(cx, cx.tuning.contact_timeout) => {
@@ -192,6 +209,7 @@ impl Upstream {
     }
 
     fn adopt(&mut self, cx: &Context, peer: Peer) {
+        self.primary_offered_at = None;
         self.announced = None;
         self.source = Some(Source {
             peer,

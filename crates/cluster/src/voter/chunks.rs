@@ -107,7 +107,6 @@ impl Uploads {
             || self.peers.len() < FETCHING_EDGES_MAX
     }
 
-    /// An edge that follows the log has finished fetching.
     pub fn finished(&mut self, peer: Peer) {
         self.peers.remove(&peer);
     }

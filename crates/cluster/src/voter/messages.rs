@@ -77,7 +77,7 @@ impl Voter {
                 _,
             ) => self.roster_confirmed(cx, from, &roster),
             (Message::Copy { nonce, after }, _) => {
-                drop(self.copy_requests.insert(from, (nonce, after.0)))
+                self.copy_requests.insert(from, (nonce, after.0));
             }
             (Message::Copied(copied), Phase::Recovering(recovery)) => {
                 recovery.copied(cx, &mut self.store, &mut self.checkpoints, copied, &payload)?;
@@ -173,14 +173,16 @@ impl Voter {
                 after,
                 relay_address,
             } => {
-                self.uploads.finished(edge.into());
                 self.feed.follow(cx, edge, after, relay_address);
             }
             Message::Report(report) => {
                 self.feed.report(cx, edge, report);
                 self.inputs.push(received.payload);
             }
-            Message::Leave => self.feed.forget(edge),
+            Message::Leave => {
+                self.uploads.finished(edge.into());
+                self.feed.forget(edge);
+            }
             _ => cx.counters.messages_refused += 1,
         }
     }

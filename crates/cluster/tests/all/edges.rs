@@ -1,0 +1,155 @@
+//! Edges, and the tree that feeds them. All times are simulated.
+
+use worldkeep_cluster::Tuning;
+
+use crate::harness::{Cluster, FIRST_EDGE, Name, ms, tiny};
+
+/// How many hops the feed takes from a voter to this edge.
+pub fn depth(cluster: &Cluster, edge: Name) -> usize {
+    let above = |name: &Name| cluster.source(*name).filter(|source| *source >= FIRST_EDGE);
+    std::iter::successors(Some(edge), above).take(100).count()
+}
+
+fn assert_tidy_tree(cluster: &Cluster, depth_max: usize) {
+    let fanout = Tuning::default().fanout;
+    assert_eq!(
+        cluster.status(cluster.roles()[0]).children,
+        0,
+        "the primary feeds nobody"
+    );
+    assert!(
+        cluster
+            .up()
+            .iter()
+            .all(|name| cluster.status(*name).children <= fanout)
+    );
+    let deepest = cluster
+        .edges()
+        .iter()
+        .map(|edge| depth(cluster, *edge))
+        .max()
+        .unwrap();
+    assert!(deepest <= depth_max, "an edge is {deepest} hops down");
+}
+
+#[test]
+fn a_late_edge_starts_from_a_checkpoint() {
+    let mut cluster = Cluster::new(1, tiny(), 0);
+    cluster.run_loaded(ms(3_000));
+    cluster.start(FIRST_EDGE);
+    cluster.run_loaded(ms(300));
+    assert!(cluster.is_serving(FIRST_EDGE));
+    cluster.settle();
+    let replayed = cluster.process(FIRST_EDGE).released_bytes;
+    assert!(replayed < cluster.process(1).released_bytes / 2);
+}
+
+#[test]
+fn edges_arrange_themselves_into_a_shallow_tree_and_mend_it() {
+    let mut cluster = Cluster::new(2, Tuning::default(), 120);
+    cluster.run_loaded(ms(2_000));
+    assert_tidy_tree(&cluster, 3);
+    for round in 0..9 {
+        let relays = cluster
+            .up()
+            .into_iter()
+            .filter(|name| cluster.status(*name).children > 0);
+        let victims: Vec<_> = relays
+            .filter(|name| (*name < FIRST_EDGE) == (round % 3 == 0))
+            .collect();
+        let victim = cluster.rng.choice(victims).unwrap();
+        cluster.cut_power(victim);
+        cluster.run_loaded(ms(500));
+        cluster.start(victim);
+        cluster.run_loaded(ms(1_500));
+    }
+    cluster.settle();
+    assert_tidy_tree(&cluster, 4);
+    let restored_again = cluster
+        .edges()
+        .into_iter()
+        .filter(|edge| cluster.status(*edge).counters.restores > 1);
+    assert_eq!(restored_again.count(), 0);
+}
+
+#[test]
+fn edges_keep_serving_through_the_loss_of_any_node() {
+    for seed in 0..24 {
+        let mut cluster = Cluster::new(
+            seed,
+            Tuning {
+                fanout: 2,
+                ..Tuning::default()
+            },
+            14,
+        );
+        cluster.run_loaded(ms(1_000));
+        let deepest = cluster
+            .edges()
+            .into_iter()
+            .max_by_key(|edge| depth(&cluster, *edge))
+            .unwrap();
+        let path: Vec<_> =
+            std::iter::successors(cluster.source(deepest), |name| cluster.source(*name))
+                .chain([cluster.roles()[0]])
+                .collect();
+        cluster.cut_power(path[seed as usize % path.len()]);
+        assert!(cluster.round_trip(deepest) < ms(500), "seed {seed}");
+        for _ in 0..40 {
+            cluster.run_loaded(ms(100));
+            assert!(cluster.edges().iter().all(|edge| cluster.is_serving(*edge)));
+        }
+    }
+}
+
+#[test]
+fn an_edge_that_is_cut_off_stops_serving_and_comes_back() {
+    let mut cluster = Cluster::new(3, tiny(), 6);
+    cluster.run(ms(1_000));
+    let relay = cluster
+        .edges()
+        .into_iter()
+        .find(|edge| cluster.status(*edge).children > 0)
+        .unwrap();
+    cluster.isolate(relay);
+    cluster.run_loaded(ms(4_000));
+    assert!(
+        cluster
+            .edges()
+            .iter()
+            .all(|edge| cluster.is_serving(*edge) == (*edge != relay))
+    );
+    cluster.network.cuts.clear();
+    cluster.settle();
+}
+
+#[test]
+fn edges_that_cannot_reach_each_other_stay_with_the_voters() {
+    let mut cluster = Cluster::new(4, tiny(), 0);
+    let edges = FIRST_EDGE..FIRST_EDGE + 9;
+    cluster.network.cuts.extend(
+        edges
+            .clone()
+            .flat_map(|from| edges.clone().map(move |to| (from, to))),
+    );
+    edges.for_each(|edge| cluster.start(edge));
+    cluster.settle();
+    cluster.latencies.clear();
+    cluster.run_loaded(ms(5_000));
+    assert!(cluster.latencies.iter().all(|latency| *latency < ms(50)));
+}
+
+#[test]
+fn an_edge_that_reaches_only_the_primary_is_fed_by_it() {
+    let mut cluster = Cluster::new(5, tiny(), 1);
+    let [primary, first, second] = cluster.roles();
+    cluster
+        .network
+        .cuts
+        .extend([(first, FIRST_EDGE), (second, FIRST_EDGE)]);
+    cluster.settle();
+    assert_eq!(cluster.source(FIRST_EDGE), Some(primary));
+    cluster.network.cuts.clear();
+    cluster.run(ms(1_500));
+    assert_ne!(cluster.source(FIRST_EDGE), Some(primary));
+}

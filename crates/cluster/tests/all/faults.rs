@@ -1,0 +1,236 @@
+//! Random faults under load. `WORLDKEEP_CLUSTER_SEEDS=A..B` runs other seeds.
+
+use worldkeep_cluster::{Command, Event, Role, Tuning};
+use worldkeep_log::{Disk, MemoryDisk};
+
+use crate::harness::{Cluster, FIRST_EDGE, Name, ms, tiny};
+use crate::operations::replace;
+
+const EDGES: u32 = 6;
+
+struct Storm {
+    cluster: Cluster,
+    /// Copies of the voters' disks from earlier in the run.
+    old_disks: Vec<(Name, MemoryDisk)>,
+    /// The one voter that has lost data and has not caught up since.
+    forgetful: Option<Name>,
+}
+
+impl Storm {
+    fn new(seed: u64) -> Self {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let tuning = Tuning {
+            tail_bytes: 1 << rng.u32(8..16),
+            window_bytes: 1 << rng.u32(11..16),
+            checkpoint_log_bytes: 1 << rng.u32(13..18),
+            ..tiny()
+        };
+        Self {
+            cluster: Cluster::new(seed, tuning, EDGES),
+            old_disks: Vec::new(),
+            forgetful: None,
+        }
+    }
+
+    fn voter(&mut self) -> Name {
+        let any = self.cluster.voters[self.cluster.rng.usize(..3)];
+        let primary = self
+            .cluster
+            .leader()
+            .filter(|primary| self.cluster.voters.contains(primary));
+        primary
+            .filter(|_| self.cluster.rng.u8(..3) == 0)
+            .unwrap_or(any)
+    }
+
+    fn node(&mut self) -> Name {
+        if self.cluster.rng.u8(..4) == 0 {
+            FIRST_EDGE + self.cluster.rng.u32(..EDGES)
+        } else {
+            self.voter()
+        }
+    }
+
+    fn strike(&mut self) {
+        let (voter, node, other) = (self.voter(), self.node(), self.node());
+        let cluster = &mut self.cluster;
+        let until = cluster.now + ms(cluster.rng.u64(..3_000));
+        match cluster.rng.u8(..24) {
+            0 if cluster.is_up(node) => cluster.kill(node),
+            1 => cluster.cut_power(node),
+            2 => cluster
+                .voters
+                .clone()
+                .into_iter()
+                .for_each(|voter| cluster.cut_power(voter)),
+            3 if cluster.is_up(voter) => {
+                let writes = cluster.rng.u64(..40);
+                cluster.machine(voter).disk.fail_after(writes);
+            }
+            4 => cluster.isolate(node),
+            5 | 6 => drop(cluster.network.cuts.insert((node, other))),
+            7 => cluster.machine(node).paused_until = until,
+            8 => cluster.machine(voter).disk_stalled_until = until,
+            9 => cluster.machine(node).app_stalled_until = until,
+            10 => cluster.machine(voter).disk_latency = ms(1 << cluster.rng.u32(..7)),
+            11 => {
+                cluster.network.loss = cluster.rng.f64() * 0.2;
+                cluster.network.duplicates = cluster.rng.f64() * 0.1;
+                cluster.network.stragglers = cluster.rng.f64() * 0.3;
+                cluster.network.straggle_max = ms(1 << cluster.rng.u32(..13));
+            }
+            12 => {
+                let disk = &cluster.machine(voter).disk;
+                disk.set_capacity(Some(disk.used_bytes() + 2_000));
+            }
+            13 if cluster.is_up(voter) => {
+                cluster.inject(
+                    voter,
+                    Event::Command {
+                        token: 0,
+                        command: Command::HandOver { to: None },
+                    },
+                );
+            }
+            14 | 15 => self
+                .old_disks
+                .push((voter, cluster.machine(voter).disk.copy())),
+            16..=18 => self.lose_data(voter),
+            _ => self.calm(),
+        }
+    }
+
+    fn lose_data(&mut self, voter: Name) {
+        let cluster = &mut self.cluster;
+        if self.forgetful.is_some_and(|other| other != voter) {
+            return;
+        }
+        self.forgetful = Some(voter);
+        cluster.cut_power(voter);
+        let old = self
+            .old_disks
+            .iter()
+            .filter(|(owner, _)| *owner == voter)
+            .collect::<Vec<_>>();
+        let files = cluster.machine(voter).disk.list().unwrap();
+        match (
+            cluster.rng.u8(..4),
+            cluster.rng.choice(old),
+            cluster.rng.choice(files),
+        ) {
+            (0 | 1, Some((_, old)), _) => cluster.machine(voter).disk = old.copy(),
+            (2, _, Some(file)) => {
+                let place = cluster.rng.f64().powi(2);
+                cluster.machine(voter).disk.tamper(&file, |bytes| {
+                    let place = (place * bytes.len() as f64) as usize;
+                    bytes
+                        .iter_mut()
+                        .skip(place)
+                        .take(3)
+                        .for_each(|byte| *byte ^= 0x55);
+                });
+            }
+            _ => cluster.machine(voter).disk = MemoryDisk::default(),
+        }
+        if cluster.rng.bool() {
+            self.start(voter);
+        }
+    }
+
+    fn start(&mut self, name: Name) {
+        if !self.cluster.is_up(name) {
+            self.cluster.machine(name).disk.stop_failing();
+            self.cluster.machine(name).disk.set_capacity(None);
+            self.cluster.start(name);
+        }
+    }
+
+    fn calm(&mut self) {
+        self.cluster.network = Default::default();
+        for name in self
+            .cluster
+            .voters
+            .clone()
+            .into_iter()
+            .chain(FIRST_EDGE..FIRST_EDGE + EDGES)
+        {
+            let machine = self.cluster.machine(name);
+            machine.disk_latency = ms(1);
+            machine.disk.set_capacity(None);
+            self.start(name);
+        }
+    }
+
+    fn blow(&mut self, strikes: usize) {
+        for _ in 0..strikes {
+            self.strike();
+            let cluster = &mut self.cluster;
+            let pause = 1 << cluster.rng.u32(1..11);
+            cluster.run_loaded(ms(pause));
+            self.forgetful.take_if(|voter| {
+                cluster.is_up(*voter) && cluster.status(*voter).role != Role::Recovering
+            });
+        }
+    }
+
+    fn end(&mut self) {
+        self.calm();
+        self.cluster
+            .voters
+            .clone()
+            .into_iter()
+            .for_each(|voter| self.cluster.machine(voter).disk.stop_failing());
+        // Pauses, stalls and stragglers run out.
+        self.cluster.run(ms(4_100));
+        self.calm();
+        self.cluster.settle();
+        self.forgetful = None;
+    }
+
+    /// Replaces a standby that is still running, and leaves it running.
+    fn replace_a_voter(&mut self) {
+        self.cluster.run(ms(5_000));
+        let [_, old, _] = self.cluster.roles();
+        self.cluster.isolate(old);
+        replace(&mut self.cluster, old, 4);
+        self.forgetful = Some(4);
+        self.blow(30);
+        self.cluster.cut_power(old);
+    }
+}
+
+/// Returns a summary that differs if the run does.
+fn run(seed: u64) -> (u64, usize, u64) {
+    let mut storm = Storm::new(seed);
+    storm.blow(80);
+    storm.end();
+    if seed.is_multiple_of(4) {
+        storm.replace_a_voter();
+        storm.end();
+    }
+    (
+        storm.cluster.referee.records(),
+        storm.cluster.referee.terms_led(),
+        storm.cluster.rng.u64(..),
+    )
+}
+
+#[test]
+fn no_durable_batch_is_lost_and_progress_resumes() {
+    let seeds = std::env::var("WORLDKEEP_CLUSTER_SEEDS").unwrap_or("0..150".into());
+    let (first, end) = seeds.split_once("..").expect("seeds are given as A..B");
+    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    let failed: Vec<u64> = seeds
+        .filter(|seed| {
+            std::panic::catch_unwind(|| run(*seed))
+                .inspect_err(|_| eprintln!("seed {seed}"))
+                .is_err()
+        })
+        .collect();
+    assert_eq!(failed, [0; 0], "these seeds failed");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    assert_eq!(run(4), run(4));
+}

@@ -1,0 +1,456 @@
+//! A seeded cluster of real replicas and real logs, on simulated time, links and disks.
+
+mod app;
+mod network;
+mod process;
+mod referee;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use worldkeep_cluster::{
+    Command, CommandError, Config, Event, Fatal, Lane, Mark, Member, Peer, Replica, Status, Tuning,
+    VoterId,
+};
+use worldkeep_log::{Job, MemoryDisk, Storage};
+use worldkeep_schema::{Codec, Moment, WorldId};
+
+use app::Input;
+pub use app::State;
+use network::Network;
+use process::Process;
+use referee::Referee;
+
+/// A voter's id, or an edge's number from [`FIRST_EDGE`].
+pub type Name = u32;
+pub const FIRST_EDGE: Name = 1000;
+pub const WORLD: WorldId = WorldId([1; 16]);
+
+pub fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+pub fn member(id: Name) -> Member {
+    Member {
+        id: VoterId(id),
+        address: format!("voter-{id}"),
+    }
+}
+
+/// Sizes so small that a short run splits batches, reads from disk and prunes.
+pub fn tiny() -> Tuning {
+    Tuning {
+        entry_bytes_max: 512,
+        tail_bytes: 8 << 10,
+        window_bytes: 8 << 10,
+        checkpoint_log_bytes: 32 << 10,
+        fanout: 2,
+        ..Tuning::default()
+    }
+}
+
+pub struct Cluster {
+    pub now: Moment,
+    pub rng: fastrand::Rng,
+    pub network: Network,
+    pub referee: Referee,
+    /// What a starting node's configuration lists.
+    pub voters: Vec<Name>,
+    /// From submitting each input to seeing its record on the same node.
+    pub latencies: Vec<Duration>,
+    /// Collects every message sent, when it is `Some`.
+    pub tap: Option<Vec<(Peer, Name, Bytes)>>,
+    tuning: Tuning,
+    machines: BTreeMap<Name, Machine>,
+    names: BTreeMap<Peer, Name>,
+    agenda: BTreeMap<(Moment, u64), (Name, Option<u64>, Happening)>,
+    serial: u64,
+    replies: BTreeMap<u64, Result<(), CommandError>>,
+}
+
+#[derive(Default)]
+pub struct Machine {
+    pub disk: MemoryDisk,
+    pub disk_latency: Duration,
+    pub disk_stalled_until: Moment,
+    pub app_stalled_until: Moment,
+    pub paused_until: Moment,
+    /// Whether the test expects a fatal effect here.
+    pub may_stop: bool,
+    pub fatal: Option<Fatal>,
+    process: Option<Process>,
+}
+
+enum Happening {
+    Event(Event),
+    Applied(Mark, usize),
+    DiskWork(worldkeep_log::Lane, Vec<Job>),
+    Wake,
+}
+
+impl Cluster {
+    /// Three voters with empty disks.
+    pub fn unfounded(seed: u64, tuning: Tuning) -> Self {
+        let mut cluster = Self {
+            now: Moment::default(),
+            rng: fastrand::Rng::with_seed(seed),
+            network: Network::default(),
+            referee: Referee::default(),
+            voters: vec![1, 2, 3],
+            latencies: Vec::new(),
+            tap: None,
+            tuning,
+            machines: BTreeMap::new(),
+            names: BTreeMap::new(),
+            agenda: BTreeMap::new(),
+            serial: 0,
+            replies: BTreeMap::new(),
+        };
+        (1..=3).for_each(|voter| cluster.start(voter));
+        cluster
+    }
+
+    /// Three voters and some edges, all serving.
+    pub fn new(seed: u64, tuning: Tuning, edges: u32) -> Self {
+        let mut cluster = Self::unfounded(seed, tuning);
+        cluster.found();
+        (0..edges).for_each(|edge| cluster.start(FIRST_EDGE + edge));
+        cluster.settle();
+        cluster
+    }
+
+    pub fn found(&mut self) {
+        let founder = self.rng.u32(1..=3);
+        self.command(
+            founder,
+            Command::Found {
+                world: WORLD,
+                image: State::default().image(),
+            },
+        )
+        .unwrap();
+    }
+
+    pub fn machine(&mut self, name: Name) -> &mut Machine {
+        self.machines.entry(name).or_insert_with(|| Machine {
+            disk_latency: ms(1),
+            ..Machine::default()
+        })
+    }
+
+    pub fn process(&mut self, name: Name) -> &mut Process {
+        self.machine(name)
+            .process
+            .as_mut()
+            .expect("the node is down")
+    }
+
+    fn running(&self, name: Name) -> Option<&Process> {
+        self.machines.get(&name)?.process.as_ref()
+    }
+
+    pub fn is_up(&self, name: Name) -> bool {
+        self.running(name).is_some()
+    }
+
+    pub fn is_serving(&self, name: Name) -> bool {
+        self.running(name)
+            .is_some_and(|process| process.app.serving)
+    }
+
+    pub fn up(&self) -> Vec<Name> {
+        self.machines
+            .keys()
+            .copied()
+            .filter(|name| self.is_up(*name))
+            .collect()
+    }
+
+    pub fn edges(&self) -> Vec<Name> {
+        self.up()
+            .into_iter()
+            .filter(|name| *name >= FIRST_EDGE)
+            .collect()
+    }
+
+    pub fn status(&self, name: Name) -> Status {
+        self.running(name)
+            .expect("the node is down")
+            .replica
+            .status()
+    }
+
+    /// The node that feeds an edge.
+    pub fn source(&self, edge: Name) -> Option<Name> {
+        self.status(edge).source.map(|peer| self.names[&peer])
+    }
+
+    /// The voter whose writer runs in the highest term.
+    pub fn leader(&self) -> Option<Name> {
+        let terms = self
+            .machines
+            .keys()
+            .filter_map(|name| Some((self.running(*name)?.app.leading?.0, *name)));
+        terms.max().map(|(_, name)| name)
+    }
+
+    /// The primary, then the two others.
+    pub fn roles(&self) -> [Name; 3] {
+        let mut voters = self.voters.clone();
+        voters.sort_by_key(|voter| *voter != self.leader().expect("there is no primary"));
+        voters.try_into().unwrap()
+    }
+
+    pub fn start(&mut self, name: Name) {
+        assert!(!self.is_up(name));
+        let boot = self.rng.u64(..);
+        let config = Config {
+            boot,
+            voters: self.voters.iter().copied().map(member).collect(),
+            tuning: self.tuning.clone(),
+        };
+        let process = if name >= FIRST_EDGE {
+            Process::new(
+                boot,
+                Replica::edge(config, Some(format!("edge-{name}"))).unwrap(),
+                None,
+            )
+        } else {
+            let segment_bytes_max = self.tuning.checkpoint_log_bytes.min(4 << 20) / 2;
+            let sizes = worldkeep_log::Config {
+                segment_bytes_min: 4 << 10,
+                segment_bytes_max,
+                free_bytes_min: 64 << 10,
+            };
+            let Storage {
+                log,
+                background,
+                recovered,
+            } = Storage::open(self.machine(name).disk.clone(), sizes).unwrap();
+            // Opening syncs whatever survived, even if the last run never heard that it had.
+            for entry in &recovered.entries {
+                self.referee.synced(name, entry.position);
+            }
+            Process::new(
+                boot,
+                Replica::voter(VoterId(name), config, recovered).unwrap(),
+                Some((log, background)),
+            )
+        };
+        let id = process.replica.id();
+        self.names.insert(id, name);
+        self.machine(name).process = Some(process);
+        self.advance(name);
+        for other in self.up() {
+            if self.process(other).dials.contains(&id) {
+                self.hint_link(other, id, Event::LinkUp);
+            }
+        }
+    }
+
+    /// Ends the process. Its peers see their links break, and the kernel keeps unsynced writes.
+    pub fn kill(&mut self, name: Name) {
+        for other in self.up() {
+            let peer = self.process(other).replica.id();
+            self.hint_link(name, peer, Event::LinkDown);
+        }
+        self.machine(name).process = None;
+        self.machine(name).disk.stop_failing();
+    }
+
+    pub fn cut_power(&mut self, name: Name) {
+        let seed = self.rng.u64(..);
+        self.machine(name).process = None;
+        self.machine(name).disk.cut_power(seed);
+    }
+
+    pub fn isolate(&mut self, name: Name) {
+        for other in self.machines.keys() {
+            self.network.cuts.extend([(name, *other), (*other, name)]);
+        }
+    }
+
+    /// The node is still heard, but hears nothing.
+    pub fn deafen(&mut self, name: Name) {
+        self.network
+            .cuts
+            .extend(self.machines.keys().map(|other| (*other, name)));
+    }
+
+    /// The name of `peer`, if it is up and one of the two has dialled the other.
+    fn linked(&self, name: Name, peer: Peer) -> Option<Name> {
+        let other = *self.names.get(&peer)?;
+        let (here, there) = (self.running(name)?, self.running(other)?);
+        let dialled = here.dials.contains(&peer) || there.dials.contains(&here.replica.id());
+        (there.replica.id() == peer && dialled).then_some(other)
+    }
+
+    fn hint_link(&mut self, name: Name, peer: Peer, hint: fn(Peer) -> Event) {
+        if let Some(other) = self
+            .linked(name, peer)
+            .filter(|other| !self.network.cuts.contains(&(name, *other)))
+        {
+            let (id, at) = (self.process(name).replica.id(), self.now + ms(1));
+            self.schedule(at, name, Happening::Event(hint(peer)));
+            self.schedule(at, other, Happening::Event(hint(id)));
+        }
+    }
+
+    fn send(&mut self, name: Name, to: Peer, lane: Lane, message: Bytes) {
+        let Some(other) = self.linked(name, to) else {
+            return;
+        };
+        let from = self.process(name).replica.id();
+        if let Some(tap) = &mut self.tap {
+            tap.push((from, other, message.clone()));
+        }
+        // A message on its way may reach a later run of a voter.
+        let boot = (other >= FIRST_EDGE).then_some(self.process(other).boot);
+        for at in self
+            .network
+            .arrivals(&mut self.rng, self.now, (name, other, lane), message.len())
+        {
+            self.serial += 1;
+            let event = Event::Message {
+                from,
+                message: message.clone(),
+            };
+            self.agenda
+                .insert((at, self.serial), (other, boot, Happening::Event(event)));
+        }
+    }
+
+    fn schedule(&mut self, at: Moment, name: Name, happening: Happening) {
+        self.serial += 1;
+        let boot = self.process(name).boot;
+        self.agenda
+            .insert((at, self.serial), (name, Some(boot), happening));
+    }
+
+    pub fn inject(&mut self, name: Name, event: Event) {
+        self.schedule(self.now, name, Happening::Event(event));
+    }
+
+    pub fn run(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while let Some(next) = self.agenda.first_entry().filter(|next| next.key().0 <= end) {
+            let ((at, serial), (name, boot, happening)) = next.remove_entry();
+            self.now = at;
+            let resumes = self.machine(name).paused_until;
+            if at < resumes {
+                self.agenda
+                    .insert((resumes, serial), (name, boot, happening));
+            } else if self
+                .running(name)
+                .is_some_and(|process| boot.is_none_or(|boot| boot == process.boot))
+            {
+                self.happen(name, happening);
+            }
+        }
+        self.now = end;
+    }
+
+    /// Runs until `condition` holds, and returns how long that took.
+    #[track_caller]
+    pub fn run_until(
+        &mut self,
+        limit: Duration,
+        what: &str,
+        mut condition: impl FnMut(&mut Self) -> bool,
+    ) -> Duration {
+        let start = self.now;
+        while !condition(self) {
+            if self.now.since(start) > limit {
+                let statuses: String = self
+                    .up()
+                    .iter()
+                    .take(9)
+                    .map(|name| format!("\n{name}: {:?}", self.status(*name)))
+                    .collect();
+                panic!("not within {limit:?}: {what}{statuses}");
+            }
+            self.run(ms(1));
+        }
+        self.now.since(start)
+    }
+
+    /// Submits an input whose record has this much padding.
+    pub fn submit(&mut self, name: Name, bytes: u32) -> u64 {
+        self.serial += 1;
+        let (input, now) = (
+            Input {
+                id: self.serial,
+                bytes,
+            },
+            self.now,
+        );
+        self.process(name)
+            .unconfirmed
+            .insert(input.id, (input, now, now));
+        self.inject(name, Event::Inputs(input.to_bytes().into()));
+        input.id
+    }
+
+    /// Runs for a while, with an input on some serving node every two milliseconds.
+    pub fn run_loaded(&mut self, duration: Duration) {
+        for _ in 0..duration.as_millis() / 2 {
+            let up = self.up();
+            if let Some(name) = self.rng.choice(up).filter(|name| self.is_serving(*name))
+                && self.process(name).unconfirmed.len() < 32
+            {
+                let bytes = if self.rng.u8(..) == 0 {
+                    self.rng.u32(..20_000)
+                } else {
+                    self.rng.u32(..100)
+                };
+                self.submit(name, bytes);
+            }
+            self.run(ms(2));
+        }
+    }
+
+    /// How long it takes until an input submitted at `name` has come back to it.
+    #[track_caller]
+    pub fn round_trip(&mut self, name: Name) -> Duration {
+        let input = self.submit(name, 10);
+        self.run_until(ms(20_000), "a commit", |cluster| {
+            !cluster.process(name).unconfirmed.contains_key(&input)
+        })
+    }
+
+    /// Waits until every node that is up serves, can commit, and holds every record.
+    #[track_caller]
+    pub fn settle(&mut self) {
+        self.run_until(ms(20_000), "all nodes serve", |cluster| {
+            cluster.up().iter().all(|name| cluster.is_serving(*name))
+        });
+        let inputs: Vec<_> = self
+            .up()
+            .into_iter()
+            .map(|name| (name, self.submit(name, 10)))
+            .collect();
+        self.run_until(ms(20_000), "all nodes commit and agree", |cluster| {
+            let records = cluster.referee.records();
+            inputs.iter().all(|(name, input)| {
+                let process = cluster.process(*name);
+                !process.unconfirmed.contains_key(input)
+                    && process
+                        .app
+                        .committed
+                        .is_some_and(|state| state.records == records)
+            })
+        });
+    }
+
+    #[track_caller]
+    pub fn command(&mut self, name: Name, command: Command) -> Result<(), CommandError> {
+        self.serial += 1;
+        let token = self.serial;
+        self.inject(name, Event::Command { token, command });
+        self.run_until(ms(20_000), "a reply", |cluster| {
+            cluster.replies.contains_key(&token)
+        });
+        self.replies.remove(&token).unwrap()
+    }
+}

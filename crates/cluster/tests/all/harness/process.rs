@@ -1,0 +1,265 @@
+//! One run of one node: its replica, its disk's workers and its app.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use worldkeep_cluster::{Effect, Event, Peer, Replica, Role};
+use worldkeep_log::{Background, Job, Lane, Log, MemoryDisk, Output, Position};
+use worldkeep_schema::{Codec, Moment};
+
+use super::app::{App, Input};
+use super::{Cluster, Happening, Name};
+
+/// As sessions do, inputs are sent again until they commit.
+const RESEND: Duration = Duration::from_secs(1);
+
+pub struct Process {
+    pub boot: u64,
+    pub replica: Replica,
+    pub app: App,
+    pub workers: Option<(Log<MemoryDisk>, Background<MemoryDisk>)>,
+    pub dials: BTreeSet<Peer>,
+    /// Inputs that have not come back as records, with when each was first and last sent.
+    pub unconfirmed: BTreeMap<u64, (Input, Moment, Moment)>,
+    /// Bytes released, and how many of those lay before the last mark that was sent back.
+    pub released_bytes: usize,
+    pub applied_bytes: usize,
+    wake: Option<Moment>,
+    /// For each lane: the jobs that wait, and whether its worker is busy.
+    lanes: [(Vec<Job>, bool); 2],
+    /// Entries given to the disk, each with the token of the first sync asked for after it.
+    unsynced: VecDeque<(Position, Option<u64>)>,
+    /// Keeps the app's answers in order.
+    app_busy_until: Moment,
+}
+
+impl Process {
+    pub fn new(
+        boot: u64,
+        replica: Replica,
+        workers: Option<(Log<MemoryDisk>, Background<MemoryDisk>)>,
+    ) -> Self {
+        Self {
+            boot,
+            replica,
+            app: App::default(),
+            workers,
+            dials: BTreeSet::new(),
+            unconfirmed: BTreeMap::new(),
+            released_bytes: 0,
+            applied_bytes: 0,
+            wake: None,
+            lanes: Default::default(),
+            unsynced: VecDeque::new(),
+            app_busy_until: Moment::default(),
+        }
+    }
+}
+
+impl Cluster {
+    pub(super) fn happen(&mut self, name: Name, happening: Happening) {
+        let now = self.now;
+        let process = self.process(name);
+        match happening {
+            Happening::Event(event) => process.replica.handle(now, event),
+            Happening::Applied(mark, bytes) => {
+                process.applied_bytes = bytes;
+                process.replica.handle(now, Event::Reached(mark));
+            }
+            Happening::Wake if process.wake.take_if(|wake| *wake <= now).is_none() => return,
+            Happening::Wake => self.resend(name, RESEND),
+            Happening::DiskWork(lane, jobs) => {
+                if self.work_disk(name, lane, jobs).is_err() {
+                    return self.cut_power(name);
+                }
+            }
+        }
+        // Now and then several events come before one advance, as on a busy thread.
+        if self.rng.u8(..) < 32 {
+            self.wake_at(name, now + Duration::from_micros(20));
+        } else {
+            self.advance(name);
+        }
+    }
+
+    fn wake_at(&mut self, name: Name, moment: Moment) {
+        let process = self.process(name);
+        if process.wake.is_none_or(|wake| moment < wake) {
+            process.wake = Some(moment);
+            self.schedule(moment, name, Happening::Wake);
+        }
+    }
+
+    pub(super) fn advance(&mut self, name: Name) {
+        let now = self.now;
+        let wake = self.process(name).replica.advance(now);
+        assert!(wake > now, "a replica would spin");
+        self.wake_at(name, wake);
+        if name < super::FIRST_EDGE {
+            let status = self.status(name);
+            if status.role == Role::Primary {
+                self.referee.is_primary(name, status.term);
+            }
+        }
+        while let Some(effect) = self
+            .machine(name)
+            .process
+            .as_mut()
+            .and_then(|p| p.replica.poll_effect())
+        {
+            self.perform(name, effect);
+        }
+        if self.is_up(name) {
+            self.start_disk_work(name);
+        }
+    }
+
+    fn perform(&mut self, name: Name, effect: Effect) {
+        let process = self
+            .machines
+            .get_mut(&name)
+            .and_then(|machine| machine.process.as_mut())
+            .unwrap();
+        let app = &mut process.app;
+        match effect {
+            Effect::Send { to, lane, message } => self.send(name, to, lane, message),
+            Effect::Dial { peer, .. } => {
+                process.dials.insert(peer);
+                self.hint_link(name, peer, Event::LinkUp);
+            }
+            Effect::HangUp(peer) => drop(process.dials.remove(&peer)),
+            Effect::Disk(job) => process.lanes[job.lane() as usize].0.push(job),
+            Effect::Restore(step) => app.restore(step, &mut self.referee),
+            Effect::Durable(batch) => {
+                process.released_bytes += batch.records().len();
+                for input in app.apply(&batch, &mut self.referee) {
+                    if let Some((_, submitted, _)) = process.unconfirmed.remove(&input) {
+                        self.latencies.push(self.now.since(submitted));
+                    }
+                }
+            }
+            Effect::Mark(mark) => {
+                let applied = Happening::Applied(mark, process.released_bytes);
+                self.answer(name, applied);
+            }
+            Effect::TakeImage(image) => app.take_image(image),
+            Effect::PullImage(image) => {
+                if let Some(chunk) = app.pull_image(image) {
+                    self.answer(name, Happening::Event(Event::ImageChunk { image, chunk }));
+                }
+            }
+            Effect::DropImage(_) => {}
+            Effect::Lead { term } => {
+                let state = app.committed.expect("led without state");
+                self.referee.leads(term, state.records);
+                assert!(
+                    app.leading.replace((term, state)).is_none(),
+                    "led twice at once"
+                );
+            }
+            Effect::Follow => assert!(app.leading.take().is_some(), "followed without having led"),
+            Effect::Inputs(inputs) => {
+                let (term, batch) = app.run(&inputs);
+                self.answer(name, Happening::Event(Event::Propose { term, batch }));
+            }
+            Effect::RouteChanged => self.resend(name, Duration::ZERO),
+            Effect::Serving(serving) => {
+                assert!(app.committed.is_some() || !serving, "served without state");
+                app.serving = serving;
+            }
+            Effect::DiskFull(full) => app.disk_full = full,
+            Effect::Reply { token, result } => drop(self.replies.insert(token, result)),
+            Effect::Fatal(fatal) => {
+                assert!(self.machine(name).may_stop, "node {name} stopped: {fatal}");
+                self.machine(name).fatal = Some(fatal);
+                self.kill(name);
+            }
+        }
+    }
+
+    /// Passes on what the app has done, a little later.
+    fn answer(&mut self, name: Name, happening: Happening) {
+        let ready = self.now + Duration::from_micros(self.rng.u64(5..100));
+        let ready = ready.max(self.machine(name).app_stalled_until);
+        let process = self.process(name);
+        process.app_busy_until = process.app_busy_until.max(ready);
+        let at = process.app_busy_until;
+        self.schedule(at, name, happening);
+    }
+
+    fn resend(&mut self, name: Name, older_than: Duration) {
+        let (now, mut inputs) = (self.now, Vec::new());
+        for (input, _, sent_at) in self.process(name).unconfirmed.values_mut() {
+            if now.since(*sent_at) >= older_than {
+                *sent_at = now;
+                input.encode(&mut inputs);
+            }
+        }
+        if !inputs.is_empty() {
+            self.schedule(now, name, Happening::Event(Event::Inputs(inputs.into())));
+        }
+    }
+
+    fn start_disk_work(&mut self, name: Name) {
+        for lane in [Lane::Log, Lane::Background] {
+            let (jobs, busy) = &mut self.process(name).lanes[lane as usize];
+            if !jobs.is_empty() && !std::mem::replace(busy, true) {
+                let jobs = std::mem::take(jobs);
+                let took = self
+                    .machine(name)
+                    .disk_latency
+                    .mul_f64(0.5 + self.rng.f64());
+                let done = (self.now + took).max(self.machine(name).disk_stalled_until);
+                self.schedule(done, name, Happening::DiskWork(lane, jobs));
+            }
+        }
+    }
+
+    fn work_disk(
+        &mut self,
+        name: Name,
+        lane: Lane,
+        jobs: Vec<Job>,
+    ) -> Result<(), worldkeep_log::Error> {
+        let process = self
+            .machines
+            .get_mut(&name)
+            .and_then(|machine| machine.process.as_mut())
+            .unwrap();
+        process.lanes[lane as usize].1 = false;
+        for job in &jobs {
+            match job {
+                Job::Append(entries) => process
+                    .unsynced
+                    .extend(entries.iter().map(|entry| (entry.position, None))),
+                Job::Sync { token } => process
+                    .unsynced
+                    .iter_mut()
+                    .for_each(|(_, sync)| *sync = sync.or(Some(*token))),
+                _ => {}
+            }
+        }
+        let (log, background) = process.workers.as_mut().expect("an edge has no disk");
+        let mut output = Output::default();
+        let result = match lane {
+            Lane::Log => log.perform(jobs, &mut output),
+            Lane::Background => background.perform(jobs, &mut output),
+        };
+        result?;
+        output
+            .jobs
+            .into_iter()
+            .for_each(|job| process.lanes[job.lane() as usize].0.push(job));
+        for done in output.done {
+            while let worldkeep_log::Done::Synced { token } = done
+                && let Some((entry, _)) = process
+                    .unsynced
+                    .pop_front_if(|(_, sync)| *sync == Some(token))
+            {
+                self.referee.synced(name, entry);
+            }
+            process.replica.handle(self.now, Event::Disk(done));
+        }
+        Ok(())
+    }
+}

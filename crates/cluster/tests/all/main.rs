@@ -1,0 +1,8 @@
+//! Replicas on simulated networks and disks. Every run checks the rules in `harness::referee`.
+
+mod edges;
+mod faults;
+mod harness;
+mod measurements;
+mod operations;
+mod voters;

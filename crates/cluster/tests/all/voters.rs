@@ -1,0 +1,278 @@
+//! Three voters: commits, failover, the restart rule and checkpoints. All times are simulated.
+
+use worldkeep_cluster::{Event, Role, Tuning};
+use worldkeep_log::MemoryDisk;
+
+use crate::harness::{Cluster, ms, tiny};
+
+#[test]
+fn a_commit_takes_one_sync_and_no_timer() {
+    let mut cluster = Cluster::new(1, Tuning::default(), 0);
+    for voter in [1, 2, 3] {
+        cluster.run(ms(77));
+        cluster.round_trip(voter);
+        // A sync takes up to 1.5 ms here, and a hop up to 0.2 ms.
+        assert!(cluster.latencies.pop().unwrap().as_micros() < 2_500);
+    }
+}
+
+#[test]
+fn proposals_share_syncs() {
+    let mut cluster = Cluster::new(2, Tuning::default(), 0);
+    let [primary, ..] = cluster.roles();
+    cluster.machine(primary).disk_latency = ms(20);
+    let syncs = cluster.status(primary).counters.syncs;
+    for _ in 0..200 {
+        cluster.submit(primary, 10);
+        cluster.run(ms(1));
+    }
+    cluster.settle();
+    assert!(cluster.status(primary).counters.syncs - syncs < 25);
+}
+
+#[test]
+fn nothing_is_durable_without_the_primary_and_a_standby() {
+    let mut cluster = Cluster::new(3, tiny(), 1);
+    let [primary, first, second] = cluster.roles();
+    for stalled in [vec![primary], vec![first, second]] {
+        let (records, until) = (cluster.referee.records(), cluster.now + ms(1_500));
+        stalled
+            .iter()
+            .for_each(|voter| cluster.machine(*voter).disk_stalled_until = until);
+        cluster.submit(primary, 10);
+        cluster.run(ms(1_400));
+        assert_eq!(cluster.referee.records(), records);
+        cluster.settle();
+    }
+    assert_eq!(
+        cluster.referee.terms_led(),
+        1,
+        "a slow disk is no reason for an election"
+    );
+}
+
+#[test]
+fn a_primary_whose_disk_hangs_hands_over() {
+    let mut cluster = Cluster::new(4, tiny(), 0);
+    let [primary, standby, _] = cluster.roles();
+    cluster.machine(primary).disk_stalled_until = cluster.now + ms(60_000);
+    assert!(cluster.round_trip(standby) < ms(2_200));
+    assert_ne!(cluster.leader(), Some(primary));
+}
+
+#[test]
+fn very_slow_disks_still_elect_a_primary() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        (1..=3).for_each(|voter| cluster.machine(voter).disk_latency = ms(600));
+        let [primary, standby, _] = cluster.roles();
+        cluster.cut_power(primary);
+        cluster.round_trip(standby);
+    }
+}
+
+#[test]
+fn pausing_the_whole_machine_causes_no_election() {
+    let mut cluster = Cluster::new(5, tiny(), 2);
+    for _ in 0..20 {
+        for name in cluster.up() {
+            cluster.machine(name).paused_until = cluster.now + ms(1_000 + cluster.rng.u64(..30));
+        }
+        cluster.run_loaded(ms(1_300));
+    }
+    assert_eq!(cluster.referee.terms_led(), 1);
+}
+
+#[test]
+fn a_huge_batch_on_a_slow_link_causes_no_election() {
+    let mut cluster = Cluster::new(6, Tuning::default(), 1);
+    cluster.network.bytes_per_second = Some(50_000_000);
+    let ([primary, ..], records) = (cluster.roles(), cluster.referee.records());
+    cluster.submit(primary, 40 << 20);
+    cluster.run_until(ms(990), "the batch", |cluster| {
+        cluster.referee.records() > records
+    });
+    cluster.settle();
+    assert_eq!(cluster.referee.terms_led(), 1);
+}
+
+#[test]
+fn half_a_split_batch_is_dropped_in_a_failover() {
+    let mut cluster = Cluster::new(7, tiny(), 1);
+    let [primary, standby, _] = cluster.roles();
+    let (records, durable) = (cluster.referee.records(), cluster.status(standby).durable);
+    cluster.submit(primary, 200_000);
+    cluster.run_until(ms(100), "some parts", |cluster| {
+        cluster.status(standby).durable > durable + 20
+    });
+    cluster.cut_power(primary);
+    cluster.run(ms(1_000));
+    assert_eq!(cluster.referee.records(), records);
+    cluster.start(primary);
+    cluster.settle();
+}
+
+/// From the fault to the next commit through a standby, for each of some seeds.
+pub fn failover_times(seeds: u64, fault: fn(&mut Cluster, u32)) -> Vec<std::time::Duration> {
+    let time = |seed| {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        cluster.run_loaded(ms(100 + seed % 50));
+        let [primary, standby, _] = cluster.roles();
+        fault(&mut cluster, primary);
+        cluster.round_trip(standby)
+    };
+    let mut times: Vec<_> = (0..seeds).map(time).collect();
+    times.sort();
+    times
+}
+
+#[test]
+fn commits_resume_soon_after_the_primary_is_lost() {
+    assert!(failover_times(50, Cluster::kill)[49] < ms(100));
+    assert!(failover_times(50, Cluster::isolate)[49] < ms(500));
+    assert!(failover_times(50, Cluster::deafen)[49] < ms(1_000));
+}
+
+#[test]
+fn a_standby_that_was_cut_off_does_not_disturb_the_primary() {
+    let mut cluster = Cluster::new(8, tiny(), 0);
+    let [_, standby, _] = cluster.roles();
+    cluster.isolate(standby);
+    cluster.run_loaded(ms(4_000));
+    assert!(!cluster.is_serving(standby));
+    cluster.network.cuts.clear();
+    cluster.settle();
+    assert_eq!(cluster.referee.terms_led(), 1);
+    assert_eq!(
+        cluster.status(standby).counters.restores,
+        2,
+        "it was far behind"
+    );
+}
+
+#[test]
+fn a_standby_far_behind_catches_up_without_the_third_voter() {
+    let mut cluster = Cluster::new(9, tiny(), 0);
+    let [_, behind, lost] = cluster.roles();
+    cluster.isolate(behind);
+    cluster.run_loaded(ms(4_000));
+    cluster.cut_power(lost);
+    cluster.network.cuts.clear();
+    cluster.settle();
+}
+
+#[test]
+fn an_old_or_empty_disk_cannot_elect_a_voter_that_lacks_a_commit() {
+    for empty in [false, true] {
+        let mut cluster = Cluster::new(10, tiny(), 0);
+        let [primary, forgetful, behind] = cluster.roles();
+        let old = if empty {
+            MemoryDisk::default()
+        } else {
+            cluster.machine(forgetful).disk.copy()
+        };
+        cluster.isolate(behind);
+        cluster.round_trip(primary);
+        cluster.cut_power(primary);
+        cluster.cut_power(forgetful);
+        cluster.machine(forgetful).disk = old;
+        cluster.network.cuts.clear();
+        cluster.start(forgetful);
+        cluster.run(ms(5_000));
+        assert_eq!(cluster.leader(), None);
+        let status = cluster.status(forgetful);
+        assert_eq!((status.role, status.serving), (Role::Recovering, false));
+        assert!(
+            status
+                .waiting_for
+                .unwrap()
+                .contains(&format!("voter {primary}"))
+        );
+        cluster.start(primary);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn all_three_recover_from_a_power_cut() {
+    let mut cluster = Cluster::new(11, tiny(), 2);
+    for round in 0..10 {
+        cluster.run_loaded(ms(200 + 31 * round));
+        (1..=3).for_each(|voter| cluster.cut_power(voter));
+        (1..=3).for_each(|voter| cluster.start(voter));
+        cluster.settle();
+    }
+}
+
+#[test]
+fn checkpoints_keep_the_disk_flat() {
+    let mut cluster = Cluster::new(12, tiny(), 0);
+    for _ in 0..20 {
+        cluster.run_loaded(ms(1_000));
+        assert!((1..=3).all(|voter| cluster.machine(voter).disk.used_bytes() < 300_000));
+    }
+    assert!(cluster.process(1).released_bytes > 900_000);
+    assert!((1..=3).all(|voter| cluster.status(voter).counters.restores == 1));
+}
+
+#[test]
+fn slow_committed_state_is_sent_no_more_than_a_window() {
+    let mut cluster = Cluster::new(13, tiny(), 1);
+    let ([primary, standby, _], edge) = (cluster.roles(), cluster.edges()[0]);
+    for slow in [standby, edge] {
+        cluster.machine(slow).app_stalled_until = cluster.now + ms(2_000);
+    }
+    for _ in 0..1_000 {
+        cluster.submit(primary, 200);
+        cluster.run(ms(1));
+    }
+    for slow in [standby, edge] {
+        let process = cluster.process(slow);
+        assert!(process.released_bytes - process.applied_bytes < 2 * tiny().window_bytes);
+    }
+    cluster.settle();
+}
+
+#[test]
+fn a_proposal_from_an_ended_lead_is_dropped() {
+    let mut cluster = Cluster::new(14, tiny(), 0);
+    let (term, records) = (cluster.status(1).term, cluster.referee.records());
+    let [primary, standby, _] = cluster.roles();
+    cluster.inject(
+        primary,
+        Event::Propose {
+            term: term - 1,
+            batch: "stale".into(),
+        },
+    );
+    cluster.inject(
+        standby,
+        Event::Propose {
+            term,
+            batch: "stale".into(),
+        },
+    );
+    cluster.run(ms(500));
+    assert_eq!(cluster.referee.records(), records);
+}
+
+#[test]
+fn truncated_and_replayed_messages_do_no_harm() {
+    let mut cluster = Cluster::unfounded(15, tiny());
+    cluster.tap = Some(Vec::new());
+    cluster.found();
+    cluster.start(crate::harness::FIRST_EDGE);
+    cluster.run_loaded(ms(1_500));
+    cluster.isolate(cluster.roles()[0]);
+    cluster.run_loaded(ms(1_000));
+    cluster.network.cuts.clear();
+    for (from, to, message) in cluster.tap.take().unwrap() {
+        // Links deliver whole messages, so only cuts inside the header are of interest.
+        let cut = message.slice(..cluster.rng.usize(..message.len().min(18)));
+        cluster.inject(to, Event::Message { from, message: cut });
+        cluster.inject(to, Event::Message { from, message });
+        cluster.run(ms(1));
+    }
+    cluster.settle();
+    assert!(cluster.status(1).counters.messages_refused > 100);
+}
