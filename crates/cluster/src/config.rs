@@ -67,8 +67,6 @@ pub struct Tuning {
     /// A checkpoint is taken after this much log, or the last checkpoint's size if that is more.
     pub checkpoint_log_bytes: u64,
 
-    /// Feeds every edge straight from the primary, with no tree.
-    pub feed_from_primary: bool,
     /// How many edges one node feeds before it sends newcomers down the tree.
     pub fanout: usize,
     /// How many feed messages a voter sends in a second, to all its edges together.
@@ -89,7 +87,6 @@ impl Default for Tuning {
             tail_bytes: 16 * MIB,
             window_bytes: 8 * MIB,
             checkpoint_log_bytes: 64 * MIB as u64,
-            feed_from_primary: false,
             fanout: 6,
             feed_messages_per_second: 4_000,
             input_interval: Duration::from_millis(1),

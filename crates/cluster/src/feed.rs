@@ -141,7 +141,7 @@ impl Feed {
     /// Points surplus children at the smallest subtrees. Those with the most below them stay, so
     /// that the tree does not deepen when an orphaned branch returns.
     fn shed(&mut self, cx: &mut Context) {
-        if cx.tuning.feed_from_primary || self.children.len() <= cx.tuning.fanout {
+        if self.children.len() <= cx.tuning.fanout {
             return;
         }
         let is_moving = |child: &Child| cx.is_recent(child.redirected_at, cx.tuning.patience());

@@ -107,7 +107,7 @@ impl Upstream {
             Need::Nothing
         } else if !is_sound(&self.beacon) && cx.now.since(source.sound_at) >= grace {
             Need::AnyVoter
-        } else if is_primary && !cx.tuning.feed_from_primary {
+        } else if is_primary {
             Need::Standby
         } else {
             Need::Nothing
@@ -135,7 +135,6 @@ impl Upstream {
         offer.current
             && match self.need(cx) {
                 Need::Nothing => false,
-                _ if cx.tuning.feed_from_primary => offer.is_primary,
                 Need::Standby => {
                     !offer.is_primary
                         && self.source() != Some(voter.into())

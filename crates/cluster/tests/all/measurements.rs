@@ -88,21 +88,6 @@ fn feed_costs() {
     for edges in [10, 30, 100, 250] {
         measure_feed("tree", Tuning::default(), edges);
     }
-    for edges in [10, 30, 100, 250] {
-        let direct = Tuning {
-            feed_from_primary: true,
-            ..Tuning::default()
-        };
-        measure_feed("direct, 4,000 messages/s", direct.clone(), edges);
-        measure_feed(
-            "direct, every 1.5 ms",
-            Tuning {
-                feed_messages_per_second: edges * 667,
-                ..direct
-            },
-            edges,
-        );
-    }
     for fanout in [3, 12, usize::MAX] {
         measure_feed(
             &format!("fanout {fanout}"),
