@@ -23,7 +23,7 @@ mod wire;
 pub mod workload;
 
 pub use report::Report;
-pub use wire::Script;
+pub use wire::{Loss, Script};
 
 /// Builds the game's logic to WebAssembly, from the source tree that this program was built in.
 pub fn build_module() -> anyhow::Result<Vec<u8>> {

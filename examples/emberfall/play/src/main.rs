@@ -6,7 +6,7 @@ use emberfall::bots::{self, WorkerOptions};
 use emberfall::conduct::{self, Played, Stage};
 use emberfall::local::{self, Layout, Schedule};
 use emberfall::machine::{self, Cpus};
-use emberfall::{Report, Script, children};
+use emberfall::{Loss, Report, Script, children};
 use std::fs::File;
 use std::net::{SocketAddr, TcpListener};
 use std::num::NonZero;
@@ -113,6 +113,12 @@ struct Coordinate {
     /// An edge's file, which says where the voters and the world's keys are.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// A node that you will take down during the run. It is scored as a fault.
+    #[arg(long, value_name = "URL")]
+    lose: Option<String>,
+    /// That node is lost no earlier than this many seconds into the first phase.
+    #[arg(long, value_name = "SECONDS", default_value_t = 0, requires = "lose")]
+    lose_after: u32,
 }
 
 fn main() -> ExitCode {
@@ -165,8 +171,19 @@ fn coordinate(arguments: &Coordinate) -> Result<bool> {
         workers,
         nodes,
         config,
+        lose,
+        lose_after,
     } = arguments;
-    let script = common.script(false)?;
+    let after = std::time::Duration::from_secs((*lose_after).into());
+    let loss = lose.clone().map(|node| Loss {
+        node,
+        after,
+        primary: false,
+    });
+    let script = Script {
+        loss,
+        ..common.script(lose.is_some())?
+    };
     let edge = NodeConfig::load(config).with_context(|| config.display().to_string())?;
     let listener =
         TcpListener::bind(listen).with_context(|| format!("cannot listen at {listen}"))?;
@@ -187,7 +204,7 @@ fn coordinate(arguments: &Coordinate) -> Result<bool> {
             listener,
             workers: workers.get(),
         };
-        common.conclude(&conduct::play(&stage, &script, None)?, false)
+        common.conclude(&conduct::play(&stage, &script, None)?, lose.is_some())
     })
 }
 
@@ -198,6 +215,7 @@ impl Common {
             players: self.players,
             seed: self.seed,
             trace_one_in: 100,
+            loss: None,
         };
         let mut name = "the default workload".to_owned();
         if let Some(file) = &self.workload {

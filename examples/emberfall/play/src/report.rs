@@ -52,7 +52,8 @@ pub struct FaultReport {
     pub at_seconds: f64,
     pub commits_resumed_ms: f64,
     pub caches_live_ms: f64,
-    pub serving_again_ms: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub serving_again_ms: Option<f64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -170,7 +171,7 @@ impl FaultReport {
             at_seconds: fault.at.as_secs_f64(),
             commits_resumed_ms: or_never(recovery.commits_resumed),
             caches_live_ms: or_never(recovery.caches_live),
-            serving_again_ms: milliseconds(fault.serving_after),
+            serving_again_ms: fault.serving_after.map(milliseconds),
         }
     }
 }
@@ -348,13 +349,15 @@ impl fmt::Display for Report {
         for fault in self.faults.iter().flatten() {
             writeln!(
                 f,
-                "Fault at {:.0} s, {} ({}): commits resumed in {} ms, caches live in {} ms, serving {} ms after healing",
+                "Fault at {:.0} s, {} ({}): commits resumed in {} ms, caches live in {} ms{}",
                 fault.at_seconds,
                 fault.kind,
                 fault.role,
                 shown(fault.commits_resumed_ms),
                 shown(fault.caches_live_ms),
-                shown(fault.serving_again_ms)
+                fault.serving_again_ms.map_or(String::new(), |ms| format!(
+                    ", serving {ms:.0} ms after healing"
+                ))
             )?;
         }
         let mut reasons: Vec<_> = self.reasons.iter().collect();

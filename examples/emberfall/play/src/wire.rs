@@ -23,6 +23,17 @@ pub struct Script {
     pub seed: Option<u64>,
     /// Every this-many-th player keeps a trace of each delivery.
     pub trace_one_in: u32,
+    pub loss: Option<Loss>,
+}
+
+/// A node that someone else will take down during the run.
+#[derive(Clone, Debug, Codec)]
+pub struct Loss {
+    /// Its URL.
+    pub node: String,
+    /// From the start of the first phase. It is lost at this time or later.
+    pub after: Duration,
+    pub primary: bool,
 }
 
 impl Script {

@@ -1,9 +1,12 @@
 //! A worker: one process that plays a share of the players, a squad of them on each thread.
 
 mod agenda;
+mod attendance;
 mod bot;
+mod caller;
 mod choices;
 mod diary;
+mod roster;
 mod scorer;
 mod squad;
 mod troubles;
@@ -58,6 +61,7 @@ struct Briefing {
     sockets: SocketOptions,
     signer: Signer,
     trace_one_in: u32,
+    loss: Option<wire::Loss>,
     /// For each phase, the players who are slow in it and those who teleport.
     slow: Vec<Vec<u32>>,
     flash: Vec<Vec<u32>>,
@@ -165,6 +169,7 @@ impl<'a> Worker<'a> {
             sockets: access::socket_options(&options.keys)?,
             signer: Signer::for_players(&options.keys)?,
             trace_one_in: script.trace_one_in,
+            loss: script.loss,
             slow: phases
                 .clone()
                 .map(|phase| plan.slow_clients(phase))

@@ -30,6 +30,8 @@ pub struct Scorer {
     /// The time of the current fault, and for each node when it first delivered a later call.
     hit_at: Timestamp,
     pub resumed: Vec<Option<Duration>>,
+    /// When each node last delivered anything.
+    pub last_heard: Vec<Timestamp>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -54,6 +56,7 @@ impl Scorer {
             outages: Vec::new(),
             hit_at: NEVER,
             resumed: vec![None; nodes],
+            last_heard: vec![Timestamp(0); nodes],
         }
     }
 
@@ -88,6 +91,7 @@ impl Scorer {
         node: usize,
     ) {
         self.newest.offset = self.newest.offset.max(offset);
+        self.last_heard[node] = self.now;
         let Some(stamp) = stamp else {
             return self.count(|counts| &mut counts.deliveries);
         };
@@ -114,12 +118,13 @@ impl Scorer {
         }
     }
 
-    pub fn expect_fault(&mut self, primary: bool) {
+    pub fn expect_fault(&mut self) {
         self.hit_at = NEVER;
         self.resumed.fill(None);
-        if primary {
-            self.outages.push((self.now, NEVER));
-        }
+    }
+
+    pub fn start_outage(&mut self, at: Timestamp) {
+        self.outages.push((at, NEVER));
     }
 
     pub fn fault_struck(&mut self, at: Timestamp) {

@@ -2,16 +2,19 @@
 //!
 //! Only this file makes a bot unhealthy. One that the cluster drops stays in the score.
 
-use super::bot::{Bot, Presence, Trouble};
+use super::bot::{Presence, Trouble};
+use super::roster::Roster;
 use super::scorer::Scorer;
-use super::squad::Roster;
 use crate::wire::{Notice, Recovery};
 use crate::workload::Phase;
 use fastrand::Rng;
 use std::ops::Range;
 use std::time::Duration;
-use worldkeep_client::{Conditions, Pool, Status};
+use worldkeep_client::{Conditions, Status};
 use worldkeep_schema::Timestamp;
+
+/// A node that has delivered nothing for this long, when it is expected to be lost, has been.
+const LOST_AFTER: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub struct Troubles {
@@ -23,6 +26,16 @@ pub struct Troubles {
     owes_drop: bool,
     dropping: Vec<usize>,
     fault: Option<Fault>,
+    pub lookout: Option<Lookout>,
+}
+
+/// Watches for a fault of which no notice will come.
+#[derive(Clone, Copy)]
+pub struct Lookout {
+    pub from: Timestamp,
+    /// `None` if no bot connects to it.
+    pub node: Option<usize>,
+    pub primary: bool,
 }
 
 struct Fault {
@@ -105,6 +118,7 @@ impl Troubles {
 
     /// Ends stalls that are over, notices who has caught up, and stalls the slow ones again.
     pub fn tend(&mut self, roster: &mut Roster) {
+        self.look_out(roster);
         let Roster {
             pool, bots, scorer, ..
         } = roster;
@@ -155,6 +169,36 @@ impl Troubles {
         }
     }
 
+    /// Takes the last delivery before a silence for the time of the fault.
+    fn look_out(&mut self, roster: &mut Roster) {
+        let Some(Lookout { node, primary, .. }) = self
+            .lookout
+            .filter(|lookout| lookout.from <= roster.scorer.now)
+        else {
+            return;
+        };
+        if self.fault.is_none() {
+            self.expect(node.map_or(0..0, |node| node..node + 1), false, roster);
+        }
+        let has_victims = self
+            .fault
+            .as_ref()
+            .is_some_and(|fault| !fault.victims.is_empty());
+        let scorer = &mut roster.scorer;
+        let at = match node {
+            _ if primary => scorer.last_heard.iter().copied().max().unwrap_or_default(),
+            Some(node) if has_victims => scorer.last_heard[node],
+            _ => return,
+        };
+        if scorer.now.since(at) > LOST_AFTER && scorer.tally_at(scorer.now).is_some() {
+            if primary {
+                scorer.start_outage(at);
+            }
+            self.lookout = None;
+            self.hear(Notice::Hit { at, cut_off: false }, roster);
+        }
+    }
+
     pub fn hear(&mut self, notice: Notice, roster: &mut Roster) {
         match (notice, &mut self.fault) {
             (
@@ -181,15 +225,15 @@ impl Troubles {
             (Notice::Healed, Some(fault)) => fault.cut_off = false,
             (_, None) => {}
         }
-        roster
-            .bots
-            .iter_mut()
-            .for_each(|bot| self.rewire(bot, &mut roster.pool));
+        (0..roster.bots.len()).for_each(|bot| self.rewire(bot, roster));
     }
 
     fn expect(&mut self, nodes: Range<usize>, primary: bool, roster: &mut Roster) {
         self.finish(&mut roster.scorer);
-        roster.scorer.expect_fault(primary);
+        roster.scorer.expect_fault();
+        if primary {
+            roster.scorer.start_outage(roster.scorer.now);
+        }
         let mut victims = Vec::new();
         for index in 0..roster.bots.len() {
             let bot = &roster.bots[index];
@@ -211,7 +255,8 @@ impl Troubles {
     }
 
     /// Makes the bot's socket silent if, and only if, it leads to a node that is cut off.
-    pub fn rewire(&self, bot: &mut Bot, pool: &mut Pool) {
+    pub fn rewire(&self, index: usize, roster: &mut Roster) {
+        let (bot, pool) = (&mut roster.bots[index], &mut roster.pool);
         let Some((id, fault)) = bot.client.zip(self.fault.as_ref()) else {
             return;
         };

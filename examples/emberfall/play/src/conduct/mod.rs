@@ -12,7 +12,7 @@ use crate::audit::{self, Audit, Findings, Position, Violation};
 use crate::clock::{RunClock, Skew};
 use crate::plan::Plan;
 use crate::timeline::Timeline;
-use crate::wire::{FromWorker, Machine, PlayResults, Progress, Script, ToWorker};
+use crate::wire::{FromWorker, Loss, Machine, PlayResults, Progress, Script, ToWorker};
 use anyhow::{Context, Result, bail, ensure};
 use crew::Crew;
 use recorder::Recorder;
@@ -59,7 +59,7 @@ pub struct Fault {
     /// From the start of the first phase.
     pub at: Duration,
     /// From the node's restart or release until all nodes served.
-    pub serving_after: Duration,
+    pub serving_after: Option<Duration>,
 }
 
 /// A run that was played to its end.
@@ -93,7 +93,7 @@ pub fn play(
             &stage.keys,
         )
     });
-    let apis = apis.collect::<Result<Vec<_>, _>>()?;
+    let mut apis = apis.collect::<Result<Vec<_>, _>>()?;
 
     let seeding = Instant::now();
     apis[0]
@@ -114,16 +114,23 @@ pub fn play(
     )?;
     let primary_skew = clock.measure(|| steward.read_clock())?;
 
-    let crew = Crew::gather(&stage.listener, stage.workers, script, clock)?;
+    let roles = apis
+        .iter()
+        .map(|api| Ok(api.status()?.role))
+        .collect::<Result<Vec<_>>>()?;
+    let mut script = script.clone();
+    let lost = script
+        .loss
+        .as_mut()
+        .map(|loss| expect_loss(loss, &stage.nodes, &roles))
+        .transpose()?;
+    let crew = Crew::gather(&stage.listener, stage.workers, &script, clock)?;
     let login = wait_for_logins(&crew)?;
     eprintln!(
         "Logged in within {login:.1?}. Playing for {:.0?}.",
         plan.workload.duration()
     );
-    let roles = apis
-        .iter()
-        .map(|api| Ok(api.status()?.role))
-        .collect::<Result<Vec<_>>>()?;
+
     let timeline = Timeline::new(&plan.workload, clock.now() + LEAD_IN);
     crew.tell(&ToWorker::Start(timeline.start()))?;
     steward.start_timers(&plan, &timeline, primary_skew)?;
@@ -144,7 +151,11 @@ pub fn play(
             .map(|thread| thread.join().expect("a monitor panicked"));
         (finished, faults, usage.collect::<Vec<_>>())
     });
-    let (faults, (results, machines)) = (faults?, finished?);
+    let (mut faults, (results, machines)) = (faults?, finished?);
+    if let Some((node, fault)) = lost {
+        apis.remove(node);
+        faults.push(fault);
+    }
     let agreement = monitor::wait_for_agreement(&apis);
     let nodes = roles.into_iter().zip(usage).collect();
     Ok(Played {
@@ -161,6 +172,22 @@ pub fn play(
         agreement,
         recorder,
     })
+}
+
+/// Finds the node that is to be lost, and notes whether it is the primary.
+fn expect_loss(loss: &mut Loss, nodes: &[String], roles: &[Role]) -> Result<(usize, Fault)> {
+    let node = nodes.iter().position(|node| *node == loss.node);
+    let node = node.with_context(|| format!("{} is not among --nodes", loss.node))?;
+    loss.primary = roles[node] == Role::Primary;
+    Ok((
+        node,
+        Fault {
+            kind: "external",
+            role: roles[node].name(),
+            at: loss.after,
+            serving_after: None,
+        },
+    ))
 }
 
 fn wait_for_logins(crew: &Crew) -> Result<Duration> {

@@ -161,7 +161,7 @@ impl Faults<'_> {
             kind: kind.name(),
             role,
             at: at.since(timeline.start()),
-            serving_after: healed.elapsed(),
+            serving_after: Some(healed.elapsed()),
         })
     }
 

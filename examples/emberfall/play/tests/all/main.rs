@@ -34,6 +34,7 @@ fn play(text: &str, players: Option<u32>, layout: Layout) -> (LocalRun, TempDir)
         players,
         seed: None,
         trace_one_in: 1,
+        loss: None,
     };
     (local::play(&layout, &script).unwrap(), directory)
 }

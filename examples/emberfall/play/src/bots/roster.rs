@@ -1,0 +1,131 @@
+//! A squad's bots, joined to their sockets.
+
+use super::Briefing;
+use super::bot::{Bot, Presence};
+use super::scorer::Scorer;
+use crate::plan::Plan;
+use anyhow::Result;
+use emberfall_module::Offer;
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+use worldkeep_client::{Change, Event, Pool, Update};
+use worldkeep_schema::Timestamp;
+
+/// The system rounds a poll's timeout up to a millisecond, so shorter waits are naps.
+const NAP_MAX: Duration = Duration::from_micros(150);
+/// One offer in this many is left to expire.
+const OFFERS_PER_EXPIRY: u64 = 10;
+const SLOW_RECEIVE_BUFFER_BYTES: usize = 4096;
+
+pub struct Roster {
+    pub pool: Pool,
+    pub bots: Vec<Bot>,
+    pub scorer: Scorer,
+    /// Offers that wait for the squad's next trade: when each came, to which bot, and its id.
+    pub offers: VecDeque<(Timestamp, usize, u64)>,
+    /// By `ClientId`.
+    bot_of: Vec<u32>,
+    /// Bots whose connection has ended.
+    disconnected: Vec<usize>,
+    /// Received by clients that have been removed.
+    retired_bytes: u64,
+}
+
+impl Roster {
+    pub fn new(plan: &Plan, players: Range<u32>, nodes: usize) -> Result<Self> {
+        Ok(Self {
+            pool: Pool::new()?,
+            bot_of: vec![0; players.len()],
+            bots: players
+                .map(|id| Bot::new(id, &plan.players[id as usize]))
+                .collect(),
+            scorer: Scorer::new(plan.workload.phases.len(), nodes),
+            offers: VecDeque::new(),
+            disconnected: Vec::new(),
+            retired_bytes: 0,
+        })
+    }
+
+    pub fn log_in(&mut self, index: usize, briefing: &Briefing) -> Result<()> {
+        let bot = &mut self.bots[index];
+        let mut options = briefing.sockets.clone();
+        // A socket cannot take back a window that it has offered, so it starts with a small one.
+        let slow = briefing
+            .slow
+            .iter()
+            .any(|players| players.contains(&bot.id));
+        options.receive_buffer_bytes = slow.then_some(SLOW_RECEIVE_BUFFER_BYTES);
+        options.conditions = bot.link;
+        let id = self.pool.add(bot.new_client(briefing)?, options)?;
+        self.bot_of[id.0] = index as u32;
+        (bot.client, bot.presence) = (Some(id), Presence::LoggingIn);
+        Ok(())
+    }
+
+    /// Serves the sockets for one round, waiting no longer than `wait` for them.
+    pub fn serve(&mut self, wait: Duration, briefing: &Briefing) -> Result<()> {
+        let (scorer, clock) = (&mut self.scorer, briefing.clock);
+        let (mut served, mut woke) = (None, None);
+        let whole_milliseconds = Duration::from_millis(wait.as_millis() as u64);
+        self.pool.poll(whole_milliseconds, |id, client, event| {
+            // One reading serves all the transactions of a frame, which are decoded in microseconds.
+            if served.replace(id) != Some(id) {
+                scorer.now = clock.now();
+                woke.get_or_insert(scorer.now);
+            }
+            let index = self.bot_of[id.0] as usize;
+            let bot = &mut self.bots[index];
+            bot.handle(client, &event, scorer, briefing);
+            match event {
+                Event::Disconnected { .. } | Event::Stopped(_) => self.disconnected.push(index),
+                Event::Update(update) => self.offers.extend(
+                    offer_to_accept(&update, bot.id).map(|offer| (scorer.now, index, offer)),
+                ),
+                _ => {}
+            }
+        })?;
+        if woke.is_none() && whole_milliseconds.is_zero() {
+            std::thread::sleep(wait.min(NAP_MAX));
+        }
+        let now = clock.now();
+        scorer.now = now;
+        if let Some((woke, tally)) = woke.zip(scorer.tally_at(now)) {
+            tally.read_lag.record(now.since(woke));
+        }
+        Ok(())
+    }
+
+    /// A bot that has lost its connection and is making another. Those whose client has stopped
+    /// for good are retired on the way.
+    pub fn next_to_reconnect(&mut self) -> Option<usize> {
+        loop {
+            let index = self.disconnected.pop()?;
+            let bot = &mut self.bots[index];
+            let Some(id) = bot.client else { continue };
+            let client = self.pool.client(id);
+            let Some(reason) = client.stop_reason() else {
+                return Some(index);
+            };
+            if bot.presence != Presence::Leaving {
+                bot.complain(format!("the client gave up: {reason}"), &mut self.scorer);
+            }
+            self.retired_bytes += client.bytes_received();
+            bot.retire(client, &mut self.scorer);
+            self.pool.remove(id);
+        }
+    }
+
+    pub fn bytes_received(&self) -> u64 {
+        let clients = self.pool.ids().map(|id| self.pool.client(id));
+        self.retired_bytes + clients.map(|client| client.bytes_received()).sum::<u64>()
+    }
+}
+
+#[inline]
+fn offer_to_accept(update: &Update, player: u32) -> Option<u64> {
+    let [Change::Insert(offer)] = update.changes.of::<Offer>() else {
+        return None;
+    };
+    (offer.buyer == player && !offer.id.is_multiple_of(OFFERS_PER_EXPIRY)).then_some(offer.id)
+}
