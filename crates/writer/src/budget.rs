@@ -5,7 +5,8 @@
 //! a pause of the process delays calls but gets none refused. As waits grow:
 //!
 //! 1. Contended: identities that take more than an equal share of the writer's time are refused.
-//! 2. Overloaded: so are those that have used more than the average in this second.
+//! 2. Overloaded: so are those that have used the most in this second, and more of them the longer
+//!    the wait.
 //! 3. Past the longest wait: everyone is, which empties the queue quickly.
 
 use crate::WriterConfig;
@@ -119,13 +120,21 @@ impl Budgets {
         {
             return Err(Refusal::OverBudget);
         }
-        let above_average = || {
-            u64::from(account.spent_nanos) * u64::from(self.second.active) > self.second.spent_nanos
-        };
-        if wait > config.overloaded_wait && (wait > config.wait_max || above_average()) {
+        if wait > config.overloaded_wait && self.is_shed(account, wait, config) {
             return Err(Refusal::Overloaded);
         }
         Ok(id)
+    }
+
+    /// The use that is allowed falls from the average to nothing as the wait nears its limit. With
+    /// a fixed bar, equal callers would stay under it until the queue was long enough to shed all.
+    fn is_shed(&self, account: Account, wait: Duration, config: &WriterConfig) -> bool {
+        let Some(room) = config.wait_max.checked_sub(wait) else {
+            return true;
+        };
+        let average = self.second.spent_nanos as f64 / f64::from(self.second.active.max(1));
+        f64::from(account.spent_nanos)
+            > average * room.div_duration_f64(config.wait_max - config.overloaded_wait)
     }
 
     #[inline]

@@ -1,0 +1,248 @@
+//! Records a small history to a real file, then reads, damages and restores it.
+
+use std::cell::Cell;
+use std::io::{self, Read};
+use worldkeep_backup::{BackupError, Reader, Recorder, restore};
+use worldkeep_schema::{
+    CallId, Codec, Field, Offset, Schema, TableDef, TableId, TableKind, Type, Visibility, WorldId,
+};
+use worldkeep_state::{Cause, ImageLoader, Undo, World};
+
+const WORLD: WorldId = WorldId([7; 16]);
+const TABLE: TableId = TableId(0);
+
+/// A world that is being recorded, with its checksum at every offset.
+struct Source {
+    world: World,
+    checksums: Vec<u64>,
+    recorder: Recorder,
+    directory: tempfile::TempDir,
+}
+
+impl Source {
+    /// The image is taken at offset 3.
+    fn new() -> Self {
+        let table = TableDef {
+            id: TABLE,
+            name: "counter".into(),
+            kind: TableKind::Rows,
+            columns: vec![Field::new("id", Type::U64), Field::new("value", Type::U64)],
+            key: vec![0],
+            indexes: Vec::new(),
+            visibility: Visibility::Private,
+        };
+        let world = World::with_schema(Schema {
+            tables: vec![table],
+            calls: Vec::new(),
+        });
+        let directory = tempfile::tempdir().unwrap();
+        let recorder = Recorder::create(&directory.path().join("backup")).unwrap();
+        let mut source = Source {
+            checksums: vec![world.checksum()],
+            world,
+            recorder,
+            directory,
+        };
+        source.commit(3);
+        source.record_image();
+        source
+    }
+
+    fn commit(&mut self, count: usize) -> Vec<u8> {
+        let (mut undo, mut batch) = (Undo::default(), Vec::new());
+        for _ in 0..count {
+            let mut transaction = self.world.begin(&mut undo);
+            let offset = transaction.offset().0;
+            transaction
+                .upsert(TABLE, &(offset % 4, offset).to_bytes())
+                .unwrap();
+            transaction.commit(&Cause::Timer(CallId(0)), &mut batch);
+            self.checksums.push(self.world.checksum());
+        }
+        batch
+    }
+
+    fn record_image(&mut self) {
+        self.recorder.begin_image(WORLD).unwrap();
+        self.world
+            .image()
+            .for_each(|chunk| self.recorder.chunk(&chunk).unwrap());
+        assert_eq!(self.recorder.image_offset(), Some(self.world.offset()));
+    }
+
+    fn record_commits(&mut self, count: usize) {
+        let batch = self.commit(count);
+        self.recorder.records(&batch).unwrap();
+    }
+
+    fn finish(self) -> (Vec<u8>, Vec<u64>) {
+        self.recorder.finish().unwrap();
+        (
+            std::fs::read(self.directory.path().join("backup")).unwrap(),
+            self.checksums,
+        )
+    }
+}
+
+/// Covers offsets 3 to 12.
+fn backup() -> (Vec<u8>, Vec<u64>) {
+    let mut source = Source::new();
+    (0..3).for_each(|_| source.record_commits(3));
+    source.finish()
+}
+
+fn restored_checksum(file: &[u8], offset: Option<u64>) -> Result<u64, BackupError> {
+    let restored = restore(file, offset.map(Offset))?;
+    assert!(restored.source == WORLD && restored.world != WORLD);
+    assert_eq!(
+        ImageLoader::load(restored.image).unwrap().checksum(),
+        restored.checksum
+    );
+    Ok(restored.checksum)
+}
+
+#[test]
+fn every_covered_offset_can_be_restored_and_no_other() {
+    let (file, checksums) = backup();
+    for offset in 3..=12 {
+        assert_eq!(
+            restored_checksum(&file, Some(offset)).unwrap(),
+            checksums[offset as usize]
+        );
+    }
+    assert_eq!(restored_checksum(&file, None).unwrap(), checksums[12]);
+    assert!(!restore(&file[..], None).unwrap().ended_early);
+    let problem = |offset| {
+        restored_checksum(&file, Some(offset))
+            .unwrap_err()
+            .to_string()
+    };
+    assert_eq!(
+        problem(2),
+        "offset 2 is before the backup's start, at offset 3"
+    );
+    assert_eq!(
+        problem(13),
+        "offset 13 is past the backup's end, at offset 12"
+    );
+}
+
+#[test]
+fn a_flipped_bit_anywhere_is_an_error() {
+    let (file, checksums) = backup();
+    for at in 0..file.len() {
+        let mut damaged = file.clone();
+        damaged[at] ^= 1 << (at % 8);
+        match restored_checksum(&damaged, None).unwrap_err() {
+            BackupError::Damaged {
+                intact_to: Some(Offset(offset)),
+                ..
+            } => {
+                assert_eq!(
+                    restored_checksum(&damaged, Some(offset)).unwrap(),
+                    checksums[offset as usize]
+                );
+            }
+            BackupError::Damaged { .. } | BackupError::NotABackup | BackupError::Version(_) => {}
+            other => panic!("byte {at}: {other}"),
+        }
+    }
+}
+
+#[test]
+fn a_file_that_is_cut_anywhere_says_so_and_keeps_whole_commits() {
+    let (file, checksums) = backup();
+    for length in 0..file.len() {
+        match restore(&file[..length], None) {
+            Ok(restored) => {
+                assert!(restored.ended_early);
+                assert_eq!(restored.checksum, checksums[restored.offset.0 as usize]);
+            }
+            Err(error) => assert!(matches!(
+                error,
+                BackupError::NotABackup | BackupError::NoImage
+            )),
+        }
+    }
+}
+
+struct Growing<'a> {
+    file: &'a [u8],
+    position: usize,
+    written: &'a Cell<usize>,
+}
+
+impl Read for Growing<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = (&self.file[self.position..self.written.get()]).read(buffer)?;
+        self.position += count;
+        Ok(count)
+    }
+}
+
+#[test]
+fn a_growing_file_is_read_as_it_grows() {
+    let (file, _) = backup();
+    let image_end = (0..)
+        .find(|&length| Reader::new(&file[..length]).is_ok())
+        .unwrap();
+    let written = Cell::new(image_end);
+    let mut reader = Reader::new(Growing {
+        file: &file,
+        position: 0,
+        written: &written,
+    })
+    .unwrap();
+    let mut seen = Vec::new();
+    for length in image_end..=file.len() {
+        written.set(length);
+        while reader.advance().unwrap() {
+            let change = reader.applied().change(0);
+            let value = |row: Option<&[u8]>| row.map(|row| u64::from(row[1]));
+            seen.push((
+                reader.applied().offset.unwrap().0,
+                value(change.old),
+                value(change.new),
+            ));
+        }
+    }
+    let expected = (4..=12u64).map(|offset| {
+        (
+            offset,
+            Some(offset - 4).filter(|&old| old > 0),
+            Some(offset),
+        )
+    });
+    assert_eq!(seen, expected.collect::<Vec<_>>());
+    assert!(reader.is_finished());
+}
+
+#[test]
+fn a_second_image_leaves_a_gap_that_matters_only_inside_it() {
+    let mut source = Source::new();
+    source.record_commits(2);
+    source.commit(3);
+    source.recorder.begin_image(WORLD).unwrap();
+    source.record_image();
+    source.record_commits(2);
+    let (file, checksums) = source.finish();
+    for offset in [5, 8, 10] {
+        assert_eq!(
+            restored_checksum(&file, Some(offset)).unwrap(),
+            checksums[offset as usize]
+        );
+    }
+    assert_eq!(restored_checksum(&file, None).unwrap(), checksums[10]);
+    let error = restored_checksum(&file, Some(6)).unwrap_err();
+    assert_eq!(
+        error.to_string(),
+        "the backup lacks the records between offsets 5 and 8"
+    );
+}
+
+#[test]
+fn an_existing_file_is_never_overwritten() {
+    let source = Source::new();
+    let error = Recorder::create(&source.directory.path().join("backup")).unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::AlreadyExists);
+}

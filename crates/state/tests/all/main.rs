@@ -1,0 +1,4 @@
+mod history;
+mod inputs;
+mod model;
+mod transactions;

@@ -1,0 +1,169 @@
+//! What a transaction refuses, and what its record holds.
+
+use crate::history::{ACCOUNTS, CALL, EVENTS, Row, describe, schema, table};
+use std::time::Duration;
+use worldkeep_schema::limits::{ROW_BYTES_MAX, TABLE_IDS_MAX, TRANSACTION_BYTES_MAX};
+use worldkeep_schema::{CallId, Codec, IndexKind, Refusal, TableId, Timestamp, Type};
+use worldkeep_state::TransactionError as Error;
+use worldkeep_state::{Applied, Cause, Migration, Missed, Repeat, Transaction, Undo, World};
+
+fn row(id: u32, seat: u8, text_bytes: usize) -> Vec<u8> {
+    let row: Row = (id, seat, "x".repeat(text_bytes));
+    row.to_bytes()
+}
+
+/// Commits `write`, and replays its record on a copy.
+fn commit(world: &mut World, write: impl FnOnce(&mut Transaction<'_>)) -> Applied {
+    let (mut copy, mut undo) = (world.clone(), Undo::default());
+    let (mut batch, mut applied) = (Vec::new(), Applied::default());
+    let mut transaction = world.begin(&mut undo);
+    write(&mut transaction);
+    transaction.commit(&Cause::Timer(CALL), &mut batch);
+    copy.apply_batch(&batch, &mut applied).unwrap();
+    assert_eq!(describe(&copy), describe(world));
+    applied
+}
+
+#[test]
+fn bad_writes_name_their_cause_and_change_nothing() {
+    let applied = commit(&mut World::with_schema(schema()), |transaction| {
+        let timers = TableId(TABLE_IDS_MAX as u16);
+        assert_eq!(
+            transaction.delete(timers, &[1]),
+            Err(Error::NoSuchTable(timers))
+        );
+        assert!(matches!(
+            transaction.insert(ACCOUNTS, &[1, 2]),
+            Err(Error::BadRow { .. })
+        ));
+        assert!(matches!(
+            transaction.insert(EVENTS, &row(1, 1, 0)),
+            Err(Error::WrongKind { .. })
+        ));
+        assert!(matches!(
+            transaction.emit(ACCOUNTS, &row(1, 1, 0)),
+            Err(Error::WrongKind { .. })
+        ));
+        let long = row(1, 1, ROW_BYTES_MAX);
+        assert!(matches!(
+            transaction.insert(ACCOUNTS, &long),
+            Err(Error::RowTooLarge { .. })
+        ));
+        assert_eq!(transaction.set_tag(&[0; 16]), Err(Error::TagTooLong));
+        let unknown = transaction.schedule(CallId(9), &[], Timestamp(0), None);
+        assert_eq!(unknown, Err(Error::BadTimer(Refusal::UnknownCall)));
+        let no_arguments = transaction.schedule(CALL, &[], Timestamp(0), None);
+        assert!(matches!(
+            no_arguments,
+            Err(Error::BadTimer(Refusal::BadArguments(_)))
+        ));
+        let repeat = Some(Repeat {
+            period: Duration::ZERO,
+            missed: Missed::Skip,
+        });
+        assert_eq!(
+            transaction.schedule(CALL, &[1], Timestamp(0), repeat),
+            Err(Error::PeriodTooShort)
+        );
+        transaction.raise_counter(b"c", u64::MAX).unwrap();
+        assert_eq!(transaction.next_value(b"c"), Err(Error::CounterExhausted));
+    });
+    assert_eq!(
+        (
+            applied.changes().len(),
+            applied.events().len(),
+            applied.tag()
+        ),
+        (0, 0, &[][..])
+    );
+}
+
+#[test]
+fn the_size_cap_counts_each_key_once_and_events_too() {
+    let applied = commit(&mut World::with_schema(schema()), |transaction| {
+        for id in [1, 2, 3, 4].repeat(10) {
+            transaction
+                .upsert(ACCOUNTS, &row(id, id as u8, 60_000))
+                .unwrap();
+        }
+        let too_large = Err(Error::TooLarge {
+            limit: TRANSACTION_BYTES_MAX,
+        });
+        assert_eq!(transaction.insert(ACCOUNTS, &row(5, 5, 60_000)), too_large);
+        assert_eq!(transaction.emit(EVENTS, &row(5, 5, 60_000)), too_large);
+        transaction.insert(ACCOUNTS, &row(5, 5, 10)).unwrap();
+    });
+    assert_eq!(applied.changes().len(), 5);
+}
+
+#[test]
+fn two_rows_can_swap_unique_values() {
+    let mut world = World::with_schema(schema());
+    commit(&mut world, |transaction| {
+        (1..3).for_each(|id| transaction.insert(ACCOUNTS, &row(id, id as u8, 0)).unwrap())
+    });
+    let applied = commit(&mut world, |transaction| {
+        for (id, seat) in [(1, 9), (2, 1), (1, 2)] {
+            transaction.update(ACCOUNTS, &row(id, seat, 0)).unwrap();
+        }
+        transaction.insert(ACCOUNTS, &row(3, 3, 0)).unwrap();
+        transaction.delete(ACCOUNTS, &[3]).unwrap();
+        transaction.emit(EVENTS, &row(7, 7, 0)).unwrap();
+        transaction.set_tag(b"tag").unwrap();
+    });
+    let changes: Vec<_> = applied
+        .changes()
+        .map(|change| (change.new.unwrap().to_vec(), change.columns.0))
+        .collect();
+    assert_eq!(changes, [(row(1, 2, 0), 0b10), (row(2, 1, 0), 0b10)]);
+    assert_eq!(
+        applied.events().collect::<Vec<_>>(),
+        [(EVENTS, &row(7, 7, 0)[..])]
+    );
+    assert_eq!(applied.tag(), b"tag");
+}
+
+#[test]
+fn a_counter_is_not_used_up_by_a_dropped_transaction() {
+    let mut world = World::with_schema(schema());
+    assert_eq!(world.begin(&mut Undo::default()).next_value(b"id"), Ok(1));
+    commit(&mut world, |transaction| {
+        assert_eq!(transaction.next_value(b"id"), Ok(1))
+    });
+    commit(&mut world, |transaction| {
+        assert_eq!(transaction.next_value(b"id"), Ok(2))
+    });
+}
+
+#[test]
+fn a_migration_that_breaks_a_constraint_changes_nothing() {
+    let mut world = World::with_schema(schema());
+    commit(&mut world, |transaction| {
+        (1..3).for_each(|id| transaction.insert(ACCOUNTS, &row(id, id as u8, 0)).unwrap())
+    });
+    let before = (describe(&world), world.checksum());
+
+    let mut unique_text = schema();
+    unique_text.tables[0] = table(ACCOUNTS, IndexKind::Ordered);
+    unique_text.tables[0].indexes[0].columns = vec![2];
+    let mut retyped = schema();
+    retyped.tables[0].columns[2].ty = Type::U64;
+    let mut same_key = Migration::new(&schema());
+    same_key.rewrite(ACCOUNTS, 2);
+    (1..3).for_each(|seat| same_key.push_row(&row(1, seat, 0)));
+
+    for (migration, problem) in [
+        (
+            Migration::new(&unique_text),
+            "rows of `t0` clash in the unique index `seat`",
+        ),
+        (Migration::new(&retyped), "`t0` must be rewritten"),
+        (same_key, "table `t0` already has a row with this key"),
+    ] {
+        assert_eq!(
+            world.migrate(migration, &mut Undo::default(), |_| Ok(())),
+            Err(problem.into())
+        );
+        assert_eq!((describe(&world), world.checksum()), before);
+    }
+}

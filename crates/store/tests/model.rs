@@ -1,0 +1,250 @@
+//! Compares a table with a plain map under random writes.
+
+use fastrand::Rng;
+use std::collections::BTreeMap;
+use std::ops::{Bound, RangeBounds};
+use worldkeep_schema::{
+    Codec, ColumnMask, Field, IndexDef, IndexKind, Reader, TableDef, TableId, TableKind, Type,
+    Visibility,
+};
+use worldkeep_store::{CaptureId, Store, Table};
+
+/// A name, the key, a group and a score. The key does not lead, and names make some rows long.
+type Row = (String, u32, u8, i32);
+type Model = BTreeMap<u32, Row>;
+
+const BY_GROUP: usize = 0;
+const BY_NAME: usize = 1;
+const BY_GROUP_AND_SCORE: usize = 2;
+
+fn index(name: &str, columns: &[u16], kind: IndexKind, unique: bool) -> IndexDef {
+    IndexDef {
+        name: name.into(),
+        columns: columns.into(),
+        kind,
+        unique,
+    }
+}
+
+fn def(id: u16) -> TableDef {
+    let columns = [
+        ("name", Type::String),
+        ("id", Type::U32),
+        ("group", Type::U8),
+        ("score", Type::I32),
+    ];
+    TableDef {
+        id: TableId(id),
+        name: "player".into(),
+        kind: TableKind::Rows,
+        columns: columns.map(|(name, ty)| Field::new(name, ty)).into(),
+        key: vec![1],
+        indexes: vec![
+            index("group", &[2], IndexKind::Hash, false),
+            index("name", &[0], IndexKind::Hash, true),
+            index("ranking", &[2, 3], IndexKind::Ordered, false),
+        ],
+        visibility: Visibility::Public,
+    }
+}
+
+fn random_row(rng: &mut Rng, keys: u32) -> Row {
+    let name = rng.u32(..keys).to_string().repeat(rng.usize(1..12));
+    (name, rng.u32(..keys), rng.u8(252..), rng.i32(-300..300))
+}
+
+fn write_at_random(rng: &mut Rng, keys: u32, table: &mut Table, model: &mut Model) {
+    let row = random_row(rng, keys);
+    let bytes = row.to_bytes();
+    let slot = table.find(&row.1.to_bytes());
+    assert_eq!(
+        slot.map(|slot| decode(table.row(slot))).as_ref(),
+        model.get(&row.1)
+    );
+    match slot {
+        Some(slot) if rng.u8(..3) == 0 => {
+            table.remove(slot);
+            model.remove(&row.1);
+            return;
+        }
+        Some(slot) => table.replace(
+            slot,
+            &bytes,
+            table.changed_indexed_columns(table.row(slot), &bytes),
+        ),
+        None => _ = table.insert(&bytes),
+    }
+    model.insert(row.1, row);
+}
+
+fn decode(row: &[u8]) -> Row {
+    Row::from_bytes(row).unwrap()
+}
+
+fn by_key<'a>(rows: impl Iterator<Item = &'a [u8]>) -> Vec<Row> {
+    let mut rows: Vec<Row> = rows.map(decode).collect();
+    rows.sort_by_key(|row| row.1);
+    rows
+}
+
+fn matching(model: &Model, test: impl Fn(&Row) -> bool) -> Vec<Row> {
+    model.values().filter(|row| test(row)).cloned().collect()
+}
+
+fn random_bound(rng: &mut Rng) -> Bound<(u8, i32)> {
+    let value = (rng.u8(252..), rng.i32(-300..300));
+    [
+        Bound::Included(value),
+        Bound::Excluded(value),
+        Bound::Unbounded,
+    ][rng.usize(..3)]
+}
+
+fn check_reads(rng: &mut Rng, keys: u32, table: &Table, model: &Model) {
+    let probe = random_row(rng, keys);
+    assert_eq!(table.len(), model.len());
+    let group = matching(model, |row| row.2 == probe.2);
+    assert_eq!(by_key(table.lookup(BY_GROUP, &[probe.2])), group);
+    assert_eq!(by_key(table.lookup(BY_GROUP_AND_SCORE, &[probe.2])), group);
+
+    let namesakes = matching(model, |row| row.0 == probe.0);
+    let found = table
+        .lookup(BY_NAME, &probe.0.to_bytes())
+        .next()
+        .map(decode);
+    assert!(found.map_or(namesakes.is_empty(), |row| namesakes.contains(&row)));
+    if namesakes.len() < 2 {
+        let conflict = table.conflict(&probe.to_bytes(), ColumnMask(u128::MAX), &mut Vec::new());
+        assert_eq!(
+            conflict.is_some(),
+            namesakes.iter().any(|row| row.1 != probe.1)
+        );
+    }
+
+    let bounds = (random_bound(rng), random_bound(rng));
+    let mut expected = matching(model, |row| bounds.contains(&(row.2, row.3)));
+    expected.sort_by_key(|row| (row.2, row.3, row.1));
+    let [lower, upper] = [bounds.0, bounds.1].map(|bound| {
+        bound.map(|values| {
+            let mut key = Vec::new();
+            table
+                .write_sort_key(BY_GROUP_AND_SCORE, &values.to_bytes(), &mut key)
+                .unwrap();
+            key
+        })
+    });
+    let (lower, upper) = (
+        lower.as_ref().map(Vec::as_slice),
+        upper.as_ref().map(Vec::as_slice),
+    );
+    let rows = table.range(BY_GROUP_AND_SCORE, lower, upper);
+    assert_eq!(rows.clone().map(decode).collect::<Vec<_>>(), expected);
+    assert!(rows.rev().map(decode).eq(expected.into_iter().rev()));
+}
+
+#[test]
+fn every_read_matches_the_model() {
+    for seed in 0..20 {
+        let (mut rng, mut table, mut model) =
+            (Rng::with_seed(seed), Table::new(def(1)), Model::new());
+        let keys = rng.u32(2..300);
+        for _ in 0..1000 {
+            write_at_random(&mut rng, keys, &mut table, &mut model);
+            check_reads(&mut rng, keys, &table, &model);
+        }
+    }
+}
+
+#[test]
+fn a_table_of_many_pages_and_segments_matches_the_model() {
+    let (mut rng, mut table, mut model) = (Rng::with_seed(1), Table::new(def(1)), Model::new());
+    for _ in 0..400_000 {
+        write_at_random(&mut rng, 200_000, &mut table, &mut model);
+    }
+    check_reads(&mut rng, 200_000, &table, &model);
+    assert_eq!(by_key(table.rows()), matching(&model, |_| true));
+
+    let mut rebuilt = Table::new(def(1));
+    for row in model.values() {
+        rebuilt.insert(&row.to_bytes());
+    }
+    assert_eq!(rebuilt.checksum(), table.checksum());
+    rebuilt.remove(
+        rebuilt
+            .find(&model.keys().next().unwrap().to_bytes())
+            .unwrap(),
+    );
+    assert_ne!(rebuilt.checksum(), table.checksum());
+}
+
+#[test]
+fn overlapping_captures_each_see_their_own_instant() {
+    let (mut rng, mut table, mut model) = (Rng::with_seed(2), Table::new(def(1)), Model::new());
+    let (mut open, mut ended) = (Vec::new(), 0);
+    for step in 0..60_000 {
+        write_at_random(&mut rng, 2000, &mut table, &mut model);
+        if step % 700 == 0 {
+            table.begin_capture(CaptureId(step));
+            open.push((CaptureId(step), matching(&model, |_| true), Vec::new()));
+        }
+        open.retain_mut(|(id, expected, bytes)| {
+            if rng.u8(..20) > 0 || table.read_capture(*id, rng.usize(..400), bytes) {
+                return true;
+            }
+            let mut reader = Reader::new(bytes);
+            assert_eq!(
+                by_key(std::iter::from_fn(|| reader.bytes().ok())),
+                *expected
+            );
+            ended += 1;
+            false
+        });
+    }
+    assert!(ended > 50, "only {ended} captures ended");
+}
+
+#[test]
+fn bytes_that_are_no_key_find_nothing() {
+    let mut table = Table::new(def(1));
+    table.insert(&("a".to_owned(), 300u32, 1u8, 0i32).to_bytes());
+    let key = 300u32.to_bytes();
+    assert!(table.get(&key).is_some());
+    for bytes in [&[][..], &key[..1], &[key[0], key[1], 1], &[0xff; 40]] {
+        assert_eq!(table.get(bytes), None);
+        assert_eq!(table.lookup(BY_GROUP, bytes).count(), 0);
+    }
+    assert_eq!(table.lookup(BY_GROUP_AND_SCORE, &[1, 0xff]).count(), 0);
+    let top = Bound::Excluded(&[0xff][..]);
+    assert_eq!(table.range(BY_GROUP_AND_SCORE, top, top).count(), 0);
+}
+
+#[test]
+fn redefining_builds_new_indexes_and_reports_duplicates() {
+    let mut table = Table::new(TableDef {
+        indexes: Vec::new(),
+        ..def(1)
+    });
+    for (name, id) in [("a", 1u32), ("b", 2)] {
+        table.insert(&(name.to_owned(), id, 7u8, 0i32).to_bytes());
+    }
+    assert_eq!(table.redefine(def(1)), None);
+    assert_eq!(table.lookup(BY_GROUP, &[7]).count(), 2);
+    for kind in [IndexKind::Hash, IndexKind::Ordered] {
+        let indexes = vec![index("one_each", &[2], kind, true)];
+        assert_eq!(
+            table.redefine(TableDef { indexes, ..def(1) }),
+            Some("one_each".into())
+        );
+    }
+}
+
+#[test]
+fn a_store_finds_tables_after_removals() {
+    let mut store = Store::default();
+    [3, 900, 0]
+        .into_iter()
+        .for_each(|id| store.add(Table::new(def(id))));
+    assert!(store.remove(TableId(3)).is_some() && store.remove(TableId(3)).is_none());
+    let found = [0, 3, 900, 901].map(|id| store.table(TableId(id)).map(|table| table.def().id.0));
+    assert_eq!(found, [Some(0), None, Some(900), None]);
+}

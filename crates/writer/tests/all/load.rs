@@ -1,0 +1,209 @@
+//! Budgets and overload. All times are simulated: a call costs what it says.
+
+use crate::rig::{Client, Rig, millis};
+use std::collections::VecDeque;
+use std::time::Duration;
+use worldkeep_schema::{Moment, Outcome, Refusal, RequestId};
+use worldkeep_writer::WriterConfig;
+
+/// A client that calls at a steady rate, with at most 40 calls in flight.
+struct Caller {
+    client: Client,
+    cost_micros: u64,
+    gap: Duration,
+    due: Moment,
+    in_flight: VecDeque<(RequestId, Moment)>,
+    committed: usize,
+    refusals: Vec<Refusal>,
+    waits: Vec<Duration>,
+}
+
+impl Caller {
+    fn new(client: Client, cost_micros: u64, per_second: u32) -> Self {
+        let gap = Duration::from_secs(1) / per_second;
+        let due = Moment(client.stream.0 * 997 % gap.as_micros() as u64);
+        let (in_flight, refusals, waits) = Default::default();
+        Caller {
+            client,
+            cost_micros,
+            gap,
+            due,
+            in_flight,
+            committed: 0,
+            refusals,
+            waits,
+        }
+    }
+
+    fn step(&mut self, rig: &mut Rig) {
+        while let Some(&(request, sent)) = self.in_flight.front()
+            && let Some(outcome) = rig.outcomes.remove(&request)
+        {
+            self.in_flight.pop_front();
+            self.waits.push(rig.clock.now.since(sent));
+            match outcome {
+                Outcome::Refused(refusal) => self.refusals.push(refusal),
+                _ => self.committed += 1,
+            }
+        }
+        while self.due <= rig.clock.now {
+            if self.in_flight.len() < 40 {
+                let action = rig.call("work", self.cost_micros);
+                self.in_flight
+                    .push_back((rig.start(&mut self.client, action), rig.clock.now));
+            }
+            self.due = self.due + self.gap;
+        }
+    }
+}
+
+fn players(rig: &mut Rig, count: u16, cost_micros: u64, per_second: u32) -> Vec<Caller> {
+    (1..=count)
+        .map(|player| Caller::new(rig.open(player, false), cost_micros, per_second))
+        .collect()
+}
+
+fn play(rig: &mut Rig, callers: &mut [Caller], seconds: u64) {
+    let end = rig.clock.now + Duration::from_secs(seconds);
+    while rig.clock.now < end {
+        callers.iter_mut().for_each(|caller| caller.step(rig));
+        if !rig.poll() {
+            rig.pass(Duration::from_micros(500));
+        }
+    }
+}
+
+fn wait_at_percentile(callers: &[Caller], percent: usize) -> Duration {
+    let mut waits: Vec<_> = callers.iter().flat_map(|caller| &caller.waits).collect();
+    waits.sort();
+    *waits[(waits.len() - 1) * percent / 100]
+}
+
+#[test]
+fn a_heavy_client_is_not_refused_while_there_is_room() {
+    let (mut rig, _) = Rig::new();
+    let mut callers = players(&mut rig, 50, 10, 10);
+    callers.push(Caller::new(rig.open(100, false), 25, 20_000));
+    play(&mut rig, &mut callers, 3);
+    assert!(callers.iter().all(|caller| caller.refusals.is_empty()));
+    assert!(callers[50].committed > 59_000);
+}
+
+#[test]
+fn a_hog_is_refused_and_the_others_are_served() {
+    let (mut rig, _) = Rig::new();
+    let mut callers = players(&mut rig, 50, 10, 10);
+    callers.push(Caller::new(rig.open(100, false), 15_000, 2000));
+    play(&mut rig, &mut callers, 8);
+    let (hog, others) = callers.split_last().unwrap();
+    assert!(others.iter().all(|caller| caller.refusals.is_empty()));
+    assert!(
+        wait_at_percentile(others, 99) <= millis(50),
+        "{:?}",
+        wait_at_percentile(others, 99)
+    );
+    assert!(hog.refusals.contains(&Refusal::OverBudget) && hog.committed > 30);
+}
+
+#[test]
+fn overload_falls_on_the_heavier_callers_and_ends_with_the_load() {
+    let (mut rig, _) = Rig::new();
+    let mut callers = players(&mut rig, 100, 500, 60);
+    let light = (101..121).map(|player| Caller::new(rig.open(player, false), 500, 2));
+    callers.extend(light.collect::<Vec<_>>());
+    play(&mut rig, &mut callers, 5);
+    assert!(wait_at_percentile(&callers, 100) <= millis(260));
+    assert!(
+        callers.iter().map(|caller| caller.committed).sum::<usize>() > 9500,
+        "the writer stays busy"
+    );
+    assert!(
+        callers[..100]
+            .iter()
+            .all(|caller| caller.committed > 60 && caller.refusals.len() > 60)
+    );
+    assert!(
+        callers[100..]
+            .iter()
+            .all(|caller| caller.refusals.is_empty())
+    );
+
+    let light = &mut callers[100..];
+    play(&mut rig, light, 1);
+    light.iter_mut().for_each(|caller| caller.waits.clear());
+    play(&mut rig, light, 1);
+    assert!(wait_at_percentile(light, 100) <= millis(5));
+}
+
+#[test]
+fn an_import_by_an_administrator_gets_nobody_refused() {
+    let (mut rig, admin) = Rig::new();
+    let mut callers = players(&mut rig, 10, 10, 10);
+    callers.push(Caller::new(admin, 15_000, 1000));
+    play(&mut rig, &mut callers, 4);
+    assert!(
+        callers
+            .iter()
+            .all(|caller| caller.refusals.is_empty() && caller.committed > 20)
+    );
+}
+
+#[test]
+fn a_timer_that_is_always_due_leaves_calls_their_half() {
+    let (mut rig, mut admin) = Rig::new();
+    let mut callers = players(&mut rig, 40, 100, 100);
+    rig.start(&mut admin, rig.call("work_forever", 5000u64));
+    play(&mut rig, &mut callers, 3);
+    assert!(callers.iter().all(|caller| caller.refusals.is_empty()));
+    assert!(wait_at_percentile(&callers, 100) <= millis(20));
+    assert!(rig.primary.stats().timers_fired > 300);
+}
+
+#[test]
+fn a_fixed_rate_limit_holds_even_when_idle() {
+    let (mut rig, _) = Rig::with_config(WriterConfig {
+        calls_per_second_max: Some(10),
+        ..WriterConfig::default()
+    });
+    let mut callers = players(&mut rig, 1, 1, 100);
+    play(&mut rig, &mut callers, 2);
+    assert_eq!(callers[0].committed, 20);
+}
+
+#[test]
+fn a_stalled_log_bounds_the_run_ahead_and_the_queue() {
+    let config = WriterConfig {
+        run_ahead_bytes_max: 2000,
+        queue_bytes_max: 2000,
+        ..WriterConfig::default()
+    };
+    let (mut rig, _) = Rig::with_config(config);
+    let mut client = rig.open(1, false);
+    rig.log_runs = false;
+    let requests: Vec<_> = (0..90)
+        .map(|_| client.request(rig.say(&"x".repeat(100))))
+        .collect();
+    requests
+        .iter()
+        .for_each(|(_, input)| rig.send_and_settle(input));
+    let stats = rig.primary.stats();
+    assert!(
+        stats.ahead_bytes < 2600 && stats.queued_bytes <= 2000 && stats.inputs_dropped > 0,
+        "{stats:?}"
+    );
+
+    rig.pass(millis(500));
+    rig.log_runs = true;
+    rig.settle();
+    requests
+        .iter()
+        .for_each(|(_, input)| rig.send_and_settle(input));
+    let refused = |(request, _): &&(RequestId, _)| {
+        rig.outcomes[request] == Outcome::Refused(Refusal::Overloaded)
+    };
+    let stale = requests.iter().filter(refused).count();
+    assert!(
+        stale > 10 && rig.notes().len() == 90 - stale,
+        "calls that waited out the stall are refused"
+    );
+}

@@ -1,0 +1,163 @@
+use crate::games::{first, second, third};
+use crate::rig::{ADMIN, Client, Rig, millis, publish};
+use worldkeep_protocol::{Action, Publish};
+use worldkeep_schema::{Codec, Outcome, Refusal};
+use worldkeep_writer::WriterConfig;
+
+fn reply(rig: &mut Rig, client: &mut Client) -> String {
+    match rig.ask(client, rig.say("first")) {
+        Outcome::Committed { value, .. } => String::from_bytes(&value).unwrap(),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn others_play_on_while_a_module_compiles_and_the_publisher_waits() {
+    let (mut rig, mut admin) = Rig::new();
+    let mut player = rig.open(1, false);
+    rig.compiler_runs = false;
+    rig.start(&mut admin, Action::Publish(publish(&second::MODULE)));
+    let behind = rig.start(&mut admin, rig.say("behind"));
+    assert_eq!(reply(&mut rig, &mut player), "first");
+    let mut rival = rig.open(ADMIN, false);
+    let outcome = rig.ask(&mut rival, Action::Publish(publish(&first::MODULE)));
+    assert_eq!(outcome, Outcome::Refused(Refusal::Overloaded));
+    assert!(rig.standby.world().staged_module().is_some() && !rig.outcomes.contains_key(&behind));
+
+    rig.compiler_runs = true;
+    rig.settle();
+    assert_eq!(rig.notes(), ["first", "migrated", "behind"]);
+    rig.compiler_runs = false;
+    rig.fail_over(0);
+    assert_eq!(
+        reply(&mut rig, &mut player),
+        "second",
+        "the standby had compiled it"
+    );
+}
+
+#[test]
+fn a_publish_that_is_refused_changes_nothing() {
+    let (mut rig, mut admin) = Rig::new();
+    rig.ask(&mut admin, rig.say("veto"));
+    let mut player = rig.open(1, false);
+    let outcome = rig.ask(&mut player, Action::Publish(publish(&second::MODULE)));
+    assert_eq!(outcome, Outcome::Refused(Refusal::Forbidden));
+    for (publish, problem) in [
+        (
+            Publish {
+                module: Vec::new(),
+                ..publish(&second::MODULE)
+            },
+            "linked into it",
+        ),
+        (
+            Publish {
+                dry_run: true,
+                ..publish(&second::MODULE)
+            },
+            "stars",
+        ),
+        (publish(&second::MODULE), "vetoed"),
+        (publish(&third::MODULE), "needs consent"),
+    ] {
+        let before = (
+            rig.committed.offset(),
+            rig.committed.store().checksum(),
+            rig.committed.schema().clone(),
+        );
+        let Outcome::Refused(refusal) = rig.ask(&mut admin, Action::Publish(publish)) else {
+            panic!()
+        };
+        assert!(refusal.to_string().contains(problem), "{refusal}");
+        assert_eq!(
+            before,
+            (
+                rig.committed.offset(),
+                rig.committed.store().checksum(),
+                rig.committed.schema().clone()
+            )
+        );
+        assert!(!rig.committed.has_staged());
+        assert_eq!(reply(&mut rig, &mut player), "first");
+    }
+    rig.ask(
+        &mut admin,
+        Action::Publish(Publish {
+            allow_data_loss: true,
+            ..publish(&third::MODULE)
+        }),
+    );
+    assert!(rig.committed.schema().table_named("note").is_none());
+}
+
+#[test]
+fn a_migration_of_many_batches_commits_whole_or_not_at_all() {
+    let mut batches = 0;
+    for survivors in 0..12 {
+        let (mut rig, mut admin) = Rig::new();
+        let mut player = rig.open(1, false);
+        for _ in 0..200 {
+            rig.ask(&mut player, rig.say(&"x".repeat(4000)));
+        }
+        rig.log_runs = false;
+        let (request, input) = admin.request(Action::Publish(publish(&second::MODULE)));
+        rig.send(&input);
+        rig.poll();
+        rig.run_for(millis(1), millis(1));
+        batches = rig.proposed.len();
+        assert!(rig.proposed.iter().all(|batch| batch.len() < 400 << 10));
+
+        rig.fail_over(survivors.min(batches));
+        rig.log_runs = true;
+        assert_eq!(
+            reply(&mut rig, &mut player),
+            if survivors >= batches {
+                "second"
+            } else {
+                "first"
+            }
+        );
+        assert!(!rig.committed.has_staged());
+        rig.send_and_settle(&input);
+        assert!(matches!(rig.outcomes[&request], Outcome::Committed { .. }));
+        assert_eq!(
+            rig.notes()
+                .iter()
+                .filter(|text| *text == "migrated")
+                .count(),
+            1
+        );
+    }
+    assert!((5..11).contains(&batches), "{batches} batches");
+}
+
+#[test]
+fn a_publish_cannot_land_after_its_connection_was_replaced() {
+    let (mut rig, mut admin) = Rig::new();
+    rig.compiler_runs = false;
+    let request = rig.start(&mut admin, Action::Publish(publish(&second::MODULE)));
+    admin = rig.reopen(ADMIN, false, &admin).unwrap();
+    assert_eq!(admin.next_sequence, request.sequence);
+    rig.compiler_runs = true;
+    rig.settle();
+    assert_eq!(reply(&mut rig, &mut admin), "first");
+}
+
+#[test]
+fn a_new_primary_holds_calls_until_it_has_compiled_the_module() {
+    let (mut rig, mut admin) = Rig::new();
+    rig.standby = worldkeep_writer::Writer::new(WriterConfig {
+        stopwatch: None,
+        ..WriterConfig::default()
+    });
+    rig.standby.restore(rig.committed.clone());
+    rig.compiler_runs = false;
+    rig.fail_over(0);
+    let request = rig.start(&mut admin, rig.say("held"));
+    rig.run_seconds(30);
+    assert!(!rig.outcomes.contains_key(&request));
+    rig.compiler_runs = true;
+    rig.settle();
+    assert_eq!(rig.notes(), ["held"]);
+}

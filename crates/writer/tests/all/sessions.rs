@@ -1,0 +1,154 @@
+use crate::rig::{Rig, millis};
+use std::time::Duration;
+use worldkeep_protocol::CloseReason;
+use worldkeep_state::Receipt;
+use worldkeep_writer::WriterConfig;
+
+#[test]
+fn hooks_run_for_an_identitys_first_and_last_session() {
+    let (mut rig, _) = Rig::new();
+    let [first, second, _tool] = [true, true, false].map(|presence| rig.open(1, presence));
+    rig.send_and_settle(&first.detach(true));
+    assert_eq!(rig.notes(), ["hello 1 true"]);
+    rig.send_and_settle(&second.detach(true));
+    rig.send_and_settle(&second.detach(true));
+    assert_eq!(rig.notes(), ["hello 1 true", "bye 1 false"]);
+}
+
+#[test]
+fn a_repeated_open_changes_nothing() {
+    let (mut rig, _) = Rig::new();
+    let open = rig.open_input(1, true, None);
+    let (first, again) = (rig.try_open(&open).unwrap(), rig.try_open(&open).unwrap());
+    assert_eq!((first.stream, first.epoch), (again.stream, again.epoch));
+    rig.send_and_settle(&first.detach(true));
+    rig.send_and_settle(&open);
+    assert_eq!(rig.notes(), ["hello 1 true", "bye 1 false"]);
+}
+
+#[test]
+fn a_hook_that_fails_leaves_no_trace_but_cannot_keep_a_player_in() {
+    let (mut rig, _) = Rig::new();
+    let open = rig.open_input(13, true, None);
+    assert_eq!(
+        rig.try_open(&open).err(),
+        Some(CloseReason::Denied("banned".into()))
+    );
+    let client = rig.open(14, true);
+    rig.send_and_settle(&client.detach(true));
+    assert_eq!(rig.notes(), ["hello 14 true"]);
+    assert_eq!(
+        (rig.committed.online_count(), rig.committed.stream_count()),
+        (0, 2)
+    );
+}
+
+#[test]
+fn a_player_who_comes_back_in_time_never_left_and_the_old_connection_is_powerless() {
+    let (mut rig, _) = Rig::new();
+    let mut old = rig.open(1, true);
+    rig.send_and_settle(&old.detach(false));
+    rig.run_seconds(9);
+    assert_eq!(
+        rig.reopen(2, true, &old).err(),
+        Some(CloseReason::StreamGone)
+    );
+    let new = rig.reopen(1, true, &old).unwrap();
+    assert_eq!(new.epoch, old.epoch + 1);
+    rig.start(&mut old, rig.say("late"));
+    rig.send(&old.detach(true));
+    rig.run_seconds(30);
+    assert_eq!(rig.notes(), ["hello 1 true"]);
+}
+
+#[test]
+fn the_grace_period_starts_anew_after_a_failover() {
+    let (mut rig, _) = Rig::new();
+    let client = rig.open(1, true);
+    rig.send_and_settle(&client.detach(false));
+    rig.run_seconds(9);
+    rig.fail_over(0);
+    rig.run_seconds(9);
+    assert_eq!(rig.notes().len(), 1);
+    rig.run_seconds(2);
+    assert_eq!(rig.notes()[1..], ["bye 1 false"]);
+}
+
+#[test]
+fn a_dead_node_leaves_no_ghosts_and_a_held_up_writer_blames_no_node() {
+    let (mut rig, _) = Rig::new();
+    let client = rig.open(1, true);
+    rig.pass(Duration::from_secs(60));
+    rig.settle();
+    rig.run_seconds(1);
+    rig.node_lives = false;
+    rig.run_seconds(9);
+    assert_eq!(rig.committed.online_count(), 1);
+    rig.run_seconds(2);
+    assert_eq!(rig.notes()[1..], ["bye 1 false"]);
+    assert!(rig.receipts.contains(&Receipt::Detached {
+        stream: client.stream,
+        epoch: client.epoch
+    }));
+}
+
+#[test]
+fn outcomes_outlive_the_session_by_an_hour_and_the_id_is_never_reused() {
+    let (mut rig, _) = Rig::new();
+    let mut client = rig.open(1, false);
+    let outcome = rig.ask(&mut client, rig.say("kept"));
+    rig.send_and_settle(&client.detach(true));
+    rig.run_for(Duration::from_secs(3599), millis(1000));
+    assert_eq!(
+        rig.committed.stream(client.stream).unwrap().outcome(1),
+        Some(outcome)
+    );
+    rig.run_seconds(2);
+    assert_eq!(
+        rig.reopen(1, false, &client).err(),
+        Some(CloseReason::StreamGone)
+    );
+    assert!(rig.open(1, false).stream > client.stream);
+}
+
+#[test]
+fn a_storm_of_logins_and_logouts_is_paced_while_calls_go_on() {
+    let config = WriterConfig {
+        hooks_per_second: 1000,
+        ..WriterConfig::default()
+    };
+    let (mut rig, mut admin) = Rig::with_config(config);
+    for player in (1000..4000).filter(|player| player % 256 != 13) {
+        let open = rig.open_input(player, true, None);
+        rig.send(&open);
+    }
+    rig.ask(&mut admin, rig.say("not held up"));
+    assert_eq!(rig.committed.online_count(), 501);
+    rig.run_seconds(1);
+    assert_eq!(rig.committed.online_count(), 1501);
+    rig.run_seconds(2);
+    assert_eq!(rig.committed.online_count(), 2988);
+    rig.node_lives = false;
+    rig.run_seconds(11);
+    assert!((1..2988).contains(&rig.committed.online_count()));
+    rig.run_seconds(4);
+    assert_eq!(
+        (rig.committed.online_count(), rig.primary.stats().hooks_run),
+        (0, 2 * 2988)
+    );
+}
+
+#[test]
+fn new_streams_are_refused_past_the_limit() {
+    let (mut rig, _) = Rig::with_config(WriterConfig {
+        streams_max: 2,
+        ..WriterConfig::default()
+    });
+    let client = rig.open(1, false);
+    let open = rig.open_input(2, false, None);
+    assert!(matches!(
+        rig.try_open(&open),
+        Err(CloseReason::OverLimit(_))
+    ));
+    assert!(rig.reopen(1, false, &client).is_ok());
+}

@@ -1,0 +1,107 @@
+use crate::rig::{Rig, millis};
+use std::time::Duration;
+
+/// A rig at time zero with one timer, first due at 100 ms.
+fn with_timer(text: &str, period_millis: Option<u64>, catch_up: bool) -> Rig {
+    let (mut rig, mut admin) = Rig::new();
+    let action = rig.call(
+        "remind",
+        (
+            text.to_owned(),
+            millis(100),
+            period_millis.map(millis),
+            catch_up,
+        ),
+    );
+    rig.ask(&mut admin, action);
+    rig
+}
+
+#[test]
+fn a_timer_fires_once_when_it_is_due() {
+    let mut rig = with_timer("once", None, false);
+    assert_eq!(
+        rig.primary.poll(rig.clock),
+        Some(rig.clock.now + millis(100))
+    );
+    rig.run_for(millis(99), millis(1));
+    assert!(rig.notes().is_empty());
+    rig.run_seconds(1);
+    assert_eq!(
+        (rig.notes(), rig.committed.timer_count()),
+        (vec!["once 100".into()], 0)
+    );
+}
+
+#[test]
+fn missed_ticks_are_skipped_or_caught_up_and_never_shift_later_ones() {
+    for (catch_up, ticks) in [
+        (false, &["t 100", "t 400"][..]),
+        (true, &["t 100", "t 200", "t 300", "t 400"]),
+    ] {
+        let mut rig = with_timer("t", Some(100), catch_up);
+        rig.run_for(millis(350), millis(350));
+        rig.run_for(millis(100), millis(10));
+        assert_eq!(rig.notes(), ticks);
+    }
+}
+
+#[test]
+fn a_repeating_timer_can_cancel_itself() {
+    let mut rig = with_timer("cancel", Some(100), false);
+    rig.run_seconds(1);
+    assert_eq!(rig.notes(), ["cancel 100"]);
+}
+
+#[test]
+fn a_timer_that_fails_does_not_spin_and_takes_no_offset() {
+    for (text, period, firings) in [
+        ("panic", None, 1),
+        ("panic", Some(1), 3),
+        ("reject", Some(100), 30),
+    ] {
+        let mut rig = with_timer(text, period, true);
+        let offset = rig.committed.offset();
+        rig.run_for(Duration::from_secs(3), millis(10));
+        assert_eq!(
+            (rig.primary.stats().timers_fired, rig.committed.offset()),
+            (firings, offset)
+        );
+        assert!(rig.notes().is_empty());
+    }
+}
+
+#[test]
+fn each_tick_fires_once_across_a_failover() {
+    for survivors in 0..=3 {
+        let mut rig = with_timer("t", Some(100), true);
+        rig.log_runs = false;
+        rig.run_for(millis(300), millis(100));
+        rig.fail_over(survivors);
+        rig.log_runs = true;
+        rig.run_for(millis(100), millis(100));
+        assert_eq!(rig.notes(), ["t 100", "t 200", "t 300", "t 400"]);
+    }
+}
+
+#[test]
+fn time_neither_goes_back_nor_stops_when_the_wall_clock_jumps_back() {
+    let mut rig = with_timer("t", Some(100), false);
+    rig.run_seconds(1);
+    rig.clock.wall = rig.clock.wall - millis(500);
+    rig.run_for(Duration::from_secs(1), millis(10));
+    assert_eq!(rig.notes().len(), 19);
+    rig.run_seconds(9);
+    assert_eq!(rig.committed.time(), rig.clock.wall);
+}
+
+#[test]
+fn timers_wait_while_the_disks_are_full() {
+    let mut rig = with_timer("once", None, false);
+    rig.primary.set_refusing(true);
+    rig.run_seconds(1);
+    assert!(rig.notes().is_empty());
+    rig.primary.set_refusing(false);
+    rig.settle();
+    assert_eq!(rig.notes(), ["once 100"]);
+}
