@@ -12,12 +12,14 @@
 
 mod api;
 mod binary;
+mod fleet;
 mod local;
 mod process;
 mod status;
 
 pub use api::{Api, ApiError, PublishOptions};
 pub use binary::workspace_binary;
+pub use fleet::{Fleet, FleetError, Progress};
 pub use local::{LocalCluster, LocalError, LocalOptions};
 pub use process::ReservedPort;
 pub use status::{CallCost, ModuleLine, Role, Status, VoterStatus};

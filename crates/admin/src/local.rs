@@ -2,6 +2,7 @@
 //!
 //! Nodes are numbered from 0, voters first. No process outlives its [`LocalCluster`].
 
+use std::fs::{File, TryLockError};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
@@ -120,6 +121,8 @@ pub enum LocalError {
         status: ExitStatus,
         log: String,
     },
+    #[error("a cluster is already running in {}", .0.display())]
+    InUse(PathBuf),
     #[error("gave up waiting for {0}")]
     TimedOut(String),
 }
@@ -140,7 +143,18 @@ pub struct LocalCluster {
     directory: PathBuf,
     voters: Vec<Peer>,
     ports: Vec<ReservedPort>,
+    _lock: File,
     _temporary: Option<tempfile::TempDir>,
+}
+
+fn lock(directory: &Path) -> Result<File, LocalError> {
+    std::fs::create_dir_all(directory)?;
+    let file = File::create(directory.join("lock"))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(LocalError::InUse(directory.to_owned())),
+        Err(TryLockError::Error(error)) => Err(error.into()),
+    }
 }
 
 impl LocalCluster {
@@ -153,6 +167,7 @@ impl LocalCluster {
         };
         let (nodes, voters, ports) = Default::default();
         let mut cluster = Self {
+            _lock: lock(&directory)?,
             nodes,
             options,
             directory,
@@ -194,6 +209,12 @@ impl LocalCluster {
             cluster.wait_until_serving()?;
         }
         Ok(cluster)
+    }
+
+    /// Deletes the world kept in `directory`, unless a cluster is running there.
+    pub fn erase(directory: &Path) -> Result<(), LocalError> {
+        let _lock = lock(directory)?;
+        Ok(std::fs::remove_dir_all(directory)?)
     }
 
     /// Starts another edge and returns its number, without waiting for it to serve.

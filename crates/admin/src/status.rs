@@ -11,6 +11,8 @@ pub struct Status {
     pub role: Role,
     pub version: String,
     pub pid: u32,
+    /// Differs in every run of the node.
+    pub boot: u32,
     pub uptime_seconds: f64,
     /// Names the history, once the node holds one.
     pub world: Option<String>,
@@ -56,7 +58,14 @@ pub struct Status {
     pub snapshots: u64,
     /// Clients dropped for falling behind.
     pub evictions: u64,
-    /// On a voter that has been the primary: the writer's time in each call.
+
+    /// These count what this voter's writer did while it was the primary.
+    pub calls_committed: u64,
+    pub calls_rejected: u64,
+    pub calls_failed: u64,
+    pub calls_refused: u64,
+    pub writer_busy_seconds: f64,
+    pub writer_queued_bytes: u64,
     pub calls: Vec<CallCost>,
 
     /// User and system time of the whole process.
@@ -102,11 +111,11 @@ pub struct VoterStatus {
 /// Something that game logic logged, from `/v1/admin/logs`.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct ModuleLine {
-    /// Counts from 1 in each run of a node.
-    pub number: u64,
-    /// Microseconds since 1970.
+    /// Microseconds since 1970. It rises with every line of one node.
     pub time: i64,
     pub level: String,
+    /// The call or hook.
+    pub source: String,
     pub text: String,
 }
 

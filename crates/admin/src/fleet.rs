@@ -1,0 +1,180 @@
+//! Operations that span several nodes, or take a while.
+
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+
+use crate::{Api, ApiError, Role, Status};
+
+const POLL_PERIOD: Duration = Duration::from_millis(50);
+const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// Some of one world's nodes, as an administrator reaches them.
+pub struct Fleet {
+    pub nodes: Vec<Api>,
+}
+
+/// Why an operation stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum FleetError {
+    #[error(transparent)]
+    Api(#[from] ApiError),
+    #[error("none of the nodes given is {0}")]
+    NoSuchNode(&'static str),
+    #[error("nothing was restarted: {0}")]
+    Unsafe(String),
+    #[error("gave up waiting: {0}")]
+    TimedOut(String),
+}
+
+/// Is told how long work is going, in whole sentences.
+pub type Progress<'a> = &'a mut dyn FnMut(&str);
+
+impl Fleet {
+    /// Asks all nodes at once.
+    pub fn statuses(&self) -> Vec<Result<Status, ApiError>> {
+        std::thread::scope(|scope| {
+            let asking: Vec<_> = self
+                .nodes
+                .iter()
+                .map(|node| scope.spawn(|| node.status()))
+                .collect();
+            asking
+                .into_iter()
+                .map(|thread| thread.join().expect("asking does not panic"))
+                .collect()
+        })
+    }
+
+    /// The primary of the newest term.
+    pub fn primary(&self) -> Result<&Api, FleetError> {
+        self.best("the primary", |status| status.role == Role::Primary)
+    }
+
+    /// A voter, and the primary if there is one.
+    pub fn voter(&self) -> Result<&Api, FleetError> {
+        self.best("a voter", |status| status.id.is_some())
+    }
+
+    /// If no node answers, the error is the first node's.
+    fn best(&self, what: &'static str, fits: impl Fn(&Status) -> bool) -> Result<&Api, FleetError> {
+        let mut statuses = self.statuses();
+        if !statuses.is_empty() && statuses.iter().all(Result::is_err) {
+            statuses.swap_remove(0)?;
+        }
+        let answers = self
+            .nodes
+            .iter()
+            .zip(statuses)
+            .filter_map(|(node, status)| Some((node, status.ok()?)));
+        let best = answers
+            .filter(|(_, status)| fits(status))
+            .max_by_key(|(_, status)| (status.term, status.role == Role::Primary));
+        Ok(best.ok_or(FleetError::NoSuchNode(what))?.0)
+    }
+
+    /// Founds a world on voters that hold none, and waits until one serves it. `image` is empty, or
+    /// chunks that each follow their length.
+    pub fn found(&self, image: &[u8], progress: Progress<'_>) -> Result<Status, FleetError> {
+        let voter = self.voter()?;
+        progress("founding, once all three voters answer");
+        voter.post_bytes::<Value>("/v1/admin/found", image)?;
+        wait_for(voter, progress, not_serving)
+    }
+
+    /// Sends each node's clients elsewhere, and waits until they have gone.
+    pub fn drain(&self, progress: Progress<'_>) -> Result<(), FleetError> {
+        for node in &self.nodes {
+            node.post::<Value>("/v1/admin/drain", &json!({}))?;
+            wait_for(node, progress, |status| {
+                (status.clients > 0).then(|| format!("{} clients left", status.clients))
+            })?;
+            progress(&format!("{} is drained", node.url()));
+        }
+        Ok(())
+    }
+
+    /// Restarts edges, standbys and then the primary, each only while all the others serve.
+    pub fn restart_in_turn(&self, progress: Progress<'_>) -> Result<(), FleetError> {
+        let statuses = self.statuses().into_iter().collect::<Result<Vec<_>, _>>()?;
+        self.check_restartable(&statuses)
+            .map_err(FleetError::Unsafe)?;
+        let mut order: Vec<_> = self.nodes.iter().zip(&statuses).collect();
+        order.sort_by_key(|(_, status)| (status.id.is_some(), status.role == Role::Primary));
+        for (number, (node, before)) in order.into_iter().enumerate() {
+            for other in &self.nodes {
+                wait_for(other, progress, not_serving)?;
+            }
+            progress(&format!(
+                "restarting {} ({} of {})",
+                node.url(),
+                number + 1,
+                self.nodes.len()
+            ));
+            node.post::<Value>("/v1/admin/restart", &json!({}))?;
+            wait_for(node, progress, |status| match status.boot == before.boot {
+                true => Some(format!("{} clients left", status.clients)),
+                false => not_serving(status),
+            })?;
+        }
+        Ok(())
+    }
+
+    /// A voter that restarts needs answers from both others, so all three must be seen to serve.
+    fn check_restartable(&self, statuses: &[Status]) -> Result<(), String> {
+        for (node, status) in self.nodes.iter().zip(statuses) {
+            if let Some(reason) = not_serving(status) {
+                return Err(format!("{} is {reason}", node.url()));
+            }
+            let is_given = |id| statuses.iter().any(|other| other.id == Some(id));
+            if let Some(missing) = status
+                .voters
+                .iter()
+                .find(|voter| status.id.is_some() && !is_given(voter.id))
+            {
+                return Err(format!("voter {} is not among the nodes given", missing.id));
+            }
+            if status.id.is_some() && status.voters.len() < 3 {
+                return Err(
+                    "the world has two voters, and would stop while one restarts".to_owned(),
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+fn not_serving(status: &Status) -> Option<String> {
+    (!status.serving).then(|| {
+        format!(
+            "not serving: {}",
+            status.waiting_for.as_deref().unwrap_or("loading the world")
+        )
+    })
+}
+
+/// Waits until `obstacle` finds none.
+fn wait_for(
+    node: &Api,
+    progress: Progress<'_>,
+    obstacle: impl Fn(&Status) -> Option<String>,
+) -> Result<Status, FleetError> {
+    let (start, mut reported) = (Instant::now(), Instant::now());
+    loop {
+        let state = match node.status().map(|status| (obstacle(&status), status)) {
+            Ok((None, status)) => return Ok(status),
+            Ok((Some(obstacle), _)) => format!("{}: {obstacle}", node.url()),
+            Err(error @ ApiError::NoAnswer { .. }) => error.to_string(),
+            Err(error) => return Err(error.into()),
+        };
+        if start.elapsed() > PATIENCE {
+            return Err(FleetError::TimedOut(state));
+        }
+        if reported.elapsed() >= PROGRESS_PERIOD {
+            progress(&state);
+            reported = Instant::now();
+        }
+        std::thread::sleep(POLL_PERIOD);
+    }
+}

@@ -1,0 +1,175 @@
+//! Commands for writing a game: `new`, `dev` and `generate`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::{Args, ValueEnum};
+use worldkeep_admin::{Fleet, LocalCluster, PublishOptions};
+use worldkeep_devtools::{DevWorld, Sdk};
+use worldkeep_logic::{Compiler, WasmCompiler};
+use worldkeep_schema::{Codec, Schema};
+
+use crate::local::{Layout, restart_ended_node};
+use crate::requests::read_module;
+use crate::status::LogTail;
+use crate::target::{Target, ready_node};
+use crate::terminal::{progress, stop_flag};
+
+#[derive(Args)]
+pub struct New {
+    /// The directory to create, which names the game
+    directory: PathBuf,
+    /// Depend on the Worldkeep checkout at this path
+    #[arg(long, value_name = "DIR")]
+    sdk: Option<PathBuf>,
+}
+
+impl New {
+    pub fn run(self) -> Result<()> {
+        let sdk = self
+            .sdk
+            .map(std::path::absolute)
+            .transpose()?
+            .map_or_else(Sdk::locate, Sdk::Path);
+        worldkeep_devtools::new_game(&self.directory, &sdk)?;
+        show!(
+            "Created {0}. Next: cd {0} && worldkeep dev",
+            self.directory.display()
+        );
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Dev {
+    /// The game's crate; its world is kept in .worldkeep inside it
+    #[arg(default_value = ".")]
+    directory: PathBuf,
+    /// Throw the kept world away first
+    #[arg(long)]
+    fresh: bool,
+    /// Consent to dropping tables and columns that hold data
+    #[arg(long)]
+    allow_data_loss: bool,
+    #[command(flatten)]
+    layout: Layout,
+}
+
+struct DevCluster {
+    cluster: LocalCluster,
+    options: PublishOptions,
+    logs: LogTail,
+}
+
+impl Dev {
+    pub fn run(self) -> Result<()> {
+        let manifest = self.directory.join("Cargo.toml");
+        anyhow::ensure!(
+            manifest.exists(),
+            "there is no {}; start a game with `worldkeep new`",
+            manifest.display()
+        );
+        let world = self.directory.join(".worldkeep");
+        if self.fresh {
+            LocalCluster::erase(&world)?;
+        }
+        let stop = stop_flag()?;
+        let cluster = self.layout.start(&world, true)?;
+        let logs = LogTail::new(Fleet {
+            nodes: (0..3).map(|voter| cluster.admin(voter)).collect(),
+        });
+        let options = PublishOptions {
+            allow_data_loss: self.allow_data_loss,
+            dry_run: false,
+        };
+        let mut world = DevCluster {
+            cluster,
+            options,
+            logs,
+        };
+        Ok(worldkeep_devtools::dev(
+            &self.directory,
+            &mut world,
+            &mut std::io::stdout(),
+            &stop,
+        )?)
+    }
+}
+
+impl DevWorld for DevCluster {
+    fn publish(&mut self, module: &[u8]) -> Result<String, String> {
+        self.cluster
+            .admin(0)
+            .publish(module, self.options)
+            .map_err(|error| error.to_string())
+    }
+
+    fn new_log_lines(&mut self) -> Result<Vec<String>, String> {
+        restart_ended_node(&mut self.cluster).map_err(|error| error.to_string())?;
+        Ok(self.logs.new_lines())
+    }
+}
+
+#[derive(Args)]
+pub struct Generate {
+    language: Language,
+    /// A .wasm file, or a crate to build [default: ask the running world]
+    module: Option<PathBuf>,
+    /// The file to write [default: standard output]
+    #[arg(short, long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Include private tables and administrators' calls
+    #[arg(long)]
+    admin: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Language {
+    Rust,
+    #[value(alias = "ts")]
+    Typescript,
+}
+
+impl Generate {
+    pub fn run(self) -> Result<()> {
+        let schema = self.schema()?;
+        let schema = if self.admin {
+            schema
+        } else {
+            schema.for_players()
+        };
+        let source = match self.language {
+            Language::Rust => worldkeep_codegen::rust(&schema),
+            Language::Typescript => worldkeep_codegen::typescript(&schema),
+        }?;
+        let Some(out) = &self.out else {
+            show!("{}", source.trim_end());
+            return Ok(());
+        };
+        let write = || {
+            std::fs::create_dir_all(out.parent().unwrap_or(out))
+                .and_then(|()| std::fs::write(out, source))
+        };
+        write().with_context(|| format!("cannot write {}", out.display()))?;
+        progress(&format!(
+            "wrote {} tables and {} calls to {}",
+            schema.tables.len(),
+            schema.calls.len(),
+            out.display()
+        ));
+        Ok(())
+    }
+
+    fn schema(&self) -> Result<Schema> {
+        let Some(path) = &self.module else {
+            let encoded = ready_node(self.target.fleet()?)?.get_bytes("/v1/schema?binary=true")?;
+            return Schema::from_bytes(&encoded).context("the node sent an unreadable schema");
+        };
+        let logic = WasmCompiler::new()?
+            .compile(&read_module(path)?)
+            .context(path.display().to_string())?;
+        Ok(logic.description().schema.clone())
+    }
+}

@@ -1,0 +1,141 @@
+//! `worldkeep init`: the keys and files of a new cluster.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use worldkeep_auth::WorldKeys;
+use worldkeep_config::{NodeConfig, Peer};
+
+use crate::target::remember_nodes;
+
+const CLIENT_PORT: u16 = 7400;
+const PEER_PORT: u16 = 7500;
+
+#[derive(Args)]
+pub struct Init {
+    /// Where to put them
+    directory: PathBuf,
+    /// A voter's host name or IP address; give three [default: all on loopback]
+    #[arg(long = "voter", value_name = "HOST")]
+    voters: Vec<String>,
+    /// An edge's host name or IP address; give any number
+    #[arg(long = "edge", value_name = "HOST")]
+    edges: Vec<String>,
+}
+
+/// Where one node runs. Nodes that share a host get successive ports.
+struct Place {
+    host: String,
+    step: u16,
+}
+
+impl Init {
+    pub fn run(mut self) -> Result<()> {
+        if self.voters.is_empty() {
+            self.voters = vec![Ipv4Addr::LOCALHOST.to_string(); 3];
+        }
+        ensure!(
+            self.voters.len() == 3,
+            "a world has exactly three voters, so give --voter three times"
+        );
+        let places = self.places()?;
+        let keys = self.directory.join("keys");
+        ensure!(
+            !keys.exists(),
+            "{} exists, and keys are never overwritten",
+            keys.display()
+        );
+        WorldKeys::create(&keys)?;
+        let voters = (1..=3).zip(&places).map(|(id, place)| Peer {
+            id,
+            address: place.address(PEER_PORT),
+        });
+        let (voters, mut urls): (Vec<_>, _) = (voters.collect(), Vec::new());
+        for (number, place) in (1..).zip(&places) {
+            let (name, config) = match number {
+                1..=3 => (
+                    format!("voter{number}"),
+                    NodeConfig::voter(number, "keys", format!("data{number}")),
+                ),
+                _ => (format!("edge{}", number - 3), NodeConfig::edge("keys")),
+            };
+            let (config, file) = (
+                place.settle(config, &voters),
+                self.directory.join(name).with_extension("toml"),
+            );
+            config
+                .save(&file)
+                .with_context(|| format!("cannot write {}", file.display()))?;
+            let scheme = if config.clients.encrypted() {
+                "https"
+            } else {
+                "http"
+            };
+            show!(
+                "{} for {}",
+                file.display(),
+                urls.push_mut(format!("{scheme}://{}", place.address(CLIENT_PORT)))
+            );
+        }
+        remember_nodes(&keys, &urls)?;
+        show!(
+            "Start each with `worldkeep node FILE`, then run `worldkeep found --keys {}`.",
+            keys.display()
+        );
+        Ok(())
+    }
+
+    fn places(&self) -> Result<Vec<Place>> {
+        let mut places: Vec<Place> = Vec::new();
+        for host in self.voters.iter().chain(&self.edges) {
+            let is_name = !host.is_empty()
+                && host
+                    .chars()
+                    .all(|c| c.is_ascii_alphanumeric() || "-._".contains(c));
+            ensure!(
+                is_name || host.parse::<IpAddr>().is_ok(),
+                "`{host}` is not a host name or an IP address without a port"
+            );
+            let step = places
+                .iter()
+                .filter(|earlier| earlier.host == *host)
+                .count() as u16;
+            ensure!(
+                step < PEER_PORT - CLIENT_PORT,
+                "there are too many nodes on {host}"
+            );
+            places.push(Place {
+                host: host.clone(),
+                step,
+            });
+        }
+        Ok(places)
+    }
+}
+
+impl Place {
+    fn address(&self, first_port: u16) -> String {
+        let port = first_port + self.step;
+        self.host.parse().map_or_else(
+            |_| format!("{}:{port}", self.host),
+            |ip| SocketAddr::new(ip, port).to_string(),
+        )
+    }
+
+    fn settle(&self, mut config: NodeConfig, voters: &[Peer]) -> NodeConfig {
+        let ip = match self.host.parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        config.clients.listen = SocketAddr::new(ip, CLIENT_PORT + self.step);
+        config.clients.names = vec![self.host.clone()];
+        config.peers.listen = Some(SocketAddr::new(ip, PEER_PORT + self.step));
+        config.peers.advertise = config.id.is_none().then(|| self.address(PEER_PORT));
+        config.peers.voters = voters.to_vec();
+        config
+    }
+}

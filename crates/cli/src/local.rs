@@ -1,0 +1,116 @@
+//! `worldkeep cluster`: a whole world on this machine.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use worldkeep_admin::{LocalCluster, LocalOptions, PublishOptions};
+
+use crate::requests::read_module;
+use crate::target::remember_nodes;
+use crate::terminal::{progress, stop_flag};
+
+const WATCH_PERIOD: Duration = Duration::from_millis(100);
+
+#[derive(Args)]
+pub struct Cluster {
+    /// Where keys, data and logs are kept between runs
+    #[arg(long, default_value = ".worldkeep")]
+    dir: PathBuf,
+    /// Publish this .wasm file or crate at the start
+    #[arg(long, value_name = "PATH")]
+    module: Option<PathBuf>,
+    /// Let anyone play as a guest
+    #[arg(long)]
+    guests: bool,
+    #[command(flatten)]
+    layout: Layout,
+}
+
+#[derive(Args)]
+pub struct Layout {
+    /// The first node's port, which the others follow; 0 lets the system choose
+    #[arg(long, default_value_t = 7400)]
+    port: u16,
+    /// Edges beside the three voters
+    #[arg(long, default_value_t = 0)]
+    edges: u8,
+    /// Session threads for each node
+    #[arg(long, default_value_t = 2)]
+    threads: usize,
+}
+
+impl Layout {
+    pub fn start(&self, directory: &Path, guests: bool) -> Result<LocalCluster> {
+        let options = LocalOptions::new(std::env::current_exe()?)
+            .directory(directory)
+            .edges(self.edges.into())
+            .threads(self.threads)
+            .configure(move |_, config| config.sign_in.guests = guests);
+        let options = if self.port == 0 {
+            options
+        } else {
+            options.first_port(self.port)
+        };
+        let cluster = LocalCluster::start(options).context("cannot start the cluster")?;
+        let urls: Vec<_> = (0..cluster.node_count())
+            .map(|node| cluster.admin(node).url().to_owned())
+            .collect();
+        remember_nodes(&cluster.keys(), &urls)?;
+        for (node, url) in cluster.urls().iter().enumerate() {
+            let (pid, directory) = (
+                cluster.pid(node).unwrap_or_default(),
+                cluster.node_directory(node).display(),
+            );
+            show!("{url}  pid {pid}  {directory}");
+        }
+        show!(
+            "Console: {}/console (sign in with `worldkeep token --admin`)",
+            urls[0]
+        );
+        Ok(cluster)
+    }
+}
+
+impl Cluster {
+    pub fn run(self) -> Result<()> {
+        let module = self.module.as_deref().map(read_module).transpose()?;
+        let stop = stop_flag()?;
+        let mut cluster = self.layout.start(&self.dir, self.guests)?;
+        if let Some(module) = module {
+            show!(
+                "{}",
+                cluster
+                    .admin(0)
+                    .publish(&module, PublishOptions::default())?
+                    .trim_end()
+            );
+        }
+        show!("Serving. Ctrl-C stops it.");
+        while !stop.load(Ordering::Relaxed) {
+            restart_ended_node(&mut cluster)?;
+            std::thread::sleep(WATCH_PERIOD);
+        }
+        Ok(())
+    }
+}
+
+/// A node that was killed comes back, so that failover can be tried by hand. One that failed is an error.
+pub fn restart_ended_node(cluster: &mut LocalCluster) -> Result<()> {
+    match cluster.check_running() {
+        Err(worldkeep_admin::LocalError::Exited { node, status, .. })
+            if status.code().is_none_or(|code| code == 0) =>
+        {
+            cluster.restart(node)?;
+            let pid = cluster.pid(node).unwrap_or_default();
+            progress(&format!(
+                "{} ended ({status}) and was started again as pid {pid}",
+                cluster.urls()[node]
+            ));
+            Ok(())
+        }
+        other => Ok(other?),
+    }
+}

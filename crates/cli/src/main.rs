@@ -1,0 +1,116 @@
+//! The `worldkeep` command. Results go to standard output, and progress and errors to standard error.
+
+/// Like `println!`, but a closed pipe, as after `| head`, ends the program quietly.
+macro_rules! show {
+    ($($format:tt)*) => {
+        $crate::terminal::print_line(format_args!($($format)*))
+    };
+}
+
+mod backup;
+mod develop;
+mod init;
+mod local;
+mod node;
+mod operate;
+mod requests;
+mod status;
+mod target;
+mod terminal;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+use target::Target;
+
+/// Batches are allocated on one thread and freed on another, which the system allocator handles badly.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A database that is also the game server.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a new game's crate
+    New(develop::New),
+    /// Run a local cluster, and publish a game to it at every save
+    Dev(develop::Dev),
+    /// Write typed client bindings, from a module or a running world
+    Generate(develop::Generate),
+    /// Run three voters on this machine until Ctrl-C
+    Cluster(local::Cluster),
+    /// Publish a module, and migrate the world to it
+    Publish(requests::Publish),
+    /// Make a call
+    Call(requests::Call),
+    /// Run a one-off query
+    Query(requests::Query),
+    /// Print a token for a player or an administrator
+    Token(requests::Token),
+    /// Show the nodes
+    Status(status::Status),
+    /// Show what the game's logic has logged
+    Logs(status::Logs),
+    /// Make a world's keys and its nodes' files
+    Init(init::Init),
+    /// Run one node
+    Node(node::Node),
+    /// Found an empty world on three running voters that hold none
+    Found(Target),
+    /// Copy a running world into a file
+    Backup(backup::Backup),
+    /// Found a world from a backup, or check one
+    Restore(backup::Restore),
+    /// Send a node's clients to other nodes
+    Drain(operate::Drain),
+    /// Make another voter the primary
+    HandOver(operate::HandOver),
+    /// Restart all nodes one by one, with no call failing
+    RollingRestart(Target),
+    /// Give the seat of a voter that is gone for good to a new one
+    ReplaceVoter(operate::ReplaceVoter),
+    /// Let two voters go on without the third, at a risk
+    RemoveVoter(operate::RemoveVoter),
+}
+
+fn main() -> ExitCode {
+    let result = match Cli::parse().command {
+        Command::New(command) => command.run(),
+        Command::Dev(command) => command.run(),
+        Command::Generate(command) => command.run(),
+        Command::Cluster(command) => command.run(),
+        Command::Publish(command) => command.run(),
+        Command::Call(command) => command.run(),
+        Command::Query(command) => command.run(),
+        Command::Token(command) => command.run(),
+        Command::Status(command) => command.run(),
+        Command::Logs(command) => command.run(),
+        Command::Init(command) => command.run(),
+        Command::Node(command) => command.run(),
+        Command::Found(target) => operate::found(&target),
+        Command::Backup(command) => command.run(),
+        Command::Restore(command) => command.run(),
+        Command::Drain(command) => command.run(),
+        Command::HandOver(command) => command.run(),
+        Command::RollingRestart(target) => operate::rolling_restart(&target),
+        Command::ReplaceVoter(command) => command.run(),
+        Command::RemoveVoter(command) => command.run(),
+    };
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            terminal::progress(&format!(
+                "error: {}",
+                terminal::printable(&format!("{error:#}"))
+            ));
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! `worldkeep node`.
+
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use tracing::Level;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+use worldkeep_config::{Log, LogFormat, NodeConfig};
+use worldkeep_node::Exit;
+
+#[derive(Args)]
+pub struct Node {
+    /// The node's TOML file
+    file: PathBuf,
+    /// Only check the file
+    #[arg(long)]
+    check: bool,
+    /// End at once when standard input closes, so that the node cannot outlive its parent
+    #[arg(long)]
+    until_stdin_closes: bool,
+}
+
+impl Node {
+    pub fn run(self) -> Result<()> {
+        let config = load_config(&self.file)?;
+        if self.check {
+            show!("{} is valid", self.file.display());
+            return Ok(());
+        }
+        start_logging(&config.log);
+        if self.until_stdin_closes {
+            std::thread::Builder::new()
+                .name("stdin".to_owned())
+                .spawn(|| {
+                    _ = io::copy(&mut io::stdin(), &mut io::sink());
+                    std::process::exit(0)
+                })?;
+        }
+        // Taken now, since an upgrade replaces the file, after which the system no longer names it.
+        let program = std::env::current_exe()?;
+        match worldkeep_node::run(config).with_context(|| self.file.display().to_string())? {
+            Exit::Stop => Ok(()),
+            Exit::Restart => {
+                let error = std::process::Command::new(&program)
+                    .args(std::env::args_os().skip(1))
+                    .exec();
+                Err(error).with_context(|| format!("cannot run {} again", program.display()))
+            }
+        }
+    }
+}
+
+pub fn load_config(file: &Path) -> Result<NodeConfig> {
+    NodeConfig::load(file).with_context(|| file.display().to_string())
+}
+
+pub fn start_logging(log: &Log) {
+    let level: Level = log.level.parse().expect("the configuration was checked");
+    let filter = Targets::new()
+        .with_default(level.min(Level::WARN))
+        .with_targets([("worldkeep", level), ("module", level)]);
+    let lines = tracing_subscriber::fmt::layer()
+        .with_writer(io::stderr)
+        .log_internal_errors(false);
+    let lines = match log.format {
+        LogFormat::Text => lines.with_target(false).boxed(),
+        LogFormat::Json => lines.json().flatten_event(true).boxed(),
+    };
+    tracing_subscriber::registry()
+        .with(lines)
+        .with(filter)
+        .init();
+}

@@ -1,0 +1,133 @@
+//! Commands that change which nodes do what.
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use serde_json::{Value, json};
+
+use crate::target::Target;
+use crate::terminal::progress;
+
+pub fn found(target: &Target) -> Result<()> {
+    let status = target.fleet()?.found(&[], &mut progress)?;
+    show!("founded world {}", status.world.unwrap_or_default());
+    Ok(())
+}
+
+pub fn rolling_restart(target: &Target) -> Result<()> {
+    let fleet = target.fleet()?;
+    fleet.restart_in_turn(&mut progress)?;
+    show!(
+        "all {} nodes were restarted and are serving",
+        fleet.nodes.len()
+    );
+    Ok(())
+}
+
+#[derive(Args)]
+pub struct Drain {
+    /// The node's client port
+    url: String,
+    /// Take clients again
+    #[arg(long)]
+    undo: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Drain {
+    pub fn run(mut self) -> Result<()> {
+        self.target.nodes = vec![self.url];
+        let fleet = self.target.fleet()?;
+        if !self.undo {
+            return Ok(fleet.drain(&mut progress)?);
+        }
+        fleet.nodes[0].post::<Value>("/v1/admin/drain", &json!({ "undo": true }))?;
+        progress(&format!("{} takes clients again", fleet.nodes[0].url()));
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct HandOver {
+    /// The successor's number [default: the standby that is furthest along]
+    #[arg(long, value_name = "ID")]
+    to: Option<u32>,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl HandOver {
+    pub fn run(self) -> Result<()> {
+        let answer: Value = self
+            .target
+            .fleet()?
+            .primary()?
+            .post("/v1/admin/hand-over", &json!({ "to": self.to }))?;
+        show!("voter {} is the primary", answer["primary"]);
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct ReplaceVoter {
+    /// The number of the voter that is gone
+    old: u32,
+    /// A number that no voter has had
+    new: u32,
+    /// Where the other nodes reach the new voter's `peers.listen`, as host:port
+    address: String,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl ReplaceVoter {
+    pub fn run(self) -> Result<()> {
+        let Self {
+            old,
+            new,
+            address,
+            target,
+        } = self;
+        let body = json!({ "old": old, "new": new, "address": address });
+        target
+            .fleet()?
+            .primary()?
+            .post::<Value>("/v1/admin/replace-voter", &body)?;
+        show!(
+            "voter {old} is shut out, and voter {new} has its seat; start it with an empty data directory"
+        );
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct RemoveVoter {
+    /// The number of the voter that is gone
+    id: u32,
+    /// Confirm that neither remaining voter has an old or empty disk
+    #[arg(long)]
+    accept_risk: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl RemoveVoter {
+    pub fn run(self) -> Result<()> {
+        let id = self.id;
+        ensure!(
+            self.accept_risk,
+            "this shuts voter {id} out for good, so that the other two can restart without it.\n\
+             If one of their disks is old or empty, commits that only it and voter {id} held are lost.\n\
+             Until `replace-voter` fills the seat, the loss of either stops the world.\n\
+             To go ahead, add --accept-risk."
+        );
+        self.target
+            .fleet()?
+            .voter()?
+            .post::<Value>("/v1/admin/remove-voter", &json!({ "id": id }))?;
+        show!(
+            "voter {id} is shut out; fill its seat soon with `worldkeep replace-voter {id} NEW ADDRESS`"
+        );
+        Ok(())
+    }
+}

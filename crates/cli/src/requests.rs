@@ -1,0 +1,185 @@
+//! Commands that use a world: publish, call, query, and the tokens for them.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use serde_json::Value;
+use worldkeep_admin::{Api, PublishOptions};
+use worldkeep_auth::Signer;
+
+use crate::target::{DEFAULT_KEYS, Target, ready_node};
+use crate::terminal::{print_table, printable, progress};
+
+/// A `.wasm` file as it is, or a crate's directory once built.
+pub fn read_module(path: &Path) -> Result<Vec<u8>> {
+    if path.is_dir() {
+        return Ok(worldkeep_devtools::build_module(path)?);
+    }
+    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+#[derive(Args)]
+pub struct Publish {
+    /// A .wasm file, or a crate to build
+    #[arg(default_value = ".")]
+    module: PathBuf,
+    /// Only show what the migration would do
+    #[arg(long)]
+    dry_run: bool,
+    /// Consent to dropping tables and columns that hold data
+    #[arg(long)]
+    allow_data_loss: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Publish {
+    pub fn run(self) -> Result<()> {
+        let (fleet, module) = (self.target.fleet()?, read_module(&self.module)?);
+        let node = ready_node(fleet)?;
+        progress(&format!(
+            "sending {} bytes to {}, for the voters to compile",
+            module.len(),
+            node.url()
+        ));
+        let options = PublishOptions {
+            allow_data_loss: self.allow_data_loss,
+            dry_run: self.dry_run,
+        };
+        show!("{}", printable(node.publish(&module, options)?.trim_end()));
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+struct Asker {
+    /// Act as this player instead of as an administrator
+    #[arg(long = "as", value_name = "SUBJECT", conflicts_with = "token")]
+    player: Option<String>,
+    /// Print the node's whole answer
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Asker {
+    fn node(&self) -> Result<Api> {
+        let Some(player) = &self.player else {
+            return ready_node(self.target.fleet()?);
+        };
+        let token = Signer::for_players(&self.target.keys)?.sign(player, Duration::from_secs(300));
+        ready_node(self.target.fleet_as(Some(&token))?)
+    }
+}
+
+fn parse_json(text: &str) -> Result<Value> {
+    serde_json::from_str(text).with_context(|| format!("`{text}` is not JSON"))
+}
+
+#[derive(Args)]
+pub struct Call {
+    name: String,
+    /// JSON: an object by name, or an array in order
+    #[arg(default_value = "{}")]
+    arguments: String,
+    /// Repeat a call whose outcome was unknown, without the risk that it runs twice
+    #[arg(long, value_name = "ID")]
+    request_id: Option<String>,
+    #[command(flatten)]
+    asker: Asker,
+}
+
+impl Call {
+    pub fn run(self) -> Result<()> {
+        let arguments = parse_json(&self.arguments)?;
+        let answer =
+            self.asker
+                .node()?
+                .call_as(self.request_id.as_deref(), &self.name, arguments)?;
+        let committed = answer["outcome"] == "committed";
+        if self.asker.json {
+            show!("{answer}");
+        } else if committed {
+            progress(&format!("committed at offset {}", answer["offset"]));
+            show!("{}", printable(&answer["value"].to_string()));
+        }
+        if !committed {
+            bail!("{}", answer["message"].as_str().unwrap_or_default());
+        }
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Query {
+    sql: String,
+    /// JSON: an object with a value for each :name
+    #[arg(default_value = "{}")]
+    parameters: String,
+    #[command(flatten)]
+    asker: Asker,
+}
+
+impl Query {
+    pub fn run(self) -> Result<()> {
+        let parameters = parse_json(&self.parameters)?;
+        let answer = self.asker.node()?.query(&self.sql, parameters)?;
+        if self.asker.json {
+            show!("{answer}");
+            return Ok(());
+        }
+        let list = |key: &str| answer[key].as_array().into_iter().flatten();
+        let text = |value: &Value| {
+            value
+                .as_str()
+                .map_or_else(|| value.to_string(), str::to_owned)
+        };
+        let mut table = vec![list("columns").map(text).collect::<Vec<_>>()];
+        for row in list("rows") {
+            table.push(table[0].iter().map(|column| text(&row[column])).collect());
+        }
+        print_table(&table);
+        progress(&format!(
+            "{} rows at offset {}",
+            table.len() - 1,
+            answer["offset"]
+        ));
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Token {
+    /// Whose token it is; the same subject always has the same identity
+    #[arg(required_unless_present = "admin", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    subject: Option<String>,
+    /// Sign with the administrators' key
+    #[arg(long)]
+    admin: bool,
+    /// How long it is valid
+    #[arg(long, default_value_t = 24)]
+    hours: u32,
+    /// The directory of the world's keys
+    #[arg(long, value_name = "DIR", env = "WORLDKEEP_KEYS", default_value = DEFAULT_KEYS)]
+    keys: PathBuf,
+}
+
+impl Token {
+    pub fn run(self) -> Result<()> {
+        let signer = if self.admin {
+            Signer::for_admins(&self.keys)
+        } else {
+            Signer::for_players(&self.keys)
+        }?;
+        let subject = self.subject.as_deref().unwrap_or("admin");
+        progress(&format!("identity {}", signer.identity(subject)));
+        show!(
+            "{}",
+            signer.sign(subject, Duration::from_hours(self.hours.into()))
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,106 @@
+//! Which nodes a command talks to, and with which keys.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use serde_json::Value;
+use worldkeep_admin::{Api, Fleet};
+use worldkeep_auth::AUTHORITY_CERTIFICATE_FILE;
+
+pub const DEFAULT_KEYS: &str = ".worldkeep/keys";
+/// Beside the keys' directory: the nodes' URLs, one a line.
+const NODES_FILE: &str = "nodes";
+const DEFAULT_NODE: &str = "127.0.0.1:7400";
+
+#[derive(Args)]
+#[command(next_help_heading = "Which world")]
+pub struct Target {
+    /// A node's client port; repeat it for more [default: the file `nodes` beside the keys]
+    #[arg(
+        long = "node",
+        value_name = "URL",
+        env = "WORLDKEEP_NODES",
+        value_delimiter = ','
+    )]
+    pub nodes: Vec<String>,
+    /// The directory of the world's keys
+    #[arg(long, value_name = "DIR", env = "WORLDKEEP_KEYS", default_value = DEFAULT_KEYS)]
+    pub keys: PathBuf,
+    /// Use this token instead of signing one with the administrators' key
+    #[arg(long, env = "WORLDKEEP_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// Trust this PEM authority, or `public` for the public ones [default: the world's own]
+    #[arg(long, value_name = "FILE", env = "WORLDKEEP_CA")]
+    ca: Option<PathBuf>,
+}
+
+impl Target {
+    pub fn fleet(&self) -> Result<Fleet> {
+        self.fleet_as(self.token.as_deref())
+    }
+
+    /// With no token, as an administrator.
+    pub fn fleet_as(&self, token: Option<&str>) -> Result<Fleet> {
+        let own_authority =
+            Some(self.keys.join(AUTHORITY_CERTIFICATE_FILE)).filter(|path| path.exists());
+        let authority = self
+            .ca
+            .clone()
+            .or(own_authority)
+            .filter(|path| path != Path::new("public"));
+        let connect = |url: &String| {
+            let node = Api::new(url, authority.as_deref())?;
+            match token {
+                Some(token) => Ok(node.with_token(token)),
+                None => node
+                    .as_admin(&self.keys)
+                    .context("no administrators' key; give --keys or --token"),
+            }
+        };
+        Ok(Fleet {
+            nodes: self.urls().iter().map(connect).collect::<Result<_>>()?,
+        })
+    }
+
+    fn urls(&self) -> Vec<String> {
+        let listed =
+            std::fs::read_to_string(self.keys.with_file_name(NODES_FILE)).unwrap_or_default();
+        let listed = listed
+            .trim_start_matches('\u{feff}')
+            .split_whitespace()
+            .map(str::to_owned)
+            .collect();
+        [self.nodes.clone(), listed]
+            .into_iter()
+            .find(|urls| !urls.is_empty())
+            .unwrap_or(vec![DEFAULT_NODE.to_owned()])
+    }
+}
+
+/// Lets later commands with these keys find the nodes by themselves.
+pub fn remember_nodes(keys: &Path, urls: &[String]) -> Result<()> {
+    let path = keys.with_file_name(NODES_FILE);
+    std::fs::write(&path, urls.join("\n") + "\n")
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// The first node that commits. With a single node, its own answer to the request says the most.
+pub fn ready_node(fleet: Fleet) -> Result<Api> {
+    let mut problems = Vec::new();
+    for node in &fleet.nodes {
+        let probe = || {
+            node.with_timeout(std::time::Duration::from_secs(5))
+                .get::<Value>("/ready")
+                .err()
+        };
+        match (fleet.nodes.len() > 1).then(probe).flatten() {
+            None => return Ok(node.clone()),
+            Some(error @ worldkeep_admin::ApiError::NoAnswer { .. }) => {
+                problems.push(error.to_string())
+            }
+            Some(error) => problems.push(format!("{}: {error}", node.url())),
+        }
+    }
+    bail!("no node is ready:\n{}", problems.join("\n"))
+}

@@ -1,0 +1,139 @@
+//! Counts connections, in all and by address.
+//!
+//! A few connections past a limit are still let in, to be told the reason and so that an
+//! administrator can reach a full node. Any more are dropped unread.
+
+use std::collections::HashMap;
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+/// How far past the node's limit connections are let in to be refused.
+pub(crate) const SPARE_CONNECTIONS: usize = 256;
+const SPARE_PER_ADDRESS: usize = 16;
+
+pub(crate) struct Admission {
+    total_max: usize,
+    per_address_max: usize,
+    counts: Mutex<Counts>,
+}
+
+#[derive(Default)]
+struct Counts {
+    total: usize,
+    by_address: HashMap<IpAddr, usize>,
+    refused: u64,
+}
+
+/// One connection's place, which is free again when this is dropped.
+pub(crate) struct Ticket {
+    admission: Arc<Admission>,
+    address: IpAddr,
+    /// The limit that this connection is over, if it was only let in to hear that.
+    pub over_limit: Option<Box<str>>,
+}
+
+impl Admission {
+    pub fn new(total_max: usize, per_address_max: usize) -> Arc<Self> {
+        Arc::new(Self {
+            total_max,
+            per_address_max,
+            counts: Mutex::default(),
+        })
+    }
+
+    pub fn admit(self: &Arc<Self>, from: IpAddr) -> Option<Ticket> {
+        let (total_max, address) = (self.total_max, subscriber_of(from));
+        let address_max = if from.to_canonical().is_loopback() {
+            usize::MAX
+        } else {
+            self.per_address_max
+        };
+        let mut counts = self.counts();
+        let from_address = counts.by_address.get(&address).copied().unwrap_or(0);
+        let over_limit = if from_address >= address_max {
+            Some(format!("this node takes {address_max} connections from one address").into())
+        } else {
+            (counts.total >= total_max)
+                .then(|| format!("this node takes {total_max} connections").into())
+        };
+        counts.refused += u64::from(over_limit.is_some());
+        if counts.total >= total_max + SPARE_CONNECTIONS
+            || from_address >= address_max.saturating_add(SPARE_PER_ADDRESS)
+        {
+            return None;
+        }
+        counts.total += 1;
+        counts.by_address.insert(address, from_address + 1);
+        Some(Ticket {
+            admission: Arc::clone(self),
+            address,
+            over_limit,
+        })
+    }
+
+    pub fn refused(&self) -> u64 {
+        self.counts().refused
+    }
+
+    fn counts(&self) -> MutexGuard<'_, Counts> {
+        self.counts.lock().expect("a panic ends the process")
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        let mut counts = self.admission.counts();
+        counts.total -= 1;
+        match counts.by_address.get_mut(&self.address) {
+            Some(count) if *count > 1 => *count -= 1,
+            _ => _ = counts.by_address.remove(&self.address),
+        }
+    }
+}
+
+/// One IPv6 subscriber owns a whole /64.
+fn subscriber_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn admit_all(admission: &Arc<Admission>, address: impl Fn(usize) -> String) -> Vec<Ticket> {
+        (0..)
+            .map_while(|number| admission.admit(address(number).parse().unwrap()))
+            .collect()
+    }
+
+    fn served(tickets: &[Ticket]) -> usize {
+        tickets
+            .iter()
+            .filter(|ticket| ticket.over_limit.is_none())
+            .count()
+    }
+
+    #[test]
+    fn one_subscriber_cannot_fill_the_node() {
+        let admission = Admission::new(100, 3);
+        let greedy = admit_all(&admission, |number| format!("2001:db8::{number:x}"));
+        assert_eq!((served(&greedy), greedy.len()), (3, 3 + SPARE_PER_ADDRESS));
+        assert_eq!(served(&admit_all(&admission, |_| "192.0.2.1".into())), 3);
+    }
+
+    #[test]
+    fn loopback_meets_only_the_total_and_places_come_back() {
+        let admission = Admission::new(100, 3);
+        for _ in 0..2 {
+            let tickets = admit_all(&admission, |_| "127.0.0.1".into());
+            assert_eq!(
+                (served(&tickets), tickets.len()),
+                (100, 100 + SPARE_CONNECTIONS)
+            );
+        }
+        assert!(admission.counts().by_address.is_empty());
+    }
+}

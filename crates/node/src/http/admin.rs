@@ -1,0 +1,232 @@
+//! What only administrators may do.
+
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::StatusCode;
+use bytes::Bytes;
+use serde::Deserialize;
+use serde_json::json;
+use worldkeep_cluster::{Command, CommandError, Member, VoterId};
+use worldkeep_protocol::{Action, Publish};
+use worldkeep_schema::limits::MODULE_BYTES_MAX;
+use worldkeep_schema::{Codec, Outcome, Reader, Refusal, WorldId};
+use worldkeep_state::ImageLoader;
+
+use super::calls::{refusal_error, unknown};
+use super::error::{Answer, Json};
+use super::extract::{Admin, JsonBody, Options, read_body};
+use super::{Gateway, HttpError, Shared};
+
+/// Every voter compiles the module, and a migration may rewrite every row.
+const PUBLISH_PATIENCE: Duration = Duration::from_secs(170);
+/// Lets the answer to a restart leave before the process does.
+const RESTART_DELAY: Duration = Duration::from_millis(100);
+
+pub(super) async fn status(State(gateway): Shared, _: Admin) -> Answer {
+    Json::ok(gateway.node.status().await)
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct LogOptions {
+    after: i64,
+}
+
+pub(super) async fn logs(
+    State(gateway): Shared,
+    _: Admin,
+    Options(options): Options<LogOptions>,
+) -> Answer {
+    Json::ok(gateway.node.router.module_log.after(options.after))
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct PublishOptions {
+    allow_data_loss: bool,
+    dry_run: bool,
+}
+
+pub(super) async fn publish(
+    State(gateway): Shared,
+    Admin(caller): Admin,
+    Options(options): Options<PublishOptions>,
+    body: Body,
+) -> Answer {
+    let module = read_body(body, MODULE_BYTES_MAX).await?.into();
+    let PublishOptions {
+        allow_data_loss,
+        dry_run,
+    } = options;
+    let mut session = gateway.pool.take(&caller, None).await?;
+    let id = session.next_request();
+    let outcome = session
+        .request(
+            Action::Publish(Publish {
+                module,
+                allow_data_loss,
+                dry_run,
+            }),
+            PUBLISH_PATIENCE,
+        )
+        .await;
+    let outcome = outcome.map_err(|error| unknown(id, &error))?;
+    gateway.pool.put(&caller, None, session);
+    match outcome {
+        Outcome::Committed { offset, value } => {
+            tracing::info!(offset = offset.0, by = %caller.principal.identity, "published a module");
+            Json::ok(
+                json!({ "offset": offset.0, "report": String::from_bytes(&value).unwrap_or_default() }),
+            )
+        }
+        Outcome::Refused(Refusal::DryRun(plan)) => Json::ok(json!({ "report": plan })),
+        Outcome::Refused(refusal) => Err(refusal_error(&refusal)),
+        Outcome::Failed(reason) => Err(refusal_error(&Refusal::BadModule(reason))),
+        Outcome::Rejected(_) => Err(refusal_error(&Refusal::BadModule(
+            "its own logic rejected it".into(),
+        ))),
+    }
+}
+
+/// The body is empty for an empty world, or an image's chunks, each behind its length.
+pub(super) async fn found(State(gateway): Shared, _: Admin, body: Body) -> Answer {
+    let body = read_body(body, usize::MAX).await?;
+    if gateway.node.replica_status().await.world.is_some() {
+        return Err(CommandError::AlreadyFounded.into());
+    }
+    let image = match body.is_empty() {
+        true => worldkeep_engine::empty_image(),
+        false => tokio::task::spawn_blocking(move || checked_image(&body))
+            .await
+            .expect("a panic ends the process")?,
+    };
+    let world = WorldId(worldkeep_auth::random_bytes());
+    gateway
+        .node
+        .router
+        .command(Command::Found { world, image })
+        .await?;
+    tracing::info!(%world, "founded a world");
+    Json::ok(json!({ "world": world.to_string() }))
+}
+
+/// An image that does not load would stop all three voters at every start.
+fn checked_image(body: &Bytes) -> Result<Vec<Bytes>, HttpError> {
+    let load = || -> Result<_, Box<dyn std::error::Error>> {
+        let (mut reader, mut loader, mut chunks) =
+            (Reader::new(body), ImageLoader::new(), Vec::new());
+        while !reader.is_empty() {
+            let chunk = reader.bytes()?;
+            loader.push(chunk)?;
+            chunks.push(body.slice_ref(chunk));
+        }
+        loader.finish()?;
+        Ok(chunks)
+    };
+    load().map_err(|error| {
+        HttpError::new(
+            StatusCode::BAD_REQUEST,
+            "bad_image",
+            format!("the image does not load: {error}"),
+        )
+    })
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct Drain {
+    undo: bool,
+}
+
+pub(super) async fn drain(
+    State(gateway): Shared,
+    _: Admin,
+    JsonBody(drain): JsonBody<Drain>,
+) -> Answer {
+    tracing::info!(draining = !drain.undo, "told to drain");
+    gateway.node.set_draining(!drain.undo).await;
+    Json::ok(json!({ "clients": gateway.node.client_count() }))
+}
+
+pub(super) async fn restart(State(gateway): Shared, _: Admin) -> Answer {
+    tokio::spawn(async move {
+        tokio::time::sleep(RESTART_DELAY).await;
+        gateway.node.restart.notify_one();
+    });
+    Json::ok(json!({}))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct HandOver {
+    to: Option<u32>,
+}
+
+pub(super) async fn hand_over(
+    State(gateway): Shared,
+    _: Admin,
+    JsonBody(body): JsonBody<HandOver>,
+) -> Answer {
+    gateway
+        .command(Command::HandOver {
+            to: body.to.map(VoterId),
+        })
+        .await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Replace {
+    old: u32,
+    new: u32,
+    address: String,
+}
+
+pub(super) async fn replace_voter(
+    State(gateway): Shared,
+    _: Admin,
+    JsonBody(body): JsonBody<Replace>,
+) -> Answer {
+    if body.new == 0 || !worldkeep_config::is_host_and_port(&body.address) {
+        return Err(HttpError::bad_request(
+            "the new voter needs a number from 1 and an address as host:port",
+        ));
+    }
+    let new = Member {
+        id: VoterId(body.new),
+        address: body.address,
+    };
+    gateway
+        .command(Command::Replace {
+            old: VoterId(body.old),
+            new,
+        })
+        .await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Remove {
+    id: u32,
+}
+
+pub(super) async fn remove_voter(
+    State(gateway): Shared,
+    _: Admin,
+    JsonBody(body): JsonBody<Remove>,
+) -> Answer {
+    gateway.command(Command::Remove(VoterId(body.id))).await
+}
+
+impl Gateway {
+    async fn command(&self, command: Command) -> Answer {
+        let result = self.node.router.command(command.clone()).await;
+        tracing::info!(?command, ?result, "an administrator's command");
+        result?;
+        Json::ok(
+            json!({ "primary": self.node.replica_status().await.primary.map(|primary| primary.0) }),
+        )
+    }
+}

@@ -1,0 +1,86 @@
+//! Whether to restart this node, and whether to send it clients. Both are open to anyone.
+
+use std::time::{Duration, Instant};
+
+use axum::extract::State;
+use serde_json::json;
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+use worldkeep_protocol::Action;
+use worldkeep_schema::Refusal;
+
+use super::error::{Answer, Json};
+use super::session::Session;
+use super::{HttpError, Shared};
+use crate::node::Node;
+
+const THREADS_PATIENCE: Duration = Duration::from_secs(10);
+const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
+/// However many ask, the node looks no more often than this.
+const VERDICT_KEPT: Duration = Duration::from_millis(500);
+
+/// The latest verdicts, and the session that makes the commits.
+#[derive(Default)]
+pub(super) struct Probe {
+    alive: Mutex<Option<(Instant, bool)>>,
+    commits: Mutex<Commits>,
+}
+
+#[derive(Default)]
+struct Commits {
+    session: Option<Session>,
+    verdict: Option<(Instant, Result<Duration, HttpError>)>,
+}
+
+/// Healthy: every thread that serves traffic takes its turn. A node with no primary is healthy.
+pub(super) async fn health(State(gateway): Shared) -> Answer {
+    let mut alive = gateway.probe.alive.lock().await;
+    if alive.is_none_or(|(at, _)| at.elapsed() >= VERDICT_KEPT) {
+        let answered = timeout(THREADS_PATIENCE, gateway.node.status())
+            .await
+            .is_ok();
+        *alive = Some((Instant::now(), answered));
+    }
+    match *alive {
+        Some((_, true)) => Json::ok(json!({ "healthy": true })),
+        _ => Err(HttpError::unavailable(
+            "a thread of this node does not respond",
+        )),
+    }
+}
+
+/// Ready: a request from this node has just been through the writer and two disks, and come back.
+pub(super) async fn ready(State(gateway): Shared) -> Answer {
+    if gateway.node.is_draining() {
+        return Err(HttpError::unavailable("this node is being drained"));
+    }
+    let mut commits = gateway.probe.commits.lock().await;
+    let verdict = match &commits.verdict {
+        Some((at, verdict)) if at.elapsed() < VERDICT_KEPT => verdict.clone(),
+        _ => {
+            let verdict =
+                timeout(COMMIT_PATIENCE, commit(&gateway.node, &mut commits.session)).await;
+            let verdict =
+                verdict.unwrap_or_else(|_| Err(HttpError::unavailable("a commit took too long")));
+            commits.verdict.insert((Instant::now(), verdict)).1.clone()
+        }
+    };
+    Json::ok(json!({ "ready": true, "commit_seconds": verdict?.as_secs_f64() }))
+}
+
+/// Commits a cancelled request, which runs no logic and takes no offset.
+async fn commit(node: &Node, kept: &mut Option<Session>) -> Result<Duration, HttpError> {
+    let mut session = match kept
+        .take()
+        .and_then(|mut session| session.catch_up().then_some(session))
+    {
+        Some(session) => session,
+        None => Session::open(node, &node.doorkeeper.probe_token(), None).await?,
+    };
+    let start = Instant::now();
+    session
+        .request(Action::Refuse(Refusal::Cancelled), COMMIT_PATIENCE)
+        .await?;
+    *kept = Some(session);
+    Ok(start.elapsed())
+}

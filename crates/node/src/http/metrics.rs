@@ -1,0 +1,125 @@
+//! The status, in Prometheus's text format.
+
+use std::fmt::Write;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use worldkeep_admin::{Role, Status};
+
+use super::extract::Admin;
+use super::{HttpError, Shared};
+
+pub(super) async fn metrics(
+    State(gateway): Shared,
+    admin: Result<Admin, HttpError>,
+) -> Result<impl IntoResponse, HttpError> {
+    if !gateway.node.config.admin.public_metrics {
+        admin?;
+    }
+    Ok((
+        [(header::CONTENT_TYPE, "text/plain; version=0.0.4")],
+        render(&gateway.node.status().await),
+    ))
+}
+
+fn render(status: &Status) -> String {
+    let mut text = String::new();
+    for (name, help, value) in plain_metrics(status) {
+        family(&mut text, name, help, [(String::new(), value)]);
+    }
+    let behind = status.voters.iter().filter_map(|voter| {
+        Some((
+            format!("{{voter=\"{}\"}}", voter.id),
+            status.log_end.saturating_sub(voter.synced?) as f64,
+        ))
+    });
+    family(
+        &mut text,
+        "voter_lag_entries",
+        "On the primary: log entries that a voter has not synced.",
+        behind,
+    );
+    let label = |name: &str| format!("{{call={name:?}}}");
+    let counts = status
+        .calls
+        .iter()
+        .map(|call| (label(&call.name), call.count as f64));
+    family(
+        &mut text,
+        "calls_total",
+        "Calls run by this node's writer.",
+        counts,
+    );
+    let seconds = status
+        .calls
+        .iter()
+        .map(|call| (label(&call.name), call.seconds));
+    family(
+        &mut text,
+        "call_seconds_total",
+        "The writer's time in each call.",
+        seconds,
+    );
+    text
+}
+
+/// A name that ends in `_total` is a counter's.
+fn family(
+    text: &mut String,
+    name: &str,
+    help: &str,
+    samples: impl IntoIterator<Item = (String, f64)>,
+) {
+    let kind = if name.ends_with("_total") {
+        "counter"
+    } else {
+        "gauge"
+    };
+    _ = writeln!(
+        text,
+        "# HELP worldkeep_{name} {help}\n# TYPE worldkeep_{name} {kind}"
+    );
+    for (labels, value) in samples {
+        _ = writeln!(text, "worldkeep_{name}{labels} {value}");
+    }
+}
+
+#[rustfmt::skip]
+fn plain_metrics(status: &Status) -> Vec<(&'static str, &'static str, f64)> {
+    vec![
+        ("serving", "Whether this node's state is current enough for clients.", status.serving.into()),
+        ("primary", "Whether this node is the primary.", (status.role == Role::Primary).into()),
+        ("draining", "Whether this node is sending its clients elsewhere.", status.draining.into()),
+        ("disk_low", "Whether this voter's disk is nearly full.", status.disk_low.into()),
+        ("term", "The term of the newest primary known.", status.term as f64),
+        ("offset", "The last commit applied here.", status.offset as f64),
+        ("rows", "Rows in committed state.", status.rows as f64),
+        ("edges", "Edges fed through this node.", status.edges as f64),
+        ("elections_total", "Elections in which this voter stood.", status.elections as f64),
+        ("syncs_total", "Syncs of the log.", status.syncs as f64),
+        ("checkpoints_total", "Checkpoints written.", status.checkpoints as f64),
+        ("peer_messages_sent_total", "Messages to other nodes.", status.peer_messages_sent as f64),
+        ("peer_sent_bytes_total", "Bytes to other nodes.", status.peer_bytes_sent as f64),
+        ("clients", "Open WebSocket connections.", status.clients as f64),
+        ("connections_refused_total", "Connections over a limit.", status.connections_refused as f64),
+        ("requests_total", "Requests from this node's clients.", status.requests as f64),
+        ("frames_sent_total", "Frames written to clients.", status.frames_sent as f64),
+        ("frame_sent_bytes_total", "Payload written to clients.", status.frame_bytes_sent as f64),
+        ("frame_hold_seconds", "How long the oldest waiting frame has been held.", status.frame_hold_seconds),
+        ("outbox_bytes", "Waiting for all clients together.", status.outbox_bytes as f64),
+        ("outbox_max_bytes", "The most that recently waited for one client.", status.outbox_bytes_max as f64),
+        ("resumes_total", "Clients that went on from their offset.", status.resumes as f64),
+        ("snapshots_total", "Clients that got a fresh snapshot.", status.snapshots as f64),
+        ("evictions_total", "Clients dropped for falling behind.", status.evictions as f64),
+        ("calls_committed_total", "Calls that this node's writer committed.", status.calls_committed as f64),
+        ("calls_rejected_total", "Calls that game logic said no to.", status.calls_rejected as f64),
+        ("calls_failed_total", "Calls that panicked or passed a limit.", status.calls_failed as f64),
+        ("calls_refused_total", "Calls that never ran.", status.calls_refused as f64),
+        ("writer_busy_seconds_total", "The writer's working time.", status.writer_busy_seconds),
+        ("writer_queued_bytes", "Calls waiting for the writer.", status.writer_queued_bytes as f64),
+        ("cpu_seconds_total", "User and system time of the process.", status.cpu_seconds),
+        ("resident_bytes", "Resident memory of the process.", status.rss_bytes as f64),
+        ("uptime_seconds", "Time since the node started.", status.uptime_seconds),
+    ]
+}

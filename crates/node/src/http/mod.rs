@@ -1,0 +1,169 @@
+//! The clients' port: TLS, the WebSocket handshake and the HTTP API.
+//!
+//! All of it runs on the `http` threads. A WebSocket goes to the session thread with the fewest, once
+//! its handshakes are done. An API request becomes a client inside the process, so it passes the same
+//! gate, rules and budgets as any other.
+
+mod admin;
+mod calls;
+mod error;
+mod extract;
+mod health;
+mod metrics;
+mod pool;
+mod queries;
+mod session;
+mod upgrade;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::Request;
+use axum::http::{HeaderValue, Method, StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use hyper::service::Service;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsAcceptor;
+use worldkeep_net::Stream;
+
+use crate::admission::Ticket;
+use crate::node::Node;
+use error::HttpError;
+use health::Probe;
+use pool::Pool;
+
+const TLS_HANDSHAKE_MAX: Duration = Duration::from_secs(10);
+/// Also how long an idle connection is kept.
+const HEADERS_TIME_MAX: Duration = Duration::from_secs(20);
+const HEADERS_BYTES_MAX: usize = 64 << 10;
+
+/// What every handler can reach.
+struct Gateway {
+    node: Arc<Node>,
+    pool: Pool,
+    probe: Probe,
+}
+
+type Shared = axum::extract::State<Arc<Gateway>>;
+
+pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener, tls: Option<TlsAcceptor>) {
+    let gateway = Arc::new(Gateway {
+        pool: Pool::new(&node),
+        probe: Probe::default(),
+        node,
+    });
+    let routes = routes().with_state(Arc::clone(&gateway));
+    let sweeper = Arc::clone(&gateway);
+    tokio::spawn(async move { sweeper.pool.keep_sweeping().await });
+    loop {
+        let (socket, from) = worldkeep_net::accept(&listener).await;
+        if let Some(ticket) = gateway.node.admission.admit(from.ip()) {
+            tokio::spawn(serve_connection(
+                socket,
+                Arc::new(ticket),
+                tls.clone(),
+                routes.clone(),
+            ));
+        }
+    }
+}
+
+fn routes() -> Router<Arc<Gateway>> {
+    Router::new()
+        .route(worldkeep_protocol::PATH, get(upgrade::connect))
+        .route("/v1/guest", post(calls::guest))
+        .route("/v1/streams", post(calls::open_stream))
+        .route("/v1/call/{name}", post(calls::call))
+        .route("/v1/requests/{id}", get(calls::look_up))
+        .route("/v1/requests/{id}/cancel", post(calls::cancel))
+        .route("/v1/query", post(queries::query))
+        .route("/v1/schema", get(queries::schema))
+        .route("/v1/admin/status", get(admin::status))
+        .route("/v1/admin/logs", get(admin::logs))
+        .route("/v1/admin/publish", post(admin::publish))
+        .route("/v1/admin/found", post(admin::found))
+        .route("/v1/admin/drain", post(admin::drain))
+        .route("/v1/admin/restart", post(admin::restart))
+        .route("/v1/admin/hand-over", post(admin::hand_over))
+        .route("/v1/admin/replace-voter", post(admin::replace_voter))
+        .route("/v1/admin/remove-voter", post(admin::remove_voter))
+        .route("/health", get(health::health))
+        .route("/ready", get(health::ready))
+        .route("/metrics", get(metrics::metrics))
+        .fallback(async || {
+            HttpError::new(StatusCode::NOT_FOUND, "not_found", "there is no such path")
+        })
+        .method_not_allowed_fallback(async || {
+            HttpError::new(
+                StatusCode::METHOD_NOT_ALLOWED,
+                "wrong_method",
+                "this path takes another method",
+            )
+        })
+        .layer(middleware::from_fn(allow_any_origin))
+}
+
+async fn serve_connection(
+    socket: TcpStream,
+    ticket: Arc<Ticket>,
+    tls: Option<TlsAcceptor>,
+    routes: Router,
+) {
+    let stream = match tls {
+        None => Stream::Plain(socket),
+        Some(tls) => match tokio::time::timeout(TLS_HANDSHAKE_MAX, tls.accept(socket)).await {
+            Ok(Ok(stream)) => Stream::Tls(Box::new(stream.into())),
+            Ok(Err(error)) => return tracing::debug!(%error, "a client's TLS handshake failed"),
+            Err(_) => return,
+        },
+    };
+    let keep_alive = ticket.over_limit.is_none();
+    let routes = TowerToHyperService::new(routes);
+    let service =
+        hyper::service::service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
+            request.extensions_mut().insert(Arc::clone(&ticket));
+            routes.call(request)
+        });
+    let mut http = hyper::server::conn::http1::Builder::new();
+    http.timer(TokioTimer::new())
+        .header_read_timeout(HEADERS_TIME_MAX)
+        .max_buf_size(HEADERS_BYTES_MAX);
+    if !keep_alive {
+        http.header_read_timeout(Duration::from_secs(1));
+    }
+    _ = http
+        .serve_connection(TokioIo::new(stream), service)
+        .with_upgrades()
+        .await;
+}
+
+/// Pages from anywhere may call, since nothing here trusts a cookie or the caller's address.
+async fn allow_any_origin(request: Request, next: Next) -> Response {
+    let mut response = if request.method() == Method::OPTIONS {
+        let allowed = [
+            (
+                header::ACCESS_CONTROL_ALLOW_HEADERS,
+                "authorization, content-type",
+            ),
+            (header::ACCESS_CONTROL_MAX_AGE, "3600"),
+        ];
+        (StatusCode::NO_CONTENT, allowed).into_response()
+    } else {
+        next.run(request).await
+    };
+    let headers = response.headers_mut();
+    headers.insert(
+        header::ACCESS_CONTROL_ALLOW_ORIGIN,
+        HeaderValue::from_static("*"),
+    );
+    headers.insert(
+        header::X_CONTENT_TYPE_OPTIONS,
+        HeaderValue::from_static("nosniff"),
+    );
+    response
+}

@@ -1,0 +1,162 @@
+//! One-off queries and the schema, as far as the caller may see them.
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+use serde_json::{Map, Value as JsonValue, json};
+use worldkeep_protocol::{Query, Rows};
+use worldkeep_schema::{Access, Codec, Field, Reader, Schema, TableKind, Type, Value, Visibility};
+
+use super::error::Json;
+use super::extract::{Caller, JsonBody, Options};
+use super::{HttpError, Shared};
+
+/// Larger results are turned into JSON off the threads that answer handshakes.
+const INLINE_BYTES_MAX: usize = 16 << 10;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct QueryBody {
+    query: String,
+    parameters: Option<Map<String, JsonValue>>,
+}
+
+pub(super) async fn query(
+    State(gateway): Shared,
+    caller: Caller,
+    JsonBody(body): JsonBody<QueryBody>,
+) -> Result<Response, HttpError> {
+    let mut query = Query::new(body.query);
+    for (name, json) in body.parameters.unwrap_or_default() {
+        let value = parameter(&json)
+            .map_err(|problem| HttpError::bad_request(format!("parameter `{name}`: {problem}")))?;
+        query = query.bind(name, value);
+    }
+    let mut session = gateway.pool.take(&caller, None).await?;
+    let rows = session.query(query).await?;
+    gateway.pool.put(&caller, None, session);
+    let text = match rows? {
+        rows if rows.rows.len() <= INLINE_BYTES_MAX => rows_json(&rows),
+        rows => tokio::task::spawn_blocking(move || rows_json(&rows))
+            .await
+            .expect("a panic ends the process"),
+    };
+    Ok(([(header::CONTENT_TYPE, "application/json")], text).into_response())
+}
+
+/// JSON has too few types, so the others are named: `{"identity": "..."}`.
+fn parameter(json: &JsonValue) -> Result<Value, String> {
+    let (ty, json) = match json {
+        JsonValue::Null => return Ok(Value::NONE),
+        JsonValue::Bool(_) => (Type::Bool, json),
+        JsonValue::String(_) => (Type::String, json),
+        JsonValue::Number(number) if number.is_u64() => (Type::U64, json),
+        JsonValue::Number(number) if number.is_i64() => (Type::I64, json),
+        JsonValue::Number(_) => (Type::F64, json),
+        _ => {
+            let only_entry = json
+                .as_object()
+                .filter(|object| object.len() == 1)
+                .and_then(|object| object.iter().next());
+            let typed = only_entry.and_then(|(name, json)| Some((type_named(name)?, json)));
+            typed.ok_or("expected a scalar, or an object with one key: u64, i64, bytes, identity, timestamp or duration")?
+        }
+    };
+    Value::from_json(json, &ty).map_err(|error| error.0)
+}
+
+fn type_named(name: &str) -> Option<Type> {
+    Some(match name {
+        "u64" => Type::U64,
+        "i64" => Type::I64,
+        "bytes" => Type::Bytes,
+        "identity" => Type::Identity,
+        "timestamp" => Type::Timestamp,
+        "duration" => Type::Duration,
+        _ => return None,
+    })
+}
+
+/// Written row by row, since a tree of JSON values takes many times the memory of its text.
+fn rows_json(rows: &Rows) -> String {
+    let columns: JsonValue = rows
+        .shape
+        .columns
+        .iter()
+        .map(|column| column.name.as_str())
+        .collect();
+    let mut text = format!(r#"{{"offset":{},"columns":{columns},"rows":["#, rows.offset);
+    let (ty, mut reader) = (
+        Type::structure("", rows.shape.columns.clone()),
+        Reader::new(&rows.rows),
+    );
+    for number in 0..rows.count {
+        let row = Value::read(&ty, &mut reader).expect("this node wrote the rows");
+        text.extend((number > 0).then_some(','));
+        text += &row.to_json(&ty).to_string();
+    }
+    text + "]}\n"
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SchemaOptions {
+    /// In the protocol's encoding, for tools that generate bindings.
+    #[serde(default)]
+    binary: bool,
+}
+
+pub(super) async fn schema(
+    State(gateway): Shared,
+    caller: Caller,
+    Options(options): Options<SchemaOptions>,
+) -> Result<Response, HttpError> {
+    let session = gateway.pool.take(&caller, None).await?;
+    let response = match options.binary {
+        true => session.schema.to_bytes().into_response(),
+        false => Json::ok(schema_json(&session.schema)).into_response(),
+    };
+    gateway.pool.put(&caller, None, session);
+    Ok(response)
+}
+
+fn schema_json(schema: &Schema) -> JsonValue {
+    let tables = schema.tables.iter().map(|table| {
+        let key: Vec<_> = table.key.iter().map(|&column| &table.columns[usize::from(column)].name).collect();
+        let visibility = match table.visibility {
+            Visibility::Private => "private",
+            Visibility::Public => "public",
+            Visibility::Rule(_) => "rule",
+        };
+        let (events, columns) = (table.kind == TableKind::Events, fields_json(&table.columns));
+        json!({ "name": table.name, "events": events, "visibility": visibility, "key": key, "columns": columns })
+    });
+    let calls = schema.calls.iter().map(|call| {
+        let access = match call.access {
+            Access::Anyone => "anyone",
+            Access::Admin => "admin",
+            Access::Timer => "timer",
+        };
+        let (parameters, value, error) = (fields_json(&call.parameters), type_json(&call.value), type_json(&call.error));
+        json!({ "name": call.name, "access": access, "parameters": parameters, "value": value, "error": error })
+    });
+    json!({ "tables": tables.collect::<JsonValue>(), "calls": calls.collect::<JsonValue>() })
+}
+
+fn fields_json(fields: &[Field]) -> JsonValue {
+    fields
+        .iter()
+        .map(|field| json!({ "name": field.name, "type": type_json(&field.ty) }))
+        .collect()
+}
+
+fn type_json(ty: &Type) -> JsonValue {
+    match ty {
+        Type::Option(inner) => json!({ "option": type_json(inner) }),
+        Type::List(element) => json!({ "list": type_json(element) }),
+        Type::Struct(inner) => json!({ "struct": fields_json(&inner.fields) }),
+        Type::Enum(inner) => json!({ "enum": fields_json(&inner.fields) }),
+        scalar => json!(scalar.to_string()),
+    }
+}

@@ -1,0 +1,253 @@
+//! A client of the binary protocol inside the process. It has no subscriptions, and one thing under
+//! way at a time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tokio::sync::mpsc::{self, UnboundedReceiver};
+use worldkeep_engine::ShardPart;
+use worldkeep_protocol::ops::{self, Item};
+use worldkeep_protocol::{
+    Action, ClientMessage, CloseReason, Found, Hello, Query, Request, Resume, Rows, ServerMessage,
+    VERSION,
+};
+use worldkeep_schema::{Codec, DecodeError, Offset, Outcome, Reader, RequestId, Schema, StreamId};
+
+use super::HttpError;
+use crate::node::Node;
+use crate::threads::sessions::ToSessions;
+use crate::threads::{Address, Letter};
+
+/// How many of a stream's latest outcomes stay open to look-up.
+const OUTCOMES_KEPT: u64 = 64;
+/// Long enough for a failover.
+pub(super) const PATIENCE: Duration = Duration::from_secs(10);
+
+pub(super) struct Session {
+    thread: Address<ShardPart, ToSessions>,
+    number: u64,
+    frames: UnboundedReceiver<Vec<u8>>,
+    heard: VecDeque<Heard>,
+    /// The offset of a block that has not ended.
+    block_offset: Offset,
+    pub schema: Arc<Schema>,
+    pub stream: StreamId,
+    pub next_sequence: u64,
+}
+
+enum Heard {
+    /// With no sequence number, it is the outcome of the request under way.
+    Outcome(Option<u64>, Outcome),
+    Message(Box<ServerMessage>),
+}
+
+impl Session {
+    /// Opens a new stream, or takes `stream` over from whichever connection has it.
+    pub async fn open(
+        node: &Node,
+        token: &str,
+        stream: Option<StreamId>,
+    ) -> Result<Self, HttpError> {
+        static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
+        let replica = node.replica_status().await;
+        let Some(world) = replica.world.filter(|_| replica.serving) else {
+            return Err(CloseReason::Unavailable(
+                replica.waiting_for.unwrap_or("it is starting".into()),
+            )
+            .into());
+        };
+        let number = NEXT_NUMBER.fetch_add(1, Ordering::Relaxed);
+        let thread = Arc::clone(&node.router.shards[number as usize % node.router.shards.len()]);
+        let (sender, frames) = mpsc::unbounded_channel();
+        thread.send(Letter::Local(ToSessions::Attach {
+            number,
+            frames: sender,
+        }));
+        let (heard, block_offset, schema) = Default::default();
+        let mut session = Self {
+            thread,
+            number,
+            frames,
+            heard,
+            block_offset,
+            schema,
+            stream: StreamId(0),
+            next_sequence: 0,
+        };
+        let resume = stream.map(|stream| Resume {
+            world,
+            stream,
+            acknowledged: 0,
+            offset: None,
+        });
+        let (token, queries) = (token.to_owned(), Vec::new());
+        session.send(ClientMessage::Hello(Hello {
+            version: VERSION,
+            token,
+            presence: false,
+            resume,
+            schema_hash: 0,
+            queries,
+        }));
+        session
+            .wait_for_message(|message| matches!(message, ServerMessage::BlockEnd).then_some(()))
+            .await?;
+        Ok(session)
+    }
+
+    /// The ID that the next request will have.
+    pub fn next_request(&self) -> RequestId {
+        RequestId {
+            stream: self.stream,
+            sequence: self.next_sequence,
+        }
+    }
+
+    /// After an error the request may or may not have run.
+    pub async fn request(
+        &mut self,
+        action: Action,
+        patience: Duration,
+    ) -> Result<Outcome, HttpError> {
+        let sequence = self.next_sequence;
+        self.next_sequence += 1;
+        let acknowledged = sequence.saturating_sub(OUTCOMES_KEPT);
+        self.send(ClientMessage::Request(Request {
+            sequence,
+            acknowledged,
+            action,
+        }));
+        let ours = |heard| match heard {
+            Heard::Outcome(of, outcome) if of.is_none_or(|of| of == sequence) => Some(outcome),
+            _ => None,
+        };
+        self.wait_for(patience, ours).await
+    }
+
+    pub async fn look_up(&mut self, request: RequestId) -> Result<Found, HttpError> {
+        self.send(ClientMessage::Lookup(request));
+        self.wait_for_message(|message| match message {
+            ServerMessage::Found { found, .. } => Some(found),
+            _ => None,
+        })
+        .await
+    }
+
+    /// The outer error is the session's, and the inner one the query's.
+    pub async fn query(&mut self, query: Query) -> Result<Result<Rows, HttpError>, HttpError> {
+        self.send(ClientMessage::Query { ticket: 0, query });
+        self.wait_for_message(|message| match message {
+            ServerMessage::Rows { rows, .. } => Some(rows.map_err(HttpError::from)),
+            _ => None,
+        })
+        .await
+    }
+
+    /// Takes in what came while it was idle, and says whether it is still open.
+    pub fn catch_up(&mut self) -> bool {
+        while let Ok(frame) = self.frames.try_recv() {
+            self.read(&frame);
+        }
+        self.heard.clear();
+        !self.frames.is_closed()
+    }
+
+    fn send(&self, message: ClientMessage) {
+        self.thread.send(Letter::Local(ToSessions::Message {
+            number: self.number,
+            message: message.to_bytes(),
+        }));
+    }
+
+    async fn wait_for_message<T>(
+        &mut self,
+        pick: impl Fn(ServerMessage) -> Option<T>,
+    ) -> Result<T, HttpError> {
+        self.wait_for(PATIENCE, |heard| match heard {
+            Heard::Message(message) => pick(*message),
+            Heard::Outcome(..) => None,
+        })
+        .await
+    }
+
+    async fn wait_for<T>(
+        &mut self,
+        patience: Duration,
+        pick: impl Fn(Heard) -> Option<T>,
+    ) -> Result<T, HttpError> {
+        let deadline = tokio::time::Instant::now() + patience;
+        loop {
+            while let Some(heard) = self.heard.pop_front() {
+                if let Heard::Message(message) = &heard
+                    && let ServerMessage::Close(reason) = &**message
+                {
+                    return Err(reason.clone().into());
+                }
+                if let Some(picked) = pick(heard) {
+                    return Ok(picked);
+                }
+            }
+            match tokio::time::timeout_at(deadline, self.frames.recv()).await {
+                Ok(Some(frame)) => self.read(&frame),
+                Ok(None) => return Err(HttpError::unavailable("the session ended")),
+                Err(_) => return Err(HttpError::unavailable("the primary did not answer in time")),
+            }
+        }
+    }
+
+    fn read(&mut self, frame: &[u8]) {
+        self.read_items(&mut Reader::new(frame))
+            .expect("this node wrote the frame");
+    }
+
+    fn read_items(&mut self, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
+        let mut offset = Offset(reader.varint()?);
+        while !reader.is_empty() {
+            match ops::read_item(reader)? {
+                Item::Transaction { advance, .. } => offset.0 += advance,
+                Item::Committed { value } => {
+                    self.heard.push_back(Heard::Outcome(
+                        None,
+                        Outcome::Committed {
+                            offset,
+                            value: value.to_vec(),
+                        },
+                    ));
+                }
+                Item::Outcome { sequence, outcome } => self
+                    .heard
+                    .push_back(Heard::Outcome(Some(sequence), outcome)),
+                Item::Message(message) => self.hear(message, &mut offset),
+                row => unreachable!("{row:?} without a subscription"),
+            }
+        }
+        Ok(())
+    }
+
+    fn hear(&mut self, message: Box<ServerMessage>, offset: &mut Offset) {
+        match *message {
+            ServerMessage::Welcome(welcome) => {
+                (self.stream, self.next_sequence) = (welcome.stream, welcome.next_sequence)
+            }
+            ServerMessage::Schema { schema, .. } => self.schema = Arc::new(schema),
+            ServerMessage::Progress(progress) => *offset = progress,
+            ServerMessage::BlockStart(block) => self.block_offset = block.offset,
+            ServerMessage::BlockEnd => {
+                *offset = self.block_offset;
+                self.heard.push_back(Heard::Message(message));
+            }
+            _ => self.heard.push_back(Heard::Message(message)),
+        }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.send(ClientMessage::Goodbye);
+        self.thread.send(Letter::Local(ToSessions::Detach {
+            number: self.number,
+        }));
+    }
+}

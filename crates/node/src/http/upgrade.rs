@@ -1,0 +1,57 @@
+//! Answers a WebSocket handshake, and hands the socket to a session thread.
+
+use std::io;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Extension, Request, State};
+use axum::response::Response;
+use hyper::upgrade::OnUpgrade;
+use hyper_util::rt::TokioIo;
+use worldkeep_net::Stream;
+
+use super::{HttpError, Shared};
+use crate::admission::Ticket;
+use crate::node::Node;
+use crate::threads::Letter;
+use crate::threads::sessions::{NewSocket, ToSessions};
+
+pub(super) async fn connect(
+    State(gateway): Shared,
+    Extension(ticket): Extension<Arc<Ticket>>,
+    mut request: Request,
+) -> Result<Response, HttpError> {
+    let response = tungstenite::handshake::server::create_response_with_body(&request, Body::empty)
+        .map_err(|error| {
+            HttpError::bad_request(format!("this path takes WebSocket connections: {error}"))
+        })?;
+    let upgrade = hyper::upgrade::on(&mut request);
+    tokio::spawn(async move {
+        if let Err(error) = hand_to_sessions(&gateway.node, upgrade, ticket).await {
+            tracing::debug!(%error, "a WebSocket broke in its handshake");
+        }
+    });
+    Ok(response)
+}
+
+async fn hand_to_sessions(node: &Node, upgrade: OnUpgrade, ticket: Arc<Ticket>) -> io::Result<()> {
+    let parts = upgrade
+        .await
+        .map_err(io::Error::other)?
+        .downcast::<TokioIo<Stream>>()
+        .expect("served as a `Stream`");
+    let wire = parts.io.into_inner().into_wire()?;
+    wire.limit_send_buffer(node.config.clients.send_buffer_bytes)?;
+    let threads = node.seats.iter().zip(&node.router.shards);
+    let (seat, thread) = threads
+        .min_by_key(|(seat, _)| seat.taken())
+        .expect("there is a session thread");
+    let socket = NewSocket {
+        wire,
+        early_bytes: parts.read_buf,
+        ticket,
+        seat: seat.clone(),
+    };
+    thread.send(Letter::Local(ToSessions::Socket(Box::new(socket))));
+    Ok(())
+}

@@ -1,0 +1,57 @@
+//! A node: the engine's parts, each on a thread, with real sockets, disks and clocks.
+//!
+//! | Thread | Runs |
+//! | --- | --- |
+//! | `replica` | replication, and the sockets to other nodes |
+//! | `log`, `checkpoint` | a voter's two disk workers |
+//! | `writer`, `compiler` | game logic, on voters |
+//! | `committed` | committed state and views |
+//! | `sessions-N` | a share of the client sockets |
+//! | `http`, `connector` | handshakes and the HTTP API, which never hold up the threads above |
+//!
+//! A node is its process. If any thread panics or meets a fatal error the process ends, since a node
+//! that still answers but no longer commits is worse than one that is gone.
+
+mod admission;
+mod clock;
+mod follow;
+mod http;
+mod module_log;
+mod node;
+mod process;
+mod sign_in;
+mod start;
+mod status;
+mod threads;
+
+use std::io;
+use std::net::SocketAddr;
+
+pub use follow::{Followed, Follower, follow};
+pub use node::Exit;
+pub use start::run;
+
+/// Why a node could not start, or a follower cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("key `keys`: {0}")]
+    Keys(worldkeep_auth::KeyError),
+    #[error("the certificate for clients: {0}")]
+    Certificate(worldkeep_auth::KeyError),
+    #[error("key `{key}`: cannot listen on {address}: {cause}")]
+    Listen {
+        key: &'static str,
+        address: SocketAddr,
+        cause: io::Error,
+    },
+    #[error("key `data`: {0}")]
+    Disk(#[from] worldkeep_log::Error),
+    #[error(transparent)]
+    Cluster(#[from] worldkeep_cluster::ConfigError),
+    #[error("cannot run WebAssembly here: {0}")]
+    Sandbox(#[from] worldkeep_logic::CompileError),
+    #[error(transparent)]
+    Fatal(#[from] worldkeep_cluster::Fatal),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}

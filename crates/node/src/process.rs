@@ -1,0 +1,98 @@
+//! What a node asks of the operating system for its process as a whole.
+
+use std::io;
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit};
+use rustix::time::ClockId;
+
+/// The exit status after a panic, as for a panic of the main thread.
+const PANICKED: i32 = 101;
+
+/// How a thread competes for a busy CPU. Where the process may not raise priorities, all are equal.
+#[derive(Clone, Copy)]
+pub(crate) enum Priority {
+    /// Short turns on which heartbeats and every commit wait.
+    Urgent,
+    /// The single threads that every call passes through.
+    High,
+    Normal,
+    /// Work that nobody's latency depends on.
+    Low,
+}
+
+pub(crate) fn spawn(
+    name: impl Into<String>,
+    priority: Priority,
+    work: impl FnOnce() + Send + 'static,
+) -> io::Result<()> {
+    let thread = std::thread::Builder::new().name(name.into());
+    thread.spawn(move || {
+        set_priority(priority);
+        work();
+    })?;
+    Ok(())
+}
+
+/// Only Linux gives each thread a niceness of its own.
+fn set_priority(priority: Priority) {
+    let step = match priority {
+        Priority::Urgent => -10,
+        Priority::High => -5,
+        Priority::Normal => 0,
+        Priority::Low => 2,
+    };
+    if cfg!(target_os = "linux") {
+        _ = rustix::process::nice(step);
+    }
+}
+
+pub(crate) fn end_on_any_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::exit(PANICKED);
+    }));
+}
+
+pub(crate) fn fail(message: &str) -> ! {
+    tracing::error!("stopping: {message}");
+    std::process::exit(1)
+}
+
+/// Raises the limit on open files as far as allowed, and returns it.
+pub(crate) fn raise_open_files_limit() -> usize {
+    let Rlimit { maximum, .. } = rustix::process::getrlimit(Resource::Nofile);
+    _ = rustix::process::setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    );
+    rustix::process::getrlimit(Resource::Nofile)
+        .current
+        .map_or(usize::MAX, |limit| limit as usize)
+}
+
+/// Honours CPU affinity and cgroup quotas.
+pub(crate) fn cpu_count() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+pub(crate) fn cpu_time() -> Duration {
+    rustix::time::clock_gettime(ClockId::ProcessCPUTime)
+        .try_into()
+        .unwrap_or_default()
+}
+
+/// Zero where there is no `/proc`.
+pub(crate) fn resident_bytes() -> u64 {
+    let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    let pages: u64 = sizes
+        .split(' ')
+        .nth(1)
+        .and_then(|pages| pages.parse().ok())
+        .unwrap_or(0);
+    pages * rustix::param::page_size() as u64
+}

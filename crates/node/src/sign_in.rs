@@ -1,0 +1,66 @@
+//! Decides who is on a connection.
+
+use std::time::Duration;
+
+use worldkeep_auth::{Signer, TokenError, Verifier, WorldKeys, random_bytes};
+use worldkeep_config::SignIn;
+use worldkeep_engine::{Authenticator, SignedIn};
+use worldkeep_protocol::CloseReason;
+use worldkeep_schema::{Principal, Timestamp};
+
+/// A guest's token is the only way back to that guest's possessions.
+const GUEST_TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
+
+pub(crate) struct Doorkeeper {
+    verifier: Verifier,
+    guests: Option<Signer>,
+    probes: Signer,
+}
+
+impl Doorkeeper {
+    pub fn new(keys: &WorldKeys, config: &SignIn) -> Self {
+        Self {
+            verifier: Verifier::new(keys, config),
+            guests: config.guests.then(|| Signer::for_guests(keys)),
+            probes: Signer::for_probes(keys),
+        }
+    }
+
+    pub fn verify(&self, token: &str) -> Result<Principal, CloseReason> {
+        self.verifier.verify(token).map_err(|error| match error {
+            TokenError::UnknownKey => CloseReason::Unavailable(error.to_string()),
+            _ => CloseReason::Unauthenticated(error.to_string()),
+        })
+    }
+
+    pub fn probe_token(&self) -> String {
+        self.probes
+            .sign(&hex::encode(random_bytes::<8>()), Duration::from_secs(60))
+    }
+
+    pub fn admit_guest(&self) -> Result<SignedIn, CloseReason> {
+        let refusal = || CloseReason::Unauthenticated(TokenError::NoGuests.to_string());
+        let signer = self.guests.as_ref().ok_or_else(refusal)?;
+        let subject = hex::encode(random_bytes::<16>());
+        let principal = Principal {
+            identity: signer.identity(&subject),
+            admin: false,
+        };
+        Ok(SignedIn {
+            principal,
+            new_token: Some(signer.sign(&subject, GUEST_TOKEN_LIFETIME)),
+        })
+    }
+}
+
+impl Authenticator for Doorkeeper {
+    fn sign_in(&self, token: &str, _: Timestamp) -> Result<SignedIn, CloseReason> {
+        match token {
+            "" => self.admit_guest(),
+            _ => Ok(SignedIn {
+                principal: self.verify(token)?,
+                new_token: None,
+            }),
+        }
+    }
+}

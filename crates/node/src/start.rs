@@ -1,0 +1,214 @@
+//! Builds a node from its configuration.
+
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+
+use mio::Poll;
+use tokio_rustls::TlsAcceptor;
+use worldkeep_auth::{WorldKeys, random_bytes};
+use worldkeep_cluster::{Member, VoterId};
+use worldkeep_config::{NodeConfig, NodeKind, Peers};
+use worldkeep_engine::{Authenticator, Parts, VoterParts};
+use worldkeep_log::{RealDisk, Storage};
+use worldkeep_logic::WasmCompiler;
+use worldkeep_net::{LinkSettings, Mailbox};
+
+use crate::admission::{Admission, SPARE_CONNECTIONS};
+use crate::node::{Exit, Node};
+use crate::process::{self, Priority};
+use crate::sign_in::Doorkeeper;
+use crate::threads::{self, Router, VoterAddresses};
+use crate::{NodeError, http};
+
+/// Open files kept back for the log, links and the like.
+const FILES_RESERVED: usize = 256;
+const SESSION_THREADS_MAX: usize = 16;
+const HTTP_THREADS_MAX: usize = 4;
+
+/// Runs a node until it is told to stop or to restart. Its threads end only with the process.
+pub fn run(config: NodeConfig) -> Result<Exit, NodeError> {
+    process::end_on_any_panic();
+    let keys = WorldKeys::load(&config.keys).map_err(NodeError::Keys)?;
+    let tls = config
+        .clients
+        .encrypted()
+        .then(|| worldkeep_auth::tls::for_clients(&keys, &config.clients));
+    let tls = tls
+        .transpose()
+        .map_err(NodeError::Certificate)?
+        .map(TlsAcceptor::from);
+    let listener = listen("clients.listen", config.clients.listen)?;
+    let admission = admission(&config);
+    let doorkeeper = Arc::new(Doorkeeper::new(&keys, &config.sign_in));
+    let router = start_engine(&config, keys, doorkeeper.clone())?;
+    tracing::info!(
+        role = ?config.role,
+        id = config.id,
+        clients = %listener.local_addr()?,
+        tls = tls.is_some(),
+        threads = router.shards.len(),
+        version = env!("CARGO_PKG_VERSION"),
+        "started"
+    );
+    let node = Node::new(config, router, doorkeeper, admission);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads((process::cpu_count() / 2).clamp(1, HTTP_THREADS_MAX))
+        .thread_name("http")
+        .enable_all()
+        .build()?;
+    let exit = runtime.block_on(async {
+        tokio::spawn(http::serve(
+            Arc::clone(&node),
+            tokio::net::TcpListener::from_std(listener)?,
+            tls,
+        ));
+        node.run().await
+    });
+    runtime.shutdown_background();
+    Ok(exit?)
+}
+
+pub(crate) fn cluster_config(config: &NodeConfig) -> worldkeep_cluster::Config {
+    let voters = config.peers.voters.iter().map(|voter| Member {
+        id: VoterId(voter.id),
+        address: voter.address.clone(),
+    });
+    worldkeep_cluster::Config::new(u64::from_le_bytes(random_bytes()), voters.collect())
+}
+
+fn listen(key: &'static str, address: SocketAddr) -> Result<TcpListener, NodeError> {
+    worldkeep_net::listen(address).map_err(|cause| NodeError::Listen {
+        key,
+        address,
+        cause,
+    })
+}
+
+fn admission(config: &NodeConfig) -> Arc<Admission> {
+    let files = process::raise_open_files_limit();
+    let room = files
+        .saturating_sub(FILES_RESERVED + SPARE_CONNECTIONS)
+        .max(1);
+    if room < config.clients.connections_max {
+        tracing::warn!(
+            files,
+            connections = room,
+            "the limit on open files is below `clients.connections_max`"
+        );
+    }
+    Admission::new(
+        room.min(config.clients.connections_max),
+        config.clients.connections_per_address_max,
+    )
+}
+
+/// Leaves CPUs for the threads that every call passes through: two on an edge, four on a voter.
+fn session_threads(config: &NodeConfig) -> usize {
+    let cpus = process::cpu_count();
+    let share = if config.role == NodeKind::Voter {
+        cpus / 2
+    } else {
+        cpus * 3 / 4
+    };
+    config
+        .clients
+        .threads
+        .unwrap_or(share.clamp(1, SESSION_THREADS_MAX))
+}
+
+fn engine_config(config: &NodeConfig) -> worldkeep_engine::Config {
+    let shards = session_threads(config);
+    let mut engine = worldkeep_engine::Config::new(cluster_config(config), shards as u16);
+    if let Some(frames) = config.clients.frames_per_second_max {
+        engine.sessions.frames_per_second = frames.div_ceil(shards as u64);
+    }
+    engine
+}
+
+fn start_engine(
+    config: &NodeConfig,
+    keys: WorldKeys,
+    doorkeeper: Arc<dyn Authenticator>,
+) -> Result<Arc<Router>, NodeError> {
+    let engine = engine_config(config);
+    let address = config
+        .peers
+        .listen
+        .or((config.role == NodeKind::Voter).then_some(Peers::DEFAULT_LISTEN));
+    let listener = address
+        .map(|address| listen("peers.listen", address))
+        .transpose()?;
+    let (parts, voter) = match (config.id, &config.data) {
+        (Some(id), Some(data)) => {
+            let storage = Storage::open(RealDisk::open(data)?, Default::default())?;
+            for finding in &storage.recovered.damage {
+                tracing::warn!("the disk is damaged, and will be repaired from a peer: {finding}");
+            }
+            let compiler = Arc::new(WasmCompiler::new()?);
+            let (parts, voter) =
+                Parts::voter(VoterId(id), &engine, storage, compiler, &doorkeeper)?;
+            (parts, Some(voter))
+        }
+        _ => {
+            let bound = listener.as_ref().map(TcpListener::local_addr).transpose()?;
+            let relay_address =
+                bound.map(|bound| config.peers.advertise.clone().unwrap_or(bound.to_string()));
+            (Parts::edge(&engine, relay_address, &doorkeeper)?, None)
+        }
+    };
+    let links = LinkSettings {
+        me: parts.replica.id(),
+        keys,
+        encryption: config.peers.tls,
+        listener,
+    };
+    Ok(spawn_parts(parts, voter, links)?)
+}
+
+fn spawn_parts(
+    parts: Parts,
+    voter: Option<VoterParts<RealDisk>>,
+    links: LinkSettings,
+) -> std::io::Result<Arc<Router>> {
+    let replica_poll = Poll::new()?;
+    let shard_polls = parts
+        .shards
+        .iter()
+        .map(|_| Poll::new())
+        .collect::<Result<Vec<_>, _>>()?;
+    let shard_mailboxes = shard_polls
+        .iter()
+        .map(Mailbox::for_poll)
+        .collect::<Result<_, _>>()?;
+    let router = Router::new(Mailbox::for_poll(&replica_poll)?, shard_mailboxes);
+    if let Some(voter) = voter {
+        let VoterAddresses {
+            log,
+            background,
+            writer,
+            compiler,
+        } = &router.voter;
+        threads::spawn("log", Priority::Urgent, voter.log, log, &router)?;
+        threads::spawn(
+            "checkpoint",
+            Priority::Low,
+            voter.background,
+            background,
+            &router,
+        )?;
+        threads::spawn("writer", Priority::High, voter.writer, writer, &router)?;
+        threads::spawn("compiler", Priority::Low, voter.compiler, compiler, &router)?;
+    }
+    threads::spawn(
+        "committed",
+        Priority::High,
+        parts.committed,
+        &router.committed,
+        &router,
+    )?;
+    for (number, (shard, poll)) in parts.shards.into_iter().zip(shard_polls).enumerate() {
+        threads::sessions::spawn(number, shard, poll, &router)?;
+    }
+    threads::replica::spawn(parts.replica, replica_poll, links, &router)?;
+    Ok(router)
+}

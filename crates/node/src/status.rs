@@ -1,0 +1,109 @@
+//! Gathers a node's status from its threads.
+
+use worldkeep_admin::{Role, Status, VoterStatus};
+use worldkeep_cluster as cluster;
+use worldkeep_engine::ShardStatus;
+
+use crate::node::Node;
+use crate::threads::visit;
+use crate::{clock, process};
+
+impl Node {
+    /// Answers only once every thread that serves traffic has had a turn.
+    pub async fn status(&self) -> Status {
+        let router = &self.router;
+        let replica = self.replica_status();
+        let committed = visit(&router.committed, |committed| committed.status());
+        let writer = self
+            .config
+            .id
+            .map(|_| visit(&router.voter.writer, |writer| writer.status()));
+        let shards = router
+            .shards
+            .iter()
+            .map(|shard| visit(shard, |shard| shard.sessions.status(clock::now())));
+        let shards: Vec<_> = shards.collect();
+
+        let committed = committed.await;
+        let mut status = Status {
+            id: self.config.id,
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            boot: self.boot,
+            pid: std::process::id(),
+            uptime_seconds: self.started.elapsed().as_secs_f64(),
+            draining: self.is_draining(),
+            offset: committed.offset.0,
+            checksum: format!("{:016x}", committed.checksum),
+            rows: committed.rows,
+            resumes: committed.resumes,
+            snapshots: committed.snapshots,
+            clients: self.client_count() as u64,
+            connections_refused: self.admission.refused(),
+            cpu_seconds: process::cpu_time().as_secs_f64(),
+            rss_bytes: process::resident_bytes(),
+            ..of_replica(replica.await)
+        };
+        // The replica is ahead of committed state, which may still be loading an image.
+        status.serving &= committed.serving;
+        for shard in shards {
+            add_shard(&mut status, shard.await);
+        }
+        if let Some(writer) = writer {
+            add_writer(&mut status, writer.await);
+        }
+        status
+    }
+}
+
+fn of_replica(replica: cluster::Status) -> Status {
+    let voter = |voter: cluster::VoterStatus| VoterStatus {
+        id: voter.member.id.0,
+        address: voter.member.address,
+        synced: voter.synced,
+    };
+    Status {
+        role: match replica.role {
+            cluster::Role::Recovering => Role::Recovering,
+            cluster::Role::Standby => Role::Standby,
+            cluster::Role::Candidate => Role::Candidate,
+            cluster::Role::Primary => Role::Primary,
+            cluster::Role::Edge => Role::Edge,
+        },
+        world: replica.world.map(|world| world.to_string()),
+        term: replica.term,
+        primary: replica.primary.map(|primary| primary.0),
+        serving: replica.serving,
+        waiting_for: replica.waiting_for,
+        voters: replica.voters.into_iter().map(voter).collect(),
+        edges: replica.descendants,
+        log_end: replica.log_end.index,
+        log_durable: replica.durable,
+        log_released: replica.released,
+        disk_low: replica.disk_low,
+        elections: replica.counters.elections,
+        syncs: replica.counters.syncs,
+        checkpoints: replica.counters.checkpoints,
+        peer_messages_sent: replica.counters.messages_sent,
+        peer_bytes_sent: replica.counters.bytes_sent,
+        ..Status::default()
+    }
+}
+
+fn add_writer(status: &mut Status, writer: worldkeep_writer::Stats) {
+    status.calls_committed = writer.committed;
+    status.calls_rejected = writer.rejected;
+    status.calls_failed = writer.failed;
+    status.calls_refused = writer.refused;
+    status.writer_busy_seconds = writer.busy.as_secs_f64();
+    status.writer_queued_bytes = writer.queued_bytes as u64;
+}
+
+fn add_shard(status: &mut Status, shard: ShardStatus) {
+    status.requests += shard.requests;
+    status.frames_sent += shard.frames;
+    status.frame_bytes_sent += shard.frame_bytes;
+    status.frame_hold_seconds = status.frame_hold_seconds.max(shard.hold.as_secs_f64());
+    status.outbox_bytes += shard.queued_bytes as u64;
+    status.outbox_bytes_max = status.outbox_bytes_max.max(shard.outbox_bytes_max as u64);
+    status.evictions += shard.dropped_for_lagging;
+}

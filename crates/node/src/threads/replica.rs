@@ -1,0 +1,48 @@
+//! The replica's thread. It reads and writes the sockets to other nodes itself, which saves each
+//! commit four wake-ups of other threads.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Instant;
+
+use mio::{Events, Poll};
+use worldkeep_engine::{Part, Post, ReplicaPart, ToReplica};
+use worldkeep_net::{LinkSettings, Links};
+
+use super::{Courier, Letter, Router};
+use crate::clock;
+use crate::process::{self, Priority};
+
+pub(crate) fn spawn(
+    mut part: ReplicaPart,
+    mut poll: Poll,
+    settings: LinkSettings,
+    router: &Arc<Router>,
+) -> io::Result<()> {
+    let mailbox = Arc::clone(&router.replica);
+    let mut links = Links::start(settings, poll.registry(), move |link| {
+        mailbox.send(Letter::Local(link))
+    })?;
+    let (mailbox, mut courier) = (Arc::clone(&router.replica), Courier::new(router));
+    process::spawn("replica", Priority::Urgent, move || {
+        let (mut letters, mut post, mut ready) =
+            (Vec::new(), Post::new(), Events::with_capacity(256));
+        loop {
+            let wake = part.poll(clock::read(), &mut post);
+            courier.deliver(&mut post, Some(&mut links));
+            let links_wait = links.flush(Instant::now());
+            let timeout = wake.map_or(links_wait, |wake| links_wait.min(clock::until(wake)));
+            mailbox.wait_with_sockets(&mut poll, &mut ready, Some(timeout), &mut letters);
+
+            let (clock, now) = (clock::read(), Instant::now());
+            for letter in letters.drain(..) {
+                if let Some(link) = letter.open(&mut part, clock, &mut post) {
+                    links.adopt(now, link);
+                }
+            }
+            for event in links.read(now, &ready) {
+                part.handle(clock, ToReplica::Event(event), &mut post);
+            }
+        }
+    })
+}

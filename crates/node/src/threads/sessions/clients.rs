@@ -1,0 +1,319 @@
+//! The connections of one session thread.
+//!
+//! A socket outlives its session: it lingers until the client has had the chance to read why it was
+//! closed, since closing a socket with unread input would reset it and destroy that last frame.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mio::{Events, Registry, Token};
+use slab::Slab;
+use tokio::sync::mpsc::UnboundedSender;
+use worldkeep_engine::{ConnectionId, Sent, Sockets};
+use worldkeep_net::{Scratch, Wire, websocket};
+use worldkeep_protocol::CloseReason;
+use worldkeep_schema::{Clock, Moment};
+use worldkeep_sessions::Shard;
+
+use super::reading::Inbound;
+use super::{NewSocket, Seat, ToSessions};
+use crate::admission::Ticket;
+use crate::clock;
+
+const READ_BYTES: usize = 16 << 10;
+const FRAME_BYTES_KEPT: usize = 256 << 10;
+/// For a client whose socket was full when it was closed.
+const LINGER_BLOCKED: Duration = Duration::from_secs(30);
+/// For one whose last frame is in the kernel.
+const LINGER_FLUSHED: Duration = Duration::from_secs(2);
+const LINGER_CHECK_PERIOD: Duration = Duration::from_millis(500);
+/// What all lingering sockets may hold. Past it, a blocked client loses its reason.
+const LINGERING_BYTES_MAX: usize = 32 << 20;
+
+pub(super) struct Clients {
+    registry: Registry,
+    sockets: Slab<Socket>,
+    /// Indexed by connection.
+    ends: Vec<End>,
+    in_process: HashMap<u64, (ConnectionId, UnboundedSender<Vec<u8>>)>,
+    /// Sockets to read in the next turn. A key here may have been reused, which costs one idle read.
+    unread: Vec<usize>,
+    lingering: HashMap<usize, Lingering>,
+    lingering_bytes: usize,
+    linger_check: Moment,
+    /// The unfinished messages of all sockets.
+    held_bytes: usize,
+    scratch: Scratch,
+    frame: Vec<u8>,
+}
+
+#[derive(Clone, Copy)]
+enum End {
+    Socket(usize),
+    InProcess(u64),
+}
+
+struct Socket {
+    wire: Wire,
+    /// `None` while the socket lingers.
+    inbound: Option<Inbound>,
+    queued_for_read: bool,
+    _held: (Arc<Ticket>, Seat),
+}
+
+struct Lingering {
+    until: Moment,
+    bytes: usize,
+}
+
+impl Clients {
+    pub fn new(registry: Registry) -> Self {
+        Self {
+            registry,
+            sockets: Slab::new(),
+            ends: Vec::new(),
+            in_process: HashMap::new(),
+            unread: Vec::new(),
+            lingering: HashMap::new(),
+            lingering_bytes: 0,
+            linger_check: Moment(0),
+            held_bytes: 0,
+            scratch: Scratch::new(READ_BYTES),
+            frame: Vec::new(),
+        }
+    }
+
+    pub fn handle(&mut self, clock: Clock, message: ToSessions, shard: &mut Shard) {
+        match message {
+            ToSessions::Socket(socket) => self.adopt(clock, *socket, shard),
+            ToSessions::Attach { number, frames } => {
+                let connection = self.connect(clock, End::InProcess(number), shard);
+                self.in_process.insert(number, (connection, frames));
+            }
+            ToSessions::Message { number, message } => {
+                if let Some((connection, _)) = self.in_process.get(&number) {
+                    shard.received(clock, *connection, &message);
+                }
+            }
+            ToSessions::Detach { number } => {
+                if let Some((connection, _)) = self.in_process.remove(&number) {
+                    shard.disconnected(connection);
+                }
+            }
+        }
+    }
+
+    fn adopt(&mut self, clock: Clock, new: NewSocket, shard: &mut Shard) {
+        let NewSocket {
+            mut wire,
+            early_bytes,
+            ticket,
+            seat,
+        } = new;
+        let key = self.sockets.vacant_key();
+        if let Err(error) = wire.register(&self.registry, Token(key)) {
+            return tracing::warn!(%error, "cannot serve a client");
+        }
+        let mut inbound = Inbound::new(self.connect(clock, End::Socket(key), shard));
+        if let Some(limit) = &ticket.over_limit {
+            inbound.refuse(CloseReason::OverLimit(limit.to_string()), shard);
+        }
+        inbound.feed(
+            clock,
+            &mut early_bytes.to_vec(),
+            &mut self.held_bytes,
+            shard,
+        );
+        self.sockets.insert(Socket {
+            wire,
+            inbound: Some(inbound),
+            queued_for_read: true,
+            _held: (ticket, seat),
+        });
+        self.unread.push(key);
+    }
+
+    fn connect(&mut self, clock: Clock, end: End, shard: &mut Shard) -> ConnectionId {
+        let connection = shard.connected(clock.now);
+        let slot = connection.0 as usize;
+        self.ends.resize(self.ends.len().max(slot + 1), end);
+        self.ends[slot] = end;
+        connection
+    }
+
+    pub fn have_unread(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// Acts on the sockets that are ready. Returns whether any was read.
+    pub fn serve(&mut self, clock: Clock, ready: &Events, shard: &mut Shard) -> bool {
+        for event in ready {
+            let key = event.token().0;
+            let Some(socket) = self.sockets.get_mut(key) else {
+                continue;
+            };
+            if socket.wire.is_readable(event)
+                && !std::mem::replace(&mut socket.queued_for_read, true)
+            {
+                self.unread.push(key);
+            }
+            if event.is_writable()
+                && socket.wire.unsent_bytes() > 0
+                && self.flush(clock.now, key, shard).is_err()
+            {
+                self.disconnect(key, shard);
+            }
+        }
+        let mut unread = std::mem::take(&mut self.unread);
+        let any = !unread.is_empty();
+        unread.retain(|&key| {
+            self.read(clock, key, shard).unwrap_or_else(|_| {
+                self.disconnect(key, shard);
+                false
+            })
+        });
+        self.unread = unread;
+        any
+    }
+
+    fn flush(&mut self, now: Moment, key: usize, shard: &mut Shard) -> io::Result<()> {
+        let socket = &mut self.sockets[key];
+        socket.wire.flush()?;
+        match &socket.inbound {
+            _ if socket.wire.unsent_bytes() > 0 => {}
+            Some(inbound) => shard.writable(now, inbound.connection),
+            None => self.linger(now, key)?,
+        }
+        Ok(())
+    }
+
+    /// Returns whether there is more to read.
+    fn read(&mut self, clock: Clock, key: usize, shard: &mut Shard) -> io::Result<bool> {
+        let Some(socket) = self.sockets.get_mut(key) else {
+            return Ok(false);
+        };
+        let received = socket.wire.read(&mut self.scratch)?;
+        socket.queued_for_read = received.more;
+        let Some(inbound) = &mut socket.inbound else {
+            return Ok(received.more);
+        };
+        let heard = inbound.feed(clock, received.bytes, &mut self.held_bytes, shard);
+        if heard.closed {
+            shard.disconnected(inbound.connection);
+            self.close_socket(key);
+            return Ok(true);
+        }
+        // A client that does not read gets no pongs, so they cannot pile up.
+        if let Some(ping) = heard.ping.filter(|_| socket.wire.unsent_bytes() == 0) {
+            self.frame.clear();
+            websocket::write_pong(&mut self.frame, &ping);
+            socket.wire.send(&self.frame, &mut self.scratch)?;
+        }
+        Ok(socket.queued_for_read)
+    }
+
+    fn disconnect(&mut self, key: usize, shard: &mut Shard) {
+        if let Some(connection) = self.remove(key) {
+            shard.disconnected(connection);
+        }
+    }
+
+    /// Returns the socket's connection, if it still had one.
+    fn remove(&mut self, key: usize) -> Option<ConnectionId> {
+        self.lingering_bytes -= self
+            .lingering
+            .remove(&key)
+            .map_or(0, |lingering| lingering.bytes);
+        Some(self.sockets.remove(key).inbound?.end(&mut self.held_bytes))
+    }
+
+    fn close_socket(&mut self, key: usize) {
+        let socket = &mut self.sockets[key];
+        self.frame.clear();
+        websocket::write_close(&mut self.frame);
+        let sent = socket
+            .wire
+            .send(&self.frame, &mut self.scratch)
+            .and_then(|()| socket.wire.end_tls(&mut self.scratch));
+        socket
+            .inbound
+            .take()
+            .expect("a socket is closed once")
+            .end(&mut self.held_bytes);
+        if sent.and_then(|()| self.linger(clock::now(), key)).is_err()
+            || self.lingering_bytes > LINGERING_BYTES_MAX
+        {
+            self.remove(key);
+        }
+    }
+
+    fn linger(&mut self, now: Moment, key: usize) -> io::Result<()> {
+        let wire = &self.sockets[key].wire;
+        let bytes = wire.unsent_bytes();
+        let until = now
+            + if bytes > 0 {
+                LINGER_BLOCKED
+            } else {
+                LINGER_FLUSHED
+            };
+        self.lingering_bytes += bytes;
+        self.lingering_bytes -= self
+            .lingering
+            .insert(key, Lingering { until, bytes })
+            .map_or(0, |earlier| earlier.bytes);
+        if bytes == 0 {
+            wire.finish_writing()
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Drops sockets that have lingered long enough. Returns when to call it again.
+    pub fn expire(&mut self, now: Moment) -> Option<Moment> {
+        if now >= self.linger_check {
+            let overdue = self
+                .lingering
+                .iter()
+                .filter(|(_, lingering)| lingering.until <= now);
+            for key in overdue.map(|(&key, _)| key).collect::<Vec<_>>() {
+                self.remove(key);
+            }
+            self.linger_check = now + LINGER_CHECK_PERIOD;
+        }
+        (!self.lingering.is_empty()).then_some(self.linger_check)
+    }
+}
+
+impl Sockets for Clients {
+    fn send(&mut self, connection: ConnectionId, frame: &[u8]) -> Sent {
+        let key = match self.ends[connection.0 as usize] {
+            End::Socket(key) => key,
+            End::InProcess(number) => {
+                // If the other end is gone, its `Detach` is on the way.
+                _ = self.in_process[&number].1.send(frame.to_vec());
+                return Sent::Done;
+            }
+        };
+        self.frame.clear();
+        self.frame.shrink_to(FRAME_BYTES_KEPT);
+        websocket::write_message(&mut self.frame, frame);
+        let wire = &mut self.sockets[key].wire;
+        match wire.send(&self.frame, &mut self.scratch) {
+            Ok(()) if wire.unsent_bytes() == 0 => Sent::Done,
+            Ok(()) => Sent::Blocked,
+            Err(_) => {
+                self.remove(key);
+                Sent::Broken
+            }
+        }
+    }
+
+    fn close(&mut self, connection: ConnectionId) {
+        match self.ends[connection.0 as usize] {
+            End::Socket(key) => self.close_socket(key),
+            End::InProcess(number) => _ = self.in_process.remove(&number),
+        }
+    }
+}

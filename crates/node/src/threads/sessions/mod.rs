@@ -1,0 +1,100 @@
+//! A session thread: one shard of sessions, and its clients' sockets.
+//!
+//! Each connection gets one read a turn, so a client that floods waits behind the others.
+
+mod clients;
+mod reading;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use mio::{Events, Poll};
+use tokio::sync::mpsc::UnboundedSender;
+use worldkeep_engine::{Part, Post, ShardPart};
+use worldkeep_net::Wire;
+
+use super::{Courier, Router};
+use crate::admission::Ticket;
+use crate::clock;
+use crate::process::{self, Priority};
+use clients::Clients;
+
+const EVENTS_PER_TURN: usize = 512;
+
+/// Connections for a session thread.
+pub(crate) enum ToSessions {
+    Socket(Box<NewSocket>),
+    /// A client inside this process, under a number that is never reused.
+    Attach {
+        number: u64,
+        frames: UnboundedSender<Vec<u8>>,
+    },
+    Message {
+        number: u64,
+        message: Vec<u8>,
+    },
+    Detach {
+        number: u64,
+    },
+}
+
+/// A WebSocket whose handshake is done.
+pub(crate) struct NewSocket {
+    pub wire: Wire,
+    /// What was read together with the handshake.
+    pub early_bytes: Bytes,
+    /// What the connection holds for as long as it lasts.
+    pub ticket: Arc<Ticket>,
+    pub seat: Seat,
+}
+
+/// Counts a thread's sockets: each holds a clone.
+#[derive(Clone, Default)]
+pub(crate) struct Seat(Arc<()>);
+
+impl Seat {
+    pub fn taken(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
+}
+
+pub(crate) fn spawn(
+    number: usize,
+    mut part: ShardPart,
+    mut poll: Poll,
+    router: &Arc<Router>,
+) -> io::Result<()> {
+    let (mailbox, mut courier) = (Arc::clone(&router.shards[number]), Courier::new(router));
+    let mut clients = Clients::new(poll.registry().try_clone()?);
+    process::spawn(format!("sessions-{number}"), Priority::Normal, move || {
+        let (mut letters, mut post) = (Vec::new(), Post::new());
+        let mut ready = Events::with_capacity(EVENTS_PER_TURN);
+        loop {
+            let clock = clock::read();
+            let wakes = [part.poll(clock, &mut post), clients.expire(clock.now)];
+            courier.deliver(&mut post, None);
+            let wait = wakes.into_iter().flatten().min().map(clock::until);
+            let timeout = if clients.have_unread() {
+                Some(Duration::ZERO)
+            } else {
+                wait
+            };
+            mailbox.wait_with_sockets(&mut poll, &mut ready, timeout, &mut letters);
+
+            let clock = clock::read();
+            if clients.serve(clock, &ready, &mut part.sessions) {
+                // Calls start on their way before the fan-out and the writes below take their time.
+                part.poll(clock, &mut post);
+                courier.deliver(&mut post, None);
+            }
+            for letter in letters.drain(..) {
+                if let Some(local) = letter.open(&mut part, clock, &mut post) {
+                    clients.handle(clock, local, &mut part.sessions);
+                }
+            }
+            part.sessions.flush(clock::now(), &mut clients);
+        }
+    })
+}

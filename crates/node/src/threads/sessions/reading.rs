@@ -1,0 +1,127 @@
+//! Turns a socket's bytes into messages for its shard, within limits that the shard cannot see.
+
+use std::time::Duration;
+
+use worldkeep_engine::ConnectionId;
+use worldkeep_net::websocket::{Decoder, Ending, Listener};
+use worldkeep_protocol::{CloseReason, MESSAGE_BYTES_MAX};
+use worldkeep_schema::{Clock, Moment};
+use worldkeep_sessions::Shard;
+
+/// Unfinished messages on one thread. Past it, a player whose own is large is dropped.
+const HELD_BYTES_MAX: usize = 64 << 20;
+const HELD_BYTES_ALWAYS_ALLOWED: usize = 4 << 10;
+/// Pings, pongs and fragments from one player in a second.
+const OTHER_FRAMES_MAX: u32 = 1024;
+
+/// The reading half of a connection.
+pub(super) struct Inbound {
+    pub connection: ConnectionId,
+    /// `None` once the connection was refused, after which its bytes are skipped.
+    decoder: Option<Decoder>,
+    other_frames: u32,
+    counted_since: Moment,
+}
+
+/// What the socket's owner has to act on.
+#[derive(Default)]
+pub(super) struct Heard {
+    /// Only the latest ping needs an answer.
+    pub ping: Option<Vec<u8>>,
+    pub closed: bool,
+}
+
+impl Inbound {
+    pub fn new(connection: ConnectionId) -> Self {
+        Self {
+            connection,
+            decoder: Some(Decoder::default()),
+            other_frames: 0,
+            counted_since: Moment(0),
+        }
+    }
+
+    /// `all_held` is the size of the thread's unfinished messages, and is kept up to date.
+    pub fn feed(
+        &mut self,
+        clock: Clock,
+        bytes: &mut [u8],
+        all_held: &mut usize,
+        shard: &mut Shard,
+    ) -> Heard {
+        let Some(decoder) = &mut self.decoder else {
+            return Heard::default();
+        };
+        if clock.now.since(self.counted_since) >= Duration::from_secs(1) {
+            (self.other_frames, self.counted_since) = (0, clock.now);
+        }
+        *all_held -= decoder.held_bytes();
+        let mut delivery = Delivery {
+            clock,
+            connection: self.connection,
+            shard,
+            ping: None,
+            other_frames: 0,
+        };
+        let ending = decoder.feed(bytes, &mut delivery).err();
+        let is_player = delivery.message_bytes_max() <= MESSAGE_BYTES_MAX;
+        let heard = Heard {
+            ping: delivery.ping,
+            closed: ending == Some(Ending::Closed),
+        };
+        self.other_frames += delivery.other_frames;
+        let held = decoder.held_bytes();
+        let refusal = match ending {
+            Some(Ending::TooLarge(limit)) => CloseReason::TooLarge {
+                limit: limit as u64,
+            },
+            Some(Ending::Malformed(problem)) => CloseReason::Malformed(problem.to_owned()),
+            None if is_player && self.other_frames > OTHER_FRAMES_MAX => CloseReason::OverLimit(
+                format!("more than {OTHER_FRAMES_MAX} pings or fragments in a second"),
+            ),
+            None if is_player && held > HELD_BYTES_ALWAYS_ALLOWED && *all_held > HELD_BYTES_MAX => {
+                CloseReason::OverLimit("too many large messages are arriving at once".to_owned())
+            }
+            Some(Ending::Closed) | None => {
+                *all_held += held;
+                return heard;
+            }
+        };
+        self.refuse(refusal, shard);
+        heard
+    }
+
+    /// Its unfinished message must not be counted in `all_held`.
+    pub fn refuse(&mut self, reason: CloseReason, shard: &mut Shard) {
+        self.decoder = None;
+        shard.close(self.connection, reason);
+    }
+
+    pub fn end(self, all_held: &mut usize) -> ConnectionId {
+        *all_held -= self.decoder.map_or(0, |decoder| decoder.held_bytes());
+        self.connection
+    }
+}
+
+struct Delivery<'a> {
+    clock: Clock,
+    connection: ConnectionId,
+    shard: &'a mut Shard,
+    ping: Option<Vec<u8>>,
+    other_frames: u32,
+}
+
+impl Listener for Delivery<'_> {
+    fn message_bytes_max(&self) -> usize {
+        self.shard.message_bytes_max(self.connection)
+    }
+
+    fn message(&mut self, bytes: &[u8]) {
+        self.shard.received(self.clock, self.connection, bytes);
+    }
+
+    fn other_frame(&mut self, ping: Option<&[u8]>) {
+        self.other_frames += 1;
+        self.ping = ping.map(<[u8]>::to_vec).or(self.ping.take());
+    }
+}
