@@ -1,0 +1,180 @@
+//! The cache is whole at some offset, whatever a node sends.
+
+use crate::frames::{Frame, shape};
+use crate::harness::{Harness, Hero, config, hero, heroes};
+use worldkeep_client::protocol::{Block, ServerMessage};
+use worldkeep_client::schema::{Codec, Offset, Row};
+use worldkeep_client::{Cause, Change, Config, Reason, Status};
+
+fn pay(frame: Frame, gold: u32) -> Frame {
+    (frame.transaction(2, b"tag"))
+        .update(&heroes(), &hero(1, 100), &hero(1, 100 - gold))
+        .update(&heroes(), &hero(2, 100), &hero(2, 100 + gold))
+}
+
+#[test]
+fn a_frame_that_overtakes_another_is_not_applied() {
+    let mut harness = Harness::live(config());
+    harness.receive(pay(Frame::from(12), 5));
+    assert!(matches!(&harness.seen.endings[..], [Reason::Protocol(_)]));
+    assert_eq!(harness.rows(), [hero(1, 100), hero(2, 100)]);
+    assert_eq!(
+        harness.greet().resume.unwrap().offset,
+        None,
+        "it asks for a snapshot"
+    );
+}
+
+#[test]
+fn half_a_transaction_is_undone() {
+    let mut harness = Harness::live(config());
+    let frame = pay(Frame::from(10), 5)
+        .transaction(1, &[])
+        .delete(&heroes(), &hero(1, 95))
+        .insert(&heroes(), &hero(3, 0))
+        .update(&heroes(), &hero(2, 105), &hero(2, 0))
+        .delete(&heroes(), &hero(9, 0));
+    harness.receive(frame);
+    assert_eq!(harness.seen.updates.len(), 1);
+    assert_eq!(harness.rows(), [hero(1, 95), hero(2, 105)]);
+    assert_eq!(harness.client.offset(), Offset(12));
+}
+
+#[test]
+fn a_snapshot_appears_at_once_as_its_difference() {
+    let mut harness = Harness::live(config());
+    let rows = Frame::default()
+        .insert(&heroes(), &hero(1, 100))
+        .insert(&heroes(), &hero(3, 7));
+    let block = Block {
+        offset: Offset(20),
+        reset: true,
+        shapes: vec![heroes()],
+    };
+    harness.receive(
+        Frame::from(10)
+            .message(ServerMessage::BlockStart(block))
+            .message(ServerMessage::Piece(rows.0)),
+    );
+    assert_eq!(harness.rows(), [hero(1, 100), hero(2, 100)]);
+    harness.receive(Frame::from(10).message(ServerMessage::BlockEnd));
+    let difference = vec![Change::Delete(hero(2, 100)), Change::Insert(hero(3, 7))];
+    assert_eq!(harness.seen.updates, [(Cause::Snapshot, 20, difference)]);
+}
+
+#[test]
+fn a_snapshot_from_the_past_is_refused() {
+    let mut harness = Harness::live(config());
+    harness.receive(Frame::from(10).block(9, true, &[], Frame::default()));
+    assert_eq!(
+        (harness.rows().len(), harness.client.offset()),
+        (2, Offset(10))
+    );
+}
+
+#[derive(Clone, Codec, Row)]
+#[row(table = "hero")]
+struct NextHero {
+    name: String,
+    gold: u64,
+    #[key]
+    id: u32,
+}
+
+fn next_hero(name: &str, gold: u64) -> NextHero {
+    NextHero {
+        name: name.into(),
+        gold,
+        id: 1,
+    }
+}
+
+#[test]
+fn an_older_row_type_reads_a_newer_table_while_its_values_fit() {
+    let mut harness = Harness::live(config());
+    let next = shape::<NextHero>(3);
+    let rows = Frame::default().insert(&next, &next_hero("a", 100));
+    let frame = Frame::from(10)
+        .block(11, true, std::slice::from_ref(&next), rows)
+        .transaction(1, &[])
+        .update(&next, &next_hero("a", 100), &next_hero("b", 100))
+        .transaction(1, &[])
+        .update(&next, &next_hero("b", 100), &next_hero("c", 5))
+        .transaction(1, &[])
+        .update(&next, &next_hero("c", 5), &next_hero("c", u64::MAX));
+    harness.receive(frame);
+    let changes: Vec<_> = harness
+        .seen
+        .updates
+        .drain(..)
+        .map(|update| update.2)
+        .collect();
+    let paid = Change::Update {
+        old: hero(1, 100),
+        new: hero(1, 5),
+    };
+    assert_eq!(
+        changes,
+        [vec![Change::Delete(hero(2, 100))], vec![], vec![paid]]
+    );
+    assert!(matches!(
+        harness.client.stop_reason(),
+        Some(Reason::Incompatible(_))
+    ));
+    assert_eq!(harness.rows(), [hero(1, 5)]);
+}
+
+#[test]
+fn a_row_type_that_does_not_fit_is_named() {
+    let (mut renamed, mut retyped, mut rekeyed) = (heroes(), heroes(), heroes());
+    renamed.columns[1].name = "silver".into();
+    retyped.columns[1].ty = NextHero::columns().remove(0).ty;
+    rekeyed.key = vec![1];
+    for (shape, problem) in [
+        (renamed, "no column `gold`"),
+        (retyped, "`hero.gold` is string, not u32"),
+        (rekeyed, "the key of `hero` is (gold), not (id)"),
+    ] {
+        let mut harness = Harness::live(config());
+        harness.receive(Frame::from(10).block(11, true, &[shape], Frame::default()));
+        let reason = harness.client.stop_reason().unwrap().to_string();
+        assert!(reason.contains(problem), "{reason}");
+        assert_eq!(harness.rows().len(), 2);
+    }
+}
+
+/// Whatever the damage, the changes that were reported add up to the cache.
+#[test]
+fn damaged_frames_never_panic_or_tear_the_cache() {
+    let rows = Frame::default()
+        .insert(&heroes(), &hero(1, 1))
+        .insert(&heroes(), &hero(5, 5));
+    let frame = pay(Frame::from(10), 5)
+        .insert(&heroes(), &hero(4, 4))
+        .block(13, true, &[heroes()], rows)
+        .transaction(1, &[])
+        .delete(&heroes(), &hero(5, 5));
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut survivors = 0;
+    for _ in 0..20_000 {
+        let mut damaged = frame.clone();
+        for _ in 0..random.usize(1..3) {
+            damaged.0[random.usize(..frame.0.len())] = random.u8(..) >> random.u8(..8);
+        }
+        Harness::live(Config::new(["untyped"])).receive(damaged.clone());
+        let mut harness = Harness::live(config());
+        let mut told: Vec<Hero> = harness.rows();
+        harness.receive(damaged);
+        for change in harness.seen.updates.iter().flat_map(|update| &update.2) {
+            told.retain(|row| Some(row) != change.before());
+            told.extend(change.after().cloned());
+        }
+        told.sort();
+        assert_eq!(told, harness.rows());
+        survivors += usize::from(harness.client.status() == Status::Live);
+    }
+    assert!(
+        (1..20_000).contains(&survivors),
+        "both kinds of damage were tried"
+    );
+}

@@ -1,0 +1,192 @@
+//! A call keeps its request ID until it has exactly one outcome.
+
+use crate::frames::{Frame, welcome};
+use crate::harness::{Harness, Pay, config, heroes, schema};
+use worldkeep_client::protocol::{Action, ClientMessage, ServerMessage};
+use worldkeep_client::schema::{CallId, Codec, Offset, Outcome, Refusal, StreamId, Type};
+use worldkeep_client::{CloseReason, Error, Reason, Saved, Ticket};
+
+fn pay(harness: &mut Harness, count: u32) -> Vec<Ticket> {
+    let call = |amount| harness.client.call(&Pay { amount }).unwrap();
+    (0..count).map(call).collect()
+}
+
+fn requests(harness: &mut Harness) -> Vec<(u64, Action)> {
+    let request = |message| match message {
+        ClientMessage::Request(request) => (request.sequence, request.action),
+        other => panic!("unexpected {other:?}"),
+    };
+    harness.sent().into_iter().map(request).collect()
+}
+
+fn sequences(harness: &mut Harness) -> Vec<u64> {
+    requests(harness)
+        .into_iter()
+        .map(|request| request.0)
+        .collect()
+}
+
+fn finished(harness: &Harness) -> Vec<(u64, u64, Option<Offset>)> {
+    let calls = harness.seen.finished.iter();
+    calls
+        .map(|call| (call.ticket.0, call.request.sequence, call.offset()))
+        .collect()
+}
+
+fn committed(offset: u64) -> Outcome {
+    Outcome::Committed {
+        offset: Offset(offset),
+        value: Vec::new(),
+    }
+}
+
+fn resumed() -> ServerMessage {
+    ServerMessage::Resumed {
+        shapes: vec![heroes()],
+    }
+}
+
+#[test]
+fn only_calls_without_an_outcome_are_sent_again() {
+    let mut harness = Harness::live(config());
+    let tickets = pay(&mut harness, 4);
+    assert_eq!(sequences(&mut harness), [1, 2, 3, 4]);
+    harness.receive(Frame::from(10).transaction(1, &[]).committed());
+    harness.cut();
+    assert!(!harness.client.cancel(tickets[0]) && harness.client.cancel(tickets[3]));
+
+    assert_eq!(harness.greet().resume.unwrap().acknowledged, 1);
+    let greeting = Frame::from(11)
+        .message(welcome(1, 3, 1))
+        .message(schema(8, Type::U64));
+    harness.receive(
+        greeting
+            .message(resumed())
+            .transaction(1, &[])
+            .outcome(2, committed(12)),
+    );
+    let again = Action::Call {
+        call: CallId(8),
+        arguments: vec![2],
+    };
+    assert_eq!(
+        requests(&mut harness),
+        [(3, again), (4, Action::Refuse(Refusal::Cancelled))]
+    );
+    assert_eq!(
+        finished(&harness),
+        [(1, 1, Some(Offset(11))), (2, 2, Some(Offset(12)))]
+    );
+}
+
+#[test]
+fn a_call_whose_signature_has_changed_is_not_run() {
+    let mut harness = Harness::live(config());
+    harness.receive(Frame::from(10).message(schema(8, Type::I32)));
+    pay(&mut harness, 1);
+    let nothing = Action::Call {
+        call: CallId(u32::MAX),
+        arguments: vec![0],
+    };
+    assert_eq!(requests(&mut harness), [(1, nothing)]);
+}
+
+#[test]
+fn the_window_and_the_backlog_are_bounded() {
+    let mut config = config();
+    (config.pending_calls_max, config.manual_acknowledge) = (300, true);
+    let mut harness = Harness::live(config);
+    pay(&mut harness, 300);
+    assert!(matches!(
+        harness.client.call(&Pay { amount: 0 }),
+        Err(Error::Backlog(300))
+    ));
+    assert_eq!(sequences(&mut harness), Vec::from_iter(1..=256));
+    harness.receive(Frame::from(10).transaction(1, &[]).committed());
+    assert!(sequences(&mut harness).is_empty());
+    harness.client.acknowledge();
+    assert_eq!(sequences(&mut harness), [257]);
+}
+
+#[test]
+fn outcomes_that_were_not_acknowledged_are_reported_once() {
+    let mut config = config();
+    config.manual_acknowledge = true;
+    let mut harness = Harness::live(config);
+    pay(&mut harness, 2);
+    harness.sent();
+    harness.receive(Frame::from(10).transaction(1, &[]).committed());
+    harness.cut();
+    assert_eq!(harness.greet().resume.unwrap().acknowledged, 0);
+    let greeting = Frame::from(11).message(welcome(1, 2, 0)).message(resumed());
+    harness.receive(greeting.outcome(1, committed(11)));
+    assert_eq!(sequences(&mut harness), [2]);
+    harness.receive(Frame::from(11).transaction(1, &[]).committed());
+    assert_eq!(
+        finished(&harness),
+        [(1, 1, Some(Offset(11))), (2, 2, Some(Offset(12)))]
+    );
+}
+
+#[test]
+fn a_new_call_never_takes_the_outcome_of_one_made_after_the_save() {
+    let mut first = Harness::live(config());
+    pay(&mut first, 2);
+    let mut config = config();
+    config.saved = Some(Saved::from_bytes(&first.client.save().unwrap().to_bytes()).unwrap());
+
+    let mut second = Harness::new(config);
+    pay(&mut second, 1);
+    assert_eq!(second.client.save(), None);
+    second.greet();
+    let greeting = Frame::from(0)
+        .message(welcome(1, 4, 1))
+        .message(schema(7, Type::U32));
+    let frame = greeting.block(20, true, &[], Frame::default());
+    second.receive(frame.outcome(2, committed(12)).outcome(3, committed(13)));
+    assert_eq!(finished(&second), [(1, 1, None), (2, 2, Some(Offset(12)))]);
+    assert_eq!(sequences(&mut second), [4]);
+}
+
+#[test]
+fn a_lost_stream_leaves_sent_calls_unknown_and_moves_the_rest() {
+    for reason in [CloseReason::StreamGone, CloseReason::OtherWorld] {
+        let mut harness = Harness::live(config());
+        pay(&mut harness, 1);
+        harness.sent();
+        harness.cut();
+        let unsent = pay(&mut harness, 1)[0];
+        harness.greet();
+        harness.receive(Frame::from(10).message(ServerMessage::Close(reason)));
+        assert_eq!(harness.seen.finished[0].outcome, None);
+
+        assert_eq!(harness.greet().resume, None);
+        harness.receive(Frame::from(0).message(welcome(2, 1, 0)).block(
+            10,
+            true,
+            &[],
+            Frame::default(),
+        ));
+        assert_eq!(
+            harness.client.request_id(unsent).unwrap().stream,
+            StreamId(2)
+        );
+        assert_eq!(sequences(&mut harness), [1]);
+    }
+}
+
+#[test]
+fn an_outcome_that_is_early_or_for_no_call_is_refused() {
+    for (calls, frame) in [
+        (1, Frame::from(10).outcome(1, committed(11))),
+        (2, Frame::from(10).outcome(2, committed(10))),
+        (0, Frame::from(10).transaction(1, &[]).committed()),
+    ] {
+        let mut harness = Harness::live(config());
+        pay(&mut harness, calls);
+        harness.sent();
+        harness.receive(frame);
+        assert!(matches!(&harness.seen.endings[..], [Reason::Protocol(_)]));
+        assert_eq!(finished(&harness), []);
+    }
+}

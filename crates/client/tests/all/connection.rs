@@ -1,0 +1,147 @@
+//! When the client gives a node up, and where it goes next.
+
+use crate::frames::{Frame, welcome};
+use crate::harness::{Harness, config, heroes};
+use std::collections::BTreeSet;
+use std::time::Duration;
+use worldkeep_client::protocol::{
+    CLIENT_HEARTBEAT_PERIOD, ClientMessage, MESSAGE_BYTES_MAX, QueryErrorKind, ServerMessage,
+};
+use worldkeep_client::{CloseReason, Effect, Error, QueryError, Reason, Status};
+
+#[test]
+fn a_silent_node_is_left_at_once_for_a_random_other() {
+    let mut next_nodes = BTreeSet::new();
+    for seed in 0..20 {
+        let mut config = config();
+        (config.seed, config.preferred_node) = (Some(seed), Some(0));
+        let mut harness = Harness::live(config.clone());
+        let (node, waited) = harness.dial();
+        assert_eq!(
+            (waited, &harness.seen.endings[..]),
+            (config.silence_max, &[Reason::Silent][..])
+        );
+        next_nodes.insert(node);
+    }
+    assert_eq!(next_nodes, [1, 2].into());
+}
+
+#[test]
+fn retries_go_round_all_nodes_with_a_bounded_growing_delay() {
+    let mut harness = Harness::live(config());
+    let attempt = |_| {
+        harness.cut();
+        harness.dial()
+    };
+    let (nodes, delays): (Vec<_>, Vec<_>) = (0..20).map(attempt).unzip();
+    assert!(
+        nodes
+            .windows(3)
+            .all(|three| BTreeSet::from_iter(three).len() == 3)
+    );
+    assert!(delays[0].is_zero() && delays[..7].is_sorted());
+    let (max, late) = (config().retry_delay_max, &delays[8..]);
+    assert!(late.iter().all(|delay| (max / 2..=max).contains(delay)) && late[0] != late[1]);
+}
+
+#[test]
+fn a_client_that_is_not_reading_keeps_its_node_and_its_heartbeat() {
+    let mut harness = Harness::live(config());
+    harness.client.set_listening(harness.now, false);
+    harness.now = harness.now + CLIENT_HEARTBEAT_PERIOD;
+    assert_eq!(harness.sent(), [ClientMessage::Acknowledge(0)]);
+    harness.client.set_listening(harness.now, true);
+    harness.now = harness.now + Duration::from_secs(1);
+    assert_eq!(
+        (harness.effects(), harness.client.status()),
+        (vec![], Status::Live)
+    );
+}
+
+#[test]
+fn unanswered_changes_and_questions_are_asked_again_after_a_resume() {
+    let mut harness = Harness::live(config());
+    harness.client.subscribe("standing").unwrap();
+    harness.client.query("once").unwrap();
+    let asked = harness.sent();
+    harness.cut();
+    assert_eq!(
+        harness.greet().queries,
+        [],
+        "the cache does not hold the new query's rows"
+    );
+    let resumed = ServerMessage::Resumed {
+        shapes: vec![heroes()],
+    };
+    harness.receive(Frame::from(10).message(welcome(1, 1, 0)).message(resumed));
+    assert_eq!((asked.len(), harness.sent()), (2, asked));
+}
+
+#[test]
+fn a_standing_query_that_goes_bad_is_dropped_alone() {
+    let mut harness = Harness::new(config());
+    let (good, _) = harness.client.subscribe("good").unwrap();
+    let (bad, _) = harness.client.subscribe("bad").unwrap();
+    assert_eq!(harness.greet().queries.len(), 2);
+    harness.receive(
+        Frame::from(0)
+            .message(welcome(1, 1, 0))
+            .block(1, true, &[], Frame::default()),
+    );
+    assert!(harness.client.is_synced());
+
+    let error = QueryError {
+        query: Some(bad),
+        kind: QueryErrorKind::Invalid,
+        reason: "gone".into(),
+    };
+    harness.receive(Frame::from(1).message(ServerMessage::Close(CloseReason::BadQuery(error))));
+    let hello = harness.greet();
+    assert_eq!(
+        (hello.queries, hello.resume.unwrap().offset),
+        (vec![(good, "good".into())], None)
+    );
+}
+
+#[test]
+fn nothing_is_sent_that_a_node_would_find_too_large() {
+    let mut harness = Harness::live(config());
+    let text = "x".repeat(100_000);
+    for _ in 0..2 {
+        harness.client.subscribe(&*text).unwrap();
+        harness.client.query(&*text).unwrap();
+    }
+    assert!(matches!(
+        harness.client.subscribe(&*text),
+        Err(Error::TooLarge { .. })
+    ));
+    let fits = |effect: &Effect| matches!(effect, Effect::Send(bytes) if (200_000..MESSAGE_BYTES_MAX).contains(&bytes.len()));
+    assert_eq!(
+        Vec::from_iter(harness.effects().iter().map(fits)),
+        [true, true]
+    );
+}
+
+#[test]
+fn a_lasting_refusal_stops_the_client_until_it_is_told_to_reconnect() {
+    let mut harness = Harness::live(config());
+    let expired = CloseReason::Unauthenticated("expired".into());
+    harness.receive(Frame::from(10).message(ServerMessage::Close(expired)));
+    assert_eq!(
+        (harness.effects(), harness.client.next_wake()),
+        (vec![Effect::Disconnect], None)
+    );
+    harness.client.set_token("fresh");
+    harness.client.reconnect();
+    assert_eq!(harness.greet().token, "fresh");
+}
+
+#[test]
+fn closing_says_goodbye_and_does_not_wait_for_ever() {
+    let mut harness = Harness::live(config());
+    harness.client.close();
+    assert_eq!(harness.sent().last(), Some(&ClientMessage::Goodbye));
+    harness.now = harness.client.next_wake().unwrap();
+    assert_eq!(harness.effects(), [Effect::Disconnect]);
+    assert_eq!(harness.client.stop_reason(), Some(&Reason::Closed));
+}

@@ -1,0 +1,76 @@
+//! Writes what a node would send.
+
+use worldkeep_client::protocol::{Block, ServerMessage, TableShape, Welcome, ops};
+use worldkeep_client::schema::{
+    Codec, Identity, Offset, Row, StreamId, TableId, TableKind, WorldId,
+};
+
+pub fn shape<R: Row>(table: u16) -> TableShape {
+    TableShape {
+        table: TableId(table),
+        name: R::TABLE.into(),
+        kind: TableKind::Rows,
+        columns: R::columns(),
+        key: R::KEY.into(),
+    }
+}
+
+pub fn welcome(stream: u64, next_sequence: u64, acknowledged: u64) -> ServerMessage {
+    ServerMessage::Welcome(Welcome {
+        world: WorldId([1; 16]),
+        identity: Identity([2; 16]),
+        stream: StreamId(stream),
+        next_sequence,
+        acknowledged,
+        token: None,
+    })
+}
+
+/// A frame, or with `default` a block's operations.
+#[derive(Clone, Default)]
+pub struct Frame(pub Vec<u8>);
+
+impl Frame {
+    pub fn from(offset: u64) -> Self {
+        Frame(offset.to_bytes())
+    }
+
+    pub fn transaction(mut self, advance: u64, tag: &[u8]) -> Self {
+        ops::write_transaction(&mut self.0, advance, tag);
+        self
+    }
+
+    pub fn insert(mut self, shape: &TableShape, row: &impl Row) -> Self {
+        ops::write_insert(&mut self.0, shape.table, &row.to_bytes());
+        self
+    }
+
+    pub fn update<R: Row>(mut self, shape: &TableShape, old: &R, new: &R) -> Self {
+        let (old, new) = (old.to_bytes(), new.to_bytes());
+        ops::write_update(&mut self.0, shape.table, &shape.layout(), &old, &new);
+        self
+    }
+
+    pub fn delete(mut self, shape: &TableShape, row: &impl Row) -> Self {
+        ops::write_delete(&mut self.0, shape.table, &shape.layout(), &row.to_bytes());
+        self
+    }
+
+    pub fn message(mut self, message: ServerMessage) -> Self {
+        ops::write_message(&mut self.0, &message);
+        self
+    }
+
+    pub fn block(self, offset: u64, reset: bool, shapes: &[TableShape], rows: Frame) -> Self {
+        let (offset, shapes) = (Offset(offset), shapes.to_vec());
+        let (first, second) = rows.0.split_at(rows.0.len() / 2);
+        self.message(ServerMessage::BlockStart(Block {
+            offset,
+            reset,
+            shapes,
+        }))
+        .message(ServerMessage::Piece(first.into()))
+        .message(ServerMessage::Piece(second.into()))
+        .message(ServerMessage::BlockEnd)
+    }
+}

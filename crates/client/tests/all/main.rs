@@ -1,0 +1,9 @@
+//! The client against a scripted node, for what a real one does rarely or never. The conformance
+//! suite in `sdks/conformance` plays against a real cluster.
+
+mod cache;
+mod calls;
+mod connection;
+mod frames;
+mod harness;
+mod sockets;

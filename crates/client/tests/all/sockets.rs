@@ -1,0 +1,171 @@
+//! The pool over loopback, against tungstenite's server.
+
+use crate::frames::{Frame, welcome};
+use crate::harness::{Hero, hero, heroes};
+use rustls::pki_types::PrivateKeyDer;
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tungstenite::Message;
+use worldkeep_client::{
+    Client, Conditions, Config, Connection, Error, Event, Pool, SocketOptions, Status, Trust,
+};
+
+/// Enough for a snapshot of many reads and many TLS records.
+const ROWS: u32 = 100_000;
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Sends a snapshot once it has had a Hello and the answer to a ping.
+fn serve(stream: impl Read + Write) -> Option<()> {
+    let mut socket = tungstenite::accept(stream).ok()?;
+    socket.read().ok()?;
+    socket.send(Message::Ping("there?".into())).ok()?;
+    assert_eq!(socket.read().ok()?, Message::Pong("there?".into()));
+    let shape = heroes();
+    let rows = (0..ROWS).fold(Frame::default(), |rows, id| {
+        rows.insert(&shape, &hero(id, id))
+    });
+    let frame = Frame::from(0)
+        .message(welcome(1, 1, 0))
+        .block(5, true, &[shape], rows);
+    socket.send(Message::Binary(frame.0.into())).ok()?;
+    socket.read().ok().map(drop)
+}
+
+fn node(tls: Option<Arc<rustls::ServerConfig>>) -> Config {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let scheme = if tls.is_some() { "wss" } else { "ws" };
+    let url = format!(
+        "{scheme}://localhost:{}",
+        listener.local_addr().unwrap().port()
+    );
+    std::thread::spawn(move || {
+        for stream in listener.incoming().flatten() {
+            let session = tls
+                .clone()
+                .map(|tls| rustls::ServerConnection::new(tls).unwrap());
+            std::thread::spawn(move || match session {
+                Some(session) => serve(rustls::StreamOwned::new(session, stream)),
+                None => serve(stream),
+            });
+        }
+    });
+    let mut config = Config::new([url]).table::<Hero>();
+    config.silence_max = PATIENCE;
+    config
+}
+
+fn poll_until(pool: &mut Pool, done: impl Fn(&Pool) -> bool) {
+    let started = Instant::now();
+    while !done(pool) {
+        assert!(started.elapsed() < PATIENCE);
+        let step = pool.poll(Duration::from_millis(10), |_, _, event| {
+            assert!(!matches!(event, Event::Disconnected { .. }), "{event:?}");
+        });
+        step.unwrap();
+    }
+}
+
+#[test]
+fn clients_that_are_stalled_or_cut_off_hold_nobody_up_and_then_catch_up() {
+    let (config, mut pool) = (node(None), Pool::new().unwrap());
+    let slow_link = Conditions {
+        round_trip: Duration::from_millis(20),
+        kbit_per_second: Some(50_000),
+        black_hole: false,
+    };
+    let cut_off = Conditions {
+        black_hole: true,
+        ..slow_link
+    };
+    let [plain, shaped, cut, stalled] = [
+        SocketOptions::default(),
+        SocketOptions {
+            conditions: slow_link,
+            ..Default::default()
+        },
+        SocketOptions {
+            conditions: cut_off,
+            ..Default::default()
+        },
+        SocketOptions {
+            receive_buffer_bytes: Some(4096),
+            ..Default::default()
+        },
+    ]
+    .map(|options| pool.add(Client::new(config.clone()), options).unwrap());
+    let is_full = |pool: &Pool, id| pool.client(id).cache().row_count() == ROWS as usize;
+
+    pool.set_reading(stalled, false);
+    poll_until(&mut pool, |pool| {
+        is_full(pool, plain) && is_full(pool, shaped)
+    });
+    assert_eq!(
+        [cut, stalled].map(|id| pool.client(id).bytes_received()),
+        [0, 0]
+    );
+
+    pool.set_reading(stalled, true);
+    pool.set_conditions(cut, Conditions::default());
+    poll_until(&mut pool, |pool| {
+        is_full(pool, cut) && is_full(pool, stalled)
+    });
+
+    pool.client_mut(shaped).close();
+    poll_until(&mut pool, |pool| {
+        pool.client(shaped).status() == Status::Stopped
+    });
+}
+
+#[test]
+fn tls_needs_a_trusted_certificate() {
+    let certify = || rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    let (ours, strangers) = (certify(), certify());
+    let key = PrivateKeyDer::Pkcs8(ours.signing_key.serialize_der().into());
+    #[allow(deprecated, reason = "the same provider as the client's")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let server = rustls::ServerConfig::builder_with_provider(provider);
+    let server = server
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth();
+    let config = node(Some(
+        server
+            .with_single_cert(vec![ours.cert.der().clone()], key)
+            .unwrap()
+            .into(),
+    ));
+    let trusting = |pem: String| SocketOptions {
+        trust: Some(Trust::from_pem(pem.as_bytes()).unwrap()),
+        ..Default::default()
+    };
+
+    let connection = Connection::connect_with(config.clone(), trusting(ours.cert.pem()), PATIENCE);
+    assert_eq!(
+        connection.unwrap().cache().table::<Hero>().get(&7),
+        Some(&hero(7, 7))
+    );
+
+    let options = trusting(strangers.cert.pem());
+    let mut wary = Connection::start(Client::new(config), options, PATIENCE).unwrap();
+    let mut failure = None;
+    while failure.is_none() {
+        let polled = wary.poll(PATIENCE, |_, event| match event {
+            Event::Disconnected { reason, .. } => failure = Some(reason.to_string()),
+            other => panic!("unexpected {other:?}"),
+        });
+        polled.unwrap();
+    }
+    assert!(failure.unwrap().contains("certificate"));
+}
+
+#[test]
+fn bad_addresses_fail_at_once() {
+    let connect = |nodes: &[&str]| Connection::connect(Config::new(nodes)).map(drop);
+    assert!(matches!(connect(&[]), Err(Error::NoNodes)));
+    assert!(matches!(
+        connect(&["ftp://localhost"]),
+        Err(Error::Address { .. })
+    ));
+}

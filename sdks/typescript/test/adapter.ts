@@ -1,0 +1,188 @@
+/** The TypeScript client, driven by JSON lines, for the conformance suite. */
+
+import { createInterface } from "node:readline";
+import {
+  type CallDef,
+  Client,
+  type ConnectionError,
+  type Found,
+  type Parameter,
+  type Query,
+  QueryError,
+  type RequestId,
+  type Row,
+  type Type,
+  Typed,
+} from "worldkeep";
+import { calls, tables } from "./generated/conformance.js";
+import { fromJson, toJson } from "./json.js";
+
+interface Options {
+  nodes: string[];
+  token: string;
+  node?: number;
+  saved?: string;
+  manual_acknowledge?: boolean;
+  bindings?: "none" | "gold_only";
+}
+
+type JsonParameter = number | string | { identity: string } | { u64: string };
+type JsonQuery = string | { text: string; parameters: Record<string, JsonParameter> };
+type Command =
+  | { do: "change"; drop?: number[]; set?: Record<string, JsonQuery> }
+  | { do: "query"; query: JsonQuery }
+  | { do: "call"; name: string; arguments: unknown; label?: number; cancel?: true; save?: true }
+  | { do: "lookup"; request: RequestId; name: string }
+  | { do: "publish"; module: string }
+  | { do: "save" | "report" | "acknowledge" | "reconnect" | "close" };
+
+class Adapter {
+  private readonly client: Client;
+  /** The calls without an outcome, in order. */
+  private readonly pending: (CallDef | null)[];
+  private readonly rowTypes = new Map<string, Type>();
+
+  constructor(private readonly options: Options) {
+    const bindings = { none: [], gold_only: [tables.account.pick("id", "gold")] };
+    const client = new Client({
+      nodes: options.nodes,
+      token: options.token,
+      preferredNode: options.node,
+      saved: options.saved,
+      manualAcknowledge: options.manual_acknowledge ?? false,
+      tables: options.bindings ? bindings[options.bindings] : tables,
+    });
+    this.client = client;
+    // The suite saves only transfers.
+    this.pending = Array.from({ length: client.pendingCalls }, () => calls.transfer);
+
+    client.on("schema", (schema) => {
+      for (const { name, columns } of schema.tables) this.rowTypes.set(name, { struct: columns });
+    });
+    client.on("update", ({ cause, offset, tag, call, changes }) => {
+      print(cause, {
+        offset,
+        tag: toJson("bytes", tag),
+        own: call !== null,
+        changes: changes.all.map(({ table, old, new: row }) => ({
+          table,
+          old: this.row(table, old),
+          new: this.row(table, row),
+        })),
+        events: changes.allEvents.map(({ table, row }) => ({ table, row: this.row(table, row) })),
+      });
+    });
+    client.on("finished", ({ request, label, outcome }) => {
+      const fields = outcomeJson(outcome, this.pending.shift() ?? null);
+      print("finished", { request, label, cache_offset: client.cache.offset, ...fields });
+    });
+    client.on("connected", (event) => print("connected", event));
+    client.on("resumed", () => print("resumed", {}));
+    client.on("disconnected", ({ reason }) => print("disconnected", ending(reason)));
+    client.on("stopped", (reason) => print("stopped", ending(reason)));
+  }
+
+  async obey(command: Command): Promise<void> {
+    const { client } = this;
+    switch (command.do) {
+      case "change": {
+        const set = Object.entries(command.set ?? {}).map(
+          ([id, query]) => [Number(id), toQuery(query)] as const,
+        );
+        const changed = client.changeQueries({ drop: command.drop ?? [], set });
+        return print("changed", await changed.then(() => ({ error: null }), refusal));
+      }
+      case "query": {
+        const { query } = command;
+        const table = /FROM (\w+)/.exec(typeof query === "string" ? query : query.text)?.[1] ?? "";
+        const show = ({ rows }: { rows: Row[] }) => ({
+          rows: rows.map((row) => this.row(table, row)),
+        });
+        return print("rows", await client.query(toQuery(query)).then(show, refusal));
+      }
+      case "call": {
+        const call = this.call(command.name);
+        const pending = client.send(
+          call,
+          fromJson(call.signature[0], command.arguments),
+          command.label,
+        );
+        this.pending.push(call);
+        if (command.cancel) pending.cancel();
+        return command.save && this.obey({ do: "save" });
+      }
+      case "lookup": {
+        const call = this.call(command.name);
+        return print("found", outcomeJson(await client.lookup(command.request, call), call));
+      }
+      case "publish":
+        this.pending.push(null);
+        await client.publish(Buffer.from(command.module, "hex"));
+        return;
+      case "save":
+        return print("saved", { saved: client.save(), token: client.token });
+      case "report": {
+        const rows = (name: string) =>
+          Array.from(client.cache.table(name), (row) => this.row(name, row));
+        const tables = Object.fromEntries(
+          client.cache.tableNames().map((name) => [name, rows(name)]),
+        );
+        return print("state", { node: client.node, identity: client.identity, tables });
+      }
+      default:
+        return client[command.do]();
+    }
+  }
+
+  private call(name: string): CallDef {
+    if (this.options.bindings === "none") return this.client.callNamed(name);
+    return calls[name as keyof typeof calls];
+  }
+
+  private row(table: string, row: Row | null): unknown {
+    return row && toJson(this.rowTypes.get(table) as Type, row);
+  }
+}
+
+function outcomeJson(found: Found<unknown, unknown>, call: CallDef | null): object {
+  const [, value, error] = call?.signature ?? ([null, "string", "string"] as const);
+  const outcome = found.kind;
+  if (outcome === "committed")
+    return { outcome, offset: found.offset, value: toJson(value, found.value) };
+  if (outcome === "rejected") return { outcome, error: toJson(error, found.error) };
+  return outcome === "refused" ? { outcome, refusal: found.refusal.tag } : { outcome };
+}
+
+function toQuery(query: JsonQuery): Query {
+  if (typeof query === "string") return query;
+  const parameter = (json: JsonParameter): Parameter => {
+    if (typeof json !== "object") return json;
+    return "u64" in json ? BigInt(json.u64) : new Typed("identity", json.identity);
+  };
+  const parameters = Object.entries(query.parameters).map(([name, json]) => [
+    name,
+    parameter(json),
+  ]);
+  return { text: query.text, parameters: Object.fromEntries(parameters) };
+}
+
+function refusal(error: unknown): object {
+  if (!(error instanceof QueryError)) throw error;
+  return { error: error.kind, query: error.query };
+}
+
+function ending(reason: ConnectionError): object {
+  return { reason: reason.close?.tag ?? reason.kind, message: reason.message };
+}
+
+function print(event: string, fields: object): void {
+  console.log(JSON.stringify({ event, ...fields }));
+}
+
+let adapter: Adapter | undefined;
+createInterface({ input: process.stdin })
+  .on("line", (line) => {
+    if (adapter) void adapter.obey(JSON.parse(line));
+    else adapter = new Adapter(JSON.parse(line));
+  })
+  .on("close", () => process.exit());

@@ -1,0 +1,166 @@
+/** What a real node does rarely or never. The conformance suite plays against a real cluster. */
+
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { CallDef, type ClientOptions, sql, TableDef, type Update } from "worldkeep";
+import { type FakeSocket, Frame, heroes, Scripted } from "./frames.js";
+import { tables } from "./generated/awkward.js";
+
+const pay = new CallDef<{ amount: number }, undefined, string>(
+  "pay",
+  [["amount", "u8"]],
+  { struct: [] },
+  "string",
+);
+const hero = (id: number, gold: number) => ({ id, gold });
+const START = [hero(1, 100), hero(2, 100)];
+
+/** At offset 10, with the heroes of `START`. */
+async function live(context: TestContext, options: Partial<ClientOptions> = {}) {
+  const node = new Scripted(options);
+  context.after(() => node.stop());
+  const socket = await node.accept();
+  socket.receive(new Frame(0).welcome().snapshot(10, START));
+  const { client } = node;
+  const updates: Update[] = [];
+  const endings: string[] = [];
+  client.on("update", (update) => updates.push(update));
+  client.on("disconnected", ({ reason }) => endings.push(reason.kind));
+  client.on("stopped", (reason) => endings.push(reason.message));
+  const rows = () => [...client.cache.table(heroes)].sort((left, right) => left.id - right.id);
+  return { node, socket, client, updates, endings, rows };
+}
+
+function resumeOf(socket: FakeSocket) {
+  const [hello] = socket.sent;
+  assert(hello?.tag === "Hello");
+  return hello.value.resume;
+}
+
+async function sequences(socket: FakeSocket): Promise<number[]> {
+  await new Promise(setImmediate);
+  return socket.sent
+    .splice(0)
+    .flatMap((sent) => (sent.tag === "Request" ? sent.value.sequence : []));
+}
+
+test("a frame that overtakes another is not applied", async (context) => {
+  const { node, socket, endings, rows } = await live(context);
+  socket.receive(new Frame(12).transaction().update(hero(1, 0)));
+  assert.deepEqual([endings, rows()], [["protocol"], START]);
+  assert.equal(resumeOf(await node.accept())?.offset, null);
+});
+
+test("half a transaction is undone", async (context) => {
+  const { socket, client, updates, rows } = await live(context);
+  const frame = new Frame(10).transaction().update(hero(1, 5));
+  frame.transaction().delete(hero(1, 5)).insert(hero(3, 0)).update(hero(2, 0)).delete(hero(9, 0));
+  socket.receive(frame);
+  assert.deepEqual([updates.length, client.cache.offset], [1, 11]);
+  assert.deepEqual(rows(), [hero(1, 5), hero(2, 100)]);
+});
+
+test("a snapshot is its difference, and rows that did not change are the same objects", async (context) => {
+  const { socket, updates, rows } = await live(context);
+  const [unchanged] = rows();
+  socket.receive(new Frame(10).snapshot(20, [hero(1, 100), hero(3, 7)]));
+  assert.deepEqual(updates[0]?.changes.of(heroes), [
+    { table: "hero", old: null, new: hero(3, 7) },
+    { table: "hero", old: hero(2, 100), new: null },
+  ]);
+  assert.equal(rows()[0], unchanged);
+});
+
+test("old bindings read a widened column as before, while its values fit", async (context) => {
+  const { socket, endings, rows } = await live(context);
+  const wider = new TableDef(
+    "hero",
+    [
+      ["name", "string"],
+      ["gold", "u64"],
+      ["id", "u32"],
+    ],
+    ["id"],
+  );
+  socket.receive(new Frame(10, wider).snapshot(11, [{ name: "a", gold: 5n, id: 1 }]));
+  socket.receive(new Frame(11, wider).transaction().update({ id: 1, gold: 1n << 40n }));
+  assert.deepEqual(rows(), [hero(1, 5)]);
+  assert.match(endings.join(), /a value in `hero` does not fit/);
+});
+
+test("generated tables with awkward keys and names keep their rows", async (context) => {
+  const { socket, client } = await live(context, { tables });
+  const trade = { at: { x: -1, y: 2 }, match: 1n << 63n, shape: { tag: "None" } };
+  socket.receive(new Frame(10, tables.trade).snapshot(11, [trade]));
+  assert.deepEqual(client.cache.table(tables.trade).get([trade.at, trade.match]), trade);
+
+  const odd = { id: Uint8Array.of(1), grid: [[null, -1n]], ["__proto__"]: 7n };
+  const picked = tables.option.pick("id", "grid", "__proto__");
+  const other = await live(context, { tables: [picked] });
+  other.socket.receive(new Frame(10, picked).snapshot(11, [odd]));
+  assert.deepEqual(other.client.cache.table(picked).get(Uint8Array.of(1)), odd);
+});
+
+test("damaged frames never throw or tear the cache", async (context) => {
+  const frame = new Frame(10).transaction().update(hero(1, 5)).insert(hero(4, 4));
+  const bytes = frame
+    .snapshot(13, [hero(1, 1), hero(5, 5)])
+    .transaction()
+    .delete(hero(5, 5))
+    .writer.finish();
+  for (const at of bytes.keys()) {
+    for (const damage of [0, 1, 9, 11, 0x7f, 0xff]) {
+      const { node, socket, updates, rows } = await live(context);
+      const told = new Map(rows().map((row) => [row.id, row]));
+      socket.receive(bytes.with(at, damage));
+      for (const change of updates.flatMap((update) => update.changes.of(heroes))) {
+        if (change.old) told.delete(change.old.id);
+        if (change.new) told.set(change.new.id, change.new);
+      }
+      assert.deepEqual(new Set(told.values()), new Set(rows()), `byte ${at} as ${damage}`);
+      node.stop();
+    }
+  }
+});
+
+test("the window and the backlog are bounded", async (context) => {
+  const { socket, client } = await live(context, { pendingCallsMax: 300 });
+  for (let count = 0; count < 300; count++) client.send(pay, { amount: 1 });
+  assert.throws(() => client.send(pay, { amount: 1 }), /300 calls are waiting/);
+  assert.equal((await sequences(socket)).length, 256);
+  socket.receive(new Frame(10).transaction().committed());
+  assert.deepEqual(await sequences(socket), [257]);
+});
+
+test("a lost stream leaves sent calls unknown and moves the rest", async (context) => {
+  const { node, socket, client } = await live(context);
+  const sent = client.call(pay, { amount: 1 });
+  await sequences(socket);
+  const unsent = client.send(pay, { amount: 2 });
+  socket.receive(new Frame(10).message({ tag: "Close", value: { tag: "StreamGone" } }));
+  const [next] = await Promise.all([node.accept(), assert.rejects(sent, /it may have run/)]);
+  assert.equal(resumeOf(next), null);
+  next.receive(new Frame(0).welcome(2n).snapshot(10, START));
+  assert.deepEqual([unsent.request, await sequences(next)], ["2-1", [1]]);
+});
+
+test("a listener that closes the client stops the frame at a whole transaction", async (context) => {
+  const { node, socket, client, rows } = await live(context);
+  client.on("update", () => node.stop());
+  socket.receive(new Frame(10).transaction().update(hero(1, 1)).transaction().update(hero(1, 2)));
+  assert.deepEqual([client.status, client.cache.offset, rows()[0]], ["stopped", 11, hero(1, 1)]);
+});
+
+test("wrong values are named, and never sent", async (context) => {
+  const { socket, client } = await live(context);
+  for (const amount of [256, -1, 1.5, "1", undefined]) {
+    await assert.rejects(
+      client.call(pay, { amount: amount as number }),
+      /in `amount`: expected u8/,
+    );
+  }
+  await assert.rejects(client.subscribe(sql`SELECT * FROM t WHERE a = ${1n << 64n}`), /u64/);
+  await assert.rejects(client.lookup("twelve"), /not a request ID/);
+  assert.throws(() => new Scripted({ nodes: ["ftp://a"] }), /bad node address/);
+  assert.deepEqual(await sequences(socket), []);
+});

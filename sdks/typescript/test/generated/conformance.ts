@@ -1,0 +1,162 @@
+// Written by `worldkeep generate`. Do not edit.
+
+import * as worldkeep from "worldkeep";
+
+export interface Account {
+  readonly id: number;
+  readonly gold: bigint;
+  readonly zone: number;
+}
+
+export interface Receipt {
+  readonly account: number;
+  readonly amount: bigint;
+}
+
+export interface Note {
+  readonly id: number;
+  readonly owner: worldkeep.Identity;
+  readonly text: string;
+}
+
+export interface Sample {
+  readonly name: string;
+  readonly values: Values;
+  readonly number: bigint;
+}
+
+export interface Open {
+  readonly id: number;
+  readonly gold: bigint;
+  readonly zone: number;
+}
+
+export interface Remove {
+  readonly id: number;
+}
+
+export interface Relocate {
+  readonly id: number;
+  readonly zone: number;
+}
+
+export interface Transfer {
+  readonly from: number;
+  readonly to: number;
+  readonly amount: bigint;
+}
+
+export interface WriteNote {
+  readonly id: number;
+  readonly owner: worldkeep.Identity;
+  readonly text: string;
+}
+
+export interface Keep {
+  readonly name: string;
+  readonly number: bigint;
+  readonly values: Values;
+}
+
+export type Shape =
+  | { readonly tag: "Empty" }
+  | { readonly tag: "Label"; readonly value: string }
+  | { readonly tag: "Box"; readonly value: { readonly width: number; readonly height: number } };
+
+const typeShape: worldkeep.Type = { enum: [["Empty", { struct: [] }], ["Label", "string"], ["Box", { struct: [["width", "u32"], ["height", "u32"]] }]] };
+
+export interface Values {
+  readonly flag: boolean;
+  readonly unsigned: { readonly "0": number; readonly "1": number; readonly "2": number; readonly "3": bigint };
+  readonly signed: { readonly "0": number; readonly "1": number; readonly "2": number; readonly "3": bigint };
+  readonly floats: { readonly "0": number; readonly "1": number };
+  readonly text: string;
+  readonly bytes: Uint8Array;
+  readonly at: worldkeep.Timestamp;
+  readonly span: worldkeep.Duration;
+  readonly who: worldkeep.Identity;
+  readonly maybe: readonly (readonly [number | null] | null)[];
+  readonly shapes: readonly Shape[];
+}
+
+const typeValues: worldkeep.Type = { struct: [["flag", "bool"], ["unsigned", { struct: [["0", "u8"], ["1", "u16"], ["2", "u32"], ["3", "u64"]] }], ["signed", { struct: [["0", "i8"], ["1", "i16"], ["2", "i32"], ["3", "i64"]] }], ["floats", { struct: [["0", "f32"], ["1", "f64"]] }], ["text", "string"], ["bytes", "bytes"], ["at", "timestamp"], ["span", "duration"], ["who", "identity"], ["maybe", { list: { option: { option: "u16" } } }], ["shapes", { list: typeShape }]] };
+
+export type Denial =
+  | { readonly tag: "NoAccount" }
+  | { readonly tag: "TooPoor"; readonly value: { readonly has: bigint } };
+
+const typeDenial: worldkeep.Type = { enum: [["NoAccount", { struct: [] }], ["TooPoor", { struct: [["has", "i64"]] }]] };
+
+export const tables = {
+  account: new worldkeep.TableDef<Account, number>(
+    "account",
+    [["id", "u32"], ["gold", "i64"], ["zone", "u16"]],
+    ["id"],
+  ),
+  receipt: new worldkeep.TableDef<Receipt, never>(
+    "receipt",
+    [["account", "u32"], ["amount", "i64"]],
+    [],
+  ),
+  note: new worldkeep.TableDef<Note, number>(
+    "note",
+    [["id", "u32"], ["owner", "identity"], ["text", "string"]],
+    ["id"],
+  ),
+  sample: new worldkeep.TableDef<Sample, readonly [string, bigint]>(
+    "sample",
+    [["name", "string"], ["values", typeValues], ["number", "u64"]],
+    ["name", "number"],
+  ),
+};
+
+export const calls = {
+  open: new worldkeep.CallDef<Open, undefined, string>(
+    "open",
+    [["id", "u32"], ["gold", "i64"], ["zone", "u16"]],
+    { struct: [] },
+    "string",
+  ),
+  remove: new worldkeep.CallDef<Remove, undefined, string>(
+    "remove",
+    [["id", "u32"]],
+    { struct: [] },
+    "string",
+  ),
+  relocate: new worldkeep.CallDef<Relocate, undefined, string>(
+    "relocate",
+    [["id", "u32"], ["zone", "u16"]],
+    { struct: [] },
+    "string",
+  ),
+  transfer: new worldkeep.CallDef<Transfer, bigint, Denial>(
+    "transfer",
+    [["from", "u32"], ["to", "u32"], ["amount", "i64"]],
+    "i64",
+    typeDenial,
+  ),
+  crash: new worldkeep.CallDef<Record<string, never>, undefined, string>(
+    "crash",
+    [],
+    { struct: [] },
+    "string",
+  ),
+  write_note: new worldkeep.CallDef<WriteNote, undefined, string>(
+    "write_note",
+    [["id", "u32"], ["owner", "identity"], ["text", "string"]],
+    { struct: [] },
+    "string",
+  ),
+  keep: new worldkeep.CallDef<Keep, Values, string>(
+    "keep",
+    [["name", "string"], ["number", "u64"], ["values", typeValues]],
+    typeValues,
+    "string",
+  ),
+  reset: new worldkeep.CallDef<Record<string, never>, undefined, string>(
+    "reset",
+    [],
+    { struct: [] },
+    "string",
+  ),
+};
