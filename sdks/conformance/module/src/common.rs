@@ -1,0 +1,128 @@
+//! What both releases of the game have.
+
+use crate::Account;
+use worldkeep_module::prelude::*;
+
+#[event(public)]
+pub struct Receipt {
+    pub account: u32,
+    pub amount: i64,
+}
+
+#[table(rule = "owner = :viewer")]
+pub struct Note {
+    #[key]
+    pub id: u32,
+    #[index]
+    pub owner: Identity,
+    pub text: String,
+}
+
+#[table(public)]
+pub struct Sample {
+    #[key]
+    pub name: String,
+    pub values: Values,
+    #[key]
+    pub number: u64,
+}
+
+/// One of every type.
+#[data]
+pub struct Values {
+    pub flag: bool,
+    pub unsigned: (u8, u16, u32, u64),
+    pub signed: (i8, i16, i32, i64),
+    pub floats: (f32, f64),
+    pub text: String,
+    pub bytes: Vec<u8>,
+    pub at: Timestamp,
+    pub span: Duration,
+    pub who: Identity,
+    pub maybe: Vec<Option<Option<u16>>>,
+    pub shapes: Vec<Shape>,
+}
+
+#[data]
+pub enum Shape {
+    Empty,
+    Label(String),
+    Box { width: u32, height: u32 },
+}
+
+#[data]
+pub enum Denial {
+    NoAccount,
+    TooPoor { has: i64 },
+}
+
+#[call]
+pub fn remove(cx: &Context, id: u32) {
+    cx.delete::<Account>(&id);
+}
+
+#[call]
+pub fn relocate(cx: &Context, id: u32, zone: u16) -> Result<()> {
+    cx.update(&Account {
+        zone,
+        ..cx.require(&id)?
+    });
+    Ok(())
+}
+
+/// Returns what the payer has left.
+#[call]
+pub fn transfer(cx: &Context, from: u32, to: u32, amount: i64) -> Result<i64, Denial> {
+    let left = add_gold(cx, from, -amount)?;
+    add_gold(cx, to, amount)?;
+    cx.set_tag([0xca, 0xfe]);
+    Ok(left)
+}
+
+fn add_gold(cx: &Context, id: u32, amount: i64) -> Result<i64, Denial> {
+    let mut account = cx.get::<Account>(&id).ok_or(Denial::NoAccount)?;
+    if account.gold + amount < 0 {
+        return Err(Denial::TooPoor { has: account.gold });
+    }
+    account.gold += amount;
+    cx.update(&account);
+    cx.emit(&Receipt {
+        account: id,
+        amount,
+    });
+    Ok(account.gold)
+}
+
+#[call]
+pub fn crash(cx: &Context) {
+    cx.delete::<Account>(&1);
+    panic!("as asked");
+}
+
+#[call]
+pub fn write_note(cx: &Context, id: u32, owner: Identity, text: String) {
+    cx.upsert(&Note { id, owner, text });
+}
+
+#[call]
+pub fn keep(cx: &Context, name: String, number: u64, values: Values) -> Result<Values> {
+    cx.upsert(&Sample {
+        name,
+        number,
+        values: values.clone(),
+    });
+    Ok(values)
+}
+
+#[call(admin)]
+pub fn reset(cx: &Context) {
+    for account in cx.all::<Account>() {
+        cx.delete::<Account>(&account.id);
+    }
+    for note in cx.all::<Note>() {
+        cx.delete::<Note>(&note.id);
+    }
+    for sample in cx.all::<Sample>() {
+        cx.delete::<Sample>(&(sample.name, sample.number));
+    }
+}

@@ -1,0 +1,176 @@
+// Written by `worldkeep generate`. Do not edit.
+
+#![allow(dead_code, non_camel_case_types, non_snake_case, unused_imports, clippy::all)]
+
+use worldkeep_client::schema;
+
+/// Gives every table its row type.
+#[rustfmt::skip]
+pub fn with_tables(config: worldkeep_client::Config) -> worldkeep_client::Config {
+    config
+        .table::<Account>()
+        .table::<Receipt>()
+        .table::<Note>()
+        .table::<Sample>()
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed, schema::Row)]
+#[row(table = "account")]
+pub struct Account {
+    #[key]
+    pub id: u32,
+    pub gold: i64,
+    pub zone: u16,
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed, schema::Row)]
+#[row(table = "receipt")]
+pub struct Receipt {
+    pub account: u32,
+    pub amount: i64,
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed, schema::Row)]
+#[row(table = "note")]
+pub struct Note {
+    #[key]
+    pub id: u32,
+    pub owner: schema::Identity,
+    pub text: String,
+}
+
+#[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed, schema::Row)]
+#[row(table = "sample")]
+pub struct Sample {
+    #[key]
+    pub name: String,
+    pub values: Values,
+    #[key]
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct Open {
+    pub id: u32,
+    pub gold: i64,
+    pub zone: u16,
+}
+
+impl schema::Call for Open {
+    const NAME: &'static str = "open";
+    type Value = ();
+    type Error = String;
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct Remove {
+    pub id: u32,
+}
+
+impl schema::Call for Remove {
+    const NAME: &'static str = "remove";
+    type Value = ();
+    type Error = String;
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct Relocate {
+    pub id: u32,
+    pub zone: u16,
+}
+
+impl schema::Call for Relocate {
+    const NAME: &'static str = "relocate";
+    type Value = ();
+    type Error = String;
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct Transfer {
+    pub from: u32,
+    pub to: u32,
+    pub amount: i64,
+}
+
+impl schema::Call for Transfer {
+    const NAME: &'static str = "transfer";
+    type Value = i64;
+    type Error = Denial;
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct Crash {}
+
+impl schema::Call for Crash {
+    const NAME: &'static str = "crash";
+    type Value = ();
+    type Error = String;
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct WriteNote {
+    pub id: u32,
+    pub owner: schema::Identity,
+    pub text: String,
+}
+
+impl schema::Call for WriteNote {
+    const NAME: &'static str = "write_note";
+    type Value = ();
+    type Error = String;
+}
+
+#[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed)]
+pub struct Keep {
+    pub name: String,
+    pub number: u64,
+    pub values: Values,
+}
+
+impl schema::Call for Keep {
+    const NAME: &'static str = "keep";
+    type Value = Values;
+    type Error = String;
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct Reset {}
+
+impl schema::Call for Reset {
+    const NAME: &'static str = "reset";
+    type Value = ();
+    type Error = String;
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub enum Shape {
+    Empty,
+    Label(String),
+    Box {
+        width: u32,
+        height: u32,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed)]
+pub struct Values {
+    pub flag: bool,
+    pub unsigned: (u8, u16, u32, u64),
+    pub signed: (i8, i16, i32, i64),
+    pub floats: (f32, f64),
+    pub text: String,
+    pub bytes: Vec<u8>,
+    pub at: schema::Timestamp,
+    pub span: std::time::Duration,
+    pub who: schema::Identity,
+    pub maybe: Vec<Option<Option<u16>>>,
+    pub shapes: Vec<Shape>,
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub enum Denial {
+    NoAccount,
+    TooPoor {
+        has: i64,
+    },
+}

@@ -1,0 +1,178 @@
+//! The Rust client, driven by JSON lines.
+
+#[rustfmt::skip]
+mod bindings;
+mod report;
+
+use anyhow::{Context, Result, bail};
+use bindings::{Crash, Keep, Open, Relocate, Remove, Reset, Transfer, WriteNote};
+use report::{AccountGold, Reporter};
+use serde_json::Value as Json;
+use std::sync::mpsc::{self, TryRecvError};
+use std::time::Duration;
+use worldkeep_client::{
+    Client, Config, Pool, Publish, Query, QueryChange, QueryId, Saved, SocketOptions, Ticket,
+};
+use worldkeep_schema::{Call, Codec, RequestId, StreamId, Value};
+
+fn main() -> Result<()> {
+    let mut pool = Pool::new()?;
+    let (waker, (sender, lines)) = (pool.waker(), mpsc::channel());
+    std::thread::spawn(move || {
+        for line in std::io::stdin().lines().map_while(Result::ok) {
+            let _ = (sender.send(line), waker.wake());
+        }
+    });
+    let options: Json = serde_json::from_str(&lines.recv()?)?;
+    let id = pool.add(Client::new(configure(&options)?), SocketOptions::default())?;
+    let mut reporter = Reporter::default();
+    loop {
+        match lines.try_recv() {
+            Ok(line) => obey(
+                &serde_json::from_str(&line)?,
+                pool.client_mut(id),
+                &options,
+                &mut reporter,
+            )?,
+            Err(TryRecvError::Disconnected) => return Ok(()),
+            Err(TryRecvError::Empty) => {
+                pool.poll(Duration::from_secs(1), |_, client, event| {
+                    reporter.event(client, event)
+                })?;
+            }
+        }
+    }
+}
+
+fn configure(options: &Json) -> Result<Config> {
+    let nodes: Vec<String> = serde_json::from_value(options["nodes"].clone())?;
+    let mut config = Config::new(nodes).token(text(&options["token"])?);
+    config.preferred_node = options["node"].as_u64().map(|node| node as usize);
+    config.manual_acknowledge = options["manual_acknowledge"] == true;
+    if let Some(saved) = options["saved"].as_str() {
+        config.saved = Some(Saved::from_bytes(&hex::decode(saved)?)?);
+    }
+    Ok(match options["bindings"].as_str() {
+        Some("none") => config,
+        Some("gold_only") => config.table::<AccountGold>(),
+        _ => bindings::with_tables(config),
+    })
+}
+
+fn obey(
+    command: &Json,
+    client: &mut Client,
+    options: &Json,
+    reporter: &mut Reporter,
+) -> Result<()> {
+    match text(&command["do"])? {
+        "change" => _ = client.change_queries(query_change(command)?)?,
+        "query" => _ = client.query(query(&command["query"])?)?,
+        "call" => {
+            let ticket = match options["bindings"].as_str() {
+                Some("none") => call_dynamic(client, command)?,
+                _ => call_typed(client, command)?,
+            };
+            reporter
+                .names
+                .insert(ticket, text(&command["name"])?.into());
+            if command["cancel"] == true {
+                client.cancel(ticket);
+            }
+            if command["save"] == true {
+                report::saved(client);
+            }
+        }
+        "lookup" => {
+            let (stream, sequence) = text(&command["request"])?
+                .split_once('-')
+                .context("bad ID")?;
+            let (stream, sequence) = (StreamId(stream.parse()?), sequence.parse()?);
+            let ticket = client.lookup(RequestId { stream, sequence });
+            reporter
+                .names
+                .insert(ticket, text(&command["name"])?.into());
+        }
+        "publish" => {
+            let module = hex::decode(text(&command["module"])?)?;
+            client.publish(Publish {
+                module,
+                allow_data_loss: false,
+                dry_run: false,
+            })?;
+        }
+        "save" => report::saved(client),
+        "report" => report::state(client),
+        "acknowledge" => client.acknowledge(),
+        "reconnect" => client.reconnect(),
+        "close" => client.close(),
+        other => bail!("unknown command `{other}`"),
+    }
+    Ok(())
+}
+
+fn call_typed(client: &mut Client, command: &Json) -> Result<Ticket> {
+    fn call<C: Call + 'static>(client: &mut Client, command: &Json) -> Result<Ticket> {
+        let mut bytes = Vec::new();
+        Value::from_json(&command["arguments"], &C::ty())?.write(&C::ty(), &mut bytes)?;
+        let label = command["label"].as_u64().unwrap_or(0);
+        Ok(client.call_labelled(&C::from_bytes(&bytes)?, label)?)
+    }
+    match text(&command["name"])? {
+        Open::NAME => call::<Open>(client, command),
+        Remove::NAME => call::<Remove>(client, command),
+        Relocate::NAME => call::<Relocate>(client, command),
+        Transfer::NAME => call::<Transfer>(client, command),
+        Crash::NAME => call::<Crash>(client, command),
+        WriteNote::NAME => call::<WriteNote>(client, command),
+        Keep::NAME => call::<Keep>(client, command),
+        Reset::NAME => call::<Reset>(client, command),
+        other => bail!("the bindings have no call `{other}`"),
+    }
+}
+
+fn call_dynamic(client: &mut Client, command: &Json) -> Result<Ticket> {
+    let name = text(&command["name"])?;
+    let call = client.schema().and_then(|schema| schema.call_named(name));
+    let ty = call.context("no such call")?.arguments_type();
+    let Value::Struct(arguments) = Value::from_json(&command["arguments"], &ty)? else {
+        unreachable!("arguments are a struct");
+    };
+    Ok(client.call_dynamic(name, arguments)?)
+}
+
+fn query_change(command: &Json) -> Result<QueryChange> {
+    let mut change = QueryChange::default();
+    for id in command["drop"].as_array().into_iter().flatten() {
+        change
+            .drop
+            .push(QueryId(serde_json::from_value(id.clone())?));
+    }
+    for (id, json) in command["set"].as_object().into_iter().flatten() {
+        change.set.push((QueryId(id.parse()?), query(json)?));
+    }
+    Ok(change)
+}
+
+fn query(json: &Json) -> Result<Query> {
+    let mut query = Query::new(text(json.get("text").unwrap_or(json))?);
+    for (name, value) in json["parameters"].as_object().into_iter().flatten() {
+        let value = match (
+            value.as_i64(),
+            value["identity"].as_str(),
+            value["u64"].as_str(),
+        ) {
+            (Some(integer), _, _) => Value::Signed(integer),
+            (_, Some(identity), _) => Value::Identity(identity.parse()?),
+            (_, _, Some(digits)) => Value::Unsigned(digits.parse()?),
+            _ => text(value)?.into(),
+        };
+        query = query.bind(name, value);
+    }
+    Ok(query)
+}
+
+fn text(json: &Json) -> Result<&str> {
+    json.as_str()
+        .with_context(|| format!("expected a string, found {json}"))
+}

@@ -1,0 +1,175 @@
+//! Prints a client's events and state as JSON lines.
+
+use crate::bindings::{Account, Note, Receipt, Sample};
+use serde_json::{Value as Json, json};
+use std::collections::BTreeMap;
+use worldkeep_client::{
+    Cause, Change, Changes, Client, DynamicRow, Event, Found, Reason, Ticket, Update,
+};
+use worldkeep_schema::{Codec, Outcome, Reader, Row, Type, Value};
+
+/// The row type of a program that knows only some of a table's columns.
+#[derive(Clone, Codec, Row)]
+#[row(table = "account")]
+pub struct AccountGold {
+    gold: i64,
+    #[key]
+    id: u32,
+}
+
+/// A row with its table's name.
+type Named = (String, Json);
+
+#[derive(Default)]
+pub struct Reporter {
+    /// The call that each ticket is about.
+    pub names: BTreeMap<Ticket, String>,
+}
+
+impl Reporter {
+    pub fn event(&mut self, client: &Client, event: Event<'_>) {
+        let line = match event {
+            Event::Update(update) => {
+                println!("{}", update_json(&update));
+                match update.cause {
+                    Cause::Queries(_) => json!({"event": "changed", "error": null}),
+                    _ => return,
+                }
+            }
+            Event::QueryRefused { error, .. } => {
+                json!({"event": "changed", "error": format!("{:?}", error.kind), "query": error.query.map(|id| id.0)})
+            }
+            Event::Finished(finished) => {
+                let mut line = self.outcome(client, finished.ticket, finished.outcome.as_ref());
+                line["event"] = json!("finished");
+                line["request"] = json!(finished.request.to_string());
+                line["label"] = json!(finished.label);
+                line["cache_offset"] = json!(client.offset().0);
+                line
+            }
+            Event::Found { ticket, found } => {
+                let mut line = match found {
+                    Found::Outcome(outcome) => self.outcome(client, ticket, Some(outcome)),
+                    Found::Pending => json!({"outcome": "pending"}),
+                    Found::Gone => json!({"outcome": "gone"}),
+                };
+                line["event"] = json!("found");
+                line
+            }
+            Event::Rows { rows: Ok(rows), .. } => {
+                json!({"event": "rows", "rows": Vec::from_iter(rows.rows.iter().map(|row| dynamic(row).1))})
+            }
+            Event::Rows {
+                rows: Err(error), ..
+            } => {
+                json!({"event": "rows", "error": format!("{:?}", error.kind)})
+            }
+            Event::Connected { node } => json!({"event": "connected", "node": node}),
+            Event::Resumed => json!({"event": "resumed"}),
+            Event::Disconnected { reason, .. } => ending("disconnected", reason),
+            Event::Stopped(reason) => ending("stopped", reason),
+            Event::Progress(_) | Event::Schema => return,
+        };
+        println!("{line}");
+    }
+
+    fn outcome(&self, client: &Client, ticket: Ticket, outcome: Option<&Outcome>) -> Json {
+        // A call from a save has no name here, and the suite saves only transfers.
+        let name = self.names.get(&ticket).map_or("transfer", String::as_str);
+        let call = client.schema().and_then(|schema| schema.call_named(name));
+        match outcome {
+            Some(Outcome::Committed { offset, value }) => {
+                let value = call.and_then(|call| to_json(&call.value, value));
+                json!({"outcome": "committed", "offset": offset.0, "value": value})
+            }
+            Some(Outcome::Rejected(error)) => {
+                json!({"outcome": "rejected", "error": call.and_then(|call| to_json(&call.error, error))})
+            }
+            Some(Outcome::Failed(_)) => json!({"outcome": "failed"}),
+            Some(Outcome::Refused(refusal)) => {
+                json!({"outcome": "refused", "refusal": variant(refusal)})
+            }
+            None => json!({"outcome": "unknown"}),
+        }
+    }
+}
+
+fn ending(event: &str, reason: &Reason) -> Json {
+    let name = match reason {
+        Reason::Node(close) => variant(close),
+        _ => variant(reason).to_lowercase(),
+    };
+    json!({"event": event, "reason": name, "message": reason.to_string()})
+}
+
+fn variant(value: &impl std::fmt::Debug) -> String {
+    format!("{value:?}")
+        .chars()
+        .take_while(char::is_ascii_alphabetic)
+        .collect()
+}
+
+fn update_json(update: &Update<'_>) -> Json {
+    let changes = [
+        changes_of(update.changes, typed::<Account>),
+        changes_of(update.changes, typed::<AccountGold>),
+        changes_of(update.changes, typed::<Note>),
+        changes_of(update.changes, typed::<Sample>),
+        changes_of(update.changes, dynamic),
+    ];
+    let events = update.changes.events::<Receipt>().iter().map(typed);
+    let events = events.chain(update.changes.dynamic_events().iter().map(dynamic));
+    json!({
+        "event": variant(&update.cause).to_lowercase(),
+        "offset": update.offset.0,
+        "tag": hex::encode(update.tag),
+        "own": update.call.is_some(),
+        "changes": changes.concat(),
+        "events": Vec::from_iter(events.map(|(table, row)| json!({"table": table, "row": row}))),
+    })
+}
+
+fn changes_of<R: 'static>(changes: &Changes, show: fn(&R) -> Named) -> Vec<Json> {
+    let change = |change: &Change<R>| {
+        let [old, new] = [change.before(), change.after()].map(|row| row.map(|row| show(row).1));
+        json!({"table": show(change.row()).0, "old": old, "new": new})
+    };
+    changes.of::<R>().iter().map(change).collect()
+}
+
+pub fn state(client: &Client) {
+    let cache = client.cache();
+    let rows = (cache.dynamic_rows().map(dynamic))
+        .chain(cache.table::<Account>().iter().map(typed))
+        .chain(cache.table::<AccountGold>().iter().map(typed))
+        .chain(cache.table::<Note>().iter().map(typed))
+        .chain(cache.table::<Sample>().iter().map(typed));
+    let mut tables = BTreeMap::<_, Vec<_>>::new();
+    rows.for_each(|(table, row)| tables.entry(table).or_default().push(row));
+    let identity = client.identity().map(|identity| identity.to_string());
+    let state =
+        json!({"event": "state", "node": client.node(), "identity": identity, "tables": tables});
+    println!("{state}");
+}
+
+pub fn saved(client: &Client) {
+    let saved = client.save().map(|saved| hex::encode(saved.to_bytes()));
+    println!(
+        "{}",
+        json!({"event": "saved", "saved": saved, "token": client.token()})
+    );
+}
+
+fn typed<R: Row>(row: &R) -> Named {
+    let json = to_json(&Type::structure("", R::columns()), &row.to_bytes());
+    (R::TABLE.into(), json.expect("a row has its own type"))
+}
+
+fn dynamic(row: &DynamicRow) -> Named {
+    let (value, ty) = row.to_value();
+    (row.table().into(), value.to_json(&ty))
+}
+
+fn to_json(ty: &Type, bytes: &[u8]) -> Option<Json> {
+    Some(Value::read(ty, &mut Reader::new(bytes)).ok()?.to_json(ty))
+}

@@ -1,0 +1,68 @@
+//! Plays every scenario through one SDK's adapter, against three real voters. The README beside
+//! the scenarios describes them and the adapter.
+
+mod adapter;
+mod pattern;
+mod scenario;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use std::path::Path;
+use std::time::Instant;
+use worldkeep_admin::{LocalCluster, LocalOptions, PublishOptions};
+
+fn main() -> Result<()> {
+    let command: Vec<String> = std::env::args().skip(1).collect();
+    ensure!(
+        !command.is_empty(),
+        "usage: worldkeep-conformance ADAPTER [ARGUMENT]..."
+    );
+    let only = std::env::var("CONFORMANCE_ONLY").unwrap_or_default();
+    let suite = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    let mut paths = Vec::new();
+    for entry in std::fs::read_dir(suite.join("scenarios"))? {
+        paths.push(entry?.path());
+    }
+    paths.retain(|path| {
+        path.file_name()
+            .is_some_and(|name| name.to_string_lossy().contains(&only))
+    });
+    paths.sort();
+    ensure!(!paths.is_empty(), "no scenario's name contains `{only}`");
+
+    let module = worldkeep_devtools::build_module(suite.join("module"))?;
+    let next_module = worldkeep_devtools::build_module(suite.join("module-next"))?;
+    let options = LocalOptions::for_tests().configure(|_, config| config.sign_in.guests = true);
+    let mut cluster = LocalCluster::start(options)?;
+    cluster
+        .admin(0)
+        .publish(&module, PublishOptions::default())?;
+
+    let mut failures = 0;
+    for path in &paths {
+        let name = path.file_stem().unwrap_or_default().to_string_lossy();
+        let text = std::fs::read_to_string(path)?;
+        let scenario = serde_json::from_str(text.trim_start_matches('\u{feff}'));
+        let scenario = scenario.with_context(|| format!("cannot read {}", path.display()))?;
+        let reset = cluster.admin(0).call("reset", json!({}))?;
+        ensure!(
+            reset["outcome"] == "committed",
+            "cannot reset the world: {reset}"
+        );
+
+        let started = Instant::now();
+        match scenario::play(&name, &scenario, &mut cluster, &command, &next_module) {
+            Ok(()) => println!("ok    {name} ({:.1} s)", started.elapsed().as_secs_f64()),
+            Err(error) => {
+                failures += 1;
+                println!("FAIL  {name}: {error:#}");
+            }
+        }
+    }
+    ensure!(
+        failures == 0,
+        "{failures} of {} scenarios failed",
+        paths.len()
+    );
+    Ok(())
+}

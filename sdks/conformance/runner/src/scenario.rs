@@ -1,0 +1,200 @@
+//! A scenario's steps, and how each is played.
+
+use crate::adapter::{Adapter, PATIENCE, rows_of};
+use crate::pattern::Variables;
+use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+use worldkeep_admin::LocalCluster;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    about: String,
+    steps: Vec<Step>,
+}
+
+#[derive(Deserialize)]
+struct Step {
+    client: String,
+    times: Option<u32>,
+    #[serde(flatten)]
+    action: Action,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Action {
+    Connect(Value),
+    Send(Value),
+    /// Sends, and expects the answer to be a success.
+    Run(Value),
+    Expect(Value),
+    ExpectNo(String),
+    Cache(Value),
+    Fault(Fault),
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Fault {
+    Crash,
+    KillNode,
+    PauseNode,
+}
+
+struct Play<'a> {
+    name: &'a str,
+    cluster: &'a mut LocalCluster,
+    command: &'a [String],
+    clients: BTreeMap<String, Adapter>,
+    variables: Variables,
+    /// To be restarted at the end.
+    harmed: Vec<usize>,
+}
+
+pub fn play(
+    name: &str,
+    scenario: &Scenario,
+    cluster: &mut LocalCluster,
+    command: &[String],
+    next_module: &[u8],
+) -> Result<()> {
+    let variables = [
+        ("admin_token", json!(cluster.admin_token())),
+        ("primary", json!(cluster.primary()?)),
+        ("next_module", json!(hex::encode(next_module))),
+    ];
+    let mut play = Play {
+        name,
+        cluster,
+        command,
+        clients: BTreeMap::new(),
+        variables: Variables(variables.map(|(name, value)| (name.into(), value)).into()),
+        harmed: Vec::new(),
+    };
+    let result = play.steps(&scenario.steps);
+    play.clients.clear();
+    for node in play.harmed {
+        play.cluster.restart(node)?;
+    }
+    play.cluster.wait_until_serving()?;
+    result.with_context(|| scenario.about.clone())
+}
+
+impl Play<'_> {
+    fn steps(&mut self, steps: &[Step]) -> Result<()> {
+        for (step, number) in steps.iter().zip(1..) {
+            for _ in 0..step.times.unwrap_or(1) {
+                let done = self.step(&step.client, &step.action);
+                done.with_context(|| format!("step {number}, of {}", step.client))?;
+            }
+        }
+        self.clients
+            .values_mut()
+            .try_for_each(|client| client.state().map(drop))
+    }
+
+    fn step(&mut self, client: &str, action: &Action) -> Result<()> {
+        match action {
+            Action::Connect(options) => self.connect(client, options),
+            Action::Send(command) => {
+                let command = self.variables.substitute(command)?;
+                self.client(client)?.send(&command)
+            }
+            Action::Run(command) => {
+                self.step(client, &Action::Send(command.clone()))?;
+                let success = match command["do"].as_str() {
+                    Some("change") => json!({"event": "changed", "error": null}),
+                    _ => json!({"event": "finished", "outcome": "committed"}),
+                };
+                self.expect(client, &success)
+            }
+            Action::Expect(pattern) => self.expect(client, pattern),
+            Action::ExpectNo(kind) => {
+                let client = self.client(client)?;
+                client.state()?;
+                client
+                    .unread(kind)
+                    .map_or(Ok(()), |event| bail!("unexpected {event}"))
+            }
+            Action::Cache(tables) => self.await_cache(client, tables),
+            Action::Fault(fault) => self.fault(client, *fault),
+        }
+    }
+
+    fn client(&mut self, name: &str) -> Result<&mut Adapter> {
+        self.clients.get_mut(name).context("it is not connected")
+    }
+
+    fn connect(&mut self, client: &str, options: &Value) -> Result<()> {
+        let mut command = self.variables.substitute(options)?;
+        command["do"] = json!("connect");
+        command["nodes"] = json!(self.cluster.urls());
+        if command["token"].is_null() {
+            command["token"] = json!(
+                self.cluster
+                    .player_token(&format!("{}/{client}", self.name))
+            );
+        }
+        let mut adapter = Adapter::start(self.command)?;
+        adapter.send(&command)?;
+        if command["wait"] != false {
+            adapter.next("snapshot")?;
+            let identity = adapter.state()?["identity"].take();
+            self.variables.0.insert(client.into(), identity);
+        }
+        self.clients.insert(client.into(), adapter);
+        Ok(())
+    }
+
+    fn expect(&mut self, client: &str, pattern: &Value) -> Result<()> {
+        let pattern = self.variables.substitute(pattern)?;
+        let kind = pattern["event"]
+            .as_str()
+            .context("the pattern names no event")?;
+        let event = self.client(client)?.next(kind)?;
+        let matches = self.variables.matches_event(&pattern, &event);
+        ensure!(matches, "expected {pattern}, got {event}");
+        Ok(())
+    }
+
+    fn await_cache(&mut self, client: &str, tables: &Value) -> Result<()> {
+        let expected = rows_of(&self.variables.substitute(tables)?)?;
+        let started = Instant::now();
+        loop {
+            let state = self.client(client)?.state()?;
+            if rows_of(&state["tables"])? == expected {
+                return Ok(());
+            }
+            ensure!(
+                started.elapsed() < PATIENCE,
+                "expected {tables}, got {state}"
+            );
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
+    fn fault(&mut self, client: &str, fault: Fault) -> Result<()> {
+        let node = match fault {
+            Fault::Crash => {
+                return self
+                    .clients
+                    .remove(client)
+                    .map(drop)
+                    .context("it is not connected");
+            }
+            Fault::KillNode | Fault::PauseNode => self.client(client)?.state()?["node"]
+                .as_u64()
+                .context("no node")? as usize,
+        };
+        match fault {
+            Fault::PauseNode => self.cluster.pause(node),
+            _ => self.cluster.kill(node),
+        }
+        self.harmed.push(node);
+        Ok(())
+    }
+}
