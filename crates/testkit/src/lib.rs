@@ -1,0 +1,17 @@
+//! Plays a module inside an ordinary `#[test]`. `docs/testing.md` is the manual.
+//!
+//! The writer, the views, the sessions, the protocol and the client are the real ones. Only the log
+//! is left out: each batch is durable at once. Every method returns when all that it caused has
+//! reached every cache, time stands still until the test moves it, and a test gives the same
+//! result on every run.
+
+mod node;
+mod player;
+mod stage;
+mod world;
+
+pub use player::{CallError, Player};
+pub use world::{Options, TestWorld};
+pub use worldkeep_client::{Query, QueryError, QueryId};
+pub use worldkeep_logic::{Level, LogLine};
+pub use worldkeep_schema::Refusal;

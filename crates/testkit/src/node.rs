@@ -1,0 +1,169 @@
+//! One node that is a whole cluster.
+//!
+//! It has two clocks. The writer's is the game's, and stands still or leaps as the test says. The
+//! sessions' creeps on with each turn, so a leap of a month times no connection out.
+
+use crate::Options;
+use std::sync::Arc;
+use std::time::Duration;
+use worldkeep_client::CloseReason;
+use worldkeep_logic::{Compiler, LogLine, NativeCompiler};
+use worldkeep_schema::{Clock, Codec, Identity, Moment, Principal, Timestamp, WorldId};
+use worldkeep_sessions::{
+    Authenticator, Committed, CommittedOutput, Config, Shard, ShardOutput, SignedIn, Sockets,
+};
+use worldkeep_state::{Input, World};
+use worldkeep_writer::{Effect, Writer, WriterConfig};
+
+const BOOT: u64 = 1;
+const TERM: u64 = 1;
+const TURN: Duration = Duration::from_millis(1);
+pub(crate) const ADMIN_TOKEN: &str = "admin";
+
+pub(crate) struct Node {
+    writer: Writer,
+    committed: Committed,
+    pub shard: Shard,
+    pub compiler: NativeCompiler,
+    pub log: Vec<LogLine>,
+    pub game: Clock,
+    pub network: Moment,
+    writer_wake: Option<Moment>,
+}
+
+impl Node {
+    pub fn new(options: Options) -> Node {
+        let game = Clock {
+            now: Moment(0),
+            wall: options.start,
+        };
+        let mut writer = Writer::new(WriterConfig {
+            seed: options.seed,
+            stopwatch: None,
+            hooks_per_second: u32::MAX,
+            ..WriterConfig::default()
+        });
+        writer.lead(game, TERM);
+        let sessions = Config {
+            hold_max: Duration::ZERO,
+            ..Config::default()
+        };
+        let mut committed = Committed::new(sessions.clone(), Default::default(), BOOT);
+        committed.load(WorldId::default(), World::new());
+        committed.set_serving(true);
+        Node {
+            writer,
+            committed,
+            shard: Shard::new(0, sessions, Arc::new(Names)),
+            compiler: NativeCompiler::new(),
+            log: Vec::new(),
+            game,
+            network: Moment(0),
+            writer_wake: None,
+        }
+    }
+
+    pub fn world(&self) -> &World {
+        self.committed.world().expect("it was loaded at the start")
+    }
+
+    /// Runs each part once, and returns whether any had work.
+    pub fn turn(&mut self, sockets: &mut impl Sockets) -> bool {
+        self.network = self.network + TURN;
+        let mut from_shard = ShardOutput::default();
+        self.shard.poll(self.network, &mut from_shard);
+        let mut busy = from_shard.inputs.is_some() || !from_shard.asks.is_empty();
+        if let Some(inputs) = from_shard.inputs {
+            self.writer.inputs(self.game, inputs);
+        }
+        for ask in from_shard.asks {
+            self.committed.ask(self.network, ask);
+        }
+        busy |= self.run_writer();
+
+        let mut from_committed = CommittedOutput::default();
+        let wake = self.committed.poll(self.network, &mut from_committed);
+        busy |= wake.is_some_and(|wake| wake <= self.network);
+        if let Some(inputs) = from_committed.inputs {
+            self.writer.inputs(self.game, inputs);
+            busy = true;
+        }
+        if let Some(release) = from_committed.release {
+            self.shard.release(self.network, &release);
+            busy = true;
+        }
+        self.shard.flush(self.network, sockets);
+        busy
+    }
+
+    fn run_writer(&mut self) -> bool {
+        self.writer_wake = self.writer.poll(self.game);
+        let mut busy = self.writer_wake.is_some_and(|wake| wake <= self.game.now);
+        while let Some(effect) = self.writer.next_effect() {
+            busy = true;
+            match effect {
+                Effect::Propose { term, batch } => {
+                    self.writer
+                        .durable(&batch, term)
+                        .expect("the writer's own batch");
+                    self.committed
+                        .apply(&batch)
+                        .expect("the writer's batch replays");
+                }
+                Effect::Compile(module) => {
+                    let logic = self.compiler.compile(module.bytes());
+                    self.writer
+                        .compiled(module.digest(), logic.map_err(|error| error.0));
+                }
+                Effect::Log(line) => {
+                    // The test harness shows this if the test fails.
+                    eprintln!("[{:?} {}] {}", line.level, line.source, line.text);
+                    self.log.push(line);
+                }
+            }
+        }
+        busy
+    }
+
+    /// When the game's clock must next stop. The writer's own wake-ups include its sweeps of
+    /// sessions, twice a second, which matter only while one is `lingering`.
+    pub fn next_stop(&self, lingering: bool) -> Option<Timestamp> {
+        let sweep = self.writer_wake.filter(|_| lingering);
+        let sweep = sweep.map(|wake| self.game.wall + wake.since(self.game.now));
+        sweep.into_iter().chain(self.world().next_timer_due()).min()
+    }
+
+    pub fn set_time(&mut self, time: Timestamp) {
+        let passed = time.since(self.game.wall);
+        self.game = Clock {
+            now: self.game.now + passed,
+            wall: self.game.wall + passed,
+        };
+        let alive = Input::Alive { node_boot: BOOT };
+        self.writer.inputs(self.game, alive.to_bytes().into());
+    }
+}
+
+pub(crate) fn player_token(name: &str) -> String {
+    format!("player {name}")
+}
+
+pub(crate) fn identity_of(token: &str) -> Identity {
+    Identity(xxhash_rust::xxh3::xxh3_128(token.as_bytes()).to_le_bytes())
+}
+
+/// Believes every token.
+struct Names;
+
+impl Authenticator for Names {
+    fn sign_in(&self, token: &str, _: Timestamp) -> Result<SignedIn, CloseReason> {
+        let principal = Principal {
+            identity: identity_of(token),
+            admin: token == ADMIN_TOKEN,
+        };
+        Ok(SignedIn {
+            principal,
+            new_token: None,
+        })
+    }
+}

@@ -1,0 +1,194 @@
+//! One session, with the cache that a real client would have.
+
+use crate::node::identity_of;
+use crate::stage::Seat;
+use crate::{Query, QueryError, QueryId, Refusal, TestWorld};
+use std::cell::RefMut;
+use worldkeep_client::{self as client, Client, DynamicRow, Finished, QueryRows, Status, Ticket};
+use worldkeep_schema::{Call, Identity, Row};
+
+/// Why a call returned no value. In each case nothing changed.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum CallError<E> {
+    /// The call returned this error.
+    #[error("rejected: {0:?}")]
+    Rejected(E),
+    /// It panicked or passed a limit.
+    #[error("failed: {0}")]
+    Failed(String),
+    /// It never ran.
+    #[error("refused: {0}")]
+    Refused(Refusal),
+}
+
+/// A session in a [`TestWorld`]. Methods that ask the world something panic while it is offline.
+#[derive(Clone, Copy)]
+pub struct Player<'w> {
+    world: &'w TestWorld,
+    seat: usize,
+}
+
+impl<'w> Player<'w> {
+    pub(crate) fn new(world: &'w TestWorld, seat: usize) -> Self {
+        Player { world, seat }
+    }
+
+    pub fn identity(&self) -> Identity {
+        identity_of(self.seat().client.token())
+    }
+
+    #[track_caller]
+    pub fn call<C: Call + 'static>(&self, call: C) -> Result<C::Value, CallError<C::Error>> {
+        Err(
+            match self.request(|client| client.call(&call)).result::<C>() {
+                Ok(value) => return Ok(value),
+                Err(client::CallError::Rejected(error)) => CallError::Rejected(error),
+                Err(client::CallError::Failed(text)) => CallError::Failed(text),
+                Err(client::CallError::Refused(refusal)) => CallError::Refused(refusal),
+                Err(_) => panic!(
+                    "the result of `{}` is not of the type that this version has",
+                    C::NAME
+                ),
+            },
+        )
+    }
+
+    /// Adds a query's rows to the cache, and keeps them up to date. Panics if it is refused.
+    #[track_caller]
+    pub fn subscribe(&self, query: impl Into<Query>) -> QueryId {
+        match self.try_subscribe(query) {
+            Ok(id) => id,
+            Err(error) => panic!("the query was refused: {error}"),
+        }
+    }
+
+    #[track_caller]
+    pub fn try_subscribe(&self, query: impl Into<Query>) -> Result<QueryId, QueryError> {
+        self.seat().inbox.refused_query = None;
+        let (id, _) = self.exchange(|client| client.subscribe(query));
+        self.seat().inbox.refused_query.take().map_or(Ok(id), Err)
+    }
+
+    #[track_caller]
+    pub fn unsubscribe(&self, query: QueryId) {
+        self.exchange(|client| client.unsubscribe(query));
+    }
+
+    /// Runs a query once, as this player. The rows are in the query's order.
+    #[track_caller]
+    pub fn query<R: Row>(&self, query: impl Into<Query>) -> Result<Vec<R>, QueryError> {
+        self.exchange(|client| client.query(query));
+        let answer = self.seat().inbox.rows.take();
+        Ok(typed(answer.expect("a query is answered")?.rows))
+    }
+
+    /// The cache's rows of a table, in the order of their keys.
+    #[track_caller]
+    pub fn rows<R: Row>(&self) -> Vec<R> {
+        let mut rows = typed(
+            self.seat()
+                .client
+                .cache()
+                .dynamic(R::TABLE)
+                .cloned()
+                .collect(),
+        );
+        rows.sort_by_key(R::key);
+        rows
+    }
+
+    /// A row from the cache.
+    #[track_caller]
+    pub fn get<R: Row>(&self, key: &R::Key) -> Option<R> {
+        self.rows().into_iter().find(|row: &R| row.key() == *key)
+    }
+
+    /// The events of one type that have arrived since the last time, in order.
+    #[track_caller]
+    pub fn take_events<E: Row>(&self) -> Vec<E> {
+        let events = &mut self.seat().inbox.events;
+        typed(
+            events
+                .extract_if(.., |event| event.table() == E::TABLE)
+                .collect(),
+        )
+    }
+
+    /// Ends the session at once, as logging out does.
+    pub fn disconnect(&self) {
+        self.seat().client.close();
+        self.settle();
+    }
+
+    /// Loses the connection without a word. The session lasts through its grace period, and the
+    /// cache stays as it is.
+    pub fn drop_connection(&self) {
+        self.world.stage.borrow_mut().cut_off(self.seat);
+        self.settle();
+    }
+
+    /// Comes back with the same queries.
+    pub fn reconnect(&self) {
+        self.seat().is_cut_off = false;
+        self.seat().client.reconnect();
+        self.settle();
+    }
+
+    #[track_caller]
+    pub(crate) fn request(
+        &self,
+        make: impl FnOnce(&mut Client) -> Result<Ticket, client::Error>,
+    ) -> Finished {
+        self.exchange(make);
+        self.seat()
+            .inbox
+            .finished
+            .take()
+            .expect("a request has an outcome")
+    }
+
+    #[track_caller]
+    fn exchange<T>(&self, ask: impl FnOnce(&mut Client) -> Result<T, client::Error>) -> T {
+        assert!(
+            self.seat().client.status() == Status::Live,
+            "this player is not connected"
+        );
+        let asked = ask(&mut self.seat().client);
+        self.settle();
+        match asked {
+            Ok(value) => value,
+            Err(error) => panic!("{error}"),
+        }
+    }
+
+    fn settle(&self) {
+        self.world.stage.borrow_mut().settle();
+    }
+
+    fn seat(&self) -> RefMut<'w, Seat> {
+        RefMut::map(self.world.stage.borrow_mut(), |stage| {
+            &mut stage.seats[self.seat]
+        })
+    }
+}
+
+/// Matches columns by name, as a client that was built on these types would.
+#[track_caller]
+fn typed<R: Row>(rows: Vec<DynamicRow>) -> Vec<R> {
+    let mut typed = Vec::new();
+    // Events from either side of a publish may differ in shape.
+    for alike in rows.chunk_by(|left, right| left.shape() == right.shape()) {
+        let (shape, rows) = (alike[0].shape().clone(), alike.into());
+        match (QueryRows {
+            offset: Default::default(),
+            shape,
+            rows,
+        })
+        .decode()
+        {
+            Ok(rows) => typed.extend::<Vec<R>>(rows),
+            Err(reason) => panic!("{reason}"),
+        }
+    }
+    typed
+}

@@ -1,0 +1,203 @@
+//! The world as a test sees it: all of its rows, its clock and its module.
+
+use crate::node::{ADMIN_TOKEN, player_token};
+use crate::stage::Stage;
+use crate::{LogLine, Player, Refusal};
+use std::cell::RefCell;
+use std::time::Duration;
+use worldkeep_client::{CloseReason, Publish, Reason};
+use worldkeep_logic::{Module, native_module};
+use worldkeep_schema::{Codec, Outcome, Row, Timestamp};
+use worldkeep_state::{Status, World};
+
+const ADMIN_SEAT: usize = 0;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// All of the module's randomness follows from this.
+    pub seed: u64,
+    /// The first `cx.now()`. By default the start of 2030, UTC.
+    pub start: Timestamp,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Options {
+            seed: 0,
+            start: Timestamp(1_893_456_000_000_000),
+        }
+    }
+}
+
+/// A world of its own, in memory.
+pub struct TestWorld {
+    pub(crate) stage: RefCell<Stage>,
+}
+
+impl TestWorld {
+    /// Founds a world and publishes `module`. Panics if that is refused.
+    #[track_caller]
+    pub fn new(module: &'static Module) -> TestWorld {
+        TestWorld::with_options(module, Options::default())
+    }
+
+    #[track_caller]
+    pub fn with_options(module: &'static Module, options: Options) -> TestWorld {
+        let mut stage = Stage::new(options);
+        assert_eq!(stage.add_seat(ADMIN_TOKEN), ADMIN_SEAT);
+        let world = TestWorld {
+            stage: RefCell::new(stage),
+        };
+        if let Err(problem) = world.publish(module) {
+            panic!("the module was not published: {problem}");
+        }
+        world
+    }
+
+    /// Starts a session. One name is always the same identity. Panics if it is turned away.
+    #[track_caller]
+    pub fn connect(&self, name: &str) -> Player<'_> {
+        match self.try_connect(name) {
+            Ok(player) => player,
+            Err(reason) => panic!("{name} was turned away: {reason}"),
+        }
+    }
+
+    /// The error is the connect hook's.
+    pub fn try_connect(&self, name: &str) -> Result<Player<'_>, String> {
+        let mut stage = self.stage.borrow_mut();
+        let seat = stage.add_seat(&player_token(name));
+        match stage.seats[seat].client.stop_reason() {
+            None => Ok(Player::new(self, seat)),
+            Some(Reason::Node(CloseReason::Denied(reason))) => Err(reason.clone()),
+            Some(reason) => Err(reason.to_string()),
+        }
+    }
+
+    /// A session that may make administrators' calls and read every row. It runs no hooks.
+    pub fn admin(&self) -> Player<'_> {
+        Player::new(self, ADMIN_SEAT)
+    }
+
+    /// All of a table, whoever may see it, in the order of its keys.
+    #[track_caller]
+    pub fn rows<R: Row>(&self) -> Vec<R> {
+        let stage = self.stage.borrow();
+        let rows = table_of::<R>(stage.node.world()).rows();
+        let mut rows = Vec::from_iter(rows.map(decode::<R>));
+        rows.sort_by_key(R::key);
+        rows
+    }
+
+    #[track_caller]
+    pub fn get<R: Row>(&self, key: &R::Key) -> Option<R> {
+        let stage = self.stage.borrow();
+        table_of::<R>(stage.node.world())
+            .get(&key.to_bytes())
+            .map(decode)
+    }
+
+    pub fn now(&self) -> Timestamp {
+        self.stage.borrow().node.game.wall
+    }
+
+    /// Moves the clock on. Each timer fires at exactly its time.
+    pub fn advance(&self, duration: Duration) {
+        let end = self.now() + duration;
+        let mut stage = self.stage.borrow_mut();
+        let mut lingering = true;
+        while stage.node.game.wall < end {
+            lingering = lingering && has_lingering_session(stage.node.world());
+            let stop = stage
+                .node
+                .next_stop(lingering)
+                .map_or(end, |stop| stop.min(end));
+            stage.node.set_time(stop);
+            stage.settle();
+        }
+    }
+
+    /// Moves the clock on in one step, as an outage would, so that timers miss their ticks.
+    pub fn skip(&self, duration: Duration) {
+        let end = self.now() + duration;
+        let mut stage = self.stage.borrow_mut();
+        stage.node.set_time(end);
+        stage.settle();
+    }
+
+    /// How many timers are set.
+    pub fn timers(&self) -> usize {
+        self.stage.borrow().node.world().timer_count()
+    }
+
+    /// The module's log since the last time, panics included.
+    pub fn take_log(&self) -> Vec<LogLine> {
+        std::mem::take(&mut self.stage.borrow_mut().node.log)
+    }
+
+    /// Replaces the module and migrates the data. Returns the report, or why it was refused.
+    pub fn publish(&self, module: &'static Module) -> Result<String, String> {
+        self.request_publish(module, false, false)
+    }
+
+    pub fn publish_allowing_data_loss(&self, module: &'static Module) -> Result<String, String> {
+        self.request_publish(module, true, false)
+    }
+
+    /// The steps that publishing `module` would take. Nothing changes.
+    pub fn plan(&self, module: &'static Module) -> Result<String, String> {
+        self.request_publish(module, false, true)
+    }
+
+    fn request_publish(
+        &self,
+        module: &'static Module,
+        allow_data_loss: bool,
+        dry_run: bool,
+    ) -> Result<String, String> {
+        {
+            let node = &mut self.stage.borrow_mut().node;
+            node.compiler = std::mem::take(&mut node.compiler).with(module);
+        }
+        let publish = Publish {
+            module: native_module(module),
+            allow_data_loss,
+            dry_run,
+        };
+        match self
+            .admin()
+            .request(|client| client.publish(publish))
+            .outcome
+        {
+            Some(Outcome::Committed { value, .. }) => Ok(decode(&value)),
+            Some(Outcome::Refused(Refusal::DryRun(plan))) => Ok(plan),
+            Some(Outcome::Refused(Refusal::BadModule(problem))) => Err(problem),
+            other => panic!("a publish ended with {other:?}"),
+        }
+    }
+}
+
+fn has_lingering_session(world: &World) -> bool {
+    let mut streams =
+        (0..world.stream_positions()).filter_map(|position| world.stream_at(position));
+    streams.any(|stream| matches!(stream.session().status, Status::Lingering(_)))
+}
+
+#[track_caller]
+fn table_of<R: Row>(world: &World) -> &worldkeep_state::Table {
+    let table = world
+        .schema()
+        .table_named(R::TABLE)
+        .filter(|table| table.columns == R::columns());
+    match table.and_then(|table| world.table(table.id)) {
+        Some(table) => table,
+        None => panic!(
+            "the published module has no table `{}` with these columns",
+            R::TABLE
+        ),
+    }
+}
+
+fn decode<T: Codec>(bytes: &[u8]) -> T {
+    T::from_bytes(bytes).expect("its type was checked")
+}

@@ -1,0 +1,4 @@
+mod game;
+mod players;
+mod publishing;
+mod time;

@@ -1,0 +1,101 @@
+use crate::game::*;
+use std::time::Duration;
+use worldkeep_testkit::{Options, TestWorld};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// The minutes from the start at which each strike was due and ran.
+fn strikes(world: &TestWorld) -> Vec<(u64, u64)> {
+    let minutes =
+        |time: worldkeep_schema::Timestamp| time.since(Options::default().start).as_secs() / 60;
+    Vec::from_iter(
+        world
+            .rows::<Strike>()
+            .iter()
+            .map(|strike| (minutes(strike.due), minutes(strike.ran))),
+    )
+}
+
+#[test]
+fn a_year_of_ticks_each_run_on_time_and_nobody_is_disconnected() {
+    let world = TestWorld::new(&MODULE);
+    let ann = world.connect("ann");
+    let timer = ann
+        .call(Wind {
+            period: HOUR,
+            catch_up: false,
+        })
+        .unwrap();
+    world.advance(HOUR * 24 * 365);
+    assert_eq!(
+        strikes(&world),
+        Vec::from_iter((1..=24 * 365).map(|hour| (hour * 60, hour * 60)))
+    );
+    assert_eq!(
+        world.rows::<Seat>(),
+        [Seat {
+            owner: ann.identity(),
+            logins: 1,
+            left_at: None
+        }]
+    );
+    assert_eq!(
+        (ann.call(Stop { timer }), ann.call(Stop { timer })),
+        (Ok(true), Ok(false))
+    );
+    assert_eq!(world.timers(), 0);
+}
+
+#[test]
+fn missed_ticks_are_skipped_or_caught_up_without_drift() {
+    let after_outage = |catch_up| {
+        let world = TestWorld::new(&MODULE);
+        world
+            .admin()
+            .call(Wind {
+                period: HOUR,
+                catch_up,
+            })
+            .unwrap();
+        world.skip(HOUR * 7 / 2);
+        world.advance(HOUR);
+        strikes(&world)
+    };
+    assert_eq!(after_outage(false), [(60, 210), (240, 240)]);
+    assert_eq!(
+        after_outage(true),
+        [(60, 210), (120, 210), (180, 210), (240, 240)]
+    );
+}
+
+#[test]
+fn publishing_again_neither_doubles_nor_shifts_a_timer() {
+    let world = TestWorld::new(&MODULE);
+    world
+        .admin()
+        .call(Wind {
+            period: HOUR,
+            catch_up: false,
+        })
+        .unwrap();
+    for _ in 0..6 {
+        world.advance(HOUR / 3);
+        world.publish(&MODULE).unwrap();
+    }
+    assert_eq!(strikes(&world), [(60, 60), (120, 120)]);
+}
+
+#[test]
+fn a_job_reaches_more_rows_than_one_transaction_could() {
+    let world = TestWorld::new(&MODULE);
+    let ann = world.connect("ann");
+    for _ in 0..20 {
+        ann.call(Draw { cards: 1000 }).unwrap();
+    }
+    let mut expected = world.rows::<Card>();
+    expected.iter_mut().for_each(|card| card.power += 2);
+    ann.call(SharpenSoon {}).unwrap();
+    world.advance(Duration::from_secs(1));
+    assert!(world.rows::<Card>() == expected);
+    assert_eq!(world.timers(), 0);
+}
