@@ -86,3 +86,6 @@ fn data_derives(attributes: &[Attribute]) -> Tokens {
         #[derive(#(#standard,)* ::worldkeep_module::schema::Codec, ::worldkeep_module::schema::Typed)]
     }
 }
+
+#[cfg(test)]
+mod tests;

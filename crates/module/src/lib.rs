@@ -31,6 +31,8 @@ pub mod guest;
 mod index;
 mod instance;
 mod messages;
+#[cfg(doctest)]
+mod mistakes;
 mod tables;
 mod timers;
 

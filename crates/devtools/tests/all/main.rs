@@ -1,0 +1,5 @@
+mod dev;
+mod new;
+/// The new game's own tests run here too.
+#[path = "../../template/lib.rs"]
+mod template;
