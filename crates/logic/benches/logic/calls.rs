@@ -1,0 +1,117 @@
+//! What a call costs with its transaction, and without the writer around it.
+
+use crate::{install, native, report};
+use std::time::{Duration, Instant};
+use worldkeep_logic::{Compiler, Context, Entry, Logic, WasmCompiler};
+use worldkeep_schema::{Call, Timestamp};
+use worldkeep_state::{Cause, Undo, World};
+
+const ACCOUNTS: u32 = 100_000;
+/// The probe's init hook skips this many ids.
+const FIRST_ACCOUNT: u32 = 11;
+const ROUNDS: usize = 15;
+
+struct Host {
+    name: &'static str,
+    world: World,
+    logic: Box<dyn Logic>,
+}
+
+impl Host {
+    fn new(name: &'static str, mut logic: Box<dyn Logic>) -> Host {
+        let mut world = World::new();
+        install(&mut world, &mut *logic);
+        let mut host = Host { name, world, logic };
+        let accounts = (0..ACCOUNTS).map(|number| probe::Open {
+            name: format!("p{number}"),
+            guild: None,
+        });
+        host.time(&Vec::from_iter(accounts));
+        host
+    }
+
+    fn time<C: Call>(&mut self, calls: &[C]) -> Duration {
+        let id = self.world.schema().call_named(C::NAME).unwrap().id;
+        let context = Context {
+            now: Timestamp(1 << 50),
+            ..Context::default()
+        };
+        let (mut arguments, mut reply) = (Vec::new(), Vec::new());
+        let started = Instant::now();
+        for calls in calls.chunks(256) {
+            let (mut undo, mut batch) = (Undo::default(), Vec::new());
+            for call in calls {
+                arguments.clear();
+                call.encode(&mut arguments);
+                let mut transaction = self.world.begin(&mut undo);
+                let result = self.logic.invoke(
+                    Entry::Call(id),
+                    &context,
+                    &arguments,
+                    &mut transaction,
+                    &mut reply,
+                );
+                if result.is_ok() {
+                    transaction.commit(&Cause::Timer(id), &mut batch);
+                }
+            }
+            self.logic.take_log();
+        }
+        started.elapsed()
+    }
+}
+
+/// The hosts take turns, so that a busy machine slows both. Reports each one's median.
+fn compare<C: Call>(hosts: &mut [Host; 2], name: &str, calls: &[C]) {
+    let rounds = [(); ROUNDS].map(|()| hosts.each_mut().map(|host| host.time(calls)));
+    for (position, host) in hosts.iter().enumerate() {
+        let mut times = rounds.map(|round| round[position]);
+        times.sort();
+        let nanoseconds = times[ROUNDS / 2].as_secs_f64() * 1e9 / calls.len() as f64;
+        report(&format!("{name}/{}", host.name), nanoseconds, "ns");
+    }
+}
+
+pub fn run() {
+    let module =
+        worldkeep_devtools::build_module(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/probe"));
+    let wasm = WasmCompiler::new()
+        .unwrap()
+        .compile(&module.unwrap())
+        .unwrap();
+    let hosts = &mut [
+        Host::new("native", native(&probe::MODULE)),
+        Host::new("wasm", wasm),
+    ];
+
+    compare(hosts, "empty", &vec![probe::CountCalls {}; 200_000]);
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut account = || FIRST_ACCOUNT + random.u32(..ACCOUNTS);
+    let payments = (0..200_000).map(|_| probe::Pay {
+        from: account(),
+        to: account(),
+        amount: 1,
+    });
+    compare(hosts, "pay", &Vec::from_iter(payments));
+    compare(
+        hosts,
+        "panic",
+        &vec![
+            probe::Misbehave {
+                misdeed: probe::Misdeed::Panic
+            };
+            200
+        ],
+    );
+    let stopped = hosts[1].time(&vec![
+        probe::Misbehave {
+            misdeed: probe::Misdeed::Loop
+        };
+        20
+    ]);
+    report(
+        "endless_loop/wasm",
+        stopped.as_secs_f64() * 1e3 / 20.0,
+        "ms",
+    );
+}
