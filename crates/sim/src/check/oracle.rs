@@ -1,0 +1,313 @@
+//! The one true history.
+//!
+//! The first node to release a batch adds it to the history, and every other node must then
+//! release the same. Each record is replayed, and compared with what the model makes of the call
+//! that the client really sent.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use worldkeep_cluster::DurableBatch;
+use worldkeep_schema::{
+    Codec, Offset, Outcome, Reader, Refusal, RequestId, StreamId, TableId, WorldId,
+};
+use worldkeep_state::{Applied, Receipt, World};
+
+use super::model::{Ending, Model, Row};
+use super::{Syncs, Verdict, broken, check};
+use crate::Tally;
+use crate::game::{Edition, Step, Tag};
+
+/// What a client sent under a request ID.
+#[derive(Clone, Debug)]
+pub(crate) enum Ask {
+    Play { player: u8, serial: u64, step: Step },
+    Publish(Edition),
+}
+
+/// The world at one offset, and the transaction that led there.
+#[derive(Default)]
+pub(crate) struct Commit {
+    pub tag: Vec<u8>,
+    pub rows: Vec<Row>,
+    pub shouts: Vec<Row>,
+}
+
+pub(crate) struct Oracle {
+    pub syncs: Syncs,
+    pub model: Model,
+    /// Only decodes the records; the model says what they should have been.
+    pub replica: World,
+    world_id: Option<WorldId>,
+    /// By log index, with the checksum of the world after it.
+    batches: BTreeMap<u64, (DurableBatch, u64)>,
+    commits: Vec<Commit>,
+    asks: BTreeMap<RequestId, Ask>,
+    outcomes: BTreeMap<RequestId, Outcome>,
+    sequences: BTreeMap<StreamId, u64>,
+    serials_run: BTreeSet<u64>,
+    leaders: BTreeSet<u64>,
+}
+
+impl Oracle {
+    pub fn new() -> Self {
+        Oracle {
+            syncs: Syncs::default(),
+            model: Model::default(),
+            replica: World::new(),
+            world_id: None,
+            batches: BTreeMap::new(),
+            commits: vec![Commit::default()],
+            asks: BTreeMap::new(),
+            outcomes: BTreeMap::new(),
+            sequences: BTreeMap::new(),
+            serials_run: BTreeSet::new(),
+            leaders: BTreeSet::new(),
+        }
+    }
+
+    pub fn offset(&self) -> Offset {
+        Offset(self.commits.len() as u64 - 1)
+    }
+
+    pub fn commit(&self, offset: Offset) -> Verdict<&Commit> {
+        match self.commits.get(offset.0 as usize) {
+            Some(commit) => Ok(commit),
+            None => broken!(
+                Durable,
+                "offset {offset} was shown, but only {} is durable",
+                self.offset()
+            ),
+        }
+    }
+
+    pub fn outcome(&self, request: RequestId) -> Option<&Outcome> {
+        self.outcomes.get(&request)
+    }
+
+    pub fn ask(&self, request: RequestId) -> Option<&Ask> {
+        self.asks.get(&request)
+    }
+
+    /// A restarted client may use an ID again for another call, once a Welcome has said that the
+    /// first can no longer run. If the first runs all the same, it will not match the model.
+    pub fn sent(&mut self, request: RequestId, ask: Ask) {
+        if !self.outcomes.contains_key(&request) {
+            self.asks.insert(request, ask);
+        }
+    }
+
+    /// Whether the world has let go of this request's outcome.
+    pub fn has_forgotten(&self, request: RequestId) -> bool {
+        self.replica
+            .stream(request.stream)
+            .is_none_or(|stream| stream.acknowledged() >= request.sequence)
+    }
+
+    pub fn led(&mut self, term: u64) -> Verdict {
+        check!(
+            Ordered,
+            self.leaders.insert(term),
+            "two writers were told to lead term {term}"
+        );
+        Ok(())
+    }
+
+    /// Checks a node's copy of the world after it applied this batch, or else after a restore.
+    pub fn check_copy(&self, index: Option<u64>, copy: &World) -> Verdict {
+        let checksum = copy.checksum();
+        let is_right = match index {
+            Some(index) => self.batches[&index].1 == checksum,
+            None => {
+                self.batches.values().any(|batch| batch.1 == checksum)
+                    || checksum == World::new().checksum()
+            }
+        };
+        check!(
+            Ordered,
+            is_right,
+            "the world at offset {} (log index {index:?}) differs from the history",
+            copy.offset()
+        );
+        Ok(())
+    }
+
+    pub fn released(
+        &mut self,
+        world_id: WorldId,
+        batch: &DurableBatch,
+        tally: &mut Tally,
+    ) -> Verdict {
+        check!(
+            Durable,
+            *self.world_id.get_or_insert(world_id) == world_id,
+            "a second world was founded"
+        );
+        let position = batch.position();
+        if let Some((_, (known, _))) = self.batches.range(position.index..).next() {
+            check!(
+                Durable,
+                known == batch,
+                "{position:?} was released in place of {:?}",
+                known.position()
+            );
+            return Ok(());
+        }
+        self.syncs.check_durable(position)?;
+        let (mut reader, mut applied) = (Reader::new(batch.records()), Applied::default());
+        while !reader.is_empty() {
+            if let Err(error) = self.replica.apply_next(&mut reader, &mut applied) {
+                broken!(Ordered, "{position:?} does not follow the history: {error}");
+            }
+            self.record(&applied, tally)?;
+        }
+        self.batches
+            .insert(position.index, (batch.clone(), self.replica.checksum()));
+        Ok(())
+    }
+
+    fn record(&mut self, applied: &Applied, tally: &mut Tally) -> Verdict {
+        match &applied.receipt {
+            Some(Receipt::Outcome { request, outcome }) => {
+                tally.add(outcome_kind(outcome));
+                self.settle(*request, outcome, applied)?;
+            }
+            _ if applied.offset.is_some() => match Tag::from_bytes(applied.tag()) {
+                Ok(tag) => {
+                    tally.add("timers and hooks");
+                    self.model.happen(tag, self.replica.time())?;
+                }
+                Err(_) => broken!(
+                    Atomic,
+                    "offset {:?} was taken with no cause",
+                    applied.offset
+                ),
+            },
+            _ => {}
+        }
+        let commit = self.compare(applied)?;
+        if let Some(offset) = applied.offset {
+            check!(
+                Ordered,
+                offset == self.offset().next(),
+                "offset {offset} follows {}",
+                self.offset()
+            );
+            self.commits.push(commit);
+        }
+        Ok(())
+    }
+
+    fn settle(&mut self, request: RequestId, outcome: &Outcome, applied: &Applied) -> Verdict {
+        let last = self
+            .sequences
+            .insert(request.stream, request.sequence)
+            .unwrap_or(0);
+        check!(
+            Once,
+            request.sequence == last + 1,
+            "request {request} was settled after number {last}"
+        );
+        self.outcomes.insert(request, outcome.clone());
+        let offset = if let Outcome::Committed { offset, .. } = outcome {
+            Some(*offset)
+        } else {
+            None
+        };
+        check!(
+            Atomic,
+            offset == applied.offset,
+            "request {request} took offset {:?} for {outcome:?}",
+            applied.offset
+        );
+
+        match (self.asks.get(&request), outcome) {
+            (_, Outcome::Refused(refusal))
+                if refusal.is_temporary() || *refusal == Refusal::Cancelled => {}
+            (Some(Ask::Publish(_)), Outcome::Refused(Refusal::BadModule(_))) => {}
+            (Some(Ask::Publish(edition)), Outcome::Committed { .. }) => {
+                self.model.publish(*edition)
+            }
+            (
+                Some(&Ask::Play {
+                    player,
+                    serial,
+                    ref step,
+                }),
+                _,
+            ) => {
+                check!(
+                    Once,
+                    self.serials_run.insert(serial),
+                    "call {serial} ran again, as request {request}"
+                );
+                let expected = self.model.play(player, step, self.replica.time());
+                let is_right = match (&expected, outcome) {
+                    (Ending::Commits { value: expected }, Outcome::Committed { value, .. }) => {
+                        *value == expected.to_bytes()
+                            && applied.tag() == Tag::Played { serial }.to_bytes()
+                    }
+                    (Ending::Rejected, Outcome::Rejected(_))
+                    | (Ending::Fails, Outcome::Failed(_)) => true,
+                    _ => false,
+                };
+                check!(
+                    Atomic,
+                    is_right,
+                    "request {request}, {step:?}, ended as {outcome:?}; the model says {expected:?}"
+                );
+            }
+            (ask, _) => broken!(Once, "request {request}, {ask:?}, ended as {outcome:?}"),
+        }
+        Ok(())
+    }
+
+    fn compare(&mut self, applied: &Applied) -> Verdict<Commit> {
+        let mut rows = Vec::new();
+        for definition in &self.replica.schema().tables {
+            for row in self
+                .replica
+                .table(definition.id)
+                .into_iter()
+                .flat_map(|table| table.rows())
+            {
+                rows.push(Row::decode(&definition.name, row)?);
+            }
+        }
+        rows.sort_unstable();
+        let expected = self.model.rows();
+        check!(
+            Atomic,
+            rows == expected,
+            "after {applied:?} the world holds {rows:?}; the model says {expected:?}"
+        );
+
+        let decode = |(_, row): (TableId, &[u8])| Row::decode("shout", row);
+        let shouts = applied
+            .events()
+            .map(decode)
+            .collect::<Verdict<Vec<Row>>>()?;
+        let expected = std::mem::take(&mut self.model.shouts);
+        check!(
+            Atomic,
+            shouts == expected,
+            "a record emitted {shouts:?}; the model says {expected:?}"
+        );
+        Ok(Commit {
+            tag: applied.tag().into(),
+            rows,
+            shouts,
+        })
+    }
+}
+
+fn outcome_kind(outcome: &Outcome) -> &'static str {
+    match outcome {
+        Outcome::Committed { .. } => "requests committed",
+        Outcome::Rejected(_) => "requests rejected",
+        Outcome::Failed(_) => "requests failed",
+        Outcome::Refused(Refusal::DiskFull) => "requests refused: disk full",
+        Outcome::Refused(Refusal::Cancelled) => "requests refused: cancelled",
+        Outcome::Refused(Refusal::BadModule(_)) => "requests refused: not published",
+        Outcome::Refused(_) => "requests refused: load",
+    }
+}

@@ -1,0 +1,308 @@
+//! Everything that goes wrong on purpose.
+//!
+//! Faults overlap freely, with one limit, which is the limit of the promises: after a voter's disk
+//! has lost synced data, no other disk loses any until that voter has caught up.
+
+mod disks;
+mod operator;
+
+use std::time::Duration;
+
+use worldkeep_cluster::{Command, Role};
+use worldkeep_schema::Moment;
+
+pub(crate) use operator::Operator;
+
+use crate::agenda::{Event, millis};
+use crate::machines::{Death, MachineEvent, Weather};
+use crate::players::PlayerEvent;
+use crate::simulation::{Phase, Simulation};
+
+macro_rules! faults {
+    ($($(#[$doc:meta])* $fault:ident => $name:literal,)+) => {
+        #[derive(Clone, Copy, Debug, Eq, PartialEq)]
+        pub(crate) enum Fault {
+            $($(#[$doc])* $fault,)+
+        }
+
+        impl Fault {
+            pub const ALL: &[Fault] = &[$(Fault::$fault),+];
+
+            fn name(self) -> &'static str {
+                match self {
+                    $(Fault::$fault => concat!("fault: ", $name),)+
+                }
+            }
+        }
+    };
+}
+
+faults! {
+    Kill => "process killed",
+    PowerCut => "power cut",
+    /// A power cut or a failed sync, at one of the next few writes, those of a start included.
+    MidWrite => "death in mid-write",
+    Blackout => "all voters lose power",
+    OldDisk => "old disk",
+    EmptyDisk => "empty disk",
+    DamagedDisk => "damaged disk",
+    /// The worst case for the restart rule: the only standby with the latest commits loses them,
+    /// just as the primary is cut off.
+    Amnesia => "lone standby loses its disk",
+    FullDisk => "full disk",
+    Pause => "process paused",
+    /// One thread alone. For the log's thread, this is a sync that hangs.
+    Stall => "thread stalled",
+    Isolate => "node cut off",
+    CutOneWay => "one-way cut",
+    CutLink => "link cut",
+    ResetLink => "link reset",
+    BadWeather => "loss, repeats and reordering",
+    WallClockJump => "wall clock jump",
+    MonotonicJump => "monotonic clock jump",
+    HandOver => "hand-over",
+    Drain => "drain",
+    Replace => "voter replaced",
+    FoundAgain => "second founding tried",
+    ClientKilled => "client restarted",
+    ClientLeaves => "client logs out",
+    ClientReset => "client connection reset",
+    ClientBlackHole => "client connection silent",
+    SlowReader => "slow reader",
+}
+
+pub(crate) enum FaultEvent {
+    Next,
+    Operate,
+    CopyDisk,
+    /// The second half of [`Fault::Amnesia`].
+    Forget {
+        primary: usize,
+        standby: usize,
+    },
+    FreeDisk(usize),
+    StopDraining(usize),
+}
+
+#[derive(Default)]
+pub(crate) struct Faults {
+    /// The voter that has lost synced data and not yet caught up.
+    pub untrusted: Option<usize>,
+    /// One bit for each machine whose disk was ever tampered with.
+    damaged: u32,
+}
+
+impl Faults {
+    pub fn was_damaged(&self, machine: usize) -> bool {
+        self.damaged >> machine & 1 == 1
+    }
+}
+
+impl Simulation {
+    pub fn fault_event(&mut self, event: FaultEvent) {
+        let storms = self.phase == Phase::Storm;
+        match event {
+            FaultEvent::Next if storms => {
+                self.agenda
+                    .within(self.scenario.fault_gap_max, Event::Fault(FaultEvent::Next));
+                if !self.scenario.faults.is_empty() {
+                    let fault = self.agenda.pick(&self.scenario.faults);
+                    if self.inject(fault).is_some() {
+                        self.agenda.tally.add(fault.name());
+                    }
+                }
+            }
+            FaultEvent::Forget { primary, standby } if storms => self.forget(primary, standby),
+            FaultEvent::CopyDisk if storms => self.copy_disk(),
+            FaultEvent::Operate => self.operate(),
+            FaultEvent::FreeDisk(machine) => self.free_disk(machine),
+            FaultEvent::StopDraining(machine) => self.set_draining(machine, false),
+            FaultEvent::Next | FaultEvent::Forget { .. } | FaultEvent::CopyDisk => {}
+        }
+    }
+
+    /// `None` if the fault does not apply now.
+    fn inject(&mut self, fault: Fault) -> Option<()> {
+        let length = self.agenda.span(self.scenario.fault_length_max);
+        let until = self.agenda.now + length;
+        let (machine, other) = (self.victim(), self.victim());
+        let player = self.agenda.random.usize(..self.players.len());
+        self.agenda.trace(format_args!(
+            "FAULT {fault:?} for {length:?} (m{machine}, m{other}, p{player})"
+        ));
+        match fault {
+            Fault::Kill => self.stop(machine, Death::Killed, length),
+            Fault::PowerCut => self.stop(machine, Death::PowerCut, length),
+            Fault::MidWrite => self.doom(machine, length)?,
+            Fault::Blackout => self.black_out(),
+            Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk => {
+                self.spoil_disk(machine, fault, length)?
+            }
+            Fault::Amnesia => self.begin_amnesia()?,
+            Fault::FullDisk => self.fill_disks(machine, length),
+            Fault::Pause | Fault::Stall => self.pause(machine, fault == Fault::Pause, until)?,
+            Fault::Isolate => self.isolate(machine, until),
+            Fault::CutOneWay => self.cut_one_way(machine, other, until),
+            Fault::CutLink => self.cut_both_ways(machine, other, until),
+            Fault::ResetLink => self.break_link(machine, other, millis(20)),
+            Fault::BadWeather => {
+                let (odds, delay_max) = (
+                    self.agenda.pick(&[4, 12, 60]),
+                    millis(self.agenda.pick(&[10, 300, 2_000])),
+                );
+                self.network.weather = Some(Weather {
+                    until,
+                    odds,
+                    delay_max,
+                });
+            }
+            Fault::WallClockJump => {
+                let reach = self.agenda.pick(&[100_000, 5_000_000, 600_000_000]);
+                self.machines[machine].wall_skew_micros = self.agenda.random.i64(-reach..reach);
+            }
+            Fault::MonotonicJump => {
+                let process = self.machines[machine].process.as_mut()?;
+                let jump = self.agenda.span(millis(60_000)).as_micros() as u64;
+                process.clock_lead_micros = process.clock_lead_micros.wrapping_add(jump);
+            }
+            Fault::HandOver => {
+                let to = self.machines[other].voter.filter(|_| self.agenda.one_in(2));
+                self.command(self.primary()?, Command::HandOver { to });
+            }
+            Fault::Drain => {
+                self.set_draining(machine, true);
+                self.agenda
+                    .after(length, Event::Fault(FaultEvent::StopDraining(machine)));
+            }
+            Fault::Replace => self.begin_replacement(machine)?,
+            Fault::FoundAgain => self.found(0),
+            Fault::ClientKilled => {
+                let keeps_save = !self.agenda.one_in(5);
+                self.kill_client(player, keeps_save);
+            }
+            Fault::ClientLeaves => {
+                self.players[player].client.as_mut()?.close();
+                self.agenda
+                    .after(Duration::ZERO, Event::Player(player, PlayerEvent::Read));
+            }
+            Fault::ClientReset => {
+                self.connections[self.players[player].connection?].reset(&mut self.agenda)
+            }
+            Fault::ClientBlackHole => {
+                self.connections[self.players[player].connection?].is_silent = true
+            }
+            Fault::SlowReader => {
+                self.set_stalled(player, true);
+                self.agenda
+                    .after(length, Event::Player(player, PlayerEvent::Read));
+            }
+        }
+        Some(())
+    }
+
+    pub fn primary(&self) -> Option<usize> {
+        let term_led = |machine: usize| {
+            let status = self.machines[machine]
+                .process
+                .as_ref()?
+                .parts
+                .replica
+                .status();
+            (status.role == Role::Primary).then_some((status.term, machine))
+        };
+        self.operator
+            .voters
+            .into_iter()
+            .filter_map(term_led)
+            .max()
+            .map(|(_, machine)| machine)
+    }
+
+    /// Any machine in service, but the primary most of all.
+    fn victim(&mut self) -> usize {
+        let in_service: Vec<usize> = (0..self.machines.len())
+            .filter(|&number| self.machines[number].in_service)
+            .collect();
+        let anyone = self.agenda.pick(&in_service);
+        self.primary()
+            .filter(|_| self.agenda.one_in(3))
+            .unwrap_or(anyone)
+    }
+
+    fn black_out(&mut self) {
+        for machine in self.operator.voters {
+            let down_for = self.agenda.span(self.scenario.fault_length_max);
+            self.stop(machine, Death::PowerCut, down_for);
+        }
+    }
+
+    fn pause(&mut self, machine: usize, all_threads: bool, until: Moment) -> Option<()> {
+        let process = self.machines[machine].process.as_mut()?;
+        let threads = process.threads();
+        let threads = if all_threads {
+            threads
+        } else {
+            vec![self.agenda.pick(&threads)]
+        };
+        threads
+            .into_iter()
+            .for_each(|thread| process.pause(thread, until, &mut self.agenda));
+        Some(())
+    }
+
+    /// Its clients still reach it, so that a deposed primary has someone to mislead.
+    fn isolate(&mut self, machine: usize, until: Moment) {
+        (0..self.machines.len()).for_each(|other| self.cut_both_ways(machine, other, until));
+    }
+
+    fn cut_both_ways(&mut self, one: usize, other: usize, until: Moment) {
+        let holds_messages = self.agenda.one_in(2);
+        self.network.cut(one, other, until, holds_messages);
+        self.network.cut(other, one, until, holds_messages);
+    }
+
+    /// One machine's sending or hearing fails, toward one other or toward all.
+    fn cut_one_way(&mut self, machine: usize, other: usize, until: Moment) {
+        let others = if self.agenda.one_in(2) {
+            0..self.machines.len()
+        } else {
+            other..other + 1
+        };
+        let (is_mute, holds_messages) = (self.agenda.one_in(2), self.agenda.one_in(2));
+        for other in others {
+            let (from, to) = if is_mute {
+                (machine, other)
+            } else {
+                (other, machine)
+            };
+            self.network.cut(from, to, until, holds_messages);
+        }
+    }
+
+    fn set_draining(&mut self, machine: usize, draining: bool) {
+        let shards = self.machines[machine]
+            .process
+            .iter_mut()
+            .flat_map(|process| &mut process.parts.shards);
+        shards.for_each(|shard| shard.sessions.set_draining(draining));
+    }
+
+    /// Ends the faults that have no end of their own. The rest end within their length.
+    pub fn calm(&mut self) {
+        for connection in self
+            .connections
+            .iter_mut()
+            .filter(|connection| connection.is_silent)
+        {
+            connection.reset(&mut self.agenda);
+        }
+        for (number, machine) in self.machines.iter_mut().enumerate() {
+            if !machine.disk.is_failing() {
+                machine.disk.stop_failing();
+                machine.doom = None;
+            }
+            self.agenda
+                .after(Duration::ZERO, Event::Machine(number, MachineEvent::Start));
+        }
+    }
+}

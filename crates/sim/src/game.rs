@@ -1,0 +1,253 @@
+//! The module that simulated worlds run, in two editions that migrate into each other.
+//!
+//! Each transaction's tag says what caused it, which lets the model repeat it.
+
+use worldkeep_module::prelude::*;
+use worldkeep_schema::Codec;
+
+pub(crate) const ACCOUNTS: u32 = 5;
+pub(crate) const ZONES: i32 = 5;
+/// Player 0 is the administrator.
+pub(crate) const IDENTITIES: u8 = 4;
+pub(crate) const STARTING_GOLD: u64 = 100;
+pub(crate) const ITEMS_MAX: usize = 8;
+pub(crate) const TICK: Duration = Duration::from_millis(150);
+/// What a migration puts in the second edition's extra column.
+pub(crate) const RANK: u32 = 7;
+
+pub(crate) fn identity(player: u8) -> Identity {
+    Identity([player; 16])
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum Edition {
+    Plain,
+    /// Accounts have one more column.
+    Ranked,
+}
+
+impl Edition {
+    pub const ALL: [Edition; 2] = [Edition::Plain, Edition::Ranked];
+
+    pub fn module(self) -> &'static worldkeep_logic::Module {
+        match self {
+            Edition::Plain => &plain::MODULE,
+            Edition::Ranked => &ranked::MODULE,
+        }
+    }
+}
+
+/// What a player does, with the account that it owns.
+#[data]
+pub enum Step {
+    Pay {
+        to: u32,
+        amount: u64,
+    },
+    Walk {
+        zone: i32,
+    },
+    /// Makes an item, and melts the oldest if there are too many.
+    Forge,
+    /// Passes the account's oldest item on.
+    Give {
+        to: u32,
+    },
+    /// Takes another account, which changes what the rule lets the player see.
+    Possess {
+        account: u32,
+    },
+    Shout {
+        text: String,
+    },
+    /// Sets a timer that pays the account one coin.
+    Light {
+        delay_millis: u64,
+    },
+    /// Cancels the oldest such timer.
+    Douse,
+    StartTicking,
+    /// Touches a row, a counter, a timer and an event, and then fails.
+    Spoil {
+        panics: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Codec, PartialEq)]
+pub(crate) enum Tag {
+    Played { serial: u64 },
+    Burned { fuse: u64 },
+    Ticked { due: Timestamp },
+    Connected { player: u8 },
+    Disconnected { player: u8 },
+}
+
+macro_rules! edition {
+    ($name:ident $(, $extra:ident)?) => {
+        pub(crate) mod $name {
+            use super::*;
+
+            #[table(public)]
+            pub struct Account {
+                #[key]
+                pub id: u32,
+                pub gold: u64,
+                #[index]
+                pub zone: i32,
+                $(#[default(RANK)] pub $extra: u32,)?
+            }
+
+            #[table]
+            pub struct Owner {
+                #[key]
+                pub identity: Identity,
+                pub account: u32,
+                pub online: bool,
+            }
+
+            #[table(rule = "holder IN (SELECT account FROM owner WHERE identity = :viewer)")]
+            pub struct Item {
+                #[key]
+                pub id: u64,
+                #[index]
+                pub holder: u32,
+            }
+
+            #[table]
+            pub struct Fuse {
+                #[key]
+                pub id: u64,
+                pub account: u32,
+                pub timer: TimerId,
+            }
+
+            #[event(public)]
+            pub struct Shout {
+                pub zone: i32,
+                pub text: String,
+            }
+
+            #[call]
+            pub fn play(cx: &Context, serial: u64, step: Step) -> Result<u64> {
+                cx.set_tag(Tag::Played { serial }.to_bytes());
+                take_step(cx, step)
+            }
+
+            fn take_step(cx: &Context, step: Step) -> Result<u64> {
+                let owner = cx.require::<Owner>(&cx.caller())?;
+                let me = cx.require::<Account>(&owner.account)?;
+                match step {
+                    Step::Pay { to, amount } => {
+                        credit(cx, to, amount)?;
+                        let payer = cx.require::<Account>(&me.id)?;
+                        let gold = payer.gold.checked_sub(amount).ok_or("not enough gold")?;
+                        cx.update(&Account { gold, ..payer });
+                        return Ok(gold);
+                    }
+                    Step::Walk { zone } => cx.update(&Account { zone, ..me }),
+                    Step::Forge => return Ok(forge(cx, me.id)),
+                    Step::Give { to } => {
+                        let held = cx.filter(Item::HOLDER, &me.id).map(|item| item.id);
+                        cx.update(&Item { id: held.min().ok_or("no item")?, holder: to });
+                    }
+                    Step::Possess { account } => cx.update(&Owner { account, ..owner }),
+                    Step::Shout { text } => cx.emit(&Shout { zone: me.zone, text }),
+                    Step::Light { delay_millis } => {
+                        let id = cx.next_id::<Fuse>();
+                        let timer = cx.after(Duration::from_millis(delay_millis), &Burn { fuse: id });
+                        cx.insert(&Fuse { id, account: me.id, timer });
+                        return Ok(id);
+                    }
+                    Step::Douse => {
+                        let fuse = cx.all::<Fuse>().min_by_key(|fuse| fuse.id).ok_or("no fuse")?;
+                        cx.delete::<Fuse>(&fuse.id);
+                        return Ok(cx.cancel(fuse.timer).into());
+                    }
+                    Step::StartTicking => {
+                        ensure!(cx.next_id::<Account>() == 1, "ticking already");
+                        cx.every(TICK, &Tick {});
+                    }
+                    Step::Spoil { panics } => spoil(cx, panics)?,
+                }
+                Ok(0)
+            }
+
+            fn credit(cx: &Context, account: u32, amount: u64) -> Result<()> {
+                let account = cx.require::<Account>(&account)?;
+                cx.update(&Account { gold: account.gold + amount, ..account });
+                Ok(())
+            }
+
+            fn forge(cx: &Context, holder: u32) -> u64 {
+                let id = cx.next_id::<Item>();
+                cx.insert(&Item { id, holder });
+                cx.delete::<Item>(&id.saturating_sub(ITEMS_MAX as u64));
+                id
+            }
+
+            fn spoil(cx: &Context, panics: bool) -> Result<()> {
+                credit(cx, 0, 1_000)?;
+                take_step(cx, Step::Forge)?;
+                take_step(cx, Step::Light { delay_millis: 0 })?;
+                take_step(cx, Step::Douse)?;
+                take_step(cx, Step::Shout { text: "spoilt".into() })?;
+                assert!(!panics, "spoilt");
+                reject!("spoilt")
+            }
+
+            /// Commits even without a fuse, so that the model sees a timer that should not exist.
+            #[call(timer)]
+            fn burn(cx: &Context, fuse: u64) -> Result<()> {
+                cx.set_tag(Tag::Burned { fuse }.to_bytes());
+                let account = cx.get::<Fuse>(&fuse).map_or(0, |fuse| fuse.account);
+                cx.delete::<Fuse>(&fuse);
+                credit(cx, account, 1)
+            }
+
+            #[call(timer)]
+            fn tick(cx: &Context) -> Result<()> {
+                let due = cx.timer().ok_or("not a timer")?.due;
+                cx.set_tag(Tag::Ticked { due }.to_bytes());
+                credit(cx, 0, 1)
+            }
+
+            fn found(cx: &Context) -> Result<()> {
+                for id in 0..ACCOUNTS {
+                    cx.insert(&Account { id, gold: STARTING_GOLD, zone: id as i32, $($extra: RANK)? });
+                }
+                for player in 0..IDENTITIES {
+                    cx.insert(&Owner { identity: identity(player), account: player.into(), online: false });
+                }
+                Ok(())
+            }
+
+            fn celebrate(cx: &Context) -> Result<()> {
+                credit(cx, 1, 1)
+            }
+
+            fn arrive(cx: &Context) -> Result<()> {
+                cx.set_tag(Tag::Connected { player: cx.caller().0[0] }.to_bytes());
+                cx.update(&Owner { online: true, ..cx.require(&cx.caller())? });
+                Ok(())
+            }
+
+            fn leave(cx: &Context) -> Result<()> {
+                cx.set_tag(Tag::Disconnected { player: cx.caller().0[0] }.to_bytes());
+                cx.update(&Owner { online: false, ..cx.require(&cx.caller())? });
+                Ok(())
+            }
+
+            module! {
+                tables: [Account, Owner, Item, Fuse, Shout],
+                calls: [Play, Burn, Tick],
+                init: found,
+                migrate: celebrate,
+                connect: arrive,
+                disconnect: leave,
+            }
+        }
+    };
+}
+
+edition!(plain);
+edition!(ranked, rank);

@@ -1,0 +1,231 @@
+//! The links between nodes.
+//!
+//! In fair weather a lane keeps its order, as TCP does. Replication claims to need less, so bad
+//! weather also loses, repeats and reorders messages, and a late one can reach a restarted voter.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use worldkeep_cluster::{Event as ReplicaEvent, Lane, Peer};
+use worldkeep_engine::Link;
+use worldkeep_schema::Moment;
+
+use super::{Death, MachineEvent};
+use crate::agenda::{Event, millis};
+use crate::simulation::Simulation;
+
+const REDIAL: Duration = millis(50);
+
+#[derive(Default)]
+pub(crate) struct Network {
+    /// Pairs of machines, in both orders.
+    links: BTreeSet<(usize, usize)>,
+    /// By sender and receiver.
+    pub cuts: BTreeMap<(usize, usize), Cut>,
+    pub weather: Option<Weather>,
+    last_arrival: BTreeMap<(usize, usize, Lane), Moment>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Cut {
+    pub until: Moment,
+    /// Whether what is sent meanwhile arrives in the end, as when TCP sends it again.
+    pub holds_messages: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Weather {
+    pub until: Moment,
+    /// Each of loss, repetition and delay hits one message in this many.
+    pub odds: u32,
+    pub delay_max: Duration,
+}
+
+impl Network {
+    pub fn cut(&mut self, from: usize, to: usize, until: Moment, holds_messages: bool) {
+        self.cuts.insert(
+            (from, to),
+            Cut {
+                until,
+                holds_messages,
+            },
+        );
+    }
+
+    fn cut_between(&self, from: usize, to: usize, now: Moment) -> Option<Cut> {
+        self.cuts
+            .get(&(from, to))
+            .copied()
+            .filter(|cut| now < cut.until)
+    }
+
+    fn neighbours(&self, machine: usize) -> impl Iterator<Item = usize> {
+        self.links
+            .range((machine, 0)..(machine + 1, 0))
+            .map(|&(_, other)| other)
+    }
+}
+
+impl Simulation {
+    fn peer(&self, machine: usize) -> Option<Peer> {
+        Some(self.machines[machine].process.as_ref()?.id)
+    }
+
+    fn linked_machine(&self, machine: usize, peer: Peer) -> Option<usize> {
+        self.network
+            .neighbours(machine)
+            .find(|&other| self.peer(other) == Some(peer))
+    }
+
+    pub(super) fn use_link(&mut self, machine: usize, link: Link) {
+        let Some(process) = &mut self.machines[machine].process else {
+            return;
+        };
+        match link {
+            Link::Send { to, lane, message } => {
+                let from = process.id;
+                self.send(machine, from, to, lane, message);
+            }
+            Link::Dial { peer, address } => {
+                process.dials.insert(
+                    peer,
+                    address.parse().expect("addresses are machine numbers"),
+                );
+                self.plan_dial(machine, self.scenario.network_delay_max);
+            }
+            Link::HangUp(peer) => {
+                let (id, was_dialled) = (process.id, process.dials.remove(&peer).is_some());
+                let Some(other) = self.linked_machine(machine, peer).filter(|_| was_dialled) else {
+                    return;
+                };
+                if self.machines[other]
+                    .process
+                    .as_ref()
+                    .is_some_and(|other| !other.dials.contains_key(&id))
+                {
+                    self.break_link(machine, other, self.scenario.network_delay_max);
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, machine: usize, from: Peer, to: Peer, lane: Lane, message: Bytes) {
+        self.agenda.absorb(&message);
+        let Some(target) = self.linked_machine(machine, to) else {
+            return;
+        };
+        let (now, mut arrival) = (
+            self.agenda.now,
+            self.agenda.soon(self.scenario.network_delay_max),
+        );
+        match self.network.cut_between(machine, target, now) {
+            Some(cut) if cut.holds_messages => arrival = arrival.max(cut.until),
+            Some(_) => return,
+            None => {}
+        }
+        let last = self
+            .network
+            .last_arrival
+            .entry((machine, target, lane))
+            .or_default();
+        *last = arrival.max(*last);
+        arrival = *last;
+        let event = || {
+            Event::Machine(
+                target,
+                MachineEvent::Message {
+                    from,
+                    to,
+                    message: message.clone(),
+                },
+            )
+        };
+        if let Some(weather) = self.network.weather.filter(|weather| now < weather.until) {
+            let late = arrival + self.agenda.span(weather.delay_max);
+            match self.agenda.random.u32(..weather.odds) {
+                0 => return,
+                1 => self.agenda.at(late, event()),
+                2 => arrival = late,
+                _ => {}
+            }
+        }
+        self.agenda.at(arrival, event());
+    }
+
+    pub(super) fn deliver(&mut self, machine: usize, from: Peer, to: Peer, message: Bytes) {
+        if self.peer(machine) == Some(to) {
+            self.post_to(machine, ReplicaEvent::Message { from, message });
+        }
+    }
+
+    fn plan_dial(&mut self, machine: usize, delay_max: Duration) {
+        if let Some(process) = &mut self.machines[machine].process
+            && !std::mem::replace(&mut process.is_dial_planned, true)
+        {
+            let delay = delay_max / 2 + self.agenda.span(delay_max / 2);
+            self.agenda
+                .after(delay, Event::Machine(machine, MachineEvent::Dial));
+        }
+    }
+
+    pub(super) fn dial(&mut self, machine: usize) {
+        let Some(process) = &mut self.machines[machine].process else {
+            return;
+        };
+        process.is_dial_planned = false;
+        let (id, now) = (process.id, self.agenda.now);
+        for (peer, other) in process.dials.clone() {
+            let is_cut = self
+                .network
+                .cut_between(machine, other, now)
+                .or(self.network.cut_between(other, machine, now));
+            if self.peer(other) != Some(peer) {
+                self.plan_dial(machine, REDIAL);
+            } else if self.network.links.contains(&(machine, other)) {
+                continue;
+            } else if is_cut.is_some() {
+                self.plan_dial(machine, REDIAL);
+            } else {
+                self.network
+                    .links
+                    .extend([(machine, other), (other, machine)]);
+                self.post_to(machine, ReplicaEvent::LinkUp(peer));
+                self.post_to(other, ReplicaEvent::LinkUp(id));
+            }
+        }
+    }
+
+    /// Each end notices within `delay_max`.
+    pub fn break_link(&mut self, one: usize, other: usize, delay_max: Duration) {
+        for (machine, remote) in [(one, other), (other, one)] {
+            if self.network.links.remove(&(machine, remote))
+                && let (Some(boot), Some(peer)) = (self.boot(machine), self.peer(remote))
+            {
+                self.agenda.within(
+                    delay_max,
+                    Event::Machine(machine, MachineEvent::LinkLost { boot, peer }),
+                );
+            }
+        }
+    }
+
+    pub(super) fn link_lost(&mut self, machine: usize, peer: Peer) {
+        // A link that was made anew meanwhile has replaced the broken one.
+        if self.linked_machine(machine, peer).is_none() {
+            self.post_to(machine, ReplicaEvent::LinkDown(peer));
+            self.plan_dial(machine, REDIAL);
+        }
+    }
+
+    pub(super) fn drop_links(&mut self, machine: usize, death: Death) {
+        let delay_max = if death == Death::Killed {
+            self.scenario.network_delay_max
+        } else {
+            millis(3_000)
+        };
+        for other in self.network.neighbours(machine).collect::<Vec<_>>() {
+            self.break_link(machine, other, delay_max);
+        }
+    }
+}

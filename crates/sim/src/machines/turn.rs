@@ -1,0 +1,267 @@
+//! One turn of one thread, and the delivery of what it posted. The oracle reads all mail here.
+
+use std::time::Duration;
+
+use worldkeep_cluster::{Event as ReplicaEvent, Restore};
+use worldkeep_engine::{Mail, Part, Post, ToCommitted, ToReplica, ToWriter};
+use worldkeep_log::Done;
+use worldkeep_schema::{Clock, Moment, Timestamp};
+
+use super::{Death, Process, Thread};
+use crate::agenda::millis;
+use crate::check::{Oracle, Verdict, broken, check};
+use crate::simulation::Simulation;
+
+/// The wall clock at the start of a run: some time in 2027.
+const EPOCH_MICROS: i64 = 1_800_000_000_000_000;
+/// Even a turn that does nothing takes time, or a thread that polls busily would stop the clock.
+const TURN_MIN: Duration = Duration::from_micros(20);
+
+impl Simulation {
+    pub(super) fn turn(&mut self, number: usize, thread: Thread) -> Verdict {
+        let (machine, now) = (&mut self.machines[number], self.agenda.now);
+        let Some(process) = &mut machine.process else {
+            return Ok(());
+        };
+        let mailbox = process.mailbox(thread);
+        if mailbox
+            .next_turn
+            .take_if(|planned| *planned == now)
+            .is_none()
+        {
+            return Ok(());
+        }
+        let mut mail = std::mem::take(&mut mailbox.mail);
+        let clock = Clock {
+            now: Moment(now.0.wrapping_add(process.clock_lead_micros)),
+            wall: Timestamp(EPOCH_MICROS + now.0 as i64 + machine.wall_skew_micros),
+        };
+        let mut post = std::mem::take(&mut self.post);
+        if let Thread::Shard(shard) = thread {
+            self.read_sockets(number, shard, clock);
+        }
+        let process = self.machines[number]
+            .process
+            .as_mut()
+            .expect("it is taking a turn");
+        for letter in mail.drain(..) {
+            process
+                .handle(clock, letter, &mut post, &self.oracle)
+                .map_err(|violation| violation.at(number))?;
+        }
+        process.mailbox(thread).mail = mail;
+        if let Thread::Shard(shard) = thread {
+            self.write_sockets(number, shard, clock);
+        }
+        let process = self.machines[number]
+            .process
+            .as_mut()
+            .expect("it is taking a turn");
+        if let Some(wake) = process.poll(thread, clock, &mut post) {
+            process.wake(
+                thread,
+                now + wake.since(clock.now).max(TURN_MIN),
+                &mut self.agenda,
+            );
+        }
+        for letter in post.drain(..) {
+            self.route(number, letter)
+                .map_err(|violation| violation.at(number))?;
+        }
+        self.post = post;
+        Ok(())
+    }
+
+    fn route(&mut self, machine: usize, mail: Mail) -> Verdict {
+        if self.machines[machine].process.is_none() {
+            return Ok(());
+        }
+        self.read(machine, &mail)?;
+        match mail {
+            Mail::Link(link) => self.use_link(machine, link),
+            Mail::Fatal(message) => self.exit(machine, &message)?,
+            Mail::Reply { result, .. } => self.replied(result),
+            Mail::ModuleLog(_) => {}
+            mail => self.post_to(machine, mail),
+        }
+        Ok(())
+    }
+
+    /// Puts mail in the box of the thread that it is for, if the machine runs a process.
+    pub fn post_to(&mut self, machine: usize, mail: impl Into<Mail>) {
+        let (mail, machine) = (mail.into(), &mut self.machines[machine]);
+        let (Some(process), Some(thread)) = (&mut machine.process, Thread::of(&mail)) else {
+            return;
+        };
+        let delay_max = match thread {
+            Thread::Log | Thread::Background => machine.sync_delay_max,
+            Thread::Compiler => millis(100),
+            _ => self.scenario.turn_delay_max,
+        };
+        process.mailbox(thread).mail.push(mail);
+        process.nudge(thread, delay_max, &mut self.agenda);
+    }
+
+    fn read(&mut self, machine: usize, mail: &Mail) -> Verdict {
+        let process = self.machines[machine]
+            .process
+            .as_mut()
+            .expect("it has posted mail");
+        let tally = &mut self.agenda.tally;
+        match mail {
+            Mail::Disk(job) => self.oracle.syncs.asked(machine, &mut process.unsynced, job),
+            Mail::Replica(ToReplica::Event(ReplicaEvent::Disk(done))) => match *done {
+                Done::Synced { token } => {
+                    self.oracle
+                        .syncs
+                        .synced(machine, &mut process.unsynced, token)
+                }
+                Done::CheckpointSaved(_) => tally.add("checkpoints saved"),
+                Done::CheckpointFailed { .. } => tally.add("checkpoints without room"),
+                _ => {}
+            },
+            Mail::Committed(ToCommitted::Restore(Restore::Begin { world })) => {
+                tally.add_many(
+                    "live nodes restored from an image",
+                    process.world_id.replace(*world).is_some().into(),
+                );
+            }
+            Mail::Committed(ToCommitted::Durable(batch)) => {
+                let Some(world_id) = process.world_id else {
+                    broken!(Ordered, "a batch came before any image")
+                };
+                self.oracle.released(world_id, batch, tally)?;
+            }
+            Mail::Writer(ToWriter::Lead { term }) => {
+                tally.add("primaries elected");
+                self.oracle.led(*term)?;
+            }
+            _ => {}
+        }
+        if self.agenda.is_tracing()
+            && let Some(text) = describe(mail)
+        {
+            self.agenda.trace(format_args!("m{machine} {text}"));
+        }
+        Ok(())
+    }
+
+    /// A node may stop only because its disk failed, or because it was replaced.
+    fn exit(&mut self, machine: usize, message: &str) -> Verdict {
+        if self.machines[machine].disk.is_failing() {
+            self.agenda.tally.add("processes stopped in mid-write");
+            self.meet_doom(machine);
+        } else {
+            check!(
+                NoCrash,
+                self.operator.has_given_up_on(machine),
+                "the node stopped: {message}"
+            );
+            self.agenda.tally.add("replaced voters turned away");
+            self.machines[machine].in_service = false;
+            self.stop(machine, Death::Killed, Duration::ZERO);
+        }
+        Ok(())
+    }
+}
+
+impl Process {
+    fn handle(&mut self, clock: Clock, mail: Mail, post: &mut Post, oracle: &Oracle) -> Verdict {
+        match (Thread::of(&mail), mail, &mut self.voter) {
+            (_, Mail::Replica(message), _) => self.parts.replica.handle(clock, message, post),
+            (_, Mail::Committed(message), _) => return self.commit(clock, message, post, oracle),
+            (_, Mail::Shard(shard, message), _) => {
+                self.parts.shards[usize::from(shard)].handle(clock, message, post)
+            }
+            (_, Mail::Writer(message), Some(voter)) => voter.writer.handle(clock, message, post),
+            (_, Mail::Compiler(module), Some(voter)) => voter.compiler.handle(clock, module, post),
+            (Some(Thread::Log), Mail::Disk(job), Some(voter)) => voter.log.handle(clock, job, post),
+            (_, Mail::Disk(job), Some(voter)) => voter.background.handle(clock, job, post),
+            (thread, ..) => broken!(NoCrash, "an edge has no {thread:?}"),
+        }
+        Ok(())
+    }
+
+    fn commit(
+        &mut self,
+        clock: Clock,
+        message: ToCommitted,
+        post: &mut Post,
+        oracle: &Oracle,
+    ) -> Verdict {
+        let changes_world = matches!(
+            message,
+            ToCommitted::Durable(_) | ToCommitted::Restore(Restore::End)
+        );
+        let index = if let ToCommitted::Durable(batch) = &message {
+            Some(batch.position().index)
+        } else {
+            None
+        };
+        let starts_serving = matches!(message, ToCommitted::Serving(true));
+        self.parts.committed.handle(clock, message, post);
+        let Some(world) = self.parts.committed.world() else {
+            return Ok(());
+        };
+        if changes_world {
+            oracle.check_copy(index, world)?;
+        }
+        if starts_serving && self.voter.is_some() {
+            let (offset, needed) = (world.offset(), self.offset_at_start);
+            check!(
+                OnlyTimeIsLost,
+                offset >= needed,
+                "it serves at offset {offset}, but {needed} was durable before it started"
+            );
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, thread: Thread, clock: Clock, post: &mut Post) -> Option<Moment> {
+        match thread {
+            Thread::Replica => self.parts.replica.poll(clock, post),
+            Thread::Committed => self.parts.committed.poll(clock, post),
+            Thread::Shard(shard) => self.parts.shards[usize::from(shard)].poll(clock, post),
+            Thread::Log => self.voter.as_mut()?.log.poll(clock, post),
+            Thread::Background => self.voter.as_mut()?.background.poll(clock, post),
+            Thread::Writer => self.voter.as_mut()?.writer.poll(clock, post),
+            Thread::Compiler => self.voter.as_mut()?.compiler.poll(clock, post),
+        }
+    }
+}
+
+/// The mail that is worth a line in a trace.
+fn describe(mail: &Mail) -> Option<String> {
+    use worldkeep_log::Job;
+    Some(match mail {
+        Mail::Disk(Job::Append(entries)) => format!(
+            "appends {:?} to {:?}",
+            entries.first()?.position,
+            entries.last()?.position
+        ),
+        Mail::Disk(
+            job @ (Job::EndAt(_) | Job::Sync { .. } | Job::Prune { .. } | Job::Read { .. }),
+        ) => format!("{job:?}"),
+        Mail::Replica(ToReplica::Event(ReplicaEvent::Disk(done))) => match done {
+            Done::CheckpointSaved(checkpoint) => {
+                format!("saved a checkpoint at {:?}", checkpoint.position)
+            }
+            Done::Synced { .. } | Done::Space { .. } | Done::CheckpointFailed { .. } => {
+                format!("{done:?}")
+            }
+            _ => return None,
+        },
+        Mail::Committed(ToCommitted::Durable(batch)) => format!("releases {:?}", batch.position()),
+        Mail::Committed(ToCommitted::Restore(step @ (Restore::Begin { .. } | Restore::End))) => {
+            format!("restore {step:?}")
+        }
+        Mail::Committed(ToCommitted::Serving(serving)) => format!("serving: {serving}"),
+        Mail::Committed(ToCommitted::RouteChanged) => "has a new route".into(),
+        Mail::Writer(ToWriter::Lead { term }) => format!("leads term {term}"),
+        Mail::Writer(ToWriter::Follow) => "follows".into(),
+        Mail::Writer(ToWriter::DiskFull(full)) => format!("disk full: {full}"),
+        Mail::Reply { token, result } => format!("answers command {token}: {result:?}"),
+        Mail::Fatal(message) => format!("exits: {message}"),
+        _ => return None,
+    })
+}

@@ -1,0 +1,261 @@
+//! Programs that use the real client, and what drives each client's connection.
+
+mod actions;
+
+use worldkeep_client::{Client, Config, Effect, Event as ClientEvent, Saved};
+use worldkeep_logic::native_module;
+use worldkeep_protocol::{Action, ClientMessage};
+use worldkeep_schema::{Codec, Moment, Reader, RequestId};
+
+use crate::agenda::{Event, millis};
+use crate::check::{Ask, Verdict, Violation, Witness};
+use crate::game::{Edition, IDENTITIES, plain::Play};
+use crate::machines::{Downward, Upward};
+use crate::simulation::Simulation;
+
+pub(crate) enum PlayerEvent {
+    Act,
+    Wake,
+    Socket {
+        connection: usize,
+        event: Downward,
+    },
+    /// Ends a stall.
+    Read,
+}
+
+pub(crate) struct Player {
+    /// Two players may share one.
+    pub identity: u8,
+    pub client: Option<Client>,
+    pub witness: Witness,
+    /// What the program last stored for its next start.
+    saved: Option<Saved>,
+    pub connection: Option<usize>,
+    next_wake: Option<Moment>,
+    is_stalled: bool,
+    predates_module: bool,
+    /// The serial of a call made after the faults had stopped.
+    pub last_word: Option<u64>,
+}
+
+impl Player {
+    pub fn new(number: usize) -> Self {
+        let identity = if number == 0 {
+            0
+        } else {
+            1 + (number as u8 - 1) % (IDENTITIES - 1)
+        };
+        Player {
+            identity,
+            client: None,
+            witness: Witness::new(identity),
+            saved: None,
+            connection: None,
+            next_wake: None,
+            is_stalled: false,
+            predates_module: false,
+            last_word: None,
+        }
+    }
+}
+
+type Handler<'a> = &'a mut dyn FnMut(&mut Client, ClientEvent<'_>);
+
+impl Simulation {
+    pub fn player_event(&mut self, number: usize, event: PlayerEvent) -> Verdict {
+        let player = &mut self.players[number];
+        match event {
+            PlayerEvent::Act => self.act(number),
+            PlayerEvent::Wake => {
+                if player
+                    .next_wake
+                    .take_if(|wake| *wake == self.agenda.now)
+                    .is_none()
+                {
+                    return Ok(());
+                }
+            }
+            PlayerEvent::Socket { connection, event } => {
+                self.connections[connection].unread.push_back(event)
+            }
+            PlayerEvent::Read => self.set_stalled(number, false),
+        }
+        let named = |violation: Violation| Violation {
+            problem: format!("player {number}: {}", violation.problem),
+            ..violation
+        };
+        self.run_client(number).map_err(named)
+    }
+
+    fn start_client(&mut self, number: usize) {
+        let mut config = Config::new(0..self.machines.len());
+        let player = &mut self.players[number];
+        config.token = player.identity.to_string();
+        config.presence = player.identity != 0;
+        config.saved = player.saved.clone();
+        config.manual_acknowledge = self.agenda.one_in(4);
+        config.seed = Some(self.agenda.random.u64(..));
+        config.retry_delay_max = millis(300);
+        player.client = Some(Client::new(config));
+        player.predates_module = self.oracle.model.edition.is_none();
+        player.witness.restart();
+        self.agenda.trace(format_args!(
+            "p{number} starts, on stream {:?}",
+            player.saved.as_ref().map(|saved| saved.stream)
+        ));
+    }
+
+    /// The player's process dies. Its next action starts a new one.
+    pub fn kill_client(&mut self, number: usize, keeps_save: bool) {
+        self.hang_up(number);
+        let player = &mut self.players[number];
+        (player.client, player.is_stalled) = (None, false);
+        player.saved.take_if(|_| !keeps_save);
+    }
+
+    pub fn set_stalled(&mut self, number: usize, is_stalled: bool) {
+        let player = &mut self.players[number];
+        if std::mem::replace(&mut player.is_stalled, is_stalled) != is_stalled
+            && let Some(client) = &mut player.client
+        {
+            client.set_listening(self.agenda.now, !is_stalled);
+        }
+    }
+
+    fn hang_up(&mut self, number: usize) {
+        if let Some(connection) = self.players[number].connection.take() {
+            self.connections[connection].send_up(Upward::Closed, &mut self.agenda);
+        }
+    }
+
+    /// Feeds the client what has arrived, and does what it asks, until it is idle.
+    fn run_client(&mut self, number: usize) -> Verdict {
+        loop {
+            while let Some(effect) = self
+                .witnessed(number, |client, now, mut handler| {
+                    client.poll(now, &mut handler)
+                })?
+                .flatten()
+            {
+                self.perform(number, effect);
+            }
+            let player = &self.players[number];
+            let Some(connection) = player.connection.filter(|_| !player.is_stalled) else {
+                break;
+            };
+            let Some(arrived) = self.connections[connection].unread.pop_front() else {
+                break;
+            };
+            match &arrived {
+                Downward::Frame(frame) => {
+                    self.connections[connection].mark_read(frame.len(), &mut self.agenda)
+                }
+                Downward::Closed => self.players[number].connection = None,
+                Downward::Opened => {}
+            }
+            self.witnessed(number, |client, now, mut handler| match &arrived {
+                Downward::Opened => client.connected(now),
+                Downward::Frame(frame) => client.received(now, frame, &mut handler),
+                Downward::Closed => client.disconnected(now, "closed", &mut handler),
+            })?;
+        }
+        let player = &mut self.players[number];
+        if let Some(wake) = player.client.as_ref().and_then(Client::next_wake) {
+            let wake = wake.max(self.agenda.now + millis(1));
+            if player.next_wake.is_none_or(|planned| wake < planned) {
+                player.next_wake = Some(wake);
+                self.agenda
+                    .at(wake, Event::Player(number, PlayerEvent::Wake));
+            }
+        }
+        Ok(())
+    }
+
+    /// Uses the client, if it is running, while the witness checks all that it reports.
+    fn witnessed<T>(
+        &mut self,
+        number: usize,
+        action: impl FnOnce(&mut Client, Moment, Handler<'_>) -> T,
+    ) -> Verdict<Option<T>> {
+        let Player {
+            client: Some(client),
+            witness,
+            ..
+        } = &mut self.players[number]
+        else {
+            return Ok(None);
+        };
+        let (now, mut verdict) = (self.agenda.now, Ok(()));
+        let result = action(client, now, &mut |client, event| {
+            match &event {
+                ClientEvent::Update(update) => self.agenda.trace(format_args!(
+                    "p{number} {:?} at {}",
+                    update.cause, update.offset
+                )),
+                other => self.agenda.trace(format_args!("p{number} {other:?}")),
+            }
+            if verdict.is_ok() {
+                verdict = witness.observe(client, &event, &self.oracle, &mut self.agenda.tally);
+            }
+        });
+        verdict.map(|()| Some(result))
+    }
+
+    fn perform(&mut self, number: usize, effect: Effect) {
+        match effect {
+            Effect::Connect { node } => {
+                self.players[number].connection = Some(self.open_connection(number, node))
+            }
+            Effect::Disconnect => self.hang_up(number),
+            Effect::Send(message) => {
+                self.note_requests(number, &message);
+                let connection = self.players[number]
+                    .connection
+                    .expect("a client sends only when connected");
+                self.agenda.absorb(&message);
+                self.connections[connection].send_up(Upward::Message(message), &mut self.agenda);
+            }
+        }
+    }
+
+    /// Tells the oracle what goes out on the wire under each request ID.
+    fn note_requests(&mut self, number: usize, message: &[u8]) {
+        let player = &self.players[number];
+        let Some(stream) = player.client.as_ref().and_then(Client::stream) else {
+            return;
+        };
+        let mut reader = Reader::new(message);
+        while !reader.is_empty() {
+            let ClientMessage::Request(request) =
+                Codec::decode(&mut reader).expect("a client's message")
+            else {
+                continue;
+            };
+            let ask = match request.action {
+                Action::Refuse(_) => continue,
+                Action::Call { arguments, .. } => {
+                    let Play { serial, step } =
+                        Codec::from_bytes(&arguments).expect("the only call");
+                    Ask::Play {
+                        player: player.identity,
+                        serial,
+                        step,
+                    }
+                }
+                Action::Publish(publish) => {
+                    let is_it =
+                        |edition: &Edition| native_module(edition.module()) == publish.module;
+                    Ask::Publish(Edition::ALL.into_iter().find(is_it).expect("an edition"))
+                }
+            };
+            let request = RequestId {
+                stream,
+                sequence: request.sequence,
+            };
+            self.agenda
+                .trace(format_args!("p{number} sends {request}: {ask:?}"));
+            self.oracle.sent(request, ask);
+        }
+    }
+}
