@@ -260,7 +260,8 @@ impl Domains<'_> {
                 }
                 _ => return false,
             };
-            cells = cells.saturating_mul(width);
+            // An empty list must not hide how wide the windows beside it are.
+            cells = cells.saturating_mul(width.max(1));
         }
         let ranges_over = |other: &Path, column: usize| {
             let next = other.columns.get(other.known_prefix(listed));
