@@ -3,20 +3,20 @@
 //! Votes, requests for votes and acknowledgements leave only once the disk holds what they
 //! promise. Heartbeats and their answers never wait for a disk, so a slow one causes no election.
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
 use raft::StateRole;
 use worldkeep_log::{Entry, Position};
 use worldkeep_schema::{DecodeError, Moment};
 
 use super::election::ElectionTimer;
-use super::library::{Library, Outgoing};
+use super::library::Library;
+use super::outbox::Outbox;
 use super::primary::Primary;
-use super::store::{Store, Ticket};
+use super::store::Store;
+use super::translate::Outgoing;
 use crate::context::Context;
 use crate::roster::Seat;
-use crate::wire::{self, Health, Manifest, Message, Payload, Place, Raft, Round};
+use crate::wire::{self, Health, Manifest, Place, Raft};
 use crate::{Fatal, Role};
 
 pub(super) struct Consensus {
@@ -25,7 +25,7 @@ pub(super) struct Consensus {
     /// Votes must echo it, which tells them from those given to an earlier run of this voter.
     nonce: u64,
     timer: ElectionTimer,
-    held: VecDeque<(Ticket, Outgoing)>,
+    outbox: Outbox,
     health: Health,
     primary: Option<Primary>,
     /// The last heartbeat of this term from a primary whose writer runs.
@@ -47,7 +47,7 @@ impl Consensus {
             library: Library::new(cx, store, seat, commit),
             nonce: cx.rng.u64(..),
             timer: ElectionTimer::new(cx, seat),
-            held: VecDeque::new(),
+            outbox: Outbox::default(),
             health: Health::default(),
             primary: None,
             contact: None,
@@ -268,7 +268,7 @@ impl Consensus {
         for outgoing in self.library.take_outgoing(self.nonce) {
             self.post(cx, store, outgoing);
         }
-        self.send_held(cx, store);
+        self.outbox.send_synced(cx, store);
         self.announce(cx, store, checkpoint);
     }
 
@@ -282,17 +282,9 @@ impl Consensus {
             .position(self.library.commit())
             .expect("only released entries are pruned");
         let (term, leading) = (primary.term, primary.is_leading());
-        let tell = |cx: &mut Context, to, message| {
-            send(
-                cx,
-                store,
-                Outgoing {
-                    to,
-                    term,
-                    message,
-                    entries: Vec::new(),
-                },
-            )
+        let mut tell = |cx: &mut Context, to, message| {
+            self.outbox
+                .post(cx, store, Outgoing::plain(to, term, message))
         };
         let is_heartbeat_due = primary.is_heartbeat_due(cx);
         for seat in self.seat.others() {
@@ -330,16 +322,6 @@ impl Consensus {
 
     fn post(&mut self, cx: &mut Context, store: &Store, mut outgoing: Outgoing) {
         match &mut outgoing.message {
-            Raft::Appended { .. }
-            | Raft::Solicit {
-                round: Round::Vote | Round::HandOver,
-                ..
-            }
-            | Raft::Vote {
-                pre_vote: false,
-                granted: true,
-                ..
-            } => return self.hold(store.ticket(), outgoing),
             Raft::Alive(health) => *health = self.health,
             Raft::Append { commit, .. } => {
                 if let Some(primary) = &mut self.primary {
@@ -348,56 +330,6 @@ impl Consensus {
             }
             _ => {}
         }
-        send(cx, store, outgoing);
-    }
-
-    fn hold(&mut self, ticket: Ticket, outgoing: Outgoing) {
-        // While the disk is stuck, the primary's probes would pile up acknowledgements.
-        self.held.pop_back_if(|(held_for, earlier)| {
-            *held_for == ticket && supersedes(&outgoing, earlier)
-        });
-        self.held.push_back((ticket, outgoing));
-    }
-
-    fn send_held(&mut self, cx: &mut Context, store: &Store) {
-        while let Some((_, outgoing)) = self
-            .held
-            .pop_front_if(|(ticket, _)| store.is_synced(*ticket))
-        {
-            let next = self
-                .held
-                .front()
-                .filter(|(ticket, _)| store.is_synced(*ticket));
-            // An acknowledgement from an earlier term may speak of entries that were replaced since.
-            if outgoing.term == store.term()
-                && !next.is_some_and(|(_, next)| supersedes(next, &outgoing))
-            {
-                send(cx, store, outgoing);
-            }
-        }
-    }
-}
-
-fn supersedes(later: &Outgoing, earlier: &Outgoing) -> bool {
-    (later.to, later.term) == (earlier.to, earlier.term)
-        && matches!((&later.message, &earlier.message), (Raft::Appended { index: new }, Raft::Appended { index: old }) if new >= old)
-}
-
-fn send(
-    cx: &mut Context,
-    store: &Store,
-    Outgoing {
-        to,
-        term,
-        message,
-        entries,
-    }: Outgoing,
-) {
-    if let Some(voter) = store.roster().and_then(|roster| roster.voter(to)) {
-        cx.send_with(
-            voter,
-            Message::Raft { term, message },
-            Payload::Entries(&entries),
-        );
+        self.outbox.post(cx, store, outgoing);
     }
 }

@@ -4,16 +4,19 @@ mod checkpoints;
 mod chunks;
 mod commands;
 mod consensus;
+mod disk;
 mod election;
 mod library;
 mod messages;
+mod outbox;
 mod primary;
 mod recovery;
 mod store;
+mod translate;
 
 use std::collections::BTreeMap;
 
-use worldkeep_log::{Checkpoint, Done, Job, Position, Recovered};
+use worldkeep_log::{Position, Recovered};
 use worldkeep_schema::Moment;
 
 use crate::context::Context;
@@ -29,7 +32,7 @@ use commands::Pending;
 use consensus::{Consensus, Contact};
 use primary::Primary;
 use recovery::Recovery;
-use store::{Lineage, Store, from_stored};
+use store::{Lineage, Store};
 
 pub(crate) struct Voter {
     store: Store,
@@ -147,81 +150,6 @@ impl Voter {
             Event::Reached(mark) => self.release.reached(mark),
             Event::Command { token, command } => self.command(cx, token, command),
             Event::LinkUp(Peer::Edge(_)) | Event::Message { .. } => {}
-        }
-    }
-
-    fn disk_answered(&mut self, cx: &mut Context, done: Done) {
-        match done {
-            Done::Synced { token } => {
-                self.store.synced(cx, token);
-                if let Phase::Running(consensus) = &mut self.phase {
-                    consensus.synced(cx, &mut self.store);
-                }
-            }
-            Done::Read { token, entries } => self.store.log.fetched(cx, token, entries),
-            Done::ChunkWritten { position } => self.checkpoints.chunk_written(position),
-            Done::CheckpointSaved(checkpoint) => self.checkpoint_saved(cx, checkpoint),
-            Done::CheckpointFailed { position, reason } => {
-                self.checkpoints.failed(cx, position, &reason);
-                self.founding_failed(cx, reason);
-            }
-            Done::Chunk { token, data, .. } => {
-                if let Some(loader) = &mut self.loader {
-                    loader.chunk_read(cx, &mut self.release, token, data.clone());
-                }
-                self.uploads.chunk_read(cx, token, data);
-            }
-            Done::Space { low, free_bytes } => {
-                tracing::warn!(low, free_bytes, "free disk space crossed its limit");
-                self.store.disk_low = low;
-                self.prune(cx, None);
-            }
-        }
-    }
-
-    fn checkpoint_saved(&mut self, cx: &mut Context, checkpoint: Checkpoint) {
-        let position = checkpoint.position;
-        let lineage: Lineage = from_stored(&checkpoint.metadata).expect("this voter wrote it");
-        if cx.world.is_some_and(|world| world != lineage.world) {
-            return cx.stop(Fatal::Inconsistent(
-                "two voters were told to found a world; empty their directories".into(),
-            ));
-        }
-        self.learn(cx, lineage);
-        let previous = self.checkpoints.saved(cx, checkpoint);
-        if self.store.log.covers(position) {
-            return self.prune(cx, previous);
-        }
-        tracing::info!(index = position.index, "starting over from a checkpoint");
-        self.store.restart_at(cx, position);
-        if let Phase::Running(consensus) = &mut self.phase {
-            consensus
-                .primary_mut()
-                .into_iter()
-                .for_each(|primary| primary.stop_leading(cx));
-            **consensus = Consensus::new(cx, &mut self.store, consensus.seat(), position.index);
-        }
-        self.loader = self
-            .checkpoints
-            .manifest(cx)
-            .map(|manifest| Loader::begin(cx, &mut self.release, manifest));
-    }
-
-    /// Prunes up to the `previous` checkpoint, or up to the newest if space is short.
-    fn prune(&mut self, cx: &mut Context, previous: Option<Position>) {
-        let checkpoint = if self.store.disk_low {
-            self.checkpoints.position()
-        } else {
-            previous
-        };
-        if let Some((checkpoint, released)) = checkpoint.zip(self.release.released()) {
-            self.store.prune(
-                cx,
-                checkpoint
-                    .index
-                    .min(released)
-                    .min(self.store.synced_index()),
-            );
         }
     }
 
@@ -387,23 +315,6 @@ impl Voter {
                     },
                 );
             }
-        }
-    }
-
-    fn keep_disk(&mut self, cx: &mut Context) {
-        self.uploads.expire(cx);
-        self.checkpoints
-            .advance(cx, &self.store, &self.release, !self.uploads.is_idle());
-        if cx.tick(&mut self.next_space_check, cx.tuning.patience()) {
-            cx.disk(Job::CheckSpace);
-        }
-        let standbys_are_full = self
-            .phase
-            .primary_mut()
-            .is_some_and(|primary| primary.standbys_are_full(cx));
-        let disk_full = self.store.disk_low || standbys_are_full;
-        if std::mem::replace(&mut self.disk_full, disk_full) != disk_full {
-            cx.emit(Effect::DiskFull(disk_full));
         }
     }
 

@@ -1,5 +1,7 @@
 //! Random faults under load. `WORLDKEEP_CLUSTER_SEEDS=A..B` runs other seeds.
 
+use std::sync::Mutex;
+
 use worldkeep_cluster::{Command, Event, Role, Tuning};
 use worldkeep_log::{Disk, MemoryDisk};
 
@@ -7,6 +9,7 @@ use crate::harness::{Cluster, FIRST_EDGE, Name, ms, tiny};
 use crate::operations::replace;
 
 const EDGES: u32 = 6;
+const THREADS: usize = 4;
 
 struct Storm {
     cluster: Cluster,
@@ -219,14 +222,18 @@ fn run(seed: u64) -> (u64, usize, u64) {
 fn no_durable_batch_is_lost_and_progress_resumes() {
     let seeds = std::env::var("WORLDKEEP_CLUSTER_SEEDS").unwrap_or("0..150".into());
     let (first, end) = seeds.split_once("..").expect("seeds are given as A..B");
-    let seeds = first.parse().unwrap()..end.parse().unwrap();
-    let failed: Vec<u64> = seeds
-        .filter(|seed| {
-            std::panic::catch_unwind(|| run(*seed))
-                .inspect_err(|_| eprintln!("seed {seed}"))
-                .is_err()
-        })
-        .collect();
+    let seeds = Mutex::new(first.parse().unwrap()..end.parse().unwrap());
+    let failed = Mutex::new(Vec::new());
+    let work = || {
+        for seed in std::iter::from_fn(|| seeds.lock().unwrap().next()) {
+            if std::panic::catch_unwind(|| run(seed)).is_err() {
+                eprintln!("seed {seed}");
+                failed.lock().unwrap().push(seed);
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..THREADS).for_each(|_| drop(scope.spawn(work))));
+    let failed = failed.into_inner().unwrap();
     assert_eq!(failed, [0; 0], "these seeds failed");
 }
 

@@ -1,0 +1,80 @@
+//! Sends Raft's messages, and holds those that promise something until the disk has it.
+
+use std::collections::VecDeque;
+
+use super::store::{Store, Ticket};
+use super::translate::Outgoing;
+use crate::context::Context;
+use crate::wire::{Message, Payload, Raft, Round};
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    held: VecDeque<(Ticket, Outgoing)>,
+}
+
+impl Outbox {
+    pub fn post(&mut self, cx: &mut Context, store: &Store, outgoing: Outgoing) {
+        if !is_promise(&outgoing.message) {
+            return send(cx, store, outgoing);
+        }
+        let ticket = store.ticket();
+        // While the disk is stuck, the primary's probes would pile up acknowledgements.
+        self.held.pop_back_if(|(held_for, earlier)| {
+            *held_for == ticket && supersedes(&outgoing, earlier)
+        });
+        self.held.push_back((ticket, outgoing));
+    }
+
+    pub fn send_synced(&mut self, cx: &mut Context, store: &Store) {
+        while let Some((_, outgoing)) = self
+            .held
+            .pop_front_if(|(ticket, _)| store.is_synced(*ticket))
+        {
+            let next = self
+                .held
+                .front()
+                .filter(|(ticket, _)| store.is_synced(*ticket));
+            let is_needless = next.is_some_and(|(_, next)| supersedes(next, &outgoing));
+            // An acknowledgement of an earlier term may be for entries that were replaced since.
+            if outgoing.term == store.term() && !is_needless {
+                send(cx, store, outgoing);
+            }
+        }
+    }
+}
+
+fn is_promise(message: &Raft) -> bool {
+    match *message {
+        Raft::Appended { .. } => true,
+        Raft::Solicit { round, .. } => round != Round::PreVote,
+        Raft::Vote {
+            pre_vote, granted, ..
+        } => granted && !pre_vote,
+        _ => false,
+    }
+}
+
+fn supersedes(later: &Outgoing, earlier: &Outgoing) -> bool {
+    match (&later.message, &earlier.message) {
+        (Raft::Appended { index: new }, Raft::Appended { index: old }) => {
+            (later.to, later.term) == (earlier.to, earlier.term) && new >= old
+        }
+        _ => false,
+    }
+}
+
+fn send(cx: &mut Context, store: &Store, outgoing: Outgoing) {
+    let Outgoing {
+        to,
+        term,
+        message,
+        entries,
+    } = outgoing;
+    if let Some(voter) = store.roster().and_then(|roster| roster.voter(to)) {
+        cx.send_with(
+            voter,
+            Message::Raft { term, message },
+            Payload::Entries(&entries),
+        );
+    }
+}
