@@ -98,6 +98,10 @@ impl Shard {
     fn hear(&mut self, now: Moment, slot: u32, news: &News) {
         let connection = &mut self.connections[slot as usize];
         let frame = &mut self.frames[slot as usize];
+        let piece_bytes = self
+            .config
+            .piece_bytes
+            .min(self.config.outbox_bytes_max / 2);
         match (news, &mut connection.phase) {
             (News::Left, _) => {
                 connection.is_viewer = false;
@@ -129,7 +133,7 @@ impl Shard {
                 frame.seal(&mut connection.sealed);
             }
             (News::Block(block, ops), Phase::Live(_)) => {
-                frame.block(&mut connection.sealed, block, ops, self.config.piece_bytes);
+                frame.block(&mut connection.sealed, block, ops, piece_bytes);
             }
             (News::Replay { offset, tag, ops }, Phase::Live(_)) => {
                 frame.transaction(*offset, tag).extend_from_slice(ops);
@@ -146,7 +150,7 @@ impl Shard {
         }
         // What a client asked for, or missed, is bounded by other limits, and must not count as
         // lag: it would be dropped again at every reconnect.
-        if frame.bytes().len() > self.config.piece_bytes && connection.blocked.is_none() {
+        if frame.bytes().len() > piece_bytes && connection.blocked.is_none() {
             frame.seal(&mut connection.sealed);
         }
         self.send_soon(now, slot);
