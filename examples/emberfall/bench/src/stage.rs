@@ -1,0 +1,130 @@
+//! A primary's writer, with a simulated clock and a log that confirms each round in the next.
+
+use anyhow::Result;
+use bytes::Bytes;
+use std::time::Duration;
+use worldkeep_logic::Logic;
+use worldkeep_schema::{Call, Clock, Codec, Moment, StreamId};
+use worldkeep_state::{CallInput, Input, World};
+use worldkeep_writer::{Effect, Stats, Writer, WriterConfig};
+
+pub const NODE_BOOT: u64 = 1;
+pub const ROUND: Duration = Duration::from_millis(1);
+const TERM: u64 = 1;
+
+pub struct Stage {
+    writer: Writer,
+    clock: Clock,
+    logic: Option<Box<dyn Logic>>,
+    in_flight: Vec<Bytes>,
+    log: Option<Vec<Bytes>>,
+}
+
+impl Stage {
+    /// `logic` stands for whichever module the writer asks to have compiled.
+    pub fn new(world: World, logic: Box<dyn Logic>) -> Self {
+        let clock = Clock {
+            now: Moment(0),
+            wall: world.time(),
+        };
+        let mut writer = Writer::new(WriterConfig::default());
+        writer.restore(world);
+        writer.lead(clock, TERM);
+        Stage {
+            writer,
+            clock,
+            logic: Some(logic),
+            in_flight: Vec::new(),
+            log: None,
+        }
+    }
+
+    pub fn world(&self) -> &World {
+        self.writer.world()
+    }
+
+    pub fn stats(&self) -> Stats {
+        self.writer.stats()
+    }
+
+    pub fn keep_log(&mut self) {
+        self.log = Some(Vec::new());
+    }
+
+    pub fn into_log(self) -> Vec<Bytes> {
+        self.log.unwrap_or_default()
+    }
+
+    /// Runs one round's inputs and timers to their end.
+    pub fn play(&mut self, inputs: Bytes) -> Result<()> {
+        self.clock = Clock {
+            now: self.clock.now + ROUND,
+            wall: self.clock.wall + ROUND,
+        };
+        self.in_flight
+            .drain(..)
+            .try_for_each(|batch| self.writer.durable(&batch, TERM))?;
+        self.writer.inputs(
+            self.clock,
+            Input::Alive {
+                node_boot: NODE_BOOT,
+            }
+            .to_bytes()
+            .into(),
+        );
+        self.writer.inputs(self.clock, inputs);
+        let mut more = true;
+        while more {
+            more = self.writer.poll(self.clock) == Some(self.clock.now);
+            while let Some(effect) = self.writer.next_effect() {
+                match effect {
+                    Effect::Propose { batch, .. } => {
+                        self.log.iter_mut().for_each(|log| log.push(batch.clone()));
+                        self.in_flight.push(batch);
+                    }
+                    Effect::Compile(module) => {
+                        self.writer.compiled(
+                            module.digest(),
+                            self.logic.take().ok_or("a second module".into()),
+                        );
+                        more = true;
+                    }
+                    Effect::Log(line) => eprintln!("{}: {}", line.source, line.text),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends a call that acknowledges all before it. `ahead` of the stream's calls are unsent.
+    pub fn write_call<C: Call>(
+        &self,
+        stream: StreamId,
+        ahead: u64,
+        call: &C,
+        inputs: &mut Vec<u8>,
+    ) {
+        let acknowledged = self
+            .world()
+            .stream(stream)
+            .expect("an open stream")
+            .next_sequence()
+            - 1;
+        let id = self
+            .world()
+            .schema()
+            .call_named(C::NAME)
+            .expect("a call of the game")
+            .id;
+        let (sequence, arguments) = (acknowledged + 1 + ahead, &call.to_bytes());
+        CallInput {
+            stream,
+            epoch: 1,
+            sequence,
+            acknowledged,
+            call: id,
+            arguments,
+        }
+        .encode(inputs);
+    }
+}
