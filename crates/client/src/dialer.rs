@@ -11,7 +11,8 @@ const FIRST_DELAY: Duration = Duration::from_millis(40);
 /// A session shorter than this counts as a failure, or a node that takes clients only to drop
 /// them would be hammered.
 const STABLE_AFTER: Duration = Duration::from_secs(1);
-/// Timeouts grow with failures up to this factor, so that a slow link gets through in the end.
+/// Timeouts grow up to this factor, so that a slow link gets through in the end. They grow only
+/// once as many attempts have timed out as there are nodes: one dead node must stay cheap.
 const PATIENCE_MAX: u32 = 4;
 
 pub(crate) struct Dialer {
@@ -19,6 +20,7 @@ pub(crate) struct Dialer {
     pub preferred: Option<usize>,
     node_count: usize,
     failures: u32,
+    timeouts: u32,
     live_since: Option<Moment>,
     delay_max: Duration,
     random: fastrand::Rng,
@@ -38,6 +40,7 @@ impl Dialer {
             preferred: config.preferred_node,
             node_count,
             failures: 0,
+            timeouts: 0,
             live_since: None,
             delay_max: config.retry_delay_max,
             random,
@@ -49,17 +52,21 @@ impl Dialer {
     }
 
     pub fn patience(&self) -> u32 {
-        self.failures.clamp(1, PATIENCE_MAX)
+        (1 + self.timeouts / self.node_count as u32).min(PATIENCE_MAX)
+    }
+
+    pub fn timed_out(&mut self) {
+        self.timeouts = self.timeouts.saturating_add(1);
     }
 
     pub fn forget_failures(&mut self) {
-        self.failures = 0;
+        (self.failures, self.timeouts) = (0, 0);
     }
 
     /// Picks the next node, and returns when to try it.
     pub fn lost(&mut self, now: Moment, node_at_fault: bool) -> Moment {
         if (self.live_since.take()).is_some_and(|since| now.since(since) >= STABLE_AFTER) {
-            self.failures = 0;
+            self.forget_failures();
         }
         let next = match (node_at_fault, self.failures) {
             (false, _) => self.preferred.unwrap_or(self.node),

@@ -10,13 +10,17 @@ import { PATH } from "./protocol.js";
 const FIRST_DELAY_MS = 40;
 /** A shorter session counts as a failure, or a node that only drops clients would be hammered. */
 const STABLE_AFTER_MS = 1000;
-/** Timeouts grow with failures up to this factor, so that a slow link gets through in the end. */
+/**
+ * Timeouts grow up to this factor, so that a slow link gets through in the end. They grow only once
+ * as many attempts have timed out as there are nodes: one dead node must stay cheap.
+ */
 const PATIENCE_MAX = 4;
 
 export class Dialer {
   node: number;
   private readonly urls: readonly string[];
   private failures = 0;
+  private timeouts = 0;
   private liveSince: number | null = null;
 
   constructor(
@@ -34,21 +38,25 @@ export class Dialer {
   }
 
   get patience(): number {
-    return Math.min(Math.max(this.failures, 1), PATIENCE_MAX);
+    return Math.min(1 + Math.floor(this.timeouts / this.urls.length), PATIENCE_MAX);
   }
 
   live(): void {
     this.liveSince ??= performance.now();
   }
 
+  timedOut(): void {
+    this.timeouts++;
+  }
+
   forgetFailures(): void {
-    this.failures = 0;
+    this.failures = this.timeouts = 0;
   }
 
   /** Picks the next node, and returns how many milliseconds to wait before trying it. */
   lost(nodeAtFault: boolean): number {
     const count = this.urls.length;
-    if (performance.now() - (this.liveSince ?? Infinity) >= STABLE_AFTER_MS) this.failures = 0;
+    if (performance.now() - (this.liveSince ?? Infinity) >= STABLE_AFTER_MS) this.forgetFailures();
     this.liveSince = null;
     const step = this.failures === 0 ? 1 + Math.floor(Math.random() * (count - 1)) : 1;
     this.node = (nodeAtFault ? this.node + step : (this.preferred ?? this.node)) % count;

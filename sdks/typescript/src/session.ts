@@ -169,6 +169,7 @@ export class Session {
     const now = performance.now();
     const left = this.heardAt + patience * silenceMaxMs - now;
     if (left <= 0 && secondLook) {
+      this.dialer.timedOut();
       this.lose(new ConnectionError("silent", "the node did not answer in time"));
       return;
     }

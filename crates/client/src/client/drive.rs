@@ -183,6 +183,7 @@ impl Client {
             return Some(effect);
         }
         if self.is_out_of_patience(now) {
+            self.rest.dialer.timed_out();
             self.lose(now, Reason::Silent, handler);
         }
         if std::mem::take(&mut self.session.must_disconnect) {

@@ -45,6 +45,23 @@ fn retries_go_round_all_nodes_with_a_bounded_growing_delay() {
 }
 
 #[test]
+fn timeouts_grow_only_after_every_node_has_had_one() {
+    let mut config = config();
+    config.retry_delay_max = Duration::ZERO;
+    let mut harness = Harness::new(config.clone());
+    harness.dial();
+    for _ in 0..10 {
+        harness.cut();
+        harness.dial();
+    }
+    let waits = [(); 7].map(|()| harness.dial().1);
+    assert_eq!(
+        waits,
+        [1, 1, 1, 2, 2, 2, 3].map(|factor| factor * config.silence_max)
+    );
+}
+
+#[test]
 fn a_client_that_is_not_reading_keeps_its_node_and_its_heartbeat() {
     let mut harness = Harness::live(config());
     harness.client.set_listening(harness.now, false);
