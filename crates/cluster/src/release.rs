@@ -30,6 +30,8 @@ pub(crate) struct Release {
     chased: Option<Sighting>,
     /// When the last one that was caught up with had been heard.
     current_as_of: Option<Moment>,
+    /// Not to serve before this, whatever a late heartbeat says.
+    floor: Position,
     serving: bool,
 }
 
@@ -128,6 +130,11 @@ impl Release {
         self.count(cx, bytes);
     }
 
+    /// Holds off serving until `floor` is released, or an entry of a later term that replaces it.
+    pub fn require(&mut self, floor: Position) {
+        self.floor = floor;
+    }
+
     /// Notes that a working primary has committed up to here.
     pub fn sight(&mut self, cx: &Context, commit: u64) {
         self.latest = Some(Sighting { commit, at: cx.now });
@@ -158,7 +165,8 @@ impl Release {
         } else {
             cx.tuning.patience()
         };
-        self.set_serving(cx, in_contact && cx.is_recent(self.current_as_of, lag_max));
+        let is_current = self.boundary >= self.floor && cx.is_recent(self.current_as_of, lag_max);
+        self.set_serving(cx, in_contact && is_current);
     }
 
     fn set_serving(&mut self, cx: &mut Context, serving: bool) {

@@ -204,6 +204,8 @@ impl Voter {
                 index = self.store.log.end().index,
                 "log checked against the other voters"
             );
+            // The checked log holds all that committed before this run began.
+            self.release.require(self.store.log.end());
             self.phase =
                 Phase::Running(Box::new(Consensus::new(cx, &mut self.store, seat, durable)));
         }

@@ -5,4 +5,5 @@ mod faults;
 mod harness;
 mod measurements;
 mod operations;
+mod restarts;
 mod voters;

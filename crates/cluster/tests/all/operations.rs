@@ -67,11 +67,12 @@ fn a_wiped_founder_does_not_found_again() {
 fn an_edge_stops_when_the_voters_run_another_world() {
     let mut cluster = Cluster::new(3, tiny(), 1);
     (1..=3).for_each(|voter| cluster.kill(voter));
+    cluster.referee = Default::default();
     for voter in 1..=3 {
         cluster.machine(voter).disk = MemoryDisk::default();
         cluster.start(voter);
     }
-    cluster.referee = Default::default();
+
     cluster.machine(FIRST_EDGE).may_stop = true;
     cluster.command(1, found_another()).unwrap();
     cluster.run(ms(5_000));

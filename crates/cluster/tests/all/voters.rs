@@ -1,7 +1,6 @@
-//! Three voters: commits, failover, the restart rule and checkpoints. All times are simulated.
+//! Three voters: commits, failover and checkpoints. All times are simulated.
 
-use worldkeep_cluster::{Event, Role, Tuning};
-use worldkeep_log::MemoryDisk;
+use worldkeep_cluster::{Event, Tuning};
 
 use crate::harness::{Cluster, ms, tiny};
 
@@ -162,49 +161,6 @@ fn a_standby_far_behind_catches_up_without_the_third_voter() {
 }
 
 #[test]
-fn an_old_or_empty_disk_cannot_elect_a_voter_that_lacks_a_commit() {
-    for empty in [false, true] {
-        let mut cluster = Cluster::new(10, tiny(), 0);
-        let [primary, forgetful, behind] = cluster.roles();
-        let old = if empty {
-            MemoryDisk::default()
-        } else {
-            cluster.machine(forgetful).disk.copy()
-        };
-        cluster.isolate(behind);
-        cluster.round_trip(primary);
-        cluster.cut_power(primary);
-        cluster.cut_power(forgetful);
-        cluster.machine(forgetful).disk = old;
-        cluster.network.cuts.clear();
-        cluster.start(forgetful);
-        cluster.run(ms(5_000));
-        assert_eq!(cluster.leader(), None);
-        let status = cluster.status(forgetful);
-        assert_eq!((status.role, status.serving), (Role::Recovering, false));
-        assert!(
-            status
-                .waiting_for
-                .unwrap()
-                .contains(&format!("voter {primary}"))
-        );
-        cluster.start(primary);
-        cluster.settle();
-    }
-}
-
-#[test]
-fn all_three_recover_from_a_power_cut() {
-    let mut cluster = Cluster::new(11, tiny(), 2);
-    for round in 0..10 {
-        cluster.run_loaded(ms(200 + 31 * round));
-        (1..=3).for_each(|voter| cluster.cut_power(voter));
-        (1..=3).for_each(|voter| cluster.start(voter));
-        cluster.settle();
-    }
-}
-
-#[test]
 fn checkpoints_keep_the_disk_flat() {
     let mut cluster = Cluster::new(12, tiny(), 0);
     for _ in 0..20 {
@@ -259,14 +215,15 @@ fn a_proposal_from_an_ended_lead_is_dropped() {
 #[test]
 fn truncated_and_replayed_messages_do_no_harm() {
     let mut cluster = Cluster::unfounded(15, tiny());
-    cluster.tap = Some(Vec::new());
-    cluster.found();
-    cluster.start(crate::harness::FIRST_EDGE);
-    cluster.run_loaded(ms(1_500));
-    cluster.isolate(cluster.roles()[0]);
-    cluster.run_loaded(ms(1_000));
+    let sent = cluster.record(|cluster| {
+        cluster.found();
+        cluster.start(crate::harness::FIRST_EDGE);
+        cluster.run_loaded(ms(1_500));
+        cluster.isolate(cluster.roles()[0]);
+        cluster.run_loaded(ms(1_000));
+    });
     cluster.network.cuts.clear();
-    for (from, to, message) in cluster.tap.take().unwrap() {
+    for (from, to, message) in sent {
         // Links deliver whole messages, so only cuts inside the header are of interest.
         let cut = message.slice(..cluster.rng.usize(..message.len().min(18)));
         cluster.inject(to, Event::Message { from, message: cut });

@@ -24,6 +24,8 @@ use referee::Referee;
 
 /// A voter's id, or an edge's number from [`FIRST_EDGE`].
 pub type Name = u32;
+/// The sender, the receiver and the message.
+pub type Sent = (Peer, Name, Bytes);
 pub const FIRST_EDGE: Name = 1000;
 pub const WORLD: WorldId = WorldId([1; 16]);
 
@@ -59,8 +61,7 @@ pub struct Cluster {
     pub voters: Vec<Name>,
     /// From submitting each input to seeing its record on the same node.
     pub latencies: Vec<Duration>,
-    /// Collects every message sent, when it is `Some`.
-    pub tap: Option<Vec<(Peer, Name, Bytes)>>,
+    tap: Option<Vec<Sent>>,
     tuning: Tuning,
     machines: BTreeMap<Name, Machine>,
     names: BTreeMap<Peer, Name>,
@@ -210,7 +211,7 @@ impl Cluster {
             voters: self.voters.iter().copied().map(member).collect(),
             tuning: self.tuning.clone(),
         };
-        let process = if name >= FIRST_EDGE {
+        let mut process = if name >= FIRST_EDGE {
             Process::new(
                 boot,
                 Replica::edge(config, Some(format!("edge-{name}"))).unwrap(),
@@ -238,6 +239,7 @@ impl Cluster {
                 Some((log, background)),
             )
         };
+        process.records_at_start = self.referee.records();
         let id = process.replica.id();
         self.names.insert(id, name);
         self.machine(name).process = Some(process);
@@ -330,6 +332,20 @@ impl Cluster {
 
     pub fn inject(&mut self, name: Name, event: Event) {
         self.schedule(self.now, name, Happening::Event(event));
+    }
+
+    /// Returns every message that is sent during `action`, whether or not it arrives.
+    pub fn record(&mut self, action: impl FnOnce(&mut Self)) -> Vec<Sent> {
+        self.tap = Some(Vec::new());
+        action(self);
+        self.tap.take().unwrap()
+    }
+
+    /// Delivers again those of the messages that were for `name`.
+    pub fn replay(&mut self, sent: &[Sent], name: Name) {
+        for (from, _, message) in sent.iter().filter(|(_, to, _)| *to == name).cloned() {
+            self.inject(name, Event::Message { from, message });
+        }
     }
 
     pub fn run(&mut self, duration: Duration) {

@@ -24,6 +24,8 @@ pub struct Process {
     /// Bytes released, and how many of those lay before the last mark that was sent back.
     pub released_bytes: usize,
     pub applied_bytes: usize,
+    /// How many records were durable when this run began.
+    pub records_at_start: u64,
     wake: Option<Moment>,
     /// For each lane: the jobs that wait, and whether its worker is busy.
     lanes: [(Vec<Job>, bool); 2],
@@ -48,6 +50,7 @@ impl Process {
             unconfirmed: BTreeMap::new(),
             released_bytes: 0,
             applied_bytes: 0,
+            records_at_start: 0,
             wake: None,
             lanes: Default::default(),
             unsynced: VecDeque::new(),
@@ -165,6 +168,13 @@ impl Cluster {
             Effect::RouteChanged => self.resend(name, Duration::ZERO),
             Effect::Serving(serving) => {
                 assert!(app.committed.is_some() || !serving, "served without state");
+                let is_current = app
+                    .committed
+                    .is_some_and(|state| state.records >= process.records_at_start);
+                assert!(
+                    is_current || !serving || name >= super::FIRST_EDGE,
+                    "voter {name} served before it caught up"
+                );
                 app.serving = serving;
             }
             Effect::DiskFull(full) => app.disk_full = full,

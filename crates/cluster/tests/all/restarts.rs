@@ -1,0 +1,174 @@
+//! The restart rule, one clause at a time. Random faults seldom reach the narrower ones.
+
+use worldkeep_cluster::{Command, Event, Role, VoterId};
+use worldkeep_log::MemoryDisk;
+
+use crate::harness::{Cluster, Name, ms, tiny};
+
+/// Has the primary hand over to `voter`, and returns as soon as that stands.
+fn make_candidate(cluster: &mut Cluster, voter: Name) {
+    let command = Command::HandOver {
+        to: Some(VoterId(voter)),
+    };
+    cluster.inject(cluster.roles()[0], Event::Command { token: 0, command });
+    cluster.run_until(ms(20), "a candidate", |cluster| {
+        cluster.status(voter).role == Role::Candidate
+    });
+}
+
+fn idle_cluster(seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(seed, tiny(), 0);
+    cluster.run(ms(200));
+    cluster
+}
+
+#[test]
+fn an_old_or_empty_disk_cannot_elect_a_voter_that_lacks_a_commit() {
+    for empty in [false, true] {
+        let mut cluster = Cluster::new(10, tiny(), 0);
+        let [primary, forgetful, behind] = cluster.roles();
+        let old = if empty {
+            MemoryDisk::default()
+        } else {
+            cluster.machine(forgetful).disk.copy()
+        };
+        cluster.isolate(behind);
+        cluster.round_trip(primary);
+        cluster.cut_power(primary);
+        cluster.cut_power(forgetful);
+        cluster.machine(forgetful).disk = old;
+        cluster.network.cuts.clear();
+        cluster.start(forgetful);
+        cluster.run(ms(5_000));
+        assert_eq!(cluster.leader(), None);
+        let status = cluster.status(forgetful);
+        assert_eq!((status.role, status.serving), (Role::Recovering, false));
+        assert!(
+            status
+                .waiting_for
+                .unwrap()
+                .contains(&format!("voter {primary}"))
+        );
+        cluster.start(primary);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn all_three_recover_from_a_power_cut() {
+    let mut cluster = Cluster::new(11, tiny(), 2);
+    for round in 0..10 {
+        cluster.run_loaded(ms(200 + 31 * round));
+        (1..=3).for_each(|voter| cluster.cut_power(voter));
+        (1..=3).for_each(|voter| cluster.start(voter));
+        cluster.settle();
+    }
+}
+
+#[test]
+fn answers_given_to_an_earlier_run_do_not_count() {
+    let mut cluster = idle_cluster(1);
+    let [primary, forgetful, behind] = cluster.roles();
+    let old = cluster.machine(forgetful).disk.copy();
+    cluster.kill(forgetful);
+    let answers = cluster.record(|cluster| {
+        cluster.start(forgetful);
+        cluster.settle();
+    });
+    cluster.isolate(behind);
+    cluster.round_trip(primary);
+    cluster.cut_power(primary);
+    cluster.cut_power(forgetful);
+    cluster.machine(forgetful).disk = old;
+    cluster.start(forgetful);
+    cluster.replay(&answers, forgetful);
+    cluster.run(ms(1_000));
+    assert_eq!(cluster.status(forgetful).role, Role::Recovering);
+}
+
+#[test]
+fn a_restarted_voter_does_not_vote_in_a_term_that_had_begun() {
+    let mut cluster = idle_cluster(2);
+    let [primary, candidate, forgetful] = cluster.roles();
+    cluster
+        .network
+        .cuts
+        .extend([(candidate, primary), (candidate, forgetful)]);
+    let requests = cluster.record(|cluster| {
+        make_candidate(cluster, candidate);
+        cluster.run(ms(5));
+    });
+    cluster.network.cuts.clear();
+    cluster.kill(forgetful);
+    cluster.start(forgetful);
+    cluster.run_until(ms(50), "recovery", |cluster| {
+        cluster.status(forgetful).role == Role::Standby
+    });
+    cluster.replay(&requests, forgetful);
+    cluster.run(ms(20));
+    assert_eq!(cluster.status(candidate).role, Role::Candidate);
+    cluster.settle();
+}
+
+#[test]
+fn votes_given_to_another_run_do_not_count() {
+    let [mut earlier, mut cluster] = [3, 4].map(idle_cluster);
+    let candidate = (1..=3)
+        .find(|voter| ![earlier.leader(), cluster.leader()].contains(&Some(*voter)))
+        .unwrap();
+    let votes = earlier.record(|earlier| {
+        make_candidate(earlier, candidate);
+        earlier.settle();
+    });
+    make_candidate(&mut cluster, candidate);
+    cluster.deafen(candidate);
+    cluster.run(ms(10));
+    assert_eq!(
+        cluster.status(candidate).term,
+        earlier.status(candidate).term
+    );
+    cluster.replay(&votes, candidate);
+    cluster.run(ms(20));
+    assert_eq!(cluster.status(candidate).role, Role::Candidate);
+}
+
+#[test]
+fn an_old_heartbeat_does_not_make_a_restarted_voter_serve() {
+    let mut cluster = idle_cluster(5);
+    let [primary, standby, _] = cluster.roles();
+    let heartbeats = cluster.record(|cluster| cluster.run(ms(200)));
+    cluster.round_trip(standby);
+    cluster.kill(standby);
+    cluster.start(standby);
+    cluster.run_until(ms(50), "recovery", |cluster| {
+        cluster.status(standby).role == Role::Standby
+    });
+    cluster.isolate(primary);
+    cluster.replay(&heartbeats, standby);
+    cluster.run(ms(20));
+    assert!(!cluster.is_serving(standby));
+    cluster.network.cuts.clear();
+    cluster.settle();
+}
+
+#[test]
+fn an_old_disk_gets_back_what_it_acknowledged_before_the_primary_had_synced_it() {
+    let mut cluster = idle_cluster(6);
+    let [primary, forgetful, behind] = cluster.roles();
+    let old = cluster.machine(forgetful).disk.copy();
+    cluster.network.cuts.insert((primary, behind));
+    cluster.machine(primary).disk_stalled_until = cluster.now + ms(300);
+    cluster.submit(primary, 10);
+    cluster.run(ms(10));
+    let acknowledged = cluster.status(forgetful).log_end;
+    assert!(acknowledged.index > cluster.status(primary).durable);
+    cluster.cut_power(forgetful);
+    cluster.machine(forgetful).disk = old;
+    cluster.start(forgetful);
+    cluster.run_until(ms(200), "recovery", |cluster| {
+        cluster.status(forgetful).role == Role::Standby
+    });
+    assert_eq!(cluster.status(forgetful).log_end, acknowledged);
+    cluster.network.cuts.clear();
+    cluster.settle();
+}
