@@ -2,7 +2,7 @@
 
 use super::{Change, Commit, Fact};
 use crate::evidence::Table;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use emberfall_module::Stamp;
 use std::fs::File;
 use std::path::Path;
@@ -29,13 +29,18 @@ pub struct Position {
     pub checksum: Option<u64>,
 }
 
-/// Reads as far as `until`, and returns where it got to.
+/// Starts at `seeded` or the image after it, reads as far as `until`, and returns where it got to.
 pub fn read_history(
     file: &Path,
+    seeded: Offset,
     until: Position,
     mut visit: impl FnMut(&Entry),
 ) -> Result<Position> {
     let mut backup = Reader::new(File::open(file)?)?;
+    // The image may be an older checkpoint.
+    while backup.world().offset() < seeded {
+        ensure!(advance(&mut backup)?, "it ends before the world was seeded");
+    }
     let mut tables = Vec::new();
     for definition in &backup.world().schema().tables {
         let (id, table) = (usize::from(definition.id.0), Table::named(&definition.name));
@@ -49,23 +54,15 @@ pub fn read_history(
     }
     visit(&Entry::Start(backup.world().offset()));
 
-    let (mut changes, mut stalled_since) = (Vec::new(), None);
+    let mut changes = Vec::new();
     loop {
         let offset = backup.world().offset();
         // Records that take no offset change the checksum too, so the offset alone is not enough.
         let checksum = until.checksum.map(|_| backup.world().checksum());
         let reached = Position { offset, checksum };
-        if reached == until || offset > until.offset {
+        if reached == until || offset > until.offset || !advance(&mut backup)? {
             return Ok(reached);
         }
-        if !backup.advance()? {
-            if stalled_since.get_or_insert_with(Instant::now).elapsed() > GROWTH_PATIENCE {
-                return Ok(reached);
-            }
-            std::thread::sleep(Duration::from_millis(20));
-            continue;
-        }
-        stalled_since = None;
         let applied = backup.applied();
         let Some(offset) = applied.offset else {
             continue;
@@ -97,4 +94,16 @@ pub fn read_history(
         };
         changes = commit.changes;
     }
+}
+
+/// Applies the next record, waiting for it if need be. Returns false if none comes.
+fn advance(backup: &mut Reader<File>) -> Result<bool> {
+    let mut waiting_since = None;
+    while !backup.advance()? {
+        if waiting_since.get_or_insert_with(Instant::now).elapsed() > GROWTH_PATIENCE {
+            return Ok(false);
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    Ok(true)
 }

@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use steward::Steward;
 use worldkeep_admin::{Api, PublishOptions, Role};
 use worldkeep_config::Peers;
-use worldkeep_schema::Timestamp;
+use worldkeep_schema::{Offset, Timestamp};
 
 /// Time for the start to reach every worker, and for the last logins' hooks to be delivered.
 const LEAD_IN: Duration = Duration::from_secs(1);
@@ -78,6 +78,7 @@ pub struct Played {
     pub primary_skew: Skew,
     /// Where the replicas agreed, or how they differ.
     pub agreement: Result<Position, String>,
+    seeded: Offset,
     recorder: Recorder,
 }
 
@@ -101,7 +102,7 @@ pub fn play(
         .context("cannot publish the game")?;
     let mut steward = Steward::connect(&stage.nodes, &stage.keys)?;
     let rows = steward.seed(&plan).context("cannot seed the world")?;
-    let seeding = seeding.elapsed();
+    let (seeding, seeded) = (seeding.elapsed(), steward.offset());
     eprintln!("Seeded {rows} rows in {seeding:.1?}.");
     mischief
         .as_mut()
@@ -170,6 +171,7 @@ pub fn play(
         login,
         primary_skew,
         agreement,
+        seeded,
         recorder,
     })
 }
@@ -263,7 +265,7 @@ impl Played {
             offset: seen.max().unwrap_or_default(),
             checksum: None,
         });
-        audit::read_history(&self.recorder.file, until, visit)
+        audit::read_history(&self.recorder.file, self.seeded, until, visit)
             .context("cannot read the record of what committed")
     }
 

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::time::Duration;
 use worldkeep_auth::{Signer, player_identity};
 use worldkeep_client::{CallError, Config, Connection, Event};
-use worldkeep_schema::{Call, Outcome, Timestamp};
+use worldkeep_schema::{Call, Offset, Outcome, Timestamp};
 
 /// Few enough that a call takes well under a millisecond, since on a busy machine any call may
 /// take many times longer than it should, and must still meet the writer's deadline.
@@ -101,6 +101,11 @@ impl Steward {
             })?;
         }
         Ok(outcomes)
+    }
+
+    /// At or after the steward's last call.
+    pub fn offset(&self) -> Offset {
+        self.connection.client().offset()
     }
 
     pub fn read_clock(&mut self) -> Result<Timestamp> {
