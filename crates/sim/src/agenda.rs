@@ -3,6 +3,7 @@
 use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
 use std::fmt;
+use std::io::Write;
 use std::time::Duration;
 
 use worldkeep_schema::Moment;
@@ -131,7 +132,8 @@ impl Agenda {
 
     pub fn trace(&self, line: fmt::Arguments<'_>) {
         if self.tracing {
-            println!("{:10.6} {line}", self.now.0 as f64 / 1e6);
+            // The reader may be `head`, which leaves early.
+            let _ = writeln!(std::io::stdout(), "{:10.6} {line}", self.now.0 as f64 / 1e6);
         }
     }
 }

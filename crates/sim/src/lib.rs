@@ -16,4 +16,5 @@ mod seeds;
 mod simulation;
 
 pub use check::{Promise, Violation};
+pub use faults::fault_names;
 pub use seeds::{Report, Tally, run_seed, run_seeds};

@@ -1,5 +1,6 @@
 //! The simulator's command line.
 
+use std::io::Write;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::process::ExitCode;
@@ -9,6 +10,13 @@ use clap::Parser;
 use worldkeep_sim::{Report, Tally, run_seed, run_seeds};
 
 const PROGRESS_PERIOD: Duration = Duration::from_secs(15);
+
+/// Unlike `println!`, does not panic when a reader such as `head` has left.
+macro_rules! say {
+    ($($line:tt)+) => {
+        drop(writeln!(std::io::stdout(), $($line)+))
+    };
+}
 
 /// Checks Worldkeep's promises on simulated clusters. Exits with 0 only if every seed passes.
 #[derive(Parser)]
@@ -66,7 +74,7 @@ impl Summary {
         self.digest = self.digest.wrapping_add(report.digest);
         self.tally.merge(&report.tally);
         if let Some(violation) = &report.violation {
-            println!(
+            say!(
                 "seed {} failed at {:.6} s: {violation}",
                 report.seed,
                 report.duration.as_secs_f64()
@@ -113,16 +121,16 @@ fn main() -> ExitCode {
             .tally
             .0
             .iter()
-            .for_each(|(what, count)| println!("{count:>14}  {what}"));
+            .for_each(|(what, count)| say!("{count:>14}  {what}"));
     }
     let passed = summary.runs - summary.failed.len() as u64;
-    println!(
+    say!(
         "{passed} of {total} seeds passed in {:.1?} (digest {:016x})",
         start.elapsed(),
         summary.digest
     );
     if let Some(seed) = summary.failed.iter().min() {
-        println!("to replay one: ./sim --seeds {seed} --trace");
+        say!("to replay one: ./sim --seeds {seed} --trace");
     }
     if passed == total {
         ExitCode::SUCCESS

@@ -184,6 +184,13 @@ impl Oracle {
             },
             _ => {}
         }
+        if applied
+            .published
+            .as_ref()
+            .is_some_and(|published| !published.rewritten.is_empty())
+        {
+            tally.add("migrations");
+        }
         let commit = self.compare(applied)?;
         if let Some(offset) = applied.offset {
             check!(

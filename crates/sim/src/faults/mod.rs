@@ -71,6 +71,11 @@ faults! {
     SlowReader => "slow reader",
 }
 
+/// The names under which a [`Tally`](crate::Tally) counts faults.
+pub fn fault_names() -> impl Iterator<Item = &'static str> {
+    Fault::ALL.iter().map(|fault| fault.name())
+}
+
 pub(crate) enum FaultEvent {
     Next,
     Operate,

@@ -1,0 +1,88 @@
+//! The fixed seeds that every build must pass, and the simulator's own guarantees.
+
+use std::process::Command;
+
+use worldkeep_sim::{Tally, run_seed, run_seeds};
+
+/// If one of these stops happening, the seeds pass for the wrong reason.
+const MUST_HAPPEN: &[&str] = &[
+    "checkpoints saved",
+    "checkpoints without room",
+    "clients dropped for lagging",
+    "damaged disks noticed",
+    "live nodes restored from an image",
+    "migrations",
+    "processes stopped in mid-write",
+    "replaced voters turned away",
+    "replacements finished",
+    "requests failed",
+    "requests refused: cancelled",
+    "requests refused: disk full",
+    "requests refused: load",
+    "requests rejected",
+    "resumes",
+    "streams expired",
+    "timers and hooks",
+    "torn tails trimmed",
+];
+
+#[test]
+fn the_fixed_seeds_keep_every_promise() {
+    let (mut tally, mut failures) = (Tally::default(), Vec::new());
+    let threads = std::thread::available_parallelism().map_or(2, |cores| cores.get().min(8));
+    run_seeds(0..500, threads, |report| {
+        tally.merge(&report.tally);
+        failures.extend(
+            report
+                .violation
+                .map(|violation| format!("./sim --seeds {} --trace: {violation}", report.seed)),
+        );
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    for what in MUST_HAPPEN
+        .iter()
+        .copied()
+        .chain(worldkeep_sim::fault_names())
+    {
+        assert!(tally.0.get(what) > Some(&0), "no seed had any of: {what}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    run_seeds(0..60, 2, |report| {
+        assert_eq!(report, run_seed(report.seed, false))
+    });
+}
+
+fn sim(arguments: &[&str]) -> (Option<i32>, String) {
+    let output = Command::new(env!("CARGO_BIN_EXE_worldkeep-sim"))
+        .args(arguments)
+        .output()
+        .unwrap();
+    (
+        output.status.code(),
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap(),
+    )
+}
+
+#[test]
+fn another_process_replays_it_too_even_when_tracing() {
+    let digest = format!("(digest {:016x})", run_seed(3, false).digest);
+    let (code, output) = sim(&["--seeds", "3..=3", "--trace"]);
+    assert_eq!(code, Some(0));
+    assert!(output.contains("PHASE Calm") && output.contains(&digest));
+}
+
+#[test]
+fn a_bad_or_empty_range_is_not_a_pass() {
+    for (seeds, problem) in [
+        ("5..5", "holds no seed"),
+        ("9..2", "holds no seed"),
+        ("1..x", "`x` is not a seed"),
+    ] {
+        let (code, output) = sim(&["--seeds", seeds]);
+        assert_eq!(code, Some(2));
+        assert!(output.contains(problem), "{output}");
+    }
+}
