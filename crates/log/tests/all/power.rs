@@ -21,6 +21,7 @@ fn a_power_cut_at_any_operation_keeps_all_that_was_synced() {
                 assert!(operations > 100);
                 break;
             }
+            assert!(disk.is_failing(), "the only error is the injected one");
             for tear in 0..4 {
                 let (disk, mut workload) = (disk.copy(), workload.clone());
                 disk.cut_power(operations * 4 + tear);
@@ -40,6 +41,7 @@ fn crashes_and_power_cuts_may_follow_each_other_closely() {
         for _ in 0..60 {
             disk.fail_after(random.u64(..30));
             open_and_work(&disk, &mut workload, usize::MAX).unwrap_err();
+            assert!(disk.is_failing(), "the only error is the injected one");
             if random.bool() {
                 disk.cut_power(random.u64(..))
             } else {
