@@ -40,6 +40,11 @@ impl Dialect for Plain {
         ch.is_ascii_alphanumeric() || ch == '_'
     }
 
+    /// Else a `NOT` whose operand fails to parse is tried again as a name.
+    fn is_reserved_for_identifier(&self, _: Keyword) -> bool {
+        true
+    }
+
     fn supports_in_empty_list(&self) -> bool {
         true
     }

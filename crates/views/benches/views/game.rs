@@ -1,0 +1,207 @@
+//! One node's share of a world of 40,000 players, with views, rules and densities like Emberfall's.
+
+use crate::tables::game;
+use crate::{Bench, Times, numbered, row, viewer};
+use fastrand::Rng;
+use std::time::Instant;
+use worldkeep_protocol::{Query, QueryId};
+use worldkeep_schema::Value;
+
+const PLAYERS: u32 = 40_000;
+const VIEWERS: u32 = 19_000;
+const CELLS: u32 = 100;
+/// With the resources, which are alike.
+const MONSTERS: u32 = 350_000;
+
+struct Players {
+    rng: Rng,
+    cells: Vec<(u32, u32)>,
+}
+
+fn queries(me: u32) -> Vec<(QueryId, Query)> {
+    let around = |table| {
+        format!(
+            "SELECT t.* FROM {table} t JOIN avatar me ON t.cell_x BETWEEN me.cell_x - :radius AND me.cell_x + :radius \
+             AND t.cell_y BETWEEN me.cell_y - :radius AND me.cell_y + :radius WHERE me.id = :me"
+        )
+    };
+    let near =
+        ["avatar", "monster", "resource"].map(|table| Query::new(around(table)).bind("radius", 1));
+    let own = [
+        "SELECT * FROM character WHERE id = :me",
+        "SELECT c.* FROM character c JOIN character me ON c.guild = me.guild WHERE me.id = :me",
+        "SELECT * FROM item WHERE owner = :me",
+        "SELECT * FROM location WHERE entity = :me OR chunk = :me",
+        "SELECT * FROM score WHERE id IN (0, :me % 8000, :me % 700, :me % 60, :me % 5)",
+    ];
+    numbered(
+        near.into_iter()
+            .chain(own.map(Query::new))
+            .map(|query| query.bind("me", me)),
+    )
+}
+
+fn resident_bytes() -> usize {
+    let pages = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    pages
+        .split(' ')
+        .nth(1)
+        .and_then(|n| n.parse().ok())
+        .unwrap_or(0usize)
+        * 4096
+}
+
+impl Players {
+    /// 14 calls in 100 cross into another cell.
+    fn call(&mut self) -> (bool, (&'static str, Vec<Value>)) {
+        let (n, value) = (self.rng.u32(..PLAYERS), self.rng.u32(..1 << 14));
+        let (kind, (x, y)) = (self.rng.u8(..100), &mut self.cells[n as usize]);
+        if kind < 14 {
+            let along = if self.rng.bool() { &mut *x } else { &mut *y };
+            *along = if *along == 0 || self.rng.bool() && *along < CELLS - 1 {
+                *along + 1
+            } else {
+                *along - 1
+            };
+        }
+        let row = match kind {
+            0..82 => ("avatar", row![n, *x, *y, value]),
+            82..91 => ("item", row![n * 25, n, value]),
+            91..97 => ("character", row![n, guild(n), value]),
+            _ => ("score", row![n % 8000, value]),
+        };
+        (kind < 14 && n < VIEWERS, row)
+    }
+
+    /// Returns the times of the commits that moved a view on this node, and of the others.
+    fn play(&mut self, bench: &mut Bench, commits: usize) -> [Times; 2] {
+        let mut times = [Times::default(), Times::default()];
+        for _ in 0..commits / 60 {
+            let (shifts, rows): (Vec<_>, Vec<_>) = (0..60).map(|_| self.call()).unzip();
+            for (shift, time) in shifts.into_iter().zip(bench.commit(rows.into_iter())) {
+                times[usize::from(!shift)].0.push(time);
+            }
+        }
+        times
+    }
+}
+
+fn guild(character: u32) -> Option<u32> {
+    (character % 100 < 44).then_some(character % 2000)
+}
+
+fn world(players: &Players) -> Bench {
+    let mut schema = game();
+    let like_monsters = schema.table_named("monster").unwrap().clone();
+    let resource = schema
+        .tables
+        .iter_mut()
+        .find(|t| t.name == "resource")
+        .unwrap();
+    (resource.columns, resource.indexes) = (like_monsters.columns, like_monsters.indexes);
+    let mut rng = players.rng.clone();
+    let avatars = (0..)
+        .zip(&players.cells)
+        .map(|(n, &(x, y)): (u32, _)| ("avatar", row![n, x, y, 0]));
+    let rows = avatars
+        .chain((0..MONSTERS).map(|n| {
+            (
+                if n < 50_000 { "monster" } else { "resource" },
+                row![n, rng.u32(..CELLS), rng.u32(..CELLS), 100],
+            )
+        }))
+        .chain((0..PLAYERS).map(|n| ("player", row![viewer(n).1.identity, n])))
+        .chain((0..100_000).map(|n| ("character", row![n, guild(n), 0])))
+        .chain((0..2_500_000).map(|n| ("item", row![n, n / 25, 0])))
+        .chain((0..8000).map(|n| ("score", row![n, 0])));
+    Bench::new(schema, rows)
+}
+
+pub fn run() {
+    let mut rng = Rng::with_seed(1);
+    let cells = (0..PLAYERS)
+        .map(|_| (rng.u32(..CELLS), rng.u32(..CELLS)))
+        .collect();
+    let mut players = Players { rng, cells };
+    let mut bench = world(&players);
+    let [_, unwatched] = players.play(&mut bench, 600_000);
+    unwatched.report("commit with no viewers");
+
+    let before = resident_bytes();
+    Times(
+        (0..VIEWERS)
+            .map(|n| bench.subscribe(n, queries(n)))
+            .collect(),
+    )
+    .report("login");
+    let (bytes, topics) = (resident_bytes() - before, bench.views.statistics().topics);
+    println!(
+        "{} bytes for each viewer, {topics} topics",
+        bytes / VIEWERS as usize
+    );
+
+    (bench.deliveries, bench.fanout_time) = Default::default();
+    let [shifts, others] = players.play(&mut bench, 1_200_000);
+    Times([&shifts.0[..], &others.0].concat()).report("any commit");
+    shifts.report("  that moves a view");
+    others.report("  that does not");
+    let each = bench.fanout_time.as_secs_f64() * 1e9 / bench.deliveries as f64;
+    println!(
+        "{} deliveries, {each:.1} ns each in the fan-out",
+        bench.deliveries
+    );
+
+    resumes(
+        &mut bench,
+        &mut players,
+        ("resume, 200 a second after 100 ms", 20, 6000, 100),
+    );
+    resumes(
+        &mut bench,
+        &mut players,
+        ("resume, 13,000 at once after 1 s", 13_000, 60_000, 1),
+    );
+}
+
+fn resumes(
+    bench: &mut Bench,
+    players: &mut Players,
+    (what, clients, gap, rounds): (&str, u32, usize, u32),
+) {
+    let (mut resumed, mut refused) = (Times::default(), Times::default());
+    for round in 0..rounds {
+        let slots = round * clients..(round + 1) * clients;
+        let steps = slots
+            .clone()
+            .map(|n| bench.views.remove(viewer(n).0, &mut bench.deltas));
+        let (steps, from) = (Vec::from_iter(steps), bench.world.offset());
+        bench.fan_out(&steps);
+        players.play(bench, gap);
+        for n in slots {
+            let ((viewer, principal), queries, start) = (viewer(n), queries(n), Instant::now());
+            match (bench.views)
+                .resume(
+                    &bench.world,
+                    viewer,
+                    principal,
+                    &queries,
+                    from,
+                    &mut bench.deltas,
+                )
+                .unwrap()
+            {
+                Some(done) => {
+                    resumed.0.push(start.elapsed());
+                    bench.fan_out(&[done.steps]);
+                }
+                None => refused
+                    .0
+                    .push(start.elapsed() + bench.subscribe(n, queries)),
+            }
+        }
+    }
+    resumed.report(what);
+    if !refused.0.is_empty() {
+        refused.report("  or a snapshot instead");
+    }
+}

@@ -1,0 +1,149 @@
+//! Times the views alone, on one thread and without sockets.
+//!
+//! `cargo bench -p worldkeep-views [-- game|ranges|leaderboard]`
+
+mod game;
+mod shapes;
+#[allow(dead_code)]
+#[path = "../../tests/all/tables.rs"]
+mod tables;
+
+use std::time::{Duration, Instant};
+use worldkeep_protocol::{Query, QueryChange, QueryId};
+use worldkeep_schema::{CallId, Identity, Principal, Reader, Schema, Value};
+use worldkeep_state::{Applied, Cause, Transaction, Undo, World};
+use worldkeep_views::{Deltas, Fanout, Limits, Steps, Viewer, Views};
+
+struct Bench {
+    primary: World,
+    world: World,
+    views: Views,
+    fanout: Fanout,
+    deltas: Deltas,
+    applied: Applied,
+    deliveries: usize,
+    fanout_time: Duration,
+}
+
+#[derive(Default)]
+struct Times(Vec<Duration>);
+
+fn main() {
+    let chosen = std::env::args().skip(1).find(|word| !word.starts_with('-'));
+    let scenes: [(&str, fn()); 3] = [
+        ("game", game::run),
+        ("ranges", shapes::ranges),
+        ("leaderboard", shapes::leaderboard),
+    ];
+    for (name, run) in scenes {
+        if chosen.as_ref().is_none_or(|chosen| chosen == name) {
+            run();
+        }
+    }
+}
+
+fn put(transaction: &mut Transaction, table: &str, values: Vec<Value>) {
+    let table = transaction.world().schema().table_named(table).unwrap();
+    let (id, row) = (table.id, tables::encode(table, &values));
+    transaction.upsert(id, &row).unwrap();
+}
+
+fn viewer(slot: u32) -> (Viewer, Principal) {
+    let principal = Principal {
+        identity: Identity(u128::from(slot).to_le_bytes()),
+        admin: false,
+    };
+    (Viewer { shard: 0, slot }, principal)
+}
+
+fn numbered(queries: impl IntoIterator<Item = Query>) -> Vec<(QueryId, Query)> {
+    (0..).map(QueryId).zip(queries).collect()
+}
+
+impl Bench {
+    /// `rows` gives each row with its table.
+    fn new(schema: Schema, rows: impl Iterator<Item = (&'static str, Vec<Value>)>) -> Bench {
+        let (mut world, mut rows) = (World::with_schema(schema), rows.peekable());
+        while rows.peek().is_some() {
+            let mut undo = Undo::default();
+            let mut transaction = world.begin(&mut undo);
+            (rows.by_ref().take(1000)).for_each(|(table, row)| put(&mut transaction, table, row));
+            transaction.commit(&Cause::Timer(CallId(0)), &mut Vec::new());
+        }
+        Bench {
+            primary: world.clone(),
+            views: Views::new(&world, Limits::default()),
+            world,
+            fanout: Fanout::new(0),
+            deltas: Deltas::default(),
+            applied: Applied::default(),
+            deliveries: 0,
+            fanout_time: Duration::ZERO,
+        }
+    }
+
+    fn subscribe(&mut self, slot: u32, set: Vec<(QueryId, Query)>) -> Duration {
+        let ((viewer, principal), change) = (
+            viewer(slot),
+            QueryChange {
+                drop: Vec::new(),
+                set,
+            },
+        );
+        let start = Instant::now();
+        let subscribed =
+            (self.views).subscribe(&self.world, viewer, principal, &change, &mut self.deltas);
+        let time = start.elapsed();
+        self.fan_out(&[subscribed.unwrap().steps]);
+        time
+    }
+
+    /// Writes each row in a transaction of its own, as one batch. Returns each one's time in the views.
+    fn commit(&mut self, rows: impl Iterator<Item = (&'static str, Vec<Value>)>) -> Vec<Duration> {
+        let (mut undo, mut batch) = (Undo::default(), Vec::new());
+        for (table, row) in rows {
+            let mut transaction = self.primary.begin(&mut undo);
+            put(&mut transaction, table, row);
+            transaction.commit(&Cause::Timer(CallId(0)), &mut batch);
+        }
+        let (mut reader, mut times, mut steps) = (Reader::new(&batch), Vec::new(), Vec::new());
+        while !reader.is_empty() {
+            self.world
+                .apply_next(&mut reader, &mut self.applied)
+                .unwrap();
+            let start = Instant::now();
+            steps.push(
+                self.views
+                    .commit(&self.world, &self.applied, &mut self.deltas),
+            );
+            times.push(start.elapsed());
+        }
+        assert!(self.views.take_evicted().is_empty());
+        self.fan_out(&steps);
+        times
+    }
+
+    fn fan_out(&mut self, steps: &[Steps]) {
+        let start = Instant::now();
+        for &steps in steps {
+            self.fanout.run(&self.deltas, steps, |slot, ops| {
+                std::hint::black_box((slot, ops));
+                self.deliveries += 1;
+            });
+        }
+        self.fanout_time += start.elapsed();
+        self.deltas.clear();
+    }
+}
+
+impl Times {
+    fn report(mut self, what: &str) {
+        self.0.sort();
+        let at = |share: f64| self.0[((self.0.len() - 1) as f64 * share) as usize];
+        let mean = self.0.iter().sum::<Duration>() / self.0.len() as u32;
+        let (count, median, tail, most) = (self.0.len(), at(0.5), at(0.99), at(1.0));
+        println!(
+            "{what:<44} {count:>8} times, mean {mean:>9.2?}, p50 {median:>9.2?}, p99 {tail:>9.2?}, max {most:>9.2?}"
+        );
+    }
+}

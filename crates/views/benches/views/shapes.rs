@@ -1,0 +1,85 @@
+//! How a commit's cost grows with the queries and the rows that it does not touch.
+
+use crate::tables::{numbers, schema};
+use crate::{Bench, Times, numbered, row};
+use fastrand::Rng;
+use worldkeep_protocol::Query;
+
+const COMMITS: usize = 200_000;
+
+/// Each commit moves a row within one of `count` ranges or boxes, which do not overlap.
+pub fn ranges() {
+    for (shape, boxes) in [("ranges", false), ("boxes", true)] {
+        for count in [100, 10_000] {
+            let corner = |n: u32| {
+                if boxes {
+                    (n % 100 * 1000, n / 100 * 1000)
+                } else {
+                    (n * 1000, 0)
+                }
+            };
+            let rows = (0..count).map(|n| ("unit", row![n, corner(n).0, corner(n).1]));
+            let mut bench = Bench::new(schema([numbers("unit", "id x y").ordered("x y")]), rows);
+            let mut rng = Rng::with_seed(1);
+            let mut order = Vec::from_iter(0..count);
+            rng.shuffle(&mut order);
+            for n in order {
+                let text = match boxes {
+                    true => {
+                        "SELECT * FROM unit WHERE x BETWEEN :x AND :x + :side AND y BETWEEN :y AND :y + :side"
+                    }
+                    false => "SELECT * FROM unit WHERE x BETWEEN :x AND :x + :side",
+                };
+                let query = Query::new(text)
+                    .bind("x", corner(n).0)
+                    .bind("y", corner(n).1);
+                bench.subscribe(n, numbered([query.bind("side", rng.u32(200..1000))]));
+            }
+            let mut times = Times::default();
+            for _ in 0..COMMITS / 100 {
+                let moves = (0..100).map(|_| {
+                    let n = rng.u32(..count);
+                    (
+                        "unit",
+                        row![
+                            n,
+                            corner(n).0 + rng.u32(..200),
+                            corner(n).1 + rng.u32(..200)
+                        ],
+                    )
+                });
+                times.0.extend(bench.commit(moves));
+            }
+            assert!(bench.deliveries > COMMITS * 99 / 100);
+            times.report(&format!("commit in one of {count} {shape}"));
+        }
+    }
+}
+
+/// Each commit takes one row into the top 100 or out of it, and so moves another the other way.
+pub fn leaderboard() {
+    for count in [10_000, 1_000_000] {
+        let rows = (0..count).map(|n| ("score", row![n, n / 10]));
+        let mut bench = Bench::new(
+            schema([numbers("score", "id points").ordered("points")]),
+            rows,
+        );
+        bench.subscribe(
+            0,
+            numbered(["SELECT * FROM score ORDER BY points DESC LIMIT 100".into()]),
+        );
+        let (mut rng, mut times) = (Rng::with_seed(1), Times::default());
+        for _ in 0..COMMITS / 2 {
+            let n = rng.u32(..count - 100);
+            times.0.extend(
+                bench.commit(
+                    [count, n / 10]
+                        .into_iter()
+                        .map(|points| ("score", row![n, points])),
+                ),
+            );
+        }
+        assert_eq!(bench.deliveries, 2 * COMMITS);
+        times.report(&format!("commit across a top 100 of {count}"));
+    }
+}

@@ -1,0 +1,149 @@
+//! No client can make a node read or hold without bound, or harm another by trying.
+
+use crate::row;
+use crate::stage::Stage;
+use crate::stories::{around, guildmates};
+use crate::tables::game;
+use worldkeep_protocol::{Query, QueryChange, QueryErrorKind, QueryId};
+use worldkeep_schema::limits::QUERIES_MAX;
+use worldkeep_schema::{Offset, Value};
+use worldkeep_views::{Eviction, Limits};
+
+fn limited(change: impl FnOnce(&mut Limits)) -> Stage {
+    let mut limits = Limits::default();
+    change(&mut limits);
+    Stage::limited(game(), limits)
+}
+
+#[test]
+fn a_scan_stops_at_the_limit_and_an_index_avoids_it() {
+    let mut stage = limited(|limits| limits.request_work_max = 1000);
+    stage.fill("avatar", 20_000, |n| row![n, n, n, 1]);
+    let work = stage.work(|stage| {
+        let error = stage
+            .set(1, 0, "SELECT * FROM avatar WHERE hp = 0")
+            .unwrap_err();
+        assert!(error.reason.contains("add an index"), "{error}");
+    });
+    assert!(work < 1500, "{work}");
+    stage
+        .set(
+            1,
+            0,
+            "SELECT * FROM avatar WHERE hp = 0 AND cell_x = 5 AND cell_y < 9",
+        )
+        .unwrap();
+    assert_eq!(
+        stage.ask(1, "SELECT * FROM avatar LIMIT 3").unwrap().len(),
+        3
+    );
+}
+
+#[test]
+fn a_hidden_row_does_not_change_the_work_of_asking_for_it() {
+    let mut stage = guildmates();
+    stage.put("item", row![30, 3, 1]);
+    let mut work = |id: u32| {
+        let query = Query::new("SELECT * FROM item WHERE id = :id").bind("id", id);
+        stage.work(|stage| assert!(stage.ask(1, query).unwrap().is_empty()))
+    };
+    assert_eq!(work(30), work(31));
+}
+
+#[test]
+fn a_view_that_outgrows_the_limit_is_evicted_alone() {
+    let mut stage = limited(|limits| limits.rows_max = 10);
+    stage.set(0, 0, "SELECT * FROM score").unwrap();
+    stage
+        .set(2, 0, "SELECT * FROM score WHERE id = 10")
+        .unwrap();
+    stage.fill("score", 10, |n| row![n, n]);
+    assert_eq!(stage.evicted, []);
+    stage.put("score", row![10, 10]);
+    assert!(matches!(stage.evicted[..], [(0, Eviction::TooLarge(_))]));
+    assert_eq!(stage.told(2), "+score 10 10");
+    assert_eq!(
+        stage.resnapshot(0).unwrap_err().kind,
+        QueryErrorKind::TooLarge
+    );
+}
+
+#[test]
+fn a_move_that_is_too_large_for_a_commit_becomes_a_snapshot() {
+    let mut stage = limited(|limits| limits.commit_work_max = 500);
+    stage.fill("monster", 1000, |n| row![n, 20, 20, 1]);
+    stage.put("avatar", row![1, 5, 5, 1]);
+    stage.set(1, 0, around("monster", 1)).unwrap();
+    stage.put("avatar", row![1, 20, 20, 1]);
+    assert!(matches!(stage.evicted[..], [(1, Eviction::TooLarge(_))]));
+    stage.resnapshot(1).unwrap();
+    assert_eq!(stage.caches[&1].rows().len(), 1000);
+}
+
+#[test]
+fn queries_topics_and_bytes_are_bounded_for_each_client() {
+    let mut stage = Stage::new(game());
+    let mut refusal = |query: &dyn Fn(u32) -> Query| {
+        let mut results = (0..=QUERIES_MAX as u32).map(|id| stage.set(1, id, query(id)));
+        let error = results.find_map(Result::err).unwrap();
+        stage.disconnect(1);
+        assert_eq!(stage.views.statistics().topics, 0);
+        error.reason
+    };
+    assert!(refusal(&|_| "SELECT * FROM score".into()).contains("512 subscriptions"));
+    let ids = |n: u32| Value::List((n * 1000..n * 1000 + 1000).map(Value::from).collect());
+    let by_ids = |n| Query::new("SELECT * FROM score WHERE id IN (:ids)").bind("ids", ids(n));
+    assert!(refusal(&by_ids).contains("8192 separate keys"));
+    let padded = |_| Query::new("SELECT * FROM score").bind("unused", vec![0u8; 60_000]);
+    assert!(refusal(&padded).contains("memory"));
+
+    let set = vec![(QueryId(1), "SELECT * FROM score".into()); 2];
+    let twice = stage.change(
+        1,
+        &QueryChange {
+            drop: Vec::new(),
+            set,
+        },
+    );
+    assert!(twice.unwrap_err().reason.contains("same id"));
+}
+
+#[test]
+fn the_history_is_bounded_and_what_it_forgot_is_not_resumed() {
+    const BYTES: usize = 200_000;
+    let mut stage = limited(|limits| limits.history_bytes_max = BYTES);
+    (0..30_000).for_each(|n| stage.put("score", row![n % 100, n]));
+    let statistics = stage.views.statistics();
+    assert!((BYTES / 2..BYTES * 5 / 4).contains(&statistics.history_bytes));
+    let queries = [(QueryId(0), Query::new("SELECT * FROM score WHERE id = 7"))];
+    let start = statistics.history_start;
+    assert!(
+        stage
+            .resume(1, &queries, Offset(start.0 - 1))
+            .unwrap()
+            .is_none()
+    );
+    let missed = stage
+        .resume(1, &queries, start)
+        .unwrap()
+        .unwrap()
+        .transactions;
+    let expected = (start.0 + 1..=30_000).filter(|offset| (offset - 1) % 100 == 7);
+    assert!(missed.iter().map(|(offset, ..)| offset.0).eq(expected));
+}
+
+#[test]
+fn a_storm_of_costly_resumes_falls_back_until_commits_have_paid_for_it() {
+    let mut stage = Stage::new(game());
+    (0..2000).for_each(|n| stage.put("score", row![1, n]));
+    let queries = [(QueryId(0), Query::new("SELECT * FROM score"))];
+    let resumes =
+        |stage: &mut Stage, client| stage.resume(client, &queries, Offset(0)).unwrap().is_some();
+    let mut resumed = 0;
+    let work =
+        stage.work(|stage| resumed = (10..1010).filter(|&client| resumes(stage, client)).count());
+    assert!((10..100).contains(&resumed), "{resumed}");
+    assert!(work < 2_100_000, "{work}");
+    (0..10_000).for_each(|n| stage.put("avatar", row![1, 1, 1, n]));
+    assert!(resumes(&mut stage, 1));
+}

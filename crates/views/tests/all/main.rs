@@ -1,0 +1,9 @@
+mod cache;
+mod costs;
+mod limits;
+mod oracle;
+mod publishing;
+mod refusals;
+mod stage;
+mod stories;
+mod tables;

@@ -1,0 +1,392 @@
+//! Random schemas, rows, queries and rules. Values come from small sets, so that they often meet.
+
+use crate::stage::identity;
+use fastrand::Rng;
+use worldkeep_schema::{
+    Field, IndexDef, IndexKind, Schema, TableDef, TableId, TableKind, Type, Value, Visibility,
+};
+
+const STRINGS: [&str; 6] = ["", "a", "ab", "b", "long prefix one", "long prefix two"];
+const FLOATS: [f64; 8] = [-1.5, -0.0, 0.0, 0.5, 1.0, 2.0, 2.5, 4.0];
+
+/// Each table is written `{id}`, for the reader to replace.
+#[derive(Clone, Debug, Default)]
+pub struct Select {
+    pub table: TableId,
+    pub columns: Option<Vec<usize>>,
+    /// From `FROM` to the end of `WHERE`. The selected table is `t`.
+    pub body: String,
+    /// Columns, and whether each is descending.
+    pub order: Vec<(usize, bool)>,
+    pub limit: Option<usize>,
+    pub parameters: Vec<(String, Value)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Class {
+    Number,
+    Text,
+    Flag,
+    Identity,
+}
+
+struct Generator<'a> {
+    rng: Rng,
+    schema: &'a Schema,
+    /// `None` in a rule, which has none.
+    parameters: Option<Vec<(String, Value)>>,
+    subqueries_left: usize,
+}
+
+/// An alias with its table.
+type Source<'a> = (String, &'a TableDef);
+
+fn pick<'t, T>(rng: &mut Rng, items: &'t [T]) -> &'t T {
+    &items[rng.usize(..items.len())]
+}
+
+fn class(ty: &Type) -> Class {
+    match ty {
+        Type::Option(inner) => class(inner),
+        Type::String => Class::Text,
+        Type::Bool => Class::Flag,
+        Type::Identity => Class::Identity,
+        _ => Class::Number,
+    }
+}
+
+fn is_float(ty: &Type) -> bool {
+    ty.contains(&|ty| matches!(ty, Type::F32 | Type::F64))
+}
+
+pub fn value(rng: &mut Rng, ty: &Type) -> Value {
+    match ty {
+        Type::Option(inner) => {
+            Value::Option((rng.u8(..4) > 0).then(|| Box::new(value(rng, inner))))
+        }
+        Type::String => (*pick(rng, &STRINGS)).into(),
+        Type::Bool => rng.bool().into(),
+        Type::Identity => identity(rng.u32(..4)).into(),
+        Type::F32 | Type::F64 => (*pick(rng, &FLOATS)).into(),
+        Type::I8 | Type::I32 | Type::I64 => rng.i8(-2..5).into(),
+        _ if rng.u8(..20) == 0 => 255u8.into(),
+        _ => rng.u8(..7).into(),
+    }
+}
+
+fn some_columns(rng: &mut Rng, table: &TableDef, count_max: usize) -> Vec<u16> {
+    let mut columns: Vec<u16> = (0..table.columns.len() as u16).collect();
+    rng.shuffle(&mut columns);
+    columns.truncate(rng.usize(1..=count_max));
+    columns
+}
+
+pub fn schema(rng: &mut Rng) -> Schema {
+    let mut schema = Schema::default();
+    for id in 0..rng.u16(2..=4) {
+        let is_events = id > 1 && rng.bool();
+        schema.tables.push(table(rng, id, is_events));
+    }
+    (0..schema.tables.len()).for_each(|table| redefine(rng, &mut schema, table, true));
+    schema
+}
+
+fn table(rng: &mut Rng, id: u16, is_events: bool) -> TableDef {
+    use Type::*;
+    let column = |n| {
+        let types = [
+            U8, U16, U32, U64, I8, I32, I64, F32, F64, String, Bool, Identity,
+        ];
+        let ty = pick(rng, &types[..if n < 2 { 7 } else { 12 }]).clone();
+        let optional = n > 0 && rng.u8(..4) == 0;
+        Field::new(
+            format!("c{n}"),
+            if optional { Option(Box::new(ty)) } else { ty },
+        )
+    };
+    let mut columns: Vec<_> = (0..5).map(column).collect();
+    columns.truncate(rng.usize(3..=5));
+    TableDef {
+        id: TableId(id),
+        name: format!("t{id}"),
+        kind: if is_events {
+            TableKind::Events
+        } else {
+            TableKind::Rows
+        },
+        key: match is_events {
+            true => Vec::new(),
+            false => pick(rng, &[&[0][..], &[1], &[0, 1], &[0, 1]]).to_vec(),
+        },
+        columns,
+        indexes: Vec::new(),
+        visibility: Visibility::Public,
+    }
+}
+
+/// Gives a table new indexes, and perhaps a new rule. Only an empty table can get unique ones.
+pub fn redefine(rng: &mut Rng, schema: &mut Schema, position: usize, is_empty: bool) {
+    let table = &schema.tables[position];
+    let count = if table.key.is_empty() {
+        0
+    } else {
+        rng.usize(..=5)
+    };
+    let index = |n| {
+        let columns = some_columns(rng, table, if n < 2 { 1 } else { 3 });
+        let has_float = columns
+            .iter()
+            .any(|&c| is_float(&table.columns[usize::from(c)].ty));
+        IndexDef {
+            name: format!("i{n}"),
+            kind: if has_float || rng.bool() {
+                IndexKind::Ordered
+            } else {
+                IndexKind::Hash
+            },
+            unique: is_empty && rng.u8(..12) == 0,
+            columns,
+        }
+    };
+    let indexes = (0..count).map(index).collect();
+    let visibility = match rng.u8(..8) {
+        0 if position > 0 && is_empty => Visibility::Private,
+        0..3 if table.visibility != Visibility::Private => {
+            let mut generator = Generator::new(rng, schema, None);
+            let rule = generator.predicate(&[(table.name.clone(), table)], 1);
+            Visibility::Rule(rule.replace('{', "t").replace('}', ""))
+        }
+        _ => table.visibility.clone(),
+    };
+    let table = &mut schema.tables[position];
+    (table.indexes, table.visibility) = (indexes, visibility);
+}
+
+/// `columns` gives the choice of columns for a table.
+pub fn select(
+    rng: &mut Rng,
+    schema: &Schema,
+    columns: impl Fn(&TableDef) -> Option<Vec<usize>>,
+) -> Select {
+    let mut generator = Generator::new(rng, schema, Some(Vec::new()));
+    let table = generator.table(true);
+    let (body, _) = generator.body("t", table);
+    let mut select = Select {
+        table: table.id,
+        columns: columns(table),
+        body,
+        parameters: generator.parameters.unwrap(),
+        ..Select::default()
+    };
+    if table.kind == TableKind::Rows && rng.u8(..3) == 0 {
+        let ordered = table
+            .indexes
+            .iter()
+            .filter(|i| i.kind == IndexKind::Ordered);
+        let columns = match rng.choice(ordered.collect::<Vec<_>>()) {
+            Some(index) if rng.u8(..4) > 0 => {
+                index.columns[rng.usize(..2).min(index.columns.len() - 1)..].to_vec()
+            }
+            _ => some_columns(rng, table, 2),
+        };
+        let descending = rng.bool();
+        let sort = |column: u16| (column.into(), descending != (rng.u8(..6) == 0));
+        select.order = columns.into_iter().map(sort).collect();
+        select.limit = (rng.u8(..8) > 0).then(|| rng.usize(..7));
+    }
+    select
+}
+
+impl<'a> Generator<'a> {
+    fn new(rng: &mut Rng, schema: &'a Schema, parameters: Option<Vec<(String, Value)>>) -> Self {
+        Generator {
+            rng: rng.fork(),
+            schema,
+            parameters,
+            subqueries_left: 2,
+        }
+    }
+
+    fn table(&mut self, events_too: bool) -> &'a TableDef {
+        let usable = self.schema.tables.iter().filter(|table| {
+            (events_too || table.kind == TableKind::Rows)
+                && (self.parameters.is_none() || table.visibility != Visibility::Private)
+        });
+        self.rng.choice(usable.collect::<Vec<_>>()).unwrap()
+    }
+
+    fn body(&mut self, alias: &str, table: &'a TableDef) -> (String, Vec<Source<'a>>) {
+        let mut sources = vec![(alias.to_owned(), table)];
+        let mut text = format!("FROM {{{}}} {alias}", table.id);
+        let mut conditions = Vec::new();
+        for n in 0..*pick(&mut self.rng, &[0, 0, 0, 1, 1, 2]) {
+            let joined = (format!("{alias}{n}"), self.table(false));
+            let other = pick(&mut self.rng, &sources).clone();
+            let on = self.join(&joined, &other);
+            text += &format!(" JOIN {{{}}} {} ON {on}", joined.1.id, joined.0);
+            if self.rng.u8(..3) == 0 {
+                let pin = |key| format!("{}.c{key} = {}", joined.0, self.rng.u8(..5));
+                conditions.extend(joined.1.key.iter().map(pin));
+            }
+            sources.push(joined);
+        }
+        for _ in 0..*pick(&mut self.rng, &[0, 1, 1, 1, 2]) {
+            let depth = self.rng.usize(..3);
+            conditions.push(self.predicate(&sources, depth));
+        }
+        if !conditions.is_empty() {
+            text += &format!(" WHERE {}", conditions.join(" AND "));
+        }
+        (text, sources)
+    }
+
+    fn join(&mut self, joined: &Source, other: &Source) -> String {
+        let mut pair = || {
+            let left = self.column(other, Some(Class::Number)).unwrap().0;
+            (left, self.column(joined, Some(Class::Number)).unwrap().0)
+        };
+        let ((left, right), (left_too, right_too)) = (pair(), pair());
+        let window = |near, far| format!("{near} BETWEEN {far} - 1 AND {far} + 1");
+        match self.rng.u8(..8) {
+            0 => format!(
+                "{} AND {}",
+                window(left, right),
+                window(left_too, right_too)
+            ),
+            1 => format!("{left} = {right} AND {left_too} = {right_too}"),
+            2 => format!("{left} {} {right}", self.comparison()),
+            _ => format!("{left} = {right}"),
+        }
+    }
+
+    /// Favours the columns that lead an index.
+    fn column(
+        &mut self,
+        (alias, table): &Source,
+        wanted: Option<Class>,
+    ) -> Option<(String, Class)> {
+        let leading = table
+            .indexes
+            .iter()
+            .map(|index| &index.columns[0])
+            .chain(&table.key);
+        let positions = leading
+            .map(|&n| usize::from(n))
+            .chain(0..table.columns.len());
+        let columns = positions.map(|n| (n, class(&table.columns[n].ty)));
+        let fitting: Vec<_> = columns
+            .filter(|(_, c)| wanted.is_none_or(|w| w == *c))
+            .collect();
+        (self.rng.choice(fitting)).map(|(n, class)| (format!("{alias}.c{n}"), class))
+    }
+
+    fn comparison(&mut self) -> &'static str {
+        pick::<&str>(&mut self.rng, &["=", "=", "=", "<>", "<", "<=", ">", ">="])
+    }
+
+    fn predicate(&mut self, sources: &[Source], depth: usize) -> String {
+        let Some(deeper) = depth.checked_sub(1) else {
+            return self.atom(sources);
+        };
+        let left = self.predicate(sources, deeper);
+        match self.rng.u8(..6) {
+            0 => format!("NOT ({left})"),
+            1 => format!("({left} AND {})", self.predicate(sources, deeper)),
+            2 | 3 => format!("({left} OR {})", self.predicate(sources, deeper)),
+            _ => left,
+        }
+    }
+
+    fn atom(&mut self, sources: &[Source]) -> String {
+        let source = pick(&mut self.rng, sources);
+        let (column, class) = self.column(source, None).unwrap();
+        let not = *pick(&mut self.rng, &["", "", "", "NOT "]);
+        match self.rng.u8(..14) {
+            0 => format!("{column} IS {not}NULL"),
+            1 | 2 => format!(
+                "{column} {not}BETWEEN {} AND {}",
+                self.constant(class),
+                self.constant(class)
+            ),
+            3 | 4 => {
+                let items: Vec<_> = (0..self.rng.u8(..5))
+                    .map(|_| self.operand(sources, class))
+                    .collect();
+                format!("{column} {not}IN ({})", items.join(", "))
+            }
+            5..8 if self.subqueries_left > 0 => {
+                self.subqueries_left -= 1;
+                let (alias, table) = (format!("s{}_", self.subqueries_left), self.table(false));
+                let (body, inner) = self.body(&alias, table);
+                match self.column(&inner[0], Some(class)) {
+                    Some((output, _)) if self.rng.u8(..5) > 0 => {
+                        format!("{column} {not}IN (SELECT {output} {body})")
+                    }
+                    _ => format!("{not}EXISTS (SELECT 1 {body})"),
+                }
+            }
+            8 if class == Class::Flag => format!("{not}{column}"),
+            9 => format!(
+                "{} {} {column}",
+                self.operand(sources, class),
+                self.comparison()
+            ),
+            _ => format!(
+                "{column} {} {}",
+                self.comparison(),
+                self.operand(sources, class)
+            ),
+        }
+    }
+
+    fn operand(&mut self, sources: &[Source], class: Class) -> String {
+        let source = pick(&mut self.rng, sources);
+        match self.column(source, Some(class)) {
+            Some((column, _)) if self.rng.u8(..6) == 0 => column,
+            _ => self.constant(class),
+        }
+    }
+
+    fn constant(&mut self, class: Class) -> String {
+        let (literal, value): (String, Value) = match (class, self.rng.u8(..20)) {
+            (_, 0) => ("NULL".into(), Value::NONE),
+            (Class::Identity, 1..14) => return ":viewer".into(),
+            (Class::Identity, n) => {
+                let identity = identity(u32::from(n) % 4);
+                (format!("X'{identity}'"), identity.into())
+            }
+            (Class::Flag, n) => ((n % 2 == 0).to_string(), (n % 2 == 0).into()),
+            (Class::Text, _) => {
+                let text = *pick(&mut self.rng, &STRINGS);
+                (format!("'{text}'"), text.into())
+            }
+            (Class::Number, 1 | 2) => {
+                let operator = pick(&mut self.rng, &["+", "-", "*", "/"]);
+                return format!(
+                    "({} {operator} {})",
+                    self.constant(class),
+                    self.constant(class)
+                );
+            }
+            (Class::Number, 3..6) => {
+                let float = *pick(&mut self.rng, &FLOATS);
+                (format!("{float:?}"), float.into())
+            }
+            (Class::Number, n) => {
+                let integer = if n == 6 {
+                    *pick(&mut self.rng, &[-300, 255, 256, 70_000])
+                } else {
+                    self.rng.i32(-2..8)
+                };
+                (integer.to_string(), integer.into())
+            }
+        };
+        match &mut self.parameters {
+            Some(parameters) if self.rng.bool() => {
+                parameters.push((format!("p{}", parameters.len()), value));
+                format!(":p{}", parameters.len() - 1)
+            }
+            _ => literal,
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! The same rows in SQLite, which answers each query from scratch. It shares no code with the views.
+
+use super::generate::Select;
+use crate::tables::encode;
+use rusqlite::types::Value as Sql;
+use rusqlite::{Connection, params_from_iter};
+use std::collections::BTreeMap;
+use worldkeep_protocol::Query;
+use worldkeep_schema::{Principal, Schema, TableDef, TableId, TableKind, Value, Visibility};
+
+pub struct Sqlite {
+    connection: Connection,
+    /// By table and row id. SQLite would lose the sign of a zero, so it returns only the ids.
+    rows: BTreeMap<(TableId, i64), Vec<Value>>,
+    last_id: i64,
+}
+
+fn to_sql(value: &Value) -> Sql {
+    match value {
+        Value::Option(value) => value.as_deref().map_or(Sql::Null, to_sql),
+        Value::Bool(flag) => Sql::Integer((*flag).into()),
+        Value::Float(float) => Sql::Real(*float),
+        Value::String(text) => Sql::Text(text.clone()),
+        Value::Identity(identity) => Sql::Blob(identity.0.to_vec()),
+        integer => Sql::Integer(integer.as_integer().unwrap() as i64),
+    }
+}
+
+impl Select {
+    pub fn query(&self) -> Query {
+        let name = |column: &usize| format!("t.c{column}");
+        let columns = (self.columns.as_ref()).map_or("t.*".into(), |columns| {
+            columns.iter().map(name).collect::<Vec<_>>().join(", ")
+        });
+        let body = self.body.replace('{', "t").replace('}', "");
+        Query {
+            text: format!("SELECT {columns} {body}{}", self.ending(&self.order)),
+            parameters: self.parameters.clone(),
+        }
+    }
+
+    /// A player reads each table through its rule. Ties go by the key, as the manual says.
+    fn sql(&self, schema: &Schema, admin: bool) -> String {
+        let mut body = self.body.clone();
+        for table in &schema.tables {
+            let visible = match &table.visibility {
+                Visibility::Rule(rule) if !admin => {
+                    format!("(SELECT * FROM {} WHERE {rule})", table.name)
+                }
+                _ => table.name.clone(),
+            };
+            body = body.replace(&format!("{{{}}}", table.id), &visible);
+        }
+        let descending = self.order.last().is_some_and(|sort| sort.1);
+        let key = schema.table(self.table).unwrap().key.iter();
+        let order = self
+            .order
+            .iter()
+            .copied()
+            .chain(key.map(|&c| (c.into(), descending)));
+        format!(
+            "SELECT DISTINCT t.id {body}{}",
+            self.ending(&order.collect::<Vec<_>>())
+        )
+    }
+
+    fn ending(&self, order: &[(usize, bool)]) -> String {
+        let sort = |&(column, descending): &(usize, bool)| {
+            format!("t.c{column}{}", if descending { " DESC" } else { "" })
+        };
+        let order: Vec<_> = order.iter().map(sort).collect();
+        let order = (!order.is_empty()).then(|| format!(" ORDER BY {}", order.join(", ")));
+        let limit = self.limit.map(|limit| format!(" LIMIT {limit}"));
+        order.into_iter().chain(limit).collect()
+    }
+}
+
+impl Sqlite {
+    pub fn new(schema: &Schema) -> Sqlite {
+        let connection = Connection::open_in_memory().unwrap();
+        connection.set_prepared_statement_cache_capacity(64);
+        for table in &schema.tables {
+            let columns: Vec<_> = table.columns.iter().map(|c| &c.name[..]).collect();
+            let create = format!(
+                "CREATE TABLE {} (id INTEGER PRIMARY KEY, {})",
+                table.name,
+                columns.join(", ")
+            );
+            connection.execute(&create, []).unwrap();
+        }
+        Sqlite {
+            connection,
+            rows: BTreeMap::new(),
+            last_id: 0,
+        }
+    }
+
+    pub fn rows_of(&self, table: TableId) -> Vec<(i64, Vec<Value>)> {
+        let rows = self.rows.range((table, 0)..(table, i64::MAX));
+        rows.map(|((_, id), row)| (*id, row.clone())).collect()
+    }
+
+    /// Replaces any row with the same key.
+    pub fn put(&mut self, table: &TableDef, row: Vec<Value>) {
+        let key = |row: &[Value]| {
+            table
+                .key
+                .iter()
+                .map(|&c| to_sql(&row[usize::from(c)]))
+                .collect::<Vec<_>>()
+        };
+        for (id, other) in self.rows_of(table.id) {
+            if table.kind == TableKind::Rows && key(&other) == key(&row) {
+                self.delete(table, id);
+            }
+        }
+        self.last_id += 1;
+        let insert = format!(
+            "INSERT INTO {} VALUES (?{})",
+            table.name,
+            ", ?".repeat(row.len())
+        );
+        let values = std::iter::once(Sql::Integer(self.last_id)).chain(row.iter().map(to_sql));
+        (self.connection.prepare_cached(&insert).unwrap())
+            .execute(params_from_iter(values))
+            .unwrap();
+        self.rows.insert((table.id, self.last_id), row);
+    }
+
+    pub fn delete(&mut self, table: &TableDef, id: i64) {
+        let delete = format!("DELETE FROM {} WHERE id = ?", table.name);
+        (self.connection.prepare_cached(&delete).unwrap())
+            .execute([id])
+            .unwrap();
+        self.rows.remove(&(table.id, id));
+    }
+
+    pub fn forget_events(&mut self, schema: &Schema) {
+        for table in schema.tables.iter().filter(|t| t.kind == TableKind::Events) {
+            (self.rows_of(table.id).iter()).for_each(|(id, _)| self.delete(table, *id));
+        }
+    }
+
+    /// Each row's id, which grows with each write, and its chosen columns.
+    pub fn answer(
+        &self,
+        schema: &Schema,
+        select: &Select,
+        principal: Principal,
+    ) -> Vec<(i64, Vec<u8>)> {
+        let mut statement = (self
+            .connection
+            .prepare_cached(&select.sql(schema, principal.admin)))
+        .unwrap();
+        let viewer = [("viewer".to_owned(), Value::Identity(principal.identity))];
+        for (name, value) in select.parameters.iter().chain(&viewer) {
+            if let Some(index) = statement.parameter_index(&format!(":{name}")).unwrap() {
+                statement.raw_bind_parameter(index, to_sql(value)).unwrap();
+            }
+        }
+        let table = schema.table(select.table).unwrap();
+        let is_chosen = |n: &usize| {
+            table.key.contains(&(*n as u16))
+                || select.columns.as_ref().is_none_or(|c| c.contains(n))
+        };
+        let chosen: Vec<usize> = (0..table.columns.len()).filter(is_chosen).collect();
+        let narrow = TableDef {
+            columns: chosen.iter().map(|&n| table.columns[n].clone()).collect(),
+            ..table.clone()
+        };
+        let with_row = |id: i64| {
+            let row = &self.rows[&(table.id, id)];
+            (
+                id,
+                encode(
+                    &narrow,
+                    &chosen.iter().map(|&n| row[n].clone()).collect::<Vec<_>>(),
+                ),
+            )
+        };
+        let ids = statement.raw_query().mapped(|row| row.get(0));
+        ids.map(|id| with_row(id.unwrap())).collect()
+    }
+}

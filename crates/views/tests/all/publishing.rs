@@ -1,0 +1,114 @@
+//! A publish evicts the viewers whose queries it changes, and no others.
+
+use crate::row;
+use crate::stage::identity;
+use crate::stories::guildmates;
+use crate::tables::{encode, game, numbers};
+use worldkeep_protocol::{Query, QueryId};
+use worldkeep_schema::{Schema, TableDef, TableId, Visibility};
+use worldkeep_state::Migration;
+use worldkeep_views::Eviction;
+
+fn altered(name: &str, alter: impl FnOnce(&mut TableDef)) -> Schema {
+    let mut schema = game();
+    alter(schema.tables.iter_mut().find(|t| t.name == name).unwrap());
+    schema
+}
+
+#[test]
+fn new_code_and_additions_disturb_nobody() {
+    let mut stage = guildmates();
+    let queries = [(QueryId(0), Query::new("SELECT * FROM score"))];
+    stage.set(1, 0, queries[0].1.clone()).unwrap();
+    let since = stage.world.offset();
+    stage.publish(Migration::new(&game()), |writes| {
+        writes.put("score", row![1, 1])
+    });
+    assert_eq!(stage.told(1), "+score 1 1");
+    assert_eq!(
+        stage
+            .resume(2, &queries, since)
+            .unwrap()
+            .unwrap()
+            .transactions
+            .len(),
+        1
+    );
+    stage.caches.insert(2, stage.caches[&1].clone());
+
+    let mut schema = altered("score", |score| score.indexes.clear());
+    schema.tables.push(TableDef {
+        id: TableId(40),
+        ..numbers("quest", "id").0
+    });
+    stage.publish(Migration::new(&schema), |writes| {
+        writes.put("score", row![1, 2])
+    });
+    assert_eq!(
+        (stage.told(1), &stage.evicted[..]),
+        ("~score 1 2".into(), &[][..])
+    );
+    stage.set(1, 1, "SELECT * FROM quest").unwrap();
+    assert!(stage.resume(3, &queries, since).unwrap().is_none());
+}
+
+#[test]
+fn a_new_rule_takes_effect_before_anything_more_is_sent() {
+    let mut stage = guildmates();
+    stage.set(1, 0, "SELECT * FROM score").unwrap();
+    stage.set(2, 0, "SELECT * FROM avatar").unwrap();
+    let schema = altered("score", |t| {
+        t.visibility = Visibility::Rule("points < 10".into())
+    });
+    stage.publish(Migration::new(&schema), |writes| {
+        writes.put("score", row![1, 5]);
+        writes.put("score", row![2, 50]);
+    });
+    assert_eq!(stage.evicted, [(1, Eviction::SchemaChanged)]);
+    assert!(stage.set(1, 1, "SELECT * FROM avatar").is_err());
+    stage.resnapshot(1).unwrap();
+    assert_eq!(stage.told(1), "+score 1 5");
+}
+
+#[test]
+fn rewriting_a_table_that_only_a_rule_reads_evicts_too() {
+    let mut stage = guildmates();
+    stage.put("item", row![20, 2, 1]);
+    stage.set(1, 0, "SELECT * FROM item").unwrap();
+    let schema = game();
+    let (player, mut migration) = (
+        schema.table_named("player").unwrap(),
+        Migration::new(&schema),
+    );
+    migration.rewrite(player.id, 1);
+    migration.push_row(&encode(player, &row![identity(1), 2]));
+    stage.publish(migration, |_| {});
+    assert_eq!(stage.evicted, [(1, Eviction::SchemaChanged)]);
+    stage.resnapshot(1).unwrap();
+    assert_eq!(stage.told(1), "+item 20 2 1");
+}
+
+#[test]
+fn a_query_on_a_dropped_table_is_refused_by_its_id() {
+    let mut stage = guildmates();
+    stage.set(1, 4, "SELECT * FROM score").unwrap();
+    let mut schema = game();
+    schema.tables.retain(|table| table.name != "score");
+    stage.publish(Migration::new(&schema), |_| {});
+    assert_eq!(stage.resnapshot(1).unwrap_err().query, Some(QueryId(4)));
+    stage.disconnect(1);
+    assert_eq!(stage.views.statistics().topics, 0);
+}
+
+#[test]
+fn a_migration_larger_than_any_call_is_sent_as_a_snapshot() {
+    let mut stage = guildmates();
+    stage.set(1, 0, "SELECT * FROM score WHERE id = 7").unwrap();
+    stage.publish(Migration::new(&game()), |writes| {
+        (0..80_000).for_each(|n| writes.put("score", row![n, n]));
+    });
+    assert_eq!(stage.evicted, [(1, Eviction::SchemaChanged)]);
+    stage.resnapshot(1).unwrap();
+    stage.put("score", row![7, 8]);
+    assert_eq!(stage.told(1), "~score 7 8");
+}

@@ -1,0 +1,187 @@
+//! Bad queries and rules are refused with the cause, and never panic.
+
+use crate::row;
+use crate::stage::Stage;
+use crate::stories::{around, guildmates};
+use crate::tables::{game, numbers, schema};
+use worldkeep_protocol::Query;
+use worldkeep_protocol::QueryErrorKind::{self, Invalid, TooLarge, Unsupported};
+use worldkeep_query::check_rules;
+use worldkeep_schema::Value;
+
+#[track_caller]
+fn assert_refused(stage: &mut Stage, query: Query, kind: QueryErrorKind, cause: &str) {
+    let error = stage.set(1, 0, query.clone()).expect_err(&query.text);
+    assert!(
+        error.kind == kind && error.reason.contains(cause),
+        "{}: {error:?}",
+        query.text
+    );
+    assert_eq!(stage.ask(1, query).unwrap_err().reason, error.reason);
+    assert_eq!(stage.views.statistics().topics, 0);
+}
+
+#[test]
+fn each_refusal_names_its_cause() {
+    #[rustfmt::skip]
+    let cases = [
+        ("", Invalid, "syntax error"),
+        ("SELECT * FROM score WHERE", Invalid, "syntax error"),
+        ("SELECT * FROM score; SELECT * FROM item", Invalid, "the end of the query"),
+        ("SELECT * FROM score WHERE id = 'open", Invalid, "syntax error"),
+        ("SELECT 1", Invalid, "needs a FROM"),
+        ("SELECT * FROM scores", Invalid, "no table `scores`, or it is private"),
+        ("SELECT * FROM player", Invalid, "no table `player`, or it is private"),
+        ("SELECT * FROM score WHERE id IN (SELECT character FROM player)", Invalid, "no table `player`"),
+        ("SELECT rank FROM score", Invalid, "no column `rank`"),
+        ("SELECT s.* FROM score s JOIN item i ON id = 1", Invalid, "`id` is in several tables"),
+        ("SELECT score.* FROM score JOIN score ON 1 = 1", Invalid, "own alias"),
+        ("SELECT * FROM score WHERE id = 'one'", Invalid, "not of type number"),
+        ("SELECT * FROM score WHERE id = :viewer", Invalid, "is of type identity"),
+        ("SELECT * FROM score WHERE id", Invalid, "where bool is needed"),
+        ("SELECT * FROM score WHERE id = :missing", Invalid, "`:missing` has no value"),
+        ("SELECT * FROM score LIMIT -1", Invalid, "whole number"),
+        ("SELECT * FROM score s WHERE EXISTS (SELECT 1 FROM item WHERE owner = s.id)", Invalid, "only its own tables"),
+        ("DELETE FROM score", Unsupported, "DELETE"),
+        ("SELECT count(*) FROM score", Unsupported, "functions"),
+        ("SELECT points FROM score GROUP BY points", Unsupported, "GROUP"),
+        ("SELECT score.* FROM score LEFT JOIN item ON owner = points", Unsupported, "LEFT"),
+        ("SELECT * FROM score UNION SELECT * FROM score", Unsupported, "UNION"),
+        ("SELECT * FROM score LIMIT 1 OFFSET 1", Unsupported, "OFFSET"),
+        ("SELECT * FROM score WHERE id = ?", Unsupported, "`:name`"),
+        ("SELECT * FROM score, item", Unsupported, "one table"),
+        ("SELECT points + 1 FROM score", Unsupported, "only columns"),
+        ("SELECT * FROM (SELECT * FROM score) s", Unsupported, "name of a table"),
+        ("SELECT * FROM score WHERE points + 1 < 5", Unsupported, "stand alone"),
+        ("SELECT * FROM score WHERE id = (SELECT id FROM item)", Unsupported, "IN or EXISTS"),
+        ("SELECT * FROM score WHERE id IN (SELECT id FROM item LIMIT 1)", Unsupported, "subquery cannot"),
+        ("SELECT s.* FROM score s JOIN item i ON i.id = s.id ORDER BY i.kind", Unsupported, "ORDER BY"),
+        ("SELECT * FROM chat LIMIT 5", Unsupported, "events"),
+        ("SELECT s.* FROM score s JOIN chat c ON c.line = s.id", Unsupported, "holds events"),
+    ];
+    let mut stage = guildmates();
+    for (text, kind, cause) in cases {
+        assert_refused(&mut stage, text.into(), kind, cause);
+    }
+    let by_id = || Query::new("SELECT * FROM item WHERE id = :id");
+    assert_refused(
+        &mut stage,
+        by_id().bind("id", "x"),
+        Invalid,
+        "must be of type number",
+    );
+    assert_refused(
+        &mut stage,
+        by_id().bind("id", 1).bind("id", 2),
+        Invalid,
+        "two values",
+    );
+    assert_refused(
+        &mut stage,
+        by_id().bind("id", 1).bind("viewer", 2),
+        Invalid,
+        "cannot be given",
+    );
+}
+
+#[test]
+fn queries_that_would_grow_without_bound_are_refused() {
+    let mut stage = Stage::new(game());
+    stage.put("avatar", row![1, 50, 50, 1]);
+    let mut refuse = |condition: String, cause| {
+        let many = Value::List((0..1000).map(Value::from).collect());
+        let query = Query::new(format!("SELECT * FROM avatar WHERE {condition}"));
+        assert_refused(&mut stage, query.bind("many", many), TooLarge, cause);
+    };
+    refuse("hp = 1 AND ".repeat(1000), "bytes");
+    refuse(
+        format!("{}hp = 1{}", "(".repeat(3000), ")".repeat(3000)),
+        "nested",
+    );
+    refuse(format!("{}hp = 1", "NOT ".repeat(1000)), "nested");
+    refuse(format!("hp = {}1", "1+".repeat(4000)), "nested");
+    refuse(
+        format!("{}hp = 1", "(hp = 1 OR id = 2) AND ".repeat(40)),
+        "conditions",
+    );
+    refuse("hp IN (:many) AND id IN (:many)".into(), "separate keys");
+    refuse(
+        format!("hp NOT IN ({}1)", ":many, ".repeat(900)),
+        "too many values",
+    );
+}
+
+#[test]
+fn spelling_does_not_matter() {
+    let mut stage = guildmates();
+    stage.put("score", row![1, 5]);
+    let text = "\u{feff}select DISTINCT S.Points -- the best\r\nfrom \"score\" AS s /* all */ where s.ID != :limit;";
+    assert_eq!(
+        stage.ask(1, Query::new(text).bind("limit", 2)).unwrap(),
+        ["score 1 5"]
+    );
+}
+
+#[test]
+fn a_rule_that_cannot_be_enforced_fails_the_publish_and_hides_its_table() {
+    assert_eq!(check_rules(&game()), Ok(()));
+    let cases = [
+        ("owner = :me", "only parameter"),
+        ("owner = :viewer", "of type identity"),
+        ("holder = 1", "no column `holder`"),
+        ("owner IN (SELECT id FROM nowhere)", "no table `nowhere`"),
+        ("owner * 2 = 4", "stand alone"),
+        ("owner = 1) OR (1 = 1", "syntax error"),
+        ("", "syntax error"),
+    ];
+    for (rule, cause) in cases {
+        let schema = schema([numbers("item", "id owner").rule(rule)]);
+        let error = check_rules(&schema).unwrap_err().0;
+        assert!(
+            error.starts_with("table `item`") && error.contains(cause),
+            "{rule}: {error}"
+        );
+        assert!(Stage::new(schema).ask(1, "SELECT * FROM item").is_err());
+    }
+}
+
+#[test]
+fn mangled_queries_never_panic() {
+    let texts = [
+        around("monster", 1).text,
+        "SELECT gold FROM character WHERE NOT ( id IN ( 1 , :me ) OR guild IS NULL ) ORDER BY gold DESC LIMIT 2".into(),
+        "SELECT c.* FROM chat c , item i WHERE i.id = c.line AND EXISTS ( SELECT * FROM score ) AND - 1.5e300 * :me < c.guild / 0".into(),
+    ];
+    let mut words: Vec<&str> = texts.iter().flat_map(|text| text.split(' ')).collect();
+    words.extend([
+        "'x'",
+        "X'0'",
+        "\"",
+        ":",
+        ".",
+        "é",
+        "NULL",
+        "TRUE",
+        "DISTINCT",
+        "CROSS",
+        "AS",
+        "99999999999999999999999",
+    ]);
+    let (mut stage, mut rng, mut accepted) = (guildmates(), fastrand::Rng::with_seed(1), 0);
+    stage.put("avatar", row![1, 0, 0, 1]);
+    for _ in 0..30_000 {
+        let mut text: Vec<&str> = rng.choice(&texts).unwrap().split(' ').collect();
+        for _ in 0..rng.u8(1..4) {
+            let at = rng.usize(..text.len());
+            text.splice(
+                at..at + rng.usize(..2),
+                rng.choice(&words).copied().filter(|_| rng.bool()),
+            );
+        }
+        let query = Query::new(text.join(" "))
+            .bind("me", 1)
+            .bind("radius", rng.i64(..) >> rng.u32(..64));
+        accepted += usize::from(stage.set(1, 0, query).is_ok());
+    }
+    assert!((1000..20_000).contains(&accepted), "{accepted}");
+}
