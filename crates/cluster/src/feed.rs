@@ -31,6 +31,9 @@ struct Child {
     /// The last index and the weight of each message that the edge has not released yet.
     in_flight: VecDeque<(u64, usize)>,
     in_flight_bytes: usize,
+    /// Its last turn was cut short by the disk or its window, so it goes on without waiting for a
+    /// round: the pace is there to save small messages, and these are full.
+    is_behind: bool,
     report: Report,
     relay_address: Option<String>,
     joined_at: Moment,
@@ -72,6 +75,7 @@ impl Feed {
             sent: after,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
+            is_behind: false,
             report: known.as_ref().map(|child| child.report).unwrap_or_default(),
             relay_address,
             joined_at: known.map_or(cx.now, |child| child.joined_at),
@@ -123,19 +127,19 @@ impl Feed {
                 .retain(|_, child| cx.is_recent(Some(child.heard_at), cx.tuning.patience()));
             self.shed(cx);
         }
-        let wanting = self
-            .children
-            .values()
-            .any(|child| child.wants_entries(cx, durable) || child.wants_beacon(cx));
-        if wanting && cx.is_due(self.next_round) {
-            let sent_before = cx.counters.messages_sent;
-            let mut parcel = None;
-            self.children
-                .retain(|edge, child| child.feed(cx, *edge, log, durable, beacon, &mut parcel));
-            // Catching up takes many full messages, which must not delay everyone's next round.
-            let sent = (cx.counters.messages_sent - sent_before).min(self.children.len() as u64);
-            self.next_round = cx.now + Duration::from_secs(sent) / messages_per_second;
+        let has_news = |child: &Child| {
+            child.wants_beacon(cx) || (!child.is_behind && child.wants_entries(cx, durable))
+        };
+        let is_round = self.children.values().any(has_news) && cx.is_due(self.next_round);
+        if is_round {
+            self.next_round =
+                cx.now + Duration::from_secs(self.children.len() as u64) / messages_per_second;
         }
+        let mut parcel = None;
+        self.children.retain(|edge, child| {
+            let is_its_turn = is_round || (child.is_behind && child.wants_entries(cx, durable));
+            !is_its_turn || child.feed(cx, *edge, log, durable, beacon, &mut parcel)
+        });
     }
 
     /// Points surplus children at the smallest subtrees. Those with the most below them stay, so
@@ -234,6 +238,7 @@ impl Child {
             self.in_flight_bytes += parcel.weight;
             self.told_at = Some(cx.now);
         }
+        self.is_behind = self.sent < durable;
         if self.wants_beacon(cx) {
             cx.send(
                 edge,

@@ -153,3 +153,18 @@ fn an_edge_that_reaches_only_the_primary_is_fed_by_it() {
     cluster.run(ms(1_500));
     assert_ne!(cluster.source(FIRST_EDGE), Some(primary));
 }
+
+#[test]
+fn catching_up_is_not_held_to_the_pace_of_the_feed() {
+    let slow_feed = Tuning {
+        feed_messages_per_second: 20,
+        checkpoint_log_bytes: 1 << 20,
+        ..tiny()
+    };
+    let mut cluster = Cluster::new(6, slow_feed, 0);
+    cluster.run_loaded(ms(2_000));
+    cluster.start(FIRST_EDGE);
+    cluster.run_until(ms(1_000), "the edge serves", |cluster| {
+        cluster.is_serving(FIRST_EDGE)
+    });
+}
