@@ -61,7 +61,7 @@ export class Client {
   constructor(options: ClientOptions) {
     this.state = {
       cache: new RowCache(Object.values(options.tables ?? [])),
-      calls: new Calls(options.saved ?? undefined, options.manualAcknowledge ?? false),
+      calls: new Calls(options.saved || undefined, options.manualAcknowledge ?? false),
       subscriptions: new Subscriptions(),
       questions: new Questions(),
       events: new Emitter(),

@@ -29,9 +29,10 @@ export class Frame {
     if (from !== null) this.writer.number(from);
   }
 
-  transaction(advance = 1): this {
-    this.writer.number(Item.Transaction);
-    this.writer.number(advance);
+  transaction(tag = Uint8Array.of(1, 2, 3, 4)): this {
+    this.writer.number(8 * tag.length + Item.Transaction);
+    this.writer.number(1);
+    this.writer.raw(tag);
     return this;
   }
 
