@@ -42,7 +42,8 @@ impl Dialer {
             failures: 0,
             timeouts: 0,
             live_since: None,
-            delay_max: config.retry_delay_max,
+            // With no delay at all, a connection that fails at once would never let the driver go.
+            delay_max: config.retry_delay_max.max(Duration::from_millis(1)),
             random,
         }
     }

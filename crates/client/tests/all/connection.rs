@@ -46,15 +46,20 @@ fn retries_go_round_all_nodes_with_a_bounded_growing_delay() {
 
 #[test]
 fn timeouts_grow_only_after_every_node_has_had_one() {
-    let mut config = config();
-    config.retry_delay_max = Duration::ZERO;
+    let config = config();
     let mut harness = Harness::new(config.clone());
     harness.dial();
     for _ in 0..10 {
         harness.cut();
         harness.dial();
     }
-    let waits = [(); 7].map(|()| harness.dial().1);
+    let mut timeout = || {
+        let dialled = harness.now;
+        let given_up = harness.client.next_wake().unwrap();
+        harness.dial();
+        given_up.since(dialled)
+    };
+    let waits = [(); 7].map(|()| timeout());
     assert_eq!(
         waits,
         [1, 1, 1, 2, 2, 2, 3].map(|factor| factor * config.silence_max)

@@ -1,5 +1,7 @@
 //! Holds the Rust client to the suite. `npm run conformance` does the same for TypeScript.
 
+mod blocking;
+
 use std::path::Path;
 use std::process::Command;
 use worldkeep_conformance_module::MODULE;

@@ -1,0 +1,74 @@
+//! The Rust client's blocking layer, which the adapter does not use, against a real cluster.
+
+use std::time::Duration;
+use worldkeep_admin::{LocalCluster, LocalOptions};
+use worldkeep_client::schema::Outcome;
+use worldkeep_client::{CallError, Config, Connection, Error, Found, Publish, SocketOptions};
+use worldkeep_conformance_module::{Account, Denial, Open, Transfer};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[test]
+fn a_call_that_timed_out_can_be_waited_for_again() {
+    let module =
+        worldkeep_devtools::build_module(concat!(env!("CARGO_MANIFEST_DIR"), "/../module"));
+    let mut cluster = LocalCluster::start(LocalOptions::for_tests()).unwrap();
+    let mut config = Config::new(cluster.urls())
+        .token(cluster.admin_token())
+        .table::<Account>();
+    config.manual_acknowledge = true;
+    let mut world = Connection::connect_with(config, SocketOptions::default(), PATIENCE).unwrap();
+    let publish = Publish {
+        module: module.unwrap(),
+        allow_data_loss: false,
+        dry_run: false,
+    };
+    assert!(world.publish(publish).unwrap().contains("account"));
+
+    assert!(matches!(
+        world.subscribe("SELECT * FROM nowhere"),
+        Err(Error::Query(_))
+    ));
+    world.subscribe("SELECT * FROM account").unwrap();
+    for id in [1, 2] {
+        world
+            .call(&Open {
+                id,
+                gold: 10,
+                zone: 0,
+            })
+            .unwrap();
+    }
+    let pay = |amount| Transfer {
+        from: 1,
+        to: 2,
+        amount,
+    };
+    assert!(matches!(
+        world.call(&pay(11)),
+        Err(CallError::Rejected(Denial::TooPoor { has: 10 }))
+    ));
+
+    (0..3).for_each(|node| cluster.pause(node));
+    world.set_timeout(Duration::from_millis(100));
+    let ticket = world.client_mut().call(&pay(3)).unwrap();
+    assert!(matches!(world.wait(ticket), Err(Error::TimedOut(_))));
+    (0..3).for_each(|node| cluster.resume(node));
+    world.set_timeout(PATIENCE);
+    let finished = world.wait(ticket).unwrap();
+
+    assert_eq!(finished.result::<Transfer>().unwrap(), 7);
+    assert!(matches!(
+        world.lookup(finished.request),
+        Ok(Found::Outcome(Outcome::Committed { .. }))
+    ));
+    let payee = Account {
+        id: 2,
+        gold: 13,
+        zone: 0,
+    };
+    assert_eq!(world.cache().table::<Account>().get(&2), Some(&payee));
+    let rows = world.query("SELECT * FROM account WHERE id = 2").unwrap();
+    assert_eq!(rows.decode::<Account>().unwrap(), [payee]);
+    world.close().unwrap();
+}
