@@ -85,10 +85,6 @@ impl DynamicTable {
         &self.0.0
     }
 
-    fn layout(&self) -> &RowLayout {
-        &self.0.1
-    }
-
     /// Reads `count` rows that fill `bytes`.
     pub fn read_all(&self, count: u64, bytes: &[u8]) -> Result<Vec<DynamicRow>, Reason> {
         if count > bytes.len() as u64 {
@@ -110,6 +106,10 @@ impl Binding for DynamicTable {
 
     fn name(&self) -> &str {
         &self.shape().name
+    }
+
+    fn layout(&self) -> &RowLayout {
+        &self.0.1
     }
 
     fn key(row: &DynamicRow) -> Vec<u8> {
