@@ -85,6 +85,10 @@ impl DynamicTable {
         &self.0.0
     }
 
+    fn layout(&self) -> &RowLayout {
+        &self.0.1
+    }
+
     /// Reads `count` rows that fill `bytes`.
     pub fn read_all(&self, count: u64, bytes: &[u8]) -> Result<Vec<DynamicRow>, Reason> {
         if count > bytes.len() as u64 {
@@ -106,10 +110,6 @@ impl Binding for DynamicTable {
 
     fn name(&self) -> &str {
         &self.shape().name
-    }
-
-    fn layout(&self) -> &RowLayout {
-        &self.0.1
     }
 
     fn key(row: &DynamicRow) -> Vec<u8> {

@@ -7,7 +7,6 @@ mod changes;
 mod dynamic;
 mod store;
 mod typed;
-mod warm;
 
 pub use changes::{Change, Changes};
 pub use dynamic::DynamicRow;
@@ -79,21 +78,18 @@ impl Cache {
         body: &mut Reader<'_>,
         changes: &mut Changes,
     ) -> Result<bool, Reason> {
-        let Some((operation, table)) = row_operation(item) else {
-            return Ok(false);
+        let (operation, table) = match *item {
+            Item::Insert(table) => (Operation::Insert, table),
+            Item::Update(table) => (Operation::Update, table),
+            Item::Delete(table) => (Operation::Delete, table),
+            Item::Event(table) => (Operation::Event, table),
+            _ => return Ok(false),
         };
-        let Some(at) = self.position(table) else {
+        let Ok(at) = self.tables.binary_search_by_key(&table, |entry| entry.id) else {
             return Err(Reason::Protocol(format!("table {table} has no shape")));
         };
         self.tables[at].store.apply(operation, body, changes)?;
         Ok(true)
-    }
-
-    #[inline]
-    fn position(&self, table: TableId) -> Option<usize> {
-        self.tables
-            .binary_search_by_key(&table, |entry| entry.id)
-            .ok()
     }
 
     /// Takes back the operations that made `changes`.
@@ -164,17 +160,6 @@ impl Cache {
 impl Entry {
     fn has_shape(&self, shape: &TableShape) -> bool {
         self.id == shape.table && self.store.encoded_shape() == shape.to_bytes()
-    }
-}
-
-#[inline]
-fn row_operation(item: &Item<'_>) -> Option<(Operation, TableId)> {
-    match *item {
-        Item::Insert(table) => Some((Operation::Insert, table)),
-        Item::Update(table) => Some((Operation::Update, table)),
-        Item::Delete(table) => Some((Operation::Delete, table)),
-        Item::Event(table) => Some((Operation::Event, table)),
-        _ => None,
     }
 }
 

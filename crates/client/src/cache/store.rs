@@ -8,7 +8,7 @@ use hashbrown::hash_table::{Entry, OccupiedEntry};
 use std::any::Any;
 use std::hash::{BuildHasher, Hash};
 use worldkeep_protocol::TableShape;
-use worldkeep_schema::{Codec, Reader, RowLayout};
+use worldkeep_schema::{Codec, Reader};
 
 /// Turns the bytes of one shape into rows.
 pub(super) trait Binding: 'static {
@@ -16,7 +16,6 @@ pub(super) trait Binding: 'static {
     type Key: Eq + Hash;
 
     fn name(&self) -> &str;
-    fn layout(&self) -> &RowLayout;
     fn key(row: &Self::Row) -> Self::Key;
     fn read_row(&self, reader: &mut Reader<'_>) -> Result<Self::Row, Reason>;
     fn read_key(&self, reader: &mut Reader<'_>) -> Result<Self::Key, Reason>;
@@ -46,10 +45,6 @@ pub(super) trait AnyStore: Any + Send {
         changes: &mut Changes,
     ) -> Result<(), Reason>;
     fn undo(&mut self, changes: &Changes);
-    /// Reads past an operation, and returns the hash of its key.
-    fn skim(&self, operation: Operation, body: &mut Reader<'_>) -> Option<u64>;
-    /// Reads what finding the row with this hash would.
-    fn touch(&self, hash: u64);
     /// Gives way to a table that was filled from nothing, turning that table's inserts into the
     /// difference between the two.
     fn retire(self: Box<Self>, changes: &mut Changes);
@@ -168,29 +163,6 @@ impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
             Operation::Event => list.events.push(self.binding.read_row(body)?),
         }
         Ok(())
-    }
-
-    fn skim(&self, operation: Operation, body: &mut Reader<'_>) -> Option<u64> {
-        if let Operation::Insert | Operation::Event = operation {
-            return Some(hash(&B::key(&self.binding.read_row(body).ok()?)));
-        }
-        let key = self.binding.read_key(body).ok()?;
-        if let Operation::Update = operation {
-            let layout = self.binding.layout();
-            let mut columns = layout.read_mask(body).ok()?.0;
-            while columns != 0 {
-                layout
-                    .column_type(columns.trailing_zeros() as usize)
-                    .skip(body)
-                    .ok()?;
-                columns &= columns - 1;
-            }
-        }
-        Some(hash(&key))
-    }
-
-    fn touch(&self, hash: u64) {
-        std::hint::black_box(self.rows.iter_hash(hash).next().map(B::key));
     }
 
     fn undo(&mut self, changes: &Changes) {

@@ -38,21 +38,18 @@ impl<'a, R: Row> Table<'a, R> {
     }
 }
 
-type Bind = dyn Fn(&TableShape) -> Result<Box<dyn AnyStore>, Reason> + Send + Sync;
+type Bind = fn(&TableShape) -> Result<Box<dyn AnyStore>, Reason>;
 
 /// The program's row types, by table name.
 #[derive(Clone, Default)]
-pub(crate) struct RowTypes(Arc<BTreeMap<&'static str, Arc<Bind>>>);
+pub(crate) struct RowTypes(Arc<BTreeMap<&'static str, Bind>>);
 
 impl RowTypes {
     pub fn register<R: Row + Send>(&mut self) {
-        let own_layout = own_layout::<R>();
-        let bind = move |shape: &TableShape| {
+        Arc::make_mut(&mut self.0).insert(R::TABLE, |shape| {
             check_key::<R>(shape)?;
-            let table = TypedTable::<R>::new(shape, own_layout.clone())?;
-            Ok(Box::new(Store::new(table, shape)) as Box<dyn AnyStore>)
-        };
-        Arc::make_mut(&mut self.0).insert(R::TABLE, Arc::new(bind));
+            Ok(Box::new(Store::new(TypedTable::<R>::new(shape)?, shape)))
+        });
     }
 
     pub(super) fn bind(&self, shape: &TableShape) -> Result<Box<dyn AnyStore>, Reason> {
@@ -66,15 +63,11 @@ impl RowTypes {
     }
 }
 
-fn own_layout<R: Row>() -> Arc<RowLayout> {
-    Arc::new(RowLayout::new(&R::columns(), R::KEY))
-}
-
 pub(crate) fn decode_rows<R: Row>(
     shape: &TableShape,
     rows: &[DynamicRow],
 ) -> Result<Vec<R>, Reason> {
-    let table = TypedTable::<R>::new(shape, own_layout::<R>())?;
+    let table = TypedTable::<R>::new(shape)?;
     let decode = |row: &DynamicRow| table.read_row(&mut Reader::new(row.bytes()));
     rows.iter().map(decode).collect()
 }
@@ -86,8 +79,7 @@ pub(crate) fn types_agree(left: &Type, right: &Type) -> bool {
 }
 
 pub(super) struct TypedTable<R> {
-    /// The struct's, shared by all clients of a `Config`.
-    own_layout: Arc<RowLayout>,
+    column_count: usize,
     /// `None` if the struct is exactly the shape, which is the fast path.
     mapping: Option<Box<Mapping>>,
     row: PhantomData<fn() -> R>,
@@ -100,7 +92,7 @@ struct Mapping {
 }
 
 impl<R: Row> TypedTable<R> {
-    fn new(shape: &TableShape, own_layout: Arc<RowLayout>) -> Result<Self, Reason> {
+    fn new(shape: &TableShape) -> Result<Self, Reason> {
         let fields = R::columns();
         let mut mapping = None;
         if fields != shape.columns {
@@ -111,7 +103,7 @@ impl<R: Row> TypedTable<R> {
             }));
         }
         Ok(TypedTable {
-            own_layout,
+            column_count: shape.columns.len(),
             mapping,
             row: PhantomData,
         })
@@ -185,13 +177,6 @@ impl<R: Row> Binding for TypedTable<R> {
     }
 
     #[inline]
-    fn layout(&self) -> &RowLayout {
-        self.mapping
-            .as_ref()
-            .map_or(&self.own_layout, |mapping| &mapping.layout)
-    }
-
-    #[inline]
     fn key(row: &R) -> R::Key {
         row.key()
     }
@@ -214,7 +199,7 @@ impl<R: Row> Binding for TypedTable<R> {
         if let Some(mapping) = &self.mapping {
             return mapping.patch(row, reader);
         }
-        let mask = reader.take(self.own_layout.column_count().div_ceil(8))?;
+        let mask = reader.take(self.column_count.div_ceil(8))?;
         for (at, mut bits) in mask.iter().copied().enumerate() {
             while bits != 0 {
                 row.decode_column(at * 8 + bits.trailing_zeros() as usize, reader)?;

@@ -39,7 +39,6 @@ impl Client {
             return;
         }
         self.heard(now);
-        self.cache.warm(frame);
         self.session.bytes_received += frame.len() as u64;
         if let Err(reason) = self.read_frame(now, frame, changes, handler) {
             self.cache.undo(changes);
