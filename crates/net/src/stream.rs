@@ -15,6 +15,9 @@ use crate::Wire;
 
 /// The kernel lowers it to its own maximum.
 const BACKLOG: i32 = 16_384;
+/// The kernel ends an accepted connection whose other end takes nothing for this long.
+#[cfg(target_os = "linux")]
+const UNREAD_TIME_MAX: Duration = Duration::from_secs(90);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 /// A non-blocking listener that a restarted node can bind again at once.
@@ -22,6 +25,8 @@ pub fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
     socket.set_nonblocking(true)?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(UNREAD_TIME_MAX))?;
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;
     Ok(socket.into())

@@ -1,0 +1,165 @@
+//! Two ends of a link on real sockets, both driven by the test's thread.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use mio::{Events, Poll};
+use worldkeep_auth::WorldKeys;
+use worldkeep_cluster::{Event, Lane, Peer, VoterId};
+use worldkeep_config::Encryption;
+use worldkeep_net::{Established, LinkSettings, Links, Mailbox};
+
+const ONE: Peer = Peer::Voter(VoterId(1));
+const TWO: Peer = Peer::Voter(VoterId(2));
+const PATIENCE: Duration = Duration::from_secs(60);
+
+struct End {
+    links: Links,
+    poll: Poll,
+    established: Arc<Mailbox<Established>>,
+    address: SocketAddr,
+    is_up: bool,
+    downs: usize,
+    messages: Vec<Vec<u8>>,
+}
+
+fn pair(encryption: Encryption) -> [End; 2] {
+    let directory = tempfile::tempdir().unwrap();
+    let keys = WorldKeys::create(&directory.path().join("keys")).unwrap();
+    [ONE, TWO].map(|me| {
+        let (poll, listener) = (
+            Poll::new().unwrap(),
+            worldkeep_net::listen(([127, 0, 0, 1], 0).into()).unwrap(),
+        );
+        let (established, address) = (
+            Mailbox::for_poll(&poll).unwrap(),
+            listener.local_addr().unwrap(),
+        );
+        let (mailbox, settings) = (
+            Arc::clone(&established),
+            LinkSettings {
+                me,
+                keys: keys.clone(),
+                encryption,
+                listener: Some(listener),
+            },
+        );
+        let links =
+            Links::start(settings, poll.registry(), move |link| mailbox.send(link)).unwrap();
+        End {
+            links,
+            poll,
+            established,
+            address,
+            is_up: false,
+            downs: 0,
+            messages: Vec::new(),
+        }
+    })
+}
+
+impl End {
+    fn turn(&mut self) {
+        let (mut ready, mut established) = (Events::with_capacity(16), Vec::new());
+        let timeout = self
+            .links
+            .flush(Instant::now())
+            .min(Duration::from_millis(1));
+        self.established.wait_with_sockets(
+            &mut self.poll,
+            &mut ready,
+            Some(timeout),
+            &mut established,
+        );
+        established
+            .into_iter()
+            .for_each(|link| self.links.adopt(Instant::now(), link));
+        for event in self.links.read(Instant::now(), &ready) {
+            match event {
+                Event::LinkUp(_) => self.is_up = true,
+                Event::LinkDown(_) => (self.is_up, self.downs) = (false, self.downs + 1),
+                Event::Message { message, .. } => self.messages.push(message.into()),
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+}
+
+fn run_until(ends: &mut [End; 2], done: impl Fn(&[End; 2]) -> bool) {
+    let start = Instant::now();
+    while !done(ends) {
+        assert!(start.elapsed() < PATIENCE);
+        ends.iter_mut().for_each(End::turn);
+    }
+}
+
+fn both_up(ends: &[End; 2]) -> bool {
+    ends.iter().all(|end| end.is_up)
+}
+
+#[test]
+fn bulk_arrives_in_order_and_control_overtakes_it() {
+    for encryption in [Encryption::Off, Encryption::On] {
+        let mut ends = pair(encryption);
+        let address = ends[0].address.to_string();
+        ends[1].links.dial(ONE, address);
+        run_until(&mut ends, both_up);
+        let sent: Vec<Vec<u8>> = [20 << 20, 1, 3, 4, 5, 262_140, 70_000]
+            .map(|length| (0..length).map(|at| at as u8).collect())
+            .into();
+        sent.iter()
+            .for_each(|message| ends[0].links.send(TWO, Lane::Bulk, message));
+        ends[0].links.send(TWO, Lane::Control, b"alive");
+        run_until(&mut ends, |ends| ends[1].messages.len() > sent.len());
+        assert!(ends[1].messages[0] == b"alive" && ends[1].messages[1..] == sent);
+    }
+}
+
+/// Passes bytes on, until `generation` moves past the one in which their connection began.
+fn relay_to(target: SocketAddr, generation: Arc<AtomicUsize>) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let Ok(far) = TcpStream::connect(target) else {
+                return;
+            };
+            for (mut from, mut to) in [
+                (near.try_clone().unwrap(), far.try_clone().unwrap()),
+                (far, near),
+            ] {
+                let (born, generation, mut buffer) = (
+                    generation.load(Ordering::SeqCst),
+                    Arc::clone(&generation),
+                    [0; 4096],
+                );
+                std::thread::spawn(move || {
+                    while let Ok(length @ 1..) = from.read(&mut buffer) {
+                        if generation.load(Ordering::SeqCst) == born {
+                            _ = to.write_all(&buffer[..length]);
+                        }
+                    }
+                });
+            }
+        }
+    });
+    address
+}
+
+#[test]
+fn a_link_that_goes_silent_is_noticed_and_dialled_again() {
+    let (mut ends, generation) = (pair(Encryption::Off), Arc::default());
+    let relay = relay_to(ends[0].address, Arc::clone(&generation));
+    ends[1].links.dial(ONE, relay.to_string());
+    run_until(&mut ends, both_up);
+    generation.fetch_add(1, Ordering::SeqCst);
+    run_until(&mut ends, |ends| ends[1].downs > 0 && both_up(ends));
+    ends[1].links.send(ONE, Lane::Bulk, b"again");
+    run_until(&mut ends, |ends| ends[0].messages == [b"again"]);
+
+    ends[1].links.hang_up(ONE);
+    run_until(&mut ends, |ends| ends.iter().all(|end| !end.is_up));
+}
