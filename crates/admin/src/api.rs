@@ -37,7 +37,7 @@ pub enum ApiError {
         status: u16,
         code: String,
         message: String,
-        body: Value,
+        body: Box<Value>,
     },
     #[error(transparent)]
     Keys(#[from] KeyError),
@@ -117,6 +117,11 @@ impl Api {
         &self.url
     }
 
+    /// The token that this shows.
+    pub fn token(&self) -> Option<&str> {
+        self.token.as_deref()
+    }
+
     /// Gives up after three seconds, since a paused node accepts connections but never answers.
     pub fn status(&self) -> Result<Status, ApiError> {
         self.with_timeout(self.timeout.min(STATUS_TIMEOUT))
@@ -139,7 +144,7 @@ impl Api {
             &format!("/v1/call/{name}"),
             &json!({ "arguments": arguments, "request_id": request_id }),
         ) {
-            Err(ApiError::Refused { body, .. }) if body["outcome"].is_string() => Ok(body),
+            Err(ApiError::Refused { body, .. }) if body["outcome"].is_string() => Ok(*body),
             answer => answer,
         }
     }
@@ -224,7 +229,7 @@ impl Api {
             status: status.as_u16(),
             code: text("code"),
             message: text("message"),
-            body,
+            body: Box::new(body),
         })
     }
 

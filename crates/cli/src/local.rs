@@ -66,10 +66,6 @@ impl Layout {
             );
             show!("{url}  pid {pid}  {directory}");
         }
-        show!(
-            "Console: {}/console (sign in with `worldkeep token --admin`)",
-            urls[0]
-        );
         Ok(cluster)
     }
 }

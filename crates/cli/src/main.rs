@@ -56,6 +56,8 @@ enum Command {
     Token(requests::Token),
     /// Show the nodes
     Status(status::Status),
+    /// Print a link to the console
+    Console(Target),
     /// Show what the game's logic has logged
     Logs(status::Logs),
     /// Make a world's keys and its nodes' files
@@ -91,6 +93,7 @@ fn main() -> ExitCode {
         Command::Query(command) => command.run(),
         Command::Token(command) => command.run(),
         Command::Status(command) => command.run(),
+        Command::Console(target) => status::console(&target),
         Command::Logs(command) => command.run(),
         Command::Init(command) => command.run(),
         Command::Node(command) => command.run(),

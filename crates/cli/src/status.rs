@@ -1,4 +1,4 @@
-//! Commands that only look: `status` and `logs`.
+//! Commands that only look: `status`, `console` and `logs`.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use serde_json::json;
 use worldkeep_admin::{Api, ApiError, Fleet, ModuleLine};
 
 use crate::target::Target;
-use crate::terminal::{print_table, printable};
+use crate::terminal::{print_table, printable, progress};
 
 const FOLLOW_PERIOD: Duration = Duration::from_millis(250);
 const LOGS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -98,6 +98,24 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
         }
     ));
     row
+}
+
+/// The token travels after the `#`, which a browser sends to no server.
+pub fn console(target: &Target) -> Result<()> {
+    let fleet = target.fleet()?;
+    let node = fleet.voter().unwrap_or(&fleet.nodes[0]);
+    let nodes: String = fleet
+        .nodes
+        .iter()
+        .map(|node| format!("&node={}", node.url()))
+        .collect();
+    progress("This link holds an administrator's token. Do not share it.");
+    show!(
+        "{}/console#token={}{nodes}",
+        node.url(),
+        node.token().unwrap_or_default()
+    );
+    Ok(())
 }
 
 #[derive(Args)]

@@ -53,6 +53,7 @@ pub fn run(config: NodeConfig) -> Result<Exit, NodeError> {
     let node = Node::new(config, router, doorkeeper, admission);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads((process::cpu_count() / 2).clamp(1, HTTP_THREADS_MAX))
+        .max_blocking_threads(HTTP_THREADS_MAX)
         .thread_name("http")
         .enable_all()
         .build()?;

@@ -6,6 +6,7 @@
 
 mod admin;
 mod calls;
+mod console;
 mod error;
 mod extract;
 mod health;
@@ -36,10 +37,12 @@ use crate::node::Node;
 use error::HttpError;
 use health::Probe;
 use pool::Pool;
+use queries::LargeAnswers;
 
 const TLS_HANDSHAKE_MAX: Duration = Duration::from_secs(10);
 /// Also how long an idle connection is kept.
 const HEADERS_TIME_MAX: Duration = Duration::from_secs(20);
+const OVER_LIMIT_TIME_MAX: Duration = Duration::from_secs(2);
 const HEADERS_BYTES_MAX: usize = 64 << 10;
 
 /// What every handler can reach.
@@ -47,6 +50,7 @@ struct Gateway {
     node: Arc<Node>,
     pool: Pool,
     probe: Probe,
+    large_answers: LargeAnswers,
 }
 
 type Shared = axum::extract::State<Arc<Gateway>>;
@@ -55,6 +59,7 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener, tls: Option<Tl
     let gateway = Arc::new(Gateway {
         pool: Pool::new(&node),
         probe: Probe::default(),
+        large_answers: LargeAnswers::default(),
         node,
     });
     let routes = routes().with_state(Arc::clone(&gateway));
@@ -74,7 +79,7 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener, tls: Option<Tl
 }
 
 fn routes() -> Router<Arc<Gateway>> {
-    Router::new()
+    console::routes()
         .route(worldkeep_protocol::PATH, get(upgrade::connect))
         .route("/v1/guest", post(calls::guest))
         .route("/v1/streams", post(calls::open_stream))
@@ -122,7 +127,10 @@ async fn serve_connection(
             Err(_) => return,
         },
     };
-    let keep_alive = ticket.over_limit.is_none();
+    let headers_time_max = match ticket.over_limit {
+        None => HEADERS_TIME_MAX,
+        Some(_) => OVER_LIMIT_TIME_MAX,
+    };
     let routes = TowerToHyperService::new(routes);
     let service =
         hyper::service::service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
@@ -131,11 +139,8 @@ async fn serve_connection(
         });
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new())
-        .header_read_timeout(HEADERS_TIME_MAX)
+        .header_read_timeout(headers_time_max)
         .max_buf_size(HEADERS_BYTES_MAX);
-    if !keep_alive {
-        http.header_read_timeout(Duration::from_secs(1));
-    }
     _ = http
         .serve_connection(TokioIo::new(stream), service)
         .with_upgrades()

@@ -1,11 +1,15 @@
 //! One-off queries and the schema, as far as the caller may see them.
 
+use std::sync::Arc;
+
 use axum::extract::State;
-use axum::http::header;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::{Map, Value as JsonValue, json};
-use worldkeep_protocol::{Query, Rows};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use worldkeep_protocol::{CloseReason, Query, Rows};
 use worldkeep_schema::{Access, Codec, Field, Reader, Schema, TableKind, Type, Value, Visibility};
 
 use super::error::Json;
@@ -13,7 +17,9 @@ use super::extract::{Caller, JsonBody, Options};
 use super::{HttpError, Shared};
 
 /// Larger results are turned into JSON off the threads that answer handshakes.
-const INLINE_BYTES_MAX: usize = 16 << 10;
+const INLINE_BYTES_MAX: usize = 4 << 10;
+const ANSWER_BYTES_MAX: usize = 64 << 20;
+const LARGE_ANSWERS_BYTES_MAX: usize = 256 << 20;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,12 +43,49 @@ pub(super) async fn query(
     let rows = session.query(query).await?;
     gateway.pool.put(&caller, None, session);
     let text = match rows? {
-        rows if rows.rows.len() <= INLINE_BYTES_MAX => rows_json(&rows),
-        rows => tokio::task::spawn_blocking(move || rows_json(&rows))
-            .await
-            .expect("a panic ends the process"),
+        rows if rows.rows.len() <= INLINE_BYTES_MAX => rows_json(&rows)?.into(),
+        rows => gateway.large_answers.make(rows).await?,
     };
     Ok(([(header::CONTENT_TYPE, "application/json")], text).into_response())
+}
+
+/// Bounds the memory of large answers, from their rows until the caller has read their text.
+pub(super) struct LargeAnswers(Arc<Semaphore>);
+
+impl Default for LargeAnswers {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(LARGE_ANSWERS_BYTES_MAX)))
+    }
+}
+
+struct Reserved {
+    text: String,
+    _room: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for Reserved {
+    fn as_ref(&self) -> &[u8] {
+        self.text.as_bytes()
+    }
+}
+
+impl LargeAnswers {
+    async fn make(&self, rows: Rows) -> Result<Bytes, HttpError> {
+        let room = self.reserve(rows.rows.len())?;
+        let making = tokio::task::spawn_blocking(move || (rows_json(&rows), room).0);
+        let text = making.await.expect("a panic ends the process")?;
+        Ok(Bytes::from_owner(Reserved {
+            _room: self.reserve(text.len())?,
+            text,
+        }))
+    }
+
+    fn reserve(&self, bytes: usize) -> Result<OwnedSemaphorePermit, CloseReason> {
+        let full = |_| CloseReason::OverLimit("too many large answers are under way".into());
+        Arc::clone(&self.0)
+            .try_acquire_many_owned(bytes as u32)
+            .map_err(full)
+    }
 }
 
 /// JSON has too few types, so the others are named: `{"identity": "..."}`.
@@ -79,7 +122,7 @@ fn type_named(name: &str) -> Option<Type> {
 }
 
 /// Written row by row, since a tree of JSON values takes many times the memory of its text.
-fn rows_json(rows: &Rows) -> String {
+fn rows_json(rows: &Rows) -> Result<String, HttpError> {
     let columns: JsonValue = rows
         .shape
         .columns
@@ -95,8 +138,17 @@ fn rows_json(rows: &Rows) -> String {
         let row = Value::read(&ty, &mut reader).expect("this node wrote the rows");
         text.extend((number > 0).then_some(','));
         text += &row.to_json(&ty).to_string();
+        if text.len() > ANSWER_BYTES_MAX {
+            let message =
+                format!("the answer is over {ANSWER_BYTES_MAX} bytes of JSON; ask for less");
+            return Err(HttpError::new(
+                StatusCode::BAD_REQUEST,
+                "query_too_large",
+                message,
+            ));
+        }
     }
-    text + "]}\n"
+    Ok(text + "]}\n")
 }
 
 #[derive(Deserialize)]

@@ -2,11 +2,14 @@
 //!
 //! Nodes are numbered from 0, voters first. No process outlives its [`LocalCluster`].
 
+mod options;
+mod waiting;
+
 use std::fs::{File, TryLockError};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -14,95 +17,12 @@ use worldkeep_auth::{KeyError, Signer, WorldKeys};
 use worldkeep_config::{ConfigError, NodeConfig, Peer};
 
 use crate::process::{NodeProcess, ReservedPort};
-use crate::{Api, ApiError, Role, Status, workspace_binary};
+use crate::{Api, ApiError};
+pub use options::LocalOptions;
 
 const VOTERS: usize = 3;
-const PATIENCE: Duration = Duration::from_secs(90);
-const POLL_PERIOD: Duration = Duration::from_millis(20);
 const TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 const LOG_LINES_SHOWN: usize = 25;
-
-type Configure = Box<dyn FnMut(usize, &mut NodeConfig) + Send + Sync>;
-
-/// How to lay out a [`LocalCluster`].
-pub struct LocalOptions {
-    binary: PathBuf,
-    directory: Option<PathBuf>,
-    first_port: Option<u16>,
-    edges: usize,
-    threads: Option<usize>,
-    found: bool,
-    configure: Configure,
-}
-
-impl LocalOptions {
-    /// Runs the `worldkeep` program at `binary`, in a temporary directory, on ports that the system chooses.
-    pub fn new(binary: impl Into<PathBuf>) -> Self {
-        let (binary, configure) = (binary.into(), Box::new(|_, _: &mut NodeConfig| {}));
-        Self {
-            binary,
-            directory: None,
-            first_port: None,
-            edges: 0,
-            threads: None,
-            found: true,
-            configure,
-        }
-    }
-
-    /// Runs this workspace's program, with two session threads to a node.
-    pub fn for_tests() -> Self {
-        Self::new(workspace_binary()).threads(2)
-    }
-
-    /// Keeps keys, data and logs here. A world that is there already is started again.
-    pub fn directory(self, directory: impl Into<PathBuf>) -> Self {
-        Self {
-            directory: Some(directory.into()),
-            ..self
-        }
-    }
-
-    /// Node `n` serves clients on `port + n`.
-    pub fn first_port(self, port: u16) -> Self {
-        Self {
-            first_port: Some(port),
-            ..self
-        }
-    }
-
-    /// Adds this many edges.
-    pub fn edges(self, edges: usize) -> Self {
-        Self { edges, ..self }
-    }
-
-    /// Session threads for each node.
-    pub fn threads(self, threads: usize) -> Self {
-        Self {
-            threads: Some(threads),
-            ..self
-        }
-    }
-
-    /// Starts the voters with no world, as for a restore.
-    pub fn unfounded(self) -> Self {
-        Self {
-            found: false,
-            ..self
-        }
-    }
-
-    /// Edits each node's settings before its first start.
-    pub fn configure(
-        self,
-        edit: impl FnMut(usize, &mut NodeConfig) + Send + Sync + 'static,
-    ) -> Self {
-        Self {
-            configure: Box::new(edit),
-            ..self
-        }
-    }
-}
 
 /// Why a local cluster did not do as asked.
 #[derive(Debug, thiserror::Error)]
@@ -352,22 +272,6 @@ impl LocalCluster {
         self.wait_for_exit(node)
     }
 
-    /// Waits for a node to end by itself.
-    pub fn wait_for_exit(&mut self, node: usize) -> Result<ExitStatus, LocalError> {
-        let mut process = self.nodes[node]
-            .process
-            .take()
-            .expect("the node was running");
-        let deadline = Instant::now() + PATIENCE;
-        while Instant::now() < deadline {
-            if let Some(status) = process.exit_status() {
-                return Ok(status);
-            }
-            std::thread::sleep(POLL_PERIOD);
-        }
-        Err(LocalError::TimedOut(format!("node {node} to end")))
-    }
-
     /// Starts a node, killing it first if it runs, without waiting for it to serve.
     pub fn restart(&mut self, node: usize) -> Result<(), LocalError> {
         self.kill(node);
@@ -423,73 +327,6 @@ impl LocalCluster {
             }
         }
         Ok(())
-    }
-
-    /// Waits for a serving primary, and returns its number.
-    pub fn primary(&mut self) -> Result<usize, LocalError> {
-        let newest = |statuses: &[(usize, Status)]| {
-            let term = statuses.iter().map(|(_, status)| status.term).max();
-            let leads = |status: &Status| {
-                status.role == Role::Primary && status.serving && Some(status.term) == term
-            };
-            statuses
-                .iter()
-                .find(|(_, status)| leads(status))
-                .map(|(node, _)| *node)
-        };
-        let statuses =
-            self.wait_for("a primary", |_| true, |statuses| newest(statuses).is_some())?;
-        Ok(newest(&statuses).expect("just checked"))
-    }
-
-    /// Waits until every node that is neither killed nor paused serves.
-    pub fn wait_until_serving(&mut self) -> Result<(), LocalError> {
-        self.wait_for("every node to serve", |status| status.serving, |_| true)
-            .map(drop)
-    }
-
-    /// Waits until every node that is neither killed nor paused has the same offset and checksum.
-    pub fn wait_until_agreed(&mut self) -> Result<Status, LocalError> {
-        let agreed = |statuses: &[(usize, Status)]| {
-            statuses
-                .is_sorted_by(|(_, a), (_, b)| (a.offset, &a.checksum) == (b.offset, &b.checksum))
-        };
-        Ok(self
-            .wait_for("the nodes to agree", |status| status.serving, agreed)?
-            .swap_remove(0)
-            .1)
-    }
-
-    /// Waits until every active node answers, `each` holds for every answer, and `all` for them together.
-    fn wait_for(
-        &mut self,
-        what: &str,
-        each: impl Fn(&Status) -> bool,
-        all: impl Fn(&[(usize, Status)]) -> bool,
-    ) -> Result<Vec<(usize, Status)>, LocalError> {
-        let deadline = Instant::now() + PATIENCE;
-        loop {
-            self.check_running()?;
-            let active = self
-                .nodes
-                .iter()
-                .enumerate()
-                .filter(|(_, node)| node.process.is_some() && !node.paused);
-            let statuses: Result<Vec<_>, ApiError> = active
-                .map(|(number, node)| Ok((number, node.api.status()?)))
-                .collect();
-            match statuses {
-                Ok(statuses)
-                    if statuses.iter().all(|(_, status)| each(status)) && all(&statuses) =>
-                {
-                    return Ok(statuses);
-                }
-                last if Instant::now() > deadline => {
-                    return Err(LocalError::TimedOut(format!("{what}: {last:?}")));
-                }
-                _ => std::thread::sleep(POLL_PERIOD),
-            }
-        }
     }
 
     /// All that a node has logged, over all its runs.

@@ -1,0 +1,95 @@
+//! Waits for a local cluster to reach a state. The patience suits a very busy machine.
+
+use std::process::ExitStatus;
+use std::time::{Duration, Instant};
+
+use super::{LocalCluster, LocalError};
+use crate::{ApiError, Role, Status};
+
+const PATIENCE: Duration = Duration::from_secs(90);
+const POLL_PERIOD: Duration = Duration::from_millis(20);
+
+impl LocalCluster {
+    /// Waits for a node to end by itself.
+    pub fn wait_for_exit(&mut self, node: usize) -> Result<ExitStatus, LocalError> {
+        let mut process = self.nodes[node]
+            .process
+            .take()
+            .expect("the node was running");
+        let deadline = Instant::now() + PATIENCE;
+        while Instant::now() < deadline {
+            if let Some(status) = process.exit_status() {
+                return Ok(status);
+            }
+            std::thread::sleep(POLL_PERIOD);
+        }
+        Err(LocalError::TimedOut(format!("node {node} to end")))
+    }
+
+    /// Waits for a serving primary, and returns its number.
+    pub fn primary(&mut self) -> Result<usize, LocalError> {
+        let newest = |statuses: &[(usize, Status)]| {
+            let term = statuses.iter().map(|(_, status)| status.term).max();
+            let leads = |status: &Status| {
+                status.role == Role::Primary && status.serving && Some(status.term) == term
+            };
+            statuses
+                .iter()
+                .find(|(_, status)| leads(status))
+                .map(|(node, _)| *node)
+        };
+        let statuses =
+            self.wait_for("a primary", |_| true, |statuses| newest(statuses).is_some())?;
+        Ok(newest(&statuses).expect("just checked"))
+    }
+
+    /// Waits until every node that is neither killed nor paused serves.
+    pub fn wait_until_serving(&mut self) -> Result<(), LocalError> {
+        self.wait_for("every node to serve", |status| status.serving, |_| true)
+            .map(drop)
+    }
+
+    /// Waits until every node that is neither killed nor paused has the same offset and checksum.
+    pub fn wait_until_agreed(&mut self) -> Result<Status, LocalError> {
+        let agreed = |statuses: &[(usize, Status)]| {
+            statuses
+                .is_sorted_by(|(_, a), (_, b)| (a.offset, &a.checksum) == (b.offset, &b.checksum))
+        };
+        Ok(self
+            .wait_for("the nodes to agree", |status| status.serving, agreed)?
+            .swap_remove(0)
+            .1)
+    }
+
+    /// Waits until every active node answers, `each` holds for every answer, and `all` for them together.
+    pub(super) fn wait_for(
+        &mut self,
+        what: &str,
+        each: impl Fn(&Status) -> bool,
+        all: impl Fn(&[(usize, Status)]) -> bool,
+    ) -> Result<Vec<(usize, Status)>, LocalError> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            self.check_running()?;
+            let active = self
+                .nodes
+                .iter()
+                .enumerate()
+                .filter(|(_, node)| node.process.is_some() && !node.paused);
+            let statuses: Result<Vec<_>, ApiError> = active
+                .map(|(number, node)| Ok((number, node.api.status()?)))
+                .collect();
+            match statuses {
+                Ok(statuses)
+                    if statuses.iter().all(|(_, status)| each(status)) && all(&statuses) =>
+                {
+                    return Ok(statuses);
+                }
+                last if Instant::now() > deadline => {
+                    return Err(LocalError::TimedOut(format!("{what}: {last:?}")));
+                }
+                _ => std::thread::sleep(POLL_PERIOD),
+            }
+        }
+    }
+}
