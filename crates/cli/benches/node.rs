@@ -1,0 +1,261 @@
+//! `cargo bench -p worldkeep [-- http|clients|backup]` prints one JSON line for each figure.
+//!
+//! Every figure is of real processes on this machine, with real syncs.
+
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use serde_json::json;
+use worldkeep_admin::{Api, LocalCluster, LocalOptions};
+use worldkeep_client::{Client, Config, Event, Pool, SocketOptions, Trust};
+use worldkeep_config::Encryption;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_worldkeep");
+const PHASE: Duration = Duration::from_secs(5);
+const EDGE: usize = 3;
+const CLIENTS: usize = 10_000;
+const CLIENT_THREADS: usize = 4;
+const BACKUP_ROWS: u64 = 3_000_000;
+const ROWS_PER_CALL: u64 = 2_000;
+
+fn main() {
+    let wanted: Vec<_> = std::env::args()
+        .skip(1)
+        .filter(|name| !name.starts_with('-'))
+        .collect();
+    let all: [(&str, fn()); 3] = [("http", http), ("clients", clients), ("backup", backup)];
+    for (name, run) in all {
+        if wanted.is_empty() || wanted.iter().any(|wanted| wanted == name) {
+            run();
+        }
+    }
+}
+
+fn report(name: &str, value: f64, unit: &str) {
+    println!(r#"{{"name": "node/{name}", "value": {value:.3}, "unit": "{unit}"}}"#);
+}
+
+fn start(options: LocalOptions) -> LocalCluster {
+    let module =
+        worldkeep_devtools::build_module(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/shop"))
+            .unwrap();
+    let mut cluster = LocalCluster::start(options).unwrap();
+    cluster
+        .admin(0)
+        .publish(&module, Default::default())
+        .unwrap();
+    cluster.wait_until_agreed().unwrap();
+    cluster
+}
+
+/// How long each purchase took, one after the other for a phase.
+fn buy_for_a_phase(api: &Api) -> Vec<Duration> {
+    let start = Instant::now();
+    let buy = || {
+        let sent = Instant::now();
+        assert_eq!(
+            api.call("buy", json!(["stall"])).unwrap()["outcome"],
+            "committed"
+        );
+        sent.elapsed()
+    };
+    std::iter::from_fn(|| (start.elapsed() < PHASE).then(buy)).collect()
+}
+
+fn http() {
+    let mut cluster = start(LocalOptions::new(PROGRAM).threads(2));
+    let primary = cluster.primary().unwrap();
+    for callers in [1, 64] {
+        let url = cluster.admin(primary).url().to_owned();
+        let api = |number| {
+            Api::new(&url, None)
+                .unwrap()
+                .with_token(&cluster.player_token(&format!("caller {number}")))
+        };
+        let threads: Vec<_> = (0..callers)
+            .map(api)
+            .map(|api| std::thread::spawn(move || buy_for_a_phase(&api)))
+            .collect();
+        let mut times: Vec<_> = threads
+            .into_iter()
+            .flat_map(|thread| thread.join().unwrap())
+            .collect();
+        times.sort_unstable();
+        report(
+            &format!("http_{callers}_callers"),
+            times.len() as f64 / PHASE.as_secs_f64(),
+            "calls/s",
+        );
+        for percent in [50, 99] {
+            report(
+                &format!("http_{callers}_callers_p{percent}"),
+                times[times.len() * percent / 100].as_secs_f64() * 1e3,
+                "ms",
+            );
+        }
+    }
+}
+
+/// The cores that a node uses, and the frames that it writes a second, while `work` runs.
+fn load_during(node: &Api, work: impl FnOnce()) -> (f64, f64) {
+    let before = node.status().unwrap();
+    work();
+    let after = node.status().unwrap();
+    let seconds = after.uptime_seconds - before.uptime_seconds;
+    (
+        (after.cpu_seconds - before.cpu_seconds) / seconds,
+        (after.frames_sent - before.frames_sent) as f64 / seconds,
+    )
+}
+
+/// Polls each pool on a thread of its own until `done` says so of the snapshots that it has seen.
+fn poll_all(pools: &mut [Pool], done: impl Fn(usize) -> bool + Sync) {
+    std::thread::scope(|scope| {
+        for pool in pools {
+            let (done, mut snapshots) = (&done, 0);
+            scope.spawn(move || {
+                while !done(snapshots) {
+                    let count = |_, _: &mut Client, event: Event<'_>| {
+                        snapshots += usize::from(matches!(event, Event::Update(update) if update.cause == worldkeep_client::Cause::Snapshot));
+                    };
+                    pool.poll(Duration::from_millis(10), count).unwrap();
+                }
+            });
+        }
+    });
+}
+
+fn poll_for_a_phase(pools: &mut [Pool]) {
+    let start = Instant::now();
+    poll_all(pools, |_| start.elapsed() > PHASE);
+}
+
+fn watchers(cluster: &LocalCluster) -> Vec<Pool> {
+    let trust = Trust::from_pem(&std::fs::read(cluster.keys().join("ca.pem")).unwrap()).unwrap();
+    let (config, options) = (
+        Config::new([&cluster.urls()[EDGE]]),
+        SocketOptions {
+            trust: Some(trust),
+            ..Default::default()
+        },
+    );
+    let mut pools: Vec<_> = (0..CLIENT_THREADS).map(|_| Pool::new().unwrap()).collect();
+    for number in 0..CLIENTS {
+        let mut client = Client::new(
+            config
+                .clone()
+                .token(cluster.player_token(&format!("watcher {number}"))),
+        );
+        client.subscribe("SELECT * FROM till").unwrap();
+        pools[number % CLIENT_THREADS]
+            .add(client, options.clone())
+            .unwrap();
+    }
+    pools
+}
+
+fn clients() {
+    for (name, tls) in [("plain", Encryption::Off), ("tls", Encryption::On)] {
+        let options = LocalOptions::new(PROGRAM).edges(1).threads(4);
+        let mut cluster = start(
+            options.configure(move |_, config| (config.clients.tls, config.peers.tls) = (tls, tls)),
+        );
+        let (primary, edge) = (
+            cluster.primary().map(|node| cluster.admin(node)).unwrap(),
+            cluster.admin(EDGE),
+        );
+        report(
+            &format!("{name}_idle_primary"),
+            load_during(&primary, || std::thread::sleep(PHASE)).0,
+            "cores",
+        );
+
+        let (mut pools, empty, start) = (
+            watchers(&cluster),
+            edge.status().unwrap().rss_bytes,
+            Instant::now(),
+        );
+        poll_all(&mut pools, |snapshots| {
+            snapshots >= CLIENTS / CLIENT_THREADS
+        });
+        report(
+            &format!("{name}_logins"),
+            CLIENTS as f64 / start.elapsed().as_secs_f64(),
+            "logins/s",
+        );
+        report(
+            &format!("{name}_edge_with_idle_clients"),
+            load_during(&edge, || poll_for_a_phase(&mut pools)).0,
+            "cores",
+        );
+        let grown = edge.status().unwrap().rss_bytes - empty;
+        report(
+            &format!("{name}_idle_client_memory"),
+            grown as f64 / 1024.0 / CLIENTS as f64,
+            "KiB",
+        );
+
+        let buyer = std::thread::spawn(move || buy_for_a_phase(&primary));
+        let (cores, frames) = load_during(&edge, || poll_for_a_phase(&mut pools));
+        let purchases = buyer.join().unwrap().len();
+        report(&format!("{name}_frames"), frames, "frames/s");
+        report(
+            &format!("{name}_deliveries"),
+            (purchases * CLIENTS) as f64 / PHASE.as_secs_f64(),
+            "deliveries/s",
+        );
+        report(&format!("{name}_cpu_per_frame"), cores / frames * 1e6, "us");
+    }
+}
+
+fn run(arguments: &[&str]) {
+    assert!(
+        Command::new(PROGRAM)
+            .args(arguments)
+            .stdout(Stdio::null())
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+fn backup() {
+    let source = start(LocalOptions::new(PROGRAM).threads(1));
+    for first in (0..BACKUP_ROWS).step_by(ROWS_PER_CALL as usize) {
+        let hide = || {
+            source
+                .admin(0)
+                .call(
+                    "hide",
+                    json!([first, ROWS_PER_CALL, "twenty bytes of text"]),
+                )
+                .unwrap()
+        };
+        // On a busy machine a call this large may pass its deadline.
+        assert!((0..10).any(|_| hide()["outcome"] == "committed"));
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let (file, config) = (
+        directory.path().join("world.backup"),
+        source.node_directory(0).join("node.toml"),
+    );
+    let (file, start) = (file.to_str().unwrap(), Instant::now());
+    run(&["backup", file, "--config", config.to_str().unwrap()]);
+    report("backup_3m_rows", start.elapsed().as_secs_f64(), "s");
+    drop(source);
+
+    let mut target =
+        LocalCluster::start(LocalOptions::new(PROGRAM).threads(1).unfounded()).unwrap();
+    let start = Instant::now();
+    run(&[
+        "restore",
+        file,
+        "--node",
+        target.admin(0).url(),
+        "--keys",
+        target.keys().to_str().unwrap(),
+    ]);
+    assert_eq!(target.wait_until_agreed().unwrap().rows, BACKUP_ROWS);
+    report("restore_3m_rows", start.elapsed().as_secs_f64(), "s");
+}

@@ -1,0 +1,178 @@
+//! The commands, as a person at a terminal meets them.
+
+use std::io::{BufRead, BufReader};
+use std::net::{TcpListener, TcpStream};
+use std::process::Stdio;
+
+use worldkeep_admin::ReservedPort;
+use worldkeep_config::NodeConfig;
+
+use crate::backups::EndOnDrop;
+use crate::world::{SHOP, World, eventually, fails, options, program, succeeds};
+
+/// Returns the process and its nodes' addresses, once it serves.
+fn start_cluster(mut command: std::process::Command) -> (EndOnDrop, Vec<String>) {
+    let mut cluster = EndOnDrop(command.stdout(Stdio::piped()).spawn().unwrap());
+    let lines = BufReader::new(cluster.0.stdout.as_mut().unwrap())
+        .lines()
+        .map(Result::unwrap);
+    let lines = lines.take_while(|line| !line.starts_with("Serving"));
+    let addresses = lines
+        .filter_map(|line| Some(line.strip_prefix("ws://")?.split(' ').next()?.to_owned()))
+        .collect();
+    (cluster, addresses)
+}
+
+#[test]
+fn one_command_runs_a_world_that_lasts_and_leaves_no_process() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("shop.wasm"), &*SHOP).unwrap();
+    let here = |arguments: &[&str]| {
+        let mut command = program(arguments);
+        command.current_dir(&directory);
+        command
+    };
+    let (cluster, addresses) =
+        start_cluster(here(&["cluster", "--port", "0", "--module", "shop.wasm"]));
+    assert_eq!(addresses.len(), 3);
+    assert_eq!(
+        succeeds(&mut here(&[
+            "call",
+            "buy",
+            r#"{"till": "stall"}"#,
+            "--as",
+            "ann"
+        ])),
+        "1\n"
+    );
+    assert_eq!(
+        succeeds(&mut here(&["status"])).matches("serving").count(),
+        3
+    );
+    fails(&mut here(&["cluster", "--port", "0"]), "already running");
+
+    drop(cluster);
+    eventually("the nodes to end with their parent", || {
+        addresses
+            .iter()
+            .all(|address| TcpStream::connect(address).is_err())
+            .then_some(())
+    });
+    fails(&mut here(&["status"]), "0 of 3 nodes");
+    let _cluster = start_cluster(here(&["cluster", "--port", "0"]));
+    assert_eq!(
+        succeeds(&mut here(&["query", "SELECT * FROM till"])),
+        "name   sales\nstall  1\n"
+    );
+}
+
+#[test]
+fn commands_name_what_is_wrong_and_keep_players_text_harmless() {
+    let world = World::start(options());
+    fails(
+        &mut world.command(&["call", "buy", "{till}"]),
+        "is not JSON",
+    );
+    fails(
+        &mut world.command(&["call", "buy", "[\"\"]"]),
+        "name a till",
+    );
+    fails(&mut world.command(&["call", "steal"]), "no call `steal`");
+    fails(
+        &mut world.command(&["query", "SELECT * FROM secret", "--as", "ann"]),
+        "secret",
+    );
+    fails(
+        &mut world.command(&["publish", "missing.wasm"]),
+        "missing.wasm",
+    );
+    fails(
+        &mut world.command(&["status", "--keys", "nowhere"]),
+        "nowhere/admin.key",
+    );
+    fails(&mut world.command(&["found"]), "already hold a world");
+
+    world.run(&["call", "buy", r#"["\u001b[2Jgotcha"]"#]);
+    for output in [
+        world.run(&["query", "SELECT * FROM till"]),
+        world.run(&["logs"]),
+    ] {
+        assert!(
+            output.contains("gotcha") && !output.contains('\x1b'),
+            "{output}"
+        );
+    }
+    let token = world.run(&["token", "ann"]);
+    assert_eq!(
+        world.run(&["call", "buy", "[\"stall\"]", "--token", token.trim()]),
+        "1\n"
+    );
+}
+
+#[test]
+fn bindings_from_a_module_and_from_its_world_are_the_same() {
+    let world = World::start(options());
+    let module = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&module, &*SHOP).unwrap();
+    for language in ["rust", "typescript"] {
+        let bindings = world.run(&["generate", language]);
+        assert!(bindings.contains("Wallet") && !bindings.contains("Secret"));
+        assert_eq!(
+            bindings,
+            succeeds(&mut program(&[
+                "generate",
+                language,
+                module.path().to_str().unwrap()
+            ]))
+        );
+    }
+}
+
+#[test]
+fn init_writes_files_that_encrypt_beyond_loopback() {
+    let directory = tempfile::tempdir().unwrap();
+    let init = |hosts: &[&str]| {
+        let mut command = program(&[
+            "init",
+            directory.path().to_str().unwrap(),
+            "--edge",
+            "e.example",
+        ]);
+        command.args(hosts.iter().flat_map(|host| ["--voter", host]));
+        command
+    };
+    fails(&mut init(&["a.example"]), "three");
+    fails(&mut init(&["a.example:7500", "b", "c"]), "without a port");
+    succeeds(&mut init(&["a.example", "192.0.2.1", "2001:db8::1"]));
+    for name in ["voter1", "voter2", "voter3", "edge1"] {
+        let config = NodeConfig::load(&directory.path().join(name).with_extension("toml")).unwrap();
+        assert!(config.clients.encrypted() && config.keys.join("admin.key").exists());
+        assert_eq!(config.peers.voters[2].address, "[2001:db8::1]:7500");
+    }
+    fails(&mut init(&[]), "never overwritten");
+}
+
+#[test]
+fn a_node_that_cannot_start_names_the_key() {
+    let world = World::without_module(options());
+    let file = world.cluster.node_directory(0).join("second.toml");
+    let start = |config: &NodeConfig| {
+        config.save(&file).unwrap();
+        program(&["node", file.to_str().unwrap()])
+    };
+    let (taken, free) = (
+        TcpListener::bind("127.0.0.1:0").unwrap(),
+        [ReservedPort::any().unwrap(), ReservedPort::any().unwrap()],
+    );
+    let mut config = world.cluster.config(0).clone();
+    config.clients.listen = taken.local_addr().unwrap();
+    fails(&mut start(&config), "`clients.listen`");
+    config.clients.listen = free[0].address;
+    fails(&mut start(&config), "`peers.listen`");
+    config.peers.listen = Some(free[1].address);
+    fails(&mut start(&config), "`data`");
+    config.keys = "nowhere".into();
+    fails(&mut start(&config), "`keys`");
+    config.clients.threads = Some(0);
+    fails(&mut start(&config), "`clients.threads`");
+}

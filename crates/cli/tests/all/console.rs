@@ -1,0 +1,48 @@
+//! The console, in a real browser.
+
+use std::os::unix::fs::MetadataExt;
+use std::process::Command;
+
+use serde_json::json;
+
+use crate::world::{World, options, succeeds};
+
+#[test]
+#[ignore = "needs `chromium` on the PATH"]
+fn the_console_shows_the_nodes_and_keeps_players_text_as_text() {
+    let mut world = World::start(options().edges(1));
+    world
+        .player(0, "mallory")
+        .call("buy", json!(["<b id=injected>bold</b>"]))
+        .unwrap();
+    world.cluster.wait_until_agreed().unwrap();
+    let link = format!(
+        "{}&query=SELECT+*+FROM+till",
+        world.run(&["console"]).trim()
+    );
+
+    let profile = tempfile::tempdir().unwrap();
+    let is_root = profile.path().metadata().unwrap().uid() == 0;
+    let mut browser = Command::new("chromium");
+    browser.args([
+        "--headless",
+        "--disable-gpu",
+        "--disable-quic",
+        "--no-first-run",
+        "--disable-sync",
+    ]);
+    browser.args([
+        "--disable-background-networking",
+        "--disable-component-update",
+    ]);
+    browser
+        .args(is_root.then_some("--no-sandbox"))
+        .arg(format!("--user-data-dir={}", profile.path().display()));
+    let page = succeeds(browser.args(["--virtual-time-budget=5000", "--dump-dom", &link]));
+
+    assert_eq!(page.matches("<td>serving</td>").count(), 4, "{page}");
+    assert!(
+        page.contains("<td>&lt;b id=injected&gt;bold&lt;/b&gt;</td>"),
+        "{page}"
+    );
+}

@@ -1,0 +1,263 @@
+//! The HTTP API.
+
+use serde_json::{Value, json};
+use worldkeep_admin::Api;
+
+use crate::world::{World, eventually, options, refusal};
+
+fn open_stream(api: &Api) -> impl Fn(u64) -> String + use<> {
+    let opened: Value = api.post("/v1/streams", &json!({})).unwrap();
+    move |sequence| format!("{}-{sequence}", opened["stream"].as_str().unwrap())
+}
+
+fn buy(api: &Api, id: &str) -> Value {
+    api.call_as(Some(id), "buy", json!({ "till": "stall" }))
+        .unwrap()
+}
+
+#[test]
+fn a_request_id_runs_once_on_any_node_and_across_a_failover() {
+    let mut world = World::start(options().edges(1));
+    let id = open_stream(&world.player(0, "shop"));
+    let first = buy(&world.player(0, "shop"), &id(1));
+    assert_eq!(
+        (&first["outcome"], &first["value"]),
+        (&json!("committed"), &json!(1))
+    );
+    for node in 0..4 {
+        assert_eq!(buy(&world.player(node, "shop"), &id(1)), first);
+    }
+    let primary = world.cluster.primary().unwrap();
+    world.cluster.kill(primary);
+    let edge = world.player(3, "shop");
+    assert_eq!(
+        eventually("an answer", || edge
+            .call_as(Some(&id(1)), "buy", json!(["stall"]))
+            .ok()),
+        first
+    );
+    assert_eq!(buy(&edge, &id(2))["value"], 2);
+    assert_eq!(world.sales(3, "stall"), 2);
+    assert_eq!(
+        refusal(edge.call_as(Some(&id(9)), "buy", json!(["stall"]))),
+        (409, "out_of_order".into())
+    );
+}
+
+#[test]
+fn a_stream_alternates_between_nodes_without_a_failed_call() {
+    let world = World::start(options().edges(1));
+    let nodes: Vec<_> = (0..4).map(|node| world.player(node, "shop")).collect();
+    let id = open_stream(&nodes[0]);
+    for sequence in 1..=300 {
+        assert_eq!(
+            buy(&nodes[sequence as usize % 4], &id(sequence))["value"],
+            sequence
+        );
+        if sequence % 7 == 0 {
+            assert_eq!(
+                buy(&nodes[(sequence as usize + 3) % 4], &id(sequence))["value"],
+                sequence
+            );
+        }
+    }
+    assert_eq!(
+        buy(&nodes[0], &id(1))["outcome"],
+        "gone",
+        "an old ID is refused, never run"
+    );
+    assert_eq!(world.sales(0, "stall"), 300);
+}
+
+#[test]
+fn outcomes_are_for_their_owner_and_a_cancel_is_final() {
+    let world = World::start(options());
+    let (owner, other) = (world.player(0, "shop"), world.player(0, "thief"));
+    let id = open_stream(&owner);
+    let look_up = |api: &Api, id: String| {
+        api.get::<Value>(&format!("/v1/requests/{id}?call=buy"))
+            .unwrap()
+    };
+    assert_eq!(look_up(&owner, id(1))["outcome"], "pending");
+    let bought = buy(&owner, &id(1));
+    assert_eq!(look_up(&owner, id(1)), bought);
+    assert_eq!(look_up(&other, id(1))["outcome"], "gone");
+    assert_eq!(
+        refusal(other.call_as(Some(&id(2)), "buy", json!(["stall"]))),
+        (410, "stream_gone".into())
+    );
+
+    let cancel = |id: String| {
+        owner
+            .post::<Value>(&format!("/v1/requests/{id}/cancel"), &json!({}))
+            .unwrap()
+    };
+    assert_eq!(cancel(id(1))["outcome"], "committed");
+    assert_eq!(cancel(id(2))["code"], "cancelled");
+    assert_eq!(buy(&owner, &id(2))["code"], "cancelled");
+    assert_eq!(world.sales(0, "stall"), 1);
+}
+
+#[test]
+fn many_callers_at_once_each_get_their_own_outcome() {
+    let world = World::start(options());
+    let calls = |node: usize| {
+        let shop = world.player(node % 3, "shop");
+        move || {
+            (0..25)
+                .map(|_| {
+                    shop.call("buy", json!(["stall"])).unwrap()["value"]
+                        .as_u64()
+                        .unwrap()
+                })
+                .collect::<Vec<_>>()
+        }
+    };
+    let threads: Vec<_> = (0..12).map(calls).map(std::thread::spawn).collect();
+    let mut counts: Vec<_> = threads
+        .into_iter()
+        .flat_map(|thread| thread.join().unwrap())
+        .collect();
+    counts.sort_unstable();
+    assert!(counts.into_iter().eq(1..=300));
+}
+
+#[test]
+fn every_bad_request_gets_a_reason() {
+    let world = World::start(options());
+    let ann = world.player(1, "ann");
+    let huge = json!({ "arguments": ["x".repeat(100_000)] }).to_string();
+    let cases = [
+        ("/v1/call/buy", r#"{"arguments": [""]}"#, 422, "rejected"),
+        ("/v1/call/crash", "", 422, "failed"),
+        (
+            "/v1/call/buy",
+            r#"{"arguments": [5]}"#,
+            400,
+            "bad_arguments",
+        ),
+        (
+            "/v1/call/buy",
+            r#"{"arguments": {"til": "a"}}"#,
+            400,
+            "bad_arguments",
+        ),
+        ("/v1/call/buy", &huge, 413, "too_large"),
+        ("/v1/call/buy", r#"{"argument": []}"#, 400, "bad_request"),
+        (
+            "/v1/call/buy",
+            r#"{"request_id": "1-0"}"#,
+            400,
+            "bad_request",
+        ),
+        (
+            "/v1/call/buy",
+            r#"{"request_id": "18446744073709551615-18446744073709551615"}"#,
+            410,
+            "stream_gone",
+        ),
+        ("/v1/call/buy", &"[".repeat(5000), 400, "bad_request"),
+        ("/v1/call/steal", "", 404, "unknown_call"),
+        ("/v1/call/grant", "", 404, "unknown_call"),
+        ("/v1/query", r#"{"query": "SELEKT"}"#, 400, "invalid_query"),
+        (
+            "/v1/query",
+            r#"{"query": "SELECT * FROM secret"}"#,
+            400,
+            "invalid_query",
+        ),
+        (
+            "/v1/query",
+            r#"{"query": "SELECT * FROM till", "parameters": {"a": [1]}}"#,
+            400,
+            "bad_request",
+        ),
+        ("/v1/schema", "", 405, "wrong_method"),
+        ("/v1/nothing", "", 404, "not_found"),
+        ("/v1/guest", "", 401, "unauthenticated"),
+    ];
+    for (path, body, status, code) in cases {
+        assert_eq!(
+            refusal(ann.post_bytes(path, body.as_bytes())),
+            (status, code.into()),
+            "{path} {body:.60}"
+        );
+    }
+    let admin = world.cluster.admin(0);
+    assert_eq!(
+        refusal(admin.post_bytes("/v1/admin/publish", b"not wasm")),
+        (400, "bad_module".into())
+    );
+    assert_eq!(
+        refusal(admin.post_bytes("/v1/admin/found", b"")),
+        (409, "already_founded".into())
+    );
+    let windows = ann.post_bytes::<Value>(
+        "/v1/call/buy",
+        "\u{feff}{\r\n\"arguments\": [\"stall\"]}\r\n".as_bytes(),
+    );
+    assert_eq!(windows.unwrap()["value"], 1);
+}
+
+#[test]
+fn a_bad_image_founds_nothing() {
+    let world = World::without_module(options().unfounded());
+    let admin = world.cluster.admin(0);
+    assert_eq!(
+        refusal(admin.post_bytes("/v1/admin/found", b"\x03abc")),
+        (400, "bad_image".into())
+    );
+    assert_eq!(
+        refusal(admin.query("SELECT * FROM till", json!({}))),
+        (503, "unavailable".into())
+    );
+    assert!(world.run(&["found"]).starts_with("founded world"));
+}
+
+#[test]
+fn queries_and_the_schema_show_only_what_the_caller_may_see() {
+    let world = World::start(options());
+    let (admin, ann) = (world.cluster.admin(0), world.player(0, "ann"));
+    let identity = |subject| worldkeep_auth::player_identity(subject).to_string();
+    admin
+        .call("grant", json!([identity("ann"), u64::MAX.to_string()]))
+        .unwrap();
+    admin.call("grant", json!([identity("bob"), 5])).unwrap();
+
+    let wallets = |api: &Api| api.query("SELECT * FROM wallet", json!({})).unwrap()["rows"].clone();
+    assert_eq!(
+        wallets(&ann),
+        json!([{ "owner": identity("ann"), "gold": "18446744073709551615" }])
+    );
+    assert_eq!(wallets(&admin).as_array().unwrap().len(), 2);
+    let bobs = admin.query(
+        "SELECT * FROM wallet WHERE owner = :who",
+        json!({ "who": { "identity": identity("bob") } }),
+    );
+    assert_eq!(bobs.unwrap()["rows"][0]["gold"], 5);
+
+    let schema = |api: &Api| api.get::<Value>("/v1/schema").unwrap().to_string();
+    assert!(
+        schema(&ann).contains("wallet")
+            && !schema(&ann).contains("secret")
+            && schema(&admin).contains("secret")
+    );
+}
+
+#[test]
+fn metrics_count_calls() {
+    let mut world =
+        World::start(options().configure(|node, config| config.admin.public_metrics = node == 0));
+    let primary = world.cluster.primary().unwrap();
+    world
+        .player(0, "ann")
+        .call("buy", json!(["stall"]))
+        .unwrap();
+    let text = |api: Api| String::from_utf8(api.get_bytes("/metrics").unwrap()).unwrap();
+    assert!(text(world.stranger(0)).contains("\nworldkeep_offset 2\n"));
+    assert!(text(world.cluster.admin(primary)).contains("\nworldkeep_calls_committed_total "));
+    assert_eq!(
+        refusal(world.stranger(1).get("/metrics")),
+        (401, "unauthenticated".into())
+    );
+}

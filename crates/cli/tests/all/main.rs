@@ -1,0 +1,12 @@
+//! Tests of the `worldkeep` program, on clusters of real processes.
+
+mod backups;
+mod commands;
+mod console;
+mod http;
+mod load;
+mod operations;
+mod security;
+mod sign_in;
+mod sockets;
+mod world;

@@ -1,0 +1,197 @@
+//! Guests, and players from an OpenID Connect provider that the test runs itself.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
+use ring::rand::SystemRandom;
+use ring::signature::{ECDSA_P256_SHA256_FIXED_SIGNING as ES256, EcdsaKeyPair, KeyPair};
+use serde_json::{Value, json};
+use worldkeep_config::Oidc;
+
+use crate::world::{World, eventually, options, refusal};
+
+struct Key {
+    id: &'static str,
+    pair: EcdsaKeyPair,
+}
+
+impl Key {
+    fn new(id: &'static str) -> Self {
+        let document = EcdsaKeyPair::generate_pkcs8(&ES256, &SystemRandom::new()).unwrap();
+        Self {
+            id,
+            pair: EcdsaKeyPair::from_pkcs8(&ES256, document.as_ref(), &SystemRandom::new())
+                .unwrap(),
+        }
+    }
+
+    fn published(&self) -> Value {
+        let (x, y) = self.pair.public_key().as_ref()[1..].split_at(32);
+        json!({ "kty": "EC", "crv": "P-256", "kid": self.id, "x": BASE64.encode(x), "y": BASE64.encode(y) })
+    }
+
+    fn sign(&self, claims: &Value) -> String {
+        token("ES256", self.id, claims, |message| {
+            self.pair
+                .sign(&SystemRandom::new(), message)
+                .unwrap()
+                .as_ref()
+                .to_vec()
+        })
+    }
+}
+
+fn token(algorithm: &str, key: &str, claims: &Value, sign: impl Fn(&[u8]) -> Vec<u8>) -> String {
+    let message = [&json!({ "alg": algorithm, "kid": key }), claims]
+        .map(|part| BASE64.encode(part.to_string()))
+        .join(".");
+    format!("{message}.{}", BASE64.encode(sign(message.as_bytes())))
+}
+
+/// Serves a discovery document and a set of keys, and returns the issuer.
+fn start_provider(keys: Arc<Mutex<Value>>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let issuer = format!("http://{}", listener.local_addr().unwrap());
+    let discovery = json!({ "issuer": issuer, "jwks_uri": format!("{issuer}/keys") });
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let head: Vec<_> = BufReader::new(&stream)
+                .lines()
+                .map_while(Result::ok)
+                .take_while(|line| !line.is_empty())
+                .collect();
+            let body = match head
+                .first()
+                .is_some_and(|line| line.contains("openid-configuration"))
+            {
+                true => discovery.to_string(),
+                false => json!({ "keys": *keys.lock().unwrap() }).to_string(),
+            };
+            _ = write!(
+                stream,
+                "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
+                body.len()
+            );
+        }
+    });
+    issuer
+}
+
+#[test]
+fn a_providers_tokens_are_checked_and_its_keys_rotate() {
+    let (old, new) = (Key::new("old"), Key::new("new"));
+    let published = Arc::new(Mutex::new(
+        json!([{ "kty": "from the future" }, old.published()]),
+    ));
+    let issuer = start_provider(Arc::clone(&published));
+    let provider = Oidc {
+        issuer: issuer.clone(),
+        audience: "game".into(),
+        jwks_url: None,
+    };
+    let world = World::start(
+        options().configure(move |_, config| config.sign_in.oidc = vec![provider.clone()]),
+    );
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let good = json!({ "iss": issuer, "aud": ["shop", "game"], "sub": "ann", "exp": now + 600 });
+    let expected = Some(worldkeep_auth::identity_of(&issuer, "ann"));
+    assert_eq!(
+        world
+            .connect(0, &old.sign(&good))
+            .unwrap()
+            .client()
+            .identity(),
+        expected
+    );
+
+    let with = |claim: &str, value: Value| {
+        let mut claims = good.clone();
+        claims[claim] = value;
+        claims
+            .as_object_mut()
+            .unwrap()
+            .retain(|_, value| !value.is_null());
+        old.sign(&claims)
+    };
+    let public_key_as_secret =
+        ring::hmac::Key::new(ring::hmac::HMAC_SHA256, old.pair.public_key().as_ref());
+    let bad = [
+        (with("aud", json!("shop")), "another audience"),
+        (with("aud", Value::Null), "well-formed"),
+        (with("iss", json!("https://elsewhere.example")), "issuer"),
+        (with("iss", json!("worldkeep:admin")), "algorithm"),
+        (with("exp", json!(now - 600)), "expired"),
+        (with("exp", Value::Null), "well-formed"),
+        (with("exp", json!("never")), "well-formed"),
+        (with("nbf", json!(now + 600)), "not valid yet"),
+        (with("sub", json!("")), "well-formed"),
+        (Key::new("old").sign(&good), "signature"),
+        (token("none", "old", &good, |_| Vec::new()), "well-formed"),
+        (
+            token("HS256", "old", &good, |message| {
+                ring::hmac::sign(&public_key_as_secret, message)
+                    .as_ref()
+                    .to_vec()
+            }),
+            "algorithm",
+        ),
+    ];
+    let buy = |token: &str| {
+        world
+            .stranger(0)
+            .with_token(token)
+            .call("buy", json!(["stall"]))
+    };
+    for (token, reason) in bad {
+        let error = buy(&token).unwrap_err().to_string();
+        assert!(error.contains(reason), "expected `{reason}`, got: {error}");
+    }
+
+    // The client retries by itself while the node fetches the new key.
+    *published.lock().unwrap() = json!([new.published()]);
+    assert_eq!(
+        world
+            .connect(0, &new.sign(&good))
+            .unwrap()
+            .client()
+            .identity(),
+        expected
+    );
+    assert!(
+        buy(&old.sign(&good)).is_err(),
+        "a withdrawn key is forgotten"
+    );
+}
+
+#[test]
+fn guests_come_in_only_where_allowed_and_keep_their_identity() {
+    let world = World::start(options().configure(|node, config| config.sign_in.guests = node < 2));
+    let guest = world.connect(0, "").unwrap();
+    let (identity, token) = (guest.client().identity(), guest.client().token());
+    assert_eq!(
+        world.connect(1, token).unwrap().client().identity(),
+        identity
+    );
+    assert_ne!(world.connect(0, "").unwrap().client().identity(), identity);
+    for token in ["", token] {
+        assert!(
+            world
+                .connect(2, token)
+                .err()
+                .unwrap()
+                .to_string()
+                .contains("does not admit guests")
+        );
+    }
+    let over_http: Value = eventually("a guest's token", || {
+        world.stranger(0).post("/v1/guest", &json!({})).ok()
+    });
+    let guest = world
+        .stranger(0)
+        .with_token(over_http["token"].as_str().unwrap());
+    assert_eq!(guest.call("buy", json!(["stall"])).unwrap()["value"], 1);
+    assert_eq!(refusal(guest.get("/v1/admin/status")).0, 403);
+}

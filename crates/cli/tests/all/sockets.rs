@@ -1,0 +1,189 @@
+//! WebSocket clients that misbehave are told why, and harm nobody.
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use serde_json::json;
+use tungstenite::{Message, WebSocket};
+use worldkeep_protocol::ops::{self, Item};
+use worldkeep_protocol::{
+    ClientMessage, CloseReason, Hello, MESSAGE_BYTES_MAX, PATH, QueryId, ServerMessage, VERSION,
+};
+use worldkeep_schema::{Codec, Reader};
+
+use crate::load::Load;
+use crate::world::{PATIENCE, World, eventually, options, refusal};
+
+type Socket = WebSocket<TcpStream>;
+
+fn open(world: &World) -> Socket {
+    let stream = TcpStream::connect(world.cluster.address(0)).unwrap();
+    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    tungstenite::client(format!("{}{PATH}", world.cluster.urls()[0]), stream)
+        .unwrap()
+        .0
+}
+
+fn hello(version: u32, token: String, query: Option<&str>) -> Message {
+    let queries = query
+        .map(|text| (QueryId(1), text.into()))
+        .into_iter()
+        .collect();
+    ClientMessage::Hello(Hello {
+        version,
+        token,
+        presence: false,
+        resume: None,
+        schema_hash: 0,
+        queries,
+    })
+    .to_bytes()
+    .into()
+}
+
+/// Reads to the end, which must be orderly, and returns the reason in the last frame.
+fn close_reason(mut socket: Socket) -> CloseReason {
+    let mut last = None;
+    loop {
+        match socket.read().unwrap() {
+            Message::Binary(frame) => last = Some(frame),
+            Message::Close(_) => break,
+            _ => {}
+        }
+    }
+    let last = last.expect("a frame before the end");
+    let mut reader = Reader::new(&last);
+    reader.varint().unwrap();
+    loop {
+        if let Item::Message(message) = ops::read_item(&mut reader).unwrap()
+            && let ServerMessage::Close(reason) = *message
+        {
+            return reason;
+        }
+    }
+}
+
+#[test]
+fn bad_clients_are_told_why_while_others_play() {
+    let mut world = World::start(options());
+    let load = Load::start(&world);
+    let token = || world.cluster.player_token("mallory");
+    let cases = [
+        (vec![Message::text("hello")], "binary"),
+        (vec![vec![0xff; 40].into()], "Hello"),
+        (vec![Vec::new().into()], "protocol violation"),
+        (
+            vec![vec![0; 4 * MESSAGE_BYTES_MAX].into()],
+            "over the limit",
+        ),
+        (vec![hello(VERSION + 1, token(), None)], "version"),
+        (vec![hello(VERSION, "guess".into(), None)], "not signed in"),
+        (
+            vec![hello(VERSION, token(), Some("SELECT * FROM secret"))],
+            "bad query",
+        ),
+        (vec![Message::Ping(Default::default()); 20_000], "pings"),
+    ];
+    for (messages, expected) in cases {
+        let mut socket = open(&world);
+        messages
+            .into_iter()
+            .for_each(|message| socket.write(message).unwrap());
+        socket.flush().unwrap();
+        let reason = close_reason(socket).to_string();
+        assert!(
+            reason.contains(expected),
+            "expected `{expected}`, got: {reason}"
+        );
+    }
+    let mut unmasked = open(&world);
+    unmasked.get_mut().write_all(&[0x82, 1, 0]).unwrap();
+    assert!(close_reason(unmasked).to_string().contains("masked"));
+
+    for port in [
+        world.cluster.address(0),
+        world.cluster.config(0).peers.listen.unwrap(),
+    ] {
+        for noise in [
+            &[0xff; 4096][..],
+            b"\x16\x03\x01 not TLS",
+            b"GET / HTTP/1.1\r\nHost",
+        ] {
+            TcpStream::connect(port).unwrap().write_all(noise).unwrap();
+        }
+    }
+    load.finish(&mut world, 0);
+}
+
+#[test]
+fn pings_are_answered_and_a_close_is_returned() {
+    let world = World::without_module(options());
+    let mut socket = open(&world);
+    socket.send(Message::Ping("there?".into())).unwrap();
+    assert_eq!(socket.read().unwrap(), Message::Pong("there?".into()));
+    socket.close(None).unwrap();
+    assert!(socket.read().unwrap().is_close());
+    drop(socket);
+    eventually("the socket to be forgotten", || {
+        (world.cluster.admin(0).status().ok()?.clients == 0).then_some(())
+    });
+}
+
+#[test]
+fn a_full_node_says_so_and_still_answers_its_administrator() {
+    let world = World::start(options().configure(|_, config| config.clients.connections_max = 8));
+    let held = world
+        .connect(0, &world.cluster.player_token("ann"))
+        .unwrap();
+    let idle: Vec<_> = (0..8)
+        .map(|_| TcpStream::connect(world.cluster.address(0)).unwrap())
+        .collect();
+    assert!(matches!(
+        close_reason(open(&world)),
+        CloseReason::OverLimit(_)
+    ));
+    let player = world
+        .stranger(0)
+        .with_token(&world.cluster.player_token("bob"));
+    assert_eq!(
+        refusal(player.call("buy", json!(["stall"]))),
+        (429, "over_limit".into())
+    );
+    assert!(
+        world
+            .stranger(0)
+            .with_token(&world.cluster.admin_token())
+            .status()
+            .unwrap()
+            .connections_refused
+            >= 2
+    );
+    drop((held, idle));
+    world
+        .connect(0, &world.cluster.player_token("bob"))
+        .unwrap();
+}
+
+#[test]
+fn a_client_that_stops_reading_is_dropped_and_can_read_why() {
+    let world = World::start(options());
+    let mut stalled = open(&world);
+    stalled
+        .send(hello(
+            VERSION,
+            world.cluster.admin_token(),
+            Some("SELECT * FROM secret"),
+        ))
+        .unwrap();
+    stalled.read().unwrap();
+    let (admin, mut first) = (world.cluster.admin(0), 0);
+    let status = eventually("the eviction", || {
+        first += 100;
+        admin
+            .call("hide", json!([first, 100, "x".repeat(1000)]))
+            .unwrap();
+        admin.status().ok().filter(|status| status.evictions == 1)
+    });
+    assert!(status.outbox_bytes_max <= 1 << 20);
+    assert_eq!(close_reason(stalled), CloseReason::Lagging);
+}
