@@ -34,7 +34,7 @@ pub fn read_history(
     file: &Path,
     seeded: Offset,
     until: Position,
-    mut visit: impl FnMut(&Entry),
+    mut visit: impl FnMut(Entry),
 ) -> Result<Position> {
     let mut backup = Reader::new(File::open(file)?)?;
     // The image may be an older checkpoint.
@@ -48,13 +48,12 @@ pub fn read_history(
         tables[id] = table;
         if let Some((table, stored)) = table.zip(backup.world().table(definition.id)) {
             for row in stored.rows() {
-                visit(&Entry::StartingRow(Fact::decode(table, row)?));
+                visit(Entry::StartingRow(Fact::decode(table, row)?));
             }
         }
     }
-    visit(&Entry::Start(backup.world().offset()));
+    visit(Entry::Start(backup.world().offset()));
 
-    let mut changes = Vec::new();
     loop {
         let offset = backup.world().offset();
         // Records that take no offset change the checksum too, so the offset alone is not enough.
@@ -67,7 +66,7 @@ pub fn read_history(
         let Some(offset) = applied.offset else {
             continue;
         };
-        changes.clear();
+        let mut changes = Vec::with_capacity(applied.changes().len());
         for change in applied.changes() {
             if let Some(Some(table)) = tables.get(usize::from(change.table.0)) {
                 let decode =
@@ -82,17 +81,12 @@ pub fn read_history(
             Some(Receipt::Outcome { request, .. }) => Some(request),
             _ => None,
         };
-        let entry = Entry::Commit(Commit {
+        visit(Entry::Commit(Commit {
             offset,
             request,
             stamp: Stamp::from_tag(applied.tag()),
             changes,
-        });
-        visit(&entry);
-        let Entry::Commit(commit) = entry else {
-            unreachable!()
-        };
-        changes = commit.changes;
+        }));
     }
 }
 

@@ -144,6 +144,12 @@ impl Scorer {
     /// Whether a cache at `offset` is close behind the newest commit. That must be one that was
     /// due after `since`: until then the squad's own idea of the newest may be stale.
     pub fn is_live(&self, offset: Offset, since: Timestamp, link_delay: Duration) -> bool {
+        // Little is due after the run's end, so a trouble that lasts until then counts from earlier.
+        let last_calls = self
+            .timeline
+            .as_ref()
+            .map(|timeline| timeline.end() - LIVE_WITHIN);
+        let since = since.min(last_calls.unwrap_or(since));
         let recent = self.now - (LIVE_WITHIN + link_delay);
         let first_recent = self
             .marks

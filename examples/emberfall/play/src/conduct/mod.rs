@@ -18,6 +18,7 @@ use crew::Crew;
 use recorder::Recorder;
 use std::net::TcpListener;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use steward::Steward;
 use worldkeep_admin::{Api, PublishOptions, Role};
@@ -27,6 +28,7 @@ use worldkeep_schema::{Offset, Timestamp};
 /// Time for the start to reach every worker, and for the last logins' hooks to be delivered.
 const LEAD_IN: Duration = Duration::from_secs(1);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
+const ENTRIES_PER_BATCH: usize = 4096;
 const WORKER_PATIENCE: Duration = Duration::from_secs(300);
 
 /// A cluster with an empty world, and the means to play on it.
@@ -48,8 +50,13 @@ pub trait Mischief: Send {
     /// Called once the world is seeded, before anyone logs in.
     fn prepare(&mut self) -> Result<()>;
 
-    /// Returns by the end of the timeline, or once its last fault has healed.
-    fn run(&mut self, timeline: &Timeline, clock: RunClock) -> Result<Vec<Fault>>;
+    /// Returns by the end of the timeline, or soon after the run is `abandoned`.
+    fn run(
+        &mut self,
+        timeline: &Timeline,
+        clock: RunClock,
+        abandoned: &AtomicBool,
+    ) -> Result<Vec<Fault>>;
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -137,13 +144,16 @@ pub fn play(
     steward.start_timers(&plan, &timeline, primary_skew)?;
     drop(steward);
 
-    // Scoped threads cannot be cut short, so a failure is reported when the timeline ends.
+    let abandoned = &AtomicBool::new(false);
     let (finished, faults, usage) = std::thread::scope(|scope| {
         let (timeline, phases) = (&timeline, plan.workload.phases.len());
-        let watch = |api| scope.spawn(move || monitor::watch(api, timeline, phases, clock));
+        let watch =
+            |api| scope.spawn(move || monitor::watch(api, timeline, phases, clock, abandoned));
         let monitors: Vec<_> = apis.iter().map(watch).collect();
-        let faults = mischief.map(|mischief| scope.spawn(move || mischief.run(timeline, clock)));
+        let faults =
+            mischief.map(|mischief| scope.spawn(move || mischief.run(timeline, clock, abandoned)));
         let finished = wait_for_results(&crew, &plan, timeline, clock);
+        abandoned.store(finished.is_err(), Ordering::Relaxed);
         let faults = faults.map_or(Ok(Vec::new()), |thread| {
             thread.join().expect("the faults panicked")
         });
@@ -152,7 +162,7 @@ pub fn play(
             .map(|thread| thread.join().expect("a monitor panicked"));
         (finished, faults, usage.collect::<Vec<_>>())
     });
-    let (mut faults, (results, machines)) = (faults?, finished?);
+    let ((results, machines), mut faults) = (finished?, faults?);
     if let Some((node, fault)) = lost {
         apis.remove(node);
         faults.push(fault);
@@ -259,7 +269,7 @@ fn show_progress(seconds: u64, phase: &str, recent: &[Progress]) {
 
 impl Played {
     /// Hands `visit` what committed, as far as any replica or client has seen.
-    pub fn read_history(&self, visit: impl FnMut(&audit::Entry)) -> Result<Position> {
+    pub fn read_history(&self, visit: impl FnMut(audit::Entry)) -> Result<Position> {
         let seen = self.results.evidence.spans.iter().map(|span| span.to);
         let until = self.agreement.clone().unwrap_or_else(|_| Position {
             offset: seen.max().unwrap_or_default(),
@@ -271,7 +281,26 @@ impl Played {
 
     pub fn audit(&self) -> Result<Findings> {
         let mut audit = Audit::new(&self.plan, &self.timeline, &self.results.evidence);
-        let replayed = self.read_history(|entry| audit.replay(entry))?;
+        // Reading the history takes about as long as checking it, so each has a thread.
+        let (sender, batches) = std::sync::mpsc::sync_channel(4);
+        let replayed = std::thread::scope(|scope| {
+            let reader = scope.spawn(move || {
+                let mut batch = Vec::new();
+                let replayed = self.read_history(|entry| {
+                    batch.push(entry);
+                    if batch.len() == ENTRIES_PER_BATCH {
+                        _ = sender.send(std::mem::take(&mut batch));
+                    }
+                });
+                _ = sender.send(batch);
+                replayed
+            });
+            batches
+                .into_iter()
+                .flatten()
+                .for_each(|entry| audit.replay(&entry));
+            reader.join().expect("the history's reader panicked")
+        })?;
         let mut findings = audit.finish();
         match &self.agreement {
             Ok(agreed) if *agreed == replayed => {}

@@ -3,6 +3,7 @@
 use crate::audit::Position;
 use crate::clock::RunClock;
 use crate::timeline::Timeline;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use worldkeep_admin::{Api, Status};
 use worldkeep_schema::Offset;
@@ -22,14 +23,20 @@ pub struct Usage {
 }
 
 /// Samples one node until the run ends. A node that does not answer adds nothing.
-pub fn watch(node: &Api, timeline: &Timeline, phases: usize, clock: RunClock) -> Vec<Usage> {
+pub fn watch(
+    node: &Api,
+    timeline: &Timeline,
+    phases: usize,
+    clock: RunClock,
+    abandoned: &AtomicBool,
+) -> Vec<Usage> {
     let node = node.with_timeout(SAMPLE_PERIOD);
     clock.sleep_until(timeline.start());
     let mut last = node.status().ok();
     let watch_phase = |phase| {
         let (start, end) = timeline.span(phase);
         let mut usage = Usage::default();
-        while clock.now() < end {
+        while clock.now() < end && !abandoned.load(Ordering::Relaxed) {
             clock.sleep_until(end.min(clock.now() + SAMPLE_PERIOD));
             let Ok(now) = node.status() else { continue };
             let last = last.replace(now.clone()).unwrap_or_else(|| now.clone());

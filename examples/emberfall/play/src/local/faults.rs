@@ -10,6 +10,7 @@ use crate::wire::{self, Notice};
 use anyhow::{Context, Result};
 use fastrand::Rng;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 const FIRST_AFTER: Duration = Duration::from_secs(2);
@@ -72,7 +73,12 @@ impl Mischief for Faults<'_> {
         Ok(())
     }
 
-    fn run(&mut self, timeline: &Timeline, clock: RunClock) -> Result<Vec<Fault>> {
+    fn run(
+        &mut self,
+        timeline: &Timeline,
+        clock: RunClock,
+        abandoned: &AtomicBool,
+    ) -> Result<Vec<Fault>> {
         let Schedule::Seeded(seed) = self.schedule else {
             clock.sleep_until(timeline.start() + timeline.end().since(timeline.start()) / 2);
             return Ok(vec![self.strike(Kind::Kill, None, timeline, clock)?]);
@@ -80,7 +86,9 @@ impl Mischief for Faults<'_> {
         let mut rng = crate::random::stream(seed, "faults", 0);
         let (mut faults, mut deck) = (Vec::new(), Vec::new());
         let mut next = timeline.start() + FIRST_AFTER;
-        while next.max(clock.now()) + LASTING <= timeline.end() {
+        while next.max(clock.now()) + LASTING <= timeline.end()
+            && !abandoned.load(Ordering::Relaxed)
+        {
             clock.sleep_until(next);
             next = clock.now() + PERIOD;
             let anyone = rng.usize(..self.servers.cluster.node_count());

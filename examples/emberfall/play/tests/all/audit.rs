@@ -21,7 +21,7 @@ static RUN: LazyLock<Recorded> = LazyLock::new(|| {
     let (run, _directory) = crate::play(include_str!("every-key.toml"), None, layout);
     let mut history = Vec::new();
     run.played
-        .read_history(|entry| history.push(entry.clone()))
+        .read_history(|entry| history.push(entry))
         .unwrap();
     let report = Report::new(&run.played, &run.played.audit().unwrap(), false);
     Recorded {

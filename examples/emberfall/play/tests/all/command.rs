@@ -1,5 +1,6 @@
 //! The `emberfall` program, as a user runs it.
 
+use emberfall::children::Child;
 use rustix::process::{Pid, Signal};
 use serde_json::Value;
 use std::io::{BufRead, BufReader};
@@ -75,12 +76,14 @@ fn an_interrupt_leaves_no_process_and_no_data() {
     assert_eq!(directory.path().join("runs").read_dir().unwrap().count(), 0);
 }
 
-#[test]
-fn workers_play_an_existing_cluster_over_tls_and_give_one_report() {
+/// Plays `cluster` with three workers, calls `meanwhile` during the first phase, and returns the report.
+fn coordinate(
+    cluster: &mut LocalCluster,
+    seconds: u32,
+    options: &[&str],
+    meanwhile: impl FnOnce(&mut LocalCluster),
+) -> Value {
     let directory = tempfile::tempdir().unwrap();
-    let options =
-        LocalOptions::for_tests().configure(|_, config| config.clients.tls = Encryption::On);
-    let cluster = LocalCluster::start(options).unwrap();
     let edge = NodeConfig {
         peers: cluster.config(0).peers.clone(),
         ..NodeConfig::edge(cluster.keys())
@@ -89,19 +92,12 @@ fn workers_play_an_existing_cluster_over_tls_and_give_one_report() {
     let port = ReservedPort::any().unwrap();
     let (address, nodes) = (port.address.to_string(), cluster.urls().join(","));
 
-    let mut coordinator = leader("coordinate", directory.path(), &crate::steady(2));
-    coordinator.args([
-        "--workers",
-        "3",
-        "--listen",
-        &address,
-        "--nodes",
-        &nodes,
-        "--config",
-        "edge.toml",
-        "--report",
-        "report.json",
-    ]);
+    let mut coordinator = leader("coordinate", directory.path(), &crate::steady(seconds));
+    coordinator
+        .args(["--workers", "3", "--listen", &address, "--nodes", &nodes])
+        .args(options);
+    coordinator.args(["--config", "edge.toml", "--report", "report.json"]);
+    let mut coordinator = Child::spawn(coordinator.stderr(Stdio::piped())).unwrap();
     let mut worker = emberfall("work");
     worker
         .args([
@@ -114,17 +110,28 @@ fn workers_play_an_existing_cluster_over_tls_and_give_one_report() {
             "--keys",
         ])
         .arg(cluster.keys());
-    let workers = [(); 3].map(|()| emberfall::children::Child::spawn(&mut worker).unwrap());
-    assert!(coordinator.status().unwrap().success());
+    let workers = [(); 3].map(|()| Child::spawn(&mut worker).unwrap());
+    let progress = BufReader::new(coordinator.stderr.take().unwrap()).lines();
+    let mut progress = progress
+        .map(Result::unwrap)
+        .inspect(|line| eprintln!("{line}"));
+    assert!(progress.any(|line| line.contains("commits/s")));
+    meanwhile(cluster);
+    progress.for_each(drop);
+    assert!(coordinator.wait().unwrap().success());
     assert!(
         workers
             .into_iter()
             .all(|mut worker| worker.wait().unwrap().success())
     );
+    serde_json::from_slice(&std::fs::read(directory.path().join("report.json")).unwrap()).unwrap()
+}
 
-    let report: Value =
-        serde_json::from_slice(&std::fs::read(directory.path().join("report.json")).unwrap())
-            .unwrap();
+#[test]
+fn workers_play_an_existing_cluster_over_tls_and_give_one_report() {
+    let options =
+        LocalOptions::for_tests().configure(|_, config| config.clients.tls = Encryption::On);
+    let report = coordinate(&mut LocalCluster::start(options).unwrap(), 5, &[], |_| {});
     assert_eq!(report["audit"]["clients_checked"], 60);
     assert_eq!(report["workers"].as_array().unwrap().len(), 3);
     assert!(report.get("faults").is_none());
@@ -135,4 +142,17 @@ fn workers_play_an_existing_cluster_over_tls_and_give_one_report() {
             > 0
     );
     assert!(report["phases"][0]["server_rss_bytes"].as_u64().unwrap() > 0);
+}
+
+#[test]
+fn a_node_that_is_lost_from_outside_is_scored_as_a_fault() {
+    let mut cluster = LocalCluster::start(LocalOptions::for_tests()).unwrap();
+    let primary = cluster.primary().unwrap();
+    let options = ["--lose", &cluster.urls()[primary], "--lose-after", "5"];
+    let report = coordinate(&mut cluster, 15, &options, |cluster| cluster.pause(primary));
+    let fault = &report["faults"][0];
+    assert_eq!(fault["kind"], "external");
+    let [resumed, live] =
+        ["commits_resumed_ms", "caches_live_ms"].map(|key| fault[key].as_f64().unwrap());
+    assert!(resumed <= live && live < 1e9, "{fault}");
 }
