@@ -14,6 +14,10 @@ use worldkeep_schema::{CallId, Identity, Principal, Reader, Schema, Value};
 use worldkeep_state::{Applied, Cause, Transaction, Undo, World};
 use worldkeep_views::{Deltas, Fanout, Limits, Steps, Viewer, Views};
 
+/// The one that nodes run with.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 struct Bench {
     primary: World,
     world: World,

@@ -98,8 +98,10 @@ impl Audience {
     ) -> Option<(WatcherId, Shift)> {
         let id = anchors[0].0;
         let budget = Budget::new(self.limits.commit_work_max);
+        let old = held(&self.watchers[id as usize].subscriptions);
+        // First, because this short loop fetches all the topics into the cache at once.
+        let watched_before: Vec<_> = self.watched(&old).collect();
         let watcher = &mut self.watchers[id as usize];
-        let old = held(&watcher.subscriptions);
         let follows = |s: &&mut Subscription| {
             anchors
                 .iter()
@@ -122,8 +124,7 @@ impl Audience {
             self.evict(id, Eviction::TooLarge(error), deltas);
             return None;
         }
-        let (old, new): (Vec<_>, Vec<_>) =
-            (self.watched(&old).collect(), self.watched(&new).collect());
+        let (old, new) = (watched_before, self.watched(&new).collect());
         (old != new).then_some((id, Shift { old, new }))
     }
 

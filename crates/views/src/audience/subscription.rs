@@ -9,6 +9,9 @@ use worldkeep_protocol::{Query, QueryError, QueryId};
 use worldkeep_query::{Anchors, Filter, Selection};
 use worldkeep_schema::{Codec, ColumnMask, Identity, Value};
 
+/// Comparing with this many topics at hand is cheaper than a cache miss in the table of all.
+const PREVIOUS_MAX: usize = 32;
+
 #[derive(Clone)]
 pub(crate) struct Subscription {
     pub id: QueryId,
@@ -24,6 +27,8 @@ pub(crate) struct Subscription {
 struct Follower<'a, 'b, 't> {
     snapshot: Snapshot<'a, 'b>,
     topics: &'t mut Topics,
+    /// Those of the last binding, most of which a move keeps.
+    previous: &'t [TopicId],
     found: Vec<TopicId>,
     bytes: usize,
 }
@@ -66,13 +71,14 @@ impl Subscription {
         let mut follower = Follower {
             snapshot,
             topics,
+            previous: &self.topics[..self.topics.len().min(PREVIOUS_MAX)],
             found: Vec::with_capacity(16),
             bytes: 0,
         };
         let bound = self.find_topics(&mut follower, viewer);
         bound.map_err(|error| blame(self.id, error))?;
-        self.topics = distinct(follower.found)[..].into();
         self.topic_bytes = follower.bytes as u32;
+        self.topics = distinct(follower.found)[..].into();
         Ok(())
     }
 
@@ -109,7 +115,11 @@ impl Subscription {
 impl Follower<'_, '_, '_> {
     fn topic(&mut self, role: Role, selection: Selection) -> TopicId {
         self.bytes += selection.bytes();
-        self.topics.selection(self.snapshot, role, selection)
+        let same = |topic: &&TopicId| self.topics.is_selection(**topic, role, &selection);
+        match self.previous.iter().find(same) {
+            Some(&kept) => kept,
+            None => self.topics.selection(self.snapshot, role, selection),
+        }
     }
 }
 

@@ -8,10 +8,13 @@ use worldkeep_state::{Rows, Table as StoredTable};
 
 /// A hash index with this few rows under the key beats a range of unknown size.
 const FEW_ROWS: usize = 256;
+const READ_AHEAD_ROWS: usize = 64;
 
 /// Stored rows, among which are all those of a filter.
 pub(super) enum Stored<'a> {
     One(Option<&'a [u8]>),
+    /// From a hash index, with how many of the next rows have been touched.
+    Scattered(Rows<'a>, usize),
     Forward(Rows<'a>),
     Backward(Rows<'a>),
     All(Box<dyn Iterator<Item = &'a [u8]> + 'a>),
@@ -40,11 +43,28 @@ impl<'a> Iterator for Stored<'a> {
     fn next(&mut self) -> Option<&'a [u8]> {
         match self {
             Stored::One(row) => row.take(),
+            Stored::Scattered(rows, touched) => {
+                if *touched == 0 {
+                    *touched = touch(rows);
+                }
+                *touched = touched.saturating_sub(1);
+                rows.next()
+            }
             Stored::Forward(rows) => rows.next(),
             Stored::Backward(rows) => rows.next_back(),
             Stored::All(rows) => rows.next(),
         }
     }
+}
+
+/// Reads the next rows' lengths in a loop so short that the processor fetches them all at once.
+/// Waiting for each in turn is most of what a scan costs. Returns how many there were.
+#[inline(never)]
+fn touch(rows: &Rows) -> usize {
+    let lengths = rows.clone().take(READ_AHEAD_ROWS).map(<[u8]>::len);
+    let (count, bytes) = lengths.fold((0, 0), |(count, bytes), length| (count + 1, bytes + length));
+    std::hint::black_box(bytes);
+    count
 }
 
 fn range_on<'f>(
@@ -119,7 +139,10 @@ pub(super) fn open<'a>(
             (rows, keyed) = (fewer, false);
         }
     }
-    (Stored::Forward(rows), keyed)
+    match rows.size_hint() {
+        (_, Some(_)) => (Stored::Scattered(rows, 0), keyed),
+        (_, None) => (Stored::Forward(rows), keyed),
+    }
 }
 
 fn hash_key(table: &Table, path: &Path, filter: &Filter) -> SmallVec<[u8; 32]> {

@@ -120,6 +120,12 @@ impl Topics {
         contest.feeds.iter().map(|&feed| self[feed].selection())
     }
 
+    #[inline]
+    pub fn is_selection(&self, topic: TopicId, role: Role, selection: &Selection) -> bool {
+        matches!(&self[topic].subject, Subject::Selection(own) if own == selection)
+            && self.role(topic) == role
+    }
+
     pub fn selection(&mut self, snapshot: Snapshot, role: Role, selection: Selection) -> TopicId {
         let hash = self.hash(role, &selection);
         let same = |subject: &Subject| matches!(subject, Subject::Selection(s) if *s == selection);
