@@ -138,6 +138,27 @@ impl Filter {
             && other.tests.iter().all(|test| self.tests.contains(test))
     }
 
+    /// This filter with those of `other`'s equalities that are on other columns.
+    #[must_use]
+    pub fn with_key_of(&self, other: &Filter, table: &Table) -> Filter {
+        let added = table.split_key(&other.key, other.equal);
+        let added = added.filter(|(column, _)| !self.equal.contains(*column));
+        let mut values: SmallVec<[_; 4]> = table
+            .split_key(&self.key, self.equal)
+            .chain(added)
+            .collect();
+        values.sort_unstable();
+        Filter {
+            equal: ColumnMask(self.equal.0 | other.equal.0),
+            key: values
+                .into_iter()
+                .flat_map(|(_, value)| value)
+                .copied()
+                .collect(),
+            ..self.clone()
+        }
+    }
+
     /// The rows of `table` that join with `row` of `from`. Each pair is a column of `from` and one
     /// of `table`. `None` if no row can, as when the join's value is NULL.
     pub fn joining(

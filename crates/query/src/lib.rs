@@ -10,6 +10,7 @@
 
 mod bind;
 mod catalog;
+mod conjunction;
 mod error;
 mod filter;
 mod order;

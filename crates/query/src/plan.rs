@@ -6,14 +6,12 @@
 //! - A *link* is joined to the target by indexed equality and stays in the selection, so that all
 //!   who watch it share the work. This suits joins of many rows to many.
 
-use crate::error::{Result, too_large, unsupported};
+use crate::conjunction::{ATOMS_MAX, multiply_out, size};
+use crate::error::{Result, unsupported};
 use crate::scalar::{is_float, present_type};
-use crate::tree::{Atom, Body, Condition, Parameter, Predicate, Statement, Term};
+use crate::tree::{Atom, Body, Condition, Parameter, Statement, Term};
 use crate::{Catalog, Comparison, Order, Table, Test};
 use worldkeep_schema::{ColumnMask, TableId};
-
-/// Over all the branches of a query and its subqueries. Multiplying out can double them often.
-const ATOMS_MAX: usize = 1024;
 
 #[derive(Debug)]
 pub struct Plan {
@@ -71,9 +69,10 @@ impl Plan {
             let conjunctions = multiply_out(&body.predicate, atoms_left)?;
             atoms_left -= size(&conjunctions);
             let tables: Vec<_> = body.sources.iter().map(|&id| catalog.table(id)).collect();
-            let branches = conjunctions.into_iter().map(|atoms| Planner {
+            let branches = conjunctions.into_iter().map(|conjunction| Planner {
                 tables: &tables,
-                atoms,
+                atoms: conjunction.atoms,
+                joined: conjunction.joined,
                 target,
                 known: 0,
             });
@@ -136,53 +135,14 @@ impl Plan {
     }
 }
 
-type Conjunctions<'a> = Vec<Vec<&'a Atom>>;
-
-/// An empty branch counts as one atom.
-fn size(conjunctions: &Conjunctions) -> usize {
-    conjunctions.iter().map(|atoms| atoms.len().max(1)).sum()
-}
-
-/// The predicate as an `OR` of `AND`s.
-fn multiply_out(predicate: &Predicate, atoms_max: usize) -> Result<Conjunctions<'_>> {
-    let check = |atoms| match atoms <= atoms_max {
-        true => Ok(()),
-        false => Err(too_large(format!(
-            "with its rules added and its ORs multiplied out, the query has over {ATOMS_MAX} conditions"
-        ))),
-    };
-    let mut result = Vec::new();
-    match predicate {
-        Predicate::Atom(atom) => result.push(vec![atom]),
-        Predicate::Any(parts) => {
-            for part in parts {
-                result.extend(multiply_out(part, atoms_max)?);
-                check(size(&result))?;
-            }
-        }
-        Predicate::All(parts) => {
-            result.push(Vec::new());
-            for part in parts {
-                let right = multiply_out(part, atoms_max)?;
-                check(result.len() * right.len())?;
-                let pairs = result
-                    .iter()
-                    .flat_map(|l| right.iter().map(move |r| (l, r)));
-                result = pairs.map(|(l, r)| [&l[..], r].concat()).collect();
-                check(size(&result))?;
-            }
-        }
-    }
-    check(size(&result))?;
-    Ok(result)
-}
-
 /// Plans one branch, using up its atoms.
 struct Planner<'a> {
     tables: &'a [&'a Table],
     atoms: Vec<&'a Atom>,
     target: Option<usize>,
-    /// The anchors so far, one bit for each source.
+    /// The sources of this branch, one bit each.
+    joined: u32,
+    /// The anchors so far.
     known: u32,
 }
 
@@ -234,16 +194,20 @@ impl<'a> Planner<'a> {
     }
 
     fn undecided(&self) -> Vec<usize> {
-        let is_open =
-            |&source: &usize| Some(source) != self.target && self.known >> source & 1 == 0;
+        let is_open = |&source: &usize| {
+            Some(source) != self.target && (self.joined & !self.known) >> source & 1 == 1
+        };
         (0..self.tables.len()).filter(is_open).collect()
     }
 
-    /// A table with one matching row at most; else the most searchable of those that cannot be links.
+    /// A table with one matching row at most, or only the viewer's own; else the most searchable of those that cannot be links.
     fn next_anchor(&self) -> Option<usize> {
         let sources = self.undecided();
-        let single = |&&source: &&usize| self.tables[source].is_identified_by(self.fixed(source));
-        sources.iter().find(single).copied().or_else(|| {
+        let few = |&&source: &&usize| {
+            let table = self.tables[source];
+            table.is_identified_by(self.fixed(source)) || table.is_indexed_by(self.viewers(source))
+        };
+        sources.iter().find(few).copied().or_else(|| {
             let unlinked = sources.iter().filter(|&&s| self.link_columns(s).is_none());
             unlinked.copied().min_by_key(|&source| {
                 let fixed = self.fixed(source);
@@ -261,6 +225,14 @@ impl<'a> Planner<'a> {
             _ => false,
         });
         ColumnMask(fixing.fold(0, |mask, (column, _)| mask | 1 << column))
+    }
+
+    /// The columns of `source` that must equal `:viewer`.
+    fn viewers(&self, source: usize) -> ColumnMask {
+        let conditions = self.atoms.iter().filter_map(|atom| atom.about(source));
+        let own =
+            conditions.filter(|(_, c)| *c == Condition::Compare(Comparison::Equal, Term::Viewer));
+        ColumnMask(own.fold(0, |mask, (column, _)| mask | 1 << column))
     }
 
     /// How `source` joins the target, if it can be a link.

@@ -51,6 +51,8 @@ pub(crate) enum Kind {
 #[derive(PartialEq)]
 pub(crate) enum Predicate {
     Atom(Atom),
+    /// This source has a row. Only an `EXISTS` under an `OR` makes one optional.
+    Joined(usize),
     All(Vec<Predicate>),
     Any(Vec<Predicate>),
 }

@@ -143,7 +143,11 @@ impl<'a, 'r> Binder<'a, 'r> {
         };
         let table = self.catalog.table(anchor.step.table);
         for filter in self.filters(&anchor.step)? {
-            for row in self.anchors.read(filter, anchor.used)? {
+            let mut rows = self.anchors.read(filter, anchor.used)?;
+            // Rows that agree in every column that is used would only repeat each other.
+            rows.sort_by_cached_key(|row| table.key_of(row, anchor.used));
+            rows.dedup_by_key(|row| table.key_of(row, anchor.used));
+            for row in rows {
                 self.spend(1)?;
                 self.rows.push((anchor.source, table, row));
                 if self.all_hold(&anchor.checks)? {

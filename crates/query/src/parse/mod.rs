@@ -1,47 +1,28 @@
 //! Resolves a parsed `SELECT` against the schema, and adds the rule of every table that it reads.
-//!
-//! To a player, a private table looks exactly like one that does not exist.
 
 mod predicate;
+mod scope;
 mod term;
 mod tokens;
 
 pub(crate) use term::VIEWER;
 
+use crate::Catalog;
 use crate::error::{Result, invalid, too_large, unsupported};
-use crate::tree::{Body, Column, Kind, Parameter, Predicate, Statement, Subquery, Term};
-use crate::{Catalog, SortColumn, Table};
-use sqlparser::ast::{self, Expr, Ident, JoinConstraint, JoinOperator, SelectItem};
-use worldkeep_schema::{ColumnMask, Visibility};
+use crate::tree::{Body, Kind, Parameter, Predicate, Statement, Subquery, Term};
+use scope::{Author, Scope, Source};
+use sqlparser::ast::{self, Expr, JoinConstraint, JoinOperator, SelectItem};
+use worldkeep_schema::{TableId, Visibility};
 
-const SOURCES_MAX: usize = 8;
 const SUBQUERIES_MAX: usize = 32;
 
 struct Resolver<'c> {
     catalog: &'c Catalog,
     subqueries: Vec<Subquery>,
     parameters: Vec<Parameter>,
+    /// The sources of the body that is being resolved.
+    joined: Vec<TableId>,
     depth: usize,
-}
-
-/// The tables that an expression can name.
-struct Scope<'c> {
-    sources: Vec<Source<'c>>,
-    author: Author,
-}
-
-struct Source<'c> {
-    alias: String,
-    position: usize,
-    table: &'c Table,
-}
-
-/// Whose text is being read. Only a player's is subject to rules.
-#[derive(Clone, Copy, Eq, PartialEq)]
-enum Author {
-    Player,
-    Admin,
-    Rule,
 }
 
 pub(crate) fn query(catalog: &Catalog, text: &str, admin: bool) -> Result<Statement> {
@@ -50,6 +31,7 @@ pub(crate) fn query(catalog: &Catalog, text: &str, admin: bool) -> Result<Statem
         catalog,
         subqueries: Vec::new(),
         parameters: Vec::new(),
+        joined: Vec::new(),
         depth: 0,
     };
     let select = select_of(&query)?;
@@ -86,22 +68,11 @@ fn select_of(query: &ast::Query) -> Result<&ast::Select> {
     }
 }
 
-/// Prefers the exact spelling; without quotes, case does not matter.
-fn find_named<T>(
-    name: &Ident,
-    mut items: impl Iterator<Item = T> + Clone,
-    name_of: impl Fn(&T) -> &str,
-) -> Option<T> {
-    let loosely = |item: &T| name_of(item).eq_ignore_ascii_case(&name.value);
-    (items.clone().find(|item| name_of(item) == name.value))
-        .or_else(|| items.find(|item| name.quote_style.is_none() && loosely(item)))
-}
-
-fn single_name(name: &ast::ObjectName) -> Result<&Ident> {
-    match &name.0[..] {
-        [ast::ObjectNamePart::Identifier(name)] => Ok(name),
-        _ => Err(invalid(format!("there is no table `{name}`"))),
+fn subselect_of(query: &ast::Query) -> Result<&ast::Select> {
+    if query.order_by.is_some() || query.limit_clause.is_some() {
+        return Err(unsupported("a subquery cannot have ORDER BY or LIMIT"));
     }
+    select_of(query)
 }
 
 fn join_condition(join: &ast::Join) -> Result<Option<&Expr>> {
@@ -116,19 +87,33 @@ fn join_condition(join: &ast::Join) -> Result<Option<&Expr>> {
 
 impl<'c> Resolver<'c> {
     fn body(&mut self, select: &ast::Select, author: Author) -> Result<(Scope<'c>, Body)> {
+        let around = std::mem::take(&mut self.joined);
+        let (scope, predicate) = self.join(select, author, None)?;
+        let sources = std::mem::replace(&mut self.joined, around);
+        Ok((scope, Body { sources, predicate }))
+    }
+
+    /// Adds the tables of `select` to the current body, and returns what must hold of their rows.
+    fn join(
+        &mut self,
+        select: &ast::Select,
+        author: Author,
+        outer: Option<&Scope<'c>>,
+    ) -> Result<(Scope<'c>, Predicate)> {
         let mut scope = Scope {
             sources: Vec::new(),
             author,
+            outer: outer.cloned().map(Box::new),
         };
         let mut conditions = Vec::from_iter(&select.selection);
         for from in &select.from {
-            scope.add(self.catalog, &from.relation)?;
+            scope.add(self.catalog, &from.relation, &mut self.joined)?;
             for join in &from.joins {
-                scope.add(self.catalog, &join.relation)?;
+                scope.add(self.catalog, &join.relation, &mut self.joined)?;
                 conditions.extend(join_condition(join)?);
             }
         }
-        let mut parts = Vec::new();
+        let mut parts = Vec::from_iter(scope.sources.iter().map(|s| Predicate::Joined(s.position)));
         for condition in conditions {
             parts.push(self.predicate(condition, false, &scope)?);
         }
@@ -137,11 +122,13 @@ impl<'c> Resolver<'c> {
                 parts.extend(self.rule(source)?);
             }
         }
-        let body = Body {
-            sources: scope.sources.iter().map(|s| s.table.id()).collect(),
-            predicate: Predicate::All(parts),
-        };
-        Ok((scope, body))
+        Ok((scope, Predicate::All(parts)))
+    }
+
+    /// A result holds each row once, so `EXISTS` is no more than a join.
+    fn exists(&mut self, query: &ast::Query, outer: &Scope<'c>) -> Result<Predicate> {
+        let (scope, predicate) = self.join(subselect_of(query)?, outer.author, Some(outer))?;
+        scope.check_events(None).map(|()| predicate)
     }
 
     fn rule(&mut self, source: &Source<'c>) -> Result<Option<Predicate>> {
@@ -154,6 +141,7 @@ impl<'c> Resolver<'c> {
                 ..*source
             }],
             author: Author::Rule,
+            outer: None,
         };
         let rule = tokens::parse(text, |parser| parser.parse_expr())?;
         self.predicate(&rule, false, &scope).map(Some)
@@ -166,12 +154,9 @@ impl<'c> Resolver<'c> {
         author: Author,
         output: impl FnOnce(&mut Self, &[SelectItem], &Scope<'c>) -> Result<Term>,
     ) -> Result<usize> {
-        if query.order_by.is_some() || query.limit_clause.is_some() {
-            return Err(unsupported("a subquery cannot have ORDER BY or LIMIT"));
-        }
-        let select = select_of(query)?;
+        let select = subselect_of(query)?;
         let (scope, body) = self.body(select, author).map_err(|mut error| {
-            const HINT: &str = " (a subquery sees only its own tables)";
+            const HINT: &str = " (after IN or NOT EXISTS, a subquery sees only its own tables)";
             if error.reason.starts_with("there is no column") && !error.reason.ends_with(HINT) {
                 error.reason += HINT;
             }
@@ -215,132 +200,3 @@ fn position_or_push<T: PartialEq>(items: &mut Vec<T>, item: T) -> usize {
         items.len() - 1
     })
 }
-
-impl<'c> Scope<'c> {
-    fn add(&mut self, catalog: &'c Catalog, relation: &ast::TableFactor) -> Result<()> {
-        let ast::TableFactor::Table { name, alias, .. } = relation else {
-            return Err(unsupported("FROM and JOIN take the name of a table"));
-        };
-        let name = single_name(name)?;
-        let nameable = catalog.tables().filter(|table| {
-            self.author != Author::Player || table.definition().visibility != Visibility::Private
-        });
-        let table = find_named(name, nameable, |table| table.name())
-            .ok_or_else(|| invalid(format!("there is no table `{name}`, or it is private")))?;
-        let alias = alias.as_ref().map_or(name, |alias| &alias.name);
-        if self.source_named(alias).is_some() {
-            return Err(invalid(format!(
-                "`{alias}` names two tables; give each its own alias"
-            )));
-        }
-        if self.sources.len() == SOURCES_MAX {
-            return Err(too_large(format!(
-                "a query can join {SOURCES_MAX} tables at most"
-            )));
-        }
-        self.sources.push(Source {
-            alias: alias.value.clone(),
-            position: self.sources.len(),
-            table,
-        });
-        Ok(())
-    }
-
-    fn source_named(&self, alias: &Ident) -> Option<&Source<'c>> {
-        find_named(alias, self.sources.iter(), |source| &source.alias)
-    }
-
-    /// The column that `expression` names, with its table, or `None` if it is no name.
-    fn column(&self, expression: &Expr) -> Result<Option<(Column, &'c Table)>> {
-        let (sources, name) = match expression {
-            Expr::Identifier(name) => (Vec::from_iter(&self.sources), name),
-            Expr::CompoundIdentifier(parts) => match &parts[..] {
-                [alias, name] => (Vec::from_iter(self.source_named(alias)), name),
-                _ => return Err(unsupported("a query cannot look inside a column")),
-            },
-            _ => return Ok(None),
-        };
-        let mut found = sources.iter().filter_map(|source| {
-            let columns = source.table.definition().columns.iter().enumerate();
-            let (position, _) = find_named(name, columns, |(_, field)| &field.name)?;
-            let column = Column {
-                source: source.position,
-                position,
-            };
-            Some((column, source.table))
-        });
-        match (found.next(), found.next()) {
-            (Some(only), None) => Ok(Some(only)),
-            (None, _) => Err(invalid(format!("there is no column `{expression}`"))),
-            _ => Err(invalid(format!(
-                "`{name}` is in several tables; write `alias.{name}`"
-            ))),
-        }
-    }
-
-    /// The one source that `items` choose from, and their columns with its key.
-    fn projection(&self, items: &[SelectItem]) -> Result<(usize, ColumnMask)> {
-        let (mut target, mut columns) = (None, 0);
-        for item in items {
-            let (source, chosen) = self.chosen(item)?;
-            if *target.get_or_insert(source) != source {
-                return Err(unsupported(ONE_TABLE));
-            }
-            columns |= chosen.0;
-        }
-        let target = target.ok_or_else(|| invalid("SELECT needs `*` or a list of columns"))?;
-        let key = ColumnMask::of(&self.sources[target].table.definition().key);
-        Ok((target, ColumnMask(columns | key.0)))
-    }
-
-    fn chosen(&self, item: &SelectItem) -> Result<(usize, ColumnMask)> {
-        let whole = |source: &Source| (source.position, source.table.all_columns());
-        let not_a_column = || unsupported("SELECT takes only columns, under their own names");
-        match item {
-            SelectItem::Wildcard(_) => match &self.sources[..] {
-                [only] => Ok(whole(only)),
-                _ => Err(unsupported(ONE_TABLE)),
-            },
-            SelectItem::QualifiedWildcard(
-                ast::SelectItemQualifiedWildcardKind::ObjectName(alias),
-                _,
-            ) => (self.source_named(single_name(alias)?).map(whole))
-                .ok_or_else(|| invalid(format!("there is no table `{alias}` in FROM"))),
-            SelectItem::UnnamedExpr(expression) => {
-                let (column, _) = self.column(expression)?.ok_or_else(not_a_column)?;
-                Ok((column.source, ColumnMask(1 << column.position)))
-            }
-            _ => Err(not_a_column()),
-        }
-    }
-
-    fn order(&self, clause: Option<&ast::OrderBy>, target: usize) -> Result<Vec<SortColumn>> {
-        let refusal = || unsupported("ORDER BY takes columns of the selected table");
-        let items = match clause.map(|clause| &clause.kind) {
-            None => return Ok(Vec::new()),
-            Some(ast::OrderByKind::Expressions(items)) => items,
-            Some(_) => return Err(refusal()),
-        };
-        let sort_column = |item: &ast::OrderByExpr| match self.column(&item.expr)? {
-            Some((column, _)) if column.source == target => Ok(SortColumn {
-                column: column.position as u16,
-                descending: item.options.sort == Some(ast::OrderBySort::Desc),
-            }),
-            _ => Err(refusal()),
-        };
-        items.iter().map(sort_column).collect()
-    }
-
-    fn check_events(&self, target: Option<usize>) -> Result<()> {
-        let mut others = self.sources.iter().filter(|s| Some(s.position) != target);
-        match others.find(|source| source.table.holds_events()) {
-            None => Ok(()),
-            Some(source) => Err(unsupported(format!(
-                "`{}` holds events, which can be selected but not joined to or searched",
-                source.table.name()
-            ))),
-        }
-    }
-}
-
-const ONE_TABLE: &str = "a query returns columns of one table; write `SELECT alias.*`";

@@ -103,11 +103,13 @@ impl<'c> Resolver<'c> {
                 negated,
                 ..
             } => self.in_subquery(expr, query, negate != *negated, scope),
-            Expr::Exists { subquery, negated } => {
+            Expr::Exists { subquery, negated } if negate == *negated => {
+                self.exists(subquery, scope)
+            }
+            Expr::Exists { subquery, .. } => {
                 let set =
                     Set::Subquery(self.subquery(subquery, scope.author, |_, _, _| Ok(one()))?);
-                let negated = negate != *negated;
-                Ok(atom(one(), Condition::In { set, negated }))
+                Ok(atom(one(), Condition::In { set, negated: true }))
             }
             flag => {
                 let flag = self.term(flag, &Kind::Typed(Type::Bool), scope)?;

@@ -122,6 +122,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
         self.scan(&link.filter).all(|partner| {
             let on = link.on.iter().map(|&(near, far)| (far, near));
             Filter::joining(table, (far, partner), on).is_none_or(|joined| {
+                let joined = joined.with_key_of(&selection.filter, table);
                 (self.scan_both(&joined, Some(&selection.filter)))
                     .filter(|row| seen.insert(*row) && self.is_linked(selection, row))
                     .all(&mut visit)
@@ -141,6 +142,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
         selection.links.iter().all(|link| {
             let (table, far) = self.tables(selection, link);
             Filter::joining(far, (table, row), link.on.iter().copied())
+                .map(|joined| joined.with_key_of(&link.filter, far))
                 .is_some_and(|joined| self.scan_both(&joined, Some(&link.filter)).next().is_some())
         })
     }

@@ -41,7 +41,7 @@ fn each_refusal_names_its_cause() {
         ("SELECT * FROM score WHERE id", Invalid, "where bool is needed"),
         ("SELECT * FROM score WHERE id = :missing", Invalid, "`:missing` has no value"),
         ("SELECT * FROM score LIMIT -1", Invalid, "whole number"),
-        ("SELECT * FROM score s WHERE EXISTS (SELECT 1 FROM item WHERE owner = s.id)", Invalid, "only its own tables"),
+        ("SELECT * FROM score s WHERE NOT EXISTS (SELECT 1 FROM item WHERE owner = s.id)", Invalid, "only its own tables"),
         ("DELETE FROM score", Unsupported, "DELETE"),
         ("SELECT count(*) FROM score", Unsupported, "functions"),
         ("SELECT points FROM score GROUP BY points", Unsupported, "GROUP"),

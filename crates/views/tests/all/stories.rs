@@ -2,7 +2,7 @@
 
 use crate::row;
 use crate::stage::{ADMIN, Stage, identity};
-use crate::tables::{game, schema, table};
+use crate::tables::{game, numbers, schema, table};
 use worldkeep_protocol::{Query, QueryChange, QueryId};
 use worldkeep_schema::{Field, Offset, Timestamp, Type, Value};
 
@@ -107,6 +107,42 @@ fn a_join_or_a_limit_sees_only_visible_rows() {
     assert_eq!(
         stage.ask(ADMIN, richest).unwrap(),
         ["character 3 null 5000"]
+    );
+}
+
+#[test]
+fn a_rule_may_look_for_a_row_of_another_table() {
+    let columns = [
+        ("id", Type::U32),
+        ("channel", Type::U32),
+        ("who", Type::Identity),
+    ];
+    let rule =
+        "EXISTS (SELECT 1 FROM member m WHERE m.channel = message.channel AND who = :viewer)";
+    let mut stage = Stage::new(schema([
+        table("member", &columns)
+            .hashed("channel")
+            .hashed("who")
+            .private(),
+        numbers("message", "id channel")
+            .hashed("channel")
+            .rule(rule),
+    ]));
+    stage.put("message", row![1, 7]);
+    for client in [1, 2] {
+        stage.set(client, 0, "SELECT * FROM message").unwrap();
+        stage.put("member", row![client, 7, identity(client)]);
+        assert_eq!(stage.told(client), "+message 1 7");
+    }
+    assert_eq!(
+        stage.views.statistics().topics,
+        3,
+        "the members share the channel"
+    );
+    stage.commit(|writes| writes.delete("member", 1));
+    assert_eq!(
+        [1, 2].map(|client| stage.told(client)),
+        ["-message 1 7", ""]
     );
 }
 

@@ -36,6 +36,8 @@ struct Generator<'a> {
     /// `None` in a rule, which has none.
     parameters: Option<Vec<(String, Value)>>,
     subqueries_left: usize,
+    /// Whether an odd number of `NOT`s stands above.
+    negated: bool,
 }
 
 /// An alias with its table.
@@ -204,6 +206,7 @@ impl<'a> Generator<'a> {
             schema,
             parameters,
             subqueries_left: 2,
+            negated: false,
         }
     }
 
@@ -288,8 +291,11 @@ impl<'a> Generator<'a> {
         let Some(deeper) = depth.checked_sub(1) else {
             return self.atom(sources);
         };
+        let choice = self.rng.u8(..6);
+        self.negated ^= choice == 0;
         let left = self.predicate(sources, deeper);
-        match self.rng.u8(..6) {
+        self.negated ^= choice == 0;
+        match choice {
             0 => format!("NOT ({left})"),
             1 => format!("({left} AND {})", self.predicate(sources, deeper)),
             2 | 3 => format!("({left} OR {})", self.predicate(sources, deeper)),
@@ -314,17 +320,7 @@ impl<'a> Generator<'a> {
                     .collect();
                 format!("{column} {not}IN ({})", items.join(", "))
             }
-            5..8 if self.subqueries_left > 0 => {
-                self.subqueries_left -= 1;
-                let (alias, table) = (format!("s{}_", self.subqueries_left), self.table(false));
-                let (body, inner) = self.body(&alias, table);
-                match self.column(&inner[0], Some(class)) {
-                    Some((output, _)) if self.rng.u8(..5) > 0 => {
-                        format!("{column} {not}IN (SELECT {output} {body})")
-                    }
-                    _ => format!("{not}EXISTS (SELECT 1 {body})"),
-                }
-            }
+            5..8 if self.subqueries_left > 0 => self.subquery(source, (column, class), not),
             8 if class == Class::Flag => format!("{not}{column}"),
             9 => format!(
                 "{} {} {column}",
@@ -336,6 +332,28 @@ impl<'a> Generator<'a> {
                 self.comparison(),
                 self.operand(sources, class)
             ),
+        }
+    }
+
+    fn subquery(&mut self, outer: &Source, (column, class): (String, Class), not: &str) -> String {
+        self.subqueries_left -= 1;
+        let (alias, table) = (format!("s{}_", self.subqueries_left), self.table(false));
+        let (negated_above, exists) = (self.negated, self.rng.u8(..3) == 0);
+        let may_correlate = exists && negated_above != not.is_empty();
+        self.negated = false;
+        let (mut body, inner) = self.body(&alias, table);
+        self.negated = negated_above;
+        if may_correlate && self.rng.u8(..4) > 0 {
+            let word = if body.contains(" WHERE ") {
+                "AND"
+            } else {
+                "WHERE"
+            };
+            body += &format!(" {word} {}", self.join(&inner[0], outer));
+        }
+        match self.column(&inner[0], Some(class)) {
+            Some((output, _)) if !exists => format!("{column} {not}IN (SELECT {output} {body})"),
+            _ => format!("{not}EXISTS (SELECT 1 {body})"),
         }
     }
 

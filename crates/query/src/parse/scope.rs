@@ -1,0 +1,193 @@
+//! Finds the tables and the columns that a query names.
+//!
+//! To a player, a private table looks exactly like one that does not exist.
+
+use crate::error::{Result, invalid, too_large, unsupported};
+use crate::tree::Column;
+use crate::{Catalog, SortColumn, Table};
+use sqlparser::ast::{self, Expr, Ident, SelectItem};
+use worldkeep_schema::{ColumnMask, TableId, Visibility};
+
+const SOURCES_MAX: usize = 16;
+const ONE_TABLE: &str = "a query returns columns of one table; write `SELECT alias.*`";
+
+/// The tables that an expression can name.
+#[derive(Clone)]
+pub(super) struct Scope<'c> {
+    pub sources: Vec<Source<'c>>,
+    pub author: Author,
+    /// Inside an `EXISTS`, the scope around it.
+    pub outer: Option<Box<Scope<'c>>>,
+}
+
+#[derive(Clone)]
+pub(super) struct Source<'c> {
+    pub alias: String,
+    pub position: usize,
+    pub table: &'c Table,
+}
+
+/// Whose text is being read. Only a player's is subject to rules.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(super) enum Author {
+    Player,
+    Admin,
+    Rule,
+}
+
+/// Prefers the exact spelling; without quotes, case does not matter.
+fn find_named<T>(
+    name: &Ident,
+    mut items: impl Iterator<Item = T> + Clone,
+    name_of: impl Fn(&T) -> &str,
+) -> Option<T> {
+    let loosely = |item: &T| name_of(item).eq_ignore_ascii_case(&name.value);
+    (items.clone().find(|item| name_of(item) == name.value))
+        .or_else(|| items.find(|item| name.quote_style.is_none() && loosely(item)))
+}
+
+fn single_name(name: &ast::ObjectName) -> Result<&Ident> {
+    match &name.0[..] {
+        [ast::ObjectNamePart::Identifier(name)] => Ok(name),
+        _ => Err(invalid(format!("there is no table `{name}`"))),
+    }
+}
+
+impl<'c> Scope<'c> {
+    /// `joined` holds the tables of the whole body, among which this one takes the next position.
+    pub fn add(
+        &mut self,
+        catalog: &'c Catalog,
+        relation: &ast::TableFactor,
+        joined: &mut Vec<TableId>,
+    ) -> Result<()> {
+        let ast::TableFactor::Table { name, alias, .. } = relation else {
+            return Err(unsupported("FROM and JOIN take the name of a table"));
+        };
+        let name = single_name(name)?;
+        let nameable = catalog.tables().filter(|table| {
+            self.author != Author::Player || table.definition().visibility != Visibility::Private
+        });
+        let table = find_named(name, nameable, |table| table.name())
+            .ok_or_else(|| invalid(format!("there is no table `{name}`, or it is private")))?;
+        let alias = alias.as_ref().map_or(name, |alias| &alias.name);
+        if self.source_named(alias).is_some() {
+            return Err(invalid(format!(
+                "`{alias}` names two tables; give each its own alias"
+            )));
+        }
+        if joined.len() == SOURCES_MAX {
+            return Err(too_large(format!(
+                "with its rules, a query can join {SOURCES_MAX} tables at most"
+            )));
+        }
+        self.sources.push(Source {
+            alias: alias.value.clone(),
+            position: joined.len(),
+            table,
+        });
+        joined.push(table.id());
+        Ok(())
+    }
+
+    fn source_named(&self, alias: &Ident) -> Option<&Source<'c>> {
+        find_named(alias, self.sources.iter(), |source| &source.alias)
+    }
+
+    /// The column that `expression` names, with its table, or `None` if it is no name.
+    pub fn column(&self, expression: &Expr) -> Result<Option<(Column, &'c Table)>> {
+        let (sources, name) = match expression {
+            Expr::Identifier(name) => (Vec::from_iter(&self.sources), name),
+            Expr::CompoundIdentifier(parts) => match &parts[..] {
+                [alias, name] => (Vec::from_iter(self.source_named(alias)), name),
+                _ => return Err(unsupported("a query cannot look inside a column")),
+            },
+            _ => return Ok(None),
+        };
+        let mut found = sources.iter().filter_map(|source| {
+            let columns = source.table.definition().columns.iter().enumerate();
+            let (position, _) = find_named(name, columns, |(_, field)| &field.name)?;
+            let column = Column {
+                source: source.position,
+                position,
+            };
+            Some((column, source.table))
+        });
+        match (found.next(), found.next()) {
+            (Some(only), None) => Ok(Some(only)),
+            (None, _) => match &self.outer {
+                Some(outer) if sources.is_empty() || matches!(expression, Expr::Identifier(_)) => {
+                    outer.column(expression)
+                }
+                _ => Err(invalid(format!("there is no column `{expression}`"))),
+            },
+            _ => Err(invalid(format!(
+                "`{name}` is in several tables; write `alias.{name}`"
+            ))),
+        }
+    }
+
+    /// The one source that `items` choose from, and their columns with its key.
+    pub fn projection(&self, items: &[SelectItem]) -> Result<(usize, ColumnMask)> {
+        let (mut target, mut columns) = (None, 0);
+        for item in items {
+            let (source, chosen) = self.chosen(item)?;
+            if *target.get_or_insert(source) != source {
+                return Err(unsupported(ONE_TABLE));
+            }
+            columns |= chosen.0;
+        }
+        let target = target.ok_or_else(|| invalid("SELECT needs `*` or a list of columns"))?;
+        let key = ColumnMask::of(&self.sources[target].table.definition().key);
+        Ok((target, ColumnMask(columns | key.0)))
+    }
+
+    fn chosen(&self, item: &SelectItem) -> Result<(usize, ColumnMask)> {
+        let whole = |source: &Source| (source.position, source.table.all_columns());
+        let not_a_column = || unsupported("SELECT takes only columns, under their own names");
+        match item {
+            SelectItem::Wildcard(_) => match &self.sources[..] {
+                [only] => Ok(whole(only)),
+                _ => Err(unsupported(ONE_TABLE)),
+            },
+            SelectItem::QualifiedWildcard(
+                ast::SelectItemQualifiedWildcardKind::ObjectName(alias),
+                _,
+            ) => (self.source_named(single_name(alias)?).map(whole))
+                .ok_or_else(|| invalid(format!("there is no table `{alias}` in FROM"))),
+            SelectItem::UnnamedExpr(expression) => {
+                let (column, _) = self.column(expression)?.ok_or_else(not_a_column)?;
+                Ok((column.source, ColumnMask(1 << column.position)))
+            }
+            _ => Err(not_a_column()),
+        }
+    }
+
+    pub fn order(&self, clause: Option<&ast::OrderBy>, target: usize) -> Result<Vec<SortColumn>> {
+        let refusal = || unsupported("ORDER BY takes columns of the selected table");
+        let items = match clause.map(|clause| &clause.kind) {
+            None => return Ok(Vec::new()),
+            Some(ast::OrderByKind::Expressions(items)) => items,
+            Some(_) => return Err(refusal()),
+        };
+        let sort_column = |item: &ast::OrderByExpr| match self.column(&item.expr)? {
+            Some((column, _)) if column.source == target => Ok(SortColumn {
+                column: column.position as u16,
+                descending: item.options.sort == Some(ast::OrderBySort::Desc),
+            }),
+            _ => Err(refusal()),
+        };
+        items.iter().map(sort_column).collect()
+    }
+
+    pub fn check_events(&self, target: Option<usize>) -> Result<()> {
+        let mut others = self.sources.iter().filter(|s| Some(s.position) != target);
+        match others.find(|source| source.table.holds_events()) {
+            None => Ok(()),
+            Some(source) => Err(unsupported(format!(
+                "`{}` holds events, which can be selected but not joined to or searched",
+                source.table.name()
+            ))),
+        }
+    }
+}
