@@ -19,6 +19,8 @@ pub(crate) struct Plans {
     by_text: [HashMap<Arc<str>, Arc<Prepared>>; 2],
     bytes_kept: usize,
     bytes_added: usize,
+    /// Planning takes about as long for each byte of text as reading a row does.
+    pub work: usize,
 }
 
 impl Prepared {
@@ -37,6 +39,7 @@ impl Plans {
         if let Some(known) = self.by_text[usize::from(admin)].get(text) {
             return Ok(known.clone());
         }
+        self.work += text.len();
         let prepared = Arc::new(Prepared {
             plan: catalog.plan(text, admin)?,
             text: text.into(),
@@ -47,6 +50,14 @@ impl Plans {
         }
         self.by_text[usize::from(admin)].insert(prepared.text.clone(), prepared.clone());
         Ok(prepared)
+    }
+
+    /// After a change of schema, every text must be planned again.
+    pub fn clear(&mut self) {
+        *self = Plans {
+            work: self.work,
+            ..Plans::default()
+        };
     }
 
     fn drop_idle(&mut self) {

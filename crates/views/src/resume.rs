@@ -4,6 +4,7 @@
 //! for every shape of query. It visits only the commits that touch that viewer's topics.
 
 use crate::audience::{Audience, Request, Rows, Subscription};
+use crate::budget::Budget;
 use crate::read::Snapshot;
 use crate::topics::Subject;
 use crate::{Deltas, Fanout, Limits, Viewer};
@@ -11,45 +12,61 @@ use std::collections::BTreeSet;
 use worldkeep_schema::limits::OUTBOX_BYTES_MAX;
 use worldkeep_schema::{Offset, Principal};
 
-/// Replaying a commit takes about as long as reading this many rows, and as many again per change.
-const COMMIT_WORK: usize = 8;
+/// Replaying one change takes about as long as reading this many rows.
+const CHANGE_WORK: usize = 12;
 /// All resumes together may take this much for each commit, so that a storm of them falls back to
 /// snapshots before it can double the cost of committing.
 const ALLOWANCE_PER_COMMIT: usize = 8;
 /// How many resumes of the greatest cost can be saved up for.
 const BURST: usize = 10;
-/// Any resume may take this much, which is about what a small snapshot does.
-const WORK_MIN: usize = 1000;
+/// Any resume may take this much, since a snapshot of a few hundred rows and sending it cost as much.
+const WORK_MIN: usize = 3000;
 
 /// An offset, its tag, and the viewer's operations.
 pub type Transaction = (Offset, Vec<u8>, Vec<u8>);
 
 /// The work that resumes may still do. It is refilled by commits, since a core has no clock.
 pub(crate) struct Allowance {
+    work_max: usize,
     used: usize,
+    /// On resumes that got only [`WORK_MIN`] and failed. It has a limit of the same size.
+    wasted: usize,
     as_of: Offset,
 }
 
 impl Allowance {
-    pub fn new(as_of: Offset) -> Allowance {
-        Allowance { used: 0, as_of }
+    pub fn new(as_of: Offset, limits: &Limits) -> Allowance {
+        Allowance {
+            work_max: limits.resume_work_max,
+            used: 0,
+            wasted: 0,
+            as_of,
+        }
     }
 
-    /// What one resume may take now.
-    pub fn grant(&mut self, now: Offset, limits: &Limits) -> usize {
+    /// Gives `attempt` what one resume may take now, unless that is nothing.
+    pub fn spend<T>(
+        &mut self,
+        now: Offset,
+        attempt: impl FnOnce(&Budget) -> Option<T>,
+    ) -> Option<T> {
         let commits = (now.0 - std::mem::replace(&mut self.as_of, now).0) as usize;
-        self.used = self
-            .used
-            .saturating_sub(commits.saturating_mul(ALLOWANCE_PER_COMMIT));
-        let total = limits.resume_work_max.saturating_mul(BURST);
-        self.used = self.used.min(total);
-        (total - self.used)
-            .max(WORK_MIN)
-            .min(limits.resume_work_max)
-    }
-
-    pub fn spend(&mut self, work: usize) {
-        self.used += work;
+        let earned = commits.saturating_mul(ALLOWANCE_PER_COMMIT);
+        self.used = self.used.saturating_sub(earned);
+        self.wasted = self.wasted.saturating_sub(earned);
+        let total = self.work_max.saturating_mul(BURST);
+        let left = total.saturating_sub(self.used);
+        if left < WORK_MIN && self.wasted >= total {
+            return None;
+        }
+        let budget = Budget::new(left.max(WORK_MIN).min(self.work_max));
+        let result = attempt(&budget);
+        match (left >= WORK_MIN, &result) {
+            (true, _) => self.used += budget.spent(),
+            (false, None) => self.wasted += budget.spent(),
+            (false, Some(_)) => {}
+        }
+        result
     }
 }
 
@@ -78,12 +95,11 @@ pub(crate) fn replay(
     let (mut pending, mut missed, mut bytes) = (BTreeSet::new(), Vec::new(), 0);
     note_commits(start, &audience, &mut pending);
     while let Some(offset) = pending.pop_first() {
-        // The commits still to come are known, so a replay that cannot finish ends at once.
-        if pending.len() * COMMIT_WORK >= start.budget.left() {
+        if start.budget.is_exhausted() {
             return None;
         }
         let (tag, changes) = start.history.commit(offset, start.catalog);
-        let work = COMMIT_WORK * (1 + changes.clone().count());
+        let work = CHANGE_WORK * changes.clone().count().saturating_sub(1);
         deltas.clear();
         let (steps, ()) =
             deltas.record(|deltas| audience.commit(start.at(offset), changes, deltas));
@@ -106,6 +122,7 @@ pub(crate) fn replay(
 }
 
 /// Adds the later commits that may touch the topics that were made at the snapshot's offset.
+/// Each one's first change is paid for here, so that a replay that cannot finish is not begun.
 fn note_commits(snapshot: Snapshot, audience: &Audience, pending: &mut BTreeSet<Offset>) {
     for topic in audience
         .topics
@@ -126,8 +143,9 @@ fn note_commits(snapshot: Snapshot, audience: &Audience, pending: &mut BTreeSet<
                         .into_iter()
                         .flatten()
                         .any(|row| filter.matches(table, row))
+                        && pending.insert(offset)
                     {
-                        pending.insert(offset);
+                        snapshot.budget.spend(CHANGE_WORK);
                     }
                 },
             );

@@ -103,7 +103,7 @@ impl Views {
             },
             plans: Plans::default(),
             audience: Audience::new(limits),
-            allowance: Allowance::new(world.offset()),
+            allowance: Allowance::new(world.offset(), &limits),
             limits,
             work: 0,
         }
@@ -167,7 +167,8 @@ impl Views {
                 .map(|change| change.table),
         );
         self.audience.evict_readers(&tables, deltas);
-        (self.past.catalog, self.plans) = (catalog, Plans::default());
+        self.past.catalog = catalog;
+        self.plans.clear();
         if !oversized {
             self.past.history.restart(Offset(world.offset().0 - 1));
             self.write_commit(world, applied, deltas);
@@ -287,7 +288,7 @@ impl Views {
     /// The rows read so far, each about 40 ns. Its growth over a call is what that call cost,
     /// by which a caller can pace requests without a clock.
     pub fn work(&self) -> usize {
-        self.work + self.audience.work
+        self.work + self.audience.work + self.plans.work
     }
 
     pub fn statistics(&self) -> Statistics {
@@ -343,12 +344,12 @@ impl Views {
         if !(self.past.history.start()..world.offset()).contains(&from) {
             return (from == world.offset()).then(Vec::new);
         }
-        let budget = Budget::new(self.allowance.grant(world.offset(), &self.limits));
-        let start = self.past.latest(world, &budget).at(from);
-        let missed = resume::replay(start, self.limits, principal, set.to_vec());
-        self.allowance.spend(budget.spent());
-        self.work += budget.spent();
-        missed
+        self.allowance.spend(world.offset(), |budget| {
+            let start = self.past.latest(world, budget).at(from);
+            let missed = resume::replay(start, self.limits, principal, set.to_vec());
+            self.work += budget.spent();
+            missed
+        })
     }
 }
 

@@ -47,6 +47,8 @@ fn a_hidden_row_does_not_change_the_work_of_asking_for_it() {
         let query = Query::new("SELECT * FROM item WHERE id = :id").bind("id", id);
         stage.work(|stage| assert!(stage.ask(1, query).unwrap().is_empty()))
     };
+    let planned_and_absent = work(31);
+    assert!(work(31) < planned_and_absent);
     assert_eq!(work(30), work(31));
 }
 
