@@ -5,6 +5,7 @@
 //! pass through a duplicate in a unique index when they are replayed or undone one by one, so
 //! uniqueness is checked by whoever writes first, with [`Table::conflict`].
 
+mod cache_line;
 mod capture;
 mod index;
 mod slab;
@@ -12,10 +13,11 @@ mod slot_index;
 mod small_bytes;
 mod table;
 
+pub use cache_line::CacheLine;
 pub use capture::{CaptureId, Captured};
 pub use index::Rows;
 pub use slab::{Slab, SlotId};
-pub use slot_index::SlotIndex;
+pub use slot_index::{KeyHash, SlotIndex};
 pub use table::Table;
 
 use worldkeep_schema::TableId;

@@ -3,7 +3,7 @@
 use crate::capture::{Capture, CaptureId, Captured};
 use std::ops::{Index, IndexMut};
 
-const PAGE_LENGTH: usize = 1 << 16;
+const PAGE_LENGTH: usize = 1 << 14;
 
 /// A place in a [`Slab`]. It is reused once its item is removed.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]

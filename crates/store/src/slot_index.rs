@@ -2,20 +2,25 @@
 //!
 //! It holds no keys, only 32 bits of each one's hash; the caller compares the key with the slot's
 //! item. The table is split into segments by the hash's leading bits (extendible hashing), and a
-//! full segment splits in two, so no insertion rehashes more than one segment.
+//! full segment splits in two, so no insertion rehashes more than one segment. Inside a segment it
+//! probes linearly, so a search usually reads one cache line, whose place is known beforehand.
 //!
 //! Its seed is random, so players cannot choose keys that collide. It cannot be iterated, so the
 //! seed shows in nothing but speed.
 
-use crate::SlotId;
-use foldhash::fast::RandomState;
-use hashbrown::HashTable;
+use crate::{CacheLine, SlotId};
+use foldhash::quality::RandomState;
 use std::hash::{BuildHasher, Hasher};
 
-/// What a `HashTable` of 4,096 buckets holds.
-const SEGMENT_ENTRIES_MAX: usize = 3584;
+/// A segment doubles up to this many places, and then splits.
+const SEGMENT_PLACES_MAX: usize = 4096;
+const SEGMENT_PLACES_MIN: usize = 4;
 /// A segment that is still full at this depth holds equal keys, which no split would part.
 const DEPTH_MAX: u32 = 20;
+const VACANT: Entry = Entry {
+    hash: 0,
+    slot: SlotId(u32::MAX),
+};
 
 #[derive(Clone, Debug)]
 pub struct SlotIndex {
@@ -26,11 +31,17 @@ pub struct SlotIndex {
     segments: Vec<Segment>,
 }
 
-#[derive(Clone, Debug, Default)]
+/// A key's hash in one index.
+#[derive(Clone, Copy, Debug)]
+pub struct KeyHash(u32);
+
+#[derive(Clone, Debug)]
 struct Segment {
     /// How many leading bits its hashes share.
     depth: u32,
-    entries: HashTable<Entry>,
+    used: u32,
+    /// A power of two of them, and never all used.
+    places: Box<[Entry]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -39,49 +50,115 @@ struct Entry {
     slot: SlotId,
 }
 
-#[inline]
-fn widen(hash: u32) -> u64 {
-    u64::from(hash).wrapping_mul(0x9e37_79b9_7f4a_7c15)
-}
-
 impl Segment {
+    fn new(depth: u32, places: usize) -> Self {
+        Segment {
+            depth,
+            used: 0,
+            places: vec![VACANT; places].into(),
+        }
+    }
+
+    #[inline]
+    fn wrap(&self, place: usize) -> usize {
+        place & (self.places.len() - 1)
+    }
+
+    /// The first place from the hash's own on that is vacant or passes `test`.
+    #[inline]
+    fn probe(&self, hash: u32, mut test: impl FnMut(Entry) -> bool) -> usize {
+        let mut place = self.wrap(hash as usize);
+        while self.places[place] != VACANT && !test(self.places[place]) {
+            place = self.wrap(place + 1);
+        }
+        place
+    }
+
+    #[inline]
+    fn is_full(&self) -> bool {
+        self.used as usize * 4 >= self.places.len() * 3
+    }
+
     #[inline]
     fn insert(&mut self, entry: Entry) {
-        self.entries
-            .insert_unique(widen(entry.hash), entry, |entry| widen(entry.hash));
+        self.places[self.probe(entry.hash, |_| false)] = entry;
+        self.used += 1;
+    }
+
+    /// Moves later entries back into the hole, so that no tombstone is needed.
+    #[inline]
+    fn remove(&mut self, entry: Entry) {
+        let mut hole = self.probe(entry.hash, |each| each == entry);
+        assert_eq!(self.places[hole], entry, "the slot is not in the index");
+        let mut place = self.wrap(hole + 1);
+        while self.places[place] != VACANT {
+            let from_home = self.wrap(place.wrapping_sub(self.places[place].hash as usize));
+            if from_home >= self.wrap(place.wrapping_sub(hole)) {
+                self.places[hole] = self.places[place];
+                hole = place;
+            }
+            place = self.wrap(place + 1);
+        }
+        self.places[hole] = VACANT;
+        self.used -= 1;
+    }
+
+    fn entries(&self) -> impl Iterator<Item = Entry> {
+        self.places.iter().copied().filter(|&entry| entry != VACANT)
     }
 }
 
 impl Default for SlotIndex {
     fn default() -> Self {
+        let segments = vec![Segment::new(0, SEGMENT_PLACES_MIN)];
         SlotIndex {
             hasher: RandomState::default(),
             directory: vec![0],
             depth: 0,
-            segments: vec![Segment::default()],
+            segments,
         }
     }
 }
 
 impl SlotIndex {
+    #[inline]
+    pub fn hash(&self, key: &[u8]) -> KeyHash {
+        let mut hasher = self.hasher.build_hasher();
+        hasher.write(key);
+        KeyHash((hasher.finish() >> 32) as u32)
+    }
+
     /// A slot that was inserted under `key`. `has_key` rules out the others with the same hash.
     #[inline]
-    pub fn find(&self, key: &[u8], mut has_key: impl FnMut(SlotId) -> bool) -> Option<SlotId> {
-        let hash = self.hash(key);
-        let entries = &self.segments[self.segment(hash)].entries;
-        let entry = entries.find(widen(hash), |entry| {
-            entry.hash == hash && has_key(entry.slot)
-        });
-        entry.map(|entry| entry.slot)
+    pub fn find(&self, key: &[u8], has_key: impl FnMut(SlotId) -> bool) -> Option<SlotId> {
+        self.find_hashed(self.hash(key), has_key)
+    }
+
+    #[inline]
+    pub fn find_hashed(
+        &self,
+        KeyHash(hash): KeyHash,
+        mut has_key: impl FnMut(SlotId) -> bool,
+    ) -> Option<SlotId> {
+        let segment = &self.segments[self.segment(hash)];
+        let entry =
+            segment.places[segment.probe(hash, |entry| entry.hash == hash && has_key(entry.slot))];
+        (entry != VACANT).then_some(entry.slot)
+    }
+
+    /// Where a search for this hash starts.
+    #[inline]
+    pub fn line(&self, KeyHash(hash): KeyHash) -> CacheLine {
+        let segment = &self.segments[self.segment(hash)];
+        CacheLine::of(&segment.places[segment.wrap(hash as usize)])
     }
 
     /// A key may have several slots.
     #[inline]
     pub fn insert(&mut self, key: &[u8], slot: SlotId) {
-        let hash = self.hash(key);
-        let segment = &self.segments[self.segment(hash)];
-        if segment.entries.len() >= SEGMENT_ENTRIES_MAX && segment.depth < DEPTH_MAX {
-            self.split(hash);
+        let KeyHash(hash) = self.hash(key);
+        while self.segments[self.segment(hash)].is_full() {
+            self.make_room(hash);
         }
         let segment = self.segment(hash);
         self.segments[segment].insert(Entry { hash, slot });
@@ -90,18 +167,9 @@ impl SlotIndex {
     /// Panics unless the pair was inserted.
     #[inline]
     pub fn remove(&mut self, key: &[u8], slot: SlotId) {
-        let hash = self.hash(key);
+        let KeyHash(hash) = self.hash(key);
         let segment = self.segment(hash);
-        let entries = &mut self.segments[segment].entries;
-        let entry = entries.find_entry(widen(hash), |entry| *entry == Entry { hash, slot });
-        entry.expect("an indexed slot").remove();
-    }
-
-    #[inline]
-    fn hash(&self, key: &[u8]) -> u32 {
-        let mut hasher = self.hasher.build_hasher();
-        hasher.write(key);
-        (widen_fully(hasher.finish()) >> 32) as u32
+        self.segments[segment].remove(Entry { hash, slot });
     }
 
     #[inline]
@@ -115,24 +183,28 @@ impl SlotIndex {
     }
 
     #[cold]
-    fn split(&mut self, hash: u32) {
+    fn make_room(&mut self, hash: u32) {
         let position = self.segment(hash);
-        let old = std::mem::take(&mut self.segments[position]);
-        if old.depth == self.depth {
+        let full = &self.segments[position];
+        let places = full.places.len();
+        if places < SEGMENT_PLACES_MAX || full.depth == DEPTH_MAX {
+            let mut doubled = Segment::new(full.depth, 2 * places);
+            full.entries().for_each(|entry| doubled.insert(entry));
+            self.segments[position] = doubled;
+            return;
+        }
+        let depth = full.depth + 1;
+        let mut halves = [(); 2].map(|()| Segment::new(depth, places));
+        for entry in full.entries() {
+            halves[(entry.hash >> (32 - depth) & 1) as usize].insert(entry);
+        }
+        if depth > self.depth {
             self.directory = self
                 .directory
                 .iter()
                 .flat_map(|&each| [each, each])
                 .collect();
-            self.depth += 1;
-        }
-        let depth = old.depth + 1;
-        let mut halves = [(); 2].map(|()| Segment {
-            depth,
-            entries: HashTable::with_capacity(SEGMENT_ENTRIES_MAX),
-        });
-        for entry in old.entries {
-            halves[(entry.hash >> (32 - depth) & 1) as usize].insert(entry);
+            self.depth = depth;
         }
         let half = 1 << (self.depth - depth);
         let upper = (self.leading_bits(hash) & !(2 * half - 1)) + half;
@@ -141,9 +213,4 @@ impl SlotIndex {
         self.segments[position] = low;
         self.segments.push(high);
     }
-}
-
-#[inline]
-fn widen_fully(hash: u64) -> u64 {
-    (hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }

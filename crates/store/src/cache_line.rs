@@ -1,0 +1,39 @@
+//! Asks the processor for memory ahead of its use.
+//!
+//! A large world does not fit in the caches, and one thread that waits for each miss in turn is
+//! idle for most of the time. Fetching for several calls at once lets their misses overlap.
+
+/// An address that is only ever a hint, so it does no harm once what was there has moved.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CacheLine(usize);
+
+impl CacheLine {
+    /// The line in which `item` starts.
+    #[inline]
+    pub fn of<T: ?Sized>(item: &T) -> Self {
+        CacheLine(std::ptr::from_ref(item).addr())
+    }
+
+    #[inline]
+    #[must_use]
+    pub fn next(self) -> Self {
+        CacheLine(self.0.wrapping_add(64))
+    }
+
+    /// Does nothing on processors other than x86-64 and AArch64.
+    #[inline]
+    pub fn prefetch(self) {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: every x86-64 processor has SSE, and a prefetch of any address is allowed: it
+        // never faults and changes nothing that a program can see.
+        unsafe {
+            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+            _mm_prefetch::<_MM_HINT_T0>(std::ptr::without_provenance(self.0));
+        }
+        #[cfg(target_arch = "aarch64")]
+        // SAFETY: as above, for the instruction that every AArch64 processor has.
+        unsafe {
+            std::arch::asm!("prfm pldl1keep, [{}]", in(reg) self.0, options(nostack, readonly, preserves_flags));
+        }
+    }
+}
