@@ -4,7 +4,7 @@ use crate::restore::Restorer;
 use crate::{Config, Mail, Part, Post, ToReplica, ToWriter};
 use worldkeep_cluster::Event;
 use worldkeep_schema::{Clock, Moment};
-use worldkeep_writer::{Effect, Stats, Writer, WriterConfig};
+use worldkeep_writer::{CallCost, Effect, Stats, Writer, WriterConfig};
 
 pub struct WriterPart {
     writer: Writer,
@@ -25,6 +25,10 @@ impl WriterPart {
 
     pub fn status(&self) -> Stats {
         self.writer.stats()
+    }
+
+    pub fn call_costs(&self) -> Vec<CallCost> {
+        self.writer.call_costs()
     }
 }
 

@@ -1,6 +1,7 @@
 //! What one record did. It is reused from record to record, so that replay does not allocate.
 
 use crate::Receipt;
+use crate::prefetch::Lookahead;
 use std::ops::Range;
 use worldkeep_schema::{CallId, ColumnMask, Offset, TableId};
 
@@ -16,6 +17,7 @@ pub struct Applied {
     changes: Vec<StoredChange>,
     events: Vec<(TableId, Range<usize>)>,
     pub(crate) bytes: Vec<u8>,
+    pub(crate) lookahead: Lookahead,
 }
 
 /// What a publish did to the tables. Its `changes` come on top of this, under the new schema.

@@ -3,12 +3,12 @@
 //! An image is exactly the world as it was at [`World::begin_image`], however many records are
 //! applied between its slices. Several may be open at once.
 
-use crate::transaction::load_row;
+use crate::transaction::{check_row, load_row};
 use crate::world::Position;
-use crate::{Module, PIECE_BYTES_MAX, Stream, World};
+use crate::{Module, PIECE_BYTES_MAX, PREFETCH_GROUP, Stream, World};
 use bytes::Bytes;
 use std::collections::VecDeque;
-use worldkeep_schema::{Codec, DecodeError, Offset, Reader, Schema, TableId};
+use worldkeep_schema::{Codec, DecodeError, Offset, Reader, Schema, TableId, TableKind};
 use worldkeep_store::{CaptureId, Table};
 
 /// Covers the records too: a world is always replayed on top of an image of the same version.
@@ -254,8 +254,23 @@ fn load_rows(world: &mut World, reader: &mut Reader<'_>) -> Result<(), ImageErro
         .store
         .table_mut(id)
         .ok_or_else(|| inconsistent(format!("no table {id}")))?;
+    let key = &mut world.pending.key;
     while !reader.is_empty() {
-        load_row(table, reader.bytes()?, &mut world.pending.key).map_err(inconsistent)?;
+        let mut group = [&[][..]; PREFETCH_GROUP];
+        let mut count = 0;
+        while count < group.len() && !reader.is_empty() {
+            let row = reader.bytes()?;
+            check_row(table, TableKind::Rows, row).map_err(inconsistent)?;
+            table
+                .index_line(table.hash(table.layout().key(row, key)))
+                .prefetch();
+            group[count] = row;
+            count += 1;
+        }
+        group[..count]
+            .iter()
+            .try_for_each(|row| load_row(table, row, key))
+            .map_err(inconsistent)?;
     }
     Ok(())
 }

@@ -85,7 +85,28 @@ pub struct CallInput<'a> {
 const REQUEST_VARIANT: u8 = 0;
 const CALL_VARIANT: u8 = 0;
 
-impl CallInput<'_> {
+impl<'a> CallInput<'a> {
+    /// `None` if the input is of another kind. The reader is then left somewhere inside it.
+    #[inline]
+    pub fn read(reader: &mut Reader<'a>) -> Result<Option<Self>, DecodeError> {
+        if reader.byte()? != REQUEST_VARIANT {
+            return Ok(None);
+        }
+        let (stream, epoch, sequence, acknowledged) = Codec::decode(reader)?;
+        if reader.byte()? != CALL_VARIANT {
+            return Ok(None);
+        }
+        let (call, arguments) = (CallId::decode(reader)?, reader.bytes()?);
+        Ok(Some(CallInput {
+            stream,
+            epoch,
+            sequence,
+            acknowledged,
+            call,
+            arguments,
+        }))
+    }
+
     #[inline]
     pub fn encode(&self, out: &mut Vec<u8>) {
         (
@@ -112,20 +133,8 @@ impl<'a> ParsedInput<'a> {
     #[inline]
     pub fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         let start = reader.clone();
-        if reader.byte()? == REQUEST_VARIANT {
-            let (stream, epoch, sequence, acknowledged) = Codec::decode(reader)?;
-            if reader.byte()? == CALL_VARIANT {
-                let (call, arguments) = (CallId::decode(reader)?, reader.bytes()?);
-                let call = CallInput {
-                    stream,
-                    epoch,
-                    sequence,
-                    acknowledged,
-                    call,
-                    arguments,
-                };
-                return Ok(ParsedInput::Call(call));
-            }
+        if let Some(call) = CallInput::read(reader)? {
+            return Ok(ParsedInput::Call(call));
         }
         *reader = start;
         Input::decode(reader).map(ParsedInput::Other)

@@ -5,14 +5,16 @@
 //! pieces that change nothing by themselves, and one small record makes it all take effect.
 
 use crate::record::mismatch;
-use crate::transaction::load_row;
+use crate::transaction::{check_row, load_row};
 use crate::undo::Step;
 use crate::{Applied, Cause, Published, RecordError, Transaction, Undo, World};
 use bytes::Bytes;
 use hashbrown::HashMap;
 use std::mem;
 use std::sync::Arc;
-use worldkeep_schema::{CallDef, CallId, Codec, Reader, Schema, TableDef, TableId, write_bytes};
+use worldkeep_schema::{
+    CallDef, CallId, Codec, Reader, Schema, TableDef, TableId, TableKind, write_bytes,
+};
 use worldkeep_store::Table;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
@@ -264,7 +266,7 @@ fn build_tables(schema: &Schema, reader: &mut Reader<'_>) -> Result<Vec<Table>, 
         let mut table = Table::new(def.clone());
         for _ in 0..reader.varint()? {
             let row = reader.bytes()?;
-            crate::transaction::check_row(&table, row).map_err(mismatch)?;
+            check_row(&table, TableKind::Rows, row).map_err(mismatch)?;
             load_row(&mut table, row, &mut scratch).map_err(mismatch)?;
         }
         built.push(table);

@@ -168,6 +168,8 @@ fn read_ending<'a>(reader: &mut Reader<'a>) -> Result<(RequestId, u64, &'a [u8])
 
 /// An operation opens with a varint: its kind in the low bits, and above them a table or a length.
 pub(crate) mod op {
+    use worldkeep_schema::{DecodeError, Reader};
+
     pub(crate) const KIND_BITS: u32 = 3;
     pub(crate) const END: u64 = 0;
     pub(crate) const INSERT: u64 = 1;
@@ -175,6 +177,14 @@ pub(crate) mod op {
     pub(crate) const DELETE: u64 = 3;
     pub(crate) const EVENT: u64 = 4;
     pub(crate) const TAG: u64 = 5;
+
+    /// The kind, and what is above it.
+    #[inline]
+    pub(crate) fn read(reader: &mut Reader<'_>) -> Result<(u64, u16), DecodeError> {
+        let header = reader.varint()?;
+        let argument = u16::try_from(header >> KIND_BITS).or(Err(DecodeError::BadInteger))?;
+        Ok((header & ((1 << KIND_BITS) - 1), argument))
+    }
 }
 
 #[inline]

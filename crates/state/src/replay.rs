@@ -18,6 +18,7 @@ impl World {
         applied: &mut Applied,
     ) -> Result<(), RecordError> {
         applied.clear();
+        self.look_ahead(batch, &mut applied.lookahead);
         let (cause, takes_offset) = Cause::read(batch)?;
         if takes_offset {
             applied.offset = Some(self.offset().next());
@@ -98,13 +99,9 @@ impl World {
         applied: &mut Applied,
     ) -> Result<(), RecordError> {
         loop {
-            let header = reader.varint()?;
-            if header == op::END {
-                return Ok(());
-            }
-            let argument =
-                u16::try_from(header >> op::KIND_BITS).or(Err(DecodeError::BadInteger))?;
-            match header & ((1 << op::KIND_BITS) - 1) {
+            let (kind, argument) = op::read(reader)?;
+            match kind {
+                op::END => return Ok(()),
                 op::TAG => applied.set_tag(reader.take(argument.into())?),
                 kind => self.apply_operation(kind, TableId(argument), reader, applied)?,
             }

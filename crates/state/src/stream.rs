@@ -4,7 +4,7 @@ use crate::Attachment;
 use worldkeep_schema::{
     Codec, DecodeError, Identity, Outcome, Reader, StreamId, Timestamp, write_bytes,
 };
-use worldkeep_store::Captured;
+use worldkeep_store::{CacheLine, Captured};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// An idle stream keeps no more room than this.
@@ -39,6 +39,7 @@ impl Session {
 }
 
 #[derive(Clone, Debug)]
+#[repr(align(64))]
 pub struct Stream {
     pub(crate) session: Session,
     next_sequence: u64,
@@ -49,6 +50,11 @@ pub struct Stream {
     /// The sum of the kept outcomes' hashes.
     kept_sum: u64,
 }
+
+const _: () = assert!(
+    size_of::<Option<Stream>>() <= 128,
+    "two lines are prefetched"
+);
 
 impl Stream {
     pub(crate) fn new(session: Session) -> Self {
@@ -102,6 +108,11 @@ impl Stream {
     pub fn outcome(&self, sequence: u64) -> Option<Outcome> {
         let found = self.encoded_outcomes().find(|(each, _)| *each == sequence);
         found.map(|(_, bytes)| decode_kept(bytes))
+    }
+
+    #[inline]
+    pub(crate) fn outcomes_line(&self) -> CacheLine {
+        CacheLine::of(&self.kept[self.start..])
     }
 
     fn encoded_outcomes(&self) -> impl Iterator<Item = (u64, &[u8])> {

@@ -2,7 +2,7 @@
 
 use crate::{Attachment, Session, Stream};
 use worldkeep_schema::{Codec, Identity, StreamId};
-use worldkeep_store::{Slab, SlotId, SlotIndex};
+use worldkeep_store::{CacheLine, Slab, SlotId, SlotIndex};
 use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Clone, Debug, Default)]
@@ -26,6 +26,20 @@ impl Streams {
         self.by_id.find(&id.0.to_le_bytes(), |slot| {
             self.slab[slot].session.stream == id
         })
+    }
+
+    #[inline]
+    pub(crate) fn index_line(&self, id: StreamId) -> CacheLine {
+        self.by_id.line(self.by_id.hash(&id.0.to_le_bytes()))
+    }
+
+    /// Where the stream most likely is. It reads only the index.
+    #[inline]
+    pub(crate) fn likely_line(&self, id: StreamId) -> Option<CacheLine> {
+        Some(
+            self.slab
+                .line(self.by_id.find(&id.0.to_le_bytes(), |_| true)?),
+        )
     }
 
     pub(crate) fn attached_as(&self, attachment: Attachment) -> Option<&Stream> {

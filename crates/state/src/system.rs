@@ -4,15 +4,17 @@
 use crate::{Transaction, TransactionError, World};
 use std::ops::Bound;
 use std::time::Duration;
-use worldkeep_schema::limits::TABLE_IDS_MAX;
+use worldkeep_schema::limits::{NAME_BYTES_MAX, ROW_BYTES_MAX, TABLE_IDS_MAX};
 use worldkeep_schema::{
-    CallId, Codec, Field, IndexDef, IndexKind, Reader, TableDef, TableId, TableKind, Timestamp,
-    Type, Visibility, write_bytes,
+    CallId, Codec, Field, IndexDef, IndexKind, Reader, Refusal, TableDef, TableId, TableKind,
+    Timestamp, Type, Visibility, write_bytes,
 };
 
 const TIMERS: TableId = TableId(TABLE_IDS_MAX as u16);
 const COUNTERS: TableId = TableId(TABLE_IDS_MAX as u16 + 1);
 const BY_DUE: usize = 0;
+/// Leaves room in a row for a timer's other columns at their longest.
+const TIMER_ARGUMENT_BYTES_MAX: usize = ROW_BYTES_MAX - 64;
 
 /// The shortest period of a repeating timer.
 pub const PERIOD_MIN: Duration = Duration::from_micros(10);
@@ -135,6 +137,13 @@ impl Transaction<'_> {
         self.world()
             .check_call(call, arguments)
             .map_err(TransactionError::BadTimer)?;
+        if arguments.len() > TIMER_ARGUMENT_BYTES_MAX {
+            let (bytes, limit) = (arguments.len() as u64, TIMER_ARGUMENT_BYTES_MAX as u64);
+            return Err(TransactionError::BadTimer(Refusal::TooLarge {
+                bytes,
+                limit,
+            }));
+        }
         if repeat.is_some_and(|repeat| repeat.period < PERIOD_MIN) {
             return Err(TransactionError::PeriodTooShort);
         }
@@ -171,6 +180,10 @@ impl Transaction<'_> {
         name: &[u8],
         change: impl FnOnce(u64) -> Option<u64>,
     ) -> Result<u64, TransactionError> {
+        assert!(
+            name.len() <= NAME_BYTES_MAX,
+            "counters are named by the host"
+        );
         self.with_buffer(|this, row| {
             engine.encode(row);
             write_bytes(row, name);

@@ -4,11 +4,12 @@
 //! Every argument may come from game logic and is checked; a write that fails changes nothing and
 //! leaves the transaction usable.
 
-use crate::{Cause, PERIOD_MIN, Undo, World};
+use crate::{Cause, PERIOD_MIN, Trail, Undo, World};
+use std::cell::Cell;
 use std::mem;
 use worldkeep_schema::limits::{ROW_BYTES_MAX, TAG_BYTES_MAX, TRANSACTION_BYTES_MAX};
 use worldkeep_schema::{ColumnMask, DecodeError, Identity, Offset, Refusal, TableId, TableKind};
-use worldkeep_store::Table;
+use worldkeep_store::{CacheLine, Table};
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum TransactionError {
@@ -45,6 +46,8 @@ pub struct Transaction<'a> {
     /// The lengths of the undo's steps and bytes to go back to, until the changes are kept.
     rollback: Option<(usize, usize)>,
     presence: Option<(Identity, bool)>,
+    trail: [Cell<[CacheLine; 2]>; Trail::ROWS],
+    rows_read: Cell<usize>,
 }
 
 impl World {
@@ -58,6 +61,8 @@ impl World {
             undo,
             rollback,
             presence: None,
+            trail: Default::default(),
+            rows_read: Cell::new(0),
         }
     }
 }
@@ -79,26 +84,38 @@ impl Transaction<'_> {
 
     #[inline]
     pub fn get(&self, table: TableId, key: &[u8]) -> Result<Option<&[u8]>, TransactionError> {
-        Ok(self.table(table)?.get(key))
+        let table = self.table(table)?;
+        let hash = table.hash(key);
+        let row = table.find_hashed(key, hash).map(|slot| table.row(slot));
+        if let Some((row, step)) = row.zip(self.trail.get(self.rows_read.get())) {
+            step.set([table.index_line(hash), CacheLine::of(row)]);
+            self.rows_read.update(|count| count + 1);
+        }
+        Ok(row)
+    }
+
+    #[inline]
+    pub fn trail(&self) -> Trail {
+        Trail::new(self.trail.each_ref().map(Cell::get))
     }
 
     /// Fails if a row has this key.
     #[inline]
     pub fn insert(&mut self, table: TableId, row: &[u8]) -> Result<(), TransactionError> {
-        self.check_row(table, TableKind::Rows, row)?;
+        check_row(self.table(table)?, TableKind::Rows, row)?;
         self.put_row(table, row, Some(false))
     }
 
     /// Fails unless a row has this key.
     #[inline]
     pub fn update(&mut self, table: TableId, row: &[u8]) -> Result<(), TransactionError> {
-        self.check_row(table, TableKind::Rows, row)?;
+        check_row(self.table(table)?, TableKind::Rows, row)?;
         self.put_row(table, row, Some(true))
     }
 
     #[inline]
     pub fn upsert(&mut self, table: TableId, row: &[u8]) -> Result<(), TransactionError> {
-        self.check_row(table, TableKind::Rows, row)?;
+        check_row(self.table(table)?, TableKind::Rows, row)?;
         self.put_row(table, row, None)
     }
 
@@ -110,7 +127,7 @@ impl Transaction<'_> {
     }
 
     pub fn emit(&mut self, table: TableId, row: &[u8]) -> Result<(), TransactionError> {
-        self.check_row(table, TableKind::Events, row)?;
+        check_row(self.table(table)?, TableKind::Events, row)?;
         self.world.pending.push_event(table, row)
     }
 
@@ -172,15 +189,6 @@ impl Transaction<'_> {
             .pending
             .write_operations(&self.world.store, self.undo, out);
         self.rollback = None;
-    }
-
-    #[inline]
-    fn check_row(&self, id: TableId, kind: TableKind, row: &[u8]) -> Result<(), TransactionError> {
-        let table = self.table(id)?;
-        if table.def().kind != kind {
-            return Err(TransactionError::WrongKind { table: name(table) });
-        }
-        check_row(table, row)
     }
 
     /// `exists` is whether a row must have this key already, or must not.
@@ -251,7 +259,14 @@ impl Drop for Transaction<'_> {
 }
 
 #[inline]
-pub(crate) fn check_row(table: &Table, row: &[u8]) -> Result<(), TransactionError> {
+pub(crate) fn check_row(
+    table: &Table,
+    kind: TableKind,
+    row: &[u8],
+) -> Result<(), TransactionError> {
+    if table.def().kind != kind {
+        return Err(TransactionError::WrongKind { table: name(table) });
+    }
     if row.len() > ROW_BYTES_MAX {
         return Err(TransactionError::RowTooLarge {
             table: name(table),
@@ -284,22 +299,12 @@ fn check_unique(
         })
 }
 
-/// Adds a row to a table that is being built, with every check.
+/// Adds a row that has passed [`check_row`] to a table that is being built.
 pub(crate) fn load_row(
     table: &mut Table,
     row: &[u8],
     scratch: &mut Vec<u8>,
 ) -> Result<(), TransactionError> {
-    if table.def().kind != TableKind::Rows {
-        return Err(TransactionError::WrongKind { table: name(table) });
-    }
-    table
-        .layout()
-        .check(row)
-        .map_err(|error| TransactionError::BadRow {
-            table: name(table),
-            error,
-        })?;
     if table.find(table.layout().key(row, scratch)).is_some() {
         return Err(TransactionError::DuplicateKey { table: name(table) });
     }

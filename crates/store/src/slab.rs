@@ -1,5 +1,6 @@
 //! Numbered slots that never move, kept in pages so that growing copies nothing.
 
+use crate::CacheLine;
 use crate::capture::{Capture, CaptureId, Captured};
 use std::ops::{Index, IndexMut};
 
@@ -101,6 +102,12 @@ impl<T> Slab<T> {
     #[inline]
     pub fn get(&self, slot: SlotId) -> Option<&T> {
         (slot.0 < self.slots.len()).then(|| self.slots[slot].as_ref())?
+    }
+
+    /// Where the slot is, found without reading it.
+    #[inline]
+    pub fn line(&self, slot: SlotId) -> CacheLine {
+        CacheLine::of(&self.slots[slot])
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (SlotId, &T)> {

@@ -2,7 +2,7 @@
 
 use crate::index::{Index, Indexed};
 use crate::small_bytes::SmallBytes;
-use crate::{CaptureId, Rows, Slab, SlotId, SlotIndex};
+use crate::{CacheLine, CaptureId, KeyHash, Rows, Slab, SlotId, SlotIndex};
 use std::ops::Bound;
 use worldkeep_schema::{ColumnMask, DecodeError, IndexDef, IndexKind, Reader, RowLayout, TableDef};
 use xxhash_rust::xxh3::xxh3_64;
@@ -75,10 +75,31 @@ impl Table {
 
     #[inline]
     pub fn find(&self, key: &[u8]) -> Option<SlotId> {
-        self.by_key.find(key, |slot| {
-            self.indexed()
-                .has_values(slot, self.layout.key_columns(), key)
-        })
+        self.find_hashed(key, self.hash(key))
+    }
+
+    #[inline]
+    pub fn hash(&self, key: &[u8]) -> KeyHash {
+        self.by_key.hash(key)
+    }
+
+    #[inline]
+    pub fn find_hashed(&self, key: &[u8], hash: KeyHash) -> Option<SlotId> {
+        let columns = self.layout.key_columns();
+        self.by_key
+            .find_hashed(hash, |slot| self.indexed().has_values(slot, columns, key))
+    }
+
+    /// The first memory that a search for this key reads.
+    #[inline]
+    pub fn index_line(&self, hash: KeyHash) -> CacheLine {
+        self.by_key.line(hash)
+    }
+
+    /// The second: the first row whose key has this hash. It reads only the index.
+    #[inline]
+    pub fn likely_row_line(&self, hash: KeyHash) -> Option<CacheLine> {
+        Some(self.rows.line(self.by_key.find_hashed(hash, |_| true)?))
     }
 
     #[inline]
@@ -201,7 +222,8 @@ impl Table {
     }
 
     /// Takes a new definition under which the rows and their keys have the same bytes, and builds
-    /// the indexes that are new. Returns the name of a new unique index that has duplicates.
+    /// the indexes that are new. Returns the name of a new unique index that has duplicates; the
+    /// table must then be redefined without it before anything else.
     pub fn redefine(&mut self, def: TableDef) -> Option<String> {
         let mut old = std::mem::take(&mut self.indexes);
         let mut violated = None;
@@ -227,12 +249,13 @@ impl Table {
     fn build_index(&self, def: &IndexDef, violated: &mut Option<String>) -> Index {
         let (mut index, mut key) = (Index::new(def.clone()), Vec::new());
         for (slot, row) in self.rows.iter() {
-            if def.unique && violated.is_none() {
+            if def.unique {
                 index.write_key(&self.layout, row, &mut key);
-                *violated = index
-                    .find(self.indexed(), &key)
-                    .next()
-                    .map(|_| def.name.clone());
+                if index.find(self.indexed(), &key).next().is_some() {
+                    // Going on would take quadratic time if many rows were equal.
+                    violated.get_or_insert_with(|| def.name.clone());
+                    break;
+                }
             }
             index.insert(self.indexed(), slot, &mut key);
         }

@@ -12,6 +12,7 @@
 use crate::WriterConfig;
 use std::time::Duration;
 use worldkeep_schema::{Identity, Moment, Refusal};
+use worldkeep_state::CacheLine;
 
 /// Identities share an account if their hashes collide, which bounds the memory.
 const ACCOUNT_BITS: u32 = 16;
@@ -147,13 +148,23 @@ impl Budgets {
         self.second.spent_nanos += u64::from(nanos);
     }
 
-    /// Pays off the identity's share of the time that has passed, and counts a call.
     #[inline]
-    fn bring_up_to_date(&mut self, identity: Identity) -> AccountId {
+    pub(crate) fn account_line(&self, identity: Identity) -> CacheLine {
+        CacheLine::of(&self.accounts[self.account_of(identity).0])
+    }
+
+    #[inline]
+    fn account_of(&self, identity: Identity) -> AccountId {
         let bits = u128::from_le_bytes(identity.0);
         let hash =
             (bits as u64 ^ (bits >> 64) as u64 ^ self.salt).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let id = AccountId((hash >> (64 - ACCOUNT_BITS)) as usize);
+        AccountId((hash >> (64 - ACCOUNT_BITS)) as usize)
+    }
+
+    /// Pays off the identity's share of the time that has passed, and counts a call.
+    #[inline]
+    fn bring_up_to_date(&mut self, identity: Identity) -> AccountId {
+        let id = self.account_of(identity);
         let account = &mut self.accounts[id.0];
         let sharers = self
             .second

@@ -75,6 +75,7 @@ impl Writer {
             Ok(account) => {
                 self.run_call(ticket, &call, sender.principal);
                 let cost = self.stopwatch.lap();
+                self.costs.add(call.call, cost);
                 if let Some(account) = account {
                     self.lead.budgets.charge(account, cost);
                 }
@@ -144,13 +145,15 @@ impl Writer {
         };
         let (mut transaction, batch) = self.ledger.begin();
         let entry = Entry::Call(call.call);
-        let outcome = match logic.invoke(
+        let ran = logic.invoke(
             entry,
             &context,
             call.arguments,
             &mut transaction,
             &mut self.reply,
-        ) {
+        );
+        *self.lead.trails.of(call.stream) = transaction.trail();
+        let outcome = match ran {
             Ok(()) => {
                 let outcome = Outcome::Committed {
                     offset: transaction.offset(),
@@ -193,8 +196,10 @@ impl Writer {
     }
 
     /// Puts the time since the last lap on the load clock, and on nobody's account.
-    pub(crate) fn count_work(&mut self) {
-        self.lead.budgets.add_work(self.stopwatch.lap());
+    pub(crate) fn count_work(&mut self) -> Duration {
+        let cost = self.stopwatch.lap();
+        self.lead.budgets.add_work(cost);
+        cost
     }
 
     #[inline]

@@ -14,11 +14,14 @@ mod config;
 mod intake;
 mod ledger;
 mod modules;
+mod prefetch;
 mod publish;
 mod sessions;
+mod stats;
 mod timers;
 
 pub use config::WriterConfig;
+pub use stats::{CallCost, Stats};
 
 use budget::Budgets;
 use bytes::Bytes;
@@ -26,8 +29,10 @@ use clock::{Stopwatch, WorldClock};
 use intake::{Intake, Waiting};
 use ledger::Ledger;
 use modules::{Compiled, Modules};
+use prefetch::Trails;
 use publish::Publishing;
 use sessions::Sessions;
+use stats::Costs;
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_logic::{LogLine, Logic};
@@ -48,22 +53,6 @@ pub enum Effect {
     Log(LogLine),
 }
 
-/// Counts since the start, which include work that was later undone, and two current sizes.
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
-pub struct Stats {
-    pub committed: u64,
-    pub rejected: u64,
-    pub failed: u64,
-    pub refused: u64,
-    pub timers_fired: u64,
-    pub hooks_run: u64,
-    /// Groups of inputs that were malformed or found a queue full.
-    pub inputs_dropped: u64,
-    pub busy: Duration,
-    pub queued_bytes: usize,
-    pub ahead_bytes: usize,
-}
-
 pub struct Writer {
     config: WriterConfig,
     ledger: Ledger,
@@ -74,6 +63,7 @@ pub struct Writer {
     disk_full: bool,
     stopwatch: Stopwatch,
     stats: Stats,
+    costs: Costs,
     log: VecDeque<LogLine>,
     seeds_drawn: u64,
     applied: Applied,
@@ -87,6 +77,7 @@ struct Lead {
     clock: WorldClock,
     intake: Intake,
     budgets: Budgets,
+    trails: Trails,
     sessions: Sessions,
     publishing: Option<Publishing>,
     owed_to_inputs: Duration,
@@ -106,6 +97,7 @@ impl Writer {
             lead: Lead::default(),
             disk_full: false,
             stats: Stats::default(),
+            costs: Costs::default(),
             log: VecDeque::new(),
             seeds_drawn: 0,
             applied: Applied::default(),
@@ -122,16 +114,6 @@ impl Writer {
     /// The term in which this writer leads.
     pub fn term(&self) -> Option<u64> {
         self.term
-    }
-
-    pub fn stats(&self) -> Stats {
-        let (queued_bytes, ahead_bytes) =
-            (self.lead.intake.size_bytes(), self.ledger.ahead_bytes());
-        Stats {
-            queued_bytes,
-            ahead_bytes,
-            ..self.stats
-        }
     }
 
     /// Becomes a standby with this world.
@@ -294,12 +276,18 @@ impl Writer {
     }
 
     fn run_inputs(&mut self) {
+        self.lead.trails.fit(self.ledger.world.stream_count());
         let mut room = SLICE_INPUTS_MAX;
         while room > 0
             && let Some(Waiting { inputs, since }) = self.lead.intake.pop()
         {
             let mut reader = Reader::new(&inputs);
+            let mut prefetched = 0;
             while room > 0 && !reader.is_empty() {
+                if prefetched == 0 {
+                    prefetched = self.prefetch_calls(reader.clone());
+                }
+                prefetched -= 1;
                 let start = reader.rest();
                 let Ok(input) = ParsedInput::read(&mut reader) else {
                     self.stats.inputs_dropped += 1;

@@ -30,8 +30,10 @@ impl Writer {
                 return;
             }
             let timer = self.world().timers().next().expect("a timer is due");
+            let call = timer.call;
             self.fire(timer);
-            self.count_work();
+            let cost = self.count_work();
+            self.costs.add(call, cost);
             if self.stopwatch.elapsed() >= SLICE / 2 {
                 return;
             }

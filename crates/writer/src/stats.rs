@@ -1,0 +1,72 @@
+//! What the writer has done, for operators. The counts include work that was later undone.
+
+use crate::Writer;
+use std::time::Duration;
+use worldkeep_schema::CallId;
+
+/// Counts since the start, and two current sizes.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct Stats {
+    pub committed: u64,
+    pub rejected: u64,
+    pub failed: u64,
+    pub refused: u64,
+    pub timers_fired: u64,
+    pub hooks_run: u64,
+    /// Groups of inputs that were malformed or found a queue full.
+    pub inputs_dropped: u64,
+    pub busy: Duration,
+    pub queued_bytes: usize,
+    pub ahead_bytes: usize,
+}
+
+/// All runs of one call on this writer, by clients and by timers, however they ended.
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
+pub struct CallCost {
+    pub name: String,
+    pub count: u64,
+    pub time: Duration,
+}
+
+/// By call id. Those are given out one after another, so this stays about as long as the schema.
+#[derive(Default)]
+pub(crate) struct Costs(Vec<(u64, Duration)>);
+
+impl Costs {
+    #[inline]
+    pub(crate) fn add(&mut self, call: CallId, time: Duration) {
+        let position = call.0 as usize;
+        if self.0.len() <= position {
+            self.0.resize(position + 1, Default::default());
+        }
+        self.0[position].0 += 1;
+        self.0[position].1 += time;
+    }
+}
+
+impl Writer {
+    pub fn stats(&self) -> Stats {
+        let (queued_bytes, ahead_bytes) =
+            (self.lead.intake.size_bytes(), self.ledger.ahead_bytes());
+        Stats {
+            queued_bytes,
+            ahead_bytes,
+            ..self.stats
+        }
+    }
+
+    /// The calls of the current module that have run here, the costliest first.
+    pub fn call_costs(&self) -> Vec<CallCost> {
+        let costs = self.world().schema().calls.iter().filter_map(|call| {
+            let &(count, time) = self.costs.0.get(call.id.0 as usize)?;
+            (count > 0).then(|| CallCost {
+                name: call.name.clone(),
+                count,
+                time,
+            })
+        });
+        let mut costs: Vec<_> = costs.collect();
+        costs.sort_by_key(|cost| std::cmp::Reverse(cost.time));
+        costs
+    }
+}
