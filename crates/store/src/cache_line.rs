@@ -4,6 +4,7 @@
 //! idle for most of the time. Fetching for several calls at once lets their misses overlap.
 
 /// An address that is only ever a hint, so it does no harm once what was there has moved.
+/// The default is none.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CacheLine(usize);
 
@@ -23,6 +24,10 @@ impl CacheLine {
     /// Does nothing on processors other than x86-64 and AArch64.
     #[inline]
     pub fn prefetch(self) {
+        // No translation is cached for an unmapped page, so it would cost a page walk each time.
+        if self.0 == 0 {
+            return;
+        }
         #[cfg(target_arch = "x86_64")]
         // SAFETY: every x86-64 processor has SSE, and a prefetch of any address is allowed: it
         // never faults and changes nothing that a program can see.

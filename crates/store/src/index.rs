@@ -51,42 +51,53 @@ enum Entries {
 #[derive(Clone, Debug, Default)]
 struct Groups {
     by_key: SlotIndex,
-    members: Slab<SmallVec<[SlotId; 4]>>,
+    groups: Slab<Group>,
     /// By the row's slot: its group, and its position there.
     places: Paged<(SlotId, u32)>,
 }
 
+/// One cache line. It has its own copy of the key, because reading a member's took two more misses.
+#[derive(Clone, Debug)]
+#[repr(align(64))]
+struct Group {
+    key: SmallBytes,
+    members: SmallVec<[SlotId; 6]>,
+}
+
+const _: () = assert!(size_of::<Option<Group>>() == 64);
+
 impl Groups {
     #[inline]
-    fn find(&self, table: Indexed<'_>, columns: &[u16], key: &[u8]) -> Option<SlotId> {
-        self.by_key.find(key, |group| {
-            table.has_values(self.members[group][0], columns, key)
-        })
+    fn find(&self, key: &[u8]) -> Option<SlotId> {
+        self.by_key
+            .find(key, |group| self.groups[group].key.iter().eq(key))
     }
 
-    fn insert(&mut self, table: Indexed<'_>, columns: &[u16], key: &[u8], slot: SlotId) {
-        let group = self.find(table, columns, key).unwrap_or_else(|| {
-            let group = self.members.insert(SmallVec::new());
+    fn insert(&mut self, key: &[u8], slot: SlotId) {
+        let group = self.find(key).unwrap_or_else(|| {
+            let group = self.groups.insert(Group {
+                key: SmallBytes::new(key),
+                members: SmallVec::new(),
+            });
             self.by_key.insert(key, group);
             group
         });
         while self.places.len() <= slot.0 {
             self.places.push(Default::default());
         }
-        let members = &mut self.members[group];
+        let members = &mut self.groups[group].members;
         self.places[slot] = (group, members.len() as u32);
         members.push(slot);
     }
 
-    fn remove(&mut self, key: &[u8], slot: SlotId) {
+    fn remove(&mut self, slot: SlotId) {
         let (group, position) = self.places[slot];
-        let members = &mut self.members[group];
+        let members = &mut self.groups[group].members;
         assert_eq!(members.swap_remove(position as usize), slot);
         if let Some(&moved) = members.get(position as usize) {
             self.places[moved] = (group, position);
         } else if members.is_empty() {
-            self.members.remove(group);
-            self.by_key.remove(key, group);
+            self.by_key.remove(&self.groups.remove(group).key, group);
         }
     }
 }
@@ -120,7 +131,7 @@ impl Index {
         self.write_key(table.layout, row, key);
         match &mut self.entries {
             Entries::Unique(slots) => slots.insert(key, slot),
-            Entries::Grouped(groups) => groups.insert(table, &self.def.columns, key, slot),
+            Entries::Grouped(groups) => groups.insert(key, slot),
             Entries::Ordered(tree) => {
                 table
                     .layout
@@ -133,10 +144,12 @@ impl Index {
     /// The row must still be in its slot.
     pub(crate) fn remove(&mut self, table: Indexed<'_>, slot: SlotId, key: &mut Vec<u8>) {
         let row = &table.rows[slot];
-        self.write_key(table.layout, row, key);
+        if !matches!(self.entries, Entries::Grouped(_)) {
+            self.write_key(table.layout, row, key);
+        }
         match &mut self.entries {
             Entries::Unique(slots) => slots.remove(key, slot),
-            Entries::Grouped(groups) => groups.remove(key, slot),
+            Entries::Grouped(groups) => groups.remove(slot),
             Entries::Ordered(tree) => {
                 table
                     .layout
@@ -156,8 +169,8 @@ impl Index {
                     .find(key, |slot| table.has_values(slot, columns, key))
                     .into_iter(),
             ),
-            Entries::Grouped(groups) => match groups.find(table, columns, key) {
-                Some(group) => Slots::Group(groups.members[group].iter()),
+            Entries::Grouped(groups) => match groups.find(key) {
+                Some(group) => Slots::Group(groups.groups[group].members.iter()),
                 None => return Rows::none(table),
             },
             Entries::Ordered(_) => {
