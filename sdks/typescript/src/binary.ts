@@ -14,6 +14,9 @@ const SHORT_STRING_BYTES = 16;
 /** Seven groups of seven bits are exact in a double. */
 const EXACT_VARINT_BYTES = 7;
 
+/** With a leading 1 that keeps the length, this many bytes are exact in a double. */
+const PACKED_KEY_BYTES = 6;
+
 export class Reader {
   position = 0;
 
@@ -101,6 +104,11 @@ export class Reader {
     }
   }
 
+  /** The bytes that were read from `start` on. */
+  keySince(start: number): BytesKey {
+    return keyOf(this.bytes, start, this.position);
+  }
+
   finish(): void {
     if (this.left > 0) throw new DecodeError("bytes are left over after the last value");
   }
@@ -149,11 +157,8 @@ export class Writer {
     return this.bytes.slice(0, this.length);
   }
 
-  /** One character for each byte, for use as a key in a `Map`. */
-  toKey(): string {
-    let key = "";
-    for (let at = 0; at < this.length; at++) key += String.fromCharCode(this.bytes[at] as number);
-    return key;
+  toKey(): BytesKey {
+    return keyOf(this.bytes, 0, this.length);
   }
 
   private reserve(count: number): void {
@@ -162,6 +167,21 @@ export class Writer {
     larger.set(this.bytes.subarray(0, this.length));
     this.bytes = larger;
   }
+}
+
+/** Equal exactly when the bytes are, for use in a `Map`. */
+export type BytesKey = number | string;
+
+/** A short key is packed into a number, which needs no string to be built, hashed or compared. */
+function keyOf(bytes: Uint8Array, start: number, end: number): BytesKey {
+  if (end - start > PACKED_KEY_BYTES) {
+    let text = "";
+    for (let at = start; at < end; at++) text += String.fromCharCode(bytes[at] as number);
+    return text;
+  }
+  let key = 1;
+  for (let at = start; at < end; at++) key = key * 256 + (bytes[at] as number);
+  return key;
 }
 
 const HEX = Array.from({ length: 256 }, (_, byte) => byte.toString(16).padStart(2, "0"));

@@ -6,7 +6,7 @@
  * shape's columns.
  */
 
-import { DecodeError, type Reader, Writer } from "./binary.js";
+import { type BytesKey, DecodeError, type Reader, Writer } from "./binary.js";
 import { type Codec, record, template, tuple } from "./codec.js";
 import type { TableDef } from "./definitions.js";
 import { broken, incompatible } from "./errors.js";
@@ -88,7 +88,9 @@ export class Binding {
   }
 
   readKey(reader: Reader): unknown {
-    return this.mapKey(this.keyCodec.read(reader));
+    const start = reader.position;
+    const key = this.keyCodec.read(reader);
+    return this.plainKey ? key : reader.keySince(start);
   }
 
   readRow(reader: Reader): Row {
@@ -130,7 +132,7 @@ export class Binding {
     return sameColumns && this.fingerprint(row) === others.fingerprint(other);
   }
 
-  private fingerprint(row: Row): string {
+  private fingerprint(row: Row): BytesKey {
     keyWriter.length = 0;
     this.rowCodec.write(keyWriter, row);
     return keyWriter.toKey();
