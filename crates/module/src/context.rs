@@ -18,6 +18,16 @@ struct Link<'a> {
     buffers: &'a mut Buffers,
 }
 
+impl Link<'_> {
+    // Here and in `tables`, `inline(never)` keeps one copy of the code for each table rather than
+    // for each use. A large module builds and publishes in proportion to its size.
+    #[inline(never)]
+    fn send(&mut self, op: Op, subject: Subject) -> u32 {
+        let Buffers { input, output } = self.buffers;
+        self.host.request(op, subject, input, output)
+    }
+}
+
 /// Kept from call to call, so that a request allocates nothing.
 #[derive(Default)]
 pub(crate) struct Buffers {
@@ -44,11 +54,10 @@ impl<'a> Context<'a> {
         write: impl FnOnce(&mut Vec<u8>),
         read: impl FnOnce(u32, &[u8]) -> R,
     ) -> R {
-        let Link { host, buffers } = &mut *self.link.borrow_mut();
-        buffers.input.clear();
-        write(&mut buffers.input);
-        let count = host.request(op, subject, &buffers.input, &mut buffers.output);
-        read(count, &buffers.output)
+        let link = &mut *self.link.borrow_mut();
+        link.buffers.input.clear();
+        write(&mut link.buffers.input);
+        read(link.send(op, subject), &link.buffers.output)
     }
 
     /// Makes a request whose answer is yes or no.
@@ -107,7 +116,6 @@ impl<'a> Context<'a> {
     }
 
     /// A number in `0..bound`, each equally likely. Panics if `bound` is 0.
-    #[inline]
     #[track_caller]
     pub fn random_below(&self, bound: u64) -> u64 {
         assert!(bound > 0, "there is no number below 0");

@@ -214,7 +214,7 @@ fn run_call<C: Handler>(cx: &Context, arguments: &[u8], reply: &mut Vec<u8>) {
     write_reply(decode::<C>(arguments).run(cx), reply);
 }
 
-#[inline]
+#[inline(never)]
 pub(crate) fn write_reply(result: Result<impl Codec, impl Codec>, reply: &mut Vec<u8>) {
     reply.push(if result.is_ok() {
         REPLY_OK
@@ -230,7 +230,12 @@ pub(crate) fn write_reply(result: Result<impl Codec, impl Codec>, reply: &mut Ve
 /// The host sends only what it has checked against the module's own description.
 #[inline]
 pub(crate) fn decode<T: Codec>(bytes: &[u8]) -> T {
-    T::from_bytes(bytes).expect("the host sent a value of another type")
+    T::from_bytes(bytes).unwrap_or_else(|_| mistyped())
+}
+
+#[cold]
+pub(crate) fn mistyped() -> ! {
+    panic!("the host sent a value of another type")
 }
 
 pub fn describe_conversion<Old: Typed, New: Table>(

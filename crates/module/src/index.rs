@@ -2,6 +2,7 @@
 //! index, or a value of the wrong type, does not compile.
 
 use crate::abi::{Edge, Op, Range, Subject};
+use crate::declare::mistyped;
 use crate::{Context, Table};
 use std::marker::PhantomData;
 use std::ops::{Bound, RangeBounds};
@@ -54,11 +55,21 @@ impl<'a> Context<'a> {
 
     /// The rows with this value, in no particular order.
     pub fn filter<T: Table, V: Codec, O, U>(&self, index: Index<T, V, O, U>, value: &V) -> Rows<T> {
+        Rows::of(self.request_rows(Op::Filter, index.subject(), value))
+    }
+
+    #[inline(never)]
+    pub(crate) fn request_rows(
+        &self,
+        op: Op,
+        subject: Subject,
+        input: &impl Codec,
+    ) -> (u32, Vec<u8>) {
         self.request(
-            Op::Filter,
-            index.subject(),
-            |out| value.encode(out),
-            Rows::new,
+            op,
+            subject,
+            |out| input.encode(out),
+            |count, rows| (count, rows.into()),
         )
     }
 
@@ -136,8 +147,7 @@ impl<T: Table, Columns> Scan<'_, '_, T, Columns> {
     }
 
     pub fn rows(self) -> Rows<T> {
-        let write = |out: &mut Vec<u8>| self.range.encode(out);
-        self.cx.request(Op::Scan, self.subject, write, Rows::new)
+        Rows::of(self.cx.request_rows(Op::Scan, self.subject, &self.range))
     }
 
     pub fn first(self) -> Option<T> {
@@ -163,9 +173,9 @@ pub struct Rows<T> {
 }
 
 impl<T> Rows<T> {
-    pub(crate) fn new(count: u32, bytes: &[u8]) -> Self {
+    pub(crate) fn of((count, bytes): (u32, Vec<u8>)) -> Self {
         Rows {
-            bytes: bytes.to_vec(),
+            bytes,
             consumed: 0,
             remaining: count as usize,
             row: PhantomData,
@@ -176,10 +186,11 @@ impl<T> Rows<T> {
 impl<T: Codec> Iterator for Rows<T> {
     type Item = T;
 
+    #[inline(never)]
     fn next(&mut self) -> Option<T> {
         self.remaining = self.remaining.checked_sub(1)?;
         let mut reader = Reader::new(&self.bytes[self.consumed..]);
-        let row = T::decode(&mut reader).expect("the host sent a row of another type");
+        let row = T::decode(&mut reader).unwrap_or_else(|_| mistyped());
         self.consumed = self.bytes.len() - reader.rest().len();
         Some(row)
     }

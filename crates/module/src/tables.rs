@@ -19,7 +19,7 @@ impl Context<'_> {
         self.request_row(Op::Get, subject::<T>(), key)
     }
 
-    #[inline]
+    #[inline(never)]
     pub(crate) fn request_row<T: Table>(
         &self,
         op: Op,
@@ -40,17 +40,22 @@ impl Context<'_> {
     }
 
     pub fn count<T: Table>(&self) -> u64 {
-        self.request(Op::Count, subject::<T>(), |_| (), |_, count| decode(count))
+        self.request_number(Op::Count, subject::<T>())
     }
 
     /// Every row, in no particular order.
     pub fn all<T: Table>(&self) -> Rows<T> {
-        self.request(Op::All, subject::<T>(), |_| (), Rows::new)
+        Rows::of(self.request_rows(Op::All, subject::<T>(), &()))
     }
 
     /// The next value of the table's counter, which starts at 1.
     pub fn next_id<T: Table>(&self) -> u64 {
-        self.request(Op::NextId, subject::<T>(), |_| (), |_, id| decode(id))
+        self.request_number(Op::NextId, subject::<T>())
+    }
+
+    #[inline(never)]
+    fn request_number(&self, op: Op, subject: Subject) -> u64 {
+        self.request(op, subject, |_| (), |_, number| decode(number))
     }
 
     /// Makes the table's counter give only values above `used`, after rows were imported.
@@ -90,6 +95,7 @@ impl Context<'_> {
         self.write(Op::Update, row)
     }
 
+    #[inline(never)]
     fn write<T: Table>(&self, op: Op, row: &T) -> Result<(), Conflict> {
         let read = |written, conflict: &[u8]| match written {
             0 => Err(decode_conflict(conflict)),
