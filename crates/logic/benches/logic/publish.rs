@@ -23,8 +23,7 @@ const COLUMN_TYPES: [&str; 7] = [
     "Option<Timestamp>",
 ];
 
-/// `version` changes the code of every call, and nothing else.
-fn source(version: u32) -> Result<String, std::fmt::Error> {
+fn source() -> Result<String, std::fmt::Error> {
     let mut source = String::from(
         "use worldkeep_module::prelude::*;
          #[data] pub struct Slot { item: Option<(u32, u16)>, locked: bool }",
@@ -64,7 +63,7 @@ fn source(version: u32) -> Result<String, std::fmt::Error> {
                 let mut first = cx.require::<T{a}>(&id)?;
                 ensure!(first.owner != {call}, \"{{id}} belongs to {{}}\", first.owner);
                 for mut other in cx.filter(T{b}::OWNER, &first.owner) {{
-                    other.owner = id + {version};
+                    other.owner = id + 1;
                     cx.update(&other);
                 }}
                 first.owner += cx.random_below(9);
@@ -80,7 +79,7 @@ fn source(version: u32) -> Result<String, std::fmt::Error> {
     Ok(source)
 }
 
-fn build(version: u32) -> Vec<u8> {
+fn build() -> Vec<u8> {
     let directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("large-module");
     let manifest = format!(
         "package = {{ name = 'large', edition = '2024' }}
@@ -91,7 +90,7 @@ fn build(version: u32) -> Vec<u8> {
     );
     fs::create_dir_all(&directory).unwrap();
     fs::write(directory.join("Cargo.toml"), manifest).unwrap();
-    fs::write(directory.join("lib.rs"), source(version).unwrap()).unwrap();
+    fs::write(directory.join("lib.rs"), source().unwrap()).unwrap();
     worldkeep_devtools::build_module(directory).unwrap()
 }
 
@@ -145,19 +144,13 @@ pub fn run() {
     };
     drive(&mut writer, &compiler, open);
 
-    for (sequence, name) in [(1, "first"), (2, "code_only")] {
-        let started = Instant::now();
-        let module = build(sequence as u32);
-        report(
-            &format!("large/{name}/build"),
-            started.elapsed().as_secs_f64(),
-            "s",
-        );
-        report(
-            &format!("large/{name}/size"),
-            module.len() as f64 / 1e6,
-            "MB",
-        );
+    let started = Instant::now();
+    let first = build();
+    report("large/build", started.elapsed().as_secs_f64(), "s");
+    report("large/size", first.len() as f64 / 1e6, "MB");
+    // A custom section makes it another module, which is staged and compiled like any other.
+    let second = [&first[..], b"\0\x02\x01v"].concat();
+    for (sequence, name, module) in [(1, "first", first), (2, "code_only", second)] {
         let action = Action::Publish(Publish {
             module,
             allow_data_loss: false,

@@ -97,3 +97,22 @@ impl ResourceLimiter for Meter {
         1
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::limits::CALL;
+
+    #[test]
+    fn time_that_the_thread_does_not_run_is_not_counted() {
+        let ticker = Ticker::start(wasmtime::Engine::default()).unwrap();
+        let mut meter = Meter::new(ticker, &CALL);
+        assert!(meter.on_tick().is_ok());
+        std::thread::sleep(3 * CALL.time);
+        assert!(meter.on_tick().is_ok());
+
+        let busy_since = thread_cpu_time();
+        while thread_cpu_time() - busy_since < CALL.time {}
+        assert!(meter.on_tick().is_err());
+    }
+}
