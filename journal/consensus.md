@@ -59,3 +59,8 @@ the narrow clauses of the restart rule.
   heartbeat from before a restart, and the voter served an old state. It now also waits for the log that it checked.
 - The harness's own check was wrong at first. It counted an entry as synced only when the voter was told so, and missed
   those that outlived a power cut in mid-sync and were synced when the disk was opened.
+- A standby that was far behind was asked whether it held the primary's newest checkpoint. When checkpoints came quickly
+  it never did, and fetched one after another (one random run in 5,000). It is now asked about the start of the
+  primary's log, and the log behind a checkpoint is kept while that is being fetched.
+- Hearing the primary was taken as being of use. A standby whose disk hung, or whose own messages were lost, kept its
+  clients frozen. The simulator found both once it left one fault in place for good.

@@ -30,6 +30,8 @@ pub(crate) struct Release {
     chased: Option<Sighting>,
     /// When the last one that was caught up with had been heard.
     current_as_of: Option<Moment>,
+    /// When the gate last let an entry through, or had a reason not to.
+    moved_at: Option<Moment>,
     /// Not to serve before this, whatever a late heartbeat says.
     floor: Position,
     serving: bool,
@@ -124,6 +126,7 @@ impl Release {
             ))),
         }
         self.released = Some(position.index);
+        self.moved_at = Some(cx.now);
         if self.unpacker.is_between_batches() {
             self.boundary = position;
         }
@@ -166,7 +169,13 @@ impl Release {
             cx.tuning.patience()
         };
         let is_current = self.boundary >= self.floor && cx.is_recent(self.current_as_of, lag_max);
-        self.set_serving(cx, in_contact && is_current);
+        // A long lag is borne while the log moves or committed state is busy, as with a migration.
+        // If the log is stuck, clients are better off elsewhere.
+        if self.chased.is_none() || !self.has_room(cx) {
+            self.moved_at = Some(cx.now);
+        }
+        let is_moving = cx.is_recent(self.moved_at, cx.tuning.contact_timeout);
+        self.set_serving(cx, in_contact && is_current && is_moving);
     }
 
     fn set_serving(&mut self, cx: &mut Context, serving: bool) {

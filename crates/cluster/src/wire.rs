@@ -79,8 +79,11 @@ pub(crate) enum Raft {
         after: Place,
         commit: u64,
     },
-    /// The primary has pruned entries that the standby may need, and has this checkpoint instead.
-    Behind(Manifest),
+    /// The primary has pruned its log up to `base`, which may be more than the standby has.
+    Behind {
+        base: Place,
+        checkpoint: Manifest,
+    },
     Appended {
         index: u64,
     },
@@ -90,10 +93,11 @@ pub(crate) enum Raft {
     },
     /// Needs no reply, unlike Raft's own way of saying it with an empty append.
     Commit(Place),
-    /// `leading`: the primary's writer runs, so `commit` covers all earlier terms.
+    /// `takes_inputs`: the primary hears this standby, and its writer runs, so `commit` covers
+    /// all earlier terms.
     Heartbeat {
         commit: Place,
-        leading: bool,
+        takes_inputs: bool,
     },
     Alive(Health),
     Solicit {

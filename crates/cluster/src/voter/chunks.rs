@@ -79,8 +79,8 @@ impl Loader {
 /// Answers peers' requests for chunks.
 #[derive(Default)]
 pub(super) struct Uploads {
-    /// When each peer that is fetching last asked.
-    peers: BTreeMap<Peer, Moment>,
+    /// When each peer that is fetching last asked, and the index of the checkpoint that it wants.
+    peers: BTreeMap<Peer, (Moment, u64)>,
     reads: Vec<ChunkRead>,
 }
 
@@ -94,11 +94,12 @@ struct ChunkRead {
 impl Uploads {
     pub fn expire(&mut self, cx: &Context) {
         self.peers
-            .retain(|_, asked_at| cx.is_recent(Some(*asked_at), cx.tuning.patience()));
+            .retain(|_, (asked_at, _)| cx.is_recent(Some(*asked_at), cx.tuning.patience()));
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.peers.is_empty()
+    /// The index of the oldest checkpoint that is being fetched.
+    pub fn oldest(&self) -> Option<u64> {
+        self.peers.values().map(|(_, index)| *index).min()
     }
 
     pub fn admits(&self, peer: Peer) -> bool {
@@ -122,7 +123,7 @@ impl Uploads {
                 },
             );
         }
-        self.peers.insert(to, cx.now);
+        self.peers.insert(to, (cx.now, manifest.position.0.index));
         // A slow disk must not be asked again with every retry.
         if !self
             .reads

@@ -187,14 +187,17 @@ impl Consensus {
             return;
         }
         match *message {
-            Raft::Append { .. } | Raft::Behind(_) => {
+            Raft::Append { .. } | Raft::Behind { .. } => {
                 self.timer.heard_primary(cx, from, self.health.fit)
             }
             Raft::Commit(commit) => self.library.learn_commit(&store.log, commit.0),
-            Raft::Heartbeat { commit, leading } => {
+            Raft::Heartbeat {
+                commit,
+                takes_inputs,
+            } => {
                 self.timer.heard_primary(cx, from, self.health.fit);
                 self.library.learn_commit(&store.log, commit.0);
-                if leading {
+                if takes_inputs {
                     let (term, commit) = (store.term(), commit.0.index);
                     self.contact = Some(Contact {
                         term,
@@ -290,17 +293,25 @@ impl Consensus {
         for seat in self.seat.others() {
             let next_index = self.library.next_index(seat);
             if is_heartbeat_due {
+                let takes_inputs = leading && primary.hears(cx, seat);
                 tell(
                     cx,
                     seat,
                     Raft::Heartbeat {
                         commit: Place(commit),
-                        leading,
+                        takes_inputs,
                     },
                 );
-                if let Some(manifest) = checkpoint.filter(|_| next_index <= store.log.base().index)
-                {
-                    tell(cx, seat, Raft::Behind(manifest));
+                let base = store.log.base();
+                if let Some(checkpoint) = checkpoint.filter(|_| next_index <= base.index) {
+                    tell(
+                        cx,
+                        seat,
+                        Raft::Behind {
+                            base: Place(base),
+                            checkpoint,
+                        },
+                    );
                 }
             }
             // A standby that has not been sent the entry yet learns of the commit along with it.

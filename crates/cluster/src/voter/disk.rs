@@ -66,28 +66,32 @@ impl Voter {
             .map(|manifest| Loader::begin(cx, &mut self.release, manifest));
     }
 
-    /// Prunes up to the `previous` checkpoint, or up to the newest if space is short.
+    /// Prunes up to the `previous` checkpoint, but not past one that a peer is fetching, which
+    /// would then have to start again. If space is short, it prunes up to the newest.
     fn prune(&mut self, cx: &mut Context, previous: Option<Position>) {
-        let checkpoint = if self.store.disk_low {
-            self.checkpoints.position()
+        let through = if self.store.disk_low {
+            self.checkpoints.position().map(|newest| newest.index)
         } else {
-            previous
-        };
-        if let Some((checkpoint, released)) = checkpoint.zip(self.release.released()) {
-            self.store.prune(
-                cx,
-                checkpoint
+            previous.map(|previous| {
+                previous
                     .index
-                    .min(released)
-                    .min(self.store.synced_index()),
-            );
+                    .min(self.uploads.oldest().unwrap_or(u64::MAX))
+            })
+        };
+        if let Some((through, released)) = through.zip(self.release.released()) {
+            self.store
+                .prune(cx, through.min(released).min(self.store.synced_index()));
         }
     }
 
     pub(super) fn keep_disk(&mut self, cx: &mut Context) {
         self.uploads.expire(cx);
-        self.checkpoints
-            .advance(cx, &self.store, &self.release, !self.uploads.is_idle());
+        self.checkpoints.advance(
+            cx,
+            &self.store,
+            &self.release,
+            self.uploads.oldest().is_some(),
+        );
         if cx.tick(&mut self.next_space_check, cx.tuning.patience()) {
             cx.disk(Job::CheckSpace);
         }

@@ -137,10 +137,10 @@ impl Voter {
             return Ok(());
         };
         consensus.receive(cx, &mut self.store, seat, term, message, payload)?;
-        if let Raft::Behind(manifest) = message
-            && !self.store.log.covers(manifest.position.0)
+        if let Raft::Behind { base, checkpoint } = message
+            && !self.store.log.covers(base.0)
         {
-            self.checkpoints.receive(cx, &self.store, from, *manifest);
+            self.checkpoints.receive(cx, &self.store, from, *checkpoint);
         }
         Ok(())
     }

@@ -83,10 +83,15 @@ impl Primary {
         active.map(|(seat, standby)| (seat, standby.health))
     }
 
+    /// Whether a standby answers, or has not had the time to yet.
+    pub fn hears(&self, cx: &Context, seat: Seat) -> bool {
+        let heard_at = self.standbys[seat.0].heard_at.or(Some(self.elected_at));
+        cx.is_recent(heard_at, 2 * cx.tuning.election_timeout)
+    }
+
     /// Whether to step down: no standby answers, or a hand-over has failed.
     pub fn is_spent(&self, cx: &Context) -> bool {
-        let is_new = cx.is_recent(Some(self.elected_at), 2 * cx.tuning.election_timeout);
-        let is_alone = !is_new && self.active(cx).next().is_none();
+        let is_alone = !self.seat.others().any(|seat| self.hears(cx, seat));
         is_alone || matches!(self.duty, Duty::HandingOver { until, .. } if cx.now >= until)
     }
 

@@ -86,10 +86,10 @@ pub(super) fn to_raft_message(message: &Raft, entries: Vec<Entry>) -> Option<era
                 ..at(MsgAppend, after)
             }
         }
-        // A probe at the checkpoint, which a standby that has it accepts.
-        Raft::Behind(manifest) => eraftpb::Message {
-            commit: manifest.position.0.index,
-            ..at(MsgAppend, manifest.position)
+        // A probe at the start of the log, which a standby that has come that far accepts.
+        Raft::Behind { base, .. } => eraftpb::Message {
+            commit: base.0.index,
+            ..at(MsgAppend, base)
         },
         Raft::Appended { index } => eraftpb::Message {
             index,

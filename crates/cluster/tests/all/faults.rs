@@ -237,6 +237,12 @@ fn no_durable_batch_is_lost_and_progress_resumes() {
     assert_eq!(failed, [0; 0], "these seeds failed");
 }
 
+/// Here a standby fetched checkpoint after checkpoint, though it had all that was pruned.
+#[test]
+fn a_standby_gets_past_checkpoints_that_follow_each_other_closely() {
+    run(14_304);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     assert_eq!(run(4), run(4));

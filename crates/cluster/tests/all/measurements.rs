@@ -142,3 +142,21 @@ fn failover() {
         println!("\nprimary {label}: p50 {median} ms, p99 {p99} ms, worst {worst} ms");
     }
 }
+
+#[test]
+#[ignore = "needs about 3 GB of memory"]
+fn a_migration_of_300_megabytes() {
+    let mut cluster = Cluster::new(1, Tuning::default(), 1);
+    cluster.network.bytes_per_second = Some(400_000_000);
+    let ([primary, ..], records) = (cluster.roles(), cluster.referee.records());
+    cluster.submit(primary, 300 << 20);
+    let took = cluster.run_until(ms(990), "the batch", |cluster| {
+        cluster.referee.records() > records
+    });
+    cluster.settle();
+    assert_eq!(cluster.referee.terms_led(), 1);
+    println!(
+        "\ndurable after {took:?} at 400 MB/s; the edge loaded {} image",
+        cluster.status(FIRST_EDGE).counters.restores
+    );
+}

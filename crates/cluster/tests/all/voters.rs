@@ -233,3 +233,21 @@ fn truncated_and_replayed_messages_do_no_harm() {
     cluster.settle();
     assert!(cluster.status(1).counters.messages_refused > 100);
 }
+
+#[test]
+fn a_standby_that_is_stuck_or_unheard_sends_its_clients_elsewhere() {
+    for is_mute in [false, true] {
+        let mut cluster = Cluster::new(16, tiny(), 0);
+        let [primary, standby, _] = cluster.roles();
+        if is_mute {
+            cluster.network.cuts.insert((standby, primary));
+        } else {
+            cluster.machine(standby).disk_stalled_until = cluster.now + ms(60_000);
+            cluster.submit(primary, 100_000);
+        }
+        cluster.run_until(ms(5_000), "it stops serving", |cluster| {
+            !cluster.is_serving(standby)
+        });
+        assert!(cluster.is_serving(primary));
+    }
+}
