@@ -11,6 +11,7 @@ use rcgen::{
     Issuer, KeyPair, KeyUsagePurpose,
 };
 use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
@@ -30,7 +31,12 @@ type Credentials = (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>);
     reason = "ring has no post-quantum key exchange, but builds without CMake"
 )]
 pub fn provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    // The library's first choice is P-384, which costs `ring` about a millisecond a handshake.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    Arc::new(CryptoProvider {
+        kx_groups,
+        ..rustls::crypto::ring::default_provider()
+    })
 }
 
 /// Both ends of a link between nodes. Each end demands a certificate from the world's authority.
@@ -112,11 +118,17 @@ fn read_credentials(certificate: &Path, key: &Path) -> Result<Credentials, KeyEr
 
 /// The key and the certificate of a new authority, as PEM.
 pub(crate) fn new_authority() -> Result<(String, String), KeyError> {
-    let key = KeyPair::generate()?;
+    let key = new_key()?;
     Ok((
         key.serialize_pem(),
         authority_params().self_signed(&key)?.pem(),
     ))
+}
+
+/// Not the library's default, P-384, which `ring` has no fast code for: a login storm pays for one
+/// signature with each handshake.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn authority_params() -> CertificateParams {
@@ -138,7 +150,7 @@ fn issue(
     params.distinguished_name = common_name("Worldkeep node");
     params.extended_key_usages = purposes;
     params.use_authority_key_identifier_extension = true;
-    let key = KeyPair::generate()?;
+    let key = new_key()?;
     let certificate = params.signed_by(&key, &Issuer::new(authority_params(), authority_key))?;
     Ok((
         vec![certificate.der().clone()],

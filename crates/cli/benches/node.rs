@@ -176,9 +176,16 @@ fn clients() {
             edge.status().unwrap().rss_bytes,
             Instant::now(),
         );
-        poll_all(&mut pools, |snapshots| {
-            snapshots >= CLIENTS / CLIENT_THREADS
+        let (cores, _) = load_during(&edge, || {
+            poll_all(&mut pools, |snapshots| {
+                snapshots >= CLIENTS / CLIENT_THREADS
+            })
         });
+        report(
+            &format!("{name}_cpu_per_login"),
+            cores * start.elapsed().as_secs_f64() / CLIENTS as f64 * 1e6,
+            "us",
+        );
         report(
             &format!("{name}_logins"),
             CLIENTS as f64 / start.elapsed().as_secs_f64(),
