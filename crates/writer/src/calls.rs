@@ -135,7 +135,7 @@ impl Writer {
     fn run_call(&mut self, ticket: Ticket, call: &CallInput<'_>, caller: Principal) {
         let context = self.context(caller);
         let Some(logic) = self.modules.logic() else {
-            let problem = "the primary could not compile the module; publish it again";
+            let problem = "the primary could not compile the module; hand over, or publish another";
             self.stats.failed += 1;
             return self.end_without_offset(
                 ticket,

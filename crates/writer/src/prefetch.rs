@@ -20,7 +20,7 @@ impl Default for Trails {
 }
 
 impl Trails {
-    /// Grows by a step at a time, so that no poll pays for all of it.
+    /// Doubles at most once, so that a new primary's first poll does not pay for all of it.
     pub(crate) fn fit(&mut self, streams: usize) {
         if self.0.len() < streams.min(TRAILS_MAX) {
             self.0.resize(2 * self.0.len(), Trail::default());

@@ -161,3 +161,46 @@ fn a_new_primary_holds_calls_until_it_has_compiled_the_module() {
     rig.settle();
     assert_eq!(rig.notes(), ["held"]);
 }
+
+#[test]
+fn a_primary_that_cannot_compile_the_module_skips_no_hook_or_timer_and_takes_a_new_one() {
+    let (mut rig, mut admin) = Rig::new();
+    let player = rig.open(1, true);
+    let remind = rig.call("remind", ("t".to_owned(), millis(100), None::<u64>, false));
+    rig.ask(&mut admin, remind);
+    rig.standby = worldkeep_writer::Writer::new(WriterConfig {
+        stopwatch: None,
+        ..WriterConfig::default()
+    });
+    rig.standby.restore(rig.committed.clone());
+    rig.standby.poll(rig.clock);
+    rig.standby.compiled(
+        rig.committed.module().unwrap().digest(),
+        Err("out of memory".into()),
+    );
+    rig.fail_over(0);
+
+    assert!(matches!(
+        rig.ask(&mut admin, rig.say("lost")),
+        Outcome::Failed(_)
+    ));
+    let open = rig.open_input(2, true, None);
+    assert!(rig.try_open(&open).unwrap_err().is_temporary());
+    rig.send_and_settle(&player.detach(true));
+    rig.run_seconds(15);
+    assert_eq!(
+        (rig.committed.timer_count(), rig.committed.online_count()),
+        (1, 1)
+    );
+
+    // The second game has no call for the waiting timer.
+    let replacement = Publish {
+        allow_data_loss: true,
+        ..publish(&second::MODULE)
+    };
+    let outcome = rig.ask(&mut admin, Action::Publish(replacement));
+    assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
+    assert_eq!(reply(&mut rig, &mut admin), "second");
+    rig.run_seconds(1);
+    assert_eq!(rig.committed.online_count(), 0);
+}
