@@ -85,8 +85,8 @@ fn for_each_topic(
     mut visit: impl FnMut(TopicId),
 ) {
     let (search, table) = (group.search(), snapshot.catalog.table(group.form.table));
-    let mut check = |topic: TopicId| {
-        if search.exact || snapshot.selects(topics[topic].selection(), row) {
+    let mut check = |topic: TopicId, is_certain: bool| {
+        if is_certain || snapshot.selects(topics[topic].selection(), row) {
             visit(topic);
         }
     };
@@ -213,7 +213,7 @@ impl<'a, 'b> Matching<'a, 'b> {
             for partner in change.old.into_iter().chain(change.new) {
                 let mut watched = group.search().driver != Some(position);
                 if !watched {
-                    group.near(far, partner, |_| watched = true);
+                    group.near(far, partner, |_, _| watched = true);
                 }
                 let on = link.on.iter().map(|&(near, far)| (far, near));
                 if watched && let Some(joined) = Filter::joining(near, (far, partner), on) {

@@ -133,7 +133,7 @@ impl Overlaps {
             .spend((self.exact.len() + self.others.len()) / 4);
         let mut found = false;
         for &group in &self.exact {
-            topics[group].near(table, row, |topic| found |= wanted(topic));
+            topics[group].near(table, row, |topic, _| found |= wanted(topic));
         }
         let has_row = |topic: TopicId| match &topics[topic].subject {
             Subject::Selection(selection) => snapshot.selects(selection, row),

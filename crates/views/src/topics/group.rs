@@ -8,8 +8,8 @@ use crate::deltas::TopicId;
 use crate::encoder::Encoder;
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
-use rstar::RTree;
 use rstar::primitives::{GeomWithData, Rectangle};
+use rstar::{RStarInsertionStrategy, RTree, RTreeParams};
 use smallvec::SmallVec;
 use std::ops::{Bound, ControlFlow};
 use worldkeep_query::{Catalog, Filter, Key, Link, Scalar, Selection, Table};
@@ -21,6 +21,16 @@ const DIMENSIONS: usize = 3;
 const FAR: f64 = 1e30;
 
 type Extent = GeomWithData<Rectangle<[f64; DIMENSIONS]>, TopicId>;
+
+/// Fewer levels than the default, and so fewer cache misses in a large tree.
+struct Wide;
+
+impl RTreeParams for Wide {
+    const MIN_SIZE: usize = 5;
+    const MAX_SIZE: usize = 14;
+    const REINSERTION_COUNT: usize = 4;
+    type DefaultInsertionStrategy = RStarInsertionStrategy;
+}
 
 /// Why a topic is kept.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
@@ -51,6 +61,8 @@ pub(crate) struct Search {
     ranges: SmallVec<[(usize, bool, bool); DIMENSIONS]>,
     /// Whether having the key is all that a topic asks of a row.
     pub exact: bool,
+    /// Whether the key and the indexed ranges are.
+    boxed: bool,
 }
 
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
@@ -70,7 +82,7 @@ pub(crate) struct Group {
 
 enum Bucket {
     One(TopicId),
-    Many(Box<RTree<Extent>>),
+    Many(Box<RTree<Extent, Wide>>),
 }
 
 fn coordinate(bound: &Bound<Scalar>, open: f64) -> f64 {
@@ -104,6 +116,8 @@ impl Search {
             equal: filter.equal,
             ranges: filter.ranges().take(DIMENSIONS).map(ends).collect(),
             exact: selection.links.is_empty() && filter.tests.is_empty(),
+            boxed: selection.links.is_empty()
+                && filter.tests.len() == filter.ranges().take(DIMENSIONS).count(),
         }
     }
 
@@ -157,7 +171,7 @@ impl Group {
             Entry::Occupied(occupied) => match occupied.into_mut() {
                 Bucket::Many(tree) => tree.insert(extent(topic)),
                 bucket @ &mut Bucket::One(other) => {
-                    let tree = RTree::bulk_load(vec![extent(other), extent(topic)]);
+                    let tree = RTree::bulk_load_with_params(vec![extent(other), extent(topic)]);
                     *bucket = Bucket::Many(Box::new(tree));
                 }
             },
@@ -177,19 +191,23 @@ impl Group {
     }
 
     /// Visits at least the topics whose indexed filter passes `row`, a row of that filter's table.
+    /// Also tells whether the topic surely has the row, which saves reading the topic to ask it.
     #[inline]
-    pub fn near(&self, table: &Table, row: &[u8], mut visit: impl FnMut(TopicId)) {
+    pub fn near(&self, table: &Table, row: &[u8], mut visit: impl FnMut(TopicId, bool)) {
         let search = self.search();
         match self.buckets.get(&table.key_of(row, search.equal)) {
             None => {}
-            Some(Bucket::One(topic)) => visit(*topic),
+            Some(Bucket::One(topic)) => visit(*topic, search.exact),
             Some(Bucket::Many(tree)) => {
                 let mut point = [0.5; DIMENSIONS];
                 for (place, &(column, ..)) in point.iter_mut().zip(&search.ranges) {
                     *place = table.value(row, column).coordinate().clamp(-FAR, FAR);
                 }
                 let _ = tree.locate_all_at_point_int(point, |extent| {
-                    visit(extent.data);
+                    // Unequal values can share a coordinate, so a row on an edge may be outside.
+                    let (low, high) = (extent.geom().lower(), extent.geom().upper());
+                    let inside = (0..DIMENSIONS).all(|n| low[n] < point[n] && point[n] < high[n]);
+                    visit(extent.data, search.boxed && inside);
                     ControlFlow::<()>::Continue(())
                 });
             }
