@@ -1,6 +1,7 @@
 //! What [`crate::Views`] tells the shards: encoded operations, and who is to get them.
 
 use std::ops::{BitOr, Range};
+use worldkeep_store::SlotId;
 
 /// One connection. A slot may be used again once its viewer is removed; keep slots dense.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -106,8 +107,8 @@ impl Steps {
 
 impl TopicId {
     #[inline]
-    pub fn index(self) -> usize {
-        self.0 as usize
+    pub fn slot(self) -> SlotId {
+        SlotId(self.0)
     }
 }
 

@@ -27,6 +27,8 @@ struct Bench {
     applied: Applied,
     deliveries: usize,
     fanout_time: Duration,
+    /// Applying commits to the world, and the views' part in them.
+    commit_time: Duration,
 }
 
 #[derive(Default)]
@@ -83,6 +85,7 @@ impl Bench {
             applied: Applied::default(),
             deliveries: 0,
             fanout_time: Duration::ZERO,
+            commit_time: Duration::ZERO,
         }
     }
 
@@ -111,6 +114,7 @@ impl Bench {
             transaction.commit(&Cause::Timer(CallId(0)), &mut batch);
         }
         let (mut reader, mut times, mut steps) = (Reader::new(&batch), Vec::new(), Vec::new());
+        let batch_start = Instant::now();
         while !reader.is_empty() {
             self.world
                 .apply_next(&mut reader, &mut self.applied)
@@ -122,6 +126,7 @@ impl Bench {
             );
             times.push(start.elapsed());
         }
+        self.commit_time += batch_start.elapsed();
         assert!(self.views.take_evicted().is_empty());
         self.fan_out(&steps);
         times

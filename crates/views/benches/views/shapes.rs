@@ -52,6 +52,8 @@ pub fn ranges() {
             }
             assert!(bench.deliveries > COMMITS * 99 / 100);
             times.report(&format!("commit in one of {count} {shape}"));
+            let whole = (bench.commit_time + bench.fanout_time) / COMMITS as u32;
+            println!("  {whole:.2?} with applying it and the fan-out");
         }
     }
 }

@@ -12,6 +12,7 @@ use crate::{Deltas, Eviction};
 use worldkeep_query::{Catalog, too_large};
 use worldkeep_schema::TableId;
 use worldkeep_state::Change;
+use worldkeep_store::SlotId;
 
 impl Audience {
     /// `after` is the world that `changes` led to. Its budget is for following links; each view
@@ -98,10 +99,10 @@ impl Audience {
     ) -> Option<(WatcherId, Shift)> {
         let id = anchors[0].0;
         let budget = Budget::new(self.limits.commit_work_max);
-        let old = held(&self.watchers[id as usize].subscriptions);
+        let old = held(&self.watchers[SlotId(id)].subscriptions);
         // First, because this short loop fetches all the topics into the cache at once.
         let watched_before: Vec<_> = self.watched(&old).collect();
-        let watcher = &mut self.watchers[id as usize];
+        let watcher = &mut self.watchers[SlotId(id)];
         let follows = |s: &&mut Subscription| {
             anchors
                 .iter()
@@ -119,7 +120,7 @@ impl Audience {
         self.rehold(id, &old, &new, deltas);
         let checked = bound
             .and_then(|()| self.check_topic_count(&new))
-            .and_then(|()| self.check_held_bytes(&self.watchers[id as usize].subscriptions));
+            .and_then(|()| self.check_held_bytes(&self.watchers[SlotId(id)].subscriptions));
         if let Err(error) = checked {
             self.evict(id, Eviction::TooLarge(error), deltas);
             return None;
@@ -191,7 +192,7 @@ impl Audience {
             .filter_map(|row| Some((row.table, row.new?)));
         let touched: Vec<(TableId, &[u8])> = distinct(touched.collect());
         for (id, shift) in shifts {
-            if self.watchers[id as usize].evicted {
+            if self.watchers[SlotId(id)].evicted {
                 continue;
             }
             let budget = Budget::new(self.limits.commit_work_max);
@@ -213,7 +214,7 @@ impl Audience {
                 .and_then(|()| self.check_size(&shift.new, deltas.ops.len() - start));
             match checked {
                 Ok(()) => deltas.steps.push(Step::Own {
-                    viewer: self.watchers[id as usize].viewer,
+                    viewer: self.watchers[SlotId(id)].viewer,
                     ops: Span::since(start, &deltas.ops),
                 }),
                 Err(error) => {

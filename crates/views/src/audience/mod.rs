@@ -11,16 +11,17 @@ use crate::deltas::TopicId;
 use crate::read::Snapshot;
 use crate::topics::{Role, Topics};
 use crate::{Deltas, Eviction, Limits, Viewer};
+use hashbrown::hash_map::Entry;
 use hashbrown::{HashMap, HashSet};
 use matching::Hit;
 use shift::Shift;
-use slab::Slab;
 use std::collections::BTreeMap;
 use subscription::distinct;
 use worldkeep_protocol::{Query, QueryError, QueryErrorKind, QueryId, TableShape};
 use worldkeep_query::{Catalog, too_large};
 use worldkeep_schema::limits::{QUERIES_MAX, SNAPSHOT_BYTES_MAX};
 use worldkeep_schema::{ColumnMask, Principal, TableId};
+use worldkeep_store::{Slab, SlotId};
 
 pub(crate) struct Audience {
     pub topics: Topics,
@@ -72,7 +73,7 @@ impl Audience {
             evicted: Vec::new(),
             work: 0,
             limits,
-            watchers: Slab::new(),
+            watchers: Slab::default(),
             by_viewer: HashMap::new(),
             hits: Vec::new(),
         }
@@ -83,7 +84,7 @@ impl Audience {
     }
 
     pub fn queries_of(&self, viewer: Viewer) -> Option<(Principal, Vec<(QueryId, Query)>)> {
-        let watcher = &self.watchers[*self.by_viewer.get(&viewer)? as usize];
+        let watcher = self.watcher(viewer)?;
         let queries = watcher.subscriptions.iter().map(|s| (s.id, s.query()));
         Some((watcher.principal, queries.collect()))
     }
@@ -106,8 +107,7 @@ impl Audience {
         request: Request,
         deltas: &mut Deltas,
     ) -> Result<(Vec<u8>, Vec<TableShape>), QueryError> {
-        let known = self.by_viewer.get(&request.viewer).copied();
-        let current = known.map(|id| &self.watchers[id as usize]);
+        let current = self.watcher(request.viewer);
         let old = current.map_or(Vec::new(), |watcher| held(&watcher.subscriptions));
         let (kept, mut subscriptions) = merge(current, &request)?;
         let shapes = shapes_of(snapshot.catalog, &subscriptions)?;
@@ -145,23 +145,31 @@ impl Audience {
             subscriptions: subscriptions.into(),
             evicted: false,
         };
-        let id = known.unwrap_or(self.watchers.vacant_key() as WatcherId);
-        match known {
-            Some(_) => self.watchers[id as usize] = watcher,
-            None => drop(
-                self.by_viewer
-                    .insert(request.viewer, self.watchers.insert(watcher) as u32),
-            ),
-        }
+        let id = self.put(watcher);
         self.rehold(id, &old, &new, deltas);
         let shape = |(&table, &columns)| snapshot.catalog.table(table).shape(columns);
         Ok((ops, shapes.iter().map(shape).collect()))
     }
 
+    fn watcher(&self, viewer: Viewer) -> Option<&Watcher> {
+        Some(&self.watchers[SlotId(*self.by_viewer.get(&viewer)?)])
+    }
+
+    /// Adds a watcher, or replaces the one for its viewer.
+    fn put(&mut self, watcher: Watcher) -> WatcherId {
+        match self.by_viewer.entry(watcher.viewer) {
+            Entry::Occupied(known) => {
+                self.watchers[SlotId(*known.get())] = watcher;
+                *known.get()
+            }
+            Entry::Vacant(vacant) => *vacant.insert(self.watchers.insert(watcher).0),
+        }
+    }
+
     pub fn remove(&mut self, viewer: Viewer, deltas: &mut Deltas) {
         if let Some(id) = self.by_viewer.remove(&viewer) {
             self.release_all(id, deltas);
-            if self.watchers.remove(id as usize).evicted {
+            if self.watchers.remove(SlotId(id)).evicted {
                 self.evicted.retain(|(other, _)| *other != viewer);
             }
             self.topics.sweep();
@@ -186,18 +194,18 @@ impl Audience {
     fn watchers_with(&self, wanted: impl Fn(&Subscription) -> bool) -> Vec<WatcherId> {
         let watchers = self.watchers.iter();
         let found = watchers.filter(|(_, w)| !w.evicted && w.subscriptions.iter().any(&wanted));
-        found.map(|(id, _)| id as WatcherId).collect()
+        found.map(|(id, _)| id.0).collect()
     }
 
     fn evict(&mut self, id: WatcherId, eviction: Eviction, deltas: &mut Deltas) {
         self.release_all(id, deltas);
-        let watcher = &mut self.watchers[id as usize];
+        let watcher = &mut self.watchers[SlotId(id)];
         watcher.evicted = true;
         self.evicted.push((watcher.viewer, eviction));
     }
 
     fn release_all(&mut self, id: WatcherId, deltas: &mut Deltas) {
-        let subscriptions = &mut self.watchers[id as usize].subscriptions;
+        let subscriptions = &mut self.watchers[SlotId(id)].subscriptions;
         let old = held(subscriptions);
         subscriptions
             .iter_mut()
@@ -213,7 +221,7 @@ impl Audience {
         removed
             .iter()
             .for_each(|&topic| self.topics.release(topic, id));
-        let viewer = self.watchers[id as usize].viewer;
+        let viewer = self.watchers[SlotId(id)].viewer;
         deltas.rewatch(viewer, self.watched(&removed), self.watched(&added));
     }
 

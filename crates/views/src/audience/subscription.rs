@@ -104,7 +104,7 @@ impl Subscription {
                     order,
                     limit,
                 };
-                let ranking = follower.topics.ranking(snapshot, plan.columns(), contest);
+                let ranking = follower.topics.ranking(snapshot, plan.columns(), contest)?;
                 follower.found.push(ranking);
             }
         }

@@ -12,19 +12,20 @@ pub(crate) use ranking::{Boundary, Contest, Ranking};
 use crate::deltas::TopicId;
 use crate::read::Snapshot;
 use group::{Form, Search};
-use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
-use slab::Slab;
+use hashbrown::{DefaultHashBuilder, HashMap};
 use smallvec::SmallVec;
 use std::hash::{BuildHasher, Hash};
 use std::ops::{Index, IndexMut};
+use worldkeep_protocol::QueryError;
 use worldkeep_query::{Catalog, Selection};
 use worldkeep_schema::{ColumnMask, Offset, TableId};
+use worldkeep_store::{Slab, SlotId, SlotIndex};
 
 #[derive(Default)]
 pub(crate) struct Topics {
     topics: Slab<Topic>,
-    /// With each topic's hash, so that growing reads no topic.
-    interned: HashTable<(u32, TopicId)>,
+    /// By the hash of each topic's role and subject.
+    interned: SlotIndex,
     hasher: DefaultHashBuilder,
     groups: Slab<Group>,
     forms: HashMap<Form, GroupId>,
@@ -32,6 +33,8 @@ pub(crate) struct Topics {
     interests: Vec<Interest>,
     maybe_unheld: Vec<TopicId>,
 }
+
+type TopicHash = [u8; 8];
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub(crate) struct GroupId(u32);
@@ -68,6 +71,13 @@ static NO_INTEREST: Interest = Interest {
     selecting: Vec::new(),
     linking: Vec::new(),
 };
+
+impl GroupId {
+    #[inline]
+    fn slot(self) -> SlotId {
+        SlotId(self.0)
+    }
+}
 
 impl Topic {
     #[inline]
@@ -138,26 +148,27 @@ impl Topics {
             search: Some(Search::of(&selection)),
         };
         let topic = self.add(snapshot, hash, form, Subject::Selection(selection));
-        let group = &mut self.groups[self.topics[topic.index()].group.0 as usize];
-        group.insert(topic, |topic| self.topics[topic.index()].selection());
+        let group = &mut self.groups[self.topics[topic.slot()].group.slot()];
+        group.insert(topic, |topic| self.topics[topic.slot()].selection());
         topic
     }
 
-    /// A new ranking is wrong if the snapshot's budget runs out, and must then be left unheld.
+    /// Fails if the snapshot's budget runs out.
     pub fn ranking(
         &mut self,
         snapshot: Snapshot,
         columns: ColumnMask,
         contest: Contest,
-    ) -> TopicId {
+    ) -> Result<TopicId, QueryError> {
         let role = Role::Rows(columns);
         let hash = self.hash(role, &contest);
         let same =
             |subject: &Subject| matches!(subject, Subject::Ranking(r) if r.contest == contest);
         if let Some(known) = self.find(hash, role, same) {
-            return known;
+            return Ok(known);
         }
         let standing = contest.open(snapshot, self.feeds(&contest));
+        snapshot.budget.check()?;
         let form = Form {
             table: contest.table,
             role,
@@ -168,10 +179,7 @@ impl Topics {
         let topic = self.add(snapshot, hash, form, subject);
         self[topic].row_count = Some(standing.row_count as u32);
         feeds.iter().for_each(|&feed| self.hold(feed, topic.0));
-        if snapshot.budget.is_exhausted() {
-            self.forget(hash, topic);
-        }
-        topic
+        Ok(topic)
     }
 
     /// `holder` is a watcher, or for a feed a ranking. Each holds a topic once at most.
@@ -196,56 +204,59 @@ impl Topics {
     #[inline]
     pub fn sweep(&mut self) {
         while let Some(id) = self.maybe_unheld.pop() {
-            if (self.topics.get(id.index())).is_some_and(|topic| topic.holders == 0) {
+            if (self.topics.get(id.slot())).is_some_and(|topic| topic.holders == 0) {
                 self.remove(id);
             }
         }
     }
 
-    fn hash(&self, role: Role, subject: &impl Hash) -> u32 {
-        self.hasher.hash_one((role, subject)) as u32
+    fn hash(&self, role: Role, subject: &impl Hash) -> TopicHash {
+        self.hasher.hash_one((role, subject)).to_le_bytes()
     }
 
-    fn find(&self, hash: u32, role: Role, same: impl Fn(&Subject) -> bool) -> Option<TopicId> {
-        let found = self.interned.find(widen(hash), |&(other, topic)| {
-            other == hash && same(&self[topic].subject) && self.role(topic) == role
-        });
-        found.map(|&(_, topic)| topic)
+    fn find(
+        &self,
+        hash: TopicHash,
+        role: Role,
+        same: impl Fn(&Subject) -> bool,
+    ) -> Option<TopicId> {
+        let is_it = |SlotId(id)| same(&self[TopicId(id)].subject) && self.role(TopicId(id)) == role;
+        self.interned.find(&hash, is_it).map(|slot| TopicId(slot.0))
     }
 
-    /// Keeps the topic from being shared again.
-    fn forget(&mut self, hash: u32, topic: TopicId) {
-        if let Ok(entry) = self
-            .interned
-            .find_entry(widen(hash), |entry| entry.1 == topic)
-        {
-            entry.remove();
-        }
-    }
-
-    fn add(&mut self, snapshot: Snapshot, hash: u32, form: Form, subject: Subject) -> TopicId {
+    fn add(
+        &mut self,
+        snapshot: Snapshot,
+        hash: TopicHash,
+        form: Form,
+        subject: Subject,
+    ) -> TopicId {
         let known = self.forms.get(&form).copied();
         let group = known.unwrap_or_else(|| self.add_group(snapshot.catalog, form));
-        self.groups[group.0 as usize].topic_count += 1;
-        let topic = TopicId(self.topics.insert(Topic {
-            subject,
-            group,
-            born: snapshot.offset,
-            row_count: None,
-            holders: 0,
-            followers: SmallVec::new(),
-        }) as u32);
-        (self.interned).insert_unique(widen(hash), (hash, topic), |&(hash, _)| widen(hash));
+        self.groups[group.slot()].topic_count += 1;
+        let topic = TopicId(
+            self.topics
+                .insert(Topic {
+                    subject,
+                    group,
+                    born: snapshot.offset,
+                    row_count: None,
+                    holders: 0,
+                    followers: SmallVec::new(),
+                })
+                .0,
+        );
+        self.interned.insert(&hash, topic.slot());
         self.maybe_unheld.push(topic);
         topic
     }
 
     fn remove(&mut self, id: TopicId) {
         let role = self.role(id);
-        let topic = self.topics.remove(id.index());
+        let topic = self.topics.remove(id.slot());
         let hash = match &topic.subject {
             Subject::Selection(selection) => {
-                self.groups[topic.group.0 as usize].remove(id, selection);
+                self.groups[topic.group.slot()].remove(id, selection);
                 self.hash(role, selection)
             }
             Subject::Ranking(ranking) => {
@@ -253,18 +264,18 @@ impl Topics {
                 self.hash(role, &ranking.contest)
             }
         };
-        self.forget(hash, id);
-        let group = &mut self.groups[topic.group.0 as usize];
+        self.interned.remove(&hash, id.slot());
+        let group = &mut self.groups[topic.group.slot()];
         group.topic_count -= 1;
         if group.topic_count == 0 {
-            let form = self.groups.remove(topic.group.0 as usize).form;
+            let form = self.groups.remove(topic.group.slot()).form;
             self.for_each_list(&form, |groups| groups.retain(|&group| group != topic.group));
             self.forms.remove(&form);
         }
     }
 
     fn add_group(&mut self, catalog: &Catalog, form: Form) -> GroupId {
-        let group = GroupId(self.groups.insert(Group::new(catalog, form.clone())) as u32);
+        let group = GroupId(self.groups.insert(Group::new(catalog, form.clone())).0);
         self.for_each_list(&form, |groups| {
             if groups.last() != Some(&group) {
                 groups.push(group);
@@ -296,24 +307,19 @@ impl Topics {
     }
 }
 
-/// The hash table takes its buckets from the low bits and its tags from the high ones.
-fn widen(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
-}
-
 impl Index<TopicId> for Topics {
     type Output = Topic;
 
     #[inline]
     fn index(&self, topic: TopicId) -> &Topic {
-        &self.topics[topic.index()]
+        &self.topics[topic.slot()]
     }
 }
 
 impl IndexMut<TopicId> for Topics {
     #[inline]
     fn index_mut(&mut self, topic: TopicId) -> &mut Topic {
-        &mut self.topics[topic.index()]
+        &mut self.topics[topic.slot()]
     }
 }
 
@@ -322,6 +328,6 @@ impl Index<GroupId> for Topics {
 
     #[inline]
     fn index(&self, group: GroupId) -> &Group {
-        &self.groups[group.0 as usize]
+        &self.groups[group.slot()]
     }
 }

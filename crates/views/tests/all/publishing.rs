@@ -81,7 +81,7 @@ fn rewriting_a_table_that_only_a_rule_reads_evicts_too() {
         Migration::new(&schema),
     );
     migration.rewrite(player.id, 1);
-    migration.push_row(&encode(player, &row![identity(1), 2]));
+    migration.push_row(&encode(player, &[identity(1).into(), 2.into()]));
     stage.publish(migration, |_| {});
     assert_eq!(stage.evicted, [(1, Eviction::SchemaChanged)]);
     stage.resnapshot(1).unwrap();
