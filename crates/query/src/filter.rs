@@ -36,6 +36,7 @@ pub struct Filter {
 
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
 pub enum Test {
+    /// `low` is not above `high`.
     Within {
         column: usize,
         low: Bound<Scalar>,

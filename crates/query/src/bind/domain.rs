@@ -100,6 +100,10 @@ impl Domain {
         if let Some(listed) = self.listed.take() {
             return self.keep_only(listed);
         }
+        let ends = bound_value(&self.low).zip(bound_value(&self.high));
+        if ends.is_some_and(|(low, high)| low > high) {
+            return self.keep_only(Values::new());
+        }
         let optional = matches!(ty, Type::Option(_));
         if let Some((least, greatest)) = integer_limits(present_type(ty))
             && self.low != Unbounded
