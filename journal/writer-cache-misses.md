@@ -32,6 +32,10 @@ the same lookup for every cell that enters a view; it costs 10 MiB.
 594,000 in WebAssembly on the same busy machine, and its profile was flat: no function above 6%. So memory is now under
 half of the cost, and the rest is many small steps.
 
+Without LTO, at a load average of 20 to 25, the same design did 373,000 calls a second in WebAssembly and 434,000
+natively over the default 3 million calls, and 480,000 and 597,000 over 600,000 calls. With 15.2 million rows one run did
+354,000 and 397,000. The goal of a million was not reached, and no figure here comes from a quiet machine.
+
 **A wrong guess.** The slowest call of 1,000 inserts took 6 to 12 ms, and we suspected that many index segments split at
 once. With mimalloc's huge pages turned off it took 2.0 ms and two copies took 384 MiB, so most of the pause is the kernel
 supplying huge pages. They were left on: one noisy run without them was no faster (383,000 native).
