@@ -34,6 +34,7 @@ pub fn new_game(directory: &Path, sdk: &Sdk) -> Result<(), NewError> {
     let testkit = sdk.dependency("testkit").map_err(NewError::NoSdk)?;
     for (file, template) in FILES {
         let text = (template.replace("$NAME", &name))
+            .replace("$RUST", env!("CARGO_PKG_RUST_VERSION"))
             .replace("\"$MODULE\"", &module)
             .replace("\"$TESTKIT\"", &testkit);
         let path = directory.join(file);
