@@ -3,6 +3,7 @@
 use worldkeep_admin::{Role, Status, VoterStatus};
 use worldkeep_cluster as cluster;
 use worldkeep_engine::ShardStatus;
+use worldkeep_writer::{CallCost, Stats};
 
 use crate::node::Node;
 use crate::threads::visit;
@@ -14,10 +15,11 @@ impl Node {
         let router = &self.router;
         let replica = self.replica_status();
         let committed = visit(&router.committed, |committed| committed.status());
-        let writer = self
-            .config
-            .id
-            .map(|_| visit(&router.voter.writer, |writer| writer.status()));
+        let writer = self.config.id.map(|_| {
+            visit(&router.voter.writer, |writer| {
+                (writer.status(), writer.call_costs())
+            })
+        });
         let shards = router
             .shards
             .iter()
@@ -89,7 +91,13 @@ fn of_replica(replica: cluster::Status) -> Status {
     }
 }
 
-fn add_writer(status: &mut Status, writer: worldkeep_writer::Stats) {
+fn add_writer(status: &mut Status, (writer, calls): (Stats, Vec<CallCost>)) {
+    let cost = |call: CallCost| worldkeep_admin::CallCost {
+        name: call.name,
+        count: call.count,
+        seconds: call.time.as_secs_f64(),
+    };
+    status.calls = calls.into_iter().map(cost).collect();
     status.calls_committed = writer.committed;
     status.calls_rejected = writer.rejected;
     status.calls_failed = writer.failed;

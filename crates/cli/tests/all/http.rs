@@ -255,7 +255,9 @@ fn metrics_count_calls() {
         .unwrap();
     let text = |api: Api| String::from_utf8(api.get_bytes("/metrics").unwrap()).unwrap();
     assert!(text(world.stranger(0)).contains("\nworldkeep_offset 2\n"));
-    assert!(text(world.cluster.admin(primary)).contains("\nworldkeep_calls_committed_total "));
+    assert!(
+        text(world.cluster.admin(primary)).contains("\nworldkeep_calls_total{call=\"buy\"} 1\n")
+    );
     assert_eq!(
         refusal(world.stranger(1).get("/metrics")),
         (401, "unauthenticated".into())
