@@ -9,9 +9,9 @@ use crate::encoder::Encoder;
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use rstar::primitives::{GeomWithData, Rectangle};
-use rstar::{RStarInsertionStrategy, RTree, RTreeParams};
+use rstar::{ParentNode, RStarInsertionStrategy, RTree, RTreeNode, RTreeObject, RTreeParams};
 use smallvec::SmallVec;
-use std::ops::{Bound, ControlFlow};
+use std::ops::Bound;
 use worldkeep_query::{Catalog, Filter, Key, Link, Scalar, Selection, Table};
 use worldkeep_schema::{ColumnMask, TableId};
 
@@ -20,7 +20,8 @@ const DIMENSIONS: usize = 3;
 /// Stands for infinity, which would make the R-tree's areas meaningless.
 const FAR: f64 = 1e30;
 
-type Extent = GeomWithData<Rectangle<[f64; DIMENSIONS]>, TopicId>;
+type Point = [f64; DIMENSIONS];
+type Extent = GeomWithData<Rectangle<Point>, TopicId>;
 
 /// Fewer levels than the default, and so fewer cache misses in a large tree.
 struct Wide;
@@ -89,6 +90,32 @@ fn coordinate(bound: &Bound<Scalar>, open: f64) -> f64 {
     match bound {
         Bound::Included(value) | Bound::Excluded(value) => value.coordinate().clamp(-FAR, FAR),
         Bound::Unbounded => open,
+    }
+}
+
+/// Visits the extents that hold `point`, and tells whether it is off their edges: unequal values can
+/// share a coordinate. The tree's own search branches on every comparison, and mostly guesses wrong.
+fn stab(node: &ParentNode<Extent>, point: &Point, visit: &mut impl FnMut(TopicId, bool)) {
+    let mut holding = 0u32;
+    for (position, child) in node.children().iter().enumerate() {
+        let (low, high) = (child.envelope().lower(), child.envelope().upper());
+        let holds = (0..DIMENSIONS).fold(true, |all, n| {
+            all & (low[n] <= point[n]) & (point[n] <= high[n])
+        });
+        holding |= u32::from(holds) << position;
+    }
+    while holding != 0 {
+        match &node.children()[holding.trailing_zeros() as usize] {
+            RTreeNode::Parent(child) => stab(child, point, visit),
+            RTreeNode::Leaf(extent) => {
+                let (low, high) = (extent.geom().lower(), extent.geom().upper());
+                visit(
+                    extent.data,
+                    (0..DIMENSIONS).all(|n| low[n] < point[n] && point[n] < high[n]),
+                );
+            }
+        }
+        holding &= holding - 1;
     }
 }
 
@@ -203,12 +230,8 @@ impl Group {
                 for (place, &(column, ..)) in point.iter_mut().zip(&search.ranges) {
                     *place = table.value(row, column).coordinate().clamp(-FAR, FAR);
                 }
-                let _ = tree.locate_all_at_point_int(point, |extent| {
-                    // Unequal values can share a coordinate, so a row on an edge may be outside.
-                    let (low, high) = (extent.geom().lower(), extent.geom().upper());
-                    let inside = (0..DIMENSIONS).all(|n| low[n] < point[n] && point[n] < high[n]);
-                    visit(extent.data, search.boxed && inside);
-                    ControlFlow::<()>::Continue(())
+                stab(tree.root(), &point, &mut |topic, inside| {
+                    visit(topic, search.boxed && inside)
                 });
             }
         }
