@@ -4,7 +4,7 @@ use std::cell::Cell;
 use worldkeep_protocol::QueryError;
 use worldkeep_query::too_large;
 
-/// Work is counted in rows read, each about 40 ns.
+/// Work is counted in rows read, each about 100 ns with a cold cache.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// The rows of one client's queries together. A row counts once for each topic that has it.

@@ -285,8 +285,8 @@ impl Views {
         std::mem::take(&mut self.audience.evicted)
     }
 
-    /// The rows read so far, each about 40 ns. Its growth over a call is what that call cost,
-    /// by which a caller can pace requests without a clock.
+    /// The rows read so far, each about 100 ns with a cold cache. Its growth over a call is what
+    /// that call cost, by which a caller can pace requests without a clock.
     pub fn work(&self) -> usize {
         self.work + self.audience.work + self.plans.work
     }

@@ -127,7 +127,7 @@ pub fn run() {
     let [_, unwatched] = players.play(&mut bench, 600_000);
     unwatched.report("commit with no viewers");
 
-    let before = resident_bytes();
+    let (before, work_before) = (resident_bytes(), bench.views.work());
     Times(
         (0..VIEWERS)
             .map(|n| bench.subscribe(n, queries(n)))
@@ -138,6 +138,10 @@ pub fn run() {
     println!(
         "{} bytes for each viewer, {topics} topics",
         bytes / VIEWERS as usize
+    );
+    println!(
+        "{} rows read for each login",
+        (bench.views.work() - work_before) / VIEWERS as usize
     );
 
     (bench.deliveries, bench.fanout_time) = Default::default();

@@ -1,0 +1,37 @@
+# Resuming from an offset
+
+A client that comes back has missed about a dozen of the 6,000 commits in a 100 ms gap. Its view may have moved and its
+permissions may have changed in between. The workload has 200 of these a second, and 13,000 at once when a node is lost.
+
+## Replay the live code
+
+A resume makes an audience of one at the old offset, and runs the ordinary commit code over the history. Reads at an old
+offset take the stored rows and undo the changes since. No query shape needs code of its own, and the comparison with
+SQLite checks each replayed offset as it does a live one.
+
+Keeping each topic's encoded operations instead was only reasoned about. The node that a client resumes on has often never
+had its topics, and could not know where its view was.
+
+## Find the commits through chains that are built on demand
+
+| Option | Cost |
+| --- | --- |
+| Test every commit of the gap (reasoned) | about 0.5 ms for each resume, a tenth of the thread at 200 a second |
+| Chain every change by its index keys as it commits (reasoned) | a few hashes for every commit, on every node, resuming or not |
+| Chain a block of the history when a resume first asks (built) | a commit only copies: 0.07 to 0.12 µs with no viewers. A resume takes 74 to 113 µs, and one that builds chains about 1.5 ms |
+
+Figures are medians from `cargo bench -p worldkeep-views -- game` on a busy 32-core AMD EPYC VM.
+
+## A storm
+
+I assumed that resumes cost far more than snapshots, and gave them an allowance that commits refill, with a floor of 1,000
+rows' work for each. That was wrong for short gaps. Of 13,000 clients with a gap of one second:
+
+| | Resumed | Time for one that resumes | Time for one that falls back |
+| --- | --- | --- | --- |
+| Floor of 1,000 (6a58d76) | 472 | 221 µs | 263 µs, the failed try included |
+| Floor of 3,000 (3dda524) | 12,915 | 184 µs | 394 µs |
+
+A failed try and a snapshot cost more than finishing the replay, which also sends fewer bytes and keeps the events. The
+higher floor doubled the work of a storm in which every try fails, which a test caught. So failed tries at the floor have
+an allowance of their own, and once that is spent a resume falls back without trying.
