@@ -11,6 +11,7 @@ mod faults;
 mod game;
 mod machines;
 mod players;
+mod recovery;
 mod scenario;
 mod seeds;
 mod simulation;

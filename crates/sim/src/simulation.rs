@@ -1,4 +1,5 @@
-//! One run: a world is founded, a storm of faults passes over it, and then it must recover.
+//! One run: a world is founded, a storm of faults passes over it, and it must recover. Then one
+//! machine or link fails for good, and the rest must carry on.
 
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use worldkeep_schema::{Moment, Offset};
 use crate::agenda::{Agenda, Event, millis};
 use crate::check::{Oracle, Verdict, broken, check};
 use crate::faults::{FaultEvent, Faults, Operator};
-use crate::game::IDENTITIES;
+
 use crate::machines::{Connection, Machine, MachineEvent, Network, VOTER_MACHINES};
 use crate::players::{Player, PlayerEvent};
 use crate::scenario::Scenario;
@@ -17,18 +18,22 @@ use crate::scenario::Scenario;
 const PATIENCE: Duration = Duration::from_secs(20);
 /// Ordinary runs take less than a tenth of this.
 const EVENTS_MAX: u64 = 5_000_000;
+/// No transaction of the game is larger.
+const TRANSACTION_BYTES_MAX: usize = 512;
 
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub(crate) enum Phase {
     Founding,
     Storm,
     Calm,
+    Outage,
 }
 
 pub(crate) struct Simulation {
     pub agenda: Agenda,
     pub scenario: Scenario,
     pub phase: Phase,
+    pub phase_start: Moment,
     phase_end: Moment,
     pub oracle: Oracle,
     pub machines: Vec<Machine>,
@@ -41,7 +46,7 @@ pub(crate) struct Simulation {
     /// Lent to each turn.
     pub post: Post,
     /// The offset that all nodes and caches must reach, once the players are done.
-    goal: Option<Offset>,
+    pub goal: Option<Offset>,
 }
 
 impl Simulation {
@@ -51,6 +56,7 @@ impl Simulation {
         agenda.trace(format_args!("{scenario:?}"));
         Simulation {
             phase: Phase::Founding,
+            phase_start: agenda.now,
             phase_end: agenda.now + PATIENCE,
             oracle: Oracle::new(),
             machines: (0..VOTER_MACHINES + scenario.edges)
@@ -105,6 +111,10 @@ impl Simulation {
     /// Moves on to the next phase when it is time. Returns whether the run is over.
     fn inspect(&mut self) -> Verdict<bool> {
         let is_late = self.agenda.now >= self.phase_end;
+        self.check_outboxes()?;
+        if self.phase == Phase::Outage && self.players_are_done().is_ok() {
+            self.note_players_back();
+        }
         match self.phase {
             Phase::Founding
                 if self.scenario.faults_from_start || self.oracle.model.edition.is_some() =>
@@ -126,114 +136,49 @@ impl Simulation {
                 self.calm();
             }
             Phase::Storm => {}
-            Phase::Calm => match self.recovery() {
-                Ok(()) => return Ok(true),
-                Err(missing) => check!(Progress, !is_late, "{missing}{}", self.statuses()),
+            Phase::Calm | Phase::Outage => match self.recovery() {
+                Err(missing) => check!(
+                    Progress,
+                    !is_late,
+                    "in {:?}, {missing}{}",
+                    self.phase,
+                    self.statuses()
+                ),
+                Ok(()) if self.phase == Phase::Outage => return Ok(true),
+                Ok(()) if self.agenda.now < self.faults.end => {}
+                Ok(()) => {
+                    self.enter(Phase::Outage, PATIENCE);
+                    self.begin_outage();
+                }
             },
         }
         Ok(false)
     }
 
+    /// An outbox may pass its bound by the one transaction that gets its client dropped.
+    fn check_outboxes(&self) -> Verdict {
+        let bound = self.scenario.node.sessions.outbox_bytes_max + TRANSACTION_BYTES_MAX;
+        let processes = self
+            .machines
+            .iter()
+            .filter_map(|machine| machine.process.as_ref());
+        for shard in processes.flat_map(|process| &process.parts.shards) {
+            let held = shard.sessions.status(Moment(0)).outbox_bytes_max;
+            check!(
+                OnlyTimeIsLost,
+                held <= bound,
+                "{held} bytes waited for one client, over {bound}"
+            );
+        }
+        Ok(())
+    }
+
     fn enter(&mut self, phase: Phase, length: Duration) {
         self.agenda.trace(format_args!("PHASE {phase:?}"));
-        (self.phase, self.phase_end) = (phase, self.agenda.now + length);
-    }
-
-    /// The error says what has not recovered yet.
-    fn recovery(&mut self) -> Result<(), String> {
-        let wait = |is_done: bool, missing: &dyn Fn() -> String| {
-            if is_done { Ok(()) } else { Err(missing()) }
-        };
-        let nodes: Vec<usize> = (0..self.machines.len())
-            .filter(|&node| !self.operator.has_given_up_on(node))
-            .collect();
-        let status = |node: usize| {
-            self.machines[node]
-                .process
-                .as_ref()
-                .map(|it| it.parts.committed.status())
-                .unwrap_or_default()
-        };
-        for &node in &nodes {
-            wait(status(node).serving, &|| {
-                format!("machine {node} does not serve")
-            })?;
-        }
-        let present: Vec<_> = self
-            .players
-            .iter()
-            .enumerate()
-            .filter(|&(number, _)| !self.has_left(number))
-            .collect();
-        for &(
-            number,
-            Player {
-                client,
-                witness,
-                last_word,
-                ..
-            },
-        ) in &present
-        {
-            wait(
-                client.as_ref().is_some_and(|client| client.is_synced()),
-                &|| format!("player {number} is not live"),
-            )?;
-            wait(*last_word == Some(witness.last_committed), &|| {
-                format!("player {number} cannot commit")
-            })?;
-            wait(witness.questions.is_empty(), &|| {
-                format!("player {number} waits for {:?}", witness.questions)
-            })?;
-        }
-        let model = &self.oracle.model;
-        wait(model.fuses.is_empty(), &|| {
-            format!("timers have not fired: {:?}", model.fuses)
-        })?;
-        for identity in 1..IDENTITIES {
-            let is_here = present
-                .iter()
-                .any(|(_, player)| player.identity == identity);
-            let is_right = model.online[usize::from(identity)] == is_here;
-            wait(is_right, &|| {
-                format!("identity {identity} is here: {is_here}, but the hooks say otherwise")
-            })?;
-        }
-        // A repeating timer has to be alive too.
-        let goal = self.goal.unwrap_or(Offset(
-            self.oracle.offset().0 + u64::from(model.last_tick.is_some()),
-        ));
-        let behind = nodes
-            .iter()
-            .find(|&&node| status(node).offset < goal)
-            .map(|node| format!("machine {node}"));
-        let behind = behind.or(present
-            .iter()
-            .find(|(_, player)| player.witness.offset < goal)
-            .map(|(number, _)| format!("player {number}")));
-        self.goal = Some(goal);
-        behind.map_or(Ok(()), |who| {
-            Err(format!("{who} does not reach offset {goal}"))
-        })
-    }
-
-    fn statuses(&self) -> String {
-        let describe = |(number, machine): (usize, &Machine)| {
-            let status = machine.process.as_ref()?.parts.replica.status();
-            Some(format!(
-                "\n    m{number}: {:?} in term {}, log to {:?}, durable {}, released {}, waiting for {:?}",
-                status.role,
-                status.term,
-                status.log_end,
-                status.durable,
-                status.released,
-                status.waiting_for,
-            ))
-        };
-        self.machines
-            .iter()
-            .enumerate()
-            .filter_map(describe)
-            .collect()
+        (self.phase, self.goal) = (phase, None);
+        (self.phase_start, self.phase_end) = (self.agenda.now, self.agenda.now + length);
+        self.players
+            .iter_mut()
+            .for_each(|player| player.last_word = None);
     }
 }

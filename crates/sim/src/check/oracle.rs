@@ -45,6 +45,8 @@ pub(crate) struct Oracle {
     outcomes: BTreeMap<RequestId, Outcome>,
     sequences: BTreeMap<StreamId, u64>,
     serials_run: BTreeSet<u64>,
+    /// The boot number of each term's primary, and the terms in which a writer ran.
+    primaries: BTreeMap<u64, u64>,
     leaders: BTreeSet<u64>,
 }
 
@@ -61,6 +63,7 @@ impl Oracle {
             outcomes: BTreeMap::new(),
             sequences: BTreeMap::new(),
             serials_run: BTreeSet::new(),
+            primaries: BTreeMap::new(),
             leaders: BTreeSet::new(),
         }
     }
@@ -101,6 +104,19 @@ impl Oracle {
         self.replica
             .stream(request.stream)
             .is_none_or(|stream| stream.acknowledged() >= request.sequence)
+    }
+
+    pub fn elected(&mut self, term: u64, boot: u64) -> Verdict {
+        check!(
+            Ordered,
+            *self.primaries.entry(term).or_insert(boot) == boot,
+            "term {term} has two primaries"
+        );
+        Ok(())
+    }
+
+    pub fn terms_led(&self) -> usize {
+        self.leaders.len()
     }
 
     pub fn led(&mut self, term: u64) -> Verdict {

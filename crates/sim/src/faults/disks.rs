@@ -8,7 +8,7 @@ use worldkeep_log::{Disk, MemoryDisk};
 use super::{Fault, FaultEvent};
 use crate::agenda::{Event, millis};
 use crate::machines::{Death, MachineEvent};
-use crate::simulation::Simulation;
+use crate::simulation::{Phase, Simulation};
 
 impl Simulation {
     pub(super) fn doom(&mut self, number: usize, down_for: Duration) -> Option<()> {
@@ -40,7 +40,12 @@ impl Simulation {
     pub(super) fn copy_disk(&mut self) {
         self.agenda
             .within(millis(1_500), Event::Fault(FaultEvent::CopyDisk));
-        let machine = &mut self.machines[self.agenda.pick(&self.operator.voters)];
+        let voter = self.agenda.pick(&self.operator.voters);
+        self.keep_copy(voter);
+    }
+
+    pub(super) fn keep_copy(&mut self, machine: usize) {
+        let machine = &mut self.machines[machine];
         let copy = machine.disk.copy();
         copy.cut_power(self.agenda.random.u64(..));
         machine.old_disks.push(copy);
@@ -73,8 +78,11 @@ impl Simulation {
         let machine = &mut self.machines[number];
         match fault {
             Fault::OldDisk => {
-                machine.disk =
-                    machine.old_disks[self.agenda.random.usize(..machine.old_disks.len())].copy()
+                machine.disk = {
+                    let newest = machine.old_disks.len() - 1;
+                    let any = self.agenda.random.usize(..=newest);
+                    machine.old_disks[self.agenda.pick(&[newest, any])].copy()
+                }
             }
             Fault::DamagedDisk => {
                 self.faults.damaged |= 1 << number;
@@ -119,7 +127,7 @@ impl Simulation {
 
     /// Fills one voter's disk, or all of them, as when they grow in step.
     pub(super) fn fill_disks(&mut self, victim: usize, length: Duration) {
-        let all = self.agenda.one_in(2);
+        let all = self.phase == Phase::Storm && self.agenda.one_in(2);
         for number in self
             .operator
             .voters

@@ -3,8 +3,11 @@
 //! Faults overlap freely, with one limit, which is the limit of the promises: after a voter's disk
 //! has lost synced data, no other disk loses any until that voter has caught up.
 
+mod ambush;
 mod disks;
+mod links;
 mod operator;
+mod outage;
 
 use std::time::Duration;
 
@@ -14,7 +17,7 @@ use worldkeep_schema::Moment;
 pub(crate) use operator::Operator;
 
 use crate::agenda::{Event, millis};
-use crate::machines::{Death, MachineEvent, Weather};
+use crate::machines::{Death, MachineEvent, Thread};
 use crate::players::PlayerEvent;
 use crate::simulation::{Phase, Simulation};
 
@@ -58,6 +61,10 @@ faults! {
     CutLink => "link cut",
     ResetLink => "link reset",
     BadWeather => "loss, repeats and reordering",
+    Scatter => "all voters cut off",
+    /// Also happens whenever a voter starts, in the runs that have it.
+    Echo => "old messages arrive again",
+    Ambush => "fault at a delicate moment",
     WallClockJump => "wall clock jump",
     MonotonicJump => "monotonic clock jump",
     HandOver => "hand-over",
@@ -85,6 +92,11 @@ pub(crate) enum FaultEvent {
         primary: usize,
         standby: usize,
     },
+    /// The second half of [`Fault::Ambush`].
+    Strike {
+        fault: Fault,
+        machine: usize,
+    },
     FreeDisk(usize),
     StopDraining(usize),
 }
@@ -95,6 +107,10 @@ pub(crate) struct Faults {
     pub untrusted: Option<usize>,
     /// One bit for each machine whose disk was ever tampered with.
     damaged: u32,
+    ambush: Option<ambush::Cue>,
+    /// When the last of the faults so far ends.
+    pub end: Moment,
+    outage: Option<outage::Outage>,
 }
 
 impl Faults {
@@ -112,25 +128,34 @@ impl Simulation {
                     .within(self.scenario.fault_gap_max, Event::Fault(FaultEvent::Next));
                 if !self.scenario.faults.is_empty() {
                     let fault = self.agenda.pick(&self.scenario.faults);
-                    if self.inject(fault).is_some() {
+                    let length = self.agenda.span(self.scenario.fault_length_max);
+                    let machine = self.victim();
+                    if self.inject(fault, machine, length).is_some() {
                         self.agenda.tally.add(fault.name());
                     }
                 }
             }
             FaultEvent::Forget { primary, standby } if storms => self.forget(primary, standby),
+            FaultEvent::Strike { fault, machine } if storms => {
+                let length = self.agenda.span(millis(300));
+                self.inject(fault, machine, length);
+            }
             FaultEvent::CopyDisk if storms => self.copy_disk(),
             FaultEvent::Operate => self.operate(),
             FaultEvent::FreeDisk(machine) => self.free_disk(machine),
             FaultEvent::StopDraining(machine) => self.set_draining(machine, false),
-            FaultEvent::Next | FaultEvent::Forget { .. } | FaultEvent::CopyDisk => {}
+            FaultEvent::Next
+            | FaultEvent::Forget { .. }
+            | FaultEvent::Strike { .. }
+            | FaultEvent::CopyDisk => {}
         }
     }
 
     /// `None` if the fault does not apply now.
-    fn inject(&mut self, fault: Fault) -> Option<()> {
-        let length = self.agenda.span(self.scenario.fault_length_max);
+    fn inject(&mut self, fault: Fault, machine: usize, length: Duration) -> Option<()> {
         let until = self.agenda.now + length;
-        let (machine, other) = (self.victim(), self.victim());
+        self.faults.end = self.faults.end.max(until);
+        let other = self.victim();
         let player = self.agenda.random.usize(..self.players.len());
         self.agenda.trace(format_args!(
             "FAULT {fault:?} for {length:?} (m{machine}, m{other}, p{player})"
@@ -150,17 +175,10 @@ impl Simulation {
             Fault::CutOneWay => self.cut_one_way(machine, other, until),
             Fault::CutLink => self.cut_both_ways(machine, other, until),
             Fault::ResetLink => self.break_link(machine, other, millis(20)),
-            Fault::BadWeather => {
-                let (odds, delay_max) = (
-                    self.agenda.pick(&[4, 12, 60]),
-                    millis(self.agenda.pick(&[10, 300, 2_000])),
-                );
-                self.network.weather = Some(Weather {
-                    until,
-                    odds,
-                    delay_max,
-                });
-            }
+            Fault::BadWeather => self.worsen_weather(until),
+            Fault::Scatter => self.scatter(),
+            Fault::Echo => self.echo(machine),
+            Fault::Ambush => self.lay_ambush(),
             Fault::WallClockJump => {
                 let reach = self.agenda.pick(&[100_000, 5_000_000, 600_000_000]);
                 self.machines[machine].wall_skew_micros = self.agenda.random.i64(-reach..reach);
@@ -244,44 +262,16 @@ impl Simulation {
     fn pause(&mut self, machine: usize, all_threads: bool, until: Moment) -> Option<()> {
         let process = self.machines[machine].process.as_mut()?;
         let threads = process.threads();
-        let threads = if all_threads {
-            threads
-        } else {
-            vec![self.agenda.pick(&threads)]
+        let threads = match self.phase {
+            _ if all_threads => threads,
+            // A disk can hang for good, while any other thread only runs late.
+            Phase::Outage => Vec::from_iter(process.voter.is_some().then_some(Thread::Log)),
+            _ => vec![self.agenda.pick(&threads)],
         };
         threads
             .into_iter()
             .for_each(|thread| process.pause(thread, until, &mut self.agenda));
         Some(())
-    }
-
-    /// Its clients still reach it, so that a deposed primary has someone to mislead.
-    fn isolate(&mut self, machine: usize, until: Moment) {
-        (0..self.machines.len()).for_each(|other| self.cut_both_ways(machine, other, until));
-    }
-
-    fn cut_both_ways(&mut self, one: usize, other: usize, until: Moment) {
-        let holds_messages = self.agenda.one_in(2);
-        self.network.cut(one, other, until, holds_messages);
-        self.network.cut(other, one, until, holds_messages);
-    }
-
-    /// One machine's sending or hearing fails, toward one other or toward all.
-    fn cut_one_way(&mut self, machine: usize, other: usize, until: Moment) {
-        let others = if self.agenda.one_in(2) {
-            0..self.machines.len()
-        } else {
-            other..other + 1
-        };
-        let (is_mute, holds_messages) = (self.agenda.one_in(2), self.agenda.one_in(2));
-        for other in others {
-            let (from, to) = if is_mute {
-                (machine, other)
-            } else {
-                (other, machine)
-            };
-            self.network.cut(from, to, until, holds_messages);
-        }
     }
 
     fn set_draining(&mut self, machine: usize, draining: bool) {
@@ -294,6 +284,7 @@ impl Simulation {
 
     /// Ends the faults that have no end of their own. The rest end within their length.
     pub fn calm(&mut self) {
+        self.faults.end = self.faults.end.max(self.network.last_cut_end());
         for connection in self
             .connections
             .iter_mut()

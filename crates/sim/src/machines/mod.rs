@@ -22,8 +22,9 @@ pub(crate) use sockets::{Connection, Downward, Upward};
 
 use crate::agenda::{Agenda, Event, millis};
 use crate::check::{Verdict, broken};
+use crate::faults::Fault;
 use crate::game::{self, Edition};
-use crate::simulation::Simulation;
+use crate::simulation::{Phase, Simulation};
 
 /// The first three found the world, and the others wait to replace one. Edges come after them.
 pub(crate) const VOTER_MACHINES: usize = 5;
@@ -190,7 +191,11 @@ impl Simulation {
         );
         let machine = &mut self.machines[number];
         machine.process = Some(process);
-        if machine.doom.is_some() {
+        let is_doomed = machine.doom.is_some();
+        if self.scenario.faults.contains(&Fault::Echo) && self.phase == Phase::Storm {
+            self.echo(number);
+        }
+        if is_doomed {
             let stop = MachineEvent::Stop {
                 boot: config.cluster.boot,
             };

@@ -16,6 +16,7 @@ use crate::agenda::{Event, millis};
 use crate::simulation::Simulation;
 
 const REDIAL: Duration = millis(50);
+const ECHOES_MAX: usize = 48;
 
 #[derive(Default)]
 pub(crate) struct Network {
@@ -25,6 +26,8 @@ pub(crate) struct Network {
     pub cuts: BTreeMap<(usize, usize), Cut>,
     pub weather: Option<Weather>,
     last_arrival: BTreeMap<(usize, usize, Lane), Moment>,
+    /// The latest messages that each voter's machine got from other voters, and some older ones.
+    past: BTreeMap<usize, Vec<(Peer, Bytes)>>,
 }
 
 #[derive(Clone, Copy)]
@@ -51,6 +54,14 @@ impl Network {
                 holds_messages,
             },
         );
+    }
+
+    pub fn last_cut_end(&self) -> Moment {
+        self.cuts
+            .values()
+            .map(|cut| cut.until)
+            .max()
+            .unwrap_or_default()
     }
 
     fn cut_between(&self, from: usize, to: usize, now: Moment) -> Option<Cut> {
@@ -115,6 +126,17 @@ impl Simulation {
         let Some(target) = self.linked_machine(machine, to) else {
             return;
         };
+        if let (Peer::Voter(_), Peer::Voter(_)) = (from, to) {
+            let past = self.network.past.entry(target).or_default();
+            if past.len() == ECHOES_MAX {
+                // Most go soon, and a few are kept for long.
+                let among = self
+                    .agenda
+                    .pick(&[ECHOES_MAX / 2, ECHOES_MAX / 2, ECHOES_MAX / 2, 1]);
+                past.remove(self.agenda.random.usize(among - 1..ECHOES_MAX * 3 / 4));
+            }
+            past.push((from, message.clone()));
+        }
         let (now, mut arrival) = (
             self.agenda.now,
             self.agenda.soon(self.scenario.network_delay_max),
@@ -151,6 +173,18 @@ impl Simulation {
             }
         }
         self.agenda.at(arrival, event());
+    }
+
+    /// Sends a voter some of its old messages again.
+    pub fn echo(&mut self, machine: usize) {
+        let Some(to) = self.machines[machine].voter.map(Peer::Voter) else {
+            return;
+        };
+        for (from, message) in self.network.past.get(&machine).cloned().unwrap_or_default() {
+            let event = MachineEvent::Message { from, to, message };
+            self.agenda
+                .within(millis(100), Event::Machine(machine, event));
+        }
     }
 
     pub(super) fn deliver(&mut self, machine: usize, from: Peer, to: Peer, message: Bytes) {

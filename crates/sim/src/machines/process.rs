@@ -74,6 +74,8 @@ pub(crate) struct Process {
     pub is_dial_planned: bool,
     pub sockets: BTreeMap<(u16, ConnectionId), usize>,
     pub unsynced: Unsynced,
+    /// The term of the last entry that it appended.
+    pub term_appended: u64,
     pub world_id: Option<WorldId>,
     /// What was durable when it started. A voter must have all that before it serves.
     pub offset_at_start: Offset,
@@ -104,6 +106,7 @@ impl Process {
             is_dial_planned: false,
             sockets: BTreeMap::new(),
             unsynced: Unsynced::default(),
+            term_appended: 0,
             world_id: None,
             offset_at_start,
         };

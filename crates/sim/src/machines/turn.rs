@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use worldkeep_cluster::{Event as ReplicaEvent, Restore};
+use worldkeep_cluster::{Event as ReplicaEvent, Restore, Role};
 use worldkeep_engine::{Mail, Part, Post, ToCommitted, ToReplica, ToWriter};
-use worldkeep_log::Done;
+use worldkeep_log::{Done, Job};
 use worldkeep_schema::{Clock, Moment, Timestamp};
 
 use super::{Death, Process, Thread};
 use crate::agenda::millis;
 use crate::check::{Oracle, Verdict, broken, check};
-use crate::simulation::Simulation;
+use crate::simulation::{Phase, Simulation};
 
 /// The wall clock at the start of a run: some time in 2027.
 const EPOCH_MICROS: i64 = 1_800_000_000_000_000;
@@ -77,6 +77,7 @@ impl Simulation {
             return Ok(());
         }
         self.read(machine, &mail)?;
+        self.spring_ambush(machine, &mail);
         match mail {
             Mail::Link(link) => self.use_link(machine, link),
             Mail::Fatal(message) => self.exit(machine, &message)?,
@@ -109,7 +110,19 @@ impl Simulation {
             .expect("it has posted mail");
         let tally = &mut self.agenda.tally;
         match mail {
-            Mail::Disk(job) => self.oracle.syncs.asked(machine, &mut process.unsynced, job),
+            Mail::Disk(job) => {
+                if let Job::Append(entries) = job
+                    && let Some(last) = entries.last()
+                    && std::mem::replace(&mut process.term_appended, last.position.term)
+                        != last.position.term
+                {
+                    let status = process.parts.replica.status();
+                    if status.role == Role::Primary {
+                        self.oracle.elected(status.term, process.boot)?;
+                    }
+                }
+                self.oracle.syncs.asked(machine, &mut process.unsynced, job);
+            }
             Mail::Replica(ToReplica::Event(ReplicaEvent::Disk(done))) => match *done {
                 Done::Synced { token } => {
                     self.oracle
@@ -135,6 +148,13 @@ impl Simulation {
             Mail::Writer(ToWriter::Lead { term }) => {
                 tally.add("primaries elected");
                 self.oracle.led(*term)?;
+                self.note_new_primary();
+                let is_calm = self.scenario.faults.is_empty() && self.phase != Phase::Outage;
+                check!(
+                    Progress,
+                    !is_calm || self.oracle.terms_led() == 1,
+                    "there was an election without a fault"
+                );
             }
             _ => {}
         }
@@ -232,7 +252,6 @@ impl Process {
 
 /// The mail that is worth a line in a trace.
 fn describe(mail: &Mail) -> Option<String> {
-    use worldkeep_log::Job;
     Some(match mail {
         Mail::Disk(Job::Append(entries)) => format!(
             "appends {:?} to {:?}",

@@ -1,0 +1,135 @@
+//! What must be true again before a run may end. Each check's error says what is still missing.
+
+use worldkeep_engine::CommittedStatus;
+use worldkeep_schema::Offset;
+
+use crate::game::IDENTITIES;
+use crate::machines::Machine;
+use crate::players::Player;
+use crate::simulation::{Phase, Simulation};
+
+type Waiting = Result<(), String>;
+
+macro_rules! wait_until {
+    ($condition:expr, $($missing:tt)+) => {
+        if !$condition {
+            return Err(format!($($missing)+));
+        }
+    };
+}
+
+impl Simulation {
+    pub fn recovery(&mut self) -> Waiting {
+        self.nodes_reach(Offset(0))?;
+        self.players_are_done()?;
+        self.timers_and_hooks_have_run()?;
+        // One more commit shows that a repeating timer is alive too.
+        let ticks = u64::from(self.oracle.model.last_tick.is_some());
+        let goal = *self
+            .goal
+            .get_or_insert(Offset(self.oracle.offset().0 + ticks));
+        self.nodes_reach(goal)?;
+        for (number, player) in self.present_players() {
+            wait_until!(
+                player.witness.offset >= goal,
+                "player {number} does not reach offset {goal}"
+            );
+        }
+        Ok(())
+    }
+
+    fn nodes_reach(&self, goal: Offset) -> Waiting {
+        let is_behind = |&node: &usize| {
+            let status = self.machines[node]
+                .process
+                .as_ref()
+                .map(|process| process.parts.committed.status());
+            let CommittedStatus {
+                serving, offset, ..
+            } = status.unwrap_or_default();
+            !self.operator.has_given_up_on(node) && (!serving || offset < goal)
+        };
+        let behind: Vec<usize> = (0..self.machines.len()).filter(is_behind).collect();
+        let excused = usize::from(self.phase == Phase::Outage);
+        wait_until!(
+            behind.len() <= excused,
+            "machines {behind:?} do not serve at offset {goal} or later"
+        );
+        Ok(())
+    }
+
+    fn present_players(&self) -> impl Iterator<Item = (usize, &Player)> {
+        self.players
+            .iter()
+            .enumerate()
+            .filter(|&(number, _)| !self.has_left(number))
+    }
+
+    pub fn players_are_done(&self) -> Waiting {
+        for (
+            number,
+            Player {
+                client,
+                witness,
+                last_word,
+                ..
+            },
+        ) in self.present_players()
+        {
+            wait_until!(
+                client.as_ref().is_some_and(|client| client.is_synced()),
+                "player {number} is not live"
+            );
+            wait_until!(
+                *last_word == Some(witness.last_committed),
+                "player {number} cannot commit"
+            );
+            wait_until!(
+                witness.questions.is_empty(),
+                "player {number} waits for {:?}",
+                witness.questions
+            );
+        }
+        Ok(())
+    }
+
+    fn timers_and_hooks_have_run(&self) -> Waiting {
+        let model = &self.oracle.model;
+        wait_until!(
+            model.fuses.is_empty(),
+            "timers have not fired: {:?}",
+            model.fuses
+        );
+        for identity in 1..IDENTITIES {
+            let is_here = self
+                .present_players()
+                .any(|(_, player)| player.identity == identity);
+            let is_online = model.online[usize::from(identity)];
+            wait_until!(
+                is_online == is_here,
+                "identity {identity} is here: {is_here}, but the hooks say {is_online}"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn statuses(&self) -> String {
+        let describe = |(number, machine): (usize, &Machine)| {
+            let status = machine.process.as_ref()?.parts.replica.status();
+            Some(format!(
+                "\n    m{number}: {:?} in term {}, log to {:?}, durable {}, released {}, waiting for {:?}",
+                status.role,
+                status.term,
+                status.log_end,
+                status.durable,
+                status.released,
+                status.waiting_for,
+            ))
+        };
+        self.machines
+            .iter()
+            .enumerate()
+            .filter_map(describe)
+            .collect()
+    }
+}
