@@ -99,7 +99,15 @@ pub(crate) enum Raft {
         commit: Place,
         takes_inputs: bool,
     },
-    Alive(Health),
+    Alive {
+        health: Health,
+        challenge: u64,
+    },
+    /// The primary has synced up to here. It echoes the standby's last challenge.
+    Synced {
+        index: u64,
+        challenge: u64,
+    },
     Solicit {
         round: Round,
         nonce: u64,
@@ -219,7 +227,7 @@ impl Message {
         match self {
             // What speaks of entries stays in line with them.
             Message::Raft {
-                message: Raft::Append { .. } | Raft::Commit(_),
+                message: Raft::Append { .. } | Raft::Commit(_) | Raft::Synced { .. },
                 ..
             }
             | Message::Copied(_)

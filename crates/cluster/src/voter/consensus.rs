@@ -12,6 +12,7 @@ use super::election::ElectionTimer;
 use super::library::Library;
 use super::outbox::Outbox;
 use super::primary::Primary;
+use super::shortcut::Shortcut;
 use super::store::Store;
 use super::translate::Outgoing;
 use crate::context::Context;
@@ -26,6 +27,7 @@ pub(super) struct Consensus {
     nonce: u64,
     timer: ElectionTimer,
     outbox: Outbox,
+    shortcut: Shortcut,
     health: Health,
     primary: Option<Primary>,
     /// The last heartbeat of this term from a primary whose writer runs.
@@ -48,6 +50,7 @@ impl Consensus {
             nonce: cx.rng.u64(..),
             timer: ElectionTimer::new(cx, seat),
             outbox: Outbox::default(),
+            shortcut: Shortcut::new(cx),
             health: Health::default(),
             primary: None,
             contact: None,
@@ -88,6 +91,11 @@ impl Consensus {
 
     pub fn link_down(&mut self, cx: &Context, peer: Seat) {
         self.timer.link_down(cx, peer);
+    }
+
+    /// The voter in this seat is following the restart rule, and is about to be answered.
+    pub fn restarted(&mut self, cx: &mut Context, seat: Seat) {
+        self.shortcut.restarted(cx, seat);
     }
 
     pub fn synced(&mut self, cx: &mut Context, store: &mut Store) {
@@ -179,7 +187,10 @@ impl Consensus {
     fn note_message(&mut self, cx: &mut Context, store: &Store, from: Seat, message: &Raft) {
         if let Some(primary) = &mut self.primary {
             match message {
-                Raft::Alive(health) => primary.standby(from).health = *health,
+                Raft::Alive { health, challenge } => {
+                    let standby = primary.standby(from);
+                    (standby.health, standby.challenge) = (*health, Some(*challenge));
+                }
                 Raft::Appended { .. } | Raft::Rejected { .. } => {}
                 _ => return,
             }
@@ -191,6 +202,14 @@ impl Consensus {
                 self.timer.heard_primary(cx, from, self.health.fit)
             }
             Raft::Commit(commit) => self.library.learn_commit(&store.log, commit.0),
+            Raft::Synced { index, challenge } => self.shortcut.primary_synced(
+                from,
+                challenge,
+                Position {
+                    term: store.term(),
+                    index,
+                },
+            ),
             Raft::Heartbeat {
                 commit,
                 takes_inputs,
@@ -255,6 +274,9 @@ impl Consensus {
 
     /// Acts on the time and on what the disk has synced. `checkpoint` is for standbys far behind.
     pub fn advance(&mut self, cx: &mut Context, store: &mut Store, checkpoint: Option<Manifest>) {
+        if let Some(durable) = self.shortcut.durable(store) {
+            self.library.learn_commit(&store.log, durable);
+        }
         match &mut self.primary {
             Some(primary) if primary.is_spent(cx) => self.library.step_down(cx, store),
             Some(primary) => {
@@ -314,11 +336,14 @@ impl Consensus {
                     );
                 }
             }
-            // A standby that has not been sent the entry yet learns of the commit along with it.
-            if primary.standby(seat).told_commit < commit.index && commit.index < next_index {
-                primary.standby(seat).told_commit = commit.index;
-                tell(cx, seat, Raft::Commit(Place(commit)));
-            }
+            let matched = self.library.matched(seat);
+            let news =
+                primary
+                    .standby(seat)
+                    .news(commit, store.synced_index(), next_index - 1, matched);
+            news.into_iter()
+                .flatten()
+                .for_each(|message| tell(cx, seat, message));
         }
         if let Some(successor) = primary.successor_to_call(cx, store, &self.library) {
             tell(cx, successor, Raft::TakeOver);
@@ -333,7 +358,9 @@ impl Consensus {
 
     fn post(&mut self, cx: &mut Context, store: &Store, mut outgoing: Outgoing) {
         match &mut outgoing.message {
-            Raft::Alive(health) => *health = self.health,
+            Raft::Alive { health, challenge } => {
+                (*health, *challenge) = (self.health, self.shortcut.challenge(outgoing.to))
+            }
             Raft::Append { commit, .. } => {
                 if let Some(primary) = &mut self.primary {
                     primary.standby(outgoing.to).told_commit = *commit;

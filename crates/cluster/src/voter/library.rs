@@ -138,7 +138,7 @@ impl Library {
         self.step(cx, store, message);
     }
 
-    /// Moves the commit index up to a position that a primary has committed, if the log holds it.
+    /// Moves the commit index up to a position that is known to be committed, if the log holds it.
     pub fn learn_commit(&mut self, log: &Log, commit: Position) {
         if self.role() != StateRole::Leader && log.holds(commit) {
             self.raft.raft_log.committed = self.commit().max(commit.index);

@@ -51,6 +51,12 @@ impl Voter {
         if let Message::Query { nonce, .. } = message {
             // Even a voter that was removed is answered, which is how it finds out.
             self.queries.insert(from, nonce);
+            let seat = self.store.roster().and_then(|roster| roster.seat(from));
+            if let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat)
+                && nonce != 0
+            {
+                consensus.restarted(cx, seat);
+            }
         }
         if self
             .contacts

@@ -11,6 +11,7 @@ mod messages;
 mod outbox;
 mod primary;
 mod recovery;
+mod shortcut;
 mod store;
 mod translate;
 

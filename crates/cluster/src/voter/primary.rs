@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use worldkeep_log::Position;
 use worldkeep_schema::Moment;
 
 use super::library::Library;
@@ -13,7 +14,7 @@ use super::store::Store;
 use crate::batch::Packer;
 use crate::context::Context;
 use crate::roster::Seat;
-use crate::wire::Health;
+use crate::wire::{Health, Place, Raft};
 use crate::{Effect, VOTERS};
 
 pub(super) struct Primary {
@@ -46,8 +47,41 @@ enum Duty {
 pub(super) struct Standby {
     pub heard_at: Option<Moment>,
     pub health: Health,
-    /// The highest commit index sent to it.
+    /// What it wants echoed with word of the primary's syncs.
+    pub challenge: Option<u64>,
+    /// The highest commit index that it was sent, or could work out.
     pub told_commit: u64,
+    told_synced: u64,
+}
+
+impl Standby {
+    /// What to tell it of the primary's `commit` and `synced` indexes, now that it has been sent
+    /// the log up to `sent` and has acknowledged `matched`.
+    pub fn news(
+        &mut self,
+        commit: Position,
+        synced: u64,
+        sent: u64,
+        matched: u64,
+    ) -> [Option<Raft>; 2] {
+        self.told_commit = self.told_commit.max(self.told_synced.min(matched));
+        // A standby that has not been sent the entry yet learns of the commit along with it.
+        let tells_commit = self.told_commit < commit.index && commit.index <= sent;
+        if tells_commit {
+            self.told_commit = commit.index;
+        }
+        let index = synced.min(sent);
+        let challenge = self
+            .challenge
+            .filter(|_| index > self.told_synced.max(commit.index));
+        if challenge.is_some() {
+            self.told_synced = index;
+        }
+        [
+            tells_commit.then_some(Raft::Commit(Place(commit))),
+            challenge.map(|challenge| Raft::Synced { index, challenge }),
+        ]
+    }
 }
 
 impl Primary {

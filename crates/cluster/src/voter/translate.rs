@@ -101,10 +101,10 @@ pub(super) fn to_raft_message(message: &Raft, entries: Vec<Entry>) -> Option<era
             reject_hint: hint.0.index,
             ..at(MsgAppendResponse, hint)
         },
-        Raft::Commit(_) => return None,
+        Raft::Commit(_) | Raft::Synced { .. } => return None,
         // Without a commit index, which the library would trust even beyond the end of its log.
         Raft::Heartbeat { .. } => plain(MsgHeartbeat),
-        Raft::Alive(_) => plain(MsgHeartbeatResponse),
+        Raft::Alive { .. } => plain(MsgHeartbeatResponse),
         Raft::Solicit {
             round: Round::PreVote,
             end,
@@ -169,7 +169,10 @@ pub(super) fn from_raft_message(raft: eraftpb::Message, nonce: u64) -> Option<Ou
             hint: place(raft.reject_hint),
         },
         MsgAppendResponse => Raft::Appended { index: raft.index },
-        MsgHeartbeatResponse => Raft::Alive(Default::default()),
+        MsgHeartbeatResponse => Raft::Alive {
+            health: Default::default(),
+            challenge: 0,
+        },
         MsgRequestPreVote => solicit(Round::PreVote),
         MsgRequestVote if raft.context.is_empty() => solicit(Round::Vote),
         MsgRequestVote => solicit(Round::HandOver),

@@ -172,3 +172,34 @@ fn an_old_disk_gets_back_what_it_acknowledged_before_the_primary_had_synced_it()
     cluster.network.cuts.clear();
     cluster.settle();
 }
+
+#[test]
+fn late_word_of_a_sync_on_a_disk_that_was_lost_since_commits_nothing() {
+    let mut cluster = idle_cluster(7);
+    let [primary, standby, _] = cluster.roles();
+    let (old, records) = (
+        cluster.machine(primary).disk.copy(),
+        cluster.referee.records(),
+    );
+    cluster.isolate(primary);
+    let late = cluster.record(|cluster| {
+        cluster.submit(primary, 10);
+        cluster.run(ms(10));
+    });
+    let lost = cluster.status(primary).log_end;
+    cluster.cut_power(primary);
+    cluster.machine(primary).disk = old;
+    cluster.network.cuts.clear();
+    cluster.start(primary);
+    cluster.run_until(ms(50), "recovery", |cluster| {
+        cluster.status(primary).role == Role::Standby
+    });
+    cluster.replay(&late, standby);
+    cluster.run(ms(10));
+    assert_eq!(cluster.status(standby).log_end, lost);
+    assert_eq!(cluster.referee.records(), records);
+    cluster.isolate(standby);
+    cluster.round_trip(primary);
+    cluster.network.cuts.clear();
+    cluster.settle();
+}

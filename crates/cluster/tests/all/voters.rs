@@ -16,6 +16,19 @@ fn a_commit_takes_one_sync_and_no_timer() {
 }
 
 #[test]
+fn a_standby_sees_a_commit_without_waiting_for_its_acknowledgement() {
+    let mut cluster = Cluster::new(17, Tuning::default(), 0);
+    cluster.run(ms(200));
+    let [primary, standby, _] = cluster.roles();
+    let durable = cluster.status(primary).durable;
+    cluster.deafen(primary);
+    cluster.submit(primary, 10);
+    cluster.run(ms(3));
+    assert_eq!(cluster.status(standby).released, durable + 1);
+    assert_eq!(cluster.status(primary).released, durable);
+}
+
+#[test]
 fn proposals_share_syncs() {
     let mut cluster = Cluster::new(2, Tuning::default(), 0);
     let [primary, ..] = cluster.roles();
