@@ -11,7 +11,7 @@
 //!
 //! `Restore`, `Durable`, `TakeImage`, `Mark` and `Serving` must reach committed state in the order
 //! in which they were emitted; so must `Restore`, `Durable`, `Lead`, `Follow` and `Inputs` the
-//! writer.
+//! writer. The writer's proposals must come back in order, with none missing.
 
 use bytes::Bytes;
 use worldkeep_log::{Done, Job, Position};

@@ -72,7 +72,7 @@ impl Storm {
             }
             4 => cluster.isolate(node),
             5 | 6 => drop(cluster.network.cuts.insert((node, other))),
-            7 => cluster.machine(node).paused_until = until,
+            7 => cluster.pause(node, until),
             8 => cluster.machine(voter).disk_stalled_until = until,
             9 => cluster.machine(node).app_stalled_until = until,
             10 => cluster.machine(voter).disk_latency = ms(1 << cluster.rng.u32(..7)),

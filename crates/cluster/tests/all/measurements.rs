@@ -160,3 +160,22 @@ fn a_migration_of_300_megabytes() {
         cluster.status(FIRST_EDGE).counters.restores
     );
 }
+
+#[test]
+#[ignore = "prints a table"]
+fn commit_latency_on_slow_hops() {
+    let mut cluster = Cluster::new(1, Tuning::default(), 0);
+    cluster.network.delay = ms(2);
+    cluster.run(ms(200));
+    let [primary, standby, _] = cluster.roles();
+    for (label, voter) in [("primary", primary), ("standby", standby)] {
+        cluster.latencies.clear();
+        for _ in 0..10_000 {
+            cluster.submit(voter, PADDING);
+            cluster.run(Duration::from_micros(100));
+        }
+        cluster.latencies.sort();
+        let [median, p99] = [0.5, 0.99].map(|share| percentile(&cluster.latencies, share));
+        println!("\nround trip at a {label}, 2 ms hops: p50 {median:.1} ms, p99 {p99:.1} ms");
+    }
+}

@@ -88,7 +88,8 @@ fn pausing_the_whole_machine_causes_no_election() {
     let mut cluster = Cluster::new(5, tiny(), 2);
     for _ in 0..20 {
         for name in cluster.up() {
-            cluster.machine(name).paused_until = cluster.now + ms(1_000 + cluster.rng.u64(..30));
+            let until = cluster.now + ms(1_000 + cluster.rng.u64(..30));
+            cluster.pause(name, until);
         }
         cluster.run_loaded(ms(1_300));
     }

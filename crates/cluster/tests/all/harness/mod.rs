@@ -76,7 +76,7 @@ pub struct Machine {
     pub disk_latency: Duration,
     pub disk_stalled_until: Moment,
     pub app_stalled_until: Moment,
-    pub paused_until: Moment,
+    paused_until: Moment,
     /// Whether the test expects a fatal effect here.
     pub may_stop: bool,
     pub fatal: Option<Fatal>,
@@ -265,6 +265,21 @@ impl Cluster {
         let seed = self.rng.u64(..);
         self.machine(name).process = None;
         self.machine(name).disk.cut_power(seed);
+    }
+
+    /// Replaces any pause under way. What that held back still comes first, since a writer's
+    /// proposals never overtake each other.
+    pub fn pause(&mut self, name: Name, until: Moment) {
+        let was = std::mem::replace(&mut self.machine(name).paused_until, until);
+        if until < was {
+            let held = self
+                .agenda
+                .extract_if((was, 0)..=(was, u64::MAX), |_, (owner, ..)| *owner == name);
+            let held: Vec<_> = held
+                .map(|((_, serial), happening)| ((until, serial), happening))
+                .collect();
+            self.agenda.extend(held);
+        }
     }
 
     pub fn isolate(&mut self, name: Name) {

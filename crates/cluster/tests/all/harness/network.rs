@@ -17,6 +17,8 @@ pub struct Network {
     pub duplicates: f64,
     pub stragglers: f64,
     pub straggle_max: Duration,
+    /// Added to every hop.
+    pub delay: Duration,
     /// Limits each bulk connection.
     pub bytes_per_second: Option<u32>,
     last_arrival: BTreeMap<(Name, Name, Lane), Moment>,
@@ -39,7 +41,7 @@ impl Network {
             _ => Duration::ZERO,
         };
         let last = self.last_arrival.entry(path).or_default();
-        *last = (now + Duration::from_micros(rng.u64(100..200))).max(*last) + transfer;
+        *last = (now + self.delay + Duration::from_micros(rng.u64(100..200))).max(*last) + transfer;
         let copies = if rng.f64() < self.duplicates { 2 } else { 1 };
         let mut delay = || {
             if rng.f64() < self.stragglers {
