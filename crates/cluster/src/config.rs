@@ -67,11 +67,15 @@ pub struct Tuning {
     /// A checkpoint is taken after this much log, or the last checkpoint's size if that is more.
     pub checkpoint_log_bytes: u64,
 
-    /// How many edges one node feeds before it sends newcomers down the tree.
+    /// How many edges a voter feeds before it sends newcomers down the tree. Each level of the
+    /// tree adds two hops to every call, so the first is wide.
+    pub voter_fanout: usize,
+    /// The same for an edge, whose packets are mostly needed for its clients.
     pub fanout: usize,
-    /// How many feed messages a voter sends in a second, to all its edges together.
+    /// How many feed messages a node sends in a second, to all its edges together.
     pub feed_messages_per_second: u32,
-    /// The least time between two messages in which an edge passes inputs upward.
+    /// The least time between two messages in which an edge passes inputs upward, unless its
+    /// source has sent it something in between.
     pub input_interval: Duration,
 }
 
@@ -87,9 +91,10 @@ impl Default for Tuning {
             tail_bytes: 16 * MIB,
             window_bytes: 8 * MIB,
             checkpoint_log_bytes: 64 * MIB as u64,
+            voter_fanout: 32,
             fanout: 6,
-            feed_messages_per_second: 4_000,
-            input_interval: Duration::from_millis(1),
+            feed_messages_per_second: 8_000,
+            input_interval: Duration::from_millis(4),
         }
     }
 }
@@ -148,7 +153,7 @@ impl Tuning {
             Err("entry_bytes_max must be between 1 byte and 1 MiB")
         } else if self.window_bytes < self.entry_bytes_max {
             Err("window_bytes must be at least entry_bytes_max")
-        } else if self.fanout == 0 || self.feed_messages_per_second == 0 {
+        } else if self.voter_fanout.min(self.fanout) == 0 || self.feed_messages_per_second == 0 {
             Err("fanout and feed_messages_per_second must not be zero")
         } else {
             Ok(())

@@ -103,7 +103,7 @@ impl Feed {
         self.children.remove(&edge);
     }
 
-    /// Sends each child what it lacks up to `durable`, at no more than `messages_per_second` in
+    /// Sends each child what it lacks up to `durable`, within the budget of messages for
     /// all. After a quiet spell it sends at once; under load, entries gather between rounds.
     pub fn advance(
         &mut self,
@@ -111,7 +111,7 @@ impl Feed {
         log: &Log,
         durable: u64,
         beacon: &Beacon,
-        messages_per_second: u32,
+        fanout: usize,
     ) {
         if self.children.is_empty() {
             return;
@@ -125,15 +125,16 @@ impl Feed {
         if cx.tick(&mut self.next_review, cx.tuning.heartbeat) {
             self.children
                 .retain(|_, child| cx.is_recent(Some(child.heard_at), cx.tuning.patience()));
-            self.shed(cx);
+            self.shed(cx, fanout);
         }
         let has_news = |child: &Child| {
             child.wants_beacon(cx) || (!child.is_behind && child.wants_entries(cx, durable))
         };
         let is_round = self.children.values().any(has_news) && cx.is_due(self.next_round);
         if is_round {
-            self.next_round =
-                cx.now + Duration::from_secs(self.children.len() as u64) / messages_per_second;
+            self.next_round = cx.now
+                + Duration::from_secs(self.children.len() as u64)
+                    / cx.tuning.feed_messages_per_second;
         }
         let mut parcel = None;
         self.children.retain(|edge, child| {
@@ -144,8 +145,8 @@ impl Feed {
 
     /// Points surplus children at the smallest subtrees. Those with the most below them stay, so
     /// that the tree does not deepen when an orphaned branch returns.
-    fn shed(&mut self, cx: &mut Context) {
-        if self.children.len() <= cx.tuning.fanout {
+    fn shed(&mut self, cx: &mut Context, fanout: usize) {
+        if self.children.len() <= fanout {
             return;
         }
         let is_moving = |child: &Child| cx.is_recent(child.redirected_at, cx.tuning.patience());
@@ -161,7 +162,7 @@ impl Feed {
                 child.joined_at,
             )
         });
-        let Some((kept, surplus)) = settled.split_at_mut_checked(cx.tuning.fanout) else {
+        let Some((kept, surplus)) = settled.split_at_mut_checked(fanout) else {
             return;
         };
         for (edge, child) in surplus {

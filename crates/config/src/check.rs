@@ -122,6 +122,11 @@ fn check_clients(clients: &Clients) -> Result<(), ConfigError> {
         "clients.frames_per_second_max",
         "must be 1 or more",
     )?;
+    require(
+        clients.frame_hold_max_ms <= Some(100),
+        "clients.frame_hold_max_ms",
+        "must be at most 100, or heartbeats would be late",
+    )?;
     let buffer_fits = (4 << 10..=16 << 20).contains(&clients.send_buffer_bytes);
     require(
         buffer_fits,

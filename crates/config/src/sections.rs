@@ -1,6 +1,7 @@
 //! The tables of a node's file, with their defaults.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZero;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,8 @@ pub struct Clients {
     pub send_buffer_bytes: usize,
     /// How many frames a second the node aims to write at most. Frames are held longer to stay under it.
     pub frames_per_second_max: Option<u64>,
+    /// No frame is held longer than this to stay under that budget.
+    pub frame_hold_max_ms: Option<u64>,
     pub tls: Encryption,
     /// A PEM chain to present. Without one, the node presents a certificate issued by the world's authority.
     pub certificate: Option<PathBuf>,
@@ -37,6 +40,7 @@ impl Default for Clients {
             connections_per_address_max: 1_000,
             send_buffer_bytes: 64 << 10,
             frames_per_second_max: None,
+            frame_hold_max_ms: None,
             tls: Encryption::Auto,
             certificate: None,
             private_key: None,
@@ -64,6 +68,10 @@ pub struct Peers {
     pub tls: Encryption,
     /// All three voters, at the addresses by which this node reaches them.
     pub voters: Vec<Peer>,
+    /// How many edges this node feeds before it sends newcomers down the tree.
+    pub edges_max: Option<NonZero<usize>>,
+    /// How many messages a second it sends to those edges together.
+    pub feed_messages_per_second: Option<NonZero<u32>>,
 }
 
 impl Peers {

@@ -74,7 +74,16 @@ pub(crate) fn cluster_config(config: &NodeConfig) -> worldkeep_cluster::Config {
         id: VoterId(voter.id),
         address: voter.address.clone(),
     });
-    worldkeep_cluster::Config::new(u64::from_le_bytes(random_bytes()), voters.collect())
+    let boot = u64::from_le_bytes(random_bytes());
+    let mut cluster = worldkeep_cluster::Config::new(boot, voters.collect());
+    if let Some(edges) = config.peers.edges_max {
+        cluster.tuning.voter_fanout = edges.get();
+        cluster.tuning.fanout = edges.get();
+    }
+    if let Some(messages) = config.peers.feed_messages_per_second {
+        cluster.tuning.feed_messages_per_second = messages.get();
+    }
+    cluster
 }
 
 fn listen(key: &'static str, address: SocketAddr) -> Result<TcpListener, NodeError> {
@@ -122,6 +131,9 @@ fn engine_config(config: &NodeConfig) -> worldkeep_engine::Config {
     let mut engine = worldkeep_engine::Config::new(cluster_config(config), shards as u16);
     if let Some(frames) = config.clients.frames_per_second_max {
         engine.sessions.frames_per_second = frames.div_ceil(shards as u64);
+    }
+    if let Some(hold) = config.clients.frame_hold_max_ms {
+        engine.sessions.hold_max = std::time::Duration::from_millis(hold);
     }
     engine
 }

@@ -73,6 +73,7 @@ fn draw_node(agenda: &mut Agenda) -> Config {
     tuning.checkpoint_log_bytes = agenda.pick(&[256, 4 << 10, 1 << 30]);
     tuning.contact_timeout = millis(agenda.pick(&[1_000, 3_000]));
     tuning.fanout = agenda.pick(&[1, 2, 6]);
+    tuning.voter_fanout = tuning.fanout;
     tuning.feed_messages_per_second = agenda.pick(&[50, 4_000]);
 
     let writer = &mut node.writer;

@@ -3,6 +3,8 @@
 
 mod upstream;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use worldkeep_log::Position;
 use worldkeep_schema::{DecodeError, Moment, WorldId};
@@ -32,6 +34,8 @@ pub(crate) struct Edge {
     release: Release,
     feed: Feed,
     inputs: Inputs,
+    /// Whether a feed message has come since inputs last went up.
+    is_fed: bool,
     next_report: Moment,
     /// The gate's total of bytes at the last report.
     reported_bytes: u64,
@@ -59,6 +63,7 @@ impl Edge {
             release: Release::default(),
             feed: Feed::default(),
             inputs: Inputs::default(),
+            is_fed: false,
             next_report: cx.now,
             reported_bytes: 0,
         }
@@ -199,6 +204,7 @@ impl Edge {
         if !self.upstream.accept(cx, from, beacon) {
             return Ok(());
         }
+        self.is_fed = true;
         if self.upstream.take_route_change() {
             self.inputs.route_changed(cx);
         }
@@ -233,14 +239,8 @@ impl Edge {
         let mut beacon = self.upstream.beacon_for_children(cx);
         beacon.route = beacon.route.map(|_| self.inputs.stamp());
         beacon.lagging |= self.release.is_lagging(cx);
-        // The voter's pace has joined the entries already; a relay should not hold them again.
-        self.feed.advance(
-            cx,
-            &self.log,
-            end,
-            &beacon,
-            cx.tuning.feed_messages_per_second.saturating_mul(2),
-        );
+        self.feed
+            .advance(cx, &self.log, end, &beacon, cx.tuning.fanout);
         self.release.advance(cx, &self.log, end);
         if let Some(released) = self.release.released() {
             self.log.evict(released, cx.tuning.tail_bytes);
@@ -288,10 +288,15 @@ impl Edge {
             current,
         });
         let unreported = self.release.emitted_bytes() - self.reported_bytes;
-        if !self
-            .inputs
-            .flush(cx, source, report.clone(), cx.tuning.input_interval)
-        {
+        // Answering the feed keeps a source's incoming messages as few as its outgoing ones, and
+        // lets each carry TCP's acknowledgement of the other.
+        let interval = match self.is_fed {
+            true => Duration::ZERO,
+            false => cx.tuning.input_interval,
+        };
+        if self.inputs.flush(cx, source, report.clone(), interval) {
+            self.is_fed = false;
+        } else {
             if unreported < cx.tuning.window_bytes as u64 / 4 && cx.now < self.next_report {
                 return;
             }

@@ -267,7 +267,7 @@ impl Voter {
                 cx,
                 primary.into(),
                 Message::Inputs,
-                cx.tuning.input_interval / 4,
+                cx.tuning.input_interval / 16,
             );
         }
     }
@@ -288,7 +288,7 @@ impl Voter {
             &self.store.log,
             durable,
             &beacon,
-            cx.tuning.feed_messages_per_second,
+            cx.tuning.voter_fanout,
         );
     }
 

@@ -11,7 +11,11 @@ pub fn depth(cluster: &Cluster, edge: Name) -> usize {
 }
 
 fn assert_tidy_tree(cluster: &Cluster, depth_max: usize) {
-    let fanout = Tuning::default().fanout;
+    let tuning = Tuning::default();
+    let fanout = |name| match cluster.edges().contains(name) {
+        true => tuning.fanout,
+        false => tuning.voter_fanout,
+    };
     assert_eq!(
         cluster.status(cluster.roles()[0]).children,
         0,
@@ -21,7 +25,7 @@ fn assert_tidy_tree(cluster: &Cluster, depth_max: usize) {
         cluster
             .up()
             .iter()
-            .all(|name| cluster.status(*name).children <= fanout)
+            .all(|name| cluster.status(*name).children <= fanout(name))
     );
     let deepest = cluster
         .edges()
@@ -78,6 +82,7 @@ fn edges_keep_serving_through_the_loss_of_any_node() {
         let mut cluster = Cluster::new(
             seed,
             Tuning {
+                voter_fanout: 2,
                 fanout: 2,
                 ..Tuning::default()
             },

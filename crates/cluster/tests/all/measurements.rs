@@ -92,6 +92,7 @@ fn feed_costs() {
         measure_feed(
             &format!("fanout {fanout}"),
             Tuning {
+                voter_fanout: fanout,
                 fanout,
                 ..Tuning::default()
             },

@@ -47,6 +47,7 @@ pub fn tiny() -> Tuning {
         tail_bytes: 8 << 10,
         window_bytes: 8 << 10,
         checkpoint_log_bytes: 32 << 10,
+        voter_fanout: 2,
         fanout: 2,
         ..Tuning::default()
     }
