@@ -166,8 +166,10 @@ impl Upstream {
                 Some(cx.tuning.election_timeout)
             }
             Need::AnyVoter => Some(cx.tuning.heartbeat),
-            Need::Nothing if self.beacon.roster_version <= roster_version => None,
-            Need::Nothing | Need::Standby => Some(cx.tuning.patience()),
+            // An edge that misses a replacement may soon know no voter that is left.
+            _ if self.beacon.roster_version > roster_version => Some(cx.tuning.heartbeat),
+            Need::Nothing => None,
+            Need::Standby => Some(cx.tuning.patience()),
         };
         if let Some(period) = period
             && self.sought_at.is_none_or(|at| cx.is_due(at + period))
