@@ -117,12 +117,14 @@ impl Simulation {
         let describe = |(number, machine): (usize, &Machine)| {
             let status = machine.process.as_ref()?.parts.replica.status();
             Some(format!(
-                "\n    m{number}: {:?} in term {}, log to {:?}, durable {}, released {}, waiting for {:?}",
+                "\n    m{number}: {:?} in term {}, log to {:?}, durable {}, released {}, fed by {:?}, knows {:?}, waiting for {:?}",
                 status.role,
                 status.term,
                 status.log_end,
                 status.durable,
                 status.released,
+                status.source,
+                Vec::from_iter(status.voters.iter().map(|voter| voter.member.id.0)),
                 status.waiting_for,
             ))
         };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use worldkeep_cluster::{Event as ReplicaEvent, Restore, Role};
-use worldkeep_engine::{Mail, Part, Post, ToCommitted, ToReplica, ToWriter};
+use worldkeep_engine::{Link, Mail, Part, Post, ToCommitted, ToReplica, ToWriter};
 use worldkeep_log::{Done, Job};
 use worldkeep_schema::{Clock, Moment, Timestamp};
 
@@ -280,6 +280,7 @@ fn describe(mail: &Mail) -> Option<String> {
         Mail::Writer(ToWriter::Follow) => "follows".into(),
         Mail::Writer(ToWriter::DiskFull(full)) => format!("disk full: {full}"),
         Mail::Reply { token, result } => format!("answers command {token}: {result:?}"),
+        Mail::Link(link @ (Link::Dial { .. } | Link::HangUp(_))) => format!("{link:?}"),
         Mail::Fatal(message) => format!("exits: {message}"),
         _ => return None,
     })
