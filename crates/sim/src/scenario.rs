@@ -1,6 +1,7 @@
 //! The settings of one run. Sizes are tiny in most runs, so that a few hundred calls are enough to
 //! roll segments, take checkpoints, split entries and overflow outboxes.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use worldkeep_engine::Config;
@@ -61,6 +62,17 @@ impl Scenario {
     }
 }
 
+thread_local! {
+    /// The writers' stopwatch, and how far each reading moves it, which is what a call costs.
+    static STOPWATCH: Cell<(Duration, Duration)> = Cell::default();
+}
+
+fn read_stopwatch() -> Duration {
+    let (reading, step) = STOPWATCH.get();
+    STOPWATCH.set((reading + step, step));
+    reading
+}
+
 fn draw_node(agenda: &mut Agenda) -> Config {
     let cluster = worldkeep_cluster::Config::new(0, Vec::new());
     let mut node = Config::new(cluster, agenda.pick(&[1, 1, 2]));
@@ -77,7 +89,11 @@ fn draw_node(agenda: &mut Agenda) -> Config {
     tuning.feed_messages_per_second = agenda.pick(&[50, 4_000]);
 
     let writer = &mut node.writer;
-    writer.stopwatch = None;
+    writer.stopwatch = Some(read_stopwatch);
+    STOPWATCH.set((
+        Duration::ZERO,
+        Duration::from_micros(agenda.pick(&[0, 20, 3_000])),
+    ));
     writer.run_ahead_bytes_max = agenda.pick(&[512, 64 << 20]);
     writer.queue_bytes_max = agenda.pick(&[4 << 10, 64 << 20]);
     writer.calls_per_second_max = agenda.pick(&[None, None, None, Some(20)]);
@@ -85,6 +101,7 @@ fn draw_node(agenda: &mut Agenda) -> Config {
     writer.retention = millis(agenda.pick(&[1_000, 3_600_000, 3_600_000]));
 
     node.views.history_bytes_max = agenda.pick(&[512, 8 << 10, 1 << 20]);
+    node.views.commit_work_max = agenda.pick(&[3, 100_000, 100_000]);
     node.views.resume_work_max = agenda.pick(&[60, 100_000, 100_000]);
 
     let sessions = &mut node.sessions;

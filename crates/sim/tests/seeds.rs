@@ -10,6 +10,7 @@ const MUST_HAPPEN: &[&str] = &[
     "checkpoints without room",
     "clients dropped for lagging",
     "damaged disks noticed",
+    "edges sent down the tree",
     "live nodes restored from an image",
     "migrations",
     "processes stopped in mid-write",

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use worldkeep_cluster::{Event as ReplicaEvent, Restore, Role};
+use worldkeep_cluster::{Event as ReplicaEvent, Peer, Restore, Role};
 use worldkeep_engine::{Link, Mail, Part, Post, ToCommitted, ToReplica, ToWriter};
 use worldkeep_log::{Done, Job};
 use worldkeep_schema::{Clock, Moment, Timestamp};
@@ -145,6 +145,10 @@ impl Simulation {
                 };
                 self.oracle.released(world_id, batch, tally)?;
             }
+            Mail::Link(Link::Dial {
+                peer: Peer::Edge(_),
+                ..
+            }) => tally.add("edges sent down the tree"),
             Mail::Writer(ToWriter::Lead { term }) => {
                 tally.add("primaries elected");
                 self.oracle.led(*term)?;
