@@ -10,7 +10,7 @@ mod player;
 mod stage;
 mod world;
 
-pub use player::{CallError, Player};
+pub use player::{CallError, TestPlayer};
 pub use world::{Options, TestWorld};
 pub use worldkeep_client::{Query, QueryError, QueryId};
 pub use worldkeep_logic::{Level, LogLine};

@@ -23,14 +23,14 @@ pub enum CallError<E> {
 
 /// A session in a [`TestWorld`]. Methods that ask the world something panic while it is offline.
 #[derive(Clone, Copy)]
-pub struct Player<'w> {
+pub struct TestPlayer<'w> {
     world: &'w TestWorld,
     seat: usize,
 }
 
-impl<'w> Player<'w> {
+impl<'w> TestPlayer<'w> {
     pub(crate) fn new(world: &'w TestWorld, seat: usize) -> Self {
-        Player { world, seat }
+        TestPlayer { world, seat }
     }
 
     pub fn identity(&self) -> Identity {

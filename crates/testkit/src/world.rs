@@ -2,7 +2,7 @@
 
 use crate::node::{ADMIN_TOKEN, player_token};
 use crate::stage::Stage;
-use crate::{LogLine, Player, Refusal};
+use crate::{LogLine, Refusal, TestPlayer};
 use std::cell::RefCell;
 use std::time::Duration;
 use worldkeep_client::{CloseReason, Publish, Reason};
@@ -56,7 +56,7 @@ impl TestWorld {
 
     /// Starts a session. One name is always the same identity. Panics if it is turned away.
     #[track_caller]
-    pub fn connect(&self, name: &str) -> Player<'_> {
+    pub fn connect(&self, name: &str) -> TestPlayer<'_> {
         match self.try_connect(name) {
             Ok(player) => player,
             Err(reason) => panic!("{name} was turned away: {reason}"),
@@ -64,19 +64,19 @@ impl TestWorld {
     }
 
     /// The error is the connect hook's.
-    pub fn try_connect(&self, name: &str) -> Result<Player<'_>, String> {
+    pub fn try_connect(&self, name: &str) -> Result<TestPlayer<'_>, String> {
         let mut stage = self.stage.borrow_mut();
         let seat = stage.add_seat(&player_token(name));
         match stage.seats[seat].client.stop_reason() {
-            None => Ok(Player::new(self, seat)),
+            None => Ok(TestPlayer::new(self, seat)),
             Some(Reason::Node(CloseReason::Denied(reason))) => Err(reason.clone()),
             Some(reason) => Err(reason.to_string()),
         }
     }
 
     /// A session that may make administrators' calls and read every row. It runs no hooks.
-    pub fn admin(&self) -> Player<'_> {
-        Player::new(self, ADMIN_SEAT)
+    pub fn admin(&self) -> TestPlayer<'_> {
+        TestPlayer::new(self, ADMIN_SEAT)
     }
 
     /// All of a table, whoever may see it, in the order of its keys.

@@ -1,7 +1,7 @@
 //! The rules of the game that honest bots never run into.
 
-use emberfall_module::{Player as Account, *};
-use worldkeep_testkit::{CallError, Player, Refusal, TestWorld};
+use emberfall_module::*;
+use worldkeep_testkit::{CallError, Refusal, TestPlayer, TestWorld};
 
 const CORNER: Place = Place {
     cell_x: 9,
@@ -11,7 +11,7 @@ const CORNER: Place = Place {
 };
 
 /// Three players in the far corner, each with one item. The first two share a guild.
-fn seed(world: &TestWorld) -> [Player<'_>; 3] {
+fn seed(world: &TestWorld) -> [TestPlayer<'_>; 3] {
     let admin = world.admin();
     let realm = Realm {
         id: 0,
@@ -44,7 +44,7 @@ fn seed(world: &TestWorld) -> [Player<'_>; 3] {
     [0, 1, 2].map(|id| {
         let player = world.connect(&format!("player {id}"));
         player.disconnect();
-        let account = Account {
+        let account = Player {
             identity: player.identity(),
             character: id,
             left_at: CORNER,

@@ -15,6 +15,8 @@ use std::process::ExitCode;
 use worldkeep_config::NodeConfig;
 
 const DEFAULT_WORKLOAD: &str = include_str!("../../../../workloads/steady.toml");
+const PLAY_WORKLOAD: &str = include_str!("../../../../workloads/play.toml");
+const BROWSER_CLIENT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../web/dist");
 const DEFAULT_PLAYERS_PER_CORE: usize = 250;
 const DEFAULT_PLAYERS_MAX: usize = 10_000;
 /// In a run with faults and at most this many players, every delivery's rows are audited.
@@ -71,6 +73,9 @@ struct Common {
 struct Run {
     #[command(flatten)]
     common: Common,
+    /// Prints an address at which to join the bots from a browser. Nothing is scored or audited.
+    #[arg(long, conflicts_with_all = ["faults", "blackout", "report", "tls"])]
+    play: bool,
     /// Keeps every server process on these CPUs, such as 0-7, and the bots off them.
     #[arg(long, value_name = "LIST")]
     server_cpus: Option<Cpus>,
@@ -143,7 +148,10 @@ fn run(run: &Run) -> Result<bool> {
         .faults
         .map(Schedule::Seeded)
         .or(run.blackout.then_some(Schedule::Blackout));
-    let script = run.common.script(faults.is_some())?;
+    let script = match run.play {
+        true => run.common.script_for_visitors()?,
+        false => run.common.script(faults.is_some())?,
+    };
     let (module, worldkeep) = (run.common.module()?, run.common.worldkeep()?);
     run.common.in_new_directory(|directory| {
         let layout = Layout {
@@ -159,6 +167,9 @@ fn run(run: &Run) -> Result<bool> {
             tls: run.tls,
             faults,
         };
+        if run.play {
+            return local::host(&layout, &script, Path::new(BROWSER_CLIENT)).map(|()| true);
+        }
         run.common
             .conclude(&local::play(&layout, &script)?.played, faults.is_some())
     })
@@ -229,6 +240,16 @@ impl Common {
         if script.workload().context(name)?.players <= ALL_TRACED_MAX && with_faults {
             script.trace_one_in = 1;
         }
+        Ok(script)
+    }
+
+    fn script_for_visitors(&self) -> Result<Script> {
+        let mut script = self.script(false)?;
+        if self.workload.is_none() {
+            (script.text, script.players) = (PLAY_WORKLOAD.into(), self.players);
+        }
+        // No audit will read the traces, which would grow for hours.
+        script.trace_one_in = u32::MAX;
         Ok(script)
     }
 

@@ -2,10 +2,12 @@
 //! need. It treats a local cluster and a remote one alike.
 
 mod crew;
+mod exhibition;
 mod monitor;
 mod recorder;
 mod steward;
 
+pub use exhibition::Exhibition;
 pub use monitor::Usage;
 
 use crate::audit::{self, Audit, Findings, Position, Violation};

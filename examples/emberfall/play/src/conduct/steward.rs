@@ -131,7 +131,7 @@ impl Steward {
         Ok(())
     }
 
-    fn call<C: Call<Error = String> + 'static>(&mut self, call: &C) -> Result<C::Value> {
+    pub fn call<C: Call<Error = String> + 'static>(&mut self, call: &C) -> Result<C::Value> {
         let started = std::time::Instant::now();
         loop {
             match self.connection.call(call) {

@@ -1,9 +1,11 @@
 //! A whole run on this machine: three voters, any edges, and the workers, each its own process.
 
 mod faults;
+mod host;
 mod relay;
 
 pub use faults::Schedule;
+pub use host::host;
 
 use crate::children::Child;
 use crate::conduct::{self, Mischief, Played, Stage};
@@ -65,7 +67,45 @@ fn on<T>(cpus: Option<&Cpus>, start: impl FnOnce() -> Result<T>) -> Result<T> {
     }
 }
 
+/// An empty world, and workers that wait for their coordinator.
+struct Local {
+    workers: Vec<Child>,
+    servers: Servers,
+    stage: Stage,
+    switchboard: Switchboard,
+    /// The first node that takes players.
+    first_host: usize,
+}
+
 pub fn play(layout: &Layout, script: &Script) -> Result<LocalRun> {
+    let Local {
+        mut servers,
+        stage,
+        mut workers,
+        switchboard,
+        first_host,
+    } = set_up(layout, script)?;
+    let mut faults = (layout.faults).map(|schedule| Faults {
+        schedule,
+        first_host,
+        servers: &mut servers,
+        switchboard,
+        workers: &mut workers,
+    });
+    let played = conduct::play(
+        &stage,
+        script,
+        faults.as_mut().map(|faults| faults as &mut dyn Mischief),
+    );
+    // A node that ended by itself explains whatever else went wrong.
+    servers.cluster.check_running()?;
+    Ok(LocalRun {
+        played: played?,
+        _servers: servers,
+    })
+}
+
+fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
     let players = script.workload()?.players as usize;
     let sockets_max =
         (machine::open_files_max().min(OPEN_FILES_ASSUMED_MAX) as f64 * SOCKET_SHARE) as usize;
@@ -92,7 +132,7 @@ pub fn play(layout: &Layout, script: &Script) -> Result<LocalRun> {
 
     let switchboard = Switchboard::default();
     let threads = layout.node_threads.unwrap_or((server_cores / hosts).max(1));
-    let mut servers = start_servers(layout, edges, threads, &switchboard)?;
+    let servers = start_servers(layout, edges, threads, &switchboard)?;
     let cluster = &servers.cluster;
     let voter = |node: usize| {
         let config = cluster.config(node);
@@ -128,27 +168,16 @@ pub fn play(layout: &Layout, script: &Script) -> Result<LocalRun> {
             bot_threads.div_ceil(stage.workers as usize),
         )
     };
-    let mut workers = (0..stage.workers)
+    let workers = (0..stage.workers)
         .map(start_worker)
         .collect::<Result<Vec<_>>>()?;
 
-    let mut faults = (layout.faults).map(|schedule| Faults {
-        schedule,
-        first_host,
-        servers: &mut servers,
+    Ok(Local {
+        servers,
+        stage,
+        workers,
         switchboard,
-        workers: &mut workers,
-    });
-    let played = conduct::play(
-        &stage,
-        script,
-        faults.as_mut().map(|faults| faults as &mut dyn Mischief),
-    );
-    // A node that ended by itself explains whatever else went wrong.
-    servers.cluster.check_running()?;
-    Ok(LocalRun {
-        played: played?,
-        _servers: servers,
+        first_host,
     })
 }
 

@@ -1,0 +1,146 @@
+/**
+ * One player's connection: what they subscribe to, and the calls that they can make.
+ *
+ * Nothing here handles a failover. The SDK moves to another node, and each call runs once.
+ */
+
+import { type CallDef, CallError, Client, type TableDef } from "worldkeep";
+import { calls, type Market, type Node, type Offer, type Stamp, tables } from "./bindings.js";
+import { nearest, type Point, pointOf } from "./geometry.js";
+import { type Good, goodOf } from "./goods.js";
+import type { ClusterNode, Pass } from "./host.js";
+
+const MARKETS_WATCHED = 6;
+
+/** The call's time in 8 µs ticks. The low bit stays clear, which keeps it out of the bots' score. */
+const stamp = (): Stamp => ({ bits: ((Date.now() * 125) % 2 ** 31) * 2 });
+
+export class Game {
+  readonly client: Client;
+  readonly me: number;
+  /** The hero that offers go to, if the player has picked one. */
+  picked: number | null = null;
+  /** From sending the last call to its outcome. */
+  callMs: number | null = null;
+
+  constructor(
+    readonly pass: Pass,
+    nodes: readonly ClusterNode[],
+    readonly tell: (news: string) => void,
+  ) {
+    this.me = pass.character;
+    this.client = new Client({
+      nodes: nodes.map((node) => node.url),
+      token: pass.token,
+      tables,
+      // Starting on the primary makes killing it the worst case for this page.
+      preferredNode: Math.max(
+        0,
+        nodes.findIndex((node) => node.state === "primary"),
+      ),
+    });
+  }
+
+  async subscribe(): Promise<void> {
+    const around = (table: string) => `SELECT t.* FROM ${table} t JOIN avatar me
+      ON t.cell_x BETWEEN me.cell_x - :radius AND me.cell_x + :radius
+      AND t.cell_y BETWEEN me.cell_y - :radius AND me.cell_y + :radius WHERE me.id = :me`;
+    const parameters = { me: this.me, radius: this.pass.view_radius };
+    const queries = [
+      ...["avatar", "monster", "node"].map((table) => ({ text: around(table), parameters })),
+      // The world's rules already narrow these to what is this player's, or their guild's.
+      ...["character", "guild", "item", "offer"].map((table) => `SELECT * FROM ${table}`),
+      `SELECT * FROM market WHERE id < ${MARKETS_WATCHED}`,
+    ];
+    await Promise.all(queries.map((query) => this.client.subscribe(query)));
+  }
+
+  rows<R, K>(table: TableDef<R, K>) {
+    return this.client.cache.table(table);
+  }
+
+  get position(): Point | undefined {
+    const avatar = this.rows(tables.avatar).get(this.me);
+    return avatar && pointOf(avatar);
+  }
+
+  /** The hero who was picked, while in view, or else the nearest. */
+  get partner(): number | undefined {
+    const others = [...this.rows(tables.avatar)].filter(({ id }) => id !== this.me);
+    const picked = others.find(({ id }) => id === this.picked);
+    return (picked ?? (this.position && nearest(others, this.position)))?.id;
+  }
+
+  /** Only guildmates' names are visible. */
+  nameOf(character: number): string {
+    return this.rows(tables.character).get(character)?.name ?? `Hero ${character}`;
+  }
+
+  stackOf(good: Good) {
+    return [...this.rows(tables.item)].find((item) => goodOf(item.kind) === good);
+  }
+
+  /** Whether some of a stack can go. One is kept back, since an emptied stack loses its kind. */
+  canSpare(good: Good, quantity: number): boolean {
+    return (this.stackOf(good)?.quantity ?? 0) > quantity;
+  }
+
+  walk(east: number, south: number) {
+    return this.call(calls.walk, { stamp: stamp(), stride: { east, south } });
+  }
+
+  attack(id: number) {
+    return this.call(calls.attack, {
+      stamp: stamp(),
+      targets: [{ tag: "Monster", value: { id } }],
+    });
+  }
+
+  gather(node: Node) {
+    const good = goodOf(node.kind);
+    const item = this.stackOf(good)?.id ?? null;
+    const gather = { stamp: stamp(), node: node.id, item, amount: 1 };
+    return this.call(calls.gather, gather, `Gathered 1 ${good.name}.`);
+  }
+
+  deal(market: Market, amount: 1 | -1) {
+    const good = goodOf(market.id);
+    const deal = {
+      stamp: stamp(),
+      market: market.id,
+      item: this.stackOf(good)?.id ?? null,
+      amount,
+    };
+    return this.call(calls.deal, deal, `${amount > 0 ? "Bought" : "Sold"} 1 ${good.name}.`);
+  }
+
+  async propose(good: Good, quantity: number, price: number) {
+    const [buyer, item] = [this.partner, this.stackOf(good)?.id];
+    if (buyer === undefined) return this.tell("Nobody is near enough to trade with.");
+    if (item === undefined || !this.canSpare(good, quantity))
+      return this.tell(`You cannot spare that much ${good.name}.`);
+    await this.call(calls.propose, { stamp: stamp(), buyer, item, quantity, price });
+  }
+
+  accept(offer: Offer, good: Good) {
+    const accept = { stamp: stamp(), offer: offer.id, into: this.stackOf(good)?.id ?? null };
+    const news = `Bought ${offer.quantity} ${good.name} from ${this.nameOf(offer.seller)}.`;
+    return this.call(calls.accept, accept, news);
+  }
+
+  /** Resolves to whether the call committed, and tells the player if not. */
+  private async call<A, V, E>(call: CallDef<A, V, E>, args: NoInfer<A>, news?: string) {
+    const sent = performance.now();
+    try {
+      await this.client.call(call, args);
+      if (news) this.tell(news);
+      return true;
+    } catch (error) {
+      const rejected = error instanceof CallError && error.outcome.kind === "rejected";
+      this.tell(`Cannot ${call.name}: ${rejected ? error.outcome.error : error}.`);
+      return false;
+    } finally {
+      this.callMs = performance.now() - sent;
+    }
+  }
+}

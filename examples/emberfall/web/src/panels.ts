@@ -1,0 +1,112 @@
+/** The panels for the hero, their offers and their guild. Each is redrawn when its rows change. */
+
+import type { TableDef, Update } from "worldkeep";
+import { type Offer, tables } from "./bindings.js";
+import { button, byId, make, onSubmit, setText } from "./dom.js";
+import type { Game } from "./game.js";
+import { STEPS_PER_CELL } from "./geometry.js";
+import { GOODS, goodOf } from "./goods.js";
+
+const NEWS_KEPT = 6;
+const MEMBERS_SHOWN = 30;
+const REFRESH_MS = 250;
+
+export function tell(news: string): void {
+  const list = byId("news");
+  list.append(make("li", news));
+  if (list.children.length > NEWS_KEPT) list.firstElementChild?.remove();
+}
+
+export function showPanels(game: Game): void {
+  const follow = (show: (game: Game) => void, ...sources: TableDef[]) => {
+    show(game);
+    game.client.on("update", ({ changes }) => {
+      if (sources.some((table) => changes.of(table).length > 0)) show(game);
+    });
+  };
+  follow(showHero, tables.character, tables.item);
+  follow(showOffers, tables.offer);
+  follow(showGuild, tables.guild, tables.character);
+  game.client.on("update", (update) => tellOfSales(game, update));
+  setInterval(() => showSurroundings(game), REFRESH_MS);
+
+  const form = byId<HTMLFormElement>("trade");
+  form
+    .querySelector("select")
+    ?.append(...GOODS.map(({ name }, kind) => new Option(name, `${kind}`)));
+  onSubmit(form, (fields) => {
+    const field = (name: string) => Number(fields.get(name));
+    return game.propose(goodOf(field("good")), field("quantity"), field("price"));
+  });
+}
+
+function showHero(game: Game): void {
+  const gold = game.rows(tables.character).get(game.me)?.gold ?? 0n;
+  setText(byId("name"), game.nameOf(game.me));
+  setText(byId("gold"), gold.toLocaleString("en"));
+  const stacks = GOODS.map((good) => {
+    const stack = make(
+      "li",
+      make("b", `${game.stackOf(good)?.quantity ?? 0}`),
+      make("small", good.name),
+    );
+    stack.style.color = good.colour;
+    return stack;
+  });
+  byId("pack").replaceChildren(...stacks);
+}
+
+function showOffers(game: Game): void {
+  const describe = (offer: Offer) => {
+    if (offer.seller === game.me) {
+      const { name } = goodOf(game.rows(tables.item).get(offer.item)?.kind ?? 0);
+      const buyer = game.nameOf(offer.buyer);
+      return make("li", `Offering ${offer.quantity} ${name} to ${buyer} for ${offer.price} gold…`);
+    }
+    // An offer does not say what its goods are, and they join whichever stack the buyer names.
+    const good = goodOf(offer.item);
+    const terms = `${game.nameOf(offer.seller)}: ${offer.quantity} ${good.name} for ${offer.price} gold`;
+    return make(
+      "li",
+      terms,
+      button("Accept", () => game.accept(offer, good)),
+    );
+  };
+  byId("offers").replaceChildren(...[...game.rows(tables.offer)].map(describe));
+}
+
+/** A sale is one transaction, so the offer's end and the gold arrive in the same update. */
+function tellOfSales(game: Game, { cause, changes }: Update): void {
+  if (cause !== "transaction") return;
+  for (const { old: offer, new: standing } of changes.of(tables.offer)) {
+    if (standing || offer.seller !== game.me) continue;
+    const paid = changes.of(tables.character).some((change) => change.new?.id === game.me);
+    const buyer = game.nameOf(offer.buyer);
+    tell(paid ? `${buyer} paid you ${offer.price} gold.` : `${buyer} let your offer lapse.`);
+  }
+}
+
+function showGuild(game: Game): void {
+  const [guild] = game.rows(tables.guild);
+  if (!guild) return;
+  const newestFirst = [...game.rows(tables.character)].sort((a, b) => b.id - a.id);
+  byId("guild").replaceChildren(
+    guild.name,
+    make("small", `bank ${guild.bank.toLocaleString("en")}`),
+  );
+  byId("members").replaceChildren(
+    ...newestFirst.slice(0, MEMBERS_SHOWN).map(({ name }) => make("li", name)),
+  );
+}
+
+function showSurroundings(game: Game): void {
+  const { position, partner } = game;
+  setText(byId("partner"), partner === undefined ? "nobody near" : `with ${game.nameOf(partner)}`);
+  if (!position) return;
+  const metres = (steps: number) => Math.round((steps * 32) / STEPS_PER_CELL);
+  const others = game.rows(tables.avatar).size - 1;
+  setText(
+    byId("whereabouts"),
+    `${metres(position.x)} m east, ${metres(position.y)} m south · ${others} heroes in view`,
+  );
+}

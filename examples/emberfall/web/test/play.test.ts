@@ -1,0 +1,165 @@
+/** Plays Emberfall in headless Chromium against three real voters, through the page alone. */
+
+import assert from "node:assert/strict";
+import { after, afterEach, before, test } from "node:test";
+import type { Browser, Page } from "playwright-core";
+import { eventually, PATIENCE_MS, startBrowser, startWorld } from "./world.js";
+
+let world: Awaited<ReturnType<typeof startWorld>>;
+let browser: Browser;
+const pageErrors: Error[] = [];
+
+before(async () => {
+  world = await startWorld("test/village.toml");
+  browser = await startBrowser();
+});
+
+afterEach(async () => {
+  await Promise.all(browser.contexts().map((context) => context.close()));
+  assert.deepEqual(pageErrors.splice(0), []);
+});
+
+after(() => Promise.all([browser?.close(), world?.stop()]));
+
+async function visit(name: string): Promise<Page> {
+  const page = await browser.newPage({ viewport: { width: 900, height: 700 } });
+  page.setDefaultTimeout(PATIENCE_MS);
+  page.on("pageerror", (error) => pageErrors.push(error));
+  await page.goto(world.address);
+  await page.getByLabel("Your name").fill(name);
+  await page.getByRole("button", { name: "Enter" }).click();
+  await page.getByText("heroes in view").waitFor();
+  return page;
+}
+
+async function figure(page: Page, selector: string): Promise<number> {
+  const text = await page.locator(selector).first().innerText();
+  return Number.parseInt(text.replaceAll(",", ""), 10);
+}
+
+const timber = (page: Page) => figure(page, "#pack b");
+const gold = (page: Page) => figure(page, "#gold");
+const buyTimber = (page: Page) => page.getByRole("button", { name: "Buy" }).first().click();
+const hasTimber = (page: Page, count: number) =>
+  eventually(async () => assert.equal(await timber(page), count));
+
+/** Walks toward the middle of the village, which is 64 m wide. */
+async function walk(page: Page): Promise<void> {
+  const from = await figure(page, "#whereabouts");
+  const [key, sign] = from < 32 ? ["KeyD", 1] : ["KeyA", -1];
+  await page.keyboard.down(key);
+  await eventually(async () => assert.ok(((await figure(page, "#whereabouts")) - from) * sign > 4));
+  await page.keyboard.up(key);
+}
+
+/** The primary, once every node serves. */
+function primary(): Promise<{ number: number; pid: number }> {
+  return eventually(async () => {
+    const nodes: { state: string; pid: number }[] = await (
+      await fetch(`${world.address}nodes`)
+    ).json();
+    assert.deepEqual(nodes.map(({ state }) => state).sort(), ["primary", "standby", "standby"]);
+    const at = nodes.findIndex(({ state }) => state === "primary");
+    return { number: at + 1, pid: nodes[at]?.pid ?? assert.fail("the primary has no process") };
+  });
+}
+
+test("a visitor walks among the bots, gathers, and deals at a market that moves", async () => {
+  const page = await visit("Ada");
+  await page.getByText(/· [1-9]\d+ heroes in view/).waitFor();
+  await walk(page);
+
+  const price = await figure(page, "#market b");
+  await eventually(async () => assert.notEqual(await figure(page, "#market b"), price));
+  const [timberBefore, goldBefore] = [await timber(page), await gold(page)];
+  await buyTimber(page);
+  await hasTimber(page, timberBefore + 1);
+  assert.ok((await gold(page)) < goldBefore);
+
+  await page.keyboard.press("KeyE");
+  await page.getByText("Gathered 1").waitFor();
+});
+
+test("a visitor sells to a bot and buys from one", async () => {
+  const page = await visit("Bo");
+  const [timberBefore, goldBefore] = [await timber(page), await gold(page)];
+  // Bots let some offers lapse, which returns the goods.
+  do {
+    await hasTimber(page, timberBefore);
+    await page.evaluate(() => document.getElementById("news")?.replaceChildren());
+    await page.getByRole("button", { name: "Offer" }).click();
+    await page.getByText(/paid you 30 gold|let your offer lapse/).waitFor();
+  } while ((await gold(page)) === goldBefore);
+  assert.deepEqual([await timber(page), await gold(page)], [timberBefore - 3, goldBefore + 30]);
+
+  await eventually(async () => {
+    if ((await gold(page)) < goldBefore + 30) return;
+    await page.getByRole("button", { name: "Accept" }).first().click();
+    assert.fail("no offer has been paid for yet");
+  });
+  await page
+    .getByText(/Bought \d \w+ from Hero/)
+    .first()
+    .waitFor();
+});
+
+test("a player's name stays text on everyone's page, and through a reload", async () => {
+  const name = "<img src=x onerror=alert(1)>";
+  const [witness, prankster] = [await visit("Cy"), await visit(name)];
+  await prankster.reload();
+  await eventually(async () => assert.equal(await prankster.locator("#name").innerText(), name));
+  await witness.locator("#members").getByText(name, { exact: true }).waitFor();
+  for (const page of [witness, prankster]) assert.equal(await page.locator("img").count(), 0);
+});
+
+test("purchases that are in flight when the primary dies each happen once", async () => {
+  const victim = await primary();
+  const page = await visit("Di");
+  await page.getByText(`Live on node ${victim.number}`).waitFor();
+  const before = await timber(page);
+
+  // Frozen first, so that the calls are sent to it and never answered.
+  process.kill(victim.pid, "SIGSTOP");
+  await page
+    .getByRole("button", { name: "Buy" })
+    .first()
+    .evaluate((buy: HTMLElement) => {
+      for (let count = 0; count < 5; count++) buy.click();
+    });
+  process.kill(victim.pid, "SIGKILL");
+
+  await page
+    .getByText(/Back on node/)
+    .first()
+    .waitFor();
+  await hasTimber(page, before + 5);
+  // Calls run in order, so a repeat of a purchase would come before this walk.
+  await walk(page);
+  assert.notEqual((await primary()).pid, victim.pid);
+  await page.reload();
+  assert.equal(await timber(page), before + 5);
+});
+
+test("the page's own button kills the primary, and the game goes on", async () => {
+  const victim = await primary();
+  const page = await visit("Ed");
+  await page.getByRole("button", { name: "Kill the primary" }).click();
+  await eventually(async () => assert.throws(() => process.kill(victim.pid, 0), /ESRCH/));
+  const before = await timber(page);
+  await buyTimber(page);
+  await hasTimber(page, before + 1);
+  await walk(page);
+  assert.notEqual((await primary()).pid, victim.pid);
+});
+
+test("the host refuses other sites' pages, and names that are empty or too long", async () => {
+  const post = (path: string, request: RequestInit) =>
+    fetch(world.address + path, { method: "POST", ...request });
+  assert.equal(
+    (await post("kill-primary", { headers: { origin: "http://example.com" } })).status,
+    403,
+  );
+  for (const body of [" ", "x".repeat(33)]) {
+    assert.match(await (await post("join", { body })).text(), /a name has 1 to 32 characters/);
+  }
+});
