@@ -18,6 +18,7 @@ work=$(mktemp -d)
 # Cargo names its copies of a repository after the directory, so these can be told from any others.
 repository=$work/worldkeep-install-test-$$
 dev_pid=
+bot_pids=()
 
 stop_dev() {
     if [ -n "$dev_pid" ]; then
@@ -28,6 +29,7 @@ stop_dev() {
 }
 
 clean_up() {
+    ((${#bot_pids[@]} == 0)) || kill "${bot_pids[@]}" 2>/dev/null || true
     stop_dev
     rm -rf "$work" "${CARGO_HOME:-$HOME/.cargo}"/git/{db,checkouts}/"${repository##*/}"-*
 }
@@ -100,25 +102,51 @@ play_in_rust() {
     printf '[package]\nname = "player"\nedition = "2024"\n[dependencies]\nworldkeep-client = %s\n' \
         "$client" >../player/Cargo.toml
     worldkeep generate rust --out ../player/src/bindings.rs
-    cp "$root/scripts/install/player.rs" ../player/src/main.rs
+    cp "$root/scripts/test-install-player.rs" ../player/src/main.rs
     local arguments=("$(worldkeep token rust)" "$(head -n 1 .worldkeep/nodes)")
     (cd ../player && cargo run --quiet -- "${arguments[@]}")
 }
 
-play_in_typescript() {
+start_dev() {
+    worldkeep dev --port 0 >"$work/dev.log" 2>&1 &
+    dev_pid=$!
+}
+
+build_bot() {
     local tools=$repository/sdks/typescript/node_modules
-    mkdir ../web
-    worldkeep generate typescript --out ../web/bindings.ts
-    cp "$root/scripts/install/player.ts" ../web
-    local arguments=("$(worldkeep token typescript)" "$(head -n 1 .worldkeep/nodes)")
-    (
-        cd ../web
-        echo '{"private": true, "type": "module"}' >package.json
-        npm install --silent "$work"/worldkeep-*.tgz
-        "$tools/.bin/tsc" --strict --module nodenext --target es2022 \
-            --typeRoots "$tools/@types" --types node player.ts
-        node player.js "${arguments[@]}"
-    )
+    cp "$root/examples/cards/bot.ts" .
+    echo '{"private": true, "type": "module"}' >package.json
+    npm install --silent "$work"/worldkeep-*.tgz
+    worldkeep generate typescript --out bindings.ts
+    "$tools/.bin/tsc" --strict --module nodenext --typeRoots "$tools/@types" --types node bot.ts
+}
+
+# Follows docs/tutorial.md: a first release, a migration on save, and two bots that play a game.
+play_tutorial() {
+    worldkeep new cards
+    cd cards
+    cp "$root/examples/cards/src/first_release.rs" src/lib.rs
+    start_dev
+    eventually worldkeep call join '{"name": "Ada"}' --as Ada
+    worldkeep call join '{"name": "Bo"}' --as Bo
+    cp "$root"/examples/cards/src/*.rs src
+    eventually worldkeep query 'SELECT * FROM card'
+
+    build_bot
+    local name nodes
+    read -rd '' -a nodes <.worldkeep/nodes || true
+    for name in Ada Bo; do
+        node bot.js "$(worldkeep token $name)" "${nodes[@]}" >"$name.log" &
+        bot_pids+=($!)
+    done
+    eventually grep 'has won 1 and lost 0' Ada.log
+    eventually grep 'Ada: Here is my' Bo.log
+    wait "${bot_pids[0]}"
+    wait "${bot_pids[1]}"
+    bot_pids=()
+    cat Ada.log
+    stop_dev
+    cd ..
 }
 
 play_new_game() {
@@ -127,23 +155,13 @@ play_new_game() {
     ! grep -F "$root" Cargo.toml || fail "the new game depends on the checkout"
     cargo test --quiet
 
-    worldkeep dev --port 0 >"$work/dev.log" 2>&1 &
-    dev_pid=$!
+    start_dev
     eventually worldkeep query 'SELECT * FROM miner'
     worldkeep call join '{"name": "Ann"}' --as ann
     worldkeep call dig --as ann
     play_in_rust
-    play_in_typescript
-
-    printf '\n#[call]\npub fn ping(_: &Context) {}\n' >>src/lib.rs
-    sed -i.old 's/calls: \[/calls: [Ping, /' src/lib.rs
-    eventually worldkeep call ping --as ann
-    local miners name
-    miners=$(worldkeep query 'SELECT name FROM miner WHERE gold > 0')
-    for name in Ann Ferris Node; do
-        [[ $miners == *"$name"* ]] || fail "$name has no gold after the second publish: $miners"
-    done
     stop_dev
+    cd ..
 }
 
 sources=("$@")
@@ -163,5 +181,7 @@ for source in "${sources[@]}"; do
     "install_from_$source"
     step "Playing a new game"
     play_new_game
+    step "Following the tutorial"
+    play_tutorial
 done
 step "Passed: ${sources[*]}"
