@@ -1,0 +1,216 @@
+//! Turns frames into moves of a cache, and fails on any frame that the protocol does not allow.
+
+use super::inbound::{self, Message, Shape};
+use super::wire::Reader;
+use crate::record::{Cause, Change, Key, Outcome, Row, Step, Table};
+use anyhow::{Context, Result, bail, ensure};
+use std::collections::BTreeMap;
+
+#[derive(Debug)]
+pub enum Heard {
+    /// A block's cause lists no views: only the client knows them.
+    Step(Step),
+    /// With no sequence number, it is the oldest call's that has no outcome.
+    Outcome(Option<u64>, Outcome),
+    Message(Message),
+    /// The frame does not continue from the last one.
+    Gap(String),
+}
+
+struct Block {
+    offset: u64,
+    reset: bool,
+    shapes: Vec<Shape>,
+    bytes: Vec<u8>,
+}
+
+#[derive(Default)]
+pub struct Cache {
+    /// `None` until the first snapshot.
+    pub offset: Option<u64>,
+    rows: BTreeMap<Key, Row>,
+    shapes: Vec<Shape>,
+    block: Option<Block>,
+}
+
+impl Cache {
+    pub fn disconnected(&mut self) {
+        self.block = None;
+    }
+
+    pub fn read_frame(&mut self, frame: &[u8]) -> Result<Vec<Heard>> {
+        let mut input = Reader(frame);
+        let (from, announced) = (input.number()?, self.offset.unwrap_or(0));
+        let mut heard = Vec::new();
+        let mut open: Option<Step> = None;
+        while !input.0.is_empty() {
+            let header = input.number()?;
+            let (kind, argument) = (header & 7, header >> 3);
+            ensure!(
+                kind == 7 || self.block.is_none(),
+                "item {kind} inside a block"
+            );
+            if let 1..=4 = kind {
+                let step = open
+                    .as_mut()
+                    .context("a row operation outside a transaction")?;
+                self.apply(header, &mut input, step)?;
+                continue;
+            }
+            let ended = open.as_ref().map(|step| step.offset);
+            heard.extend(open.take().map(Heard::Step));
+            match kind {
+                0 => open = Some(self.begin(argument, &mut input)?),
+                5 => {
+                    let offset = ended.context("Committed outside a transaction")?;
+                    heard.push(Heard::Outcome(
+                        None,
+                        inbound::committed(offset, input.take(argument as usize)?)?,
+                    ));
+                }
+                6 => heard.push(Heard::Outcome(
+                    Some(argument),
+                    inbound::outcome(&mut input)?,
+                )),
+                _ => heard.extend(self.on_message(inbound::message(&mut input)?)?),
+            }
+        }
+        heard.extend(open.map(Heard::Step));
+        if from != announced {
+            let complaint = format!("a frame continues from {from}, not {announced}: {heard:?}");
+            heard.insert(0, Heard::Gap(complaint));
+        }
+        Ok(heard)
+    }
+
+    fn begin(&mut self, tag_length: u64, input: &mut Reader) -> Result<Step> {
+        let offset = self.offset.context("a transaction before any snapshot")? + input.number()?;
+        self.offset = Some(offset);
+        let cause = Cause::Transaction {
+            tag: input.take(tag_length as usize)?.into(),
+            events: Vec::new(),
+        };
+        Ok(Step {
+            offset,
+            cause,
+            changes: Vec::new(),
+        })
+    }
+
+    fn on_message(&mut self, message: Message) -> Result<Option<Heard>> {
+        match (message, &mut self.block) {
+            (Message::Piece(piece), Some(block)) => block.bytes.extend(piece),
+            (Message::BlockEnd, Some(_)) => {
+                return self.end_block().map(|step| Some(Heard::Step(step)));
+            }
+            (message @ Message::Close(_), _) => return Ok(Some(Heard::Message(message))),
+            (message, Some(_)) => bail!("{message:?} inside a block"),
+            (Message::Piece(_) | Message::BlockEnd, None) => {
+                bail!("part of a block that has no start")
+            }
+            (
+                Message::BlockStart {
+                    offset,
+                    reset,
+                    shapes,
+                },
+                None,
+            ) => {
+                self.block = Some(Block {
+                    offset,
+                    reset,
+                    shapes,
+                    bytes: Vec::new(),
+                })
+            }
+            (Message::Resumed(shapes), None) => {
+                self.shapes.clone_from(&shapes);
+                return Ok(Some(Heard::Message(Message::Resumed(shapes))));
+            }
+            (Message::Progress(offset), None) if self.offset.is_some() => {
+                self.offset = Some(offset);
+                return Ok(Some(Heard::Step(Step {
+                    offset,
+                    cause: Cause::Progress,
+                    changes: Vec::new(),
+                })));
+            }
+            (Message::Progress(0), None) => {}
+            (Message::Progress(offset), None) => bail!("progress to {offset} before any snapshot"),
+            (message, None) => return Ok(Some(Heard::Message(message))),
+        }
+        Ok(None)
+    }
+
+    fn end_block(&mut self) -> Result<Step> {
+        let block = self.block.take().context("no block is open")?;
+        let stays = |table: Table| {
+            let same = |shape: &Shape| shape.name == table.name() && self.shapes.contains(shape);
+            !block.reset && block.shapes.iter().any(same)
+        };
+        let dropped = self.rows.extract_if(.., |key, _| !stays(key.0));
+        let dropped: Vec<Change> = dropped.map(|(key, _)| (key, None)).collect();
+        self.shapes = block.shapes;
+        let cause = if block.reset {
+            Cause::Snapshot
+        } else {
+            Cause::Queries
+        };
+        let mut step = Step {
+            offset: block.offset,
+            cause: cause(Vec::new()),
+            changes: Vec::new(),
+        };
+        let mut input = Reader(&block.bytes);
+        while !input.0.is_empty() {
+            self.apply(input.number()?, &mut input, &mut step)?;
+        }
+        step.changes.splice(..0, dropped);
+        self.offset = Some(block.offset);
+        Ok(step)
+    }
+
+    fn apply(&mut self, header: u64, input: &mut Reader, step: &mut Step) -> Result<()> {
+        let shape = self.shapes.iter().find(|shape| shape.id == header >> 3);
+        let shape = shape.context("an operation on a table that has no shape")?;
+        if let (4, Cause::Transaction { events, .. }) = (header & 7, &mut step.cause) {
+            events.push(shape.row(input)?);
+            return Ok(());
+        }
+        let table = Table::ALL
+            .into_iter()
+            .find(|table| table.name() == shape.name);
+        let key = (
+            table.context("a row of a table that was not asked for")?,
+            Reader(input.0).column(shape.columns[0])?,
+        );
+        ensure!(
+            step.changes.iter().all(|change| change.0 != key),
+            "two operations on {key:?} at {}",
+            step.offset
+        );
+        let row = match (header & 7, self.rows.remove(&key)) {
+            (1, None) => Some(shape.row(input)?),
+            (2, Some(old)) => Some(patch(shape, old, input)?),
+            (3, Some(_)) => input.column(shape.columns[0]).map(|_| None)?,
+            (kind, cached) => bail!(
+                "operation {kind} on {key:?} at {}, cached as {cached:?}",
+                step.offset
+            ),
+        };
+        self.rows.extend(row.clone().map(|row| (key, row)));
+        step.changes.push((key, row));
+        Ok(())
+    }
+}
+
+fn patch(shape: &Shape, mut row: Row, input: &mut Reader) -> Result<Row> {
+    input.column(shape.columns[0])?;
+    let mask = input.take(shape.columns.len().div_ceil(8))?;
+    for (position, (value, &column)) in row.iter_mut().zip(&shape.columns).enumerate() {
+        if mask[position / 8] >> (position % 8) & 1 == 1 {
+            *value = input.column(column)?;
+        }
+    }
+    Ok(row)
+}

@@ -1,0 +1,148 @@
+//! Three voters and an edge on this machine, run as an operator would run them.
+
+pub mod node;
+mod relay;
+
+use crate::target::{Target, bundled, eventually, run};
+use anyhow::{Context, Result, ensure};
+use node::Node;
+use relay::Network;
+use std::net::Ipv4Addr;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+/// Positions in [`Cluster::nodes`].
+pub const VOTERS: Range<usize> = 0..3;
+pub const EDGE: usize = 3;
+
+pub struct Cluster {
+    pub nodes: Vec<Node>,
+    pub network: Network,
+    pub target: Target,
+    pub directory: PathBuf,
+    subnet: [u8; 2],
+}
+
+impl Cluster {
+    pub fn found(directory: &Path, small_disks: bool) -> Result<Cluster> {
+        run(Command::new(bundled("worldkeep"))
+            .arg("init")
+            .arg(directory))?;
+        let mut cluster = Cluster {
+            nodes: Vec::new(),
+            network: Network::default(),
+            target: Target::new(&directory.join("keys"), Vec::new())?,
+            directory: directory.into(),
+            subnet: [fastrand::u8(16..), fastrand::u8(..)],
+        };
+        for id in [Some(1), Some(2), Some(3), None] {
+            let mut node = cluster.new_node(id)?;
+            node.small_disk = small_disks;
+            cluster.target.nodes.push(node.clients.to_string());
+            cluster.nodes.push(node);
+        }
+        (0..=EDGE).try_for_each(|node| cluster.configure(node))?;
+        cluster.start_empty()?;
+        cluster.target.cli(&["found"])?;
+        cluster.await_serving()?;
+        Ok(cluster)
+    }
+
+    fn host(&self, last: u8) -> Ipv4Addr {
+        Ipv4Addr::new(127, self.subnet[0], self.subnet[1], last)
+    }
+
+    fn new_node(&self, id: Option<u64>) -> Result<Node> {
+        let name = id.map_or("edge".into(), |id| format!("voter-{id}"));
+        Node::new(
+            id,
+            self.directory.join(name),
+            self.host(id.unwrap_or(200) as u8),
+        )
+    }
+
+    pub fn configure(&self, from: usize) -> Result<()> {
+        let mut voters = Vec::new();
+        for to in VOTERS {
+            let address = self
+                .network
+                .relay(self.host(250), (from, to), self.nodes[to].peers)?;
+            voters.push((self.id(to), address));
+        }
+        self.nodes[from].configure(&voters)
+    }
+
+    pub fn id(&self, voter: usize) -> u64 {
+        self.nodes[voter].id.expect("a voter has an id")
+    }
+
+    /// Prepares a new machine for a voter's seat, and gives back the old one.
+    pub fn swap_machine(&mut self, seat: usize) -> Result<Node> {
+        let node = self.new_node(VOTERS.map(|voter| self.id(voter) + 1).max())?;
+        self.target.nodes[seat] = node.clients.to_string();
+        let old = std::mem::replace(&mut self.nodes[seat], node);
+        self.configure(seat)?;
+        Ok(old)
+    }
+
+    /// Starts nodes that hold no world, and waits until they can be given one.
+    pub fn start_empty(&mut self) -> Result<()> {
+        self.nodes.iter_mut().try_for_each(Node::start)?;
+        eventually("all nodes listen", || {
+            (0..=EDGE).try_for_each(|node| self.target.status(node).map(drop))
+        })
+    }
+
+    /// Ends every fault, and waits for all nodes.
+    pub fn recover(&mut self) -> Result<()> {
+        self.network.heal();
+        for node in &mut self.nodes {
+            node.check_alive()?;
+            node.set_disk("")?;
+            node.signal(libc::SIGCONT);
+            node.start()?;
+        }
+        self.await_serving()
+    }
+
+    pub fn await_serving(&mut self) -> Result<()> {
+        eventually("all nodes serve", || {
+            if let Err(death) = self.nodes.iter_mut().try_for_each(Node::check_alive) {
+                return Ok(Err(death));
+            }
+            for node in 0..=EDGE {
+                let status = self.target.status(node)?;
+                ensure!(status["serving"] == true && self.is_ready(node), "{status}");
+            }
+            Ok(Ok(()))
+        })?
+    }
+
+    pub fn is_ready(&self, node: usize) -> bool {
+        matches!(
+            self.target.admin().get(&self.target.nodes[node], "/ready"),
+            Ok((200, _))
+        )
+    }
+
+    /// The primary, then the standbys.
+    pub fn roles(&self) -> Result<[usize; 3]> {
+        let is_primary = |&voter: &usize| {
+            self.target
+                .status(voter)
+                .is_ok_and(|status| status["role"] == "primary")
+        };
+        let primary = eventually("there is a primary", || {
+            VOTERS.into_iter().find(is_primary).context("there is none")
+        })?;
+        Ok([primary, (primary + 1) % 3, (primary + 2) % 3])
+    }
+
+    pub fn isolate(&self, node: usize) {
+        for other in 0..=EDGE {
+            self.network.cut(node, other);
+            self.network.cut(other, node);
+        }
+    }
+}

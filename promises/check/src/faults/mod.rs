@@ -1,0 +1,116 @@
+//! What is done to a cluster under load. A fault need not clean up: the cluster is recovered after
+//! it, and every client must then commit again.
+
+mod crashes;
+mod disks;
+mod network;
+mod operations;
+mod pressure;
+
+use crate::cluster::Cluster;
+use crate::limits;
+use crate::load::Load;
+use crate::record::{Outage, Record, now};
+use anyhow::Result;
+use fastrand::Rng;
+use std::ops::Range;
+use std::thread::sleep;
+use std::time::Duration;
+
+pub type Fault = (&'static str, fn(&mut Stage) -> Result<()>);
+
+/// Each chapter has a world of its own.
+pub struct Chapter {
+    pub name: &'static str,
+    pub faults: &'static [Fault],
+    pub small_disks: bool,
+    /// Runs once the record has passed.
+    pub epilogue: fn(&mut Cluster, &Record) -> Result<()>,
+}
+
+const fn chapter(name: &'static str, faults: &'static [Fault]) -> Chapter {
+    Chapter {
+        name,
+        faults,
+        small_disks: false,
+        epilogue: |_, _| Ok(()),
+    }
+}
+
+pub const CHAPTERS: &[Chapter] = &[
+    chapter("crashes", crashes::FAULTS),
+    chapter("network", network::FAULTS),
+    chapter("disks", disks::FAULTS),
+    Chapter {
+        epilogue: operations::restore,
+        ..chapter("operations", operations::FAULTS)
+    },
+    chapter("pressure", pressure::FAULTS),
+    Chapter {
+        small_disks: true,
+        ..chapter("space", disks::ON_SMALL_DISKS)
+    },
+    chapter("limits", limits::PROBES),
+];
+
+pub struct Stage {
+    pub cluster: Cluster,
+    pub load: Load,
+    pub rng: Rng,
+    pub outages: Vec<Outage>,
+}
+
+impl Stage {
+    fn wait(&mut self, milliseconds: Range<u64>) {
+        sleep(Duration::from_millis(self.rng.u64(milliseconds)));
+    }
+
+    fn primary(&self) -> Result<usize> {
+        Ok(self.cluster.roles()?[0])
+    }
+
+    fn standby(&mut self) -> Result<usize> {
+        Ok(self.cluster.roles()?[self.rng.usize(1..3)])
+    }
+
+    fn any_voter(&mut self) -> usize {
+        self.rng.usize(..3)
+    }
+
+    fn kill(&mut self, node: usize) -> Result<()> {
+        self.cluster.nodes[node].kill()
+    }
+
+    /// Lets a state last in which no new call may get an outcome.
+    fn outage(&mut self, cause: &'static str, milliseconds: Range<u64>) {
+        let from = now();
+        self.wait(milliseconds);
+        self.outages.push(Outage {
+            cause,
+            from,
+            to: now(),
+        });
+    }
+
+    /// Kills the voters together, with writes under way, and loses those writes.
+    fn cut_power(&mut self, voters: &[usize]) -> Result<usize> {
+        voters
+            .iter()
+            .try_for_each(|&voter| self.cluster.nodes[voter].set_disk("hung"))?;
+        self.wait(50..150);
+        voters
+            .iter()
+            .for_each(|&voter| self.cluster.nodes[voter].signal(libc::SIGSTOP));
+        let mut lost = 0;
+        for &voter in voters {
+            self.kill(voter)?;
+            lost += self.cluster.nodes[voter].lose_unsynced(&mut self.rng)?;
+        }
+        Ok(lost)
+    }
+
+    pub fn recover(&mut self) -> Result<()> {
+        self.cluster.recover()?;
+        self.load.await_progress()
+    }
+}

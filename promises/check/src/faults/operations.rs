@@ -1,0 +1,197 @@
+//! An operator's routine work, with and without something going wrong in the middle.
+
+use super::{Fault, Stage};
+use crate::client::http::number;
+use crate::cluster::{Cluster, EDGE, VOTERS, node};
+use crate::limits::Session;
+use crate::load::read_all_tables;
+use crate::record::Record;
+use crate::target::{eventually, run};
+use crate::verify::caches::answers_match_the_history;
+use anyhow::{Result, ensure};
+use std::fs;
+use std::process::{Command, Stdio};
+
+pub const FAULTS: &[Fault] = &[
+    ("the primary hands over", hand_over),
+    ("the edge is drained", |stage| drain(stage, EDGE)),
+    ("the primary is drained", |stage| {
+        drain(stage, stage.primary()?)
+    }),
+    ("the primary is asked to stop", terminate),
+    ("a rolling restart", |stage| {
+        stage.cluster.target.cli(&["rolling-restart"]).map(drop)
+    }),
+    ("a backup runs through a failover", back_up),
+    ("a lost voter is replaced", |stage| replace(stage, false)),
+    ("a voter is replaced, and the others lose power", |stage| {
+        replace(stage, true)
+    }),
+    ("a lost voter is removed, so that two can start", remove),
+];
+
+fn hand_over(stage: &mut Stage) -> Result<()> {
+    for _ in 0..3 {
+        stage.cluster.target.cli(&["hand-over"])?;
+        stage.recover()?;
+    }
+    Ok(())
+}
+
+fn drain(stage: &mut Stage, node: usize) -> Result<()> {
+    let target = &stage.cluster.target;
+    target.cli(&["drain", &target.nodes[node]])?;
+    ensure!(
+        !stage.cluster.is_ready(node),
+        "a drained node says that it is ready"
+    );
+    stage.load.await_progress()?;
+    target
+        .cli(&["drain", &target.nodes[node], "--undo"])
+        .map(drop)
+}
+
+fn terminate(stage: &mut Stage) -> Result<()> {
+    let primary = stage.primary()?;
+    stage.cluster.nodes[primary].signal(libc::SIGTERM);
+    let status = stage.cluster.nodes[primary].await_exit()?;
+    ensure!(status.success(), "it ended with {status}");
+    stage.load.await_progress()
+}
+
+fn replace(stage: &mut Stage, with_power_cut: bool) -> Result<()> {
+    let seat = stage.any_voter();
+    stage.kill(seat)?;
+    stage.load.await_progress()?;
+    let mut old = seat_a_newcomer(stage, seat)?;
+    if with_power_cut {
+        stage.wait(0..200);
+        stage.cut_power(&[(seat + 1) % 3, (seat + 2) % 3])?;
+    }
+    stage.recover()?;
+    // The old machine returns. It may only know voters that have been replaced since.
+    old.configure(
+        &VOTERS
+            .map(|voter| match voter == seat {
+                true => (old.id.unwrap_or_default(), old.peers),
+                false => (stage.cluster.id(voter), stage.cluster.nodes[voter].peers),
+            })
+            .collect::<Vec<_>>(),
+    )?;
+    old.start()?;
+    old.await_exit().map(drop)
+}
+
+fn seat_a_newcomer(stage: &mut Stage, seat: usize) -> Result<node::Node> {
+    let old_id = stage.cluster.id(seat).to_string();
+    let old = stage.cluster.swap_machine(seat)?;
+    let (new_id, address) = (
+        stage.cluster.id(seat).to_string(),
+        stage.cluster.nodes[seat].peers.to_string(),
+    );
+    stage
+        .cluster
+        .target
+        .cli(&["replace-voter", &old_id, &new_id, &address])?;
+    stage.cluster.nodes[seat].start()?;
+    stage.load.set_nodes(&stage.cluster.target.nodes);
+    Ok(old)
+}
+
+fn remove(stage: &mut Stage) -> Result<()> {
+    let [restarted, lost, _] = stage.cluster.roles()?;
+    stage.kill(lost)?;
+    stage.kill(restarted)?;
+    stage.cluster.nodes[restarted].start()?;
+    stage.outage("a voter waited for a lost one", 500..1000);
+    eventually("the restarted voter listens", || {
+        stage.cluster.target.status(restarted)
+    })?;
+    stage.cluster.target.cli(&[
+        "remove-voter",
+        &stage.cluster.id(lost).to_string(),
+        "--accept-risk",
+    ])?;
+    stage.load.await_progress()?;
+    seat_a_newcomer(stage, lost).map(drop)
+}
+
+fn restore_command(cluster: &Cluster) -> Command {
+    let mut command = cluster.target.command(&["restore"]);
+    command.arg(cluster.directory.join("backup"));
+    command
+}
+
+/// Leaves a backup, and beside it an offset from its middle.
+fn back_up(stage: &mut Stage) -> Result<()> {
+    let (file, cluster) = (stage.cluster.directory.join("backup"), &stage.cluster);
+    let _ = fs::remove_file(&file);
+    (0..=EDGE).try_for_each(|node| cluster.configure(node))?;
+    let mut command = cluster.target.command(&["backup", "--follow", "--config"]);
+    command.args([cluster.nodes[EDGE].config(), file]);
+    let mut backup = command
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .spawn()?;
+    let followed = follow_a_failover(stage);
+    node::signal(&backup, libc::SIGINT);
+    let status = backup.wait()?;
+    followed?;
+    ensure!(status.success(), "the backup ended with {status}");
+    Ok(())
+}
+
+fn follow_a_failover(stage: &mut Stage) -> Result<()> {
+    eventually("the backup has its image", || {
+        run(restore_command(&stage.cluster).arg("--check"))
+    })?;
+    stage.kill(stage.primary()?)?;
+    stage.recover()?;
+    let offset = number(&stage.cluster.target.status(stage.primary()?)?["offset"])?.to_string();
+    stage.load.await_progress()?;
+    eventually("the backup has followed", || {
+        run(restore_command(&stage.cluster).args(["--check", "--offset", &offset]))
+    })?;
+    Ok(fs::write(
+        stage.cluster.directory.join("backup.offset"),
+        offset,
+    )?)
+}
+
+/// The restored world has exactly the old history up to the offset, and no client resumes into it.
+pub fn restore(cluster: &mut Cluster, old: &Record) -> Result<()> {
+    let offset = fs::read_to_string(cluster.directory.join("backup.offset"))?;
+    let old_client = Session::open(&cluster.target, "survivor")?.hello_again();
+    for node in 0..=EDGE {
+        cluster.nodes[node].kill()?;
+        cluster.configure(node)?;
+    }
+    VOTERS
+        .into_iter()
+        .try_for_each(|voter| fs::remove_dir_all(cluster.nodes[voter].data()))?;
+    cluster.start_empty()?;
+    run(restore_command(cluster).args(["--offset", &offset]))?;
+    cluster.await_serving()?;
+
+    let target = &cluster.target;
+    Session::expect_close(target, old_client.encode(), "OtherWorld")?;
+    let clients = vec![read_all_tables(target)?];
+    let journal = target.latest_journal()?;
+    let offset: usize = offset.parse()?;
+    ensure!(
+        journal.get(..offset) == Some(&old.journal[..offset]),
+        "the restored history differs"
+    );
+    let leaked = journal[offset..]
+        .iter()
+        .find(|entry| !["tick", "ring", "leave", "probe"].contains(&entry.action.as_str()));
+    ensure!(
+        leaked.is_none(),
+        "{leaked:?} was restored, though it came after offset {offset}"
+    );
+    answers_match_the_history(&Record {
+        journal,
+        clients,
+        outages: Vec::new(),
+    })
+}

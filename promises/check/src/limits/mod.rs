@@ -1,0 +1,45 @@
+//! Bad input, and input at each stated limit and just past it, while other clients play on.
+
+mod calls;
+mod connections;
+mod session;
+mod web;
+
+use crate::faults::Fault;
+pub use session::Session;
+
+pub const PROBES: &[Fault] = &[
+    ("bad tokens", |stage| {
+        connections::tokens(&stage.cluster.target)
+    }),
+    ("bad messages", |stage| {
+        connections::messages(&stage.cluster.target)
+    }),
+    ("mangled messages", |stage| {
+        connections::mangled(&stage.cluster.target, &mut stage.rng)
+    }),
+    ("misused streams", |stage| {
+        connections::streams(&stage.cluster.target)
+    }),
+    ("bad and forbidden queries", |stage| {
+        connections::queries(&stage.cluster.target)
+    }),
+    ("a reader that lags", |stage| {
+        connections::lagging(&stage.cluster.target, &stage.load)
+    }),
+    ("calls at their limits", |stage| {
+        calls::limits(&stage.cluster.target)
+    }),
+    ("bad and forbidden calls", |stage| {
+        calls::refusals(&stage.cluster.target)
+    }),
+    ("publishes that fail", |stage| {
+        calls::publishes(&stage.cluster.target)
+    }),
+    ("bad HTTP requests", |stage| {
+        web::errors(&stage.cluster.target)
+    }),
+    ("request IDs over HTTP", |stage| {
+        web::request_ids(&stage.cluster.target)
+    }),
+];

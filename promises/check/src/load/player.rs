@@ -1,0 +1,392 @@
+//! A WebSocket client that does all that the protocol allows, however awkward: it changes nodes
+//! and queries, forgets its cache, repeats and cancels requests, and writes to old connections.
+
+use super::{Mix, Shared, workload};
+use crate::client::cache::{Cache, Heard};
+use crate::client::inbound::{Found, Message, Schema, Welcome};
+use crate::client::outbound::{self, Hello, Resume};
+use crate::client::socket::Socket;
+use crate::client::wire::Writer;
+use crate::record::{Answer, Cause, History, Outcome, Step, Table, View};
+use crate::target::{Target, identity};
+use anyhow::{Context, Result, bail, ensure};
+use fastrand::Rng;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+const SLOW_READER: usize = 0;
+/// Those below this number never leave a node of their own accord.
+const STEADY_PLAYERS: usize = 4;
+const TURN: Duration = Duration::from_millis(15);
+const TEMPORARY: [&str; 5] = [
+    "Superseded",
+    "Lagging",
+    "Silent",
+    "OverLimit",
+    "Unavailable",
+];
+
+pub struct Player {
+    number: usize,
+    token: String,
+    shared: Arc<Shared>,
+    rng: Rng,
+    /// The call with sequence number n is `history.calls[n - 1]`.
+    history: History,
+    cache: Cache,
+    views: Vec<View>,
+    schema: Schema,
+    welcome: Option<Welcome>,
+    acknowledged: u64,
+    /// Calls up to here have an outcome.
+    settled: u64,
+    /// The connection before this one, still open.
+    stale: Option<Socket>,
+    link: Link,
+}
+
+/// What holds for one connection only.
+#[derive(Default)]
+struct Link {
+    /// The cache has been resumed or replaced.
+    ready: bool,
+    last_sent: u64,
+    last_outcome: u64,
+    asked: VecDeque<Asked>,
+    outbox: Vec<u8>,
+    closed: Option<String>,
+}
+
+#[derive(Debug)]
+enum Asked {
+    Change(Vec<View>),
+    Query(View),
+    Lookup(u64),
+}
+
+fn sql(views: &[View]) -> Vec<String> {
+    views.iter().map(|view| view.sql()).collect()
+}
+
+impl Player {
+    pub fn new(number: usize, target: &Target, shared: Arc<Shared>, mut rng: Rng) -> Self {
+        let name = format!("player-{number}");
+        let views = match number {
+            SLOW_READER => vec![
+                View::Whole(Table::Ballast),
+                View::Whole(Table::Account),
+                View::Payments,
+            ],
+            _ => workload::any_views(&mut rng),
+        };
+        Player {
+            number,
+            token: target.token(&name),
+            shared,
+            rng,
+            history: History {
+                who: Some(identity(&name)),
+                name,
+                ..History::default()
+            },
+            cache: Cache::default(),
+            views,
+            schema: Schema::default(),
+            welcome: None,
+            acknowledged: 0,
+            settled: 0,
+            stale: None,
+            link: Link::default(),
+        }
+    }
+
+    pub fn run(mut self) -> History {
+        while !self.is_done() {
+            let node = self.shared.any_node(&mut self.rng);
+            let Ok(socket) = Socket::open(&node, Duration::from_secs(2)) else {
+                sleep(Duration::from_millis(30));
+                continue;
+            };
+            match self.converse(socket) {
+                Ok(reason) => self.history.closes.push(reason),
+                Err(error) => {
+                    self.history
+                        .complaints
+                        .push(format!("on {node}: {error:#}"));
+                    break;
+                }
+            }
+            sleep(Duration::from_millis(self.rng.u64(..40)));
+        }
+        self.history
+    }
+
+    fn is_done(&self) -> bool {
+        let all_settled = self.settled == self.history.calls.len() as u64;
+        self.shared.abandoned.load(SeqCst) || self.shared.finishing.load(SeqCst) && all_settled
+    }
+
+    fn hello(&mut self) -> Hello {
+        self.cache.disconnected();
+        if self.rng.u32(..5) == 0 {
+            // As after a restart of the client, which saved only its stream and its requests.
+            self.cache = Cache::default();
+            self.schema = Schema::default();
+        }
+        let resume = self.welcome.as_ref().map(|welcome| Resume {
+            world: welcome.world.clone(),
+            stream: welcome.stream,
+            acknowledged: self.acknowledged,
+            offset: self.cache.offset,
+        });
+        Hello {
+            presence: true,
+            resume,
+            schema_hash: self.schema.hash,
+            queries: sql(&self.views),
+            ..Hello::new(&self.token)
+        }
+    }
+
+    /// Gives the reason why the connection ended. An error is a breach of the protocol.
+    fn converse(&mut self, mut socket: Socket) -> Result<String> {
+        self.link = Link {
+            outbox: self.hello().encode(),
+            ..Link::default()
+        };
+        let mut turn = Instant::now();
+        while !self.is_done() {
+            let outbox = std::mem::take(&mut self.link.outbox);
+            if !outbox.is_empty() {
+                // After a failed write there may still be a reason to read.
+                let _ = socket.send(outbox);
+            }
+            let Ok(frame) = socket.poll() else {
+                return Ok("lost".into());
+            };
+            if let Some(frame) = frame {
+                for heard in self.cache.read_frame(&frame)? {
+                    self.hear(heard)?;
+                }
+            }
+            if let Some(reason) = self.link.closed.take() {
+                return Ok(reason);
+            }
+            if self.link.ready && turn.elapsed() > TURN {
+                turn = Instant::now();
+                if self.number >= STEADY_PLAYERS && self.rng.u32(..100) == 0 {
+                    self.stale = Some(socket);
+                    return Ok("left".into());
+                }
+                self.take_turn()?;
+            }
+        }
+        // The slow reader vanishes instead, so that its session has to time out.
+        if self.number != SLOW_READER && self.link.ready {
+            let _ = socket.send(outbound::goodbye());
+            while socket.poll().is_ok() {}
+        }
+        Ok("done".into())
+    }
+
+    fn take_turn(&mut self) -> Result<()> {
+        while self.number == SLOW_READER
+            && self.shared.mix() == Mix::Fill
+            && !self.shared.abandoned.load(SeqCst)
+        {
+            sleep(TURN);
+        }
+        let mix = self.shared.mix();
+        let room = mix
+            .calls_in_flight()
+            .saturating_sub(self.history.calls.len() - self.settled as usize);
+        if !self.shared.finishing.load(SeqCst) {
+            for _ in 0..if mix == Mix::Flood { room } else { room.min(1) } {
+                self.history.calls.push(self.shared.new_call(&mut self.rng));
+            }
+        }
+        // Acknowledging late makes nodes send outcomes again, and lets them be looked up.
+        let looking_up = self
+            .link
+            .asked
+            .iter()
+            .any(|asked| matches!(asked, Asked::Lookup(_)));
+        if !looking_up {
+            self.acknowledged = self
+                .acknowledged
+                .max(self.link.last_outcome.saturating_sub(8));
+        }
+        self.link
+            .outbox
+            .extend(outbound::acknowledge(self.acknowledged));
+        while self.link.last_sent < (self.history.calls.len() as u64).min(self.acknowledged + 256) {
+            self.link.last_sent += 1;
+            let request = self.request(self.link.last_sent)?;
+            self.link.outbox.extend(request);
+        }
+        self.ask_something();
+        Ok(())
+    }
+
+    /// The call or, now and then, its cancellation. Either may race a copy on the old connection.
+    fn request(&mut self, sequence: u64) -> Result<Vec<u8>> {
+        let call = &mut self.history.calls[sequence as usize - 1];
+        let id = self
+            .schema
+            .calls
+            .get(call.action)
+            .context("the schema lacks a call")?;
+        let arguments = Writer::default()
+            .number(call.nonce)
+            .numbers(&call.arguments);
+        let request = outbound::call(sequence, self.acknowledged, *id, &arguments.0);
+        let raced = self
+            .stale
+            .take()
+            .is_some_and(|mut stale| stale.send(request.clone()).is_ok());
+        if self.rng.u32(..if raced { 2 } else { 50 }) == 0 {
+            call.cancelled = true;
+            return Ok(outbound::cancel(sequence, self.acknowledged));
+        }
+        Ok(request)
+    }
+
+    fn ask_something(&mut self) {
+        let (asked, message) = match (self.rng.u32(..60), &self.welcome) {
+            _ if self.link.asked.len() > 3 => return,
+            (0, _) if self.number != SLOW_READER => {
+                let views = workload::any_views(&mut self.rng);
+                let message = outbound::change(8, &sql(&views));
+                (Asked::Change(views), message)
+            }
+            (1..4, _) => {
+                let view = workload::any_table_view(&mut self.rng);
+                (Asked::Query(view), outbound::query(&view.sql()))
+            }
+            (4..7, Some(welcome)) if self.settled > self.acknowledged => {
+                let sequence = self.rng.u64(self.acknowledged + 1..=self.settled);
+                (
+                    Asked::Lookup(sequence),
+                    outbound::lookup(welcome.stream, sequence),
+                )
+            }
+            _ => return,
+        };
+        self.link.asked.push_back(asked);
+        self.link.outbox.extend(message);
+    }
+
+    fn hear(&mut self, heard: Heard) -> Result<()> {
+        ensure!(self.link.closed.is_none(), "{heard:?} after Close");
+        match heard {
+            Heard::Gap(complaint) => self.history.complaints.push(complaint),
+            Heard::Step(step) => self.on_step(step)?,
+            Heard::Outcome(sequence, outcome) => {
+                self.link.last_outcome += 1;
+                let due = self.link.last_outcome;
+                ensure!(
+                    sequence.unwrap_or(due) == due,
+                    "outcome {sequence:?} came in place of {due}"
+                );
+                self.on_outcome(due, outcome)?;
+            }
+            Heard::Message(Message::Welcome(welcome)) => self.on_welcome(welcome)?,
+            Heard::Message(Message::Schema(schema)) => self.schema = schema,
+            Heard::Message(Message::Resumed(_)) => {
+                self.history.resumes += 1;
+                self.link.ready = true;
+            }
+            Heard::Message(Message::Close(reason)) => {
+                let kind = reason.split(':').next().unwrap_or_default();
+                ensure!(TEMPORARY.contains(&kind), "sent away for good: {reason}");
+                self.link.closed = Some(kind.into());
+            }
+            Heard::Message(answer) => self.on_answer(answer)?,
+        }
+        Ok(())
+    }
+
+    fn on_welcome(&mut self, welcome: Welcome) -> Result<()> {
+        let made = self.history.calls.len() as u64;
+        let same_stream = self
+            .welcome
+            .as_ref()
+            .is_none_or(|old| (&old.world, old.stream) == (&welcome.world, welcome.stream));
+        ensure!(
+            same_stream && Some(welcome.identity) == self.history.who,
+            "welcomed as another: {welcome:?}"
+        );
+        ensure!(
+            (self.settled + 1..=made + 1).contains(&welcome.next_sequence)
+                && welcome.acknowledged == self.acknowledged,
+            "{welcome:?}, with {made} calls made, {} settled and {} acknowledged",
+            self.settled,
+            self.acknowledged
+        );
+        self.link.last_outcome = self.acknowledged;
+        // Starting lower than necessary repeats requests that have run.
+        self.link.last_sent = self.rng.u64(self.acknowledged..welcome.next_sequence);
+        self.welcome = Some(welcome);
+        Ok(())
+    }
+
+    fn on_step(&mut self, mut step: Step) -> Result<()> {
+        match &mut step.cause {
+            Cause::Snapshot(views) => {
+                self.link.ready = true;
+                views.clone_from(&self.views);
+            }
+            Cause::Queries(views) => {
+                let Some(Asked::Change(asked)) = self.link.asked.pop_front() else {
+                    bail!("a block came out of turn")
+                };
+                views.clone_from(&asked);
+                self.views = asked;
+            }
+            _ => {}
+        }
+        self.history.steps.push(step);
+        Ok(())
+    }
+
+    fn on_outcome(&mut self, sequence: u64, outcome: Outcome) -> Result<()> {
+        let call = self
+            .history
+            .calls
+            .get_mut(sequence as usize - 1)
+            .context("an outcome of no request")?;
+        let cache_offset = self.history.steps.last().map_or(0, |step| step.offset);
+        self.shared
+            .report(self.number, call, outcome, Some(cache_offset));
+        self.settled = self.settled.max(sequence);
+        Ok(())
+    }
+
+    fn on_answer(&mut self, answer: Message) -> Result<()> {
+        match (self.link.asked.pop_front(), answer) {
+            (Some(Asked::Query(view)), Message::Rows { offset, rows }) => {
+                self.history.answers.push(Answer { view, offset, rows })
+            }
+            (
+                Some(Asked::Lookup(asked)),
+                Message::Found {
+                    sequence,
+                    found: Found::Outcome(outcome),
+                },
+            ) if asked == sequence => {
+                // A look-up may overtake the replay that brings the cache up to date.
+                self.shared.report(
+                    self.number,
+                    &mut self.history.calls[sequence as usize - 1],
+                    outcome,
+                    None,
+                );
+            }
+            (asked, answer) => bail!("asked {asked:?}, and got {answer:?}"),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,190 @@
+//! One run from start to verdict: on a cluster of our own, or on nodes that someone else breaks.
+
+use crate::cluster::{Cluster, node};
+use crate::faults::{Chapter, Stage};
+use crate::load::Load;
+use crate::record::{Cause, Outcome, Record, now};
+use crate::target::{Target, eventually};
+use crate::verify::{spoil::checks_notice_spoiling, verify};
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+use std::thread::sleep;
+use std::time::Duration;
+
+/// Every world plays this long at least, so that its record has some of everything.
+const WARM_UP: Duration = Duration::from_secs(3);
+
+fn say(name: &str, what: &str) {
+    println!("{:6.1} s  {name}: {what}", now() as f64 / 1e9);
+}
+
+/// Keeps the directory if `work` fails.
+fn in_new_directory(name: &str, work: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    work(&directory.path().join(name))
+        .with_context(|| format!("see {}", directory.keep().display()))
+}
+
+pub fn play(chapter: &Chapter, seed: u64, rounds: u32) -> Result<()> {
+    if chapter.small_disks
+        && let Err(error) = node::small_disks_are_allowed()
+    {
+        say(
+            chapter.name,
+            &format!("SKIPPED, as it needs a mount namespace: {error:#}"),
+        );
+        return Ok(());
+    }
+    in_new_directory(chapter.name, |directory| {
+        let mut rng = Rng::with_seed(seed);
+        let cluster = Cluster::found(directory, chapter.small_disks)?;
+        cluster.target.publish("first.wasm")?;
+        let load = Load::start(&cluster.target, &mut rng);
+        let mut stage = Stage {
+            cluster,
+            load,
+            rng,
+            outages: Vec::new(),
+        };
+        sleep(WARM_UP);
+        stage.recover()?;
+        for round in 0..rounds {
+            let mut faults = chapter.faults.to_vec();
+            if round > 0 {
+                stage.rng.shuffle(&mut faults);
+            }
+            for (name, fault) in faults {
+                say(chapter.name, name);
+                fault(&mut stage)
+                    .and_then(|()| stage.recover())
+                    .context(name)?;
+            }
+        }
+        let Stage {
+            mut cluster,
+            load,
+            outages,
+            ..
+        } = stage;
+        let record = Record {
+            outages,
+            ..load.finish(&cluster.target)?
+        };
+        cluster.await_serving()?;
+        judge(chapter.name, &record, directory)?;
+        (chapter.epilogue)(&mut cluster, &record)
+    })
+}
+
+pub fn observe(target: &Target, duration: Duration, seed: u64) -> Result<()> {
+    let (_, schema) = eventually("the world answers", || {
+        let answer = target.admin().get(&target.nodes[0], "/v1/schema")?;
+        ensure!(answer.0 == 200, "{}", answer.1);
+        Ok(answer)
+    })?;
+    ensure!(
+        schema["tables"].as_array().is_some_and(Vec::is_empty),
+        "this world has a module; the check needs a new one"
+    );
+    target.publish("first.wasm")?;
+    let load = Load::start(target, &mut Rng::with_seed(seed));
+    load.await_progress()?;
+    say("observer", "playing; faults may begin");
+    sleep(duration.max(WARM_UP));
+    say("observer", "settling; all nodes should come back now");
+    load.await_progress()?;
+    let record = load.finish(target)?;
+    in_new_directory("observer", |directory| {
+        judge("observer", &record, directory)
+    })
+}
+
+fn judge(name: &str, record: &Record, directory: &Path) -> Result<()> {
+    say(name, &summary(record));
+    if let Err(broken) = verify(record) {
+        std::fs::create_dir_all(directory)?;
+        save(record, &directory.join("record.txt"))?;
+        return Err(broken);
+    }
+    let spoiled = checks_notice_spoiling(record)?;
+    say(
+        name,
+        &format!("the record passes, and {spoiled} spoiled copies of it fail"),
+    );
+    Ok(())
+}
+
+fn save(record: &Record, path: &Path) -> Result<()> {
+    let mut file = BufWriter::new(File::create(path)?);
+    record
+        .outages
+        .iter()
+        .try_for_each(|outage| writeln!(file, "{outage:?}"))?;
+    record
+        .journal
+        .iter()
+        .try_for_each(|entry| writeln!(file, "{entry:?}"))?;
+    for client in &record.clients {
+        let name = &client.name;
+        client
+            .calls
+            .iter()
+            .try_for_each(|call| writeln!(file, "{name} {call:?}"))?;
+        client
+            .steps
+            .iter()
+            .try_for_each(|step| writeln!(file, "{name} {step:?}"))?;
+        client
+            .answers
+            .iter()
+            .try_for_each(|answer| writeln!(file, "{name} {answer:?}"))?;
+    }
+    Ok(file.flush()?)
+}
+
+fn summary(record: &Record) -> String {
+    let outcomes = record.calls().map(|call| match call.outcome() {
+        None => "unsettled",
+        Some(Outcome::Committed { .. }) => "committed",
+        Some(Outcome::Rejected(_)) => "rejected",
+        Some(Outcome::Failed(_)) => "failed",
+        Some(Outcome::Refused(why)) => why,
+    });
+    let steps = record
+        .clients
+        .iter()
+        .flat_map(|client| &client.steps)
+        .map(|step| match step.cause {
+            Cause::Transaction { .. } => "transactions",
+            Cause::Progress => "heartbeats",
+            Cause::Queries(_) => "query changes",
+            Cause::Snapshot(_) => "snapshots",
+        });
+    let closes = record
+        .clients
+        .iter()
+        .flat_map(|client| &client.closes)
+        .map(String::as_str);
+    let resumes: usize = record.clients.iter().map(|client| client.resumes).sum();
+    format!(
+        "{} commits\n    calls: {}\n    caches: {}, {resumes} resumes\n    connections: {}",
+        record.journal.len(),
+        tally(outcomes),
+        tally(steps),
+        tally(closes)
+    )
+}
+
+fn tally<'a>(kinds: impl Iterator<Item = &'a str>) -> String {
+    let mut counts = BTreeMap::<_, usize>::new();
+    kinds.for_each(|kind| *counts.entry(kind).or_default() += 1);
+    counts
+        .iter()
+        .map(|(kind, count)| format!("{count} {kind}"))
+        .collect::<Vec<_>>()
+        .join(", ")
+}

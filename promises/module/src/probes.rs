@@ -1,0 +1,86 @@
+//! Calls that fail, waste time, or go up to a limit.
+
+use crate::{Ring, enter, move_gold};
+use std::hint::black_box;
+use worldkeep_module::prelude::*;
+
+/// While `scratch` has this key, the migrate hook fails.
+pub const VETO: u64 = u64::MAX;
+
+#[table]
+pub struct Scratch {
+    #[key]
+    pub id: u64,
+    pub data: Vec<u8>,
+}
+
+fn write_rows(cx: &Context, count: u64, bytes: u64, content: u64) {
+    for id in 0..count {
+        cx.upsert(&Scratch {
+            id,
+            data: vec![content as u8; bytes as usize],
+        });
+    }
+}
+
+/// Leaves every kind of trace, then fails in the way that `how` selects.
+#[call]
+pub fn fail(cx: &Context, nonce: u64, how: u64) -> Result<u64> {
+    enter(cx, "fail", nonce, &[how]);
+    cx.after(Duration::from_millis(1), &Ring { nonce });
+    move_gold(cx, nonce % 12, (nonce + 1) % 12, 1)?;
+    match how {
+        0 => reject!("as asked"),
+        1 => panic!("a hidden row"),
+        2 => write_rows(cx, 5, 60_000, nonce),
+        3 => drop(black_box(Vec::<u8>::with_capacity(65 << 20))),
+        4 => (0..2).for_each(|_| {
+            cx.insert(&Scratch {
+                id: 0,
+                data: Vec::new(),
+            })
+        }),
+        _ => loop {
+            black_box(how);
+        },
+    }
+    Ok(0)
+}
+
+#[call]
+pub fn burn(cx: &Context, nonce: u64, rounds: u64) -> Result<u64> {
+    enter(cx, "burn", nonce, &[rounds]);
+    for round in 0..rounds {
+        black_box(round);
+    }
+    Ok(0)
+}
+
+/// Uses `amount` of the named resource. `padding` only makes the arguments larger.
+#[call]
+pub fn probe(cx: &Context, resource: String, amount: u64, padding: Vec<u8>) -> Result<Vec<u8>> {
+    enter(cx, "probe", 0, &[padding.len() as u64]);
+    let size = amount as usize;
+    match resource.as_str() {
+        "result" => return Ok(vec![1; size]),
+        "tag" => cx.set_tag(&vec![1; size]),
+        "row" => write_rows(cx, 1, amount, amount),
+        "transaction" => write_rows(cx, 8, amount / 8, amount / 8),
+        "memory" => drop(black_box(Vec::<u8>::with_capacity(size))),
+        "log" => (0..amount).for_each(|line| debug!(cx, "line {line}")),
+        _ => {}
+    }
+    Ok(Vec::new())
+}
+
+#[call(admin)]
+pub fn veto(cx: &Context, on: bool) {
+    enter(cx, "probe", 0, &[]);
+    cx.delete::<Scratch>(&VETO);
+    if on {
+        cx.insert(&Scratch {
+            id: VETO,
+            data: Vec::new(),
+        });
+    }
+}
