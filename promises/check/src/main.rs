@@ -17,6 +17,7 @@ use clap::Parser;
 use clap::builder::PossibleValuesParser;
 use faults::CHAPTERS;
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::sync::Mutex;
 use std::thread;
 use std::time::Duration;
@@ -52,8 +53,20 @@ struct Options {
     seconds: u64,
 }
 
-fn main() -> Result<()> {
-    let options = Options::parse();
+fn main() -> ExitCode {
+    match check(Options::parse()) {
+        Ok(()) => {
+            println!("Every check passed.");
+            ExitCode::SUCCESS
+        }
+        Err(error) => {
+            println!("FAILED: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn check(options: Options) -> Result<()> {
     if let Some(keys) = &options.keys {
         let target = target::Target::new(keys, options.nodes)?;
         return run::observe(&target, Duration::from_secs(options.seconds), options.seed);
@@ -79,10 +92,9 @@ fn main() -> Result<()> {
     let failed = failed.into_inner()?;
     ensure!(
         failed.is_empty(),
-        "{} failed with --seed {}",
+        "{}, with --seed {}",
         failed.join(", "),
         options.seed
     );
-    println!("Every promise held.");
     Ok(())
 }

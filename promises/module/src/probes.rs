@@ -2,6 +2,7 @@
 
 use crate::{Ring, enter, move_gold};
 use std::hint::black_box;
+use std::ops::Range;
 use worldkeep_module::prelude::*;
 
 /// While `scratch` has this key, the migrate hook fails.
@@ -14,8 +15,8 @@ pub struct Scratch {
     pub data: Vec<u8>,
 }
 
-fn write_rows(cx: &Context, count: u64, bytes: u64, content: u64) {
-    for id in 0..count {
+fn write_rows(cx: &Context, ids: Range<u64>, bytes: u64, content: u64) {
+    for id in ids {
         cx.upsert(&Scratch {
             id,
             data: vec![content as u8; bytes as usize],
@@ -32,7 +33,7 @@ pub fn fail(cx: &Context, nonce: u64, how: u64) -> Result<u64> {
     match how {
         0 => reject!("as asked"),
         1 => panic!("a hidden row"),
-        2 => write_rows(cx, 5, 60_000, nonce),
+        2 => write_rows(cx, 0..5, 60_000, nonce),
         3 => drop(black_box(Vec::<u8>::with_capacity(65 << 20))),
         4 => (0..2).for_each(|_| {
             cx.insert(&Scratch {
@@ -64,8 +65,8 @@ pub fn probe(cx: &Context, resource: String, amount: u64, padding: Vec<u8>) -> R
     match resource.as_str() {
         "result" => return Ok(vec![1; size]),
         "tag" => cx.set_tag(&vec![1; size]),
-        "row" => write_rows(cx, 1, amount, amount),
-        "transaction" => write_rows(cx, 8, amount / 8, amount / 8),
+        "row" => write_rows(cx, 8..9, amount, amount),
+        "transaction" => write_rows(cx, 0..8, amount / 8, amount / 8),
         "memory" => drop(black_box(Vec::<u8>::with_capacity(size))),
         "log" => (0..amount).for_each(|line| debug!(cx, "line {line}")),
         _ => {}
