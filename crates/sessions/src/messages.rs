@@ -77,7 +77,6 @@ pub(crate) enum News {
     Welcome {
         welcome: Welcome,
         epoch: u64,
-        from: Offset,
     },
     /// Encoded items that announce no offset.
     Items(Bytes),

@@ -141,14 +141,7 @@ impl Committed {
             acknowledged,
             token: new_token,
         };
-        release.tell(
-            viewer,
-            News::Welcome {
-                welcome,
-                epoch,
-                from: from.unwrap_or_default(),
-            },
-        );
+        release.tell(viewer, News::Welcome { welcome, epoch });
         let schema = if principal.admin {
             &schemas.admins
         } else {

@@ -50,6 +50,8 @@ impl Shard {
     }
 
     fn greet(&mut self, clock: Clock, slot: u32, hello: Hello) -> Result<(), CloseReason> {
+        let from = hello.resume.as_ref().and_then(|resume| resume.offset);
+        self.frames[slot as usize].start_at(from.unwrap_or_default());
         if self.draining {
             return Err(CloseReason::Unavailable("it is being drained".into()));
         }

@@ -108,20 +108,12 @@ impl Shard {
                 return self.free_if_unused(slot);
             }
             (News::Close(reason), _) => return self.close(ConnectionId(slot), reason.clone()),
-            (
-                News::Welcome {
-                    welcome,
-                    epoch,
-                    from,
-                },
-                Phase::Opening,
-            ) => {
+            (News::Welcome { welcome, epoch }, Phase::Opening) => {
                 connection.phase = Phase::Live(Session {
                     requests: Requests::new(welcome, *epoch),
                     reads: Reads::default(),
                     said_goodbye: false,
                 });
-                frame.start_at(*from);
                 frame.message(&ServerMessage::Welcome(welcome.clone()));
             }
             (News::Welcome { .. }, _) | (_, Phase::Greeting | Phase::Opening | Phase::Ended) => {

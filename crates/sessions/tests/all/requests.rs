@@ -153,3 +153,17 @@ fn no_session_outlives_a_connection_that_left_while_opening_or_without_a_primary
     rig.run_ms(14_000);
     assert_eq!(rig.rows("online"), 1);
 }
+
+#[test]
+fn a_refused_resume_continues_from_the_clients_offset() {
+    let mut rig = Rig::new(Config::default());
+    let first = rig.join(hello(1, &[NOTES]));
+    rig.committed.set_serving(false);
+    let second = rig.join(coming_back(&rig, first, 1));
+    let (old, new) = (rig.heard(first), rig.heard(second));
+    assert!(matches!(
+        new.close_reason(),
+        Some(CloseReason::Unavailable(_))
+    ));
+    assert_eq!((new.offset, new.offset), (old.offset, rig.world().offset()));
+}
