@@ -162,6 +162,10 @@ impl Socket {
 
     fn read_tcp(&mut self, buffer: &mut [u8]) -> io::Result<Option<usize>> {
         while self.readable {
+            // Linux acknowledges every small frame as it is read, unless told otherwise each time.
+            // Acknowledging every second one spares the node a quarter of its packets.
+            #[cfg(target_os = "linux")]
+            SockRef::from(&self.tcp).set_tcp_quickack(false)?;
             match self.tcp.read(buffer) {
                 Ok(0) => return Err(closed()),
                 Ok(length) => {
