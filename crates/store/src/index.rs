@@ -246,6 +246,14 @@ impl<'a> Rows<'a> {
             slots: Slots::One(None.into_iter()),
         }
     }
+
+    /// Asks the processor for the next `count` rows of a hash index, which lie far apart.
+    #[inline]
+    pub fn prefetch(&self, count: usize) {
+        if let Slots::Group(slots) = &self.slots {
+            (slots.clone().take(count)).for_each(|&slot| self.rows.line(slot).prefetch());
+        }
+    }
 }
 
 impl<'a> Iterator for Rows<'a> {

@@ -9,6 +9,9 @@ use worldkeep_query::Table;
 use worldkeep_schema::TableId;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 
+/// The rows of this many topics are fetched side by side, before any is read.
+const PREFETCHED_TOPICS_MAX: usize = 32;
+
 /// The topics whose rows a viewer gets, before and after. Both are sorted.
 pub(super) struct Shift {
     pub old: Vec<TopicId>,
@@ -36,9 +39,14 @@ impl Shift {
         let bytes_max = out.len() + SNAPSHOT_BYTES_MAX;
         let mut known: SmallVec<[(TableId, Overlaps); 4]> = SmallVec::new();
         let removed = lacking(&self.old, &self.new).map(|topic| (topic, false));
-        for (topic, added) in
-            removed.chain(lacking(&self.new, &self.old).map(|topic| (topic, true)))
-        {
+        let added = lacking(&self.new, &self.old).map(|topic| (topic, true));
+        let moved: SmallVec<[_; PREFETCHED_TOPICS_MAX]> = removed.chain(added).collect();
+        for &(topic, _) in moved.iter().take(PREFETCHED_TOPICS_MAX) {
+            if let Subject::Selection(selection) = &topics[topic].subject {
+                snapshot.prefetch(&selection.filter);
+            }
+        }
+        for (topic, added) in moved {
             let group = topics.group_of(topic);
             let (table, encoder) = (snapshot.catalog.table(group.form.table), group.encoder());
             let position = known.iter().position(|(id, _)| *id == table.id());

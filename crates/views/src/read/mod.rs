@@ -66,6 +66,14 @@ impl<'a, 'b> Snapshot<'a, 'b> {
         self.scan_both(filter, None)
     }
 
+    /// A hint that `filter` is about to be scanned.
+    pub fn prefetch(self, filter: &Filter) {
+        let table = self.catalog.table(filter.table);
+        if !table.holds_events() {
+            path::prefetch(self.stored(table), table, filter);
+        }
+    }
+
     /// Finds rows by `filter`, and returns those that also pass `also`.
     fn scan_both<'f>(self, filter: &'f Filter, also: Option<&'f Filter>) -> Scan<'a, 'f>
     where

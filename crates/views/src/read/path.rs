@@ -13,7 +13,7 @@ const READ_AHEAD_ROWS: usize = 64;
 /// Stored rows, among which are all those of a filter.
 pub(super) enum Stored<'a> {
     One(Option<&'a [u8]>),
-    /// From a hash index, with how many of the next rows have been touched.
+    /// From a hash index, with how many of the next rows have been asked for.
     Scattered(Rows<'a>, usize),
     Forward(Rows<'a>),
     Backward(Rows<'a>),
@@ -43,11 +43,13 @@ impl<'a> Iterator for Stored<'a> {
     fn next(&mut self) -> Option<&'a [u8]> {
         match self {
             Stored::One(row) => row.take(),
-            Stored::Scattered(rows, touched) => {
-                if *touched == 0 {
-                    *touched = touch(rows);
+            Stored::Scattered(rows, fetched) => {
+                // Waiting for each row in turn is most of what a scan would cost.
+                if *fetched == 0 {
+                    rows.prefetch(READ_AHEAD_ROWS);
+                    *fetched = READ_AHEAD_ROWS;
                 }
-                *touched = touched.saturating_sub(1);
+                *fetched -= 1;
                 rows.next()
             }
             Stored::Forward(rows) => rows.next(),
@@ -55,16 +57,6 @@ impl<'a> Iterator for Stored<'a> {
             Stored::All(rows) => rows.next(),
         }
     }
-}
-
-/// Reads the next rows' lengths in a loop so short that the processor fetches them all at once.
-/// Waiting for each in turn is most of what a scan costs. Returns how many there were.
-#[inline(never)]
-fn touch(rows: &Rows) -> usize {
-    let lengths = rows.clone().take(READ_AHEAD_ROWS).map(<[u8]>::len);
-    let (count, bytes) = lengths.fold((0, 0), |(count, bytes), length| (count + 1, bytes + length));
-    std::hint::black_box(bytes);
-    count
 }
 
 fn range_on<'f>(
@@ -142,6 +134,16 @@ pub(super) fn open<'a>(
     match rows.size_hint() {
         (_, Some(_)) => (Stored::Scattered(rows, 0), keyed),
         (_, None) => (Stored::Forward(rows), keyed),
+    }
+}
+
+/// Asks the processor for the first rows of `filter`, if a hash index has exactly its key.
+pub(super) fn prefetch(stored: &StoredTable, table: &Table, filter: &Filter) {
+    let fits = |path: &&Path| !path.ordered && path.mask == filter.equal;
+    if let Some(path) = table.paths().iter().find(fits)
+        && let Some(index) = path.index
+    {
+        (stored.lookup(index, &hash_key(table, path, filter))).prefetch(READ_AHEAD_ROWS);
     }
 }
 
