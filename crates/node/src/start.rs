@@ -198,8 +198,8 @@ fn spawn_parts(
         let VoterAddresses {
             log,
             background,
-            writer,
             compiler,
+            ..
         } = &router.voter;
         threads::spawn("log", Priority::Urgent, voter.log, log, &router)?;
         threads::spawn(
@@ -209,7 +209,7 @@ fn spawn_parts(
             background,
             &router,
         )?;
-        threads::spawn("writer", Priority::High, voter.writer, writer, &router)?;
+        threads::spawn_writer(voter.writer, &router)?;
         threads::spawn("compiler", Priority::Low, voter.compiler, compiler, &router)?;
     }
     threads::spawn(

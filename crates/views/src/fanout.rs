@@ -5,6 +5,10 @@ use crate::{Deltas, Steps};
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use smallvec::SmallVec;
+use worldkeep_store::CacheLine;
+
+/// How many topics' watchers are fetched side by side.
+const FORESEEN_TOPICS: usize = 32;
 
 #[derive(Debug)]
 pub struct Fanout {
@@ -66,6 +70,31 @@ impl Fanout {
         }
         while let Some(slot) = self.served.pop() {
             self.marks[slot as usize].served = false;
+        }
+    }
+
+    /// Fills `slots` with the first viewers, `count` at most, that `deltas` will reach. It is
+    /// only a hint by which to fetch their memory ahead: it repeats some, and misses others.
+    pub fn foresee(&self, deltas: &Deltas, count: usize, slots: &mut Vec<u32>) {
+        let rows = deltas.steps.iter().filter_map(|step| match step {
+            Step::Row { topic, .. } => Some(topic),
+            _ => None,
+        });
+        let mut topics = rows.chain(deltas.sides.iter().map(|(topic, _)| topic));
+        slots.clear();
+        while slots.len() < count {
+            let mut lists = SmallVec::<[&[u32]; FORESEEN_TOPICS]>::new();
+            for topic in topics.by_ref().take(FORESEEN_TOPICS) {
+                let list = self.watchers.get(topic).map_or(&[][..], |slots| slots);
+                list.first().inspect(|slot| CacheLine::of(*slot).prefetch());
+                lists.push(list);
+            }
+            if lists.is_empty() {
+                return;
+            }
+            for list in lists {
+                slots.extend_from_slice(&list[..list.len().min(count - slots.len())]);
+            }
         }
     }
 

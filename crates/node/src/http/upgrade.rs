@@ -48,7 +48,8 @@ async fn hand_to_sessions(node: &Node, upgrade: OnUpgrade, ticket: Arc<Ticket>) 
         .expect("there is a session thread");
     let socket = NewSocket {
         wire,
-        early_bytes: parts.read_buf,
+        // Copied, so that the handshake's buffer is freed by the thread that can use it again.
+        early_bytes: parts.read_buf.to_vec(),
         ticket,
         seat: seat.clone(),
     };

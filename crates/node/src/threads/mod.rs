@@ -3,13 +3,15 @@
 pub(crate) mod replica;
 mod router;
 pub(crate) mod sessions;
+mod slack;
 
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::oneshot;
-use worldkeep_engine::{Part, Post};
+use worldkeep_engine::{Part, Post, WriterPart};
 use worldkeep_net::Mailbox;
 use worldkeep_schema::Clock;
 
@@ -61,16 +63,40 @@ pub(crate) fn visit<
 pub(crate) fn spawn<P: Part + 'static>(
     name: &str,
     priority: Priority,
+    part: P,
+    address: &Address<P>,
+    router: &Arc<Router>,
+) -> io::Result<()> {
+    spawn_resting(name, priority, part, address, router, || Duration::ZERO)
+}
+
+/// The writer's turns decide how many batches there are, so it is the one to use the node's slack.
+pub(crate) fn spawn_writer(writer: WriterPart, router: &Arc<Router>) -> io::Result<()> {
+    let (address, shared) = (&router.voter.writer, Arc::clone(router));
+    let slack = move || shared.slack.common();
+    spawn_resting("writer", Priority::High, writer, address, router, slack)
+}
+
+/// A turn starts at least `turn_min` after the last one did, unless that left work undone.
+fn spawn_resting<P: Part + 'static>(
+    name: &str,
+    priority: Priority,
     mut part: P,
     address: &Address<P>,
     router: &Arc<Router>,
+    turn_min: impl Fn() -> Duration + Send + 'static,
 ) -> io::Result<()> {
     let (mailbox, mut courier) = (Arc::clone(address), Courier::new(router));
     process::spawn(name, priority, move || {
         let (mut letters, mut post) = (Vec::new(), Post::new());
         loop {
-            let wake = part.poll(clock::read(), &mut post);
+            let start = clock::read();
+            let wake = part.poll(start, &mut post);
             courier.deliver(&mut post, None);
+            let turn_min = turn_min();
+            if !turn_min.is_zero() && wake.is_none_or(|wake| wake > start.now) {
+                std::thread::sleep(clock::until(start.now + turn_min));
+            }
             mailbox.wait(wake.map(clock::until), &mut letters);
             let clock = clock::read();
             for letter in letters.drain(..) {

@@ -14,6 +14,7 @@ use worldkeep_log::{Lane, RealDisk};
 use worldkeep_net::{Established, Links, Mailbox};
 
 use super::sessions::ToSessions;
+use super::slack::Slack;
 use super::{Address, Letter};
 use crate::module_log::ModuleLog;
 use crate::process;
@@ -27,6 +28,7 @@ pub(crate) struct Router {
     pub shards: Vec<Address<ShardPart, ToSessions>>,
     pub voter: VoterAddresses,
     pub module_log: ModuleLog,
+    pub slack: Slack,
     next_token: AtomicU64,
     replies: Mutex<HashMap<u64, Reply>>,
 }
@@ -54,6 +56,7 @@ impl Router {
         Arc::new(Self {
             replica,
             committed: Mailbox::new(),
+            slack: Slack::new(shards.len()),
             shards,
             voter,
             module_log,

@@ -14,7 +14,7 @@ use worldkeep_state::World;
 use worldkeep_views::{Resumed, Subscribed, Viewer};
 
 /// Costs are estimated from rows read, so that the simulator and a node pace work alike.
-const COST_PER_ROW: Duration = Duration::from_nanos(40);
+const COST_PER_ROW: Duration = Duration::from_nanos(100);
 const COST_PER_REQUEST: Duration = Duration::from_micros(10);
 
 pub(super) enum Work {

@@ -33,6 +33,9 @@ pub trait Sockets {
     /// Takes the whole frame, as one binary message.
     fn send(&mut self, connection: ConnectionId, frame: &[u8]) -> Sent;
 
+    /// A hint that this connection, which may have ended, is among the next to be sent to.
+    fn prefetch(&self, _connection: ConnectionId) {}
+
     /// Ends a connection once all that `send` took is written, or that has taken too long.
     fn close(&mut self, connection: ConnectionId);
 }
@@ -93,6 +96,8 @@ pub struct Shard {
     /// Slots whose socket is to be closed at the next flush.
     closing: Vec<u32>,
     fanout: Fanout,
+    /// Kept for its capacity.
+    foreseen: Vec<u32>,
     pacer: Pacer,
     sweep: Sweep,
     uplink: Uplink,
@@ -153,6 +158,7 @@ impl Shard {
             free: Vec::new(),
             closing: Vec::new(),
             fanout: Fanout::new(number),
+            foreseen: Vec::new(),
             pacer: Pacer::new(&config),
             sweep: Sweep::default(),
             uplink: Uplink::default(),
@@ -237,6 +243,11 @@ impl Shard {
             .into_iter()
             .flatten()
             .min()
+    }
+
+    /// How long the oldest waiting frame has been held.
+    pub fn hold(&self, now: Moment) -> Duration {
+        self.pacer.hold(now)
     }
 
     pub fn status(&self, now: Moment) -> ShardStatus {

@@ -6,10 +6,12 @@ use super::{ConnectionId, Phase, Session, Shard};
 use crate::messages::{News, Notice, Release};
 use worldkeep_protocol::{CloseReason, ServerMessage, ops};
 use worldkeep_schema::{Moment, Offset, Outcome, Refusal};
+use worldkeep_store::CacheLine;
 use worldkeep_views::Steps;
 
 impl Shard {
     pub fn release(&mut self, now: Moment, release: &Release) {
+        self.prefetch_frames(release);
         let mut transaction = (Offset(0), &[][..]);
         for notice in &release.notices {
             match notice {
@@ -50,6 +52,16 @@ impl Shard {
             }
         }
         self.offset = release.offset;
+    }
+
+    /// The kernel's work on sockets pushes the outboxes out of the cache between two releases, so
+    /// a delivery would wait for memory twice: for its frame, then for the end of its bytes.
+    fn prefetch_frames(&mut self, release: &Release) {
+        let frames = &self.frames;
+        (self.fanout).foresee(&release.deltas, frames.len(), &mut self.foreseen);
+        let foreseen = self.foreseen.iter().map(|&slot| &frames[slot as usize]);
+        (foreseen.clone()).for_each(|frame| CacheLine::of(frame).prefetch());
+        foreseen.for_each(|frame| frame.end_line().prefetch());
     }
 
     /// Runs once for each delivery, so it touches nothing of a connection but its open frame.

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use worldkeep_protocol::{Block, CloseReason, ServerMessage, ops};
 use worldkeep_schema::{Codec, Offset, Reader, write_varint};
+use worldkeep_store::CacheLine;
 
 /// An open frame's buffer is kept for the next one unless it grew past this.
 const KEPT_CAPACITY_MAX: usize = 2048;
@@ -47,6 +48,15 @@ impl OpenFrame {
 
     pub fn bytes(&self) -> &[u8] {
         &self.bytes
+    }
+
+    /// Where the next item will go.
+    #[inline]
+    pub fn end_line(&self) -> CacheLine {
+        match self.bytes.capacity() {
+            0 => CacheLine::default(),
+            _ => CacheLine::of(&self.bytes[self.bytes.len()..]),
+        }
     }
 
     #[inline]

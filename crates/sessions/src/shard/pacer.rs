@@ -87,6 +87,11 @@ impl Pacer {
         }
     }
 
+    /// The slots of the held frames, the first to leave first. Some may have left already.
+    pub fn upcoming(&self) -> impl Iterator<Item = u32> {
+        self.held.iter().map(|held| held.entry.slot)
+    }
+
     /// Counts a frame that was written. Debt is capped, or a spell over the budget would hold
     /// frames long after it ended.
     pub fn spend(&mut self, now: Moment) {

@@ -2,9 +2,13 @@
 
 use super::{Blocked, ConnectionId, Phase, Sent, Shard, Sockets};
 use worldkeep_schema::Moment;
+use worldkeep_store::CacheLine;
 
 /// Frames written before calls and new releases get their turn.
 const FRAMES_PER_FLUSH: usize = 96;
+const CACHE_LINE_BYTES: usize = 64;
+/// Of a longer frame, the processor fetches the rest by itself.
+const PREFETCHED_LINES_MAX: usize = 8;
 
 impl Shard {
     /// Writes frames that are due. Call [`Shard::poll`] afterwards: there may be more.
@@ -13,6 +17,7 @@ impl Shard {
             let Some(slot) = self.pacer.next(now, &mut self.frames) else {
                 break;
             };
+            self.prefetch_upcoming(sockets);
             self.write_frame(now, slot, sockets);
         }
         for slot in std::mem::take(&mut self.closing) {
@@ -33,6 +38,24 @@ impl Shard {
             frame.limit = self.config.outbox_bytes_max;
             self.pacer.hurry(slot, frame);
             self.advance_session(now, slot);
+        }
+    }
+
+    /// Has the next two frames' memory fetched while the kernel is busy with this one.
+    fn prefetch_upcoming(&self, sockets: &impl Sockets) {
+        let mut upcoming = self.pacer.upcoming();
+        if let Some(slot) = upcoming.next() {
+            let lines = self.frames[slot as usize].bytes().chunks(CACHE_LINE_BYTES);
+            (lines.take(PREFETCHED_LINES_MAX)).for_each(|line| CacheLine::of(line).prefetch());
+            sockets.prefetch(ConnectionId(slot));
+        }
+        if let Some(slot) = upcoming.next() {
+            let connection = &self.connections[slot as usize];
+            CacheLine::of(&self.frames[slot as usize]).prefetch();
+            CacheLine::of(&connection.phase).prefetch();
+            CacheLine::of(&connection.sealed).prefetch();
+            CacheLine::of(&connection.blocked).prefetch();
+            CacheLine::of(&connection.written_at).prefetch();
         }
     }
 

@@ -16,6 +16,7 @@ use worldkeep_net::{Scratch, Wire, websocket};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Clock, Moment};
 use worldkeep_sessions::Shard;
+use worldkeep_store::CacheLine;
 
 use super::reading::Inbound;
 use super::{NewSocket, Seat, ToSessions};
@@ -108,7 +109,7 @@ impl Clients {
     fn adopt(&mut self, clock: Clock, new: NewSocket, shard: &mut Shard) {
         let NewSocket {
             mut wire,
-            early_bytes,
+            mut early_bytes,
             ticket,
             seat,
         } = new;
@@ -120,12 +121,7 @@ impl Clients {
         if let Some(limit) = &ticket.over_limit {
             inbound.refuse(CloseReason::OverLimit(limit.to_string()), shard);
         }
-        inbound.feed(
-            clock,
-            &mut early_bytes.to_vec(),
-            &mut self.held_bytes,
-            shard,
-        );
+        inbound.feed(clock, &mut early_bytes, &mut self.held_bytes, shard);
         self.sockets.insert(Socket {
             wire,
             inbound: Some(inbound),
@@ -307,6 +303,14 @@ impl Sockets for Clients {
                 self.remove(key);
                 Sent::Broken
             }
+        }
+    }
+
+    fn prefetch(&self, connection: ConnectionId) {
+        if let End::Socket(key) = self.ends[connection.0 as usize]
+            && let Some(socket) = self.sockets.get(key)
+        {
+            CacheLine::of(&socket.wire).prefetch();
         }
     }
 

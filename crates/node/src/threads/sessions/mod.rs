@@ -7,9 +7,7 @@ mod reading;
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
-use bytes::Bytes;
 use mio::{Events, Poll};
 use tokio::sync::mpsc::UnboundedSender;
 use worldkeep_engine::{Part, Post, ShardPart};
@@ -44,7 +42,7 @@ pub(crate) enum ToSessions {
 pub(crate) struct NewSocket {
     pub wire: Wire,
     /// What was read together with the handshake.
-    pub early_bytes: Bytes,
+    pub early_bytes: Vec<u8>,
     /// What the connection holds for as long as it lasts.
     pub ticket: Arc<Ticket>,
     pub seat: Seat,
@@ -67,6 +65,7 @@ pub(crate) fn spawn(
     router: &Arc<Router>,
 ) -> io::Result<()> {
     let (mailbox, mut courier) = (Arc::clone(&router.shards[number]), Courier::new(router));
+    let router = Arc::clone(router);
     let mut clients = Clients::new(poll.registry().try_clone()?);
     process::spawn(format!("sessions-{number}"), Priority::Normal, move || {
         let (mut letters, mut post) = (Vec::new(), Post::new());
@@ -75,12 +74,12 @@ pub(crate) fn spawn(
             let clock = clock::read();
             let wakes = [part.poll(clock, &mut post), clients.expire(clock.now)];
             courier.deliver(&mut post, None);
-            let wait = wakes.into_iter().flatten().min().map(clock::until);
-            let timeout = if clients.have_unread() {
-                Some(Duration::ZERO)
-            } else {
-                wait
-            };
+            let unread = clients.have_unread().then_some(clock.now);
+            let wake = wakes.into_iter().chain([unread]).flatten().min();
+            // Otherwise each call and each release would wake this thread, and then the replica's.
+            let slack = router.slack.report(number, part.sessions.hold(clock.now));
+            std::thread::sleep(wake.map_or(slack, clock::until).min(slack));
+            let timeout = wake.map(clock::until);
             mailbox.wait_with_sockets(&mut poll, &mut ready, timeout, &mut letters);
 
             let clock = clock::read();
