@@ -22,6 +22,10 @@ const DEFAULT_PLAYERS_MAX: usize = 10_000;
 /// In a run with faults and at most this many players, every delivery's rows are audited.
 const ALL_TRACED_MAX: u32 = 2000;
 
+/// It asks for huge pages, without which the bots' caches cost a page walk for most rows.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 #[command(about = "Plays Emberfall on Worldkeep, times it and audits it")]
 struct Arguments {
@@ -97,6 +101,12 @@ struct Run {
     /// Session threads for each node.
     #[arg(long, value_name = "N")]
     node_threads: Option<NonZero<usize>>,
+    /// The packet budget of all nodes together. By default, what their CPUs can write.
+    #[arg(long, value_name = "N")]
+    frames_per_second: Option<NonZero<u64>>,
+    /// The longest that a node holds a frame to stay within that budget.
+    #[arg(long, value_name = "MS")]
+    hold_ms: Option<u64>,
     /// Threads for all the bots together.
     #[arg(long, value_name = "N")]
     bot_threads: Option<NonZero<usize>>,
@@ -162,6 +172,8 @@ fn run(run: &Run) -> Result<bool> {
             edges: run.edges,
             edges_only: run.edges_only,
             node_threads: run.node_threads.map(NonZero::get),
+            frames_per_second: run.frames_per_second.map(NonZero::get),
+            hold_ms: run.hold_ms,
             bot_threads: run.bot_threads.map(NonZero::get),
             server_cpus: run.server_cpus.clone(),
             tls: run.tls,

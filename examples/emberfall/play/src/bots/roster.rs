@@ -14,6 +14,7 @@ use worldkeep_schema::Timestamp;
 
 /// The system rounds a poll's timeout up to a millisecond, so shorter waits are naps.
 const NAP_MAX: Duration = Duration::from_micros(150);
+const BUSY_FOR: Duration = Duration::from_millis(2);
 /// One offer in this many is left to expire.
 const OFFERS_PER_EXPIRY: u64 = 10;
 const SLOW_RECEIVE_BUFFER_BYTES: usize = 4096;
@@ -30,6 +31,8 @@ pub struct Roster {
     disconnected: Vec<usize>,
     /// Received by clients that have been removed.
     retired_bytes: u64,
+    /// When any bot last had news.
+    heard_at: Timestamp,
 }
 
 impl Roster {
@@ -44,6 +47,7 @@ impl Roster {
             offers: VecDeque::new(),
             disconnected: Vec::new(),
             retired_bytes: 0,
+            heard_at: Timestamp(0),
         })
     }
 
@@ -67,7 +71,12 @@ impl Roster {
     pub fn serve(&mut self, wait: Duration, briefing: &Briefing) -> Result<()> {
         let (scorer, clock) = (&mut self.scorer, briefing.clock);
         let (mut served, mut woke) = (None, None);
-        let whole_milliseconds = Duration::from_millis(wait.as_millis() as u64);
+        // On loopback the sender pays for waking a reader, which no server does for a real player.
+        // So while frames come thick and fast, the bots nap between rounds instead of waiting.
+        let whole_milliseconds = match scorer.now.since(self.heard_at) < BUSY_FOR {
+            true => Duration::ZERO,
+            false => Duration::from_millis(wait.as_millis() as u64),
+        };
         self.pool.poll(whole_milliseconds, |id, client, event| {
             // One reading serves all the transactions of a frame, which are decoded in microseconds.
             if served.replace(id) != Some(id) {
@@ -90,6 +99,7 @@ impl Roster {
         }
         let now = clock.now();
         scorer.now = now;
+        self.heard_at = woke.unwrap_or(self.heard_at);
         if let Some((woke, tally)) = woke.zip(scorer.tally_at(now)) {
             tally.read_lag.record(now.since(woke));
         }

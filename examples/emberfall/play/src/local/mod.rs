@@ -25,6 +25,8 @@ const VOTERS: usize = 3;
 const SOCKET_SHARE: f64 = 0.75;
 const OPEN_FILES_ASSUMED_MAX: u64 = 20_000;
 const PLAYERS_PER_BOT_THREAD: usize = 1000;
+/// What a core writes to loopback sockets, with the fan-out that fills those frames.
+const FRAMES_PER_CORE_SECOND: u64 = 100_000;
 
 /// How to lay a run out on this machine. What is `None` is chosen to fit.
 #[derive(Clone, Debug, Default)]
@@ -37,6 +39,8 @@ pub struct Layout {
     /// Keeps players off the voters.
     pub edges_only: bool,
     pub node_threads: Option<usize>,
+    pub frames_per_second: Option<u64>,
+    pub hold_ms: Option<u64>,
     pub bot_threads: Option<usize>,
     pub server_cpus: Option<Cpus>,
     pub tls: bool,
@@ -57,6 +61,25 @@ struct Servers {
 impl Servers {
     fn restart(&mut self, node: usize) -> Result<()> {
         on(self.cpus.as_ref(), || Ok(self.cluster.restart(node)?))
+    }
+}
+
+/// Each node's part of the servers' CPUs. Left to itself, each would count on having them all.
+#[derive(Clone, Copy)]
+struct Share {
+    threads: usize,
+    frames_per_second: u64,
+}
+
+impl Share {
+    fn of(cores: usize, hosts: usize, layout: &Layout) -> Share {
+        // The rest runs the calls, and keeps every node's copy of the world.
+        let for_sessions = (cores * 3).div_ceil(4);
+        let frames = for_sessions as u64 * FRAMES_PER_CORE_SECOND;
+        Share {
+            threads: (layout.node_threads).unwrap_or(for_sessions.div_ceil(hosts)),
+            frames_per_second: (layout.frames_per_second.unwrap_or(frames)).div_ceil(hosts as u64),
+        }
     }
 }
 
@@ -131,8 +154,8 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
     eprintln!("Starting 3 voters and {edges} edges for {players} players.");
 
     let switchboard = Switchboard::default();
-    let threads = layout.node_threads.unwrap_or((server_cores / hosts).max(1));
-    let servers = start_servers(layout, edges, threads, &switchboard)?;
+    let share = Share::of(server_cores, hosts, layout);
+    let servers = start_servers(layout, edges, share, &switchboard)?;
     let cluster = &servers.cluster;
     let voter = |node: usize| {
         let config = cluster.config(node);
@@ -184,7 +207,7 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
 fn start_servers(
     layout: &Layout,
     edges: usize,
-    threads: usize,
+    share: Share,
     switchboard: &Switchboard,
 ) -> Result<Servers> {
     let relays = matches!(layout.faults, Some(Schedule::Seeded(_))).then(|| switchboard.clone());
@@ -193,8 +216,11 @@ fn start_servers(
     } else {
         Encryption::Auto
     };
+    let hold_ms = layout.hold_ms;
     let configure = move |node: usize, config: &mut NodeConfig| {
         (config.clients.tls, config.peers.tls) = (tls, tls);
+        config.clients.frames_per_second_max = Some(share.frames_per_second);
+        config.clients.frame_hold_max_ms = hold_ms;
         let Some(switchboard) = &relays else { return };
         for (voter, peer) in config
             .peers
@@ -214,7 +240,7 @@ fn start_servers(
     let options = LocalOptions::new(&layout.worldkeep)
         .directory(&layout.directory)
         .edges(edges)
-        .threads(threads);
+        .threads(share.threads);
     let cpus = layout.server_cpus.clone();
     let cluster = on(cpus.as_ref(), || {
         Ok(LocalCluster::start(options.configure(configure))?)
