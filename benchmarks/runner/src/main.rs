@@ -1,0 +1,28 @@
+//! Times Worldkeep through its clients, against three voters that run WebAssembly and sync to disk.
+//!
+//! Prints one JSON line for each figure, and fails at the first wrong answer. `./bench` runs it.
+
+mod features;
+mod figures;
+mod transfers;
+mod world;
+
+use anyhow::{Result, bail};
+
+fn main() -> Result<()> {
+    let names = Vec::from_iter(std::env::args().skip(1));
+    let mut wanted_features = Vec::new();
+    for name in &names {
+        match name.as_str() {
+            "transfers" => transfers::throughput()?,
+            "sdks" => transfers::through_each_sdk()?,
+            "features" => wanted_features.extend(features::names()),
+            name if features::names().any(|known| known == name) => wanted_features.push(name),
+            name => bail!("there is no benchmark `{name}`; see ./bench --help"),
+        }
+    }
+    if wanted_features.is_empty() {
+        return Ok(());
+    }
+    features::run(&wanted_features)
+}
