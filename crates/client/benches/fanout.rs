@@ -158,16 +158,12 @@ fn main() {
     let scripts: Vec<_> = (0..SCRIPTS).map(script).collect();
     let mut order: Vec<_> = (0..clients).collect();
     fastrand::Rng::with_seed(0).shuffle(&mut order);
-    println!("{clients} clients, {} bytes a frame", scripts[0][1].len());
     for (name, spent) in [
-        ("without sockets", without_sockets(&scripts, &order)),
-        ("with sockets", with_sockets(&scripts, &order)),
+        ("without_sockets", without_sockets(&scripts, &order)),
+        ("with_sockets", with_sockets(&scripts, &order)),
     ] {
         let frame = spent.as_secs_f64() / (f64::from(ROUNDS) * clients as f64);
-        let millions = f64::from(TRANSACTIONS) / frame / 1e6;
-        println!(
-            "{name}: {:.2} µs a frame, {millions:.2} million deliveries a second",
-            frame * 1e6
-        );
+        let rate = f64::from(TRANSACTIONS) / frame;
+        println!(r#"{{"name": "caches/rust/{name}", "value": {rate:.0}, "unit": "deliveries/s"}}"#);
     }
 }

@@ -5,6 +5,7 @@
  */
 
 import { type Field, TableDef } from "worldkeep";
+import { report } from "./figures.js";
 import { Frame, Scripted } from "./frames.js";
 
 const ROWS = 10_000;
@@ -51,15 +52,15 @@ async function measure(title: string, key: Field[]): Promise<void> {
   const started = process.cpuUsage();
   for (const frame of frames) socket.receive(frame);
   const { user, system } = process.cpuUsage(started);
-  const millions = changes / (user + system);
+  const seconds = (user + system) / 1e6;
   node.stop();
   if (changes !== FRAMES * 28) throw new Error(`only ${changes} changes arrived`);
-  console.log(`${title}: ${millions.toFixed(2)} million row changes a second`);
+  report(`caches/typescript/${title}`, changes / seconds, "changes/s");
 }
 
-await measure("u32 key", [["id", "u32"]]);
-await measure("u64 key", [["id", "u64"]]);
-await measure("key of two columns", [
+await measure("u32_key", [["id", "u32"]]);
+await measure("u64_key", [["id", "u64"]]);
+await measure("two_column_key", [
   ["zone", "u32"],
   ["id", "u64"],
 ]);

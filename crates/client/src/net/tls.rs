@@ -3,6 +3,7 @@
 use std::io::{self, BufRead, Write};
 use std::sync::{Arc, OnceLock};
 
+use rustls::crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ClientConnection, RootCertStore};
@@ -43,8 +44,10 @@ impl Trust {
             deprecated,
             reason = "ring lacks post-quantum key exchange, but needs no CMake"
         )]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let config = ClientConfig::builder_with_provider(provider)
+        let mut provider = rustls::crypto::ring::default_provider();
+        // The first group is the one that a handshake uses, and P-384 makes logins slow.
+        provider.kx_groups = vec![X25519, SECP256R1, SECP384R1];
+        let config = ClientConfig::builder_with_provider(Arc::new(provider))
             .with_safe_default_protocol_versions()
             .expect("ring supports the default TLS versions")
             .with_root_certificates(roots)
