@@ -45,7 +45,7 @@ pub struct Unit {
 
 impl Unit {
     /// The distance between neighbours, on the map and in score.
-    pub const SPACING: i32 = 10;
+    pub const SPACING: i32 = 100;
     pub const PER_ZONE: u32 = 10;
 
     /// Units start on a grid that is `side` wide, in the order of their scores.

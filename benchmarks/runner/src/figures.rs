@@ -13,6 +13,9 @@ pub fn report_time(name: &str, time: Duration) {
 pub fn report_percentiles(name: &str, mut times: Vec<Duration>) {
     times.sort_unstable();
     for percent in [50, 99] {
-        report_time(&format!("{name}/p{percent}"), times[times.len() * percent / 100]);
+        report_time(
+            &format!("{name}/p{percent}"),
+            times[times.len() * percent / 100],
+        );
     }
 }

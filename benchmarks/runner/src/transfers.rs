@@ -43,7 +43,11 @@ struct Teller {
 
 pub fn throughput() -> Result<()> {
     let mut bank = Bank::open()?;
-    let load = Load { clients: 64, in_flight: 40, duration: Duration::from_secs(10) };
+    let load = Load {
+        clients: 64,
+        in_flight: 40,
+        duration: Duration::from_secs(10),
+    };
     bank.measure("transfers", load)?;
     bank.audit()
 }
@@ -51,7 +55,11 @@ pub fn throughput() -> Result<()> {
 pub fn through_each_sdk() -> Result<()> {
     let mut bank = Bank::open()?;
     for in_flight in [1, 256] {
-        let load = Load { clients: 1, in_flight, duration: Duration::from_secs(2) };
+        let load = Load {
+            clients: 1,
+            in_flight,
+            duration: Duration::from_secs(2),
+        };
         bank.measure(&format!("sdks/rust/{in_flight}_in_flight"), load)?;
     }
     bank.audit()?;
@@ -77,14 +85,19 @@ impl Bank {
     }
 
     fn measure(&mut self, name: &str, load: Load) -> Result<()> {
-        let players = (0..load.clients).map(|number| self.world.player(&format!("teller {number}")));
+        let players =
+            (0..load.clients).map(|number| self.world.player(&format!("teller {number}")));
         let (players, started) = (Vec::from_iter(players), Instant::now());
         let tellers: Result<Vec<_>> = std::thread::scope(|scope| {
-            let threads = (0..).zip(players.chunks(CLIENTS_PER_THREAD)).map(|(seed, players)| {
-                scope.spawn(move || Teller::new(seed, started).run(players, load))
-            });
+            let threads = (0..)
+                .zip(players.chunks(CLIENTS_PER_THREAD))
+                .map(|(seed, players)| {
+                    scope.spawn(move || Teller::new(seed, started).run(players, load))
+                });
             let threads = Vec::from_iter(threads).into_iter();
-            threads.map(|thread| thread.join().expect("a client failed")).collect()
+            threads
+                .map(|thread| thread.join().expect("a client failed"))
+                .collect()
         });
         let mut times = Vec::new();
         for teller in tellers? {
@@ -93,7 +106,11 @@ impl Bank {
                 *balance += moved;
             }
         }
-        report(name, times.len() as f64 / load.duration.as_secs_f64(), "calls/s");
+        report(
+            name,
+            times.len() as f64 / load.duration.as_secs_f64(),
+            "calls/s",
+        );
         report_percentiles(name, times);
         Ok(())
     }
@@ -104,14 +121,22 @@ impl Bank {
         let mut accounts = rows.decode::<Account>()?;
         accounts.sort_unstable_by_key(|account| account.id);
         let balances = accounts.iter().map(|account| &account.balance);
-        ensure!(balances.eq(&self.books), "the balances differ from the clients' books");
+        ensure!(
+            balances.eq(&self.books),
+            "the balances differ from the clients' books"
+        );
         Ok(())
     }
 }
 
 impl Teller {
     fn new(seed: u64, started: Instant) -> Self {
-        Teller { rng: Rng::with_seed(seed), started, moved: vec![0; ACCOUNTS as usize], times: Vec::new() }
+        Teller {
+            rng: Rng::with_seed(seed),
+            started,
+            moved: vec![0; ACCOUNTS as usize],
+            times: Vec::new(),
+        }
     }
 
     fn run(mut self, players: &[Config], load: Load) -> Result<Self> {
@@ -125,7 +150,9 @@ impl Teller {
         while pool.ids().any(|id| pool.client(id).pending_calls() > 0) {
             pool.poll(Duration::from_millis(100), |_, client, event| {
                 check(&event);
-                let Event::Finished(finished) = event else { return };
+                let Event::Finished(finished) = event else {
+                    return;
+                };
                 let now = self.started.elapsed();
                 if measured.contains(&now) {
                     self.times.push(now - Duration::from_nanos(finished.label));

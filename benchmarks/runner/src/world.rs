@@ -18,7 +18,9 @@ pub struct World {
 }
 
 pub fn in_repository(path: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../..")
+        .join(path)
 }
 
 impl World {
@@ -29,7 +31,11 @@ impl World {
         let mut cluster = LocalCluster::start(LocalOptions::new(program))?;
         cluster.admin(0).publish(&module, Default::default())?;
         cluster.wait_until_agreed()?;
-        Ok(World { primary: cluster.primary()?, cluster, module })
+        Ok(World {
+            primary: cluster.primary()?,
+            cluster,
+            module,
+        })
     }
 
     pub fn primary_url(&self) -> String {
@@ -61,7 +67,11 @@ impl World {
 }
 
 pub fn connect(config: Config) -> Result<Connection> {
-    Ok(Connection::connect_with(config, SocketOptions::default(), PATIENCE)?)
+    Ok(Connection::connect_with(
+        config,
+        SocketOptions::default(),
+        PATIENCE,
+    )?)
 }
 
 /// No benchmark expects a call that does not commit, a refused query or a lost connection.

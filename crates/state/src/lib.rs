@@ -31,4 +31,4 @@ pub use system::{Missed, PERIOD_MIN, Repeat, Timer};
 pub use transaction::{Transaction, TransactionError};
 pub use undo::Undo;
 pub use world::World;
-pub use worldkeep_store::{CacheLine, Rows, SlotId, Store, Table};
+pub use worldkeep_store::{CacheLine, KeyHash, Rows, SlotId, Store, Table};

@@ -9,7 +9,7 @@ use std::cell::Cell;
 use std::mem;
 use worldkeep_schema::limits::{ROW_BYTES_MAX, TAG_BYTES_MAX, TRANSACTION_BYTES_MAX};
 use worldkeep_schema::{ColumnMask, DecodeError, Identity, Offset, Refusal, TableId, TableKind};
-use worldkeep_store::{CacheLine, Table};
+use worldkeep_store::{CacheLine, KeyHash, Table};
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum TransactionError {
@@ -47,6 +47,7 @@ pub struct Transaction<'a> {
     rollback: Option<(usize, usize)>,
     presence: Option<(Identity, bool)>,
     trail: [Cell<[CacheLine; 2]>; Trail::ROWS],
+    keys_read: [Cell<Option<(TableId, KeyHash)>>; Trail::ROWS],
     rows_read: Cell<usize>,
 }
 
@@ -62,6 +63,7 @@ impl World {
             rollback,
             presence: None,
             trail: Default::default(),
+            keys_read: Default::default(),
             rows_read: Cell::new(0),
         }
     }
@@ -89,6 +91,7 @@ impl Transaction<'_> {
         let row = table.find_hashed(key, hash).map(|slot| table.row(slot));
         if let Some((row, step)) = row.zip(self.trail.get(self.rows_read.get())) {
             step.set([table.index_line(hash), CacheLine::of(row)]);
+            self.keys_read[self.rows_read.get()].set(Some((table.def().id, hash)));
             self.rows_read.update(|count| count + 1);
         }
         Ok(row)
@@ -97,6 +100,11 @@ impl Transaction<'_> {
     #[inline]
     pub fn trail(&self) -> Trail {
         Trail::new(self.trail.each_ref().map(Cell::get))
+    }
+
+    /// The keys of the rows on the trail.
+    pub fn keys_read(&self) -> impl Iterator<Item = (TableId, KeyHash)> {
+        self.keys_read.iter().map_while(Cell::get)
     }
 
     /// Fails if a row has this key.

@@ -32,7 +32,7 @@ pub struct SlotIndex {
 }
 
 /// A key's hash in one index.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct KeyHash(u32);
 
 #[derive(Clone, Debug)]

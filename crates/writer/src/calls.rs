@@ -155,6 +155,7 @@ impl Writer {
         *self.lead.trails.of(call.stream) = transaction.trail();
         let outcome = match ran {
             Ok(()) => {
+                self.lead.key_arguments.learn(call, &transaction);
                 let outcome = Outcome::Committed {
                     offset: transaction.offset(),
                     value: mem::take(&mut self.reply),

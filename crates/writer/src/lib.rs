@@ -29,7 +29,7 @@ use clock::{Stopwatch, WorldClock};
 use intake::{Intake, Waiting};
 use ledger::Ledger;
 use modules::{Compiled, Modules};
-use prefetch::Trails;
+use prefetch::{KeyArguments, Trails};
 use publish::Publishing;
 use sessions::Sessions;
 use stats::Costs;
@@ -78,6 +78,7 @@ struct Lead {
     intake: Intake,
     budgets: Budgets,
     trails: Trails,
+    key_arguments: KeyArguments,
     sessions: Sessions,
     publishing: Option<Publishing>,
     owed_to_inputs: Duration,

@@ -34,9 +34,17 @@ impl Audience {
             pool.add(Client::new(config), SocketOptions::default())
         };
         // Administrators are never refused for load, so every pair is whole.
-        let callers = (0..CALLERS).map(|_| add(world.administrator())).collect::<Result<_, _>>()?;
+        let callers = (0..CALLERS)
+            .map(|_| add(world.administrator()))
+            .collect::<Result<_, _>>()?;
         let watchers = watchers.into_iter().map(add).collect::<Result<_, _>>()?;
-        let mut audience = Audience { pool, callers, watchers, changes_due: 0, changes_seen: 0 };
+        let mut audience = Audience {
+            pool,
+            callers,
+            watchers,
+            changes_due: 0,
+            changes_seen: 0,
+        };
         audience.settle()?;
         Ok(audience)
     }
@@ -62,8 +70,14 @@ impl Audience {
 
     /// The units and the cargo in all the caches, in order.
     pub fn cached(&self) -> (Vec<Unit>, Vec<Cargo>) {
-        let mut units = Vec::from_iter(self.caches().flat_map(|cache| cache.table::<Unit>().iter().cloned()));
-        let mut cargo = Vec::from_iter(self.caches().flat_map(|cache| cache.table::<Cargo>().iter().cloned()));
+        let mut units = Vec::from_iter(
+            self.caches()
+                .flat_map(|cache| cache.table::<Unit>().iter().cloned()),
+        );
+        let mut cargo = Vec::from_iter(
+            self.caches()
+                .flat_map(|cache| cache.table::<Cargo>().iter().cloned()),
+        );
         units.sort_unstable_by_key(|unit| unit.id);
         cargo.sort_unstable_by_key(|cargo| cargo.unit);
         (units, cargo)
@@ -92,7 +106,9 @@ impl Audience {
             for caller in 0..CALLERS {
                 while self.has_room(caller, changes) {
                     let target = rng.usize(..targets / CALLERS) * CALLERS + caller;
-                    pair(target).iter().try_for_each(|call| self.call(caller, call, changes))?;
+                    pair(target)
+                        .iter()
+                        .try_for_each(|call| self.call(caller, call, changes))?;
                 }
             }
             self.poll()?;
@@ -101,8 +117,14 @@ impl Audience {
         let calls = (self.changes_seen - seen_before) / changes;
         let rate = calls as f64 / started.elapsed().as_secs_f64();
 
-        ensure!(self.changes_seen == self.changes_due, "{name}: too many changes came");
-        ensure!(self.cached() == before, "{name}: the caches did not end as they began");
+        ensure!(
+            self.changes_seen == self.changes_due,
+            "{name}: too many changes came"
+        );
+        ensure!(
+            self.cached() == before,
+            "{name}: the caches did not end as they began"
+        );
         report(name, rate, "calls/s");
         report_percentiles(name, times);
         Ok(rate)
@@ -137,7 +159,9 @@ impl Audience {
     fn settle(&mut self) -> Result<()> {
         let started = Instant::now();
         let busy = |client: &Client| !client.is_synced() || client.pending_calls() > 0;
-        while self.changes_seen < self.changes_due || self.pool.ids().any(|id| busy(self.pool.client(id))) {
+        while self.changes_seen < self.changes_due
+            || self.pool.ids().any(|id| busy(self.pool.client(id)))
+        {
             ensure!(started.elapsed() < PATIENCE, "changes are missing");
             self.poll()?;
         }

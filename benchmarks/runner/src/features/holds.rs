@@ -24,7 +24,10 @@ pub fn job(scene: &Scene, name: &str) -> Result<()> {
         })?)
     })?;
     let mut sample = administrator.cache().table::<Cargo>().iter();
-    ensure!(sample.all(|cargo| cargo.amount == 1), "the job did not visit each row once");
+    ensure!(
+        sample.all(|cargo| cargo.amount == 1),
+        "the job did not visit each row once"
+    );
     Ok(())
 }
 
@@ -37,7 +40,9 @@ pub fn publish(scene: &Scene, name: &str) -> Result<()> {
 /// Adds a column to every row of `cargo`.
 pub fn migration(scene: &Scene, name: &str) -> Result<()> {
     let module = worldkeep_devtools::build_module(in_repository("benchmarks/module-next"))?;
-    let sample = release(scene, name, module)?.query(cargo_sample(scene))?.rows;
+    let sample = release(scene, name, module)?
+        .query(cargo_sample(scene))?
+        .rows;
     let default = Some(Value::from(7u8));
     let migrated = sample.iter().filter(|row| row.get("quality") == default);
     ensure!(migrated.count() == SAMPLE, "rows lack the new column");
@@ -55,13 +60,23 @@ fn cargo_sample(scene: &Scene) -> Query {
 
 fn release(scene: &Scene, name: &str, module: Vec<u8>) -> Result<Connection> {
     let mut administrator = connect(scene.world.administrator())?;
-    let publish = Publish { module, allow_data_loss: false, dry_run: false };
-    beside_a_player(scene, name, || Ok(administrator.publish(publish).map(drop)?))?;
+    let publish = Publish {
+        module,
+        allow_data_loss: false,
+        dry_run: false,
+    };
+    beside_a_player(scene, name, || {
+        Ok(administrator.publish(publish).map(drop)?)
+    })?;
     Ok(administrator)
 }
 
 /// Runs `work` while a player makes one call after another.
-fn beside_a_player(scene: &Scene, name: &str, work: impl FnOnce() -> Result<()> + Send) -> Result<()> {
+fn beside_a_player(
+    scene: &Scene,
+    name: &str,
+    work: impl FnOnce() -> Result<()> + Send,
+) -> Result<()> {
     let mut player = connect(scene.world.player("bystander"))?;
     let disconnections = Arc::new(AtomicU32::new(0));
     let counted = Arc::clone(&disconnections);
@@ -76,12 +91,19 @@ fn beside_a_player(scene: &Scene, name: &str, work: impl FnOnce() -> Result<()> 
         let mut longest = Duration::ZERO;
         for number in (0..).take_while(|_| !worker.is_finished()) {
             let started = Instant::now();
-            ensure!(player.call(&Echo { number })? == number, "the echo is wrong");
+            ensure!(
+                player.call(&Echo { number })? == number,
+                "the echo is wrong"
+            );
             longest = longest.max(started.elapsed());
         }
         report_time(name, worker.join().expect("the work failed")?);
         report_time(&format!("{name}/longest_wait"), longest);
-        report(&format!("{name}/disconnections"), disconnections.load(Relaxed).into(), "times");
+        report(
+            &format!("{name}/disconnections"),
+            disconnections.load(Relaxed).into(),
+            "times",
+        );
         Ok(())
     })
 }

@@ -21,18 +21,25 @@ fn players(scene: &Scene) -> Result<Audience> {
 fn watching(scene: &Scene, units: &[Unit], around: fn(&Unit) -> Query) -> Result<Audience> {
     let mut audience = players(scene)?;
     audience.subscribe(units.iter().map(around))?;
-    ensure!(audience.cached().0 == units, "the queries selected the wrong units");
+    ensure!(
+        audience.cached().0 == units,
+        "the queries selected the wrong units"
+    );
     Ok(audience)
 }
 
 fn range_around(unit: &Unit) -> Query {
-    Query::new("SELECT * FROM unit WHERE score BETWEEN :score - 4 AND :score + 4").bind("score", unit.score)
+    Query::new("SELECT * FROM unit WHERE score BETWEEN :score - 40 AND :score + 40")
+        .bind("score", unit.score)
 }
 
+/// Too wide to be turned into cells, so the index of boxes finds it.
 fn box_around(unit: &Unit) -> Query {
-    Query::new("SELECT * FROM unit WHERE x BETWEEN :x - 4 AND :x + 4 AND y BETWEEN :y - 4 AND :y + 4")
-        .bind("x", unit.x)
-        .bind("y", unit.y)
+    Query::new(
+        "SELECT * FROM unit WHERE x BETWEEN :x - 40 AND :x + 40 AND y BETWEEN :y - 40 AND :y + 40",
+    )
+    .bind("x", unit.x)
+    .bind("y", unit.y)
 }
 
 pub fn ranges(scene: &Scene, name: &str) -> Result<()> {
@@ -47,10 +54,15 @@ pub fn boxes(scene: &Scene, name: &str) -> Result<()> {
 fn few_against_many(scene: &Scene, name: &str, around: fn(&Unit) -> Query) -> Result<()> {
     let rate_with = |count| {
         let units = scene.spread(count);
-        watching(scene, &units, around)?.measure(&format!("{name}/{count}_queries"), count, 1, |target| {
-            let id = units[target].id;
-            [1, -1].map(|by| Shift { id, by })
-        })
+        watching(scene, &units, around)?.measure(
+            &format!("{name}/{count}_queries"),
+            count,
+            1,
+            |target| {
+                let id = units[target].id;
+                [1, -1].map(|by| Shift { id, by })
+            },
+        )
     };
     let ratio = rate_with(QUERIES)? / rate_with(MANY_QUERIES)?;
     report(&format!("{name}/cost_of_many"), ratio, "times");
@@ -78,9 +90,16 @@ pub fn joins(scene: &Scene, name: &str) -> Result<()> {
     // The rule on cargo is timed apart, and does not apply to administrators.
     let watchers = (0..WATCHERS).map(|_| scene.world.administrator());
     let mut audience = Audience::new(&scene.world, watchers)?;
-    audience.subscribe(units.iter().map(|unit| Query::new(JOIN).bind("zone", unit.zone)))?;
+    audience.subscribe(
+        units
+            .iter()
+            .map(|unit| Query::new(JOIN).bind("zone", unit.zone)),
+    )?;
     let cached = audience.cached().1.into_iter().map(|cargo| cargo.unit);
-    ensure!(cached.eq(units.iter().flat_map(|unit| units_of(unit.zone))), "the joins selected the wrong cargo");
+    ensure!(
+        cached.eq(units.iter().flat_map(|unit| units_of(unit.zone))),
+        "the joins selected the wrong cargo"
+    );
     audience.measure(name, QUERIES, 1, |target| {
         let Unit { id, zone, .. } = units[target];
         [zone + 1, zone].map(|zone| SetZone { id, zone })
@@ -96,7 +115,11 @@ pub fn rules(scene: &Scene, name: &str) -> Result<()> {
     let (holders, zones) = (audience.identities(), scene.units / Unit::PER_ZONE);
     audience.measure(name, zones as usize, Unit::PER_ZONE as usize, |target| {
         let (holder, zone) = (holders[target % WATCHERS], target as u32);
-        [true, false].map(|granted| SetPermit { holder, zone, granted })
+        [true, false].map(|granted| SetPermit {
+            holder,
+            zone,
+            granted,
+        })
     })?;
     Ok(())
 }
@@ -105,7 +128,9 @@ pub fn events(scene: &Scene, name: &str) -> Result<()> {
     let mut audience = players(scene)?;
     let listen = |zone| Query::new("SELECT * FROM shout WHERE zone = :zone").bind("zone", zone);
     audience.subscribe((0..QUERIES as u32).map(listen))?;
-    audience.measure(name, QUERIES, 1, |target| [target as u32; 2].map(|zone| ShoutIn { zone }))?;
+    audience.measure(name, QUERIES, 1, |target| {
+        [target as u32; 2].map(|zone| ShoutIn { zone })
+    })?;
     Ok(())
 }
 

@@ -43,10 +43,15 @@ pub fn names<'a>() -> impl Iterator<Item = &'a str> {
 
 pub fn run(wanted: &[&str]) -> Result<()> {
     for (size, units) in SIZES {
-        let mut scene = Scene { world: World::start()?, units };
+        let mut scene = Scene {
+            world: World::start()?,
+            units,
+        };
         let (side, count) = (scene.side(), UNITS_PER_CALL);
         let firsts = (0..units).step_by(count as usize);
-        scene.world.import(firsts.map(|first| Populate { first, count, side }))?;
+        scene
+            .world
+            .import(firsts.map(|first| Populate { first, count, side }))?;
         for (name, feature) in FEATURES {
             if wanted.contains(&name) {
                 feature(&scene, &format!("{name}/{size}"))?;

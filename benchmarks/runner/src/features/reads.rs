@@ -14,7 +14,10 @@ const REQUESTS: usize = 2_000;
 pub fn query_changes(scene: &Scene, name: &str) -> Result<()> {
     let mut player = connect(scene.world.player("reader").table::<Unit>())?;
     measure(scene, name, |query| {
-        player.change_queries(QueryChange { drop: Vec::new(), set: vec![(QueryId(0), query)] })?;
+        player.change_queries(QueryChange {
+            drop: Vec::new(),
+            set: vec![(QueryId(0), query)],
+        })?;
         Ok(player.cache().table::<Unit>().iter().cloned().collect())
     })
 }
@@ -24,7 +27,11 @@ pub fn one_off(scene: &Scene, name: &str) -> Result<()> {
     measure(scene, name, |query| Ok(player.query(query)?.decode()?))
 }
 
-fn measure(scene: &Scene, name: &str, mut read: impl FnMut(Query) -> Result<Vec<Unit>>) -> Result<()> {
+fn measure(
+    scene: &Scene,
+    name: &str,
+    mut read: impl FnMut(Query) -> Result<Vec<Unit>>,
+) -> Result<()> {
     let (mut rng, mut times) = (Rng::with_seed(1), Vec::new());
     for _ in 0..REQUESTS {
         let ids = units_of(rng.u32(..scene.units / Unit::PER_ZONE));
@@ -35,7 +42,10 @@ fn measure(scene: &Scene, name: &str, mut read: impl FnMut(Query) -> Result<Vec<
         let mut units = read(query)?;
         times.push(started.elapsed());
         units.sort_unstable_by_key(|unit| unit.id);
-        ensure!(units.into_iter().eq(ids.map(|id| scene.unit(id))), "{name}: the rows are wrong");
+        ensure!(
+            units.into_iter().eq(ids.map(|id| scene.unit(id))),
+            "{name}: the rows are wrong"
+        );
     }
     report_percentiles(name, times);
     Ok(())

@@ -1,7 +1,7 @@
 //! One node's share of a world of 40,000 players, with views, rules and densities like Emberfall's.
 
 use crate::tables::game;
-use crate::{Bench, Times, numbered, row, viewer};
+use crate::{Bench, Times, numbered, report, row, viewer};
 use fastrand::Rng;
 use std::time::Instant;
 use worldkeep_protocol::{Query, QueryId};
@@ -125,7 +125,7 @@ pub fn run() {
     let mut players = Players { rng, cells };
     let mut bench = world(&players);
     let [_, unwatched] = players.play(&mut bench, 600_000);
-    unwatched.report("commit with no viewers");
+    unwatched.report("game/commit_unwatched");
 
     let (before, work_before) = (resident_bytes(), bench.views.work());
     Times(
@@ -133,37 +133,30 @@ pub fn run() {
             .map(|n| bench.subscribe(n, queries(n)))
             .collect(),
     )
-    .report("login");
+    .report("game/login");
     let (bytes, topics) = (resident_bytes() - before, bench.views.statistics().topics);
-    println!(
-        "{} bytes for each viewer, {topics} topics",
-        bytes / VIEWERS as usize
-    );
-    println!(
-        "{} rows read for each login",
-        (bench.views.work() - work_before) / VIEWERS as usize
-    );
+    report("game/viewer_memory", bytes as f64 / f64::from(VIEWERS), "B");
+    report("game/topics", topics as f64, "topics");
+    let read = (bench.views.work() - work_before) as f64 / f64::from(VIEWERS);
+    report("game/login/reads", read, "rows");
 
     (bench.deliveries, bench.fanout_time) = Default::default();
     let [shifts, others] = players.play(&mut bench, 1_200_000);
-    Times([&shifts.0[..], &others.0].concat()).report("any commit");
-    shifts.report("  that moves a view");
-    others.report("  that does not");
+    Times([&shifts.0[..], &others.0].concat()).report("game/commit");
+    shifts.report("game/commit_moving_a_view");
+    others.report("game/commit_moving_none");
     let each = bench.fanout_time.as_secs_f64() * 1e9 / bench.deliveries as f64;
-    println!(
-        "{} deliveries, {each:.1} ns each in the fan-out",
-        bench.deliveries
-    );
+    report("game/delivery", each, "ns");
 
     resumes(
         &mut bench,
         &mut players,
-        ("resume, 200 a second after 100 ms", 20, 6000, 100),
+        ("game/resume_200_a_second", 20, 6000, 100),
     );
     resumes(
         &mut bench,
         &mut players,
-        ("resume, 13,000 at once after 1 s", 13_000, 60_000, 1),
+        ("game/resume_13000_at_once", 13_000, 60_000, 1),
     );
 }
 
@@ -204,8 +197,13 @@ fn resumes(
             }
         }
     }
+    report(
+        &format!("{what}/resumed"),
+        resumed.0.len() as f64,
+        "clients",
+    );
     resumed.report(what);
     if !refused.0.is_empty() {
-        refused.report("  or a snapshot instead");
+        refused.report(&format!("{what}/snapshot_instead"));
     }
 }

@@ -145,14 +145,19 @@ impl Bench {
     }
 }
 
+fn report(name: &str, value: f64, unit: &str) {
+    println!(r#"{{"name": "views/{name}", "value": {value:.3}, "unit": "{unit}"}}"#);
+}
+
+fn report_time(name: &str, time: Duration) {
+    report(name, time.as_secs_f64() * 1e6, "us");
+}
+
 impl Times {
-    fn report(mut self, what: &str) {
+    fn report(mut self, name: &str) {
         self.0.sort();
-        let at = |share: f64| self.0[((self.0.len() - 1) as f64 * share) as usize];
-        let mean = self.0.iter().sum::<Duration>() / self.0.len() as u32;
-        let (count, median, tail, most) = (self.0.len(), at(0.5), at(0.99), at(1.0));
-        println!(
-            "{what:<44} {count:>8} times, mean {mean:>9.2?}, p50 {median:>9.2?}, p99 {tail:>9.2?}, max {most:>9.2?}"
-        );
+        let count = self.0.len();
+        report_time(name, self.0.iter().sum::<Duration>() / count as u32);
+        report_time(&format!("{name}/p99"), self.0[count * 99 / 100]);
     }
 }

@@ -1,7 +1,7 @@
 //! How a commit's cost grows with the queries and the rows that it does not touch.
 
 use crate::tables::{numbers, schema};
-use crate::{Bench, Times, numbered, row};
+use crate::{Bench, Times, numbered, report_time, row};
 use fastrand::Rng;
 use worldkeep_protocol::Query;
 
@@ -51,9 +51,9 @@ pub fn ranges() {
                 times.0.extend(bench.commit(moves));
             }
             assert!(bench.deliveries > COMMITS * 99 / 100);
-            times.report(&format!("commit in one of {count} {shape}"));
+            times.report(&format!("{shape}/{count}"));
             let whole = (bench.commit_time + bench.fanout_time) / COMMITS as u32;
-            println!("  {whole:.2?} with applying it and the fan-out");
+            report_time(&format!("{shape}/{count}/with_apply_and_fanout"), whole);
         }
     }
 }
@@ -82,6 +82,6 @@ pub fn leaderboard() {
             );
         }
         assert_eq!(bench.deliveries, 2 * COMMITS);
-        times.report(&format!("commit across a top 100 of {count}"));
+        times.report(&format!("top-100/{count}"));
     }
 }
