@@ -27,7 +27,7 @@ pub fn populate(cx: &Context, first: u32, count: u32, side: u32) {
     }
 }
 
-#[job(Cargo::UNIT, rows = 200)]
+#[job(Cargo::UNIT, rows = 500)]
 fn restock(cx: &Context, mut cargo: Cargo, amount: u32) -> Result<()> {
     cargo.amount += amount;
     cx.update(&cargo);

@@ -48,7 +48,7 @@ pub fn expand_job(options: Tokens, item: Tokens) -> syn::Result<Tokens> {
             ::worldkeep_module::declare::Returned::into_result(visited)
         })?;
         if job_place.is_some() {
-            cx.at(cx.now(), &Self { job_place, #(#names: self.#names),* });
+            cx.after(::worldkeep_module::Context::JOB_PAUSE, &Self { job_place, #(#names: self.#names),* });
         }
         ::core::result::Result::Ok(())
     };

@@ -47,6 +47,11 @@ impl Context<'_> {
         self.ask(Op::Cancel, Subject::default(), &timer)
     }
 
+    /// Between a job's steps. Without it, a job can write faster than nodes apply its changes, and
+    /// every player's call then waits behind them.
+    #[doc(hidden)]
+    pub const JOB_PAUSE: Duration = Duration::from_millis(1);
+
     /// One step of a job: visits up to `rows` rows past `after`, and returns where the next step
     /// starts, unless this was the last.
     #[doc(hidden)]

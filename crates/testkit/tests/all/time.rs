@@ -96,6 +96,10 @@ fn a_job_reaches_more_rows_than_one_transaction_could() {
     expected.iter_mut().for_each(|card| card.power += 2);
     ann.call(SharpenSoon {}).unwrap();
     world.advance(Duration::from_secs(1));
+    // Its 200 steps are a millisecond apart, and one more finds the table's end.
+    world.advance(Duration::from_millis(198));
+    assert!(world.rows::<Card>() != expected);
+    world.advance(Duration::from_millis(2));
     assert!(world.rows::<Card>() == expected);
     assert_eq!(world.timers(), 0);
 }
