@@ -263,7 +263,11 @@ fn build_tables(schema: &Schema, reader: &mut Reader<'_>) -> Result<Vec<Table>, 
             .table(id)
             .filter(|_| built.iter().all(|table| table.def().id != id));
         let def = def.ok_or_else(|| mismatch(format!("table {id} cannot be rewritten")))?;
-        let mut table = Table::new(def.clone());
+        // Indexes are built later, with all the rows at hand.
+        let mut table = Table::new(TableDef {
+            indexes: Vec::new(),
+            ..def.clone()
+        });
         for _ in 0..reader.varint()? {
             let row = reader.bytes()?;
             check_row(&table, TableKind::Rows, row).map_err(mismatch)?;

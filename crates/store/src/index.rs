@@ -116,6 +116,49 @@ impl Index {
         }
     }
 
+    /// An index of all the table's rows, or `None` if it is unique and two of them clash.
+    pub(crate) fn build(def: IndexDef, table: Indexed<'_>) -> Option<Self> {
+        let (mut index, mut key) = (Index::new(def), Vec::new());
+        if index.def.kind == IndexKind::Ordered {
+            index.entries = Entries::Ordered(index.build_tree(table)?);
+            return Some(index);
+        }
+        for (slot, row) in table.rows.iter() {
+            if index.def.unique {
+                index.write_key(table.layout, row, &mut key);
+                if index.find(table, &key).next().is_some() {
+                    return None;
+                }
+            }
+            index.insert(table, slot, &mut key);
+        }
+        Some(index)
+    }
+
+    /// Sorting first is quicker than a search for each row, and leaves the tree's nodes full.
+    fn build_tree(&self, table: Indexed<'_>) -> Option<BTreeMap<SmallBytes, SlotId>> {
+        let (mut entries, mut key) = (Vec::with_capacity(table.rows.len()), Vec::new());
+        for (slot, row) in table.rows.iter() {
+            self.write_key(table.layout, row, &mut key);
+            let indexed_bytes = key.len() as u32;
+            (table.layout).write_ordered(row, table.layout.key_columns(), &mut key);
+            entries.push((SmallBytes::new(&key), slot, indexed_bytes));
+        }
+        entries.sort_unstable_by(|(a, ..), (b, ..)| a.cmp(b));
+        let clash = |[(a, _, indexed_bytes), (b, ..)]: &[(SmallBytes, SlotId, u32); 2]| {
+            b.starts_with(&a[..*indexed_bytes as usize])
+        };
+        if self.def.unique && entries.array_windows().any(clash) {
+            return None;
+        }
+        Some(
+            entries
+                .into_iter()
+                .map(|(key, slot, _)| (key, slot))
+                .collect(),
+        )
+    }
+
     /// Replaces `key` with what this index files `row` under, without the primary key.
     #[inline]
     pub(crate) fn write_key(&self, layout: &RowLayout, row: &[u8], key: &mut Vec<u8>) {

@@ -237,29 +237,16 @@ impl Table {
             };
             let mut index = match old.iter().position(same) {
                 Some(position) => old.swap_remove(position),
-                None => self.build_index(wanted, &mut violated),
+                None => Index::build(wanted.clone(), self.indexed()).unwrap_or_else(|| {
+                    violated.get_or_insert_with(|| wanted.name.clone());
+                    Index::new(wanted.clone())
+                }),
             };
             index.def.name.clone_from(&wanted.name);
             self.indexes.push(index);
         }
         self.def = def;
         violated
-    }
-
-    fn build_index(&self, def: &IndexDef, violated: &mut Option<String>) -> Index {
-        let (mut index, mut key) = (Index::new(def.clone()), Vec::new());
-        for (slot, row) in self.rows.iter() {
-            if def.unique {
-                index.write_key(&self.layout, row, &mut key);
-                if index.find(self.indexed(), &key).next().is_some() {
-                    // Going on would take quadratic time if many rows were equal.
-                    violated.get_or_insert_with(|| def.name.clone());
-                    break;
-                }
-            }
-            index.insert(self.indexed(), slot, &mut key);
-        }
-        index
     }
 
     pub fn begin_capture(&mut self, id: CaptureId) {
