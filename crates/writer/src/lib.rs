@@ -84,6 +84,8 @@ struct Lead {
     owed_to_inputs: Duration,
     /// Whether the last poll found the log too far behind.
     stalled: bool,
+    /// Set from a publish until the log has caught up. That wait is no sign of load.
+    logging_publish: bool,
 }
 
 impl Writer {
@@ -186,6 +188,7 @@ impl Writer {
         self.advance(clock.now);
         self.ledger.time = self.lead.clock.read(clock);
         self.lead.stalled = self.is_too_far_ahead();
+        self.lead.logging_publish &= self.lead.stalled;
         if self.lead.stalled || matches!(self.modules.active(), Some(Compiled::Pending)) {
             return None;
         }
@@ -210,7 +213,9 @@ impl Writer {
         let passed = now.since(self.ledger.now);
         self.ledger.now = self.ledger.now.max(now);
         if self.lead.stalled {
-            self.lead.budgets.add_stall(passed);
+            if !self.lead.logging_publish {
+                self.lead.budgets.add_stall(passed);
+            }
         } else if self
             .modules
             .active()

@@ -157,6 +157,7 @@ impl Writer {
             undo,
         );
         self.stats.committed += 1;
+        self.lead.logging_publish = true;
         Ok(())
     }
 

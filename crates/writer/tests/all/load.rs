@@ -1,8 +1,10 @@
 //! Budgets and overload. All times are simulated: a call costs what it says.
 
-use crate::rig::{Client, Rig, millis};
+use crate::games::first;
+use crate::rig::{Client, Rig, millis, publish};
 use std::collections::VecDeque;
 use std::time::Duration;
+use worldkeep_protocol::Action;
 use worldkeep_schema::{Moment, Outcome, Refusal, RequestId};
 use worldkeep_writer::WriterConfig;
 
@@ -206,4 +208,26 @@ fn a_stalled_log_bounds_the_run_ahead_and_the_queue() {
         stale > 10 && rig.notes().len() == 90 - stale,
         "calls that waited out the stall are refused"
     );
+}
+
+#[test]
+fn a_publish_that_the_log_is_slow_to_take_gets_nobody_refused() {
+    let (mut rig, mut admin) = Rig::new();
+    let mut client = rig.open(1, false);
+    let before = rig.primary.world().offset();
+    rig.log_runs = false;
+    rig.start(&mut admin, Action::Publish(publish(&first::MODULE)));
+    while rig.primary.world().offset() == before {
+        rig.commit(rig.proposed.len());
+        rig.poll();
+    }
+
+    rig.pass(millis(1500));
+    let request = rig.start(&mut client, rig.say("during"));
+    rig.settle();
+    rig.pass(millis(1500));
+    assert!(!rig.outcomes.contains_key(&request));
+    rig.log_runs = true;
+    rig.settle();
+    assert!(matches!(rig.outcomes[&request], Outcome::Committed { .. }));
 }
