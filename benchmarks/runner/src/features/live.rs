@@ -50,22 +50,25 @@ pub fn boxes(scene: &Scene, name: &str) -> Result<()> {
     few_against_many(scene, name, box_around)
 }
 
-/// Each commit moves a unit within one query.
+/// Each commit moves a unit within one query. The cost of many queries is taken over the same units,
+/// since a run over all of them also reads a hundred times as many rows.
 fn few_against_many(scene: &Scene, name: &str, around: fn(&Unit) -> Query) -> Result<()> {
-    let rate_with = |count| {
-        let units = scene.spread(count);
-        watching(scene, &units, around)?.measure(
-            &format!("{name}/{count}_queries"),
-            count,
-            1,
-            |target| {
-                let id = units[target].id;
-                [1, -1].map(|by| Shift { id, by })
-            },
-        )
+    let (few, many) = (scene.spread(QUERIES), scene.spread(MANY_QUERIES));
+    let rate = |audience: &mut Audience, case: &str, moved: &[Unit]| {
+        audience.measure(&format!("{name}/{case}"), moved.len(), 1, |target| {
+            let id = moved[target].id;
+            [1, -1].map(|by| Shift { id, by })
+        })
     };
-    let ratio = rate_with(QUERIES)? / rate_with(MANY_QUERIES)?;
-    report(&format!("{name}/cost_of_many"), ratio, "times");
+    let with_few = rate(&mut watching(scene, &few, around)?, "100_of_100", &few)?;
+    let mut audience = watching(scene, &many, around)?;
+    let with_many = rate(&mut audience, "100_of_10000", &few)?;
+    rate(&mut audience, "10000_of_10000", &many)?;
+    report(
+        &format!("{name}/cost_of_many"),
+        with_few / with_many,
+        "times",
+    );
     Ok(())
 }
 
