@@ -1,0 +1,76 @@
+//! A client's cache, which refuses any operation that is not a net change to it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use worldkeep_protocol::TableShape;
+use worldkeep_protocol::ops::{self, Item};
+use worldkeep_schema::{Reader, TableId};
+
+pub type Rows = BTreeSet<(TableId, Vec<u8>)>;
+
+#[derive(Clone, Default)]
+pub struct Cache {
+    shapes: Vec<TableShape>,
+    by_key: BTreeMap<(TableId, Vec<u8>), Vec<u8>>,
+    /// Those of the latest transaction.
+    pub events: Vec<(TableId, Vec<u8>)>,
+}
+
+impl Cache {
+    pub fn rows(&self) -> Rows {
+        let rows = self.by_key.iter();
+        rows.map(|((table, _), row)| (*table, row.clone()))
+            .collect()
+    }
+
+    pub fn reshape(&mut self, shapes: Vec<TableShape>) {
+        let stays =
+            |table| (self.shapes.iter()).any(|old| old.table == table && shapes.contains(old));
+        self.by_key.retain(|(table, _), _| stays(*table));
+        self.shapes = shapes;
+    }
+
+    pub fn apply(&mut self, ops: &[u8]) {
+        self.events.clear();
+        let (mut reader, mut written) = (Reader::new(ops), BTreeSet::new());
+        while !reader.is_empty() {
+            if let Some(key) = self.apply_one(&mut reader) {
+                assert!(written.insert(key), "two operations on one row");
+            }
+        }
+    }
+
+    pub fn apply_one(&mut self, reader: &mut Reader) -> Option<(TableId, Vec<u8>)> {
+        let (sign, table) = match ops::read_item(reader).unwrap() {
+            Item::Insert(table) => ('+', table),
+            Item::Update(table) => ('~', table),
+            Item::Delete(table) => ('-', table),
+            Item::Event(table) => ('!', table),
+            other => panic!("{other:?} is no row operation"),
+        };
+        let shape = self.shapes.iter().find(|s| s.table == table).unwrap();
+        let (layout, mut key, mut row) = (shape.layout(), Vec::new(), Vec::new());
+        if matches!(sign, '+' | '!') {
+            row = layout.read_row(reader).unwrap().to_vec();
+            layout.write_key(&row, &mut key);
+        } else {
+            key = layout.read_key(reader).unwrap().to_vec();
+        }
+        let key = (table, key);
+        match (sign, self.by_key.remove(&key)) {
+            ('+' | '!', None) => {}
+            ('-', Some(old)) => row = old,
+            ('~', Some(old)) => {
+                let patched = layout.apply_patch(&old, reader, &mut row).unwrap();
+                assert_eq!(patched, layout.changed(&old, &row), "an idle patch");
+                assert_ne!(old, row);
+            }
+            (_, old) => panic!("`{sign}` on {key:?}, which holds {old:?}"),
+        }
+        match sign {
+            '!' => self.events.push((table, row)),
+            '-' => {}
+            _ => drop(self.by_key.insert(key.clone(), row)),
+        }
+        (sign != '!').then_some(key)
+    }
+}

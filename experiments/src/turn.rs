@@ -1,0 +1,203 @@
+//! One player's choice of a call, as in the writer's benchmark, and the storm's deal.
+
+use crate::seed::stream_of;
+use crate::stage::Stage;
+use emberfall::plan::{GUILD_BANK, MARKET_PRICE, NODE_AMOUNT, Plan};
+use emberfall::workload::CallKind;
+use emberfall_module::*;
+use fastrand::Rng;
+use worldkeep_schema::{Call, Codec, Row};
+use worldkeep_state::Table;
+
+const FIRST_INDEX: usize = 0;
+const BY_BUYER: usize = 1;
+
+pub fn running_sums(weights: impl Iterator<Item = f64>) -> Vec<f64> {
+    let mut sum = 0.0;
+    weights
+        .map(|weight| {
+            sum += weight;
+            sum
+        })
+        .collect()
+}
+
+pub fn draw(sums: &[f64], rng: &mut Rng) -> usize {
+    let point = rng.f64() * sums[sums.len() - 1];
+    sums.partition_point(|&sum| sum < point)
+}
+
+/// One player's choice of one call. Each method gives `None` if the player cannot make its call.
+pub struct Turn<'a> {
+    pub plan: &'a Plan,
+    pub stage: &'a Stage,
+    pub rng: &'a mut Rng,
+    pub me: u32,
+    pub ahead: u64,
+    pub inputs: &'a mut Vec<u8>,
+}
+
+impl<'a> Turn<'a> {
+    pub fn choose(&mut self, kind: CallKind) -> Option<()> {
+        let stamp = self.stamp();
+        match kind {
+            CallKind::Move => self.walk(),
+            CallKind::Attack => {
+                let monster = self.in_view::<Monster>().filter(|_| self.rng.bool());
+                let avatar = || {
+                    Some(Target::Avatar {
+                        id: self.in_view::<Avatar>()?.id,
+                    })
+                };
+                let target = monster
+                    .map(|monster| Target::Monster { id: monster.id })
+                    .or_else(avatar)?;
+                self.send(&Attack {
+                    stamp,
+                    targets: vec![target],
+                })
+            }
+            CallKind::Gather => {
+                let (node, item) = (self.in_view::<Node>()?, Some(self.item()?.id));
+                self.send(&Gather {
+                    stamp,
+                    node: node.id,
+                    item,
+                    amount: toward(node.amount, NODE_AMOUNT),
+                })
+            }
+            CallKind::Craft => match (self.item()?, self.item()?) {
+                (first, second)
+                    if first.id != second.id && (first.quantity < 2 || self.rng.bool()) =>
+                {
+                    self.send(&Combine {
+                        stamp,
+                        first: first.id,
+                        second: second.id,
+                    })
+                }
+                (item, _) => self.send(&Split {
+                    stamp,
+                    item: item.id,
+                }),
+            },
+            CallKind::Trade => self.trade(),
+            CallKind::Market => {
+                let (market, item) = (
+                    self.plan.draw_market(self.me, self.rng),
+                    Some(self.item()?.id),
+                );
+                let amount = -toward(self.get::<Market>(market)?.price, MARKET_PRICE);
+                self.send(&Deal {
+                    stamp,
+                    market,
+                    item,
+                    amount,
+                })
+            }
+            CallKind::Guild => {
+                let guild = self.get::<Guild>(self.get::<Character>(self.me)?.guild?)?;
+                self.send(&Bank {
+                    stamp,
+                    amount: -i32::from(toward(guild.bank, GUILD_BANK)),
+                })
+            }
+            CallKind::Failing => self.send(&Failing { stamp }),
+        }
+    }
+
+    pub fn walk(&mut self) -> Option<()> {
+        let (place, home) = (
+            self.get::<Avatar>(self.me)?.place(),
+            &self.plan.players[self.me as usize].home,
+        );
+        let choice = self.rng.u64(..24);
+        let mut strides = (choice..choice + 24).map(Stride::heading);
+        let stride =
+            strides.find(|&stride| place.after(stride).is_some_and(|to| home.contains(to)));
+        self.send(&Walk {
+            stamp: self.stamp(),
+            stride: stride.unwrap_or(Stride::heading(choice)),
+        })
+    }
+
+    fn trade(&mut self) -> Option<()> {
+        let (stamp, item) = (self.stamp(), self.item()?.id);
+        if let Some(offer) = self.any::<Offer>(BY_BUYER, self.me) {
+            return self.send(&Accept {
+                stamp,
+                offer: offer.id,
+                into: Some(item),
+            });
+        }
+        let buyer =
+            Some(self.rng.u32(..self.plan.workload.players)).filter(|&buyer| buyer != self.me)?;
+        self.send(&Propose {
+            stamp,
+            buyer,
+            item,
+            quantity: 1,
+            price: 1,
+        })
+    }
+
+    fn send(&mut self, call: &impl Call) -> Option<()> {
+        self.stage
+            .write_call(stream_of(self.me), self.ahead, call, self.inputs);
+        Some(())
+    }
+
+    fn stamp(&self) -> Stamp {
+        Stamp::new(self.stage.world().time(), true)
+    }
+
+    fn item(&mut self) -> Option<Item> {
+        self.any(FIRST_INDEX, self.me)
+    }
+
+    fn in_view<R: Row>(&mut self) -> Option<R> {
+        let cells: Vec<Cell> = self
+            .plan
+            .realm
+            .cells_in_view(self.get::<Avatar>(self.me)?.place().cell())
+            .collect();
+        let first = self.rng.usize(..cells.len());
+        cells[first..]
+            .iter()
+            .chain(&cells[..first])
+            .find_map(|&cell| self.any(FIRST_INDEX, cell))
+    }
+
+    fn any<R: Row>(&mut self, index: usize, value: impl Codec) -> Option<R> {
+        let mut rows = self.table::<R>()?.lookup(index, &value.to_bytes());
+        let choice = self.rng.usize(..rows.size_hint().0.max(1));
+        R::from_bytes(rows.nth(choice)?).ok()
+    }
+
+    fn get<R: Row>(&self, key: u32) -> Option<R> {
+        R::from_bytes(self.table::<R>()?.get(&key.to_bytes())?).ok()
+    }
+
+    fn table<R: Row>(&self) -> Option<&'a Table> {
+        let world = self.stage.world();
+        world.table(world.schema().table_named(R::TABLE)?.id)
+    }
+}
+
+/// The amount to take so that `level` moves toward `rest`.
+fn toward<T: Ord>(level: T, rest: T) -> i8 {
+    if level > rest { 1 } else { -1 }
+}
+
+impl Turn<'_> {
+    pub fn hot_deal(&mut self) -> Option<()> {
+        let (market, item) = (self.plan.hot_market(self.me), Some(self.item()?.id));
+        let amount = -toward(self.get::<Market>(market)?.price, MARKET_PRICE);
+        self.send(&Deal {
+            stamp: self.stamp(),
+            market,
+            item,
+            amount,
+        })
+    }
+}
