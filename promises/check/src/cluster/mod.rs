@@ -94,8 +94,8 @@ impl Cluster {
         })
     }
 
-    /// Ends every fault, and waits for all nodes.
-    pub fn recover(&mut self) -> Result<()> {
+    /// Ends every fault.
+    pub fn mend(&mut self) -> Result<()> {
         self.network.heal();
         for node in &mut self.nodes {
             node.check_alive()?;
@@ -103,7 +103,7 @@ impl Cluster {
             node.signal(libc::SIGCONT);
             node.start()?;
         }
-        self.await_serving()
+        Ok(())
     }
 
     pub fn await_serving(&mut self) -> Result<()> {

@@ -3,6 +3,7 @@
 
 mod crashes;
 mod disks;
+mod mayhem;
 mod network;
 mod operations;
 mod pressure;
@@ -45,6 +46,7 @@ pub const CHAPTERS: &[Chapter] = &[
         epilogue: operations::restore,
         ..chapter("operations", operations::FAULTS)
     },
+    chapter("mayhem", mayhem::FAULTS),
     chapter("pressure", pressure::FAULTS),
     Chapter {
         small_disks: true,
@@ -110,7 +112,8 @@ impl Stage {
     }
 
     pub fn recover(&mut self) -> Result<()> {
-        self.cluster.recover()?;
+        self.cluster.mend()?;
+        self.cluster.await_serving()?;
         self.load.await_progress()
     }
 }

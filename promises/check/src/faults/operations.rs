@@ -100,18 +100,25 @@ fn seat_a_newcomer(stage: &mut Stage, seat: usize) -> Result<node::Node> {
 
 fn remove(stage: &mut Stage) -> Result<()> {
     let [restarted, lost, _] = stage.cluster.roles()?;
+    let (target, id) = (
+        stage.cluster.target.clone(),
+        stage.cluster.id(lost).to_string(),
+    );
+    let remove = || target.cli(&["remove-voter", &id, "--accept-risk"]);
+    let is_guarded = |error: &anyhow::Error| error.to_string().contains("stop it first");
+    ensure!(
+        remove().is_err_and(|error| is_guarded(&error)),
+        "a live voter could be removed"
+    );
     stage.kill(lost)?;
     stage.kill(restarted)?;
     stage.cluster.nodes[restarted].start()?;
     stage.outage("a voter waited for a lost one", 500..1000);
-    eventually("the restarted voter listens", || {
-        stage.cluster.target.status(restarted)
-    })?;
-    stage.cluster.target.cli(&[
-        "remove-voter",
-        &stage.cluster.id(lost).to_string(),
-        "--accept-risk",
-    ])?;
+    eventually("the restarted voter listens", || target.status(restarted))?;
+    eventually("the lost voter counts as silent", || match remove() {
+        Err(error) if is_guarded(&error) => Err(error),
+        result => Ok(result),
+    })??;
     stage.load.await_progress()?;
     seat_a_newcomer(stage, lost).map(drop)
 }
@@ -173,6 +180,7 @@ pub fn restore(cluster: &mut Cluster, old: &Record) -> Result<()> {
     run(restore_command(cluster).args(["--offset", &offset]))?;
     cluster.await_serving()?;
 
+    damage_is_found(cluster)?;
     let target = &cluster.target;
     Session::expect_close(target, old_client.encode(), "OtherWorld")?;
     let clients = vec![read_all_tables(target)?];
@@ -194,4 +202,17 @@ pub fn restore(cluster: &mut Cluster, old: &Record) -> Result<()> {
         clients,
         outages: Vec::new(),
     })
+}
+
+fn damage_is_found(cluster: &Cluster) -> Result<()> {
+    let file = cluster.directory.join("backup");
+    let mut bytes = fs::read(&file)?;
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(file, bytes)?;
+    ensure!(
+        run(restore_command(cluster).arg("--check")).is_err(),
+        "a damaged backup passed its check"
+    );
+    Ok(())
 }

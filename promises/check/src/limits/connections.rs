@@ -6,10 +6,12 @@ use crate::client::outbound::{self, Hello};
 use crate::client::wire::Writer;
 use crate::load::{Load, Mix};
 use crate::record::{Outcome, Table, View};
-use crate::target::{Target, eventually, unix_seconds};
+use crate::target::{Target, eventually, identity, unix_seconds};
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use serde_json::json;
+use std::thread;
+use std::time::Instant;
 
 const MESSAGE_BYTES_MAX: usize = 256 << 10;
 const QUERY_BYTES_MAX: usize = 8 << 10;
@@ -227,5 +229,42 @@ pub fn lagging(target: &Target, load: &Load) -> Result<()> {
         (evictions()? > before).then_some(()).context("it is not")
     })?;
     load.set_mix(Mix::Play);
+    Ok(())
+}
+
+/// Both periods are 10 s. Only their lower bounds are checked, which a busy machine cannot break.
+pub fn grace_periods(target: &Target) -> Result<()> {
+    let is_online = || {
+        let seats = target
+            .admin()
+            .view(&target.nodes[0], View::Whole(Table::Seat))?;
+        anyhow::Ok(seats.rows.iter().any(|seat| seat[0] == identity("visitor")))
+    };
+    let start = Instant::now();
+    let mute = Session::connect(target)?;
+    let muted = thread::spawn(move || {
+        mute.is_closed_by(Vec::new(), "Silent")
+            .map(|()| start.elapsed())
+    });
+    let visitor = Session::greet(
+        target,
+        &Hello {
+            presence: true,
+            ..Hello::new(&target.token("visitor"))
+        },
+    )?;
+    ensure!(
+        is_online()?,
+        "the connect hook had not run by the first snapshot"
+    );
+    drop(visitor);
+    eventually("the visitor's session ends", || {
+        (!is_online()?).then_some(()).context("it lasts")
+    })?;
+    let periods = [start.elapsed(), muted.join().expect("it does not panic")?];
+    ensure!(
+        periods.iter().all(|period| period.as_secs_f64() > 9.5),
+        "they ended after {periods:?}"
+    );
     Ok(())
 }

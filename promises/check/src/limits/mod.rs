@@ -27,6 +27,9 @@ pub const PROBES: &[Fault] = &[
     ("a reader that lags", |stage| {
         connections::lagging(&stage.cluster.target, &stage.load)
     }),
+    ("clients that say nothing or vanish", |stage| {
+        connections::grace_periods(&stage.cluster.target)
+    }),
     ("calls at their limits", |stage| {
         calls::limits(&stage.cluster.target)
     }),
