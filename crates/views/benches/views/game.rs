@@ -9,6 +9,9 @@ use worldkeep_schema::Value;
 
 const PLAYERS: u32 = 40_000;
 const VIEWERS: u32 = 19_000;
+/// As small a share of the players as 1,000 are of 200,000.
+const EDGE_VIEWERS: u32 = 200;
+const EDGE_COMMITS: u32 = 120_000;
 const CELLS: u32 = 100;
 /// With the resources, which are alike.
 const MONSTERS: u32 = 350_000;
@@ -52,6 +55,14 @@ fn resident_bytes() -> usize {
 }
 
 impl Players {
+    fn new() -> Players {
+        let mut rng = Rng::with_seed(1);
+        let cells = (0..PLAYERS)
+            .map(|_| (rng.u32(..CELLS), rng.u32(..CELLS)))
+            .collect();
+        Players { rng, cells }
+    }
+
     /// 14 calls in 100 cross into another cell.
     fn call(&mut self) -> (bool, (&'static str, Vec<Value>)) {
         let (n, value) = (self.rng.u32(..PLAYERS), self.rng.u32(..1 << 14));
@@ -117,12 +128,22 @@ fn world(players: &Players) -> Bench {
     Bench::new(schema, rows)
 }
 
+/// One of many edges: it takes every commit, and few of them touch its viewers.
+pub fn edge() {
+    let mut players = Players::new();
+    let mut bench = world(&players);
+    (0..EDGE_VIEWERS).for_each(|n| _ = bench.subscribe(n, queries(n)));
+    let mut rounds = Times::default();
+    for _ in 0..20 {
+        bench.commit_time = Default::default();
+        players.play(&mut bench, EDGE_COMMITS as usize);
+        rounds.0.push(bench.commit_time / EDGE_COMMITS);
+    }
+    rounds.report("apply and route, the mean of each round");
+}
+
 pub fn run() {
-    let mut rng = Rng::with_seed(1);
-    let cells = (0..PLAYERS)
-        .map(|_| (rng.u32(..CELLS), rng.u32(..CELLS)))
-        .collect();
-    let mut players = Players { rng, cells };
+    let mut players = Players::new();
     let mut bench = world(&players);
     let [_, unwatched] = players.play(&mut bench, 600_000);
     unwatched.report("game/commit_unwatched");

@@ -1,6 +1,6 @@
 //! Times the views alone, on one thread and without sockets.
 //!
-//! `cargo bench -p worldkeep-views [-- game|ranges|leaderboard]`
+//! `cargo bench -p worldkeep-views [-- edge|game|ranges|leaderboard]`
 
 mod game;
 mod shapes;
@@ -36,7 +36,8 @@ struct Times(Vec<Duration>);
 
 fn main() {
     let chosen = std::env::args().skip(1).find(|word| !word.starts_with('-'));
-    let scenes: [(&str, fn()); 3] = [
+    let scenes: [(&str, fn()); 4] = [
+        ("edge", game::edge),
         ("game", game::run),
         ("ranges", shapes::ranges),
         ("leaderboard", shapes::leaderboard),
