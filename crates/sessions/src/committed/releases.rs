@@ -7,13 +7,15 @@ use worldkeep_schema::Offset;
 
 /// A finished release's buffers are used again unless they are larger than this.
 const REUSED_BYTES_MAX: usize = 1 << 20;
+/// Shards that rest hand several releases back at once.
+const SPARES_MAX: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Releases {
     pub open: Release,
     unread: VecDeque<(Arc<Release>, usize)>,
     unread_bytes: usize,
-    spare: Option<Release>,
+    spares: Vec<Release>,
     last_offset: Offset,
 }
 
@@ -28,8 +30,8 @@ impl Releases {
             self.unread.pop_front_if(|(r, _)| Arc::strong_count(r) == 1)
         {
             self.unread_bytes -= size;
-            if size <= REUSED_BYTES_MAX {
-                self.spare = Arc::into_inner(release);
+            if size <= REUSED_BYTES_MAX && self.spares.len() < SPARES_MAX {
+                self.spares.extend(Arc::into_inner(release));
             }
         }
     }
@@ -42,7 +44,7 @@ impl Releases {
         }
         self.last_offset = offset;
         self.open.offset = offset;
-        let mut next = self.spare.take().unwrap_or_default();
+        let mut next = self.spares.pop().unwrap_or_default();
         next.clear();
         let release = Arc::new(std::mem::replace(&mut self.open, next));
         let size = release.size();
