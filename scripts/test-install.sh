@@ -71,6 +71,8 @@ pack_typescript_sdk() {
 }
 
 install_from_git() {
+    # Cargo takes its git checkouts for unchanging, so it would install the last run's build.
+    (cd "$repository" && cargo clean --quiet --workspace)
     cargo install --quiet --debug --locked --root . --git "file://$repository" worldkeep \
         --config 'profile.dev.opt-level=0' --config 'profile.dev.package."*".opt-level=0'
 }
