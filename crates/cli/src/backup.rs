@@ -51,7 +51,7 @@ struct Recording {
 
 impl Backup {
     pub fn run(self) -> Result<()> {
-        let config = load_config(&self.config)?;
+        let config = load_config(&self.config).context("--config must name a node's file")?;
         start_logging(&Log {
             level: "warn".to_owned(),
             ..Log::default()

@@ -47,7 +47,7 @@ pub enum NodeKind {
 /// Why a node's file cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
-    #[error("{0}")]
+    #[error(transparent)]
     Io(#[from] std::io::Error),
     #[error("{0}")]
     Syntax(String),

@@ -76,7 +76,10 @@ fn rebuild(
                 report.trim_end()
             )
         }
-        Err(reason) => format!("Not published: {reason}"),
+        Err(reason) => {
+            let cause = reason.trim_start_matches("the module was not published: ");
+            format!("Not published: {cause}")
+        }
     })
 }
 

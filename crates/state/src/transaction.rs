@@ -27,7 +27,10 @@ pub enum TransactionError {
     BadRow { table: String, error: DecodeError },
     #[error("a row of `{table}` has {bytes} bytes, over the limit of {ROW_BYTES_MAX}")]
     RowTooLarge { table: String, bytes: usize },
-    #[error("the transaction writes more than the limit of {limit} bytes")]
+    #[error(
+        "the transaction writes more than the limit of {limit} bytes; \
+         a row that is updated or deleted counts whole"
+    )]
     TooLarge { limit: usize },
     #[error("a tag has at most {TAG_BYTES_MAX} bytes")]
     TagTooLong,
