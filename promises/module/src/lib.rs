@@ -89,7 +89,7 @@ pub struct Paid {
 }
 
 fn enter(cx: &Context, action: &str, nonce: u64, arguments: &[u64]) {
-    cx.set_tag(&nonce.to_le_bytes());
+    cx.set_tag(nonce.to_le_bytes());
     cx.insert(&Entry {
         number: cx.next_id::<Entry>(),
         who: cx.caller(),

@@ -64,7 +64,7 @@ pub fn probe(cx: &Context, resource: String, amount: u64, padding: Vec<u8>) -> R
     let size = amount as usize;
     match resource.as_str() {
         "result" => return Ok(vec![1; size]),
-        "tag" => cx.set_tag(&vec![1; size]),
+        "tag" => cx.set_tag(vec![1; size]),
         "row" => write_rows(cx, 8..9, amount, amount),
         "transaction" => write_rows(cx, 0..8, amount / 8, amount / 8),
         "memory" => drop(black_box(Vec::<u8>::with_capacity(size))),

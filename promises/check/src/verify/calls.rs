@@ -120,7 +120,7 @@ pub fn each_is_settled(record: &Record) -> Result<()> {
             },
             // On a busy machine, any call can be charged its whole allowance of time.
             Some(Outcome::Failed(why)) => {
-                !why.contains("a hidden row") && (call.action == "fail" || why.contains("time"))
+                !why.contains("a hidden row") && (call.action == "fail" || why.contains("deadline"))
             }
             Some(Outcome::Refused(why)) if why == "cancelled" => call.cancelled,
             Some(Outcome::Refused(why)) => {
