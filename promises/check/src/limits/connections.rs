@@ -70,7 +70,7 @@ pub fn messages(target: &Target) -> Result<()> {
     ];
     for (what, message) in malformed {
         Session::open(target, "prober")?
-            .is_closed_by(message, "Malformed")
+            .gets_closed_by(message, "Malformed")
             .context(what)?;
     }
 
@@ -79,7 +79,7 @@ pub fn messages(target: &Target) -> Result<()> {
     assert_eq!(largest.len(), MESSAGE_BYTES_MAX);
     session.send(largest);
     session.outcome().context("a message of the largest size")?;
-    session.is_closed_by(
+    session.gets_closed_by(
         vec![0; MESSAGE_BYTES_MAX + 1],
         &format!("TooLarge: {MESSAGE_BYTES_MAX}"),
     )
@@ -161,9 +161,9 @@ pub fn streams(target: &Target) -> Result<()> {
     Session::expect_close(target, elsewhere.encode(), "OtherWorld")?;
 
     let successor = Session::greet(target, &owner.hello_again())?;
-    owner.is_closed_by(Vec::new(), "Superseded")?;
+    owner.gets_closed_by(Vec::new(), "Superseded")?;
     successor
-        .is_closed_by(outbound::cancel(257, 0), "Malformed")
+        .gets_closed_by(outbound::cancel(257, 0), "Malformed")
         .context("257 requests in flight")
 }
 
@@ -243,7 +243,7 @@ pub fn grace_periods(target: &Target) -> Result<()> {
     let start = Instant::now();
     let mute = Session::connect(target)?;
     let muted = thread::spawn(move || {
-        mute.is_closed_by(Vec::new(), "Silent")
+        mute.gets_closed_by(Vec::new(), "Silent")
             .map(|()| start.elapsed())
     });
     let visitor = Session::greet(

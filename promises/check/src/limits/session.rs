@@ -56,10 +56,10 @@ impl Session {
     }
 
     pub fn expect_close(target: &Target, first_message: Vec<u8>, reason: &str) -> Result<()> {
-        Session::connect(target)?.is_closed_by(first_message, reason)
+        Session::connect(target)?.gets_closed_by(first_message, reason)
     }
 
-    pub fn is_closed_by(mut self, message: Vec<u8>, expected: &str) -> Result<()> {
+    pub fn gets_closed_by(mut self, message: Vec<u8>, expected: &str) -> Result<()> {
         self.send(message);
         loop {
             if let Message::Close(reason) = self
