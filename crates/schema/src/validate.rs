@@ -42,6 +42,8 @@ fn check_table(table: &TableDef) -> Checked {
         let plain = table.key.is_empty() && table.indexes.is_empty();
         return require(plain, "events have no key and no index");
     }
+    // Replay and undo take an empty row for an absent one.
+    require(!table.row_type().is_empty(), "its rows must hold data")?;
     require(table.key.is_sorted(), "the key's columns are out of order")?;
     within(
         "key of",

@@ -215,4 +215,9 @@ fn a_bad_schema_is_refused_by_name() {
     );
     assert!(error_of(|table| table.name = "a;b".into()).contains("\"a;b\""));
     assert!(error_of(|table| table.columns[4].ty = Vec::<()>::ty()).contains("must hold data"));
+    let only_unit = |table: &mut TableDef| {
+        table.columns = vec![Field::new("id", Type::unit())];
+        table.key = vec![0];
+    };
+    assert!(error_of(only_unit).contains("rows must hold data"));
 }
