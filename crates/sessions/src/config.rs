@@ -15,7 +15,7 @@ pub struct Config {
     pub hold_max: Duration,
     /// Live traffic held for one client. The default leaves room for the kernel's buffer.
     pub outbox_bytes_max: usize,
-    /// Everything held for all clients, snapshots included. Past it, the largest holders go.
+    /// All clients' frames, snapshots and waiting queries. Past it, the largest holders go.
     pub queued_bytes_max: usize,
     /// A client whose socket takes nothing for this long is dropped.
     pub stall_max: Duration,

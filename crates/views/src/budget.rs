@@ -17,6 +17,8 @@ pub struct Limits {
     pub request_work_max: usize,
     /// For moving one view or one `LIMIT` in a commit. Past it, the viewers are evicted.
     pub commit_work_max: usize,
+    /// Operations that wait in one [`Deltas`](crate::Deltas). Past it, a view that moves is evicted.
+    pub deltas_bytes_max: usize,
     /// For one resume. Past it, the client gets a snapshot.
     pub resume_work_max: usize,
     /// The recent commits that are kept for resumes.
@@ -31,6 +33,7 @@ impl Default for Limits {
             held_bytes_max: 4 << 20,
             request_work_max: 1_000_000,
             commit_work_max: 100_000,
+            deltas_bytes_max: 256 << 20,
             resume_work_max: 100_000,
             history_bytes_max: 32 << 20,
         }

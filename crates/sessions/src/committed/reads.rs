@@ -16,6 +16,8 @@ use worldkeep_views::{Resumed, Subscribed, Viewer};
 /// Costs are estimated from rows read, so that the simulator and a node pace work alike.
 const COST_PER_ROW: Duration = Duration::from_nanos(100);
 const COST_PER_REQUEST: Duration = Duration::from_micros(10);
+/// Forced snapshots may make one release this many times the limit on all that are unread.
+const REFRESH_OVERDRAFT: usize = 8;
 
 pub(super) enum Work {
     Welcome(Box<Greeting>),
@@ -51,7 +53,14 @@ impl Committed {
     }
 
     /// Gives a fresh snapshot to a viewer whose cache the last transaction could not update.
+    ///
+    /// This cannot wait for a later turn. So if one transaction forces more snapshots than a node
+    /// can hold, the remaining clients reconnect, which is paced.
     pub(super) fn refresh(&mut self, viewer: Viewer) {
+        if self.releases.open.size() > REFRESH_OVERDRAFT * self.config.release_bytes_max {
+            let reason = "too many clients need a snapshot at once";
+            return self.close(viewer, CloseReason::Unavailable(reason.into()));
+        }
         let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
         match views.resnapshot(world, viewer, &mut self.releases.open.deltas) {
             Ok(snapshot) => {

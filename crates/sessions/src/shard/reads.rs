@@ -36,6 +36,10 @@ impl Reads {
         Ok(())
     }
 
+    pub fn waiting_bytes(&self) -> usize {
+        self.waiting_bytes
+    }
+
     /// The next read, if it may start.
     pub fn start(&mut self, now: Moment, admin: bool) -> Option<Read> {
         if self.under_way || (!admin && self.paid_until > now + ALLOWANCE) {

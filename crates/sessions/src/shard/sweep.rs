@@ -113,11 +113,12 @@ impl Shard {
 
     fn queued_bytes(&self, slot: usize) -> usize {
         let connection = &self.connections[slot];
-        let Phase::Live(_) = connection.phase else {
+        let Phase::Live(session) = &connection.phase else {
             return 0;
         };
         let blocked_bytes = connection.blocked.map_or(0, |blocked| blocked.bytes);
-        self.frames[slot].bytes().len() + connection.sealed.bytes() + blocked_bytes
+        let outgoing = self.frames[slot].bytes().len() + connection.sealed.bytes() + blocked_bytes;
+        outgoing + session.reads.waiting_bytes()
     }
 
     /// Stalled connections go first, so that a healthy client keeps its snapshot.

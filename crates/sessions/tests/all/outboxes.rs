@@ -1,8 +1,8 @@
 use crate::rig::{NOTES, Peer, Rig, hello};
 use std::time::Duration;
-use worldkeep_protocol::{CloseReason, HEARTBEAT_PERIOD, ServerMessage};
+use worldkeep_protocol::{ClientMessage, CloseReason, HEARTBEAT_PERIOD, Query, ServerMessage};
 use worldkeep_schema::limits::OUTBOX_BYTES_MAX;
-use worldkeep_sessions::Config;
+use worldkeep_sessions::{Config, ViewsConfig};
 
 fn watchers(rig: &mut Rig, count: u32) -> Vec<Peer> {
     (100..100 + count)
@@ -118,10 +118,7 @@ fn a_snapshot_larger_than_an_outbox_arrives_in_pieces_before_later_transactions(
     (0..100).for_each(|id| rig.write(author, id, 30_000));
     let reader = rig.connect();
     rig.wire(reader).stalled = true;
-    rig.send(
-        reader,
-        &worldkeep_protocol::ClientMessage::Hello(hello(2, &[NOTES])),
-    );
+    rig.send(reader, &ClientMessage::Hello(hello(2, &[NOTES])));
     rig.run_ms(3);
     rig.write(author, 1, 8);
     rig.unstall(reader);
@@ -167,4 +164,50 @@ fn draining_sends_every_client_elsewhere_and_admits_none() {
             Some(CloseReason::Unavailable(_))
         ));
     }
+}
+
+#[test]
+fn waiting_queries_count_toward_the_bound_on_all_clients() {
+    let mut rig = Rig::new(Config {
+        queued_bytes_max: 1 << 20,
+        ..Config::default()
+    });
+    let query = Query::new(NOTES).bind("unused", vec![0u8; 100_000]);
+    let askers = watchers(&mut rig, 10);
+    for &asker in &askers {
+        rig.wire(asker).stalled = true;
+        for ticket in 0..4 {
+            let query = query.clone();
+            rig.send(asker, &ClientMessage::Query { ticket, query });
+        }
+    }
+    rig.run_ms(300);
+    let kept = askers.iter().filter(|&&asker| !rig.wire(asker).closed);
+    assert!((1..=5).contains(&kept.count()), "each holds 200 kB or more");
+}
+
+#[test]
+fn the_snapshots_that_one_commit_forces_are_bounded_together() {
+    let config = Config {
+        release_bytes_max: 64 << 10,
+        ..Config::default()
+    };
+    let views = ViewsConfig {
+        commit_work_max: 5,
+        ..ViewsConfig::default()
+    };
+    let mut rig = Rig::with_views(config, views);
+    let author = rig.join(hello(1, &[]));
+    (0..10).for_each(|id| rig.write(author, id, 20_000));
+    let once_opened = "SELECT n.* FROM note n JOIN note door ON n.id < door.id WHERE door.id = 10";
+    let readers: Vec<Peer> = (2..12)
+        .map(|player| rig.join(hello(player, &[once_opened])))
+        .collect();
+    rig.write(author, 10, 1);
+    rig.run_ms(5);
+    let reasons = readers
+        .iter()
+        .filter_map(|&reader| rig.heard(reader).close_reason().cloned());
+    let sent_away = reasons.filter(CloseReason::is_temporary).count();
+    assert_eq!(sent_away, 7, "three snapshots of 200 kB pass 512 KiB");
 }

@@ -119,10 +119,14 @@ pub fn hello(player: u32, queries: &[&str]) -> Hello {
 
 impl Rig {
     pub fn new(config: Config) -> Self {
+        Rig::with_views(config, ViewsConfig::default())
+    }
+
+    pub fn with_views(config: Config, views: ViewsConfig) -> Self {
         let mut rig = Rig {
             clock: Clock::default(),
             shard: Shard::new(0, config.clone(), Arc::new(Numbers)),
-            committed: Committed::new(config, ViewsConfig::default(), 1),
+            committed: Committed::new(config, views, 1),
             writer: Writer::new(WriterConfig {
                 stopwatch: None,
                 ..WriterConfig::default()

@@ -195,6 +195,11 @@ impl Audience {
             if self.watchers[SlotId(id)].evicted {
                 continue;
             }
+            if deltas.ops.len() > self.limits.deltas_bytes_max {
+                let error = too_large("too many large views moved at once");
+                self.evict(id, Eviction::TooLarge(error), deltas);
+                continue;
+            }
             let budget = Budget::new(self.limits.commit_work_max);
             let start = deltas.ops.len();
             self.write_touched(

@@ -83,6 +83,18 @@ fn a_move_that_is_too_large_for_a_commit_becomes_a_snapshot() {
 }
 
 #[test]
+fn the_moves_of_all_views_in_one_commit_are_bounded_together() {
+    let mut stage = limited(|limits| limits.deltas_bytes_max = 10_000);
+    stage.fill("monster", 1000, |n| row![n, 20, 20, 1]);
+    stage.put("avatar", row![1, 5, 5, 1]);
+    for client in 1..=10 {
+        stage.set(client, 0, around("monster", 1)).unwrap();
+    }
+    stage.put("avatar", row![1, 20, 20, 1]);
+    assert_eq!(stage.evicted.len(), 8, "two moves of 6 kB pass the limit");
+}
+
+#[test]
 fn queries_topics_and_bytes_are_bounded_for_each_client() {
     let mut stage = Stage::new(game());
     let mut refusal = |query: &dyn Fn(u32) -> Query| {
