@@ -43,7 +43,7 @@ pub trait Part: Send {
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Its `boot` seeds everything random in the node.
+    /// Its `boot` is written to the log with every session, so it must seed nothing secret.
     pub cluster: worldkeep_cluster::Config,
     pub writer: worldkeep_writer::WriterConfig,
     pub views: worldkeep_sessions::ViewsConfig,
@@ -54,10 +54,14 @@ pub struct Config {
 }
 
 impl Config {
-    pub fn new(cluster: worldkeep_cluster::Config, shards: u16) -> Self {
+    /// `seed` is the source of the game's randomness: draw it anew at each start, and tell nobody.
+    pub fn new(cluster: worldkeep_cluster::Config, shards: u16, seed: u64) -> Self {
         Config {
             cluster,
-            writer: Default::default(),
+            writer: worldkeep_writer::WriterConfig {
+                seed,
+                ..Default::default()
+            },
             views: Default::default(),
             sessions: Default::default(),
             shards,

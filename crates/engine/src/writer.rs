@@ -4,7 +4,7 @@ use crate::restore::Restorer;
 use crate::{Config, Mail, Part, Post, ToReplica, ToWriter};
 use worldkeep_cluster::Event;
 use worldkeep_schema::{Clock, Moment};
-use worldkeep_writer::{CallCost, Effect, Stats, Writer, WriterConfig};
+use worldkeep_writer::{CallCost, Effect, Stats, Writer};
 
 pub struct WriterPart {
     writer: Writer,
@@ -13,12 +13,8 @@ pub struct WriterPart {
 
 impl WriterPart {
     pub(crate) fn new(config: &Config) -> Self {
-        let writer = WriterConfig {
-            seed: config.cluster.boot,
-            ..config.writer.clone()
-        };
         WriterPart {
-            writer: Writer::new(writer),
+            writer: Writer::new(config.writer.clone()),
             restorer: Restorer::default(),
         }
     }

@@ -128,7 +128,8 @@ fn session_threads(config: &NodeConfig) -> usize {
 
 fn engine_config(config: &NodeConfig) -> worldkeep_engine::Config {
     let shards = session_threads(config);
-    let mut engine = worldkeep_engine::Config::new(cluster_config(config), shards as u16);
+    let seed = u64::from_le_bytes(random_bytes());
+    let mut engine = worldkeep_engine::Config::new(cluster_config(config), shards as u16, seed);
     if let Some(frames) = config.clients.frames_per_second_max {
         engine.sessions.frames_per_second = frames.div_ceil(shards as u64);
     }

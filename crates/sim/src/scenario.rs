@@ -75,7 +75,7 @@ fn read_stopwatch() -> Duration {
 
 fn draw_node(agenda: &mut Agenda) -> Config {
     let cluster = worldkeep_cluster::Config::new(0, Vec::new());
-    let mut node = Config::new(cluster, agenda.pick(&[1, 1, 2]));
+    let mut node = Config::new(cluster, agenda.pick(&[1, 1, 2]), 0);
     node.image_chunk_bytes = agenda.pick(&[48, 400, 64 << 10]);
 
     let tuning = &mut node.cluster.tuning;

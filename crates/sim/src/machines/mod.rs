@@ -156,6 +156,7 @@ impl Simulation {
         machine.has_power = true;
         let mut config = self.scenario.node.clone();
         config.cluster.boot = self.agenda.random.u64(..);
+        config.writer.seed = config.cluster.boot;
         config.cluster.voters = machine.members.clone();
         let tokens: Arc<dyn Authenticator> = Arc::new(Tokens);
         let parts = match machine.voter {
