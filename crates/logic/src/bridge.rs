@@ -4,9 +4,9 @@ use crate::limits::Limits;
 use crate::log::{Log, line_text};
 use crate::{Level, TimerId};
 use std::ops::Bound;
-use worldkeep_module::abi::{Conflict, Edge, Missed, Op, Range, Schedule, Subject};
+use worldkeep_module::abi::{Conflict, Edge, Op, Range, Schedule, Subject};
 use worldkeep_schema::{CallId, Codec, DecodeError, Identity, IndexKind, Reader, Schema, TableId};
-use worldkeep_state::{self as state, Table, Transaction, TransactionError};
+use worldkeep_state::{Table, Transaction, TransactionError};
 
 /// What ends an entry, other than a reply.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -265,13 +265,6 @@ fn schedule(tx: &mut Transaction<'_>, binding: &Binding, input: &[u8]) -> Result
         first,
         repeat,
     } = Schedule::decode(&mut input)?;
-    let repeat = repeat.map(|repeat| state::Repeat {
-        period: repeat.period,
-        missed: match repeat.missed {
-            Missed::Skip => state::Missed::Skip,
-            Missed::CatchUp => state::Missed::CatchUp,
-        },
-    });
     let call = listed(&binding.calls, call, "call")?;
     Ok(TimerId(tx.schedule(call, input.rest(), first, repeat)?))
 }

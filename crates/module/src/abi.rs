@@ -5,8 +5,7 @@
 //! but the copying. Tables, indexes, calls and conversions are named by their position in the
 //! [`Description`].
 
-use std::time::Duration;
-use worldkeep_schema::{Codec, Field, Identity, Schema, Timestamp, Typed};
+use worldkeep_schema::{Codec, Field, Identity, Repeat, Schema, Timestamp, Typed};
 
 /// The host, as a module sees it.
 pub trait Host {
@@ -59,22 +58,6 @@ pub struct Firing {
     pub id: TimerId,
     /// When this tick was meant to run.
     pub due: Timestamp,
-}
-
-#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
-pub struct Repeat {
-    pub period: Duration,
-    pub missed: Missed,
-}
-
-/// What a repeating timer does about ticks that passed while it could not run. Either way, later
-/// ticks stay at whole periods from the first.
-#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
-pub enum Missed {
-    /// Runs once for all of them.
-    Skip,
-    /// Runs once for each.
-    CatchUp,
 }
 
 #[derive(Clone, Copy, Debug, Codec, Eq, Ord, PartialEq, PartialOrd)]

@@ -36,7 +36,7 @@ mod mistakes;
 mod tables;
 mod timers;
 
-pub use abi::{Conflict, Firing, Level, Missed, Repeat, TimerId};
+pub use abi::{Conflict, Firing, Level, TimerId};
 pub use context::Context;
 pub use declare::{Event, Handler, Module, Table};
 pub use index::{Hashed, Index, Ordered, Repeating, Rows, Scan, Unique};
@@ -44,6 +44,7 @@ pub use instance::Instance;
 pub use messages::panic_text;
 pub use worldkeep_macros::{call, data, event, job, module, table};
 pub use worldkeep_schema as schema;
+pub use worldkeep_schema::{Missed, Repeat};
 
 /// How a call ends. The error is a message, unless the call names a type of its own.
 pub type Result<T, E = String> = std::result::Result<T, E>;

@@ -1,10 +1,10 @@
 //! Calls that run later, and jobs, which are timers that set themselves again.
 
-use crate::abi::{Edge, Missed, Op, Repeat, Schedule, Subject, TimerId};
+use crate::abi::{Edge, Op, Schedule, Subject, TimerId};
 use crate::declare::decode;
 use crate::{Context, Handler, Index, Ordered, Table, Unique};
 use std::time::Duration;
-use worldkeep_schema::{Codec, Timestamp};
+use worldkeep_schema::{Codec, Missed, Repeat, Timestamp};
 
 impl Context<'_> {
     /// Runs a call once, after a delay.

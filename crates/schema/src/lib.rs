@@ -32,7 +32,7 @@ pub use json::JsonError;
 pub use layout::{ColumnMask, RowLayout};
 pub use outcome::{Outcome, Refusal};
 pub use reader::{DecodeError, Reader};
-pub use time::{Clock, Moment, Timestamp};
+pub use time::{Clock, Missed, Moment, Repeat, Timestamp};
 pub use typed::{Call, Row, Typed};
 pub use types::{Composite, Field, Type};
 pub use validate::SchemaError;

@@ -19,6 +19,8 @@ pub const MODULE_BYTES_MAX: usize = 32 << 20;
 pub const REQUESTS_IN_FLIGHT_MAX: u64 = 256;
 /// Live traffic waiting for one client, kernel buffer included.
 pub const OUTBOX_BYTES_MAX: usize = 1 << 20;
+/// A stream's unacknowledged outcomes, which must fit in an outbox when they are sent again.
+pub const KEPT_OUTCOME_BYTES_MAX: usize = OUTBOX_BYTES_MAX / 2;
 /// One snapshot, query change or one-off result.
 pub const SNAPSHOT_BYTES_MAX: usize = 16 << 20;
 pub const QUERIES_MAX: usize = 512;

@@ -19,6 +19,22 @@ pub struct Clock {
     pub wall: Timestamp,
 }
 
+/// A timer's ticks fall on its first due time plus whole periods, so they never drift.
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub struct Repeat {
+    pub period: Duration,
+    pub missed: Missed,
+}
+
+/// What a repeating timer does about ticks that passed while it could not run.
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub enum Missed {
+    /// Runs once for all of them.
+    Skip,
+    /// Runs once for each, as fast as the writer has room for.
+    CatchUp,
+}
+
 #[inline]
 pub(crate) fn micros(duration: Duration) -> u64 {
     duration.as_micros().try_into().unwrap_or(u64::MAX)

@@ -27,7 +27,7 @@ pub use prefetch::{PREFETCH_GROUP, Trail};
 pub use publish::{Migration, Module, PIECE_BYTES_MAX};
 pub use record::{Cause, RecordError};
 pub use stream::{Session, Status, Stream};
-pub use system::{Missed, PERIOD_MIN, Repeat, Timer};
+pub use system::{PERIOD_MIN, Timer};
 pub use transaction::{Transaction, TransactionError};
 pub use undo::Undo;
 pub use world::World;

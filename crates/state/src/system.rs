@@ -6,8 +6,8 @@ use std::ops::Bound;
 use std::time::Duration;
 use worldkeep_schema::limits::{NAME_BYTES_MAX, ROW_BYTES_MAX, TABLE_IDS_MAX};
 use worldkeep_schema::{
-    CallId, Codec, Field, IndexDef, IndexKind, Reader, Refusal, TableDef, TableId, TableKind,
-    Timestamp, Type, Visibility, write_bytes,
+    CallId, Codec, Field, IndexDef, IndexKind, Reader, Refusal, Repeat, TableDef, TableId,
+    TableKind, Timestamp, Type, Visibility, write_bytes,
 };
 
 const TIMERS: TableId = TableId(TABLE_IDS_MAX as u16);
@@ -31,22 +31,6 @@ pub struct Timer {
     pub call: CallId,
     pub repeat: Option<Repeat>,
     pub arguments: Vec<u8>,
-}
-
-/// Ticks fall on the first due time plus whole periods, so they never drift.
-#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
-pub struct Repeat {
-    pub period: Duration,
-    pub missed: Missed,
-}
-
-/// What becomes of the ticks that passed while a timer could not fire.
-#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
-pub enum Missed {
-    /// The timer fires once for all of them.
-    Skip,
-    /// The timer fires once for each, as fast as the writer has room for.
-    CatchUp,
 }
 
 pub(crate) fn tables() -> [TableDef; 2] {

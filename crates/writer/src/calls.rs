@@ -9,13 +9,10 @@ use std::time::Duration;
 use worldkeep_logic::{Context, Entry, Failure};
 use worldkeep_protocol::Action;
 use worldkeep_schema::limits::{
-    ARGUMENT_BYTES_MAX, OUTBOX_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX,
+    ARGUMENT_BYTES_MAX, KEPT_OUTCOME_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX,
 };
 use worldkeep_schema::{Access, CallId, Codec, Outcome, Principal, Refusal, RequestId, StreamId};
 use worldkeep_state::{CallInput, Cause, Status};
-
-/// A stream's unacknowledged outcomes must fit in an outbox when they are sent again.
-const KEPT_BYTES_MAX: usize = OUTBOX_BYTES_MAX / 2;
 
 /// What every request says about its place in its stream.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -123,7 +120,7 @@ impl Writer {
         if self.disk_full {
             return Err(Refusal::DiskFull);
         }
-        if sender.kept_bytes > KEPT_BYTES_MAX {
+        if sender.kept_bytes > KEPT_OUTCOME_BYTES_MAX {
             return Err(Refusal::OverBudget);
         }
         (!admin)

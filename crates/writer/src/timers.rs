@@ -7,8 +7,8 @@
 use crate::{SLICE, Writer};
 use std::time::Duration;
 use worldkeep_logic::{Entry, Failure, Firing, TimerId};
-use worldkeep_schema::{Identity, Moment, Principal, Timestamp};
-use worldkeep_state::{Cause, Missed, Timer, Transaction};
+use worldkeep_schema::{Identity, Missed, Moment, Principal, Timestamp};
+use worldkeep_state::{Cause, Timer, Transaction};
 
 const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 const SLICE_TIMERS_MAX: usize = 128;

@@ -3,9 +3,11 @@
 use crate::history::{ACCOUNTS, CALL, EVENTS, Row, describe, schema, table};
 use std::time::Duration;
 use worldkeep_schema::limits::{ROW_BYTES_MAX, TABLE_IDS_MAX, TRANSACTION_BYTES_MAX};
-use worldkeep_schema::{CallId, Codec, IndexKind, Refusal, TableId, Timestamp, Type};
+use worldkeep_schema::{
+    CallId, Codec, IndexKind, Missed, Refusal, Repeat, TableId, Timestamp, Type,
+};
 use worldkeep_state::TransactionError as Error;
-use worldkeep_state::{Applied, Cause, Migration, Missed, Repeat, Transaction, Undo, World};
+use worldkeep_state::{Applied, Cause, Migration, Transaction, Undo, World};
 
 fn row(id: u32, seat: u8, text_bytes: usize) -> Vec<u8> {
     let row: Row = (id, seat, "x".repeat(text_bytes));
