@@ -1,7 +1,7 @@
 //! One node's process and disk.
 
 use crate::target::{bundled, eventually};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -148,12 +148,12 @@ impl Node {
     }
 
     pub fn check_alive(&mut self) -> Result<()> {
-        let status = self.exit_status()?;
-        ensure!(
-            status.is_none(),
-            "the node in {:?} ended unasked: {status:?}",
-            self.directory
-        );
+        if let Some(status) = self.exit_status()? {
+            bail!(
+                "the node in {:?} ended unasked, with {status}",
+                self.directory
+            );
+        }
         let log = fs::read_to_string(self.directory.join("node.log")).unwrap_or_default();
         let panic = log
             .lines()
