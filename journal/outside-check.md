@@ -1,0 +1,36 @@
+# Checking the promises from outside
+
+The simulator and Emberfall's audit both learn the true history from the engine's own records. A mistake in how those are
+written or read could hide from both. The outside check needed a history that comes through the public interface alone.
+
+## Where the history comes from
+
+| Option | Verdict |
+| --- | --- |
+| A backup, read with `worldkeep-backup` | Shares the engine's replay. Only reasoned about. |
+| A client that subscribes to everything | A snapshot after a fault leaves a hole just where it matters. Only reasoned about. |
+| The game numbers every commit in a table | Chosen. Row n must be offset n, which also tests dense offsets and the undoing of counters. |
+
+That table is still the engine's word, so Porcupine judges the registers from call and return times alone.
+
+## A kill is no power cut
+
+After `kill -9` the kernel keeps unsynced writes, so a node that never synced would pass. A preloaded library therefore
+notes each log write until its sync returns, and the check erases those bytes. To see that this bites, the library was
+made to report syncs that it had not done. `disks` then failed because a call settled while the primary could not sync,
+and `crashes` failed at the power cut of all voters, when the edge stopped by itself.
+
+The program does not import libc's `statvfs`, so the library cannot fake a
+low disk. `space` mounts small file systems instead.
+
+## What it found
+
+No run lost or repeated a commit, or showed a wrong row. It found these:
+
+- A node that turned a resuming client away started the frame at offset 0, which by the protocol costs the client its cache.
+- A replaced voter that came back was never told so, and waited for ever.
+- Three things were undocumented: the limit on messages that change nothing, that a replaced row's old size counts
+  against a transaction, and that a voter cannot be removed just after it was last heard.
+
+One false alarm: a paused edge seemed to exit with status 1 and no message. The raw wait status 1 means SIGHUP, and the
+shell that had started the run ended during the pause.
