@@ -40,6 +40,7 @@ impl Node {
                     std::process::exit(0)
                 })?;
         }
+        keep_returning_memory()?;
         // Taken now, since an upgrade replaces the file, after which the system no longer names it.
         let program = std::env::current_exe()?;
         match worldkeep_node::run(config).with_context(|| self.file.display().to_string())? {
@@ -52,6 +53,19 @@ impl Node {
             }
         }
     }
+}
+
+/// The allocator returns freed memory only in the course of later work, so a node that fell quiet
+/// after a rush of logins would keep their buffers for good.
+fn keep_returning_memory() -> io::Result<()> {
+    let thread = std::thread::Builder::new().name("memory".to_owned());
+    thread.spawn(|| {
+        loop {
+            std::thread::sleep(std::time::Duration::from_secs(2));
+            mimalloc::collect(true);
+        }
+    })?;
+    Ok(())
 }
 
 pub fn load_config(file: &Path) -> Result<NodeConfig> {
