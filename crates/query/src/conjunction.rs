@@ -4,7 +4,7 @@ use crate::error::{Result, too_large};
 use crate::tree::{Atom, Predicate};
 
 /// Over all the branches of a query and its subqueries. Each `OR` can double them.
-pub(crate) const ATOMS_MAX: usize = 1024;
+pub const ATOMS_MAX: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Conjunction<'a> {

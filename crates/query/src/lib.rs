@@ -19,8 +19,9 @@ mod plan;
 mod scalar;
 mod tree;
 
-pub use bind::{Anchors, Arguments, Bound, SELECTIONS_MAX};
+pub use bind::{Anchors, Bound, SELECTIONS_MAX};
 pub use catalog::{Catalog, Path, Table, check_rules};
+pub use conjunction::ATOMS_MAX;
 pub use error::too_large;
 pub use filter::{Filter, Key, Link, Selection, Test};
 pub use order::{Order, SortColumn};

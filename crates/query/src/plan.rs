@@ -122,6 +122,11 @@ impl Plan {
         self.order.as_ref()
     }
 
+    /// Its conditions, with its rules added and its `OR`s multiplied out.
+    pub fn atoms(&self) -> usize {
+        self.atoms
+    }
+
     /// Roughly the memory that it takes, if its text was `text_length` bytes long.
     pub fn bytes(&self, text_length: usize) -> usize {
         // A list such as `1,2,3` makes a term of every two bytes.

@@ -14,6 +14,10 @@ impl<'a> Anchors<'a> for Snapshot<'a, '_> {
         let rows = self.scan(&filter).collect();
         self.budget.check().map(|()| rows)
     }
+
+    fn charge(&mut self, steps: usize) {
+        self.budget.spend(steps);
+    }
 }
 
 pub(crate) fn answer(
@@ -21,9 +25,8 @@ pub(crate) fn answer(
     (plan, query): (&Plan, &Query),
     viewer: Identity,
 ) -> Result<Rows, QueryError> {
-    let (catalog, arguments) = (snapshot.catalog, plan.arguments(&query.parameters)?);
-    let bound = plan.bind(catalog, &arguments, viewer, &mut snapshot)?;
-    snapshot.budget.spend(bound.steps);
+    let catalog = snapshot.catalog;
+    let bound = plan.bind(catalog, &query.parameters, viewer, &mut snapshot)?;
     let limit = bound.limit.map_or(usize::MAX, |(limit, _)| limit);
     let mut found = Vec::new();
     if let Some(order) = plan.order() {

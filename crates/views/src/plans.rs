@@ -2,11 +2,13 @@
 
 use hashbrown::HashMap;
 use std::sync::Arc;
-use worldkeep_protocol::QueryError;
-use worldkeep_query::{Catalog, Plan};
+use worldkeep_protocol::{QueryError, QueryErrorKind};
+use worldkeep_query::{ATOMS_MAX, Catalog, Plan};
 
 /// Plans that no subscription uses are dropped once about this much has been added.
 const IDLE_BYTES_MAX: usize = 4 << 20;
+/// A short text can multiply out into many conditions, each as costly as reading this many rows.
+const WORK_PER_ATOM: usize = 32;
 
 pub(crate) struct Prepared {
     pub text: Arc<str>,
@@ -39,9 +41,15 @@ impl Plans {
         if let Some(known) = self.by_text[usize::from(admin)].get(text) {
             return Ok(known.clone());
         }
-        self.work += text.len();
+        let plan = catalog.plan(text, admin);
+        let atoms = match &plan {
+            Ok(plan) => plan.atoms(),
+            Err(error) if error.kind == QueryErrorKind::TooLarge => ATOMS_MAX,
+            Err(_) => 0,
+        };
+        self.work += text.len() + atoms * WORK_PER_ATOM;
         let prepared = Arc::new(Prepared {
-            plan: catalog.plan(text, admin)?,
+            plan: plan?,
             text: text.into(),
         });
         self.bytes_added += prepared.bytes();

@@ -307,15 +307,16 @@ impl Views {
         queries: &[(QueryId, Query)],
     ) -> Result<Vec<Subscription>, QueryError> {
         at_most(queries.len(), QUERIES_MAX, "subscriptions")?;
+        let mut bytes = 0;
         let prepare = |(id, query): &(QueryId, Query)| {
             let prepared = self
                 .plans
                 .get(&self.past.catalog, &query.text, principal.admin);
-            Ok(Subscription::new(
-                *id,
-                prepared.map_err(|error| blame(*id, error))?,
-                query,
-            ))
+            let prepared = prepared.map_err(|error| blame(*id, error))?;
+            // Checked again after binding. Here it keeps one message from planning for seconds.
+            bytes += prepared.bytes();
+            self.audience.check_bytes(bytes)?;
+            Ok(Subscription::new(*id, prepared, query))
         };
         queries.iter().map(prepare).collect()
     }

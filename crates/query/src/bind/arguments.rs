@@ -5,11 +5,12 @@ use crate::error::{Result, invalid, too_large};
 use crate::parse::VIEWER;
 use crate::tree::{Kind, Parameter};
 use crate::{Plan, Scalar};
+use smallvec::SmallVec;
 use worldkeep_schema::{Identity, Type, Value};
 
 /// A plan's parameters, as the kinds that it uses them as.
 #[derive(Clone, Debug)]
-pub struct Arguments(pub(super) Box<[Argument]>);
+pub(super) struct Arguments(pub(super) Box<[Argument]>);
 
 #[derive(Clone, Debug)]
 pub(super) enum Argument {
@@ -26,36 +27,30 @@ impl Argument {
     }
 }
 
-impl Arguments {
-    /// Roughly how much memory these hold.
-    pub fn bytes(&self) -> usize {
-        self.0
-            .iter()
-            .flat_map(Argument::values)
-            .map(Scalar::bytes)
-            .sum()
-    }
-}
-
 impl Plan {
     /// Values that the query does not mention are ignored.
-    pub fn arguments(&self, given: &[(String, Value)]) -> Result<Arguments> {
+    pub(super) fn arguments(&self, given: &[(String, Value)]) -> Result<Arguments> {
         if given.iter().any(|(name, _)| name == VIEWER) {
             return Err(invalid(
                 "`:viewer` is always the caller's identity, and cannot be given",
             ));
         }
+        let mut by_name: SmallVec<[_; 4]> = given.iter().collect();
+        by_name.sort_unstable_by_key(|(name, _)| name);
         let mut arguments = Vec::with_capacity(self.parameters.len());
         for parameter in &self.parameters {
-            arguments.push(argument(parameter, given)?);
+            arguments.push(argument(parameter, &by_name)?);
         }
         Ok(Arguments(arguments.into()))
     }
 }
 
-fn argument(parameter: &Parameter, given: &[(String, Value)]) -> Result<Argument> {
+fn argument(parameter: &Parameter, by_name: &[&(String, Value)]) -> Result<Argument> {
     let Parameter { name, kind, .. } = parameter;
-    let mut values = given.iter().filter(|(given, _)| given == name);
+    let first = by_name.partition_point(|(given, _)| given < name);
+    let mut values = by_name[first..]
+        .iter()
+        .take_while(|(given, _)| given == name);
     let value = match (values.next(), values.next()) {
         (Some((_, value)), None) => value,
         (None, _) => return Err(invalid(format!("`:{name}` has no value"))),

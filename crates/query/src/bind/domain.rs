@@ -3,6 +3,7 @@
 use crate::scalar::{integer_limits, is_float, present_type};
 use crate::{Comparison, Filter, Key, Path, Scalar, Table, Test};
 use smallvec::{SmallVec, smallvec};
+use std::collections::BTreeSet;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::RangeBounds;
 use worldkeep_schema::{ColumnMask, Type};
@@ -19,8 +20,7 @@ pub(super) struct Domain {
     listed: Option<Values>,
     low: Bound<Scalar>,
     high: Bound<Scalar>,
-    /// Sorted and distinct.
-    excluded: Vec<Scalar>,
+    excluded: BTreeSet<Scalar>,
 }
 
 impl Domain {
@@ -29,14 +29,14 @@ impl Domain {
             listed: None,
             low: Unbounded,
             high: Unbounded,
-            excluded: Vec::new(),
+            excluded: BTreeSet::new(),
         }
     }
 
     pub fn admits(&self, value: &Scalar) -> bool {
         (self.listed.as_ref()).is_none_or(|listed| listed.binary_search(value).is_ok())
             && (self.low.as_ref(), self.high.as_ref()).contains(value)
-            && self.excluded.binary_search(value).is_err()
+            && !self.excluded.contains(value)
     }
 
     pub fn compare(&mut self, comparison: Comparison, value: Scalar) {
@@ -69,9 +69,7 @@ impl Domain {
             self.keep_only(Values::new());
         } else if !values.is_empty() {
             self.not_null();
-            self.excluded.extend_from_slice(values);
-            self.excluded.sort_unstable();
-            self.excluded.dedup();
+            self.excluded.extend(values.iter().cloned());
         }
     }
 
@@ -314,7 +312,7 @@ fn range_tests(column: usize, domain: Domain) -> Vec<Test> {
     let within = ranged.then_some(Test::Within { column, low, high });
     let none_of = (!values.is_empty()).then(|| Test::NoneOf {
         column,
-        values: values.into(),
+        values: values.into_iter().collect(),
     });
     within.into_iter().chain(none_of).collect()
 }

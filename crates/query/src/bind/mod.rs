@@ -3,17 +3,17 @@
 mod arguments;
 mod domain;
 
-pub use arguments::Arguments;
 pub(crate) use arguments::scalar_of;
 
 use crate::error::{Result, invalid, too_large};
 use crate::plan::{Anchor, Branch, Step};
 use crate::tree::{Atom, Condition, Set, Term};
 use crate::{Catalog, Filter, Link, Order, Plan, Scalar, Selection, Table};
+use arguments::Arguments;
 use domain::{Domain, Domains};
 use smallvec::SmallVec;
 use worldkeep_protocol::QueryError;
-use worldkeep_schema::{ColumnMask, Identity, Type};
+use worldkeep_schema::{ColumnMask, Identity, Type, Value};
 
 /// The most selections that one query may bind to.
 pub const SELECTIONS_MAX: usize = 4096;
@@ -27,6 +27,9 @@ pub trait Anchors<'r> {
     /// The rows that pass `filter`. The binding stands until a row enters or leaves them, or one of
     /// them changes in a column of `used`.
     fn read(&mut self, filter: Filter, used: ColumnMask) -> Result<Vec<&'r [u8]>>;
+
+    /// Hears of the work that binding took, in values handled, whether or not it succeeded.
+    fn charge(&mut self, steps: usize);
 }
 
 /// What a query means to one viewer at one offset.
@@ -36,8 +39,6 @@ pub struct Bound {
     pub selections: Vec<Selection>,
     /// `LIMIT`, and the order in which it applies: the key's, if the query gave none.
     pub limit: Option<(usize, Order)>,
-    /// The work that binding took, in values handled.
-    pub steps: usize,
 }
 
 fn too_many_selections() -> QueryError {
@@ -51,10 +52,12 @@ impl Plan {
     pub fn bind<'r>(
         &self,
         catalog: &Catalog,
-        arguments: &Arguments,
+        parameters: &[(String, Value)],
         viewer: Identity,
         anchors: &mut dyn Anchors<'r>,
     ) -> Result<Bound> {
+        anchors.charge(parameters.len());
+        let arguments = &self.arguments(parameters)?;
         let mut binder = Binder {
             catalog,
             arguments,
@@ -64,7 +67,13 @@ impl Plan {
             rows: SmallVec::new(),
             steps: 0,
         };
-        let table = catalog.table(self.table());
+        let bound = self.bind_with(&mut binder);
+        binder.anchors.charge(binder.steps);
+        bound
+    }
+
+    fn bind_with(&self, binder: &mut Binder) -> Result<Bound> {
+        let table = binder.catalog.table(self.table());
         let limit = (self.limit.as_ref().map(|limit| binder.limit(limit))).transpose()?;
         let limit = limit.map(|n| {
             (
@@ -89,11 +98,7 @@ impl Plan {
         if self.branches.len() > 1 && selections.len() <= PRUNED_MAX {
             prune(&mut selections, table);
         }
-        Ok(Bound {
-            selections,
-            limit,
-            steps: binder.steps,
-        })
+        Ok(Bound { selections, limit })
     }
 }
 
@@ -105,6 +110,11 @@ fn prune(selections: &mut Vec<Selection>, table: &Table) {
             selections.remove(n);
         }
     }
+}
+
+/// The steps that it takes to copy `values`.
+fn weight(values: &[Scalar]) -> usize {
+    values.iter().map(Scalar::bytes).sum::<usize>() / size_of::<Scalar>()
 }
 
 struct Binder<'a, 'r> {
@@ -234,7 +244,7 @@ impl<'a, 'r> Binder<'a, 'r> {
                         &listed
                     }
                 };
-                handled += values.len();
+                handled += weight(values);
                 match negated {
                     true => domain.outside(values),
                     false => domain.inside(values),
@@ -250,9 +260,7 @@ impl<'a, 'r> Binder<'a, 'r> {
             match term {
                 Term::Parameter(n) => {
                     let given = self.arguments.0[*n].values();
-                    self.spend(
-                        given.iter().map(Scalar::bytes).sum::<usize>() / size_of::<Scalar>(),
-                    )?;
+                    self.spend(weight(given))?;
                     values.extend_from_slice(given);
                 }
                 term => values.push(self.value(term)),

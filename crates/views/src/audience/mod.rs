@@ -231,7 +231,10 @@ impl Audience {
     }
 
     fn check_held_bytes(&self, subscriptions: &[Subscription]) -> Result<(), QueryError> {
-        let bytes = subscriptions.iter().map(Subscription::held_bytes).sum();
+        self.check_bytes(subscriptions.iter().map(Subscription::held_bytes).sum())
+    }
+
+    pub fn check_bytes(&self, bytes: usize) -> Result<(), QueryError> {
         at_most(
             bytes,
             self.limits.held_bytes_max,

@@ -11,6 +11,8 @@ use worldkeep_schema::{Codec, ColumnMask, Identity, Value};
 
 /// Comparing with this many topics at hand is cheaper than a cache miss in the table of all.
 const PREVIOUS_MAX: usize = 32;
+/// Every binding decodes the parameters again, also those that the query does not use.
+const DECODED_BYTES_PER_STEP: usize = 16;
 
 #[derive(Clone)]
 pub(crate) struct Subscription {
@@ -84,9 +86,8 @@ impl Subscription {
 
     fn find_topics(&self, follower: &mut Follower, viewer: Identity) -> Result<(), QueryError> {
         let (plan, snapshot) = (&self.prepared.plan, follower.snapshot);
-        let arguments = plan.arguments(&self.parameters())?;
-        let bound = plan.bind(snapshot.catalog, &arguments, viewer, follower)?;
-        snapshot.budget.spend(bound.steps);
+        follower.charge(self.parameters.len() / DECODED_BYTES_PER_STEP);
+        let bound = plan.bind(snapshot.catalog, &self.parameters(), viewer, follower)?;
         let selections = bound.selections.into_iter();
         match bound.limit {
             None => {
@@ -130,6 +131,10 @@ impl<'a> Anchors<'a> for Follower<'a, '_, '_> {
         let topic = self.topic(Role::Anchor(used), filter.into());
         self.found.push(topic);
         Ok(rows)
+    }
+
+    fn charge(&mut self, steps: usize) {
+        self.snapshot.budget.spend(steps);
     }
 }
 

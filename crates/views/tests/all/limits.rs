@@ -161,3 +161,45 @@ fn a_storm_of_costly_resumes_falls_back_until_commits_have_paid_for_it() {
     (0..10_000).for_each(|n| stage.put("avatar", row![1, 1, 1, n]));
     assert!(resumes(&mut stage, 1));
 }
+
+#[test]
+fn a_costly_query_is_charged_for_even_if_it_reads_no_row() {
+    let mut stage = Stage::new(game());
+    let many = Value::List((0..4000).map(Value::from).collect());
+    let lists = format!(
+        "SELECT * FROM score WHERE id NOT IN ({}1)",
+        ":many, ".repeat(30)
+    );
+    let padded = (0..40_000).fold(Query::new("SELECT * FROM score"), |query, _| {
+        query.bind("unused", 1)
+    });
+    let branches = |count| {
+        format!(
+            "SELECT * FROM score WHERE {}1 = 1",
+            "(1 = 2 OR 2 = 3) AND ".repeat(count)
+        )
+    };
+    let costly = [
+        Query::new(lists).bind("many", many),
+        padded,
+        Query::new(branches(7)),
+        Query::new(branches(8)),
+    ];
+    for query in costly {
+        let text = query.text.clone();
+        let asking = stage.work(|stage| drop(stage.ask(1, query.clone())));
+        assert!(asking > 20_000, "{asking} for {text}");
+    }
+}
+
+#[test]
+fn planning_stops_once_a_change_is_sure_to_be_refused() {
+    let mut stage = Stage::new(game());
+    let branches = "(1 = 2 OR 2 = 3) AND ".repeat(7);
+    let query = |id| Query::new(format!("SELECT * FROM score WHERE {branches}id = {id}"));
+    let mut set: Vec<_> = (0..100).map(|id| (QueryId(id), query(id))).collect();
+    set.push((QueryId(100), "never parsed".into()));
+    let drop = Vec::new();
+    let error = stage.change(1, &QueryChange { drop, set }).unwrap_err();
+    assert!(error.reason.contains("memory"), "{error}");
+}
