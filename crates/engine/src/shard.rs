@@ -34,7 +34,8 @@ impl Part for ShardPart {
     fn poll(&mut self, clock: Clock, post: &mut Post) -> Option<Moment> {
         let mut output = ShardOutput::default();
         let wake = self.sessions.poll(clock.now, &mut output);
-        post.extend(output.inputs.map(|inputs| Event::Inputs(inputs).into()));
+        let inputs = output.inputs.into_iter();
+        post.extend(inputs.map(|inputs| Event::Inputs(inputs).into()));
         if !output.asks.is_empty() {
             post.push(Mail::Committed(ToCommitted::Asks(output.asks)));
         }

@@ -72,8 +72,8 @@ impl Node {
         self.network = self.network + TURN;
         let mut from_shard = ShardOutput::default();
         self.shard.poll(self.network, &mut from_shard);
-        let mut busy = from_shard.inputs.is_some() || !from_shard.asks.is_empty();
-        if let Some(inputs) = from_shard.inputs {
+        let mut busy = !from_shard.inputs.is_empty() || !from_shard.asks.is_empty();
+        for inputs in from_shard.inputs {
             self.writer.inputs(self.game, inputs);
         }
         for ask in from_shard.asks {

@@ -64,8 +64,8 @@ pub struct SignedIn {
 
 #[derive(Default)]
 pub struct ShardOutput {
-    /// For the writer.
-    pub inputs: Option<Bytes>,
+    /// For the writer, in order.
+    pub inputs: Vec<Bytes>,
     pub asks: Vec<Ask>,
 }
 
@@ -234,9 +234,7 @@ impl Shard {
     /// Does what is due, and returns when there will be more to do or to flush.
     pub fn poll(&mut self, now: Moment, output: &mut ShardOutput) -> Option<Moment> {
         let sweep_at = self.sweep(now);
-        if !self.uplink.inputs.is_empty() {
-            output.inputs = Some(Bytes::from(std::mem::take(&mut self.uplink.inputs)));
-        }
+        self.uplink.take_inputs(&mut output.inputs);
         output.asks.append(&mut self.asks);
         let close_at = (!self.closing.is_empty()).then_some(now);
         [sweep_at, self.pacer.due(now), close_at]

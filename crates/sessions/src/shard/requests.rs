@@ -3,6 +3,7 @@
 //! A request that was passed on is never refused here, since it may have run. It is kept and sent
 //! again until its outcome commits. Refusals are passed on too, and become final the same way.
 
+use bytes::Bytes;
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_protocol::{Action, CloseReason, Request, Welcome};
@@ -10,11 +11,16 @@ use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX, REQUESTS_IN
 use worldkeep_schema::{Codec, Moment, Refusal, StreamId};
 use worldkeep_state::Input;
 
+/// A piece of inputs travels as one message between nodes. It passes this size by one connection's
+/// requests at most, which keeps it within what a link takes.
+const PIECE_BYTES: usize = 1 << 20;
+
 /// The shard's side of all connections' requests.
 #[derive(Default)]
 pub(super) struct Uplink {
-    /// Encoded inputs for the writer.
-    pub inputs: Vec<u8>,
+    /// Encoded inputs for the writer: the pieces that are full, and the one being filled.
+    pieces: Vec<Bytes>,
+    open_piece: Vec<u8>,
     /// The size of all requests without an outcome.
     pub pending_bytes: usize,
 }
@@ -39,6 +45,29 @@ pub(super) struct Requests {
 pub(super) enum Worth {
     Something,
     Nothing,
+}
+
+impl Uplink {
+    /// The buffer to append whole inputs to.
+    #[inline]
+    fn inputs(&mut self) -> &mut Vec<u8> {
+        if self.open_piece.len() >= PIECE_BYTES {
+            self.close_piece();
+        }
+        &mut self.open_piece
+    }
+
+    fn close_piece(&mut self) {
+        if !self.open_piece.is_empty() {
+            self.pieces
+                .push(std::mem::take(&mut self.open_piece).into());
+        }
+    }
+
+    pub fn take_inputs(&mut self, out: &mut Vec<Bytes>) {
+        self.close_piece();
+        out.append(&mut self.pieces);
+    }
 }
 
 impl Requests {
@@ -87,7 +116,8 @@ impl Requests {
             self.waiting_since = now;
         }
         let (stream, epoch, acknowledged) = (self.stream, self.epoch, self.acknowledged);
-        let start = uplink.inputs.len();
+        let inputs = uplink.inputs();
+        let start = inputs.len();
         Input::Request {
             stream,
             epoch,
@@ -95,14 +125,15 @@ impl Requests {
             acknowledged,
             action,
         }
-        .encode(&mut uplink.inputs);
-        let encoded = &uplink.inputs[start..];
+        .encode(inputs);
+        let encoded = &inputs[start..];
         self.pending.extend(encoded);
-        self.sizes.push_back(encoded.len() as u32);
-        uplink.pending_bytes += encoded.len();
+        let size = encoded.len();
+        self.sizes.push_back(size as u32);
         if self.throttled {
-            uplink.inputs.truncate(start);
+            inputs.truncate(start);
         }
+        uplink.pending_bytes += size;
         Ok(Worth::Something)
     }
 
@@ -117,7 +148,7 @@ impl Requests {
             epoch,
             acknowledged: through,
         }
-        .encode(&mut uplink.inputs);
+        .encode(uplink.inputs());
         Ok(Worth::Something)
     }
 
@@ -162,8 +193,9 @@ impl Requests {
 
     pub fn resend(&mut self, now: Moment, uplink: &mut Uplink) {
         let (front, back) = self.pending.as_slices();
-        uplink.inputs.extend_from_slice(front);
-        uplink.inputs.extend_from_slice(back);
+        let inputs = uplink.inputs();
+        inputs.extend_from_slice(front);
+        inputs.extend_from_slice(back);
         self.waiting_since = now;
         self.throttled = false;
     }

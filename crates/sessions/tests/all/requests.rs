@@ -1,7 +1,7 @@
 use crate::rig::{NOTES, Peer, Rig, WORLD, hello};
 use worldkeep_protocol::*;
 use worldkeep_schema::{Outcome, Refusal, RequestId};
-use worldkeep_sessions::Config;
+use worldkeep_sessions::{Config, ShardOutput};
 
 /// The Hello with which this connection's client would come back.
 fn coming_back(rig: &Rig, peer: Peer, player: u32) -> Hello {
@@ -166,4 +166,20 @@ fn a_refused_resume_continues_from_the_clients_offset() {
         Some(CloseReason::Unavailable(_))
     ));
     assert_eq!((new.offset, new.offset), (old.offset, rig.world().offset()));
+}
+
+#[test]
+fn however_often_requests_are_sent_again_they_leave_in_pieces_that_a_link_takes() {
+    let mut rig = Rig::new(Config::default());
+    let callers: Vec<Peer> = (1..=8).map(|player| rig.join(hello(player, &[]))).collect();
+    rig.has_primary = false;
+    for &caller in &callers {
+        (0..64).for_each(|id| rig.request(caller, rig.writing(id, vec![1; 60_000])));
+    }
+    (0..3).for_each(|_| rig.shard.route_changed(rig.clock.now));
+    let mut output = ShardOutput::default();
+    rig.shard.poll(rig.clock.now, &mut output);
+    let sizes: Vec<usize> = output.inputs.iter().map(|piece| piece.len()).collect();
+    assert!(sizes.iter().sum::<usize>() > 8 * 64 * 60_000);
+    assert!(sizes.iter().all(|&size| size < 8 << 20), "{sizes:?}");
 }

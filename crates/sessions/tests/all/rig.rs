@@ -271,8 +271,8 @@ impl Rig {
         self.shard.flush(now, &mut self.wires);
     }
 
-    fn run_writer(&mut self, inputs: Option<bytes::Bytes>) {
-        if let Some(inputs) = inputs.filter(|_| self.has_primary) {
+    fn run_writer(&mut self, inputs: impl IntoIterator<Item = bytes::Bytes>) {
+        for inputs in inputs.into_iter().filter(|_| self.has_primary) {
             self.writer.inputs(self.clock, inputs);
         }
         self.writer.poll(self.clock);
