@@ -120,7 +120,7 @@ impl Change<'_> {
         if old.visibility != new.visibility {
             plan.note(format!("make `{name}` {}", audience(&new.visibility)));
         }
-        let rows_stay = same_key && method.keeps_bytes();
+        let rows_stay = same_key && method.keeps_bytes(&new.columns);
         if !rows_stay && old.kind == TableKind::Rows {
             plan.note(match method {
                 Method::Code(conversion) => {
@@ -289,11 +289,17 @@ enum Method {
 }
 
 impl Method {
-    fn keeps_bytes(&self) -> bool {
+    /// Whether the stored rows are valid as they are. Replay must be able to tell from the types.
+    fn keeps_bytes(&self, columns: &[Field]) -> bool {
         let Method::Recode(Recode::Struct { old, new }) = self else {
             return false;
         };
-        let stays = |(position, source): (usize, &Source)| matches!(source, Source::Old(from, Recode::Copy(_)) if *from == position);
+        let stays = |(position, source): (usize, &Source)| match source {
+            Source::Old(from, Recode::Copy(ty)) => {
+                *from == position && columns[position].ty.reads(ty)
+            }
+            _ => false,
+        };
         old.len() == new.len() && new.iter().enumerate().all(stays)
     }
 }

@@ -291,3 +291,17 @@ fn dropping_rows_or_timers_needs_consent_and_no_id_comes_back() {
     );
     assert_eq!(rig.call(first::Draw {}), Ok(1));
 }
+
+version!(name_as_bytes {
+    #[data] pub enum Class { Mage, Rogue { stealth: u8 } }
+    #[table(public)]
+    pub struct Hero { #[key] pub id: u32, #[index] pub name: Vec<u8>, pub gold: u32, pub class: Class }
+    module! { tables: [Hero] }
+});
+
+#[test]
+fn a_string_becomes_bytes_when_nothing_else_changes() {
+    let mut rig = world();
+    rig.publish(native(&name_as_bytes::MODULE)).unwrap();
+    assert_eq!(rig.rows::<name_as_bytes::Hero>()[0].name, b"Ann Lee");
+}
