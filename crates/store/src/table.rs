@@ -112,12 +112,6 @@ impl Table {
         self.rows.iter().map(|(_, row)| &row[..])
     }
 
-    /// The rows from `start` on, with their slots, for a scan that is taken up again later.
-    pub fn rows_from(&self, start: SlotId) -> impl Iterator<Item = (SlotId, &[u8])> {
-        let slots = (start.0..self.rows.slot_count()).map(SlotId);
-        slots.filter_map(|slot| Some((slot, &self.rows.get(slot)?[..])))
-    }
-
     /// The rows whose indexed columns, encoded and joined, are `values`. A hash index needs all of
     /// its columns; an ordered one takes any number of leading ones.
     #[inline]
