@@ -201,7 +201,7 @@ impl Voter {
             roster,
             current: self.primary_id(cx).is_some()
                 && self.release.is_serving()
-                && !self.release.is_lagging(cx),
+                && !self.is_poor_source(cx),
             is_primary: self.phase.primary_mut().is_some(),
             base: self.store.log.base().index,
             checkpoint: self

@@ -50,6 +50,7 @@ pub(crate) struct Voter {
     next_space_check: Moment,
 
     contacts: Contacts,
+    started_at: Moment,
     heard_at: BTreeMap<VoterId, Moment>,
     next_query: Moment,
     /// Requests of other voters that wait for the disk, with their nonces.
@@ -111,6 +112,7 @@ impl Voter {
             disk_full: false,
             next_space_check: cx.now,
             contacts,
+            started_at: cx.now,
             heard_at: BTreeMap::new(),
             next_query: cx.now,
             queries: BTreeMap::new(),
@@ -160,8 +162,19 @@ impl Voter {
             return cx.stop(Fatal::Removed(id));
         }
         self.store.learn(cx, lineage);
-        self.contacts
-            .update(cx, self.store.roster(), |other| other < id);
+        self.keep_links(cx);
+    }
+
+    /// Of two voters, the higher dials. But nobody dials one that was replaced, so a voter that
+    /// cannot serve also dials those that it does not hear, and may learn from them why.
+    fn keep_links(&mut self, cx: &mut Context) {
+        let (id, now, patience) = (self.store.id(), cx.now, cx.tuning.patience());
+        let is_missed = |other| {
+            let heard_at = self.heard_at.get(&other).unwrap_or(&self.started_at);
+            !self.release.is_serving() && now.since(*heard_at) > patience
+        };
+        let dials = |other| other < id || (other > id && is_missed(other));
+        self.contacts.update(cx, self.store.roster(), dials);
     }
 
     /// The index up to which the log is known to be durable.
@@ -272,11 +285,16 @@ impl Voter {
         }
     }
 
+    /// A hung disk counts: an edge that falls behind the tail could never be fed again.
+    fn is_poor_source(&self, cx: &Context) -> bool {
+        self.release.is_lagging(cx) || self.store.is_stalled(cx)
+    }
+
     fn feed_edges(&mut self, cx: &mut Context) {
         let (primary, durable) = (self.primary_id(cx), self.durable());
         let beacon = Beacon {
             route: primary.map(|_| self.inputs.stamp()),
-            lagging: self.release.is_lagging(cx),
+            lagging: self.is_poor_source(cx),
             term: self.store.term(),
             primary,
             tip: self.route.map_or(0, |contact| contact.commit).max(durable),
@@ -303,6 +321,7 @@ impl Voter {
             cx.tuning.patience() / 2
         };
         if cx.tick(&mut self.next_query, period) {
+            self.keep_links(cx);
             for member in self
                 .contacts
                 .members()

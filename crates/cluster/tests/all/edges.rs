@@ -173,3 +173,16 @@ fn catching_up_is_not_held_to_the_pace_of_the_feed() {
         cluster.is_serving(FIRST_EDGE)
     });
 }
+
+#[test]
+fn an_edge_leaves_a_source_whose_disk_hangs() {
+    let mut cluster = Cluster::new(9, tiny(), 1);
+    cluster.run_loaded(ms(1_000));
+    let source = cluster.source(FIRST_EDGE).unwrap();
+    cluster.machine(source).disk_stalled_until = cluster.now + ms(60_000);
+    // One small entry, so that the source stays up to date.
+    cluster.round_trip(FIRST_EDGE);
+    cluster.run(ms(2_500));
+    assert!(cluster.is_serving(source));
+    assert_ne!(cluster.source(FIRST_EDGE), Some(source));
+}
