@@ -4,7 +4,7 @@ use worldkeep_engine::CommittedStatus;
 use worldkeep_schema::Offset;
 
 use crate::game::IDENTITIES;
-use crate::machines::Machine;
+use crate::machines::{Machine, member};
 use crate::players::Player;
 use crate::simulation::{Phase, Simulation};
 
@@ -21,6 +21,7 @@ macro_rules! wait_until {
 impl Simulation {
     pub fn recovery(&mut self) -> Waiting {
         self.nodes_reach(Offset(0))?;
+        self.replaced_voters_have_stopped()?;
         self.players_are_done()?;
         self.timers_and_hooks_have_run()?;
         // One more commit shows that a repeating timer is alive too.
@@ -55,6 +56,20 @@ impl Simulation {
             behind.len() <= excused,
             "machines {behind:?} do not serve at offset {goal} or later"
         );
+        Ok(())
+    }
+
+    /// Each must find out, if any voter that it knows of is still one.
+    fn replaced_voters_have_stopped(&self) -> Waiting {
+        let current = self.operator.voters.map(member);
+        for old in (0..self.machines.len()).filter(|&old| self.operator.has_given_up_on(old)) {
+            let known = self.status(old).map_or(Vec::new(), |status| status.voters);
+            let can_ask = known.iter().any(|voter| current.contains(&voter.member));
+            wait_until!(
+                !can_ask,
+                "machine {old} was replaced, and has not been told"
+            );
+        }
         Ok(())
     }
 

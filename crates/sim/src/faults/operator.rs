@@ -86,7 +86,7 @@ impl Simulation {
         );
     }
 
-    pub(super) fn status(&self, machine: usize) -> Option<Status> {
+    pub fn status(&self, machine: usize) -> Option<Status> {
         Some(
             self.machines[machine]
                 .process
