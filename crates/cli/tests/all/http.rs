@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 use worldkeep_admin::Api;
+use worldkeep_schema::limits::RESULT_BYTES_MAX;
 
 use crate::world::{World, eventually, options, refusal};
 
@@ -120,6 +121,17 @@ fn many_callers_at_once_each_get_their_own_outcome() {
         .collect();
     counts.sort_unstable();
     assert!(counts.into_iter().eq(1..=300));
+}
+
+#[test]
+fn the_outcomes_that_a_stream_keeps_never_get_its_calls_refused() {
+    let world = World::start(options());
+    let ann = world.player(0, "ann");
+    let longest = "x".repeat(RESULT_BYTES_MAX - 2);
+    for _ in 0..100 {
+        let answer: Value = ann.call_as(None, "echo", json!([longest])).unwrap();
+        assert_eq!(answer["outcome"], "committed", "{}", answer["message"]);
+    }
 }
 
 #[test]

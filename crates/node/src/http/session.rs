@@ -13,6 +13,7 @@ use worldkeep_protocol::{
     Action, ClientMessage, CloseReason, Found, Hello, Query, Request, Resume, Rows, ServerMessage,
     VERSION,
 };
+use worldkeep_schema::limits::{KEPT_OUTCOME_BYTES_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{Codec, DecodeError, Offset, Outcome, Reader, RequestId, Schema, StreamId};
 
 use super::HttpError;
@@ -21,7 +22,10 @@ use crate::threads::sessions::ToSessions;
 use crate::threads::{Address, Letter};
 
 /// How many of a stream's latest outcomes stay open to look-up.
-const OUTCOMES_KEPT: u64 = 64;
+const OUTCOMES_KEPT: usize = 64;
+/// Fewer stay if they are large. The writer refuses the calls of a stream that keeps too much, and
+/// judges that before it takes in the call's own acknowledgement.
+const KEPT_BYTES_MAX: usize = KEPT_OUTCOME_BYTES_MAX - 2 * RESULT_BYTES_MAX;
 /// Long enough for a failover.
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -32,6 +36,9 @@ pub(super) struct Session {
     heard: VecDeque<Heard>,
     /// The offset of a block that has not ended.
     block_offset: Offset,
+    acknowledged: u64,
+    /// The sizes of the outcomes after `acknowledged`, oldest first.
+    kept: VecDeque<usize>,
     pub schema: Arc<Schema>,
     pub stream: StreamId,
     pub next_sequence: u64,
@@ -72,6 +79,8 @@ impl Session {
             frames,
             heard,
             block_offset,
+            acknowledged: 0,
+            kept: VecDeque::new(),
             schema,
             stream: StreamId(0),
             next_sequence: 0,
@@ -113,7 +122,11 @@ impl Session {
     ) -> Result<Outcome, HttpError> {
         let sequence = self.next_sequence;
         self.next_sequence += 1;
-        let acknowledged = sequence.saturating_sub(OUTCOMES_KEPT);
+        while self.kept.len() >= OUTCOMES_KEPT || self.kept.iter().sum::<usize>() > KEPT_BYTES_MAX {
+            self.kept.pop_front();
+            self.acknowledged += 1;
+        }
+        let acknowledged = self.acknowledged;
         self.send(ClientMessage::Request(Request {
             sequence,
             acknowledged,
@@ -208,17 +221,10 @@ impl Session {
             match ops::read_item(reader)? {
                 Item::Transaction { advance, .. } => offset.0 += advance,
                 Item::Committed { value } => {
-                    self.heard.push_back(Heard::Outcome(
-                        None,
-                        Outcome::Committed {
-                            offset,
-                            value: value.to_vec(),
-                        },
-                    ));
+                    let value = value.to_vec();
+                    self.hear_outcome(None, Outcome::Committed { offset, value });
                 }
-                Item::Outcome { sequence, outcome } => self
-                    .heard
-                    .push_back(Heard::Outcome(Some(sequence), outcome)),
+                Item::Outcome { sequence, outcome } => self.hear_outcome(Some(sequence), outcome),
                 Item::Message(message) => self.hear(message, &mut offset),
                 row => unreachable!("{row:?} without a subscription"),
             }
@@ -226,10 +232,16 @@ impl Session {
         Ok(())
     }
 
+    fn hear_outcome(&mut self, sequence: Option<u64>, outcome: Outcome) {
+        self.kept.push_back(outcome.to_bytes().len());
+        self.heard.push_back(Heard::Outcome(sequence, outcome));
+    }
+
     fn hear(&mut self, message: Box<ServerMessage>, offset: &mut Offset) {
         match *message {
             ServerMessage::Welcome(welcome) => {
-                (self.stream, self.next_sequence) = (welcome.stream, welcome.next_sequence)
+                (self.stream, self.next_sequence) = (welcome.stream, welcome.next_sequence);
+                self.acknowledged = welcome.acknowledged;
             }
             ServerMessage::Schema { schema, .. } => self.schema = Arc::new(schema),
             ServerMessage::Progress(progress) => *offset = progress,

@@ -56,7 +56,12 @@ pub fn crash(_: &Context) -> Result<()> {
     panic!("the till is on fire")
 }
 
+#[call]
+pub fn echo(_: &Context, text: String) -> Result<String> {
+    Ok(text)
+}
+
 module! {
     tables: [Wallet, Till, Secret],
-    calls: [Buy, Grant, Hide, Crash],
+    calls: [Buy, Grant, Hide, Crash, Echo],
 }
