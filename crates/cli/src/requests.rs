@@ -142,11 +142,9 @@ impl Query {
             table.push(table[0].iter().map(|column| text(&row[column])).collect());
         }
         print_table(&table);
-        progress(&format!(
-            "{} rows at offset {}",
-            table.len() - 1,
-            answer["offset"]
-        ));
+        let (count, offset) = (table.len() - 1, &answer["offset"]);
+        let noun = if count == 1 { "row" } else { "rows" };
+        progress(&format!("{count} {noun} at offset {offset}"));
         Ok(())
     }
 }

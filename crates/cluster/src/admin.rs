@@ -38,7 +38,7 @@ pub enum CommandError {
     UnknownVoter(VoterId),
     #[error("a replacement needs a number above that of {0}, so that none is ever used twice")]
     IdTooLow(VoterId),
-    #[error("{0} still answers; stop it first")]
+    #[error("{0} answered moments ago; stop it first, and wait a few seconds")]
     StillAlive(VoterId),
     #[error("this needs a second voter that is reachable and in step, and there is none")]
     NoStandby,
