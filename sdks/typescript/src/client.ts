@@ -35,6 +35,11 @@ export interface ClientOptions {
   readonly pendingCallsMax?: number;
   /** A node that says nothing for this long is given up. Default: 1,500. */
   readonly silenceMaxMs?: number;
+  /**
+   * Applies whole transactions for at most this long in every 16 ms, listeners included, and holds
+   * the rest back. A snapshot is one step, however large. Default: no limit.
+   */
+  readonly frameBudgetMs?: number;
   /** The longest wait between two attempts to connect. Default: 2,000. */
   readonly retryDelayMaxMs?: number;
   /** Makes the WebSocket, for instance with a certificate authority of your own in Node. */
@@ -75,6 +80,7 @@ export class Client {
     this.session = new Session(this.state, this.dialer, {
       presence: options.presence ?? true,
       silenceMaxMs: options.silenceMaxMs ?? 3 * wire.NODE_HEARTBEAT_MS,
+      frameBudgetMs: options.frameBudgetMs,
       openSocket: options.openSocket ?? ((url) => new WebSocket(url)),
     });
   }

@@ -40,6 +40,7 @@ export class FrameReader {
   phase: "greeting" | "syncing" | "live" = "greeting";
   /** Set once the connection is given up, which a listener may do in the middle of a frame. */
   abandoned = false;
+  private unfinished: Reader | null = null;
   private open: OpenTransaction | null = null;
   private block: { readonly start: wire.Block; readonly operations: Writer } | null = null;
 
@@ -50,17 +51,36 @@ export class FrameReader {
     private readonly node: number,
   ) {}
 
-  read(frame: Uint8Array): void {
-    const reader = new Reader(frame);
-    const from = reader.number();
-    if (from !== this.announced) this.explainGap(from, reader);
+  /**
+   * Past `deadline`, stops between two transactions and returns false. It must then be given the
+   * same frame again.
+   */
+  read(frame: Uint8Array, deadline: number): boolean {
+    const reader = this.unfinished ?? this.start(frame);
+    const from = this.announced;
+    const mayPause = deadline !== Number.POSITIVE_INFINITY;
+    this.unfinished = null;
     try {
-      while (reader.left > 0 && !this.abandoned) this.item(reader);
+      while (reader.left > 0 && !this.abandoned) {
+        const began = this.item(reader);
+        if (mayPause && began && this.announced !== from && performance.now() >= deadline) {
+          this.unfinished = reader;
+          return false;
+        }
+      }
       this.commit(null);
+      return true;
     } catch (error) {
       if (this.open) this.state.cache.undo(this.open.changes);
       throw error;
     }
+  }
+
+  private start(frame: Uint8Array): Reader {
+    const reader = new Reader(frame);
+    const from = reader.number();
+    if (from !== this.announced) this.explainGap(from, reader);
+    return reader;
   }
 
   /** A node that could not read the Hello does not know its offset, and may still say why. */
@@ -72,7 +92,8 @@ export class FrameReader {
     throw broken(`a frame continues from offset ${from}, but the last was ${this.announced}`);
   }
 
-  private item(reader: Reader): void {
+  /** Returns whether it began a transaction, which has then changed nothing yet. */
+  private item(reader: Reader): boolean {
     const header = reader.number();
     const kind = header % 8;
     const argument = (header - kind) / 8;
@@ -80,13 +101,14 @@ export class FrameReader {
       if (!this.open) throw broken("a row or a result outside a transaction");
       if (kind === Item.Committed) this.commit(reader.take(argument));
       else this.state.cache.apply(kind, argument, reader, this.open.changes);
-      return;
+      return false;
     }
     this.commit(null);
-    if (this.abandoned) return;
+    if (this.abandoned) return false;
     if (kind === Item.Transaction) this.begin(reader, argument);
     else if (kind === Item.Outcome) this.outcome(argument, wire.outcome.read(reader));
     else this.message(wire.serverMessage.read(reader));
+    return kind === Item.Transaction;
   }
 
   private get followsWorld(): boolean {

@@ -4,6 +4,7 @@ import { DecodeError, Writer } from "./binary.js";
 import type { Dialer } from "./dialer.js";
 import { broken, ConnectionError, QueryError } from "./errors.js";
 import { FrameReader, type State } from "./frames.js";
+import { Pacer } from "./pacer.js";
 import * as wire from "./protocol.js";
 
 /** The part of a browser's `WebSocket` that is used. */
@@ -24,6 +25,7 @@ export type Status = "offline" | "connecting" | "live" | "closing" | "stopped";
 export interface SessionOptions {
   readonly presence: boolean;
   readonly silenceMaxMs: number;
+  readonly frameBudgetMs: number | undefined;
   readonly openSocket: (url: string) => Socket;
 }
 
@@ -35,6 +37,7 @@ export class Session {
   bytesReceived = 0;
   private socket: Socket | null = null;
   private frames: FrameReader | null = null;
+  private readonly pacer: Pacer | null;
   private closing = false;
   private flushQueued = false;
   private heardAt = 0;
@@ -46,6 +49,11 @@ export class Session {
     private readonly dialer: Dialer,
     private readonly options: SessionOptions,
   ) {
+    const { frameBudgetMs } = options;
+    if (frameBudgetMs !== undefined && !(frameBudgetMs >= 0)) {
+      throw new RangeError("frameBudgetMs must be a number of milliseconds, 0 or more");
+    }
+    this.pacer = frameBudgetMs === undefined ? null : new Pacer(frameBudgetMs);
     this.after(0, () => this.connect());
   }
 
@@ -108,7 +116,11 @@ export class Session {
       };
     const failed = ifCurrent((event: object | undefined) => {
       const message = event && "message" in event ? String(event.message) : "";
-      this.lose(new ConnectionError("network", message || "the connection closed"));
+      // The frames before it come first, since the last one may say why.
+      this.inTurn(0, () => {
+        this.lose(new ConnectionError("network", message || "the connection closed"));
+        return true;
+      });
     });
     this.socket = socket;
     socket.binaryType = "arraybuffer";
@@ -145,19 +157,34 @@ export class Session {
 
   private receive(data: unknown): void {
     const { frames } = this;
+    if (!frames || !(data instanceof ArrayBuffer)) {
+      this.lose(broken("it sent text"));
+      return;
+    }
+    this.bytesReceived += data.byteLength;
+    this.inTurn(data.byteLength, (deadline) => this.apply(frames, new Uint8Array(data), deadline));
+  }
+
+  private inTurn(bytes: number, work: (deadline: number) => boolean): void {
+    if (this.pacer) this.pacer.add(bytes, work);
+    else work(Number.POSITIVE_INFINITY);
+  }
+
+  /** Returns false if part of the frame is left. */
+  private apply(frames: FrameReader, frame: Uint8Array, deadline: number): boolean {
+    let isDone: boolean;
     try {
-      if (!frames || !(data instanceof ArrayBuffer)) throw broken("it sent text");
-      this.bytesReceived += data.byteLength;
-      frames.read(new Uint8Array(data));
+      isDone = frames.read(frame, deadline);
     } catch (error) {
       if (error instanceof DecodeError) this.lose(broken(error.message));
       else if (error instanceof ConnectionError) this.lose(error);
       else throw error;
-      return;
+      return true;
     }
     this.heardAt = performance.now();
     if (this.status === "live") this.dialer.live();
     this.flushSoon();
+    return isDone;
   }
 
   /** Notices a silent node, and keeps up the client's own heartbeat. */
@@ -215,6 +242,7 @@ export class Session {
     this.socket = this.frames = null;
     this.closing = false;
     if (frames) frames.abandoned = true;
+    this.pacer?.clear();
     if (socket?.terminate) socket.terminate();
     else socket?.close();
 

@@ -164,3 +164,26 @@ test("wrong values are named, and never sent", async (context) => {
   assert.throws(() => new Scripted({ nodes: ["ftp://a"] }), /bad node address/);
   assert.deepEqual(await sequences(socket), []);
 });
+
+test("a burst is applied as whole transactions within a frame's budget", async (context) => {
+  const { socket, client, updates, endings, rows } = await live(context, { frameBudgetMs: 0 });
+  const first = new Frame(10);
+  const second = new Frame(15);
+  for (let paid = 1; paid <= 10; paid++) {
+    const frame = (paid <= 5 ? first : second).transaction();
+    frame.update(hero(1, 100 - paid)).update(hero(2, 100 + paid));
+  }
+  socket.receive(first);
+  socket.receive(second.message({ tag: "Close", value: { tag: "Lagging" } }));
+  socket.dispatchEvent(new Event("close"));
+  assert(updates.length <= 3, "each of the three events allows one step at most");
+
+  while (endings.length === 0) {
+    const paid = client.cache.offset - 10;
+    assert.deepEqual(rows(), [hero(1, 100 - paid), hero(2, 100 + paid)]);
+    await new Promise(setImmediate);
+  }
+  const offsets = updates.map(({ offset }) => offset);
+  assert.deepEqual(offsets, [11, 12, 13, 14, 15, 16, 17, 18, 19, 20]);
+  assert.deepEqual(endings, ["node"], "the node's reason comes before the socket's end");
+});

@@ -8,7 +8,7 @@ use super::{Client, Handler};
 use crate::{Cause, Changes, Event, Finished, QueryRows, Reason, Update};
 use worldkeep_protocol::ops::{self, Item};
 use worldkeep_protocol::{Block, ClientMessage, FRAME_BYTES_MAX, ServerMessage, Welcome};
-use worldkeep_schema::{Moment, Offset, Outcome, Reader};
+use worldkeep_schema::{Codec, Moment, Offset, Outcome, Reader};
 
 /// A transaction whose operations are being applied.
 struct Open<'a> {
@@ -35,17 +35,41 @@ impl Client {
         changes: &mut Changes,
         handler: &mut impl Handler,
     ) {
+        self.received_until(now, frame, changes, handler, || false);
+    }
+
+    /// Stops between two transactions if `is_late`, and returns the rest as a frame of its own.
+    #[inline]
+    pub(crate) fn received_until(
+        &mut self,
+        now: Moment,
+        frame: &[u8],
+        changes: &mut Changes,
+        handler: &mut impl Handler,
+        is_late: impl Fn() -> bool,
+    ) -> Option<Vec<u8>> {
         if !self.session.is_connected() {
-            return;
+            return None;
         }
         self.heard(now);
         self.session.bytes_received += frame.len() as u64;
-        if let Err(reason) = self.read_frame(now, frame, changes, handler) {
-            self.cache.undo(changes);
-            self.lose(now, reason, handler);
+        match self.read_frame(now, frame, changes, handler, is_late) {
+            Ok(0) => None,
+            Ok(bytes_left) => {
+                let mut rest = self.session.announced.0.to_bytes();
+                rest.extend_from_slice(&frame[frame.len() - bytes_left..]);
+                self.session.bytes_received -= rest.len() as u64;
+                Some(rest)
+            }
+            Err(reason) => {
+                self.cache.undo(changes);
+                self.lose(now, reason, handler);
+                None
+            }
         }
     }
 
+    /// Returns how many bytes it left unread.
     #[inline]
     fn read_frame(
         &mut self,
@@ -53,7 +77,8 @@ impl Client {
         frame: &[u8],
         changes: &mut Changes,
         handler: &mut impl Handler,
-    ) -> Result<(), Reason> {
+        is_late: impl Fn() -> bool,
+    ) -> Result<usize, Reason> {
         let mut reader = Reader::new(frame);
         let from = Offset(reader.varint()?);
         if from != self.session.announced {
@@ -76,6 +101,9 @@ impl Client {
                 open = None;
             }
             match item {
+                Item::Transaction { .. } if is_late() && self.session.announced != from => {
+                    return Ok(bytes_left);
+                }
                 Item::Transaction { advance, tag } => {
                     let offset = self.advanced(advance)?;
                     open = Some(Open {
@@ -92,7 +120,7 @@ impl Client {
         if let Some(transaction) = &open {
             self.commit(transaction, None, 0, changes, handler);
         }
-        Ok(())
+        Ok(0)
     }
 
     /// A node that could not read the Hello does not know its offset, and may still say why.

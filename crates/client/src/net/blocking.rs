@@ -15,6 +15,10 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 
 type Listener = Box<dyn FnMut(&mut Client, &Event<'_>) + Send>;
 
+trait PoolHandler: FnMut(ClientId, &mut Client, Event<'_>) {}
+
+impl<F: FnMut(ClientId, &mut Client, Event<'_>)> PoolHandler for F {}
+
 pub struct Connection {
     pool: Pool,
     id: ClientId,
@@ -190,22 +194,45 @@ impl Connection {
     pub fn poll(
         &mut self,
         timeout: Duration,
-        mut handler: impl FnMut(&mut Client, Event<'_>),
+        handler: impl FnMut(&mut Client, Event<'_>),
     ) -> Result<(), Error> {
+        let (pool, handler) = self.prepare(handler)?;
+        Ok(pool.poll(timeout, handler)?)
+    }
+
+    /// For a game loop: see [`Pool::poll_within`].
+    pub fn poll_within(
+        &mut self,
+        budget: Duration,
+        handler: impl FnMut(&mut Client, Event<'_>),
+    ) -> Result<bool, Error> {
+        let (pool, handler) = self.prepare(handler)?;
+        Ok(pool.poll_within(budget, handler)?)
+    }
+
+    /// Puts the listener ahead of `handler`.
+    fn prepare(
+        &mut self,
+        mut handler: impl FnMut(&mut Client, Event<'_>),
+    ) -> Result<(&mut Pool, impl PoolHandler), Error> {
         if let Some(reason) = self.client().stop_reason() {
             return Err(Error::Stopped(reason.clone()));
         }
-        Ok(self.pool.poll(timeout, |_, client, event| {
-            match &event {
-                Event::Connected { .. } => self.last_failure = None,
-                Event::Disconnected { node, reason } => {
-                    self.last_failure = Some(format!("{}: {reason}", client.nodes()[*node]));
+        let (last_failure, listener) = (&mut self.last_failure, &mut self.listener);
+        Ok((
+            &mut self.pool,
+            move |_, client: &mut Client, event: Event<'_>| {
+                match &event {
+                    Event::Connected { .. } => *last_failure = None,
+                    Event::Disconnected { node, reason } => {
+                        *last_failure = Some(format!("{}: {reason}", client.nodes()[*node]));
+                    }
+                    _ => {}
                 }
-                _ => {}
-            }
-            (self.listener)(client, &event);
-            handler(client, event);
-        })?)
+                listener(client, &event);
+                handler(client, event);
+            },
+        ))
     }
 
     /// Logs out, and waits for the node to have heard it. Dropping the connection only sends it.

@@ -62,6 +62,7 @@ impl Pool {
             changes: Changes::default(),
             instant: started,
             now: Moment(0),
+            deadline: None,
         };
         Ok(Pool {
             waker: Waker(Arc::new(mio::Waker::new(poll.registry(), WAKER)?)),
@@ -96,6 +97,7 @@ impl Pool {
             reading: true,
             queued: false,
             timer: None,
+            backlog: None,
             setup: Box::new(Setup {
                 options,
                 resolvers,
@@ -195,6 +197,34 @@ impl Pool {
             Some(Reverse((due, _))) => timeout.min(due.since(self.shared.now)),
             None => timeout,
         };
+        self.wait(timeout)?;
+        self.serve_queue(&mut handler);
+        Ok(())
+    }
+
+    /// For a game loop: does not wait, and applies whole transactions until `budget` is spent.
+    /// Returns whether more are waiting, which the next poll takes up.
+    ///
+    /// Each client takes at least one step, and a snapshot is one step however large it is.
+    pub fn poll_within(
+        &mut self,
+        budget: Duration,
+        mut handler: impl FnMut(ClientId, &mut Client, Event<'_>),
+    ) -> io::Result<bool> {
+        self.wait(Duration::ZERO)?;
+        self.shared.deadline = self.shared.instant.checked_add(budget);
+        let started = self.shared.instant;
+        self.serve_queue(&mut handler);
+        while !self.queue.is_empty() && started.elapsed() < budget {
+            self.flush(&mut handler);
+        }
+        self.shared.deadline = None;
+        Ok(!self.queue.is_empty())
+    }
+
+    /// Queues the slots whose sockets or timers are ready.
+    #[inline]
+    fn wait(&mut self, timeout: Duration) -> io::Result<()> {
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => self.read_clock(),
@@ -211,7 +241,6 @@ impl Pool {
             }
         }
         self.fire_timers();
-        self.serve_queue(&mut handler);
         Ok(())
     }
 
@@ -260,7 +289,8 @@ impl Pool {
         slot.serve(Token(at), &mut self.shared, &mut handler);
 
         let socket = slot.socket.as_ref();
-        slot.queued = slot.reading && socket.is_some_and(|socket| socket.has_input());
+        let has_input = slot.backlog.is_some() || socket.is_some_and(|socket| socket.has_input());
+        slot.queued = slot.reading && has_input;
         if slot.queued {
             self.queue.push(at);
         }

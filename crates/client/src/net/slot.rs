@@ -5,6 +5,7 @@ use super::socket::{self, Socket, SocketOptions};
 use super::websocket::Incoming;
 use crate::{Changes, Client, Effect, Handler};
 use mio::{Registry, Token};
+use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::time::Instant;
@@ -19,6 +20,8 @@ pub(super) struct Shared {
     pub changes: Changes,
     pub instant: Instant,
     pub now: Moment,
+    /// When to stop applying transactions, during a poll that has a budget.
+    pub deadline: Option<Instant>,
 }
 
 pub(super) struct Slot {
@@ -29,7 +32,16 @@ pub(super) struct Slot {
     pub queued: bool,
     /// Its earliest entry among the pool's timers.
     pub timer: Option<Moment>,
+    pub backlog: Option<Box<Backlog>>,
     pub setup: Box<Setup>,
+}
+
+/// What was read but did not fit a poll's budget. Nothing more is read until it is applied.
+#[derive(Default)]
+pub(super) struct Backlog {
+    frames: VecDeque<Vec<u8>>,
+    /// How the connection ended. It waits for the frames, since the last one may say why.
+    ending: Option<io::Error>,
 }
 
 /// What only connecting needs.
@@ -66,6 +78,49 @@ impl Slot {
 
     #[inline]
     fn read(&mut self, shared: &mut Shared, handler: &mut impl Handler) -> io::Result<()> {
+        if self.backlog.is_none() && shared.deadline.is_none() {
+            let now = shared.now;
+            return self.read_socket(shared, |client, frame, changes| {
+                client.received_using(now, frame, changes, handler);
+            });
+        }
+        self.read_within_budget(shared, handler)
+    }
+
+    #[cold]
+    fn read_within_budget(
+        &mut self,
+        shared: &mut Shared,
+        handler: &mut impl Handler,
+    ) -> io::Result<()> {
+        let mut backlog = self.backlog.take().unwrap_or_else(|| {
+            let mut frames = VecDeque::new();
+            let read = self.read_socket(shared, |_, frame, _| frames.push_back(frame.to_vec()));
+            let ending = read.err();
+            Box::new(Backlog { frames, ending })
+        });
+        let deadline = shared.deadline;
+        let is_late = || deadline.is_some_and(|deadline| Instant::now() >= deadline);
+        while let Some(frame) = backlog.frames.pop_front() {
+            let (now, changes) = (shared.now, &mut shared.changes);
+            if let Some(rest) = (self.client).received_until(now, &frame, changes, handler, is_late)
+            {
+                backlog.frames.push_front(rest);
+            }
+            if is_late() && !backlog.frames.is_empty() {
+                self.backlog = Some(backlog);
+                return Ok(());
+            }
+        }
+        backlog.ending.map_or(Ok(()), Err)
+    }
+
+    #[inline]
+    fn read_socket(
+        &mut self,
+        shared: &mut Shared,
+        mut take: impl FnMut(&mut Client, &[u8], &mut Changes),
+    ) -> io::Result<()> {
         let Slot {
             client,
             socket: Some(socket),
@@ -84,7 +139,7 @@ impl Slot {
             ..
         } = shared;
         let heard = socket.read(*instant, input, &mut |incoming| match incoming {
-            Incoming::Message(frame) => client.received_using(*now, frame, changes, handler),
+            Incoming::Message(frame) => take(client, frame, changes),
             Incoming::Ping(ping) => socket::encode_pong(ping, output),
             Incoming::Opened => {
                 setup.dialled = None;
@@ -99,10 +154,15 @@ impl Slot {
 
     #[inline]
     fn write(&mut self, shared: &mut Shared) -> io::Result<()> {
-        match &mut self.socket {
-            Some(socket) => socket.write(shared.instant, &mut shared.output),
-            None => Ok(()),
+        let Some(socket) = &mut self.socket else {
+            return Ok(());
+        };
+        let written = socket.write(shared.instant, &mut shared.output);
+        match (written, &mut self.backlog) {
+            (Err(error), Some(backlog)) => _ = backlog.ending.get_or_insert(error),
+            (written, _) => written?,
         }
+        Ok(())
     }
 
     fn perform(&mut self, effect: Effect, token: Token, shared: &mut Shared) -> io::Result<()> {
@@ -132,6 +192,7 @@ impl Slot {
 
     fn hang_up(&mut self, shared: &mut Shared) {
         shared.output.clear();
+        self.backlog = None;
         if let Some((resolver, address)) = self.setup.dialled.take() {
             shared.resolvers[resolver].failed(address);
         }
