@@ -23,6 +23,7 @@ mod sign_in;
 mod start;
 mod status;
 mod threads;
+mod watchdog;
 
 use std::io;
 use std::net::SocketAddr;

@@ -73,6 +73,7 @@ impl Node {
         let mut stop_signal =
             async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
         tokio::spawn(Arc::clone(&self).keep_reporting());
+        tokio::spawn(Arc::clone(&self).keep_watch());
         let exit = tokio::select! {
             () = stop_signal() => Exit::Stop,
             () = self.restart.notified() => Exit::Restart,
