@@ -62,15 +62,11 @@ impl Api {
         let mut tls = TlsConfig::builder()
             .unversioned_rustls_crypto_provider(worldkeep_auth::tls::provider());
         if let Some(path) = authority.filter(|_| url.starts_with("https:")) {
-            let pem = std::fs::read(path).map_err(|cause| KeyError::Io {
-                path: path.to_owned(),
-                cause,
-            })?;
-            let root = Certificate::from_pem(&pem).map_err(|error| KeyError::Malformed {
-                path: path.to_owned(),
-                problem: error.to_string(),
-            })?;
-            tls = tls.root_certs(RootCerts::new_with_certs(&[root]));
+            let roots = worldkeep_auth::tls::read_certificates(path)?;
+            let roots = roots
+                .iter()
+                .map(|root| Certificate::from_der(root).to_owned());
+            tls = tls.root_certs(RootCerts::from(roots));
         }
         let config = ureq::Agent::config_builder()
             .tls_config(tls.build())

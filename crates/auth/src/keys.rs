@@ -89,8 +89,11 @@ impl WorldKeys {
             (AUTHORITY_CERTIFICATE_FILE, &self.authority_certificate),
         ];
         let write_all = || {
-            fs::create_dir_all(directory.parent().unwrap_or(directory))?;
-            fs::DirBuilder::new().mode(0o700).create(directory)?;
+            let directory = std::path::absolute(directory)?;
+            let missing = directory.ancestors().take_while(|path| !path.exists());
+            let missing = missing.count();
+            fs::create_dir_all(directory.parent().unwrap_or(&directory))?;
+            fs::DirBuilder::new().mode(0o700).create(&directory)?;
             for (name, text) in files {
                 let mut file = File::options()
                     .write(true)
@@ -100,7 +103,9 @@ impl WorldKeys {
                 writeln!(file, "{}", text.trim())?;
                 file.sync_all()?;
             }
-            File::open(directory)?.sync_all()
+            // A new directory lasts only once the one that names it is synced.
+            let mut changed = directory.ancestors().take(missing + 1);
+            changed.try_for_each(|path| File::open(path)?.sync_all())
         };
         write_all().map_err(|cause| KeyError::Io {
             path: directory.to_owned(),

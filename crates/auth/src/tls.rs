@@ -15,6 +15,7 @@ use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
+use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use worldkeep_config::Clients;
 
@@ -105,15 +106,27 @@ pub fn for_clients(keys: &WorldKeys, clients: &Clients) -> Result<Arc<ServerConf
 }
 
 fn read_credentials(certificate: &Path, key: &Path) -> Result<Credentials, KeyError> {
-    let chain: Vec<_> = CertificateDer::pem_slice_iter(read_text(certificate)?.as_bytes())
-        .collect::<Result<_, _>>()
-        .map_err(|error| KeyError::malformed(certificate, error))?;
-    if chain.is_empty() {
-        return Err(KeyError::malformed(certificate, "holds no PEM certificate"));
-    }
+    let chain = read_certificates(certificate)?;
     let private = PrivateKeyDer::from_pem_slice(read_text(key)?.as_bytes())
         .map_err(|error| KeyError::malformed(key, format!("holds no PEM private key: {error}")))?;
+    // rustls checks this again later, but then nothing can name the files.
+    CertifiedKey::from_der(chain.clone(), private.clone_key(), &provider()).map_err(|error| {
+        let certificate = certificate.display();
+        let problem = format!("is no key for the first certificate in {certificate}: {error}");
+        KeyError::malformed(key, problem)
+    })?;
     Ok((chain, private))
+}
+
+/// Every certificate in a PEM file, of which there must be one at least.
+pub fn read_certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>, KeyError> {
+    let certificates: Vec<_> = CertificateDer::pem_slice_iter(read_text(file)?.as_bytes())
+        .collect::<Result<_, _>>()
+        .map_err(|error| KeyError::malformed(file, error))?;
+    if certificates.is_empty() {
+        return Err(KeyError::malformed(file, "holds no PEM certificate"));
+    }
+    Ok(certificates)
 }
 
 /// The key and the certificate of a new authority, as PEM.

@@ -32,6 +32,18 @@ impl Node {
             return Ok(());
         }
         start_logging(&config.log);
+        let format = config.log.format;
+        match self.serve(config) {
+            // Whatever collects the log would drop a plain line, and this one matters most.
+            Err(error) if format == LogFormat::Json => {
+                tracing::error!("stopping: {error:#}");
+                std::process::exit(1)
+            }
+            result => result,
+        }
+    }
+
+    fn serve(&self, config: NodeConfig) -> Result<()> {
         if self.until_stdin_closes {
             std::thread::Builder::new()
                 .name("stdin".to_owned())
