@@ -1,0 +1,11 @@
+//! The README says which report each test is written from.
+
+mod caches;
+mod changes;
+mod fixture;
+mod load;
+mod operations;
+mod storage;
+#[cfg(target_os = "linux")]
+mod stuck;
+mod world;
