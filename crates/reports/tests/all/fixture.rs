@@ -21,7 +21,7 @@ const BO: &str = "90f3b87557227ec60fbd7c3553f56eb6";
 const STREAMS: [(&str, u64); 2] = [("ann", 5), ("bo", 6)];
 /// Bo's first payment, which only timers follow before the migration.
 const BEFORE_MIGRATION: &str = "10";
-const BEATS: u64 = 25;
+const BEATS: u64 = 26;
 
 fn archive(version: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("fixtures/{version}.tar.gz"))
