@@ -164,6 +164,15 @@ fn a_providers_tokens_are_checked_and_its_keys_rotate() {
         buy(&old.sign(&good)).is_err(),
         "a withdrawn key is forgotten"
     );
+
+    // The provider breaks, and a token with an unknown key makes the node find that out.
+    *published.lock().unwrap() = json!("out of order");
+    crate::world::eventually("a fetch to fail", || {
+        buy(&old.sign(&good)).unwrap_err();
+        let log = world.cluster.log(0);
+        log.contains("cannot fetch signing keys").then_some(())
+    });
+    assert_eq!(buy(&new.sign(&good)).unwrap()["outcome"], "committed");
 }
 
 #[test]
