@@ -112,23 +112,19 @@ impl Gateway {
     ) -> Result<(StatusCode, JsonValue), HttpError> {
         let stream = id.map(|id| id.stream);
         let mut session = self.pool.take(caller, stream).await?;
+        // Another node may have served the stream since, and this one not have heard yet.
         if id.is_some_and(|id| id.sequence > session.next_sequence) {
-            // Another node may have served the stream since, and this one not have heard yet.
             session = Session::open(&self.node, &caller.token, stream).await?;
         }
-        let next = session.next_request();
-        let id = id.unwrap_or(next);
-        let found = match action(&session.schema) {
-            _ if id.sequence < next.sequence => Ok(session.look_up(id).await?),
-            _ if id.sequence > next.sequence => Err(out_of_order(id, next)),
-            Ok(action) => Ok(Found::Outcome(
-                session
-                    .request(action, PATIENCE)
-                    .await
-                    .map_err(|error| unknown(id, &error))?,
-            )),
-            Err(error) => Err(error),
-        };
+        let id = id.unwrap_or(session.next_request());
+        let mut found = attempt(&mut session, id, &action).await;
+        if session.was_superseded && stream.is_some() {
+            session = Session::open(&self.node, &caller.token, stream)
+                .await
+                .map_err(|error| unknown(id, &error))?;
+            found = attempt(&mut session, id, &action).await;
+        }
+        let found = found?;
         let answer = found.map(|found| {
             describe(
                 id,
@@ -139,6 +135,26 @@ impl Gateway {
         self.pool.put(caller, stream, session);
         answer
     }
+}
+
+/// After the outer error the session is of no further use. The inner one is the request's.
+async fn attempt(
+    session: &mut Session,
+    id: RequestId,
+    action: &impl Fn(&Schema) -> Result<Action, HttpError>,
+) -> Result<Result<Found, HttpError>, HttpError> {
+    let next = session.next_request();
+    Ok(match action(&session.schema) {
+        _ if id.sequence < next.sequence => Ok(session.look_up(id).await?),
+        _ if id.sequence > next.sequence => Err(out_of_order(id, next)),
+        Ok(action) => {
+            let outcome = session.request(action, PATIENCE).await;
+            Ok(Found::Outcome(
+                outcome.map_err(|error| unknown(id, &error))?,
+            ))
+        }
+        Err(error) => Err(error),
+    })
 }
 
 fn parse_request_id(text: &str) -> Result<RequestId, HttpError> {

@@ -42,6 +42,8 @@ pub(super) struct Session {
     pub schema: Arc<Schema>,
     pub stream: StreamId,
     pub next_sequence: u64,
+    /// It ended because another connection took its stream.
+    pub was_superseded: bool,
 }
 
 enum Heard {
@@ -84,6 +86,7 @@ impl Session {
             schema,
             stream: StreamId(0),
             next_sequence: 0,
+            was_superseded: false,
         };
         let resume = stream.map(|stream| Resume {
             world,
@@ -196,6 +199,7 @@ impl Session {
                 if let Heard::Message(message) = &heard
                     && let ServerMessage::Close(reason) = &**message
                 {
+                    self.was_superseded = *reason == CloseReason::Superseded;
                     return Err(reason.clone().into());
                 }
                 if let Some(picked) = pick(heard) {
