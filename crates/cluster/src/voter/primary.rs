@@ -199,9 +199,13 @@ impl Primary {
 
     /// No commit can do without this disk, so when it is stuck or full, two good ones take over.
     pub fn hand_over_if_unfit(&mut self, cx: &mut Context, store: &Store, library: &Library) {
+        // A standby that is behind may be waiting for this very disk, so a hung one needs only
+        // a successor and the other's vote.
+        let is_stalled = store.is_stalled(cx);
+        let will_do = |(_, health): &(Seat, Health)| health.fit || is_stalled;
         if self.is_leading()
-            && (store.disk_low || store.is_stalled(cx))
-            && self.active(cx).filter(|(_, health)| health.fit).count() == VOTERS - 1
+            && (store.disk_low || is_stalled)
+            && self.active(cx).filter(will_do).count() == VOTERS - 1
             && let Some(successor) = self.best_successor(cx, library)
         {
             tracing::warn!(

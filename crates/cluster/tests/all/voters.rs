@@ -265,3 +265,15 @@ fn a_standby_that_is_stuck_or_unheard_sends_its_clients_elsewhere() {
         assert!(cluster.is_serving(primary));
     }
 }
+
+#[test]
+fn a_primary_whose_disk_hangs_hands_over_though_a_standby_needs_that_disk() {
+    let mut cluster = Cluster::new(4, tiny(), 0);
+    let [primary, standby, behind] = cluster.roles();
+    cluster.isolate(behind);
+    cluster.run_loaded(ms(3_000));
+    cluster.machine(primary).disk_stalled_until = cluster.now + ms(60_000);
+    cluster.network.cuts.clear();
+    assert!(cluster.round_trip(standby) < ms(4_000));
+    assert_eq!(cluster.leader(), Some(standby));
+}
