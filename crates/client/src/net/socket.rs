@@ -39,6 +39,9 @@ pub(crate) struct Socket {
     /// The end of the stream is waiting, and no further event will announce it.
     ending: bool,
     connecting: bool,
+    /// On loopback there are no packets to spare, and a late acknowledgement costs a timer.
+    #[cfg(target_os = "linux")]
+    is_remote: bool,
 }
 
 impl Socket {
@@ -63,6 +66,8 @@ impl Socket {
             readable: false,
             ending: false,
             connecting: true,
+            #[cfg(target_os = "linux")]
+            is_remote: !address.ip().is_loopback(),
         };
         socket.set_conditions(options.conditions);
         socket.write(now, &mut request)?;
@@ -165,7 +170,9 @@ impl Socket {
             // Linux acknowledges every small frame as it is read, unless told otherwise each time.
             // Acknowledging every second one spares the node a quarter of its packets.
             #[cfg(target_os = "linux")]
-            SockRef::from(&self.tcp).set_tcp_quickack(false)?;
+            if self.is_remote {
+                SockRef::from(&self.tcp).set_tcp_quickack(false)?;
+            }
             match self.tcp.read(buffer) {
                 Ok(0) => return Err(closed()),
                 Ok(length) => {
