@@ -185,6 +185,7 @@ impl Writer {
     pub fn poll(&mut self, clock: Clock) -> Option<Moment> {
         self.track_modules();
         self.term?;
+        self.retry_for_publish();
         self.advance(clock.now);
         self.ledger.time = self.lead.clock.read(clock);
         self.lead.stalled = self.is_too_far_ahead();

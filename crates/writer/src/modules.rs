@@ -68,6 +68,14 @@ impl Modules {
         }
     }
 
+    /// Compiles the module again if it has failed.
+    pub(crate) fn retry(&mut self, module: &Module) {
+        if let Some(entry @ Compiled::Failed(_)) = self.get(module.digest()) {
+            *entry = Compiled::Pending;
+            self.requests.push_back(module.clone());
+        }
+    }
+
     pub(crate) fn finish(&mut self, digest: [u8; 16], result: Result<Box<dyn Logic>, String>) {
         if let Some(entry @ Compiled::Pending) = self.get(digest) {
             *entry = result.map_or_else(Compiled::Failed, Compiled::Ready);

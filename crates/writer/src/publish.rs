@@ -23,6 +23,8 @@ pub(crate) struct Publishing {
     module: Module,
     allow_data_loss: bool,
     dry_run: bool,
+    /// Whether a failure to compile would date from before this publish.
+    is_new: bool,
     /// The stream's later requests, which wait for this one.
     parked: Vec<u8>,
 }
@@ -61,6 +63,7 @@ impl Writer {
             module,
             allow_data_loss,
             dry_run,
+            is_new: true,
             parked,
         });
     }
@@ -85,6 +88,16 @@ impl Writer {
             && ticket.request.sequence > ahead.request.sequence;
         if follows && publishing.parked.len() + encoded.len() <= PARKED_BYTES_MAX {
             publishing.parked.extend_from_slice(encoded);
+        }
+    }
+
+    /// Publishing the world's own module is how an operator asks for another try at compiling it.
+    /// This runs between slices, since nothing may run while the world's module is pending.
+    pub(crate) fn retry_for_publish(&mut self) {
+        if let Some(publishing) = &mut self.lead.publishing
+            && std::mem::take(&mut publishing.is_new)
+        {
+            self.modules.retry(&publishing.module);
         }
     }
 

@@ -1,6 +1,7 @@
 //! What the writer has done, for operators. The counts include work that was later undone.
 
 use crate::Writer;
+use crate::modules::Compiled;
 use std::time::Duration;
 use worldkeep_schema::CallId;
 
@@ -18,6 +19,8 @@ pub struct Stats {
     pub busy: Duration,
     pub queued_bytes: usize,
     pub ahead_bytes: usize,
+    /// The world's module did not compile here, so no call, hook or timer can run.
+    pub logic_failed: bool,
 }
 
 /// All runs of one call on this writer, by clients and by timers, however they ended.
@@ -51,6 +54,7 @@ impl Writer {
         Stats {
             queued_bytes,
             ahead_bytes,
+            logic_failed: matches!(self.modules.active(), Some(Compiled::Failed(_))),
             ..self.stats
         }
     }

@@ -162,8 +162,8 @@ fn a_new_primary_holds_calls_until_it_has_compiled_the_module() {
     assert_eq!(rig.notes(), ["held"]);
 }
 
-#[test]
-fn a_primary_that_cannot_compile_the_module_skips_no_hook_or_timer_and_takes_a_new_one() {
+/// A timer and a disconnect hook have fallen due on a primary that has no logic to run them.
+fn without_logic() -> (Rig, Client) {
     let (mut rig, mut admin) = Rig::new();
     let player = rig.open(1, true);
     let remind = rig.call("remind", ("t".to_owned(), millis(100), None::<u64>, false));
@@ -192,8 +192,36 @@ fn a_primary_that_cannot_compile_the_module_skips_no_hook_or_timer_and_takes_a_n
         (rig.committed.timer_count(), rig.committed.online_count()),
         (1, 1)
     );
+    assert!(rig.primary.stats().logic_failed);
+    assert_eq!(rig.notes(), ["hello 1 true"]);
+    (rig, admin)
+}
 
+#[test]
+fn a_primary_that_cannot_compile_the_module_runs_its_hooks_and_timers_once_it_can() {
+    let (mut rig, mut admin) = without_logic();
+    let outcome = rig.ask(&mut admin, Action::Publish(publish(&first::MODULE)));
+    assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
+    rig.run_seconds(1);
+    let mut notes = rig.notes();
+    notes.sort();
+    assert!(
+        matches!(&notes[..], [bye, _hello, tick] if bye == "bye 1 false" && tick.starts_with("t ")),
+        "{notes:?}"
+    );
+    assert!(!rig.primary.stats().logic_failed);
+}
+
+#[test]
+fn a_primary_that_cannot_compile_the_module_skips_no_hook_or_timer_and_takes_a_new_one() {
+    let (mut rig, mut admin) = without_logic();
     // The second game has no call for the waiting timer.
+    let outcome = rig.ask(&mut admin, Action::Publish(publish(&second::MODULE)));
+    assert!(
+        matches!(&outcome, Outcome::Refused(Refusal::BadModule(why)) if why.contains("consent")),
+        "{outcome:?}"
+    );
+    assert_eq!(rig.committed.timer_count(), 1);
     let replacement = Publish {
         allow_data_loss: true,
         ..publish(&second::MODULE)
