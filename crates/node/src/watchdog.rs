@@ -35,15 +35,22 @@ impl Node {
     }
 
     async fn trouble(&self) -> Option<&'static str> {
-        let turn = timeout(TURN_PATIENCE, visit(&self.router.voter.writer, |_| ())).await;
+        let logic_failed = timeout(TURN_PATIENCE, self.logic_failed()).await;
         let is_publishing = visit(&self.router.committed, |committed| {
             committed.world().is_some_and(|world| world.has_staged())
         });
-        match (timeout(TURN_PATIENCE, is_publishing).await, turn) {
+        match (timeout(TURN_PATIENCE, is_publishing).await, logic_failed) {
             (Err(_), _) => Some("committed state does not respond"),
             // A migration may hold the writer for as long as it needs.
-            (Ok(true), _) | (_, Ok(())) => None,
+            (Ok(true), _) | (_, Ok(false)) => None,
+            (_, Ok(true)) => Some("this voter cannot compile the world's module"),
             (_, Err(_)) => Some("the writer does not respond"),
         }
+    }
+
+    /// Whether this is a voter that could not compile the world's module.
+    pub async fn logic_failed(&self) -> bool {
+        let writer = &self.router.voter.writer;
+        self.config.id.is_some() && visit(writer, |writer| writer.status().logic_failed).await
     }
 }
