@@ -41,6 +41,8 @@ the tree too. The tree costs up to 2 ms at p99, and a lost relay stalls its bran
 | unlimited (standbys only) | 1 | 31,382 | 411 | 18.2, 34.2 |
 
 Six is the shallowest of these whose standbys would stay at half a machine's bandwidth at five times this load.
+On real machines each level cost far more than here, so voters now feed 32 edges and only relays keep 6: see
+[the peak on separate machines](peak-on-many-machines.md).
 
 ## How the tree is arranged
 

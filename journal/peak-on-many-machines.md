@@ -1,0 +1,59 @@
+# The peak on separate machines
+
+## Problem
+
+The first run of `peak.toml` on separate machines had a clean audit and a p99 of 74 to 79 ms. It used three voters of 8
+cores and 52 edges of 2, with 52 machines of bots. The caller's own result, which is never held, already took 25 ms at
+p50 and 59 ms at p99. So holding was not the whole story.
+
+The machines are virtual, and their traffic goes through a tunnel that runs on their own cores. An idle round trip took
+1.3 to 5 ms, and a sync 1 to 1.5 ms.
+
+## What was tried
+
+Each row is one run of the steady phase at 40,000 players: 30 s in the first, and 12 s in the rest. Times are in ms.
+
+| Edges | Change | Frames/s on each edge | Own p50, p99 | Worst class p99 |
+| --- | --- | --- | --- | --- |
+| 52 × 2 cores | A tree with a fanout of 6 | 23,000 | 24.7, 58.9 | 74.2 |
+| | All edges on the standbys, 4,000 feed messages/s | 24,000 | 24.2, 48.1 | 63.5 |
+| | Fanout 32, 12,000 feed messages/s | 24,000 | 20.7, 45.6 | 60.9 |
+| | Standbys see commits sooner; calls answer the feed; 8,000/s | 24,400 | 21.4, 45.1 | 61.2 |
+| | Twice as many machines for the bots | 22,700 | 19.2, 46.8 | 65.0 |
+| | The same, with a larger budget | 28,200 | 20.7, 48.9 | 64.3 |
+| | And larger | 33,800 | 23.0, 53.5 | 64.8 |
+| 36 × 3 cores | Clients acknowledge every second frame | 30,000 | 11.0, 18.9 | 41.7 |
+| | The same, with a larger budget | 40,000 | 11.4, 27.4 | 41.5 |
+| | Frames leave in groups every 3 ms instead of 1 | 35,000 | 11.2, 22.1 | 39.4 |
+
+## What it showed
+
+**Hops.** With a fanout of 6 a call made about 11 hops, each 1.5 to 5 ms under load. The simulated network in
+[the feed's page](edge-feed.md) had 0.15 ms hops, which made depth look free. Voters now feed 32 edges each.
+
+**The edges were out of CPU, though they did not look it.** The server used 0.55 of an edge's 2 cores. But spending more
+packets on shorter holds left p99 where it was, which made no sense until every machine timed a connection to one idle
+machine under load. From the edges its 95th percentile was mostly 15 to 25 ms, against 7 ms from the bots, with 10% of the
+CPU stolen by the host and 20 to 25% idle. The tunnel took about twice the CPU of the server.
+
+Two changes followed: fewer and larger edges, since each pays for applying every commit, and fewer acknowledgements. They
+were made together, on a new set of machines, with a first round of work on server CPU, so the 20 ms that they gained
+cannot be divided among them.
+
+## Wrong guesses
+
+- That the bots' machines were the bottleneck. Doubling them halved their own lag and changed nothing else.
+- That a few slow machines made the tail. Nearly all edges had it.
+- That relieving the standbys would show. Halving their incoming messages made no difference while the edges were the limit.
+- Larger groups of frames gained 2 ms at p99 and lost 12 at p99.9, in one run. That was not kept.
+
+## Five times the peak
+
+One run of `capacity.toml`, shortened to 30 s, on 634 machines. The standbys fed 24 edges that held no clients, and those
+fed 152 that did. It carried 295,000 commits and 23.5 million deliveries a second with a clean audit, but p99 was 152 ms
+and 0.8% of calls were refused. The writer refuses only when calls have waited 100 ms in its own queue, and alone it
+manages 330,000 to 450,000 calls a second, so the writer is what ends here, not the packets: no edge's server used more
+than one core.
+
+A second run, at 150,000 players with the primary lost, never started. One of 454 workers did not greet the coordinator in
+time, was turned away, and did not try again. The budget for machines did not allow a third.
