@@ -24,7 +24,8 @@ const VOTERS: usize = 3;
 /// Of a process's limit on open files, this share may go to players' sockets.
 const SOCKET_SHARE: f64 = 0.75;
 const OPEN_FILES_ASSUMED_MAX: u64 = 20_000;
-const PLAYERS_PER_BOT_THREAD: usize = 1000;
+/// Few enough for a crowd, where each player hears of every call.
+const PLAYERS_PER_BOT_THREAD: usize = 150;
 /// What a core writes to loopback sockets, with the fan-out that fills those frames.
 const FRAMES_PER_CORE_SECOND: u64 = 100_000;
 
