@@ -67,5 +67,6 @@ In the worst of 45 losses of the primary, commits resumed in 256 ms (the limit i
   kinds do not reach 20 trials by themselves.
 - The p99 is over a whole run, not over the seconds in which a standby was lost.
 - In 11 of the 24 standby faults, caches were live within 20 ms. That node probably held no clients, which lowers the medians.
-- Seed 101 counted 12 more elections than faults on the primary, and seed 103 two more. The cause was not looked into.
+- Seed 101 counted 12 more elections than faults on the primary, and seed 103 two more. The report then counted a
+  term again when a restarted node climbed back to it, which would explain them; the runs were not repeated after that fix.
 - A fault lasts 3 s, so a recovery that takes longer, as one `cut` and one `pause` did, may have been helped by its end.

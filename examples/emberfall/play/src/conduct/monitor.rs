@@ -33,6 +33,8 @@ pub fn watch(
     let node = node.with_timeout(SAMPLE_PERIOD);
     clock.sleep_until(timeline.start());
     let mut last = node.status().ok();
+    // A node that restarts with an old or empty disk shows an earlier term for a moment.
+    let mut highest_term = last.as_ref().map(|status| status.term);
     let watch_phase = |phase| {
         let (start, end) = timeline.span(phase);
         let mut usage = Usage::default();
@@ -44,14 +46,12 @@ pub fn watch(
             let base = if last.pid == now.pid {
                 last
             } else {
-                Status {
-                    term: last.term,
-                    ..Status::default()
-                }
+                Status::default()
             };
             usage.cores += (now.cpu_seconds - base.cpu_seconds) / end.since(start).as_secs_f64();
             usage.frames += now.frames_sent.saturating_sub(base.frames_sent);
-            usage.elections += now.term.saturating_sub(base.term);
+            usage.elections += now.term.saturating_sub(highest_term.unwrap_or(now.term));
+            highest_term = highest_term.max(Some(now.term));
             usage.rss_bytes = usage.rss_bytes.max(now.rss_bytes);
             usage.outbox_bytes_max = usage.outbox_bytes_max.max(now.outbox_bytes_max);
         }
