@@ -19,7 +19,12 @@ those, but every game would have to keep its hints true.
 
 On Emberfall's mix the effect is unsettled. Six runs each way, side by side, fell into a slow and a fast group. Without it,
 WebAssembly did 327,000 and 361,000 calls a second, and four times 460,000 to 476,000; with it, five times 336,000 to
-345,000, and 425,000. Within the slow group they are level, but it may cost something. Repeat this on an idle machine.
+345,000, and 425,000. Within the slow group they are level.
+
+Two more runs each way at 35b97af, side by side on a machine that was idle for most of them, gave 309,000 and 335,000 with
+it, and 366,000 and 439,000 without. So it probably costs Emberfall about a fifth of the writer, which is what limits
+200,000 players. It is still in, since every cluster figure was taken with it. The next step is to prefetch only for calls
+where it pays, or to remove it.
 
 ## A job kept every player waiting for a second
 
