@@ -44,16 +44,17 @@ fn restored_sales(world: &World, file: &str, extra: &[&str]) -> u64 {
     next["value"].as_u64().unwrap() - 1
 }
 
+/// A scratch directory, and the path of a backup in it.
+fn backup_place() -> (tempfile::TempDir, String) {
+    let directory = tempfile::tempdir().unwrap();
+    let file = directory.path().join("world.backup");
+    (directory, file.to_str().unwrap().to_owned())
+}
+
 #[test]
 fn a_backup_under_load_holds_all_that_was_confirmed_before_it() {
     let mut world = World::start(options());
-    let directory = tempfile::tempdir().unwrap();
-    let file = directory
-        .path()
-        .join("world.backup")
-        .to_str()
-        .unwrap()
-        .to_owned();
+    let (_directory, file) = backup_place();
     let load = Load::start(&world);
     let confirmed = load.confirmed();
     succeeds(&mut backup(&world, &file));
@@ -75,13 +76,7 @@ fn a_backup_under_load_holds_all_that_was_confirmed_before_it() {
 #[test]
 fn a_following_backup_spans_a_failover_and_restores_to_an_offset() {
     let mut world = World::start(options());
-    let directory = tempfile::tempdir().unwrap();
-    let file = directory
-        .path()
-        .join("world.backup")
-        .to_str()
-        .unwrap()
-        .to_owned();
+    let (_directory, file) = backup_place();
     let mut recorder = EndOnDrop(
         backup(&world, &file)
             .arg("--follow")
