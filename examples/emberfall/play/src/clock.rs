@@ -1,9 +1,10 @@
 //! One clock for a whole run, which every machine can read.
 
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 use worldkeep_schema::{Codec, Timestamp};
 
-/// Reads like the coordinator's wall clock, but never jumps.
+/// Reads like this machine's wall clock, but never jumps. The coordinator's is the run's.
 #[derive(Clone, Copy, Debug)]
 pub struct RunClock {
     started: Instant,
@@ -20,13 +21,6 @@ impl RunClock {
 
     pub fn now(&self) -> Timestamp {
         self.wall_at_start + self.started.elapsed()
-    }
-
-    pub fn corrected(self, skew: Skew) -> Self {
-        Self {
-            wall_at_start: Timestamp(self.wall_at_start.0 + skew.micros),
-            ..self
-        }
     }
 
     pub fn sleep_until(&self, time: Timestamp) {
@@ -55,6 +49,39 @@ impl RunClock {
     }
 }
 
+/// A worker's copy of the coordinator's clock. Machines drift apart by milliseconds a minute, so it
+/// is set again and again during a run.
+pub struct FollowingClock {
+    own: RunClock,
+    skew_micros: AtomicI64,
+}
+
+impl FollowingClock {
+    pub fn start() -> Self {
+        Self {
+            own: RunClock::start(),
+            skew_micros: AtomicI64::new(0),
+        }
+    }
+
+    pub fn now(&self) -> Timestamp {
+        Timestamp(self.own.now().0 + self.skew_micros.load(Ordering::Relaxed))
+    }
+
+    pub fn sleep_until(&self, time: Timestamp) {
+        std::thread::sleep(time.since(self.now()));
+    }
+
+    /// Sets this clock by the other, and returns how far that was ahead.
+    pub fn set<E>(&self, mut ask: impl FnMut() -> Result<Timestamp, E>) -> Result<Skew, E> {
+        let known = self.skew_micros.load(Ordering::Relaxed);
+        let skew = (self.own).measure(|| ask().map(|time| Timestamp(time.0 - known)))?;
+        self.skew_micros
+            .store(known + skew.micros, Ordering::Relaxed);
+        Ok(skew)
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, Codec)]
 pub struct Skew {
     pub micros: i64,
@@ -74,5 +101,17 @@ fn the_true_skew_is_within_the_stated_error() {
             .measure(|| Ok::<_, ()>(Timestamp(clock.now().0 + ahead)))
             .unwrap();
         assert!(u128::from(skew.micros.abs_diff(ahead)) <= skew.error.as_micros());
+    }
+}
+
+#[test]
+fn a_following_clock_keeps_up_with_one_that_drifts() {
+    let (leader, follower) = (RunClock::start(), FollowingClock::start());
+    for ahead in [3_000_000, 3_200_000, 2_900_000] {
+        let lead = || Timestamp(leader.now().0 + ahead);
+        let error = follower.set(|| Ok::<_, ()>(lead())).unwrap().error;
+        let (before, time, after) = (lead(), follower.now(), lead());
+        let slack = error + Duration::from_micros(2);
+        assert!(before - slack <= time && time <= after + slack);
     }
 }

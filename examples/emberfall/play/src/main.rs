@@ -8,7 +8,7 @@ use emberfall::local::{self, Layout, Schedule};
 use emberfall::machine::{self, Cpus};
 use emberfall::{Loss, Report, Script, children};
 use std::fs::File;
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -208,8 +208,7 @@ fn coordinate(arguments: &Coordinate) -> Result<bool> {
         ..common.script(lose.is_some())?
     };
     let edge = NodeConfig::load(config).with_context(|| config.display().to_string())?;
-    let listener =
-        TcpListener::bind(listen).with_context(|| format!("cannot listen at {listen}"))?;
+    let listener = conduct::listen_for_workers(*listen)?;
     let (module, program) = (common.module()?, common.worldkeep()?);
     machine::open_files_max();
     common.in_new_directory(|directory| {

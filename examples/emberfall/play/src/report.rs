@@ -4,7 +4,7 @@ use crate::audit::Findings;
 use crate::clock::milliseconds;
 use crate::conduct::{Fault, Played, Usage};
 use crate::latency::{NEVER_MS, Summary};
-use crate::tally::{Class, Tally};
+use crate::tally::{Class, Counts, Tally};
 use crate::wire::Machine;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -62,15 +62,8 @@ pub struct PhaseReport {
     pub seconds: f64,
     /// The worst class's p99.
     pub score_ms: f64,
-    pub calls_due: u64,
-    pub calls_committed: u64,
-    pub calls_rejected: u64,
-    pub calls_failing: u64,
-    pub calls_refused: u64,
-    pub deliveries: u64,
-    pub healthy_disconnects: u64,
-    pub resumes: u64,
-    pub snapshots: u64,
+    #[serde(flatten)]
+    pub counts: Counts,
     pub elections: u64,
     pub frames: u64,
     pub server_cores: f64,
@@ -100,6 +93,7 @@ pub struct WorkerReport {
     pub players: u32,
     pub cores: u32,
     /// In each phase.
+    pub score_ms: Vec<f64>,
     pub worker_cores_used: Vec<f64>,
     pub machine_cores_used: Vec<f64>,
     pub clock_offset_ms: f64,
@@ -205,19 +199,8 @@ impl PhaseReport {
         Self {
             name: phase.name.clone(),
             seconds: phase.seconds,
-            score_ms: latency_ms
-                .values()
-                .map(|class| class.p99)
-                .fold(0.0, f64::max),
-            calls_due: counts.calls_due,
-            calls_committed: counts.calls_committed,
-            calls_rejected: counts.calls_rejected,
-            calls_failing: counts.calls_failing,
-            calls_refused: counts.calls_refused,
-            deliveries: counts.deliveries,
-            healthy_disconnects: counts.healthy_disconnects,
-            resumes: counts.resumes,
-            snapshots: counts.snapshots,
+            score_ms: tally.score_ms(),
+            counts,
             elections: usage().map(|node| node.elections).max().unwrap_or(0),
             frames: usage().map(|node| node.frames).sum(),
             server_cores: usage().map(|node| node.cores).sum(),
@@ -246,6 +229,7 @@ impl WorkerReport {
             machine: machine.name.clone(),
             players: machine.players,
             cores: machine.cores,
+            score_ms: machine.scores_ms.clone(),
             worker_cores_used,
             machine_cores_used,
             clock_offset_ms: machine.skew.micros as f64 / 1e3,
@@ -265,25 +249,24 @@ fn shown(ms: f64) -> String {
 impl fmt::Display for PhaseReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self {
-            name,
+            name, elections, ..
+        } = self;
+        let Counts {
             calls_due,
             calls_committed,
             calls_rejected,
             calls_failing,
             calls_refused,
-            ..
-        } = self;
-        let Self {
+            deliveries,
             healthy_disconnects,
             resumes,
             snapshots,
-            elections,
             ..
-        } = self;
+        } = self.counts;
         writeln!(
             f,
             "Phase {name}: {:.0} deliveries/s of {:.1} bytes, in {:.0} frames/s",
-            self.deliveries as f64 / self.seconds,
+            deliveries as f64 / self.seconds,
             self.bytes_per_delivery,
             self.frames as f64 / self.seconds
         )?;

@@ -1,6 +1,7 @@
 //! What is counted in each phase.
 
 use crate::latency::Latencies;
+use serde::Serialize;
 use worldkeep_schema::Codec;
 
 /// What a delivery is to the player who gets it. One delivery may be in several classes.
@@ -60,7 +61,7 @@ pub struct Tally {
     pub read_lag: Latencies,
 }
 
-#[derive(Clone, Copy, Debug, Default, Codec)]
+#[derive(Clone, Copy, Debug, Default, Codec, Serialize)]
 pub struct Counts {
     pub calls_due: u64,
     pub calls_committed: u64,
@@ -105,6 +106,12 @@ impl Tally {
     #[inline]
     pub fn latencies(&mut self, class: Class, healthy: bool) -> &mut Latencies {
         &mut self.latencies[usize::from(healthy) * Class::ALL.len() + class as usize]
+    }
+
+    /// The worst class's p99 among the healthy.
+    pub fn score_ms(&self) -> f64 {
+        let healthy = self.latencies[Class::ALL.len()..].iter();
+        healthy.map(|class| class.summary().p99).fold(0.0, f64::max)
     }
 
     pub fn merge(&mut self, other: &Self) {

@@ -111,6 +111,8 @@ pub struct Machine {
     pub skew: Skew,
     /// For each phase: the cores that the worker used, and that its whole machine did.
     pub cores_used: Vec<(f64, f64)>,
+    /// Of its own players, in each phase.
+    pub scores_ms: Vec<f64>,
 }
 
 #[derive(Debug, Default, Codec)]

@@ -11,14 +11,16 @@ mod scorer;
 mod squad;
 mod troubles;
 
-use crate::clock::{RunClock, Skew};
+use crate::clock::{FollowingClock, Skew};
 use crate::plan::Plan;
+use crate::tally::Tally;
 use crate::timeline::Timeline;
 use crate::wire::{self, FromWorker, Machine, Notice, PlayResults, ToWorker, WorkerResults};
 use crate::{access, machine};
 use anyhow::{Context, Result, bail, ensure};
 use emberfall_module::{Avatar, Character, Guild, Item, Market, Monster, Node, Offer};
 use squad::Squad;
+use std::io::ErrorKind;
 use std::net::TcpStream;
 use std::num::NonZero;
 use std::ops::Range;
@@ -31,6 +33,7 @@ use worldkeep_client::{Config, SocketOptions};
 use worldkeep_schema::Timestamp;
 
 const COORDINATOR_PATIENCE: Duration = Duration::from_secs(300);
+const CLOCK_SETTING_PERIOD: Duration = Duration::from_secs(10);
 /// Open files that a worker needs besides its players' sockets.
 const SPARE_FILES: u64 = 100;
 
@@ -56,7 +59,7 @@ pub struct WorkerOptions {
 /// What all the squads of a worker share.
 struct Briefing {
     plan: Plan,
-    clock: RunClock,
+    clock: FollowingClock,
     config: Config,
     sockets: SocketOptions,
     signer: Signer,
@@ -99,8 +102,10 @@ fn dial(coordinator: &str) -> Result<TcpStream> {
     let link = loop {
         match TcpStream::connect(coordinator) {
             Err(error)
-                if error.kind() == std::io::ErrorKind::ConnectionRefused
-                    && started.elapsed() < COORDINATOR_PATIENCE =>
+                if matches!(
+                    error.kind(),
+                    ErrorKind::ConnectionRefused | ErrorKind::TimedOut
+                ) && started.elapsed() < COORDINATOR_PATIENCE =>
             {
                 std::thread::sleep(Duration::from_millis(250));
             }
@@ -148,8 +153,8 @@ impl<'a> Worker<'a> {
         else {
             bail!("the coordinator sent no workload");
         };
-        let own_clock = RunClock::start();
-        let skew = measure_skew(link, own_clock)?;
+        let clock = FollowingClock::start();
+        let skew = set_clock(link, &clock)?;
         let plan = Plan::new(script.workload()?);
         ensure!(
             worker < workers && script.trace_one_in > 0,
@@ -164,7 +169,7 @@ impl<'a> Worker<'a> {
 
         let phases = 0..plan.workload.phases.len();
         let briefing = Arc::new(Briefing {
-            clock: own_clock.corrected(skew),
+            clock,
             config: with_tables(Config::new(&options.nodes)),
             sockets: access::socket_options(&options.keys)?,
             signer: Signer::for_players(&options.keys)?,
@@ -205,7 +210,6 @@ impl<'a> Worker<'a> {
     }
 
     fn play(mut self) -> Result<()> {
-        let clock = self.briefing.clock;
         for _ in &self.cues {
             if let News::Failed(error) = self.news.recv()? {
                 return Err(error);
@@ -213,7 +217,7 @@ impl<'a> Worker<'a> {
         }
         wire::send(
             self.link,
-            &FromWorker::LoggedIn(self.login_began, clock.now()),
+            &FromWorker::LoggedIn(self.login_began, self.briefing.clock.now()),
         )?;
         let ToWorker::Start(start) = wire::receive(self.link)? else {
             bail!("the coordinator sent no start");
@@ -225,17 +229,14 @@ impl<'a> Worker<'a> {
         let meter = std::thread::spawn(move || meter_cpu(&briefing, start));
         let play = self.gather_results()?;
 
-        let drift = measure_skew(self.link, clock)?;
-        self.skew.error = self
-            .skew
-            .error
-            .max(drift.error + Duration::from_micros(drift.micros.unsigned_abs()));
+        self.correct_drift()?;
         let machine = Machine {
             name: machine::name(),
             cores: machine::cores() as u32,
             players: self.players,
             skew: self.skew,
             cores_used: meter.join().expect("the meter panicked"),
+            scores_ms: play.phases.iter().map(Tally::score_ms).collect(),
         };
         wire::send(
             self.link,
@@ -247,9 +248,21 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
-    fn gather_results(&self) -> Result<PlayResults> {
+    fn correct_drift(&mut self) -> Result<()> {
+        let drift = set_clock(self.link, &self.briefing.clock)?;
+        let error = drift.error + Duration::from_micros(drift.micros.unsigned_abs());
+        self.skew.error = self.skew.error.max(error);
+        Ok(())
+    }
+
+    fn gather_results(&mut self) -> Result<PlayResults> {
         let (mut results, mut playing) = (PlayResults::default(), self.cues.len());
+        let mut clock_set_at = Instant::now();
         while playing > 0 {
+            if clock_set_at.elapsed() >= CLOCK_SETTING_PERIOD {
+                self.correct_drift()?;
+                clock_set_at = Instant::now();
+            }
             match self.news.recv()? {
                 News::Progress(progress) => wire::send(self.link, &FromWorker::Progress(progress))?,
                 News::Failed(error) => return Err(error),
@@ -308,8 +321,8 @@ fn pass_on_notices(squads: Vec<Sender<Cue>>) {
     });
 }
 
-fn measure_skew(link: &TcpStream, clock: RunClock) -> Result<Skew> {
-    clock.measure(|| {
+fn set_clock(link: &TcpStream, clock: &FollowingClock) -> Result<Skew> {
+    clock.set(|| {
         wire::send(link, &FromWorker::WhatTime)?;
         match wire::receive(link)? {
             ToWorker::Time(time) => Ok(time),

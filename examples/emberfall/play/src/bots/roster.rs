@@ -69,7 +69,7 @@ impl Roster {
 
     /// Serves the sockets for one round, waiting no longer than `wait` for them.
     pub fn serve(&mut self, wait: Duration, briefing: &Briefing) -> Result<()> {
-        let (scorer, clock) = (&mut self.scorer, briefing.clock);
+        let (scorer, clock) = (&mut self.scorer, &briefing.clock);
         let (mut served, mut woke) = (None, None);
         // On loopback the sender pays for waking a reader, which no server does for a real player.
         // So while frames come thick and fast, the bots nap between rounds instead of waiting.

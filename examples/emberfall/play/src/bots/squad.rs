@@ -214,7 +214,7 @@ impl<'a> Squad<'a> {
 
     /// Serves the sockets for one round, waiting no later than `until`.
     fn listen(&mut self, until: Option<Timestamp>) -> Result<()> {
-        let clock = self.briefing.clock;
+        let clock = &self.briefing.clock;
         let wait = until
             .unwrap_or(self.next_chores)
             .min(self.next_chores)

@@ -4,17 +4,26 @@ use crate::clock::RunClock;
 use crate::wire::{self, FromWorker, Script, ToWorker};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use std::io::ErrorKind;
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
 const JOIN_PATIENCE: Duration = Duration::from_secs(300);
-const HELLO_PATIENCE: Duration = Duration::from_secs(10);
+/// Workers wait in the kernel's queue while the world is seeded. It lowers this to its own maximum.
+const BACKLOG: i32 = 16_384;
 
 /// The workers of one run. They keep their players connected until this is dropped.
 pub struct Crew {
     links: Vec<TcpStream>,
     messages: Receiver<Result<FromWorker>>,
+}
+
+/// Where workers can join.
+pub fn listen_for_workers(address: SocketAddr) -> Result<TcpListener> {
+    let listener =
+        TcpListener::bind(address).with_context(|| format!("cannot listen at {address}"))?;
+    rustix::net::listen(&listener, BACKLOG)?;
+    Ok(listener)
 }
 
 impl Crew {
@@ -74,8 +83,11 @@ impl Drop for Crew {
     }
 }
 
+/// Each link is greeted on a thread of its own, so a slow one neither holds up the rest nor has to
+/// be turned away for their sake.
 fn accept(listener: &TcpListener, count: usize) -> Result<Vec<TcpStream>> {
     let deadline = Instant::now() + JOIN_PATIENCE;
+    let (sender, greeted) = mpsc::channel();
     let mut links = Vec::new();
     listener.set_nonblocking(true)?;
     while links.len() < count {
@@ -85,12 +97,15 @@ fn accept(listener: &TcpListener, count: usize) -> Result<Vec<TcpStream>> {
             links.len()
         );
         match listener.accept() {
-            Ok((link, from)) => match greet(&link) {
-                Ok(()) => links.push(link),
-                Err(error) => eprintln!("Turned {from} away: {error:#}"),
-            },
+            Ok((link, from)) => {
+                let sender = sender.clone();
+                std::thread::spawn(move || match greet(&link) {
+                    Ok(()) => _ = sender.send(link),
+                    Err(error) => eprintln!("Turned {from} away: {error:#}"),
+                });
+            }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                std::thread::sleep(Duration::from_millis(10))
+                links.extend(greeted.recv_timeout(Duration::from_millis(10)))
             }
             Err(error) => return Err(error.into()),
         }
@@ -101,7 +116,7 @@ fn accept(listener: &TcpListener, count: usize) -> Result<Vec<TcpStream>> {
 fn greet(link: &TcpStream) -> Result<()> {
     link.set_nonblocking(false)?;
     link.set_nodelay(true)?;
-    link.set_read_timeout(Some(HELLO_PATIENCE))?;
+    link.set_read_timeout(Some(JOIN_PATIENCE))?;
     let hello = wire::receive(link)?;
     let ours =
         matches!(hello, FromWorker::Hello { version } if version == env!("CARGO_PKG_VERSION"));
@@ -123,4 +138,15 @@ fn listen(link: &TcpStream, clock: RunClock, sender: &Sender<Result<FromWorker>>
             }
         }
     }
+}
+
+#[test]
+fn a_link_that_says_nothing_holds_up_no_worker() {
+    let listener = listen_for_workers(([127, 0, 0, 1], 0).into()).unwrap();
+    let dial = || TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (_silent, worker) = (dial(), dial());
+    let version = env!("CARGO_PKG_VERSION").into();
+    wire::send(&worker, &FromWorker::Hello { version }).unwrap();
+    let links = accept(&listener, 1).unwrap();
+    assert_eq!(links[0].peer_addr().unwrap(), worker.local_addr().unwrap());
 }

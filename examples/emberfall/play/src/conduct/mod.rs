@@ -7,6 +7,7 @@ mod monitor;
 mod recorder;
 mod steward;
 
+pub use crew::listen_for_workers;
 pub use exhibition::Exhibition;
 pub use monitor::Usage;
 

@@ -14,7 +14,7 @@ use crate::wire::Script;
 use anyhow::{Context, Result};
 use faults::Faults;
 use relay::Switchboard;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::process::Command;
 use worldkeep_admin::{LocalCluster, LocalOptions};
@@ -177,7 +177,7 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
         program: layout.worldkeep.clone(),
         module: layout.module.clone(),
         directory: layout.directory.clone(),
-        listener: TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?,
+        listener: conduct::listen_for_workers((Ipv4Addr::LOCALHOST, 0).into())?,
         workers: players.div_ceil(sockets_max) as u32,
     };
     let bot_threads = layout

@@ -113,9 +113,13 @@ fn every_key_has_its_effect() {
     let [half, logins, troubles, _raid, all_dropped, _logouts] = &RUN.report.phases[..] else {
         panic!()
     };
-    assert!(half.calls_due < all_dropped.calls_due && half.calls_failing > 0);
+    assert!(half.counts.calls_due < all_dropped.counts.calls_due && half.counts.calls_failing > 0);
     assert!(half.unhealthy_latency_ms["own"].p50 >= 120.0);
-    assert!(logins.snapshots > 0 && troubles.resumes > 0 && all_dropped.resumes > 0);
+    assert!(
+        logins.counts.snapshots > 0
+            && troubles.counts.resumes > 0
+            && all_dropped.counts.resumes > 0
+    );
     assert!(troubles.unhealthy_latency_ms["nearby"].max >= 900.0);
 
     let mut history = RUN.history.clone();

@@ -29,7 +29,10 @@ fn play_through(schedule: Schedule, seconds: u32, edges: usize) -> Report {
 fn a_cluster_killed_whole_under_load_restarts_with_every_confirmed_call() {
     let report = play_through(Schedule::Blackout, 16, 0);
     let phase = &report.phases[0];
-    assert!(phase.calls_committed > phase.calls_due / 3, "{report}");
+    assert!(
+        phase.counts.calls_committed > phase.counts.calls_due / 3,
+        "{report}"
+    );
     assert!(report.faults.unwrap()[0].commits_resumed_ms >= 3000.0);
 }
 
