@@ -146,6 +146,11 @@ impl Tuning {
         5 * self.election_timeout
     }
 
+    /// A peer that has missed a heartbeat by this measure is routed around, where that is cheap.
+    pub(crate) fn overdue(&self) -> Duration {
+        self.heartbeat * 3 / 2
+    }
+
     fn check(&self) -> Result<(), &'static str> {
         if self.heartbeat.is_zero() || self.election_timeout < 3 * self.heartbeat {
             Err("election_timeout must be at least three heartbeats, and those not zero")

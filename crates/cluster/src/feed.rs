@@ -21,8 +21,8 @@ pub(crate) struct Feed {
     children: BTreeMap<EdgeId, Child>,
     next_round: Moment,
     next_review: Moment,
-    /// The route that the children were last told of.
-    route: Option<u64>,
+    /// The route that the children were last told of, and whether this node was lagging.
+    told: (Option<u64>, bool),
 }
 
 struct Child {
@@ -116,8 +116,8 @@ impl Feed {
         if self.children.is_empty() {
             return;
         }
-        if beacon.route != self.route {
-            self.route = beacon.route;
+        if (beacon.route, beacon.lagging) != self.told {
+            self.told = (beacon.route, beacon.lagging);
             self.children
                 .values_mut()
                 .for_each(|child| child.told_at = None);
@@ -127,10 +127,13 @@ impl Feed {
                 .retain(|_, child| cx.is_recent(Some(child.heard_at), cx.tuning.patience()));
             self.shed(cx, fanout);
         }
-        let has_news = |child: &Child| {
-            child.wants_beacon(cx) || (!child.is_behind && child.wants_entries(cx, durable))
-        };
-        let is_round = self.children.values().any(has_news) && cx.is_due(self.next_round);
+        // An edge takes a late beacon for a stall, so no beacon waits for the pace.
+        let owes_beacon = (self.children.values().map(|child| child.told_at).min())
+            .flatten()
+            .is_none_or(|oldest| cx.is_due(oldest + cx.tuning.heartbeat));
+        let has_news = |child: &Child| !child.is_behind && child.wants_entries(cx, durable);
+        let is_round =
+            owes_beacon || (self.children.values().any(has_news) && cx.is_due(self.next_round));
         if is_round {
             self.next_round = cx.now
                 + Duration::from_secs(self.children.len() as u64)

@@ -177,6 +177,9 @@ pub(crate) struct Offer {
     /// The voter is in touch with a working primary, and not far behind it.
     pub current: bool,
     pub is_primary: bool,
+    /// How many edges it feeds itself, and whether it would keep one more.
+    pub children: u32,
+    pub has_room: bool,
     /// It can feed an edge that has the log up to here.
     pub base: u64,
     /// `None` while it is busy sending it to others.
@@ -194,6 +197,8 @@ pub(crate) struct Beacon {
     /// The highest index that is known to be durable.
     pub tip: u64,
     pub roster_version: u64,
+    /// How many edges the voter at the top of this branch feeds itself.
+    pub children: u32,
     /// The edges that the feed came through, which shows up a loop.
     pub path: Vec<EdgeId>,
 }

@@ -1,7 +1,8 @@
 //! An edge's choice of source.
 //!
 //! A source is kept until a better one has answered, and all sources speak of the same durable
-//! log, so a switch loses nothing. While all is well an edge talks to its source alone.
+//! log, so a switch loses nothing. So an edge can afford to leave a source that is only a little
+//! late, or a standby that has more than its share of edges.
 
 use std::time::Duration;
 
@@ -27,6 +28,7 @@ pub(super) struct Upstream {
     invitation: Option<Invitation>,
     searching_since: Option<Moment>,
     sought_at: Option<Moment>,
+    next_comparison: Moment,
     /// When the primary first answered in this search.
     primary_offered_at: Option<Moment>,
 }
@@ -51,8 +53,12 @@ struct Invitation {
 #[derive(Clone, Copy, Eq, PartialEq)]
 enum Need {
     Nothing,
+    /// The source is a standby that works, but the other may have fewer edges.
+    IdlerStandby,
     /// The source works, but is the primary, which has better things to do.
     Standby,
+    /// The source's beacon is overdue.
+    OtherStandby,
     AnyVoter,
 }
 
@@ -67,6 +73,7 @@ impl Upstream {
             invitation: None,
             searching_since: None,
             sought_at: None,
+            next_comparison: Moment::default(),
             primary_offered_at: None,
         }
     }
@@ -107,8 +114,12 @@ impl Upstream {
             Need::Nothing
         } else if !is_sound(&self.beacon) && cx.now.since(source.sound_at) >= grace {
             Need::AnyVoter
+        } else if !cx.is_recent(source.heard_at, cx.tuning.overdue()) {
+            Need::OtherStandby
         } else if is_primary {
             Need::Standby
+        } else if matches!(source.peer, Peer::Voter(_)) {
+            Need::IdlerStandby
         } else {
             Need::Nothing
         }
@@ -132,14 +143,18 @@ impl Upstream {
     }
 
     pub fn would_take(&mut self, cx: &Context, voter: VoterId, offer: &Offer) -> bool {
+        let is_other_standby = !offer.is_primary && self.source() != Some(voter.into());
+        let is_settled = self.invitation.is_none();
         offer.current
             && match self.need(cx) {
                 Need::Nothing => false,
-                Need::Standby => {
-                    !offer.is_primary
-                        && self.source() != Some(voter.into())
-                        && self.invitation.is_none()
+                Need::IdlerStandby => {
+                    let is_idler =
+                        offer.has_room && offer.children < self.beacon.children.saturating_sub(1);
+                    is_other_standby && is_settled && is_idler
                 }
+                Need::Standby => is_other_standby && is_settled,
+                Need::OtherStandby => is_other_standby,
                 // A new primary is ready before its standbys are, so they get one more round.
                 Need::AnyVoter if offer.is_primary => {
                     cx.now.since(*self.primary_offered_at.get_or_insert(cx.now))
@@ -165,12 +180,16 @@ impl Upstream {
             Need::AnyVoter if self.has_searched(cx, cx.tuning.contact_timeout) => {
                 Some(cx.tuning.election_timeout)
             }
-            Need::AnyVoter => Some(cx.tuning.heartbeat),
+            Need::AnyVoter | Need::OtherStandby => Some(cx.tuning.heartbeat),
             // An edge that misses a replacement may soon know no voter that is left.
             _ if self.beacon.roster_version > roster_version => Some(cx.tuning.heartbeat),
             Need::Nothing => None,
+            Need::IdlerStandby => self.is_time_to_compare(cx).then_some(Duration::ZERO),
             Need::Standby => Some(cx.tuning.patience()),
         };
+        if let Some(heard_at) = self.source.as_ref().and_then(|source| source.heard_at) {
+            cx.is_due(heard_at + cx.tuning.overdue());
+        }
         if let Some(period) = period
             && self.sought_at.is_none_or(|at| cx.is_due(at + period))
         {
@@ -192,6 +211,15 @@ impl Upstream {
         }
     }
 
+    /// Edges that compared at the same moment would all move.
+    fn is_time_to_compare(&mut self, cx: &mut Context) -> bool {
+        let is_time = cx.now >= self.next_comparison && self.beacon.children > 1;
+        if is_time {
+            self.next_comparison = cx.now + cx.jitter(2 * cx.tuning.patience());
+        }
+        is_time
+    }
+
     fn ask(&self, cx: &mut Context, peer: Peer, after: u64) {
         cx.send(
             peer,
@@ -210,7 +238,8 @@ impl Upstream {
         self.ask(cx, peer, after);
     }
 
-    fn adopt(&mut self, cx: &Context, peer: Peer) {
+    fn adopt(&mut self, cx: &mut Context, peer: Peer) {
+        self.next_comparison = cx.now + cx.jitter(2 * cx.tuning.patience());
         self.primary_offered_at = None;
         self.announced = None;
         self.source = Some(Source {

@@ -203,6 +203,8 @@ impl Voter {
                 && self.release.is_serving()
                 && !self.is_poor_source(cx),
             is_primary: self.phase.primary_mut().is_some(),
+            children: self.feed.children() as u32,
+            has_room: self.feed.children() < cx.tuning.voter_fanout,
             base: self.store.log.base().index,
             checkpoint: self
                 .checkpoints

@@ -286,8 +286,10 @@ impl Voter {
     }
 
     /// A hung disk counts: an edge that falls behind the tail could never be fed again.
-    fn is_poor_source(&self, cx: &Context) -> bool {
-        self.release.is_lagging(cx) || self.store.is_stalled(cx)
+    fn is_poor_source(&self, cx: &mut Context) -> bool {
+        self.release.is_lagging(cx)
+            || self.store.is_stalled(cx)
+            || (self.route).is_none_or(|contact| cx.is_due(contact.at + cx.tuning.overdue()))
     }
 
     fn feed_edges(&mut self, cx: &mut Context) {
@@ -299,6 +301,7 @@ impl Voter {
             primary,
             tip: self.route.map_or(0, |contact| contact.commit).max(durable),
             roster_version: self.store.roster().map_or(0, Roster::version),
+            children: self.feed.children() as u32,
             path: Vec::new(),
         };
         self.feed.advance(

@@ -186,3 +186,41 @@ fn an_edge_leaves_a_source_whose_disk_hangs() {
     assert!(cluster.is_serving(source));
     assert_ne!(cluster.source(FIRST_EDGE), Some(source));
 }
+
+#[test]
+fn the_standbys_share_the_edges_evenly_again_after_one_was_away() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(seed, Tuning::default(), 24);
+        let [_, first, second] = cluster.roles();
+        cluster.kill(first);
+        cluster.run_loaded(ms(1_000));
+        assert_eq!(cluster.status(second).children, 24);
+        cluster.start(first);
+        cluster.run_loaded(ms(4_000));
+        let sources = |cluster: &Cluster| {
+            let edges = cluster.edges().into_iter();
+            edges.map(|edge| cluster.source(edge)).collect::<Vec<_>>()
+        };
+        let settled = sources(&cluster);
+        assert_eq!(
+            [first, second].map(|name| cluster.status(name).children),
+            [12, 12]
+        );
+        cluster.run(ms(4_000));
+        assert_eq!(sources(&cluster), settled, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_stall_on_any_link_between_an_edge_and_the_primary_costs_under_two_heartbeats() {
+    for seed in 0..16 {
+        let mut cluster = Cluster::new(seed, Tuning::default(), 1);
+        cluster.run_loaded(ms(1_000 + 7 * seed));
+        let (primary, source) = (cluster.roles()[0], cluster.source(FIRST_EDGE).unwrap());
+        let other_end = if seed % 2 == 0 { FIRST_EDGE } else { primary };
+        let cut = [(source, other_end), (other_end, source)];
+        cluster.network.cuts.extend(cut);
+        let took = cluster.round_trip(FIRST_EDGE);
+        assert!(took < ms(100), "seed {seed}: {took:?}");
+    }
+}
