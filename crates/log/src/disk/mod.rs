@@ -37,7 +37,7 @@ pub trait DiskFile: Send + 'static {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
-    /// Asks that synced data be read from the device next time, not from a cache.
+    /// Asks that synced data be read from the device next time, not from a cache, and in small pieces.
     fn forget_cached(&self) {}
 }
 

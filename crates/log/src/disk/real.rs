@@ -125,5 +125,7 @@ impl DiskFile for File {
     fn forget_cached(&self) {
         // Only advice: if it is refused, the next read comes from the cache.
         let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
+        // Reading ahead can ask the device for megabytes at once, and the log's syncs wait behind that.
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::Random);
     }
 }
