@@ -67,50 +67,6 @@ pub(crate) fn spawn(
     let (mailbox, mut courier) = (Arc::clone(&router.shards[number]), Courier::new(router));
     let router = Arc::clone(router);
     let mut clients = Clients::new(poll.registry().try_clone()?);
-    if let Ok(threads) = std::env::var("WK_POOL") {
-        type Turn = Box<dyn FnMut() -> bool + Send>;
-        static QUEUE: std::sync::Mutex<std::collections::VecDeque<Turn>> =
-            std::sync::Mutex::new(std::collections::VecDeque::new());
-        let (mut letters, mut post) = (Vec::new(), Post::new());
-        let mut ready = Events::with_capacity(EVENTS_PER_TURN);
-        QUEUE.lock().unwrap().push_back(Box::new(move || {
-            mailbox.wait_with_sockets(
-                &mut poll,
-                &mut ready,
-                Some(std::time::Duration::ZERO),
-                &mut letters,
-            );
-            let clock = clock::read();
-            if clients.serve(clock, &ready, &mut part.sessions) {
-                part.poll(clock, &mut post);
-                courier.deliver(&mut post, None);
-            }
-            for letter in letters.drain(..) {
-                if let Some(local) = letter.open(&mut part, clock, &mut post) {
-                    clients.handle(clock, local, &mut part.sessions);
-                }
-            }
-            part.sessions.flush(clock::now(), &mut clients);
-            let clock = clock::read();
-            let wakes = [part.poll(clock, &mut post), clients.expire(clock.now)];
-            courier.deliver(&mut post, None);
-            router.slack.report(number, part.sessions.hold(clock.now));
-            clients.have_unread() || wakes.into_iter().flatten().any(|wake| wake <= clock.now)
-        }));
-        if number >= threads.parse().unwrap() {
-            return Ok(());
-        }
-        return process::spawn(format!("sessions-{number}"), Priority::Normal, move || {
-            loop {
-                let mut turn = QUEUE.lock().unwrap().pop_front().unwrap();
-                let busy = turn();
-                QUEUE.lock().unwrap().push_back(turn);
-                if !busy {
-                    std::thread::sleep(std::time::Duration::from_micros(100));
-                }
-            }
-        });
-    }
     process::spawn(format!("sessions-{number}"), Priority::Normal, move || {
         let (mut letters, mut post) = (Vec::new(), Post::new());
         let mut ready = Events::with_capacity(EVENTS_PER_TURN);
