@@ -89,7 +89,7 @@ struct Run {
     /// Kills every node at once, halfway through, and starts them again.
     #[arg(long, conflicts_with = "faults")]
     blackout: bool,
-    /// By default, enough that the other nodes can hold all players when one is down.
+    /// By default, enough to hold all players, and with faults one more.
     #[arg(long, value_name = "N")]
     edges: Option<usize>,
     /// Connects players to edges only.

@@ -26,8 +26,9 @@ const SOCKET_SHARE: f64 = 0.75;
 const OPEN_FILES_ASSUMED_MAX: u64 = 20_000;
 /// Few enough for a crowd, where each player hears of every call.
 const PLAYERS_PER_BOT_THREAD: usize = 150;
-/// What a core writes to loopback sockets, with the fan-out that fills those frames.
-const FRAMES_PER_CORE_SECOND: u64 = 100_000;
+/// What a fast core writes to loopback sockets, with the fan-out that fills those frames. A slower
+/// one writes what it can.
+const FRAMES_PER_CORE_SECOND: u64 = 150_000;
 
 /// How to lay a run out on this machine. What is `None` is chosen to fit.
 #[derive(Clone, Debug, Default)]
@@ -141,15 +142,15 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
         }
         None => (machine::cores().div_ceil(2), machine::cores().div_ceil(2)),
     };
-    // There is room for everyone even with one node down.
-    let hosts_needed = players.div_ceil(sockets_max) + 1;
+    // With faults there is room for everyone even with one node down.
+    let hosts_needed = players.div_ceil(sockets_max) + usize::from(layout.faults.is_some());
     let voter_hosts = if layout.edges_only { 0 } else { VOTERS };
     let edges = layout
         .edges
         .unwrap_or(hosts_needed.saturating_sub(voter_hosts));
     let hosts = voter_hosts + edges;
     anyhow::ensure!(
-        hosts + 1 >= hosts_needed,
+        hosts >= players.div_ceil(sockets_max),
         "{players} players need more --edges: a node holds {sockets_max}"
     );
     eprintln!("Starting 3 voters and {edges} edges for {players} players.");
