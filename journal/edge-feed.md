@@ -57,3 +57,24 @@ relay or a voter, 250 edges went from 3 levels to 4, and at times 5. Nothing pul
   an edge that got its checkpoint from the primary looks again before it follows.
 - An edge that was served from disk got one read per round. The simulator, with a slow pace, found edges that took over
   20 s for 700 entries. Catching up is now outside the pace.
+
+## Sharing the edges, and leaving a stalled source
+
+With 55 edges on separate machines, a caller's own p50 was 9.0 ms in one run and 12.9 in the next. The standbys' packet
+counts told why: 145,000 a second on one, and 41,000 on the other. An edge took the first standby that answered and stayed
+for good, so after any failover all of them hung on one, and each waited twice as long for its turn in the feed.
+
+| Rule | Result |
+| --- | --- |
+| Each edge prefers a standby by a hash of their names | Only reasoned about. It needs no messages, but a dozen relays can split 9 to 3, and the surplus then sits a level deeper |
+| Each edge asks at random times, and moves if the other has two fewer | 24 edges go from 24 and 0 to 12 and 12, and then stay. But 250 edges ended 3 levels deep instead of 2 |
+| The same, only to a standby with room (kept) | As even, and 2 levels again |
+
+The same runs showed links that went silent for 0.1 to 1 s, on some machines again and again. An edge bore 250 ms of that,
+the time after which a primary is given up. But an election is costly and a change of source is not, so an edge now leaves
+after one and a half heartbeats. Two things had made the beacon itself too loose for that: it waited for the feed's pace, and
+for whatever woke the node next. And a standby that has lost the primary must say so at once: left to the next beacon, the
+test's worst case was 103 ms.
+
+A faster beacon under load would bring the 75 ms to about 30. It was not built: shared hosts pause a machine for that long
+often enough that edges would keep moving.

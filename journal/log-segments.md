@@ -25,6 +25,13 @@ We chose 256 KiB. 64 KiB looked better, but a second pair of runs at that settin
 A wrong guess: that zeros written 1 MiB at a time would leave large pages in the cache and make each later sync larger.
 The median was 0.21 ms against 0.20 ms.
 
+## Reading a checkpoint back
+
+At 15 million rows and 300,000 calls a second, with three voters on one disk, every sync took 8 to 15 ms for a quarter of a
+second in each checkpoint. The writes were innocent: the slow syncs began when the verification did. The device's read-ahead
+was 8 MiB, and a sync waited behind each such read. With read-ahead off for that file, a checkpoint had 3 or 4 syncs over 8 ms
+on each voter instead of 12 to 17 (one run each). Those seem to come when the old files are deleted, on a disk mounted with `discard`.
+
 ## Only reasoned about
 
 - **Reusing pruned segments** would save the zeros. But old groups would follow the end of the log, and "all zeros from
