@@ -183,10 +183,6 @@ fn every_voter_can_be_replaced_and_the_old_machines_stay_out() {
         cluster.voters = voters;
         cluster.run_loaded(ms(1_500));
         assert!(!cluster.is_serving(old));
-        // The lowest id dials nobody until it has missed the others for a while.
-        if old == 1 {
-            cluster.run_loaded(ms(500));
-        }
         assert_eq!(
             cluster.machine(old).fatal,
             Some(Fatal::Removed(VoterId(old)))
