@@ -6,6 +6,8 @@
 mod check;
 mod sections;
 
+use std::fs::File;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -104,12 +106,17 @@ impl NodeConfig {
         Ok(config)
     }
 
-    /// Writes a file that [`NodeConfig::load`] reads back, replacing any old one in one step.
+    /// Writes a file that [`NodeConfig::load`] reads back, replacing any old one in one durable step.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
         let text = toml::to_string(self).map_err(|error| ConfigError::Syntax(error.to_string()))?;
         let draft = path.with_extension("draft");
-        std::fs::write(&draft, text)?;
-        Ok(std::fs::rename(draft, path)?)
+        let mut file = File::create(&draft)?;
+        file.write_all(text.as_bytes())?;
+        // Otherwise a power cut could keep the new name and lose the text.
+        file.sync_all()?;
+        std::fs::rename(draft, path)?;
+        let path = std::path::absolute(path)?;
+        Ok(File::open(path.parent().unwrap_or(&path))?.sync_all()?)
     }
 
     fn resolve_paths(&mut self, base: &Path) {
