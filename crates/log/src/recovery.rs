@@ -21,7 +21,12 @@ pub(crate) fn recover<D: Disk>(disk: D, config: Config) -> Result<Storage<D>, Er
     // If only the process died, some of what is about to be read is still in the kernel's cache.
     directory.sync()?;
     let mut replay = Replay::default();
-    for number in directory.numbered(segment::PREFIX)? {
+    let numbers = directory.numbered(segment::PREFIX)?;
+    // The last segment may only have been prepared, so either of two was being written.
+    for &number in numbers.iter().rev().take(2) {
+        forget_failed_writes(&directory, number)?;
+    }
+    for number in numbers {
         replay.read_segment(&directory, number)?;
     }
     let mut damage = Vec::from_iter(replay.damage.clone());
@@ -60,6 +65,15 @@ pub(crate) fn recover<D: Disk>(disk: D, config: Config) -> Result<Storage<D>, Er
         background: Background::new(directory, config, saved),
         recovered,
     })
+}
+
+/// After a failed sync, Linux keeps the data in its cache and marks it as written. It would be read
+/// back and confirmed, although the device lacks it and no later sync would send it there.
+fn forget_failed_writes<D: Disk>(directory: &Directory<D>, segment: u64) -> Result<(), Error> {
+    let file = directory.open(&segment::name(segment))?;
+    file.sync()?;
+    file.forget_cached();
+    Ok(())
 }
 
 fn newest_checkpoint<D: Disk>(

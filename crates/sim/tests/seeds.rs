@@ -25,6 +25,7 @@ const MUST_HAPPEN: &[&str] = &[
     "streams expired",
     "timers and hooks",
     "torn tails trimmed",
+    "writes given up by a failed sync",
 ];
 
 #[test]

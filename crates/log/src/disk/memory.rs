@@ -1,7 +1,8 @@
 //! A disk in memory that fails in every way that [`Disk`] allows, for tests and the simulator.
 //!
 //! At a power cut, each small piece of each unsynced write is kept or lost on its own, and so is
-//! each unsynced change to the directory.
+//! each unsynced change to the directory. A failed sync can leave data that is read back from the
+//! cache, and that no later sync writes.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -33,6 +34,8 @@ struct State {
     /// Counts everything that changes the disk: writes, syncs and changes to the directory.
     operations: u64,
     fails_at: Option<u64>,
+    /// The file whose sync was the first operation to fail.
+    failed_sync: Option<usize>,
 }
 
 #[derive(Clone, Default)]
@@ -40,6 +43,8 @@ struct Content {
     current: Vec<u8>,
     synced: Vec<u8>,
     unsynced: Vec<Range<usize>>,
+    /// Whether `current` holds writes that were given up.
+    has_phantoms: bool,
 }
 
 /// One atomic change to the directory: a creation, a removal, or both for a rename.
@@ -59,6 +64,7 @@ impl MemoryDisk {
     pub fn copy(&self) -> MemoryDisk {
         MemoryDisk(Arc::new(Mutex::new(State {
             fails_at: None,
+            failed_sync: None,
             ..self.state().clone()
         })))
     }
@@ -72,7 +78,20 @@ impl MemoryDisk {
     /// Ends the failures that [`MemoryDisk::fail_after`] began, and keeps what is unsynced, as the
     /// kernel does when only the process dies.
     pub fn stop_failing(&self) {
-        self.state().fails_at = None;
+        self.state().stop_failing();
+    }
+
+    /// If the failures began with a sync, gives up that file's unsynced writes as Linux does: they
+    /// stay in the cache, marked as written, and the next sync succeeds without them. Returns
+    /// whether there were any.
+    pub fn give_up_failed_sync(&self) -> bool {
+        let mut state = self.state();
+        let Some(inode) = state.failed_sync.take() else {
+            return false;
+        };
+        let content = &mut state.inodes[inode];
+        content.has_phantoms |= !content.unsynced.is_empty();
+        content.unsynced.drain(..).count() > 0
     }
 
     /// Whether the failures that [`MemoryDisk::fail_after`] asked for have begun.
@@ -96,7 +115,7 @@ impl MemoryDisk {
             .inodes
             .iter_mut()
             .for_each(|content| content.tear(&mut survives));
-        state.fails_at = None;
+        state.stop_failing();
     }
 
     /// Limits the total size of the files. `None` lifts the limit.
@@ -132,6 +151,10 @@ impl MemoryDisk {
 impl State {
     fn is_failing(&self) -> bool {
         self.fails_at.is_some_and(|limit| self.operations > limit)
+    }
+
+    fn stop_failing(&mut self) {
+        (self.fails_at, self.failed_sync) = (None, None);
     }
 
     fn begin_operation(&mut self) -> io::Result<()> {
@@ -191,7 +214,7 @@ impl Content {
     }
 
     fn tear(&mut self, survives: &mut impl FnMut() -> bool) {
-        if self.unsynced.is_empty() {
+        if self.unsynced.is_empty() && !self.has_phantoms {
             return;
         }
         for write in std::mem::take(&mut self.unsynced) {
@@ -202,6 +225,7 @@ impl Content {
             }
         }
         self.current.clone_from(&self.synced);
+        self.has_phantoms = false;
     }
 }
 
@@ -296,11 +320,21 @@ impl DiskFile for MemoryFile {
 
     fn sync(&self) -> io::Result<()> {
         let mut state = self.disk.state();
+        if state.fails_at == Some(state.operations) {
+            state.failed_sync = Some(self.inode);
+        }
         state.begin_operation()?;
         let content = &mut state.inodes[self.inode];
         while let Some(write) = content.unsynced.pop() {
             content.persist(write);
         }
         Ok(())
+    }
+
+    fn forget_cached(&self) {
+        let content = &mut self.disk.state().inodes[self.inode];
+        if content.unsynced.is_empty() {
+            content.tear(&mut || false);
+        }
     }
 }

@@ -52,6 +52,26 @@ fn crashes_and_power_cuts_may_follow_each_other_closely() {
 }
 
 #[test]
+fn what_a_failed_sync_left_in_the_cache_is_not_taken_for_synced() {
+    let mut given_up = 0;
+    for seed in 0..10 {
+        for operations in 0.. {
+            let (disk, mut workload) = (MemoryDisk::default(), Workload::new(seed));
+            disk.fail_after(operations);
+            if open_and_work(&disk, &mut workload, 60).is_ok() {
+                break;
+            }
+            given_up += u32::from(disk.give_up_failed_sync());
+            disk.stop_failing();
+            open_and_work(&disk, &mut workload, 5).unwrap();
+            disk.cut_power(operations);
+            open_and_work(&disk, &mut workload, 0).unwrap();
+        }
+    }
+    assert!(given_up > 500, "{given_up}");
+}
+
+#[test]
 fn a_group_costs_one_write_and_one_sync() {
     let disk = MemoryDisk::default();
     let mut storage = Storage::open(disk.clone(), worldkeep_log::Config::default()).unwrap();

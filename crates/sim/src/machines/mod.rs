@@ -260,6 +260,11 @@ impl Simulation {
         self.drop_connections(number, death);
         let machine = &mut self.machines[number];
         (machine.process, machine.doom) = (None, None);
+        // Otherwise the process died just before its sync, and the kernel still means to write.
+        if machine.disk.is_failing() && self.agenda.one_in(2) && machine.disk.give_up_failed_sync()
+        {
+            self.agenda.tally.add("writes given up by a failed sync");
+        }
         machine.disk.stop_failing();
         if death == Death::PowerCut {
             machine.has_power = false;
