@@ -265,7 +265,13 @@ impl Simulation {
         let threads = match self.phase {
             _ if all_threads => threads,
             // A disk can hang for good, while any other thread only runs late.
-            Phase::Outage => Vec::from_iter(process.voter.is_some().then_some(Thread::Log)),
+            Phase::Outage => {
+                process.voter.as_ref()?;
+                let lanes = [Thread::Log, Thread::Background];
+                self.agenda
+                    .pick(&[&lanes[..], &lanes[..1], &lanes[1..]])
+                    .to_vec()
+            }
             _ => vec![self.agenda.pick(&threads)],
         };
         threads
