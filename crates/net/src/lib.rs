@@ -6,10 +6,10 @@
 mod links;
 mod mailbox;
 mod stream;
-pub mod websocket;
 mod wire;
 
 pub use links::{Established, LinkSettings, Links};
 pub use mailbox::{Mailbox, WAKE_TOKEN};
 pub use stream::{Stream, accept, listen};
 pub use wire::{Received, Scratch, Wire};
+pub use worldkeep_websocket as websocket;

@@ -1,20 +1,16 @@
-//! The client's half of a WebSocket, over byte slices.
-//!
-//! tungstenite's own socket keeps a zeroed read buffer for each connection and reads until the
-//! kernel has nothing left. Here messages are handed out in place from a buffer that the whole
-//! thread shares, and a connection holds bytes only while a message is incomplete. tungstenite
-//! still supplies the handshake's keys, the response parser and the frame headers.
+//! The client's half of a WebSocket, over byte slices: the upgrade, and then the framing that it
+//! shares with the node. tungstenite supplies the handshake's keys and the response parser.
 
-use std::io::{self, Cursor};
+use std::io;
 
 use tungstenite::handshake::client::{Response, generate_key};
 use tungstenite::handshake::derive_accept_key;
 use tungstenite::handshake::machine::TryParse;
-use tungstenite::protocol::frame::FrameHeader;
-use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
+use tungstenite::protocol::frame::coding::OpCode;
+use worldkeep_protocol::FRAME_BYTES_MAX;
+use worldkeep_websocket::{self as framing, Ending, Listener};
 
 use super::endpoint::Endpoint;
-use worldkeep_protocol::FRAME_BYTES_MAX;
 
 const RESPONSE_BYTES_MAX: usize = 16 << 10;
 
@@ -25,12 +21,15 @@ pub(crate) enum Incoming<'a> {
 }
 
 pub(crate) struct Decoder {
-    /// The answer that the server owes us, until it has given it.
-    accept_key: Option<Box<str>>,
-    /// The start of a frame whose end has not arrived.
-    partial: Vec<u8>,
-    /// The earlier frames of a message that a proxy has split.
-    fragments: Vec<u8>,
+    /// Until the server has answered.
+    upgrade: Option<Box<Upgrade>>,
+    frames: framing::Decoder,
+}
+
+struct Upgrade {
+    /// The answer that the server owes us.
+    accept_key: String,
+    received: Vec<u8>,
 }
 
 impl Decoder {
@@ -43,92 +42,58 @@ impl Decoder {
             endpoint.path, endpoint.authority
         );
         output.extend_from_slice(request.as_bytes());
-        let accept_key = Some(derive_accept_key(key.as_bytes()).into());
-        Decoder {
-            accept_key,
-            partial: Vec::new(),
-            fragments: Vec::new(),
-        }
-    }
-
-    pub fn feed(&mut self, bytes: &[u8], sink: &mut impl FnMut(Incoming)) -> io::Result<()> {
-        if self.partial.is_empty() {
-            let used = self.decode(bytes, sink)?;
-            self.partial.extend_from_slice(&bytes[used..]);
-            return Ok(());
-        }
-        let mut joined = std::mem::take(&mut self.partial);
-        joined.extend_from_slice(bytes);
-        self.partial = match self.decode(&joined, sink)? {
-            0 => joined,
-            used => joined[used..].to_vec(),
+        let upgrade = Upgrade {
+            accept_key: derive_accept_key(key.as_bytes()),
+            received: Vec::new(),
         };
-        Ok(())
+        Decoder {
+            upgrade: Some(Box::new(upgrade)),
+            frames: framing::Decoder::default(),
+        }
     }
 
-    /// Returns how many bytes it used.
-    fn decode(&mut self, bytes: &[u8], sink: &mut impl FnMut(Incoming)) -> io::Result<usize> {
-        let mut used = 0;
-        if let Some(accept_key) = &self.accept_key {
-            let Some(length) = check_response(bytes, accept_key)? else {
-                return Ok(0);
+    pub fn feed(&mut self, mut bytes: &[u8], sink: &mut impl FnMut(Incoming)) -> io::Result<()> {
+        if let Some(upgrade) = &mut self.upgrade {
+            let earlier = upgrade.received.len();
+            upgrade.received.extend_from_slice(bytes);
+            let Some(length) = check_response(&upgrade.received, &upgrade.accept_key)? else {
+                return Ok(());
             };
-            self.accept_key = None;
-            used = length;
+            bytes = &bytes[length - earlier..];
+            self.upgrade = None;
             sink(Incoming::Opened);
         }
-        while used < bytes.len() {
-            let mut cursor = Cursor::new(&bytes[used..]);
-            let Some((header, length)) = FrameHeader::parse(&mut cursor).map_err(invalid)? else {
-                break;
-            };
-            if length > (FRAME_BYTES_MAX - self.fragments.len()) as u64 {
-                return Err(invalid(format!(
-                    "a WebSocket message of {length} bytes is too large"
-                )));
-            }
-            let start = used + cursor.position() as usize;
-            let Some(payload) = bytes.get(start..start + length as usize) else {
-                break;
-            };
-            used = start + payload.len();
-            self.frame(&header, payload, sink)?;
-        }
-        Ok(used)
+        (self.frames.feed_unmasked(bytes, &mut Sink(sink))).map_err(explain)
+    }
+}
+
+struct Sink<F>(F);
+
+impl<F: FnMut(Incoming)> Listener for Sink<F> {
+    fn message_bytes_max(&self) -> usize {
+        FRAME_BYTES_MAX
     }
 
-    fn frame(
-        &mut self,
-        header: &FrameHeader,
-        payload: &[u8],
-        sink: &mut impl FnMut(Incoming),
-    ) -> io::Result<()> {
-        if header.mask.is_some() || header.rsv1 || header.rsv2 || header.rsv3 {
-            return Err(invalid(
-                "the server sent a masked or extended WebSocket frame",
-            ));
+    #[inline]
+    fn message(&mut self, bytes: &[u8]) {
+        self.0(Incoming::Message(bytes));
+    }
+
+    fn other_frame(&mut self, ping: Option<&[u8]>) {
+        if let Some(ping) = ping {
+            self.0(Incoming::Ping(ping));
         }
-        match header.opcode {
-            OpCode::Data(Data::Binary) if header.is_final => sink(Incoming::Message(payload)),
-            OpCode::Data(Data::Binary | Data::Continue) => {
-                self.fragments.extend_from_slice(payload);
-                if header.is_final {
-                    sink(Incoming::Message(&std::mem::take(&mut self.fragments)));
-                }
-            }
-            OpCode::Control(Control::Ping) => sink(Incoming::Ping(payload)),
-            OpCode::Control(Control::Pong) => {}
-            OpCode::Control(Control::Close) => {
-                let reason = String::from_utf8_lossy(payload.get(2..).unwrap_or_default());
-                let text = format!("the node closed the WebSocket {reason}");
-                return Err(io::Error::new(
-                    io::ErrorKind::ConnectionAborted,
-                    text.trim_end(),
-                ));
-            }
-            _ => return Err(invalid("the server sent text; is it a Worldkeep node?")),
-        }
-        Ok(())
+    }
+}
+
+#[cold]
+fn explain(ending: Ending) -> io::Error {
+    match ending {
+        Ending::Closed(_) => io::Error::new(
+            io::ErrorKind::ConnectionAborted,
+            ending.to_string().trim_end(),
+        ),
+        _ => invalid(format!("{ending}; is the server a Worldkeep node?")),
     }
 }
 
@@ -146,12 +111,20 @@ fn check_response(bytes: &[u8], accept_key: &str) -> io::Result<Option<usize>> {
         let text = format!("the server answered {} {body}", response.status());
         return Err(invalid(text.trim_end()));
     }
-    if response
-        .headers()
-        .get("Sec-WebSocket-Accept")
-        .is_none_or(|key| key != accept_key)
-    {
+    let values = |name| response.headers().get_all(name).iter();
+    if !values("Sec-WebSocket-Accept").eq([accept_key]) {
         return Err(invalid("the server's WebSocket key is wrong"));
+    }
+    let lists = |name, token: &str| {
+        let mut tokens = values(name).flat_map(|list| list.to_str().unwrap_or("").split(','));
+        tokens.any(|listed| listed.trim().eq_ignore_ascii_case(token))
+    };
+    let mut extras = values("Sec-WebSocket-Extensions").chain(values("Sec-WebSocket-Protocol"));
+    if !lists("Upgrade", "websocket")
+        || !lists("Connection", "upgrade")
+        || extras.any(|extra| !extra.is_empty())
+    {
+        return Err(invalid("the server did not switch to a plain WebSocket"));
     }
     Ok(Some(length))
 }
@@ -160,20 +133,7 @@ pub(crate) fn encode(opcode: OpCode, payload: &[u8], output: &mut Vec<u8>) {
     // Masks defend proxies against scripts in a browser. A native program owns its socket anyway,
     // so a fast generator will do.
     let mask = fastrand::u32(..).to_ne_bytes();
-    let header = FrameHeader {
-        opcode,
-        mask: Some(mask),
-        ..FrameHeader::default()
-    };
-    header
-        .format(payload.len() as u64, output)
-        .expect("writing to memory cannot fail");
-    output.extend(
-        payload
-            .iter()
-            .enumerate()
-            .map(|(at, byte)| byte ^ mask[at % 4]),
-    );
+    framing::write_frame(output, opcode, Some(mask), payload);
 }
 
 fn invalid(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
@@ -186,8 +146,11 @@ mod tests {
 
     fn start() -> (Decoder, Vec<u8>) {
         let decoder = Decoder::start(&"node:1".parse().unwrap(), &mut Vec::new());
-        let key = decoder.accept_key.as_deref().unwrap();
-        let response = format!("HTTP/1.1 101 OK\r\nSec-WebSocket-Accept: {key}\r\n\r\n");
+        let key = &decoder.upgrade.as_ref().unwrap().accept_key;
+        let response = format!(
+            "HTTP/1.1 101 OK\r\nUpgrade: WebSocket\r\nConnection: keep-alive, upgrade\r\n\
+             Sec-WebSocket-Accept: {key}\r\n\r\n"
+        );
         (decoder, response.into_bytes())
     }
 
@@ -210,11 +173,7 @@ mod tests {
                 decoder.feed(chunk, &mut sink).unwrap();
             }
             assert_eq!(messages, [vec![1], vec![2, 3], long.clone()]);
-            assert_eq!(
-                decoder.partial.capacity(),
-                0,
-                "an idle connection holds no buffer"
-            );
+            assert!(decoder.upgrade.is_none() && decoder.frames.held_bytes() == 0);
         }
     }
 
@@ -231,6 +190,41 @@ mod tests {
         assert!(error(false, b"HTTP/1.1 101 OK\r\n\r\n").contains("key is wrong"));
         assert!(error(false, b"\x15\x03\x03\0\x02").contains("scheme"));
         assert!(error(true, &[0x81, 0]).contains("text"));
-        assert!(error(true, &[0x82, 127, 255, 0, 0, 0, 0, 0, 0, 0]).contains("too large"));
+        assert!(error(true, &[0x82, 127, 255, 0, 0, 0, 0, 0, 0, 0]).contains("over the limit"));
+        assert!(error(true, b"\x88\x06\x03\xe9away").ends_with("closed the WebSocket away"));
+    }
+
+    #[test]
+    fn frames_that_break_the_rules_deliver_nothing() {
+        let long_ping = [&[0x89, 126, 0, 126][..], &[0; 126]].concat();
+        for (frames, problem) in [
+            (&[0x80, 1, 7][..], "continues no message"),
+            (&[0x02, 1, 7, 0x82, 1, 8], "inside another"),
+            (&[0x09, 0], "fragmented or too long"),
+            (&long_ping, "fragmented or too long"),
+            (&[0x82, 0x80, 0, 0, 0, 0], "masked"),
+        ] {
+            let (mut decoder, response) = start();
+            decoder.feed(&response, &mut |_| {}).unwrap();
+            let error = decoder.feed(frames, &mut |_| panic!("{frames:?} was delivered"));
+            assert!(error.unwrap_err().to_string().contains(problem));
+        }
+    }
+
+    #[test]
+    fn an_upgrade_to_something_else_is_refused() {
+        for (ours, theirs) in [
+            ("Upgrade: WebSocket", "Upgrade: h2c"),
+            ("keep-alive, upgrade", "keep-alive"),
+            ("OK", "OK\r\nSec-WebSocket-Extensions: permessage-deflate"),
+            ("OK", "OK\r\nSec-WebSocket-Protocol: chat"),
+        ] {
+            let (mut decoder, response) = start();
+            let response = String::from_utf8(response)
+                .unwrap()
+                .replacen(ours, theirs, 1);
+            let error = decoder.feed(response.as_bytes(), &mut |_| panic!("{theirs}"));
+            assert!(error.unwrap_err().to_string().contains("plain WebSocket"));
+        }
     }
 }

@@ -67,7 +67,7 @@ impl Inbound {
         let is_player = delivery.message_bytes_max() <= MESSAGE_BYTES_MAX;
         let heard = Heard {
             ping: delivery.ping,
-            closed: ending == Some(Ending::Closed),
+            closed: matches!(ending, Some(Ending::Closed(_))),
         };
         self.other_frames += delivery.other_frames;
         let held = decoder.held_bytes();
@@ -82,7 +82,7 @@ impl Inbound {
             None if is_player && held > HELD_BYTES_ALWAYS_ALLOWED && *all_held > HELD_BYTES_MAX => {
                 CloseReason::OverLimit("too many large messages are arriving at once".to_owned())
             }
-            Some(Ending::Closed) | None => {
+            Some(Ending::Closed(_)) | None => {
                 *all_held += held;
                 return heard;
             }
