@@ -1,4 +1,3 @@
-
 use super::*;
 use tungstenite::protocol::frame::Frame;
 

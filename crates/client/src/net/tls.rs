@@ -80,9 +80,7 @@ impl Tls {
         mut sink: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
         while !bytes.is_empty() {
-            if self.0.read_tls(&mut bytes)? == 0 {
-                return Err(io::Error::other("the node closed the TLS session"));
-            }
+            self.0.read_tls(&mut bytes)?;
             let state = self.0.process_new_packets().map_err(io::Error::other)?;
             let mut left = state.plaintext_bytes_to_read();
             let mut reader = self.0.reader();
@@ -92,6 +90,10 @@ impl Tls {
                 sink(plain)?;
                 reader.consume(length);
                 left -= length;
+            }
+            // A proxy may wait for our end of the session before it closes the socket.
+            if state.peer_has_closed() {
+                return Err(io::Error::other("the node closed the TLS session"));
             }
         }
         Ok(())
@@ -107,5 +109,89 @@ impl Tls {
             self.0.write_tls(bytes)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use rustls::pki_types::PrivateKeyDer;
+    use rustls::{ServerConfig, ServerConnection};
+
+    use super::*;
+
+    struct Session {
+        client: Tls,
+        server: ServerConnection,
+    }
+
+    impl Session {
+        fn open() -> Self {
+            let ours = rcgen::generate_simple_self_signed(["node".to_owned()]).unwrap();
+            let trust = Trust::from_pem(ours.cert.pem().as_bytes()).unwrap();
+            let key = PrivateKeyDer::Pkcs8(ours.signing_key.serialize_der().into());
+            let config = ServerConfig::builder_with_provider(trust.0.crypto_provider().clone())
+                .with_safe_default_protocol_versions()
+                .unwrap()
+                .with_no_client_auth()
+                .with_single_cert(vec![ours.cert.der().clone()], key);
+            let mut session = Session {
+                client: Tls::new(&trust, "node").unwrap(),
+                server: ServerConnection::new(config.unwrap().into()).unwrap(),
+            };
+            session.server.set_buffer_limit(None);
+            while session.server.is_handshaking() {
+                session.upward(&[]);
+                session.downward(&[]).unwrap();
+            }
+            session
+        }
+
+        /// Returns what the server reads.
+        fn upward(&mut self, plain: &[u8]) -> Vec<u8> {
+            let (mut sent, mut read) = (plain.to_vec(), Vec::new());
+            self.client.encrypt(&mut sent).unwrap();
+            let mut sent = &sent[..];
+            while !sent.is_empty() {
+                self.server.read_tls(&mut sent).unwrap();
+                self.server.process_new_packets().unwrap();
+                _ = self.server.reader().read_to_end(&mut read);
+            }
+            read
+        }
+
+        /// Returns what the client reads.
+        fn downward(&mut self, plain: &[u8]) -> io::Result<Vec<u8>> {
+            let (mut sent, mut read) = (Vec::new(), Vec::new());
+            self.server.writer().write_all(plain).unwrap();
+            while self.server.wants_write() {
+                self.server.write_tls(&mut sent).unwrap();
+            }
+            self.client.decrypt(&sent, |plain| read.write_all(plain))?;
+            Ok(read)
+        }
+    }
+
+    #[test]
+    fn messages_past_the_librarys_buffers_survive_new_keys_from_either_end() {
+        let mut session = Session::open();
+        let large: Vec<u8> = (0..300_000).map(|at| (at % 251) as u8).collect();
+        for round in 0..6 {
+            match round % 2 {
+                0 => session.server.refresh_traffic_keys().unwrap(),
+                _ => session.client.0.refresh_traffic_keys().unwrap(),
+            }
+            assert!(session.downward(&large).unwrap() == large);
+            assert!(session.upward(&large) == large);
+        }
+    }
+
+    #[test]
+    fn the_end_of_the_session_is_noticed_while_tcp_stays_open() {
+        let mut session = Session::open();
+        session.server.send_close_notify();
+        let error = session.downward(&[]).unwrap_err();
+        assert!(error.to_string().contains("closed the TLS session"));
     }
 }

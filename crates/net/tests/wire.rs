@@ -1,0 +1,49 @@
+//! A wire under TLS, against the library's own blocking stream.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::time::{Duration, Instant};
+
+use rustls::{ClientConnection, ServerConnection, StreamOwned};
+use worldkeep_auth::WorldKeys;
+use worldkeep_auth::tls::PeerTls;
+use worldkeep_net::{Scratch, Wire};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A busy link uses up its keys about once an hour.
+#[test]
+fn echoes_past_the_librarys_buffers_survive_new_keys() {
+    let directory = tempfile::tempdir().unwrap();
+    let tls = PeerTls::new(&WorldKeys::create(&directory.path().join("keys")).unwrap()).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let far = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    far.set_read_timeout(Some(PATIENCE)).unwrap();
+    let mut far = StreamOwned::new(ClientConnection::new(tls.dial, tls.name).unwrap(), far);
+    let peer = std::thread::spawn(move || {
+        for length in [1, 300_000, 16_384, 1, 5 << 20] {
+            let sent: Vec<u8> = (0..length).map(|at| (at % 251) as u8).collect();
+            let mut echoed = vec![0; length];
+            far.write_all(&sent).unwrap();
+            far.read_exact(&mut echoed).unwrap();
+            assert!(echoed == sent);
+            far.conn.refresh_traffic_keys().unwrap();
+        }
+    });
+
+    let (mut socket, _) = listener.accept().unwrap();
+    let mut session = ServerConnection::new(tls.accept).unwrap();
+    session.complete_io(&mut socket).unwrap();
+    session.refresh_traffic_keys().unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let mut wire = Wire::new(socket, Some(session.into()));
+    let (mut scratch, start) = (Scratch::new(64 << 10), Instant::now());
+    while let Ok(received) = wire.read(&mut scratch) {
+        let bytes = received.bytes.to_vec();
+        wire.send(&bytes, &mut scratch).unwrap();
+        wire.flush().unwrap();
+        assert!(start.elapsed() < PATIENCE);
+        std::thread::yield_now();
+    }
+    peer.join().unwrap();
+}
