@@ -17,6 +17,7 @@
 //! ```
 
 mod crypto;
+mod key_set;
 mod keys;
 mod oidc;
 pub mod tls;

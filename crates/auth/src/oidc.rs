@@ -1,33 +1,28 @@
 //! Keeps an OpenID Connect provider's signing keys fresh, on a thread of its own.
 //!
-//! A token with an unknown key asks for an early fetch, at a bounded rate. If the provider is down,
-//! the last keys stay in use.
+//! A token that no known key signed asks for an early fetch, at a bounded rate. If the provider is
+//! down, the last keys stay in use.
 
-use std::collections::HashMap;
 use std::error::Error;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
-use jsonwebtoken::DecodingKey;
-use jsonwebtoken::jwk::Jwk;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use worldkeep_config::{Oidc, is_trustworthy_url};
 
-use crate::crypto::PUBLIC_KEY_ALGORITHMS;
-use crate::verifier::{TokenError, check, rules};
+use crate::key_set::KeySet;
+use crate::verifier::TokenError;
 
 const REFRESH_EVERY: Duration = Duration::from_secs(600);
 const FETCH_GAP_MIN: Duration = Duration::from_secs(2);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 const DOCUMENT_BYTES_MAX: u64 = 1 << 20;
 
-type KeysById = HashMap<Option<String>, DecodingKey>;
-
 pub(crate) struct Provider {
     config: Oidc,
-    keys: Arc<RwLock<KeysById>>,
+    keys: Arc<RwLock<KeySet>>,
     fetch_now: SyncSender<()>,
 }
 
@@ -52,29 +47,26 @@ impl Provider {
     }
 
     pub fn check(&self, token: &str) -> Result<(), TokenError> {
-        let header = jsonwebtoken::decode_header(token)?;
-        if !PUBLIC_KEY_ALGORITHMS.contains(&header.alg) {
-            return Err(TokenError::BadAlgorithm);
-        }
         let keys = self.keys.read().expect("a panic ends the process");
-        // A provider with a single key need not name it.
-        let only_key = || {
-            keys.values()
-                .next()
-                .filter(|_| header.kid.is_none() && keys.len() == 1)
-        };
-        let Some(key) = keys.get(&header.kid).or_else(only_key) else {
+        let verdict = keys.check(token, &self.config.audience);
+        // A wrong signature may come from a new key under an old name.
+        if let Err(TokenError::UnknownKey | TokenError::BadSignature) = verdict {
             _ = self.fetch_now.try_send(());
-            return Err(TokenError::UnknownKey);
-        };
-        check(token, key, &rules(header.alg, &self.config.audience))
+        }
+        verdict
     }
 }
 
-fn keep_fresh(config: &Oidc, keys: &RwLock<KeysById>, requests: &Receiver<()>) {
+fn keep_fresh(config: &Oidc, keys: &RwLock<KeySet>, requests: &Receiver<()>) {
     loop {
         let wait = match fetch_keys(config) {
             Ok(fetched) => {
+                if fetched.len() == 0 {
+                    tracing::warn!(
+                        issuer = config.issuer,
+                        "no key is for RS256, ES256 or EdDSA"
+                    );
+                }
                 tracing::debug!(
                     issuer = config.issuer,
                     keys = fetched.len(),
@@ -95,21 +87,16 @@ fn keep_fresh(config: &Oidc, keys: &RwLock<KeysById>, requests: &Receiver<()>) {
     }
 }
 
-fn fetch_keys(config: &Oidc) -> Result<KeysById, Box<dyn Error>> {
+fn fetch_keys(config: &Oidc) -> Result<KeySet, Box<dyn Error>> {
     #[derive(Deserialize)]
-    struct KeySet {
+    struct Published {
         keys: Vec<serde_json::Value>,
     }
     let url = config
         .jwks_url
         .clone()
         .map_or_else(|| discover(&config.issuer), Ok)?;
-    // A key of a kind that we do not know must not hide the others.
-    let usable = fetch::<KeySet>(&url)?.keys.into_iter().filter_map(|key| {
-        let key: Jwk = serde_json::from_value(key).ok()?;
-        Some((key.common.key_id.clone(), DecodingKey::from_jwk(&key).ok()?))
-    });
-    Ok(usable.collect())
+    Ok(KeySet::new(fetch::<Published>(&url)?.keys))
 }
 
 fn discover(issuer: &str) -> Result<String, Box<dyn Error>> {
