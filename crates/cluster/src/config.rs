@@ -54,7 +54,7 @@ pub struct Tuning {
     pub contact_timeout: Duration,
     /// A node that is this far behind the primary stops serving.
     pub lag_max: Duration,
-    /// A primary whose own sync takes this long hands over to a standby.
+    /// A primary whose own sync or read takes this long hands over to a standby.
     pub disk_stall_max: Duration,
 
     /// Larger batches are split. Also the size at which a message takes no further entry.

@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 
 use worldkeep_log::{Entry, Job, Position, Recovered};
+use worldkeep_schema::Moment;
 
 use crate::context::Context;
 use crate::{Fatal, Tuning};
@@ -32,8 +33,8 @@ pub(crate) struct Log {
     runs: VecDeque<Vec<Entry>>,
     /// Indexes that a reader missed. Raft reads through a shared reference.
     missed: RefCell<Vec<u64>>,
-    /// The token and first index of each read under way.
-    reads: Vec<(u64, u64)>,
+    /// The token, first index and start of each read under way.
+    reads: Vec<(u64, u64, Moment)>,
 }
 
 pub(crate) enum Read {
@@ -197,10 +198,10 @@ impl Log {
         let last = self.evicted_through();
         for first in self.missed.take() {
             let on_disk = first > self.base.index && first <= last;
-            let asked = self.reads.iter().any(|(_, asked)| *asked == first);
+            let asked = self.reads.iter().any(|(_, asked, _)| *asked == first);
             if on_disk && !asked && self.reads.len() < RUNS_MAX {
                 let token = cx.token();
-                self.reads.push((token, first));
+                self.reads.push((token, first, cx.now));
                 cx.disk(Job::Read {
                     token,
                     first,
@@ -211,11 +212,16 @@ impl Log {
         }
     }
 
+    /// When the oldest read under way was asked for.
+    pub fn reading_since(&self) -> Option<Moment> {
+        self.reads.iter().map(|(.., since)| *since).min()
+    }
+
     pub fn fetched(&mut self, cx: &mut Context, token: u64, entries: Vec<Entry>) {
-        let Some(read) = self.reads.iter().position(|(asked, _)| *asked == token) else {
+        let Some(read) = self.reads.iter().position(|(asked, ..)| *asked == token) else {
             return;
         };
-        let (_, first) = self.reads.swap_remove(read);
+        let (_, first, _) = self.reads.swap_remove(read);
         if !entries.is_empty() {
             self.runs.truncate(RUNS_MAX - 1);
             self.runs.push_front(entries);

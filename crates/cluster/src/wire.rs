@@ -134,6 +134,7 @@ pub(crate) struct Health {
     /// Could lead at once: it is caught up, and its disk has room and answers.
     pub fit: bool,
     pub disk_low: bool,
+    pub disk_stalled: bool,
 }
 
 #[derive(Clone, Debug, Codec)]

@@ -224,11 +224,12 @@ impl Voter {
                 Phase::Running(Box::new(Consensus::new(cx, &mut self.store, seat, durable)));
         }
         if let Phase::Running(consensus) = &mut self.phase {
-            let disk_low = self.store.disk_low;
+            let (disk_low, disk_stalled) = (self.store.disk_low, self.store.is_stalled(cx));
             let is_current = self.release.is_serving() && !self.release.is_lagging(cx);
             consensus.set_health(Health {
-                fit: is_current && !disk_low && !self.store.is_stalled(cx),
+                fit: is_current && !disk_low && !disk_stalled,
                 disk_low,
+                disk_stalled,
             });
             consensus.advance(cx, &mut self.store, self.checkpoints.manifest(cx));
         }

@@ -197,17 +197,31 @@ impl Primary {
         }
     }
 
-    /// No commit can do without this disk, so when it is stuck or full, two good ones take over.
+    /// No commit can do without this disk, so when it is stuck or full, the other two take over.
     pub fn hand_over_if_unfit(&mut self, cx: &mut Context, store: &Store, library: &Library) {
-        // A standby that is behind may be waiting for this very disk, so a hung one needs only
-        // a successor and the other's vote.
-        let is_stalled = store.is_stalled(cx);
-        let will_do = |(_, health): &(Seat, Health)| health.fit || is_stalled;
-        if self.is_leading()
-            && (store.disk_low || is_stalled)
-            && self.active(cx).filter(will_do).count() == VOTERS - 1
-            && let Some(successor) = self.best_successor(cx, library)
-        {
+        let is_stalled = match self.duty {
+            Duty::Leading => store.is_stalled(cx),
+            // Where all disks are this slow, nobody would ever get to lead.
+            Duty::Waiting => {
+                store.waited(cx) > cx.tuning.disk_stall_max + 2 * store.last_sync_took()
+            }
+            Duty::HandingOver { .. } => return,
+        };
+        if !(is_stalled || store.disk_low) || self.active(cx).count() < VOTERS - 1 {
+            return;
+        }
+        // A standby may be behind, or have stopped serving, because of this very disk. So a hung
+        // one waits for no standby to be fit, and a full one only for its successor.
+        let successor = if is_stalled {
+            let working = self.active(cx).filter(|(_, health)| !health.disk_stalled);
+            let best = working.max_by_key(|(seat, health)| (health.fit, library.matched(*seat)));
+            best.map(|(seat, _)| seat)
+        } else {
+            let has_room = |(_, health): (Seat, Health)| !health.disk_low && !health.disk_stalled;
+            self.best_successor(cx, library)
+                .filter(|_| self.is_leading() && self.active(cx).all(has_room))
+        };
+        if let Some(successor) = successor {
             tracing::warn!(
                 disk_low = store.disk_low,
                 "handing over, because this disk is full or stalled"

@@ -261,9 +261,17 @@ impl Store {
         self.last_sync_took
     }
 
+    /// How long the disk has owed an answer. A read counts, since no sync need follow it.
+    pub fn waited(&self, cx: &Context) -> Duration {
+        let syncing_since = self.syncs.front().map(|sync| sync.started);
+        let oldest = syncing_since
+            .into_iter()
+            .chain(self.log.reading_since())
+            .min();
+        oldest.map_or(Duration::ZERO, |since| cx.now.since(since))
+    }
+
     pub fn is_stalled(&self, cx: &Context) -> bool {
-        self.syncs
-            .front()
-            .is_some_and(|sync| cx.now.since(sync.started) > cx.tuning.disk_stall_max)
+        self.waited(cx) > cx.tuning.disk_stall_max
     }
 }

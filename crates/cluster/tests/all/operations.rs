@@ -1,4 +1,4 @@
-//! An operator's commands, and full disks.
+//! An operator's commands.
 
 use worldkeep_cluster::{Command, CommandError, Config, ConfigError, Fatal, Replica, VoterId};
 use worldkeep_log::{MemoryDisk, Recovered, Storage};
@@ -236,28 +236,6 @@ fn two_voters_go_on_once_the_third_is_removed() {
     cluster.settle();
     cluster.kill(1);
     cluster.settle();
-}
-
-#[test]
-fn a_primary_with_a_full_disk_hands_over_and_full_disks_refuse_calls() {
-    let mut cluster = Cluster::new(10, tiny(), 0);
-    let fill = |cluster: &mut Cluster, voter| {
-        let disk = &cluster.machine(voter).disk;
-        disk.set_capacity(Some(disk.used_bytes() + 30_000));
-        cluster.run(ms(1_500));
-    };
-    let [first, ..] = cluster.roles();
-    fill(&mut cluster, first);
-    let [second, ..] = cluster.roles();
-    assert!(second != first && !cluster.process(second).app.disk_full);
-
-    fill(&mut cluster, 6 - first - second);
-    assert!(cluster.process(second).app.disk_full, "no standby has room");
-    cluster.run_loaded(ms(4_000));
-    (1..=3).for_each(|voter| cluster.machine(voter).disk.set_capacity(None));
-    cluster.run(ms(1_500));
-    cluster.settle();
-    assert!((1..=3).all(|voter| !cluster.process(voter).app.disk_full));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use worldkeep_log::MemoryDisk;
 use crate::harness::{Cluster, Name, ms, tiny};
 
 /// Has the primary hand over to `voter`, and returns as soon as that stands.
-fn make_candidate(cluster: &mut Cluster, voter: Name) {
+pub fn make_candidate(cluster: &mut Cluster, voter: Name) {
     let command = Command::HandOver {
         to: Some(VoterId(voter)),
     };

@@ -64,26 +64,6 @@ fn nothing_is_durable_without_the_primary_and_a_standby() {
 }
 
 #[test]
-fn a_primary_whose_disk_hangs_hands_over() {
-    let mut cluster = Cluster::new(4, tiny(), 0);
-    let [primary, standby, _] = cluster.roles();
-    cluster.machine(primary).disk_stalled_until = cluster.now + ms(60_000);
-    assert!(cluster.round_trip(standby) < ms(2_200));
-    assert_ne!(cluster.leader(), Some(primary));
-}
-
-#[test]
-fn very_slow_disks_still_elect_a_primary() {
-    for seed in 0..10 {
-        let mut cluster = Cluster::new(seed, tiny(), 0);
-        (1..=3).for_each(|voter| cluster.machine(voter).disk_latency = ms(600));
-        let [primary, standby, _] = cluster.roles();
-        cluster.cut_power(primary);
-        cluster.round_trip(standby);
-    }
-}
-
-#[test]
 fn pausing_the_whole_machine_causes_no_election() {
     let mut cluster = Cluster::new(5, tiny(), 2);
     for _ in 0..20 {
@@ -264,16 +244,4 @@ fn a_standby_that_is_stuck_or_unheard_sends_its_clients_elsewhere() {
         });
         assert!(cluster.is_serving(primary));
     }
-}
-
-#[test]
-fn a_primary_whose_disk_hangs_hands_over_though_a_standby_needs_that_disk() {
-    let mut cluster = Cluster::new(4, tiny(), 0);
-    let [primary, standby, behind] = cluster.roles();
-    cluster.isolate(behind);
-    cluster.run_loaded(ms(3_000));
-    cluster.machine(primary).disk_stalled_until = cluster.now + ms(60_000);
-    cluster.network.cuts.clear();
-    assert!(cluster.round_trip(standby) < ms(4_000));
-    assert_eq!(cluster.leader(), Some(standby));
 }

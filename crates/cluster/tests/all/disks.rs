@@ -1,0 +1,135 @@
+//! Disks that are slow, hang or fill up.
+
+use worldkeep_cluster::{Role, Tuning};
+
+use crate::harness::{Cluster, Name, ms, tiny};
+use crate::restarts::make_candidate;
+
+fn hang(cluster: &mut Cluster, voter: Name) {
+    cluster.machine(voter).disk_stalled_until = cluster.now + ms(60_000);
+}
+
+fn fill(cluster: &mut Cluster, voter: Name) {
+    let disk = &cluster.machine(voter).disk;
+    disk.set_capacity(Some(disk.used_bytes() + 30_000));
+    cluster.run(ms(1_500));
+}
+
+#[test]
+fn very_slow_disks_still_elect_a_primary() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        (1..=3).for_each(|voter| cluster.machine(voter).disk_latency = ms(600));
+        let [primary, standby, _] = cluster.roles();
+        cluster.cut_power(primary);
+        cluster.round_trip(standby);
+    }
+}
+
+#[test]
+fn a_primary_whose_disk_hangs_hands_over() {
+    let mut cluster = Cluster::new(4, tiny(), 0);
+    let [primary, standby, _] = cluster.roles();
+    hang(&mut cluster, primary);
+    assert!(cluster.round_trip(standby) < ms(2_200));
+    assert_ne!(cluster.leader(), Some(primary));
+}
+
+#[test]
+fn a_primary_whose_disk_hangs_hands_over_though_a_standby_needs_that_disk() {
+    let mut cluster = Cluster::new(4, tiny(), 0);
+    let [primary, standby, behind] = cluster.roles();
+    cluster.isolate(behind);
+    cluster.run_loaded(ms(3_000));
+    hang(&mut cluster, primary);
+    cluster.network.cuts.clear();
+    assert!(cluster.round_trip(standby) < ms(4_000));
+    assert_eq!(cluster.leader(), Some(standby));
+}
+
+/// With the shorter timeout, the standbys have stopped serving before the hang is noticed.
+#[test]
+fn a_primary_whose_disk_hangs_before_its_first_commit_hands_over() {
+    for contact_timeout in [ms(3_000), ms(1_000)] {
+        let tuning = Tuning {
+            contact_timeout,
+            ..tiny()
+        };
+        let mut cluster = Cluster::new(5, tuning, 0);
+        cluster.network.delay = ms(5);
+        cluster.run(ms(200));
+        let [_, hung, other] = cluster.roles();
+        make_candidate(&mut cluster, hung);
+        cluster.run(ms(4));
+        hang(&mut cluster, hung);
+        cluster.run(ms(100));
+        assert_eq!(
+            (cluster.status(hung).role, cluster.leader()),
+            (Role::Primary, None)
+        );
+        assert!(cluster.round_trip(other) < ms(2_200));
+    }
+}
+
+#[test]
+fn a_primary_whose_disk_hangs_in_a_read_hands_over() {
+    let tuning = Tuning {
+        checkpoint_log_bytes: 1 << 20,
+        ..tiny()
+    };
+    let mut cluster = Cluster::new(6, tuning, 0);
+    let [primary, _, behind] = cluster.roles();
+    cluster.isolate(behind);
+    cluster.submit(primary, 100_000);
+    cluster.run(ms(1_000));
+    let end = cluster.status(primary).log_end.index;
+    hang(&mut cluster, primary);
+    cluster.network.cuts.clear();
+    cluster.run_until(ms(4_500), "the standby catches up", |cluster| {
+        cluster.status(behind).released >= end
+    });
+}
+
+#[test]
+fn disks_that_are_all_slower_than_a_hang_still_commit() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        (1..=3).for_each(|voter| cluster.machine(voter).disk_latency = ms(2_500));
+        for _ in 0..5 {
+            let records = cluster.referee.records();
+            cluster.submit(1, 10);
+            cluster.run_until(ms(300_000), "a commit", |cluster| {
+                cluster.referee.records() > records
+            });
+        }
+    }
+}
+
+#[test]
+fn a_primary_with_a_full_disk_hands_over_and_full_disks_refuse_calls() {
+    let mut cluster = Cluster::new(10, tiny(), 0);
+    let [first, ..] = cluster.roles();
+    fill(&mut cluster, first);
+    let [second, ..] = cluster.roles();
+    assert!(second != first && !cluster.process(second).app.disk_full);
+
+    fill(&mut cluster, 6 - first - second);
+    assert!(cluster.process(second).app.disk_full, "no standby has room");
+    cluster.run_loaded(ms(4_000));
+    (1..=3).for_each(|voter| cluster.machine(voter).disk.set_capacity(None));
+    cluster.run(ms(1_500));
+    cluster.settle();
+    assert!((1..=3).all(|voter| !cluster.process(voter).app.disk_full));
+}
+
+#[test]
+fn a_primary_with_a_full_disk_hands_over_though_a_standby_is_behind() {
+    let mut cluster = Cluster::new(11, tiny(), 0);
+    let [primary, standby, behind] = cluster.roles();
+    cluster.machine(behind).app_stalled_until = cluster.now + ms(60_000);
+    cluster.submit(primary, 20_000);
+    cluster.run(ms(2_000));
+    fill(&mut cluster, primary);
+    assert_eq!(cluster.leader(), Some(standby));
+    assert!(!cluster.process(standby).app.disk_full);
+}
