@@ -1,5 +1,5 @@
 //! One run: a world is founded, a storm of faults passes over it, and it must recover. Then one
-//! machine or link fails for good, and the rest must carry on.
+//! machine or link fails for good, often in the middle of a squall, and the rest must carry on.
 
 use std::time::Duration;
 
@@ -9,7 +9,6 @@ use worldkeep_schema::{Moment, Offset};
 use crate::agenda::{Agenda, Event, millis};
 use crate::check::{Oracle, Verdict, broken, check};
 use crate::faults::{FaultEvent, Faults, Operator};
-
 use crate::machines::{Connection, Machine, MachineEvent, Network, VOTER_MACHINES};
 use crate::players::{Player, PlayerEvent};
 use crate::scenario::Scenario;
@@ -21,12 +20,21 @@ const EVENTS_MAX: u64 = 5_000_000;
 /// No transaction of the game is larger.
 const TRANSACTION_BYTES_MAX: usize = 512;
 
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum Phase {
     Founding,
     Storm,
     Calm,
+    /// Faults that restart no voter, so that the outage finds nodes behind and elections under way.
+    Squall,
     Outage,
+}
+
+impl Phase {
+    /// Whether all that is asked of the players is one more commit.
+    pub fn awaits_recovery(self) -> bool {
+        matches!(self, Phase::Calm | Phase::Outage)
+    }
 }
 
 pub(crate) struct Simulation {
@@ -135,7 +143,11 @@ impl Simulation {
                 self.enter(Phase::Calm, self.scenario.fault_length_max + PATIENCE);
                 self.calm();
             }
-            Phase::Storm => {}
+            Phase::Squall if is_late => {
+                self.enter(Phase::Outage, self.scenario.fault_length_max + PATIENCE);
+                self.begin_outage();
+            }
+            Phase::Storm | Phase::Squall => {}
             Phase::Calm | Phase::Outage => match self.recovery() {
                 Err(missing) => check!(
                     Progress,
@@ -146,6 +158,12 @@ impl Simulation {
                 ),
                 Ok(()) if self.phase == Phase::Outage => return Ok(true),
                 Ok(()) if self.agenda.now < self.faults.end => {}
+                Ok(()) if !self.scenario.faults.is_empty() && self.agenda.one_in(2) => {
+                    let length = self.agenda.span(millis(5_000));
+                    self.enter(Phase::Squall, length);
+                    self.agenda
+                        .after(Duration::ZERO, Event::Fault(FaultEvent::Gust));
+                }
                 Ok(()) => {
                     self.enter(Phase::Outage, PATIENCE);
                     self.begin_outage();

@@ -11,6 +11,7 @@ const MUST_HAPPEN: &[&str] = &[
     "clients dropped for lagging",
     "damaged disks noticed",
     "edges sent down the tree",
+    "faults in a squall",
     "live nodes restored from an image",
     "migrations",
     "processes stopped in mid-write",

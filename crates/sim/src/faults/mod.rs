@@ -85,6 +85,8 @@ pub fn fault_names() -> impl Iterator<Item = &'static str> {
 
 pub(crate) enum FaultEvent {
     Next,
+    /// The next fault of a squall.
+    Gust,
     Operate,
     CopyDisk,
     /// The second half of [`Fault::Amnesia`].
@@ -135,6 +137,7 @@ impl Simulation {
                     }
                 }
             }
+            FaultEvent::Gust if self.phase == Phase::Squall => self.gust(),
             FaultEvent::Forget { primary, standby } if storms => self.forget(primary, standby),
             FaultEvent::Strike { fault, machine } if storms => {
                 let length = self.agenda.span(millis(300));
@@ -145,6 +148,7 @@ impl Simulation {
             FaultEvent::FreeDisk(machine) => self.free_disk(machine),
             FaultEvent::StopDraining(machine) => self.set_draining(machine, false),
             FaultEvent::Next
+            | FaultEvent::Gust
             | FaultEvent::Forget { .. }
             | FaultEvent::Strike { .. }
             | FaultEvent::CopyDisk => {}

@@ -1,8 +1,9 @@
-//! The last fault of a run, which never ends.
+//! The last fault of a run, which never ends, and the squall that may lead up to it.
 
 use std::time::Duration;
 
-use super::Fault;
+use super::{Fault, FaultEvent};
+use crate::agenda::Event;
 use crate::simulation::Simulation;
 
 const FOR_GOOD: Duration = Duration::from_secs(3_600);
@@ -14,6 +15,38 @@ pub(super) struct Outage {
 }
 
 impl Simulation {
+    /// A voter cannot restart while another is down, so here only edges are killed.
+    pub(super) fn gust(&mut self) {
+        use Fault::*;
+        self.agenda
+            .within(self.scenario.fault_gap_max, Event::Fault(FaultEvent::Gust));
+        let fault = self.agenda.pick(&[
+            Kill,
+            Pause,
+            Stall,
+            Isolate,
+            Isolate,
+            CutOneWay,
+            CutLink,
+            BadWeather,
+            FullDisk,
+            HandOver,
+            HandOver,
+            Scatter,
+            Echo,
+            MonotonicJump,
+        ]);
+        let (machine, length) = (
+            self.victim(),
+            self.agenda.span(self.scenario.fault_length_max),
+        );
+        if (fault != Kill || self.machines[machine].voter.is_none())
+            && self.inject(fault, machine, length).is_some()
+        {
+            self.agenda.tally.add("faults in a squall");
+        }
+    }
+
     pub fn begin_outage(&mut self) {
         use Fault::*;
         let fault = self.agenda.pick(&[
@@ -22,7 +55,9 @@ impl Simulation {
         let machine = self.victim();
         let is_outright = matches!(fault, Kill | PowerCut | Pause | Isolate);
         let awaits_primary = is_outright && self.primary() == Some(machine);
-        self.faults.outage = Some(Outage {
+        // Other faults would count toward its times.
+        let is_alone = self.faults.end <= self.agenda.now;
+        self.faults.outage = is_alone.then_some(Outage {
             fault,
             awaits_primary,
             awaits_players: true,

@@ -17,7 +17,7 @@ const PENDING_MAX: usize = 24;
 impl Simulation {
     pub(super) fn act(&mut self, number: usize) {
         let has_module = self.oracle.model.edition.is_some();
-        let gap_max = if has_module && self.phase < Phase::Calm {
+        let gap_max = if has_module && !self.phase.awaits_recovery() {
             self.scenario.action_gap_max
         } else {
             millis(100)
@@ -33,7 +33,7 @@ impl Simulation {
             .as_ref()
             .is_none_or(|client| client.status() == Status::Stopped)
         {
-            if self.phase >= Phase::Calm && self.has_left(number) {
+            if self.phase.awaits_recovery() && self.has_left(number) {
                 return;
             }
             self.start_client(number);
@@ -49,7 +49,7 @@ impl Simulation {
             _ if awaits_module && is_idle => self.publish(number),
             _ if awaits_module => {}
             Phase::Calm | Phase::Outage => self.have_last_word(number),
-            Phase::Founding | Phase::Storm => self.act_at_random(number),
+            Phase::Founding | Phase::Storm | Phase::Squall => self.act_at_random(number),
         }
     }
 
