@@ -136,7 +136,7 @@ impl Consensus {
             _ => self.nonce,
         };
         for outgoing in self.library.take_outgoing(asker_nonce) {
-            self.note_own_vote(cx, store, &outgoing);
+            self.note_own_vote(cx, store, term, &outgoing);
             self.post(cx, store, outgoing);
         }
         Ok(())
@@ -230,7 +230,13 @@ impl Consensus {
         }
     }
 
-    fn note_own_vote(&mut self, cx: &mut Context, store: &mut Store, outgoing: &Outgoing) {
+    fn note_own_vote(
+        &mut self,
+        cx: &mut Context,
+        store: &mut Store,
+        asked_term: u64,
+        outgoing: &Outgoing,
+    ) {
         let Raft::Vote {
             pre_vote, granted, ..
         } = outgoing.message
@@ -238,7 +244,7 @@ impl Consensus {
             return;
         };
         match (pre_vote, granted, self.library.role()) {
-            (false, true, _) => self.timer.restart(cx),
+            (false, true, _) => self.timer.voted(cx),
             (true, true, StateRole::Follower) => drop(self.timer.give_way(cx)),
             // Two that asked at the same moment would both stand, so one of them withdraws.
             (true, true, StateRole::PreCandidate)
@@ -246,7 +252,8 @@ impl Consensus {
             {
                 self.library.step_down(cx, store);
             }
-            (true, false, StateRole::Follower) if !self.timer.lease_holds(cx) => {
+            // The library also refuses a request for a term that has already begun.
+            (true, false, StateRole::Follower) if asked_term > store.term() => {
                 self.timer.outranked_rival(cx);
             }
             _ => {}

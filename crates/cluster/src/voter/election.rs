@@ -20,6 +20,8 @@ pub(super) struct ElectionTimer {
     attempts: u32,
     /// Only once, or a rival that can send but not hear would hold this voter back for ever.
     has_given_way: bool,
+    /// Whether it has voted for another since it last knew a primary.
+    has_voted: bool,
     /// A voter that would take long to start leading lets the other go first.
     handicap: Duration,
 }
@@ -33,6 +35,7 @@ impl ElectionTimer {
             lease_until: cx.now,
             attempts: 0,
             has_given_way: false,
+            has_voted: false,
             handicap: Duration::ZERO,
         };
         timer.restart(cx);
@@ -69,6 +72,7 @@ impl ElectionTimer {
     /// A primary exists, so the next election starts afresh.
     pub fn settled(&mut self) {
         self.attempts = 0;
+        self.has_voted = false;
         self.has_given_way = false;
     }
 
@@ -81,9 +85,15 @@ impl ElectionTimer {
         }
     }
 
-    /// A rival was refused for its shorter log, so this voter is the one that can win.
+    pub fn voted(&mut self, cx: &mut Context) {
+        self.has_voted = true;
+        self.restart(cx);
+    }
+
+    /// A rival was refused for its shorter log, so this voter is the one that can win. It does not
+    /// hurry while an election is under way, whose winner it would depose.
     pub fn outranked_rival(&mut self, cx: &Context) {
-        if self.attempts == 0 {
+        if self.attempts == 0 && !self.has_voted && !self.lease_holds(cx) {
             self.deadline = self.deadline.min(cx.now);
         }
     }

@@ -1,8 +1,9 @@
 //! Three voters: commits, failover and checkpoints. All times are simulated.
 
-use worldkeep_cluster::{Event, Tuning};
+use worldkeep_cluster::{Event, Tuning, VoterId};
 
 use crate::harness::{Cluster, ms, tiny};
+use crate::restarts::make_candidate;
 
 #[test]
 fn a_commit_takes_one_sync_and_no_timer() {
@@ -141,6 +142,36 @@ fn a_standby_that_was_cut_off_does_not_disturb_the_primary() {
         2,
         "it was far behind"
     );
+}
+
+#[test]
+fn a_late_request_for_pre_votes_does_not_upset_an_election() {
+    for rival_is_behind in [false, true] {
+        let mut cluster = Cluster::new(17, tiny(), 0);
+        let [voter, winner, rival] = cluster.roles();
+        cluster.run(ms(200));
+        cluster.isolate(rival);
+        let mut requests = cluster.record(|cluster| cluster.run(ms(500)));
+        requests.retain(|(from, ..)| *from == VoterId(rival).into());
+        cluster.network.cuts.clear();
+        if rival_is_behind {
+            cluster.round_trip(voter);
+        }
+        cluster.run(ms(500));
+
+        cluster.network.delay = ms(5);
+        make_candidate(&mut cluster, winner);
+        cluster.run(ms(7));
+        let term = cluster.status(winner).term;
+        assert_eq!(cluster.status(voter).term, term);
+        cluster.network.cuts.insert((winner, voter));
+        cluster.replay(&requests, voter);
+        cluster.run(ms(100));
+        assert_eq!(
+            (cluster.leader(), cluster.status(voter).term),
+            (Some(winner), term)
+        );
+    }
 }
 
 #[test]
