@@ -90,19 +90,21 @@ fn a_primary_whose_disk_hangs_in_a_read_hands_over() {
     });
 }
 
+/// A new primary that is given no longer than an old one commits in a twelfth of these periods.
 #[test]
 fn disks_that_are_all_slower_than_a_hang_still_commit() {
-    for seed in 0..10 {
+    let mut periods_with_commits = 0;
+    for seed in 0..20 {
         let mut cluster = Cluster::new(seed, tiny(), 0);
-        (1..=3).for_each(|voter| cluster.machine(voter).disk_latency = ms(2_500));
-        for _ in 0..5 {
+        (1..=3).for_each(|voter| cluster.machine(voter).disk_latency = ms(3_000));
+        for _ in 0..30 {
             let records = cluster.referee.records();
             cluster.submit(1, 10);
-            cluster.run_until(ms(300_000), "a commit", |cluster| {
-                cluster.referee.records() > records
-            });
+            cluster.run(ms(10_000));
+            periods_with_commits += u32::from(cluster.referee.records() > records);
         }
     }
+    assert!(periods_with_commits > 20 * 30 / 5, "{periods_with_commits}");
 }
 
 #[test]
