@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use worldkeep_schema::{DecodeError, WorldId};
 
+use super::recovery::successors;
 use super::store::Lineage;
 use super::{Phase, Voter};
 use crate::context::Context;
@@ -151,9 +152,12 @@ impl Voter {
         Ok(())
     }
 
-    /// An answer vouches that the roster in it will outlast a power cut, so it waits for that.
+    /// An answer vouches that the roster in it will outlast a power cut, so it waits for that. One
+    /// that is thought to be outdated would let the machines in it start again.
     pub(super) fn answer_queries(&mut self, cx: &mut Context) {
-        while self.store.is_lineage_synced()
+        while !self.queries.is_empty()
+            && self.store.is_lineage_synced()
+            && successors(&self.store, &self.contacts).is_empty()
             && let Some((voter, nonce)) = self.queries.pop_first()
         {
             let (roster, end) = (self.store.roster().cloned(), Place(self.store.log.end()));

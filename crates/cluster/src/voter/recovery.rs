@@ -6,7 +6,8 @@
 //! 3. If its log ends below the best answer, copy and sync a log that is at least that good.
 //!
 //! Anything that it acknowledged before, a voter that answered still has; any term that it voted
-//! in, one of them has reached.
+//! in, one of them has reached. That needs one of them to be a voter still, so the configuration
+//! has a say where the disk may be from before both were replaced.
 
 use bytes::Bytes;
 use worldkeep_log::{Entry, Position};
@@ -120,7 +121,7 @@ impl Recovery {
 
     fn ask(&mut self, cx: &mut Context, store: &mut Store, contacts: &Contacts) {
         let unanswered = self.unanswered(store, contacts);
-        if unanswered.is_empty() {
+        if unanswered.is_empty() && successors(store, contacts).is_empty() {
             return self.conclude(cx, store);
         }
         if cx.tick(&mut self.next_ask, cx.tuning.heartbeat) {
@@ -227,11 +228,9 @@ impl Recovery {
     }
 
     pub fn waiting_for(&self, store: &Store, contacts: &Contacts) -> String {
-        let unanswered: Vec<_> = self
-            .unanswered(store, contacts)
-            .iter()
-            .map(VoterId::to_string)
-            .collect();
+        let names = |voters: Vec<VoterId>| Vec::from_iter(voters.iter().map(VoterId::to_string));
+        let unanswered = names(self.unanswered(store, contacts));
+        let successors = names(successors(store, contacts));
         match &self.step {
             _ if self.nobody_has_a_world => "a world to be founded".into(),
             _ if store
@@ -240,6 +239,10 @@ impl Recovery {
             {
                 "the command that gives this voter a seat".into()
             }
+            Step::Asking { .. } if !successors.is_empty() => format!(
+                "word from {}: its configuration lists them, but its disk only earlier voters",
+                successors.join(" or ")
+            ),
             Step::Asking { .. } => format!(
                 "an answer from {}; if a voter is gone for good, remove it",
                 unanswered.join(" and ")
@@ -258,6 +261,20 @@ impl Recovery {
             Step::Syncing => "its disk".into(),
         }
     }
+}
+
+/// The voters that, by the configuration, have taken the place of all that the disk knows. Those
+/// may be running again, and know no better. The successors have higher ids, so they will dial.
+pub(super) fn successors(store: &Store, contacts: &Contacts) -> Vec<VoterId> {
+    let Some(roster) = store.roster() else {
+        return Vec::new();
+    };
+    let configured = contacts.configured().iter().map(|member| member.id);
+    let others = configured.filter(|id| *id != store.id());
+    if others.clone().any(|id| roster.seat(id).is_some()) {
+        return Vec::new();
+    }
+    others.filter(|id| *id > roster.highest_id()).collect()
 }
 
 impl Copying {

@@ -4,6 +4,7 @@ use worldkeep_cluster::{Command, Event, Role, VoterId};
 use worldkeep_log::MemoryDisk;
 
 use crate::harness::{Cluster, Name, ms, tiny};
+use crate::operations::replace;
 
 /// Has the primary hand over to `voter`, and returns as soon as that stands.
 pub fn make_candidate(cluster: &mut Cluster, voter: Name) {
@@ -202,4 +203,33 @@ fn late_word_of_a_sync_on_a_disk_that_was_lost_since_commits_nothing() {
     cluster.round_trip(primary);
     cluster.network.cuts.clear();
     cluster.settle();
+}
+
+#[test]
+fn an_old_disk_does_not_join_machines_that_were_replaced_since() {
+    let mut cluster = idle_cluster(8);
+    let old_disks = [1, 2, 3].map(|voter| cluster.machine(voter).disk.copy());
+    for (old, new) in [(1, 4), (2, 5)] {
+        cluster.cut_power(old);
+        cluster.run_loaded(ms(1_500));
+        replace(&mut cluster, old, new);
+        cluster.settle();
+    }
+    cluster.cut_power(3);
+    (1..=3)
+        .zip(old_disks)
+        .for_each(|(voter, disk)| cluster.machine(voter).disk = disk);
+    [4, 5].into_iter().for_each(|voter| cluster.isolate(voter));
+    cluster.start(3);
+    let voters = std::mem::replace(&mut cluster.voters, vec![1, 2, 3]);
+    (1..=2).for_each(|voter| cluster.start(voter));
+    cluster.voters = voters;
+    cluster.run(ms(3_000));
+    let status = cluster.status(3);
+    assert_eq!(status.role, Role::Recovering);
+    assert!(status.waiting_for.unwrap().contains("voter 4 or voter 5"));
+    cluster.network.cuts.clear();
+    cluster.run(ms(2_000));
+    cluster.settle();
+    assert_eq!(cluster.up(), [3, 4, 5]);
 }
