@@ -94,10 +94,11 @@ pub(crate) enum Raft {
     /// Needs no reply, unlike Raft's own way of saying it with an empty append.
     Commit(Place),
     /// `takes_inputs`: the primary hears this standby, and its writer runs, so `commit` covers
-    /// all earlier terms.
+    /// all earlier terms. It echoes the standby's last challenge, if there was one.
     Heartbeat {
         commit: Place,
         takes_inputs: bool,
+        challenge: Option<u64>,
     },
     Alive {
         health: Health,

@@ -32,6 +32,9 @@ pub(super) struct Consensus {
     primary: Option<Primary>,
     /// The last heartbeat of this term from a primary whose writer runs.
     contact: Option<Contact>,
+    /// Whether a heartbeat has shown that it was sent during this run. An earlier one could make
+    /// this voter serve without what had committed before it started.
+    has_fresh_heartbeat: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -54,6 +57,7 @@ impl Consensus {
             health: Health::default(),
             primary: None,
             contact: None,
+            has_fresh_heartbeat: false,
         }
     }
 
@@ -213,10 +217,13 @@ impl Consensus {
             Raft::Heartbeat {
                 commit,
                 takes_inputs,
+                challenge,
             } => {
                 self.timer.heard_primary(cx, from, self.health.fit);
                 self.library.learn_commit(&store.log, commit.0);
-                if takes_inputs {
+                self.has_fresh_heartbeat |=
+                    takes_inputs && challenge == Some(self.shortcut.challenge(from));
+                if takes_inputs && self.has_fresh_heartbeat {
                     let (term, commit) = (store.term(), commit.0.index);
                     self.contact = Some(Contact {
                         term,
@@ -329,6 +336,7 @@ impl Consensus {
                     Raft::Heartbeat {
                         commit: Place(commit),
                         takes_inputs,
+                        challenge: primary.standby(seat).challenge,
                     },
                 );
                 let base = store.log.base();

@@ -233,3 +233,39 @@ fn an_old_disk_does_not_join_machines_that_were_replaced_since() {
     cluster.settle();
     assert_eq!(cluster.up(), [3, 4, 5]);
 }
+
+/// Only one disk is short at a time, yet neither answer names the last commit.
+#[test]
+fn answers_from_either_side_of_two_lost_disks_do_not_make_a_voter_serve() {
+    let mut cluster = idle_cluster(9);
+    let [primary, standby, behind] = cluster.roles();
+    let heartbeats = cluster.record(|cluster| cluster.run(ms(200)));
+    let old = [primary, standby].map(|voter| cluster.machine(voter).disk.copy());
+    cluster.kill(behind);
+    cluster.round_trip(primary);
+    let restart = |cluster: &mut Cluster, voter, disk: &MemoryDisk| {
+        cluster.cut_power(voter);
+        cluster.machine(voter).disk = disk.copy();
+        cluster.start(voter);
+    };
+
+    cluster.isolate(primary);
+    restart(&mut cluster, standby, &old[1]);
+    cluster.start(behind);
+    cluster.run(ms(100));
+    cluster.network.cuts = [(primary, behind), (behind, primary)].into();
+    cluster.run_until(ms(500), "recovery", |cluster| {
+        cluster.status(standby).role != Role::Recovering
+    });
+    cluster.network.cuts.clear();
+    cluster.isolate(standby);
+    restart(&mut cluster, primary, &old[0]);
+    cluster.run_until(ms(500), "recovery", |cluster| {
+        cluster.status(behind).role != Role::Recovering
+    });
+    cluster.replay(&heartbeats, behind);
+    cluster.run(ms(20));
+    assert!(!cluster.is_serving(behind));
+    cluster.network.cuts.clear();
+    cluster.settle();
+}
