@@ -89,6 +89,8 @@ impl Feed {
     pub fn report(&mut self, cx: &Context, edge: EdgeId, report: Report) {
         if let Some(child) = self.children.get_mut(&edge) {
             child.report = report;
+            // A request that came late may have set it back.
+            child.sent = child.sent.max(report.released);
             child.heard_at = cx.now;
             while let Some((_, bytes)) = child
                 .in_flight

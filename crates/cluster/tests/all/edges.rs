@@ -1,6 +1,6 @@
 //! Edges, and the tree that feeds them. All times are simulated.
 
-use worldkeep_cluster::Tuning;
+use worldkeep_cluster::{Peer, Tuning};
 
 use crate::harness::{Cluster, FIRST_EDGE, Name, ms, tiny};
 
@@ -223,4 +223,24 @@ fn a_stall_on_any_link_between_an_edge_and_the_primary_costs_under_two_heartbeat
         let took = cluster.round_trip(FIRST_EDGE);
         assert!(took < ms(100), "seed {seed}: {took:?}");
     }
+}
+
+#[test]
+fn a_late_request_does_not_make_a_source_repeat_its_whole_log() {
+    let tuning = Tuning {
+        checkpoint_log_bytes: 8 << 20,
+        ..tiny()
+    };
+    let mut cluster = Cluster::new(18, tuning, 0);
+    let mut requests = cluster.record(|cluster| {
+        cluster.start(FIRST_EDGE);
+        cluster.settle();
+    });
+    requests.retain(|(from, ..)| matches!(from, Peer::Edge(_)));
+    cluster.run_loaded(ms(4_000));
+    cluster.settle();
+    let source = cluster.source(FIRST_EDGE).unwrap();
+    cluster.replay(&requests, source);
+    let took = cluster.round_trip(FIRST_EDGE);
+    assert!(took < ms(300), "{took:?}");
 }
