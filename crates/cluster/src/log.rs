@@ -56,9 +56,7 @@ impl Log {
 
     pub fn recovered(disk: &Recovered) -> Self {
         let mut log = Self::starting_after(disk.base);
-        disk.entries
-            .iter()
-            .for_each(|entry| log.extend_to(entry.position));
+        disk.entries.iter().for_each(|entry| log.extend_to(*entry));
         log
     }
 

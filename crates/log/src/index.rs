@@ -5,13 +5,14 @@
 
 use std::collections::VecDeque;
 
+use crate::Position;
 use crate::record::Record;
 use crate::segment::Located;
-use crate::{EntrySummary, Position};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Slot {
-    pub entry: EntrySummary,
+    pub position: Position,
+    pub data_bytes: u32,
     pub segment: u64,
     pub offset: u64,
     pub record_bytes: u32,
@@ -30,9 +31,7 @@ impl Index {
     }
 
     pub fn last(&self) -> Position {
-        self.slots
-            .back()
-            .map_or(self.base, |slot| slot.entry.position)
+        self.slots.back().map_or(self.base, |slot| slot.position)
     }
 
     pub fn metadata(&self) -> Option<&[u8]> {
@@ -49,29 +48,21 @@ impl Index {
         position == self.base
             || self
                 .get(position.index)
-                .is_some_and(|slot| slot.entry.position == position)
+                .is_some_and(|slot| slot.position == position)
     }
 
-    pub fn summaries(&self) -> Vec<EntrySummary> {
-        self.slots.iter().map(|slot| slot.entry).collect()
+    pub fn positions(&self) -> Vec<Position> {
+        self.slots.iter().map(|slot| slot.position).collect()
     }
 
     /// Returns false, and changes nothing, for a record that cannot come next.
     #[must_use]
     pub fn apply(&mut self, segment: u64, located: &Located) -> bool {
         match located.record {
-            Record::Entry {
-                position,
-                kind,
-                data,
-            } if position.index == self.last().index + 1 => {
-                let entry = EntrySummary {
-                    position,
-                    kind,
-                    data_bytes: data.len() as u32,
-                };
+            Record::Entry { position, data, .. } if position.index == self.last().index + 1 => {
                 self.slots.push_back(Slot {
-                    entry,
+                    position,
+                    data_bytes: data.len() as u32,
                     segment,
                     offset: located.offset,
                     record_bytes: located.bytes,
@@ -100,7 +91,7 @@ impl Index {
     /// Forgets the entries that lie in segments before this one.
     pub fn forget_before(&mut self, segment: u64) {
         while let Some(slot) = self.slots.pop_front_if(|slot| slot.segment < segment) {
-            self.base = slot.entry.position;
+            self.base = slot.position;
         }
     }
 }

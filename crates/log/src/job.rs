@@ -22,14 +22,6 @@ pub struct Entry {
     pub data: Bytes,
 }
 
-/// An entry without its data, which [`Job::Read`] fetches.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub struct EntrySummary {
-    pub position: Position,
-    pub kind: u8,
-    pub data_bytes: u32,
-}
-
 /// A checkpoint that was synced, then read back and verified.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct Checkpoint {
@@ -53,7 +45,8 @@ pub struct Recovered {
     pub checkpoint: Option<Checkpoint>,
     /// The position just before the first of `entries`.
     pub base: Position,
-    pub entries: Vec<EntrySummary>,
+    /// Without their data, which [`Job::Read`] fetches.
+    pub entries: Vec<Position>,
     /// Bytes of an interrupted write that were trimmed. Normal after a power cut.
     pub torn_bytes: u64,
     /// Synced data that could not be read, one sentence a finding. If there is any, the log may end
@@ -64,9 +57,7 @@ pub struct Recovered {
 impl Recovered {
     /// The end of the log.
     pub fn last(&self) -> Position {
-        self.entries
-            .last()
-            .map_or(self.base, |entry| entry.position)
+        self.entries.last().copied().unwrap_or(self.base)
     }
 }
 

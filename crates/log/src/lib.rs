@@ -23,9 +23,7 @@ mod segment;
 pub use background::Background;
 pub use disk::{Disk, DiskFile, MemoryDisk, MemoryFile, RealDisk};
 pub use error::Error;
-pub use job::{
-    Checkpoint, Done, Entry, EntrySummary, Job, Lane, Output, Position, Recovered, Upkeep,
-};
+pub use job::{Checkpoint, Done, Entry, Job, Lane, Output, Position, Recovered, Upkeep};
 pub use log::Log;
 
 /// Sizes of the files, and when the disk counts as nearly full.

@@ -145,10 +145,7 @@ impl<D: Disk> Log<D> {
                 first > base.index,
                 "entry {first} would replace one that was pruned"
             );
-            let kept = self
-                .index
-                .get(first - 1)
-                .map_or(base, |slot| slot.entry.position);
+            let kept = self.index.get(first - 1).map_or(base, |slot| slot.position);
             self.stage(Record::EndAt(kept));
         }
         for Entry {
@@ -330,7 +327,7 @@ impl<D: Disk> Log<D> {
         let mut data_bytes = 0;
         for slot in (first..=last).map_while(|index| self.index.get(index)) {
             slots.push(*slot);
-            data_bytes += slot.entry.data_bytes as usize;
+            data_bytes += slot.data_bytes as usize;
             if data_bytes >= bytes_max {
                 break;
             }
@@ -367,7 +364,7 @@ impl<D: Disk> Log<D> {
                     position,
                     kind,
                     data,
-                }) if position == slot.entry.position => {
+                }) if position == slot.position => {
                     entries.push(Entry {
                         position,
                         kind,

@@ -56,7 +56,7 @@ pub(crate) fn recover<D: Disk>(disk: D, config: Config) -> Result<Storage<D>, Er
         metadata: index.metadata().map(Bytes::copy_from_slice),
         checkpoint,
         base: index.base(),
-        entries: index.summaries(),
+        entries: index.positions(),
         torn_bytes,
         damage,
     };

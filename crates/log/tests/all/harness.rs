@@ -91,17 +91,11 @@ pub fn check_readable<D: Disk>(storage: &mut Storage<D>) -> Result<(), Error> {
         .checkpoint
         .as_ref()
         .map_or(Position::default(), |saved| saved.position);
-    assert!(
-        position == recovered.base
-            || recovered
-                .entries
-                .iter()
-                .any(|entry| entry.position == position)
-    );
+    assert!(position == recovered.base || recovered.entries.contains(&position));
     let expected: Vec<_> = recovered
         .entries
         .iter()
-        .map(|found| entry(found.position.term, found.position.index))
+        .map(|found| entry(found.term, found.index))
         .collect();
     assert_eq!(
         read(storage, recovered.base.index + 1, usize::MAX)?,
@@ -153,7 +147,7 @@ impl Model {
             && recovered
                 .entries
                 .iter()
-                .all(|entry| entry.position == self.position(entry.position.index))
+                .all(|entry| *entry == self.position(entry.index))
     }
 
     pub fn matches(&self, recovered: &Recovered) -> bool {

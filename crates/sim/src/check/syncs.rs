@@ -27,7 +27,7 @@ impl Syncs {
         recovered
             .entries
             .iter()
-            .for_each(|entry| self.add(machine, entry.position));
+            .for_each(|entry| self.add(machine, *entry));
     }
 
     pub fn asked(&mut self, machine: usize, unsynced: &mut Unsynced, job: &Job) {

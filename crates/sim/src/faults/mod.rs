@@ -229,12 +229,7 @@ impl Simulation {
 
     pub fn primary(&self) -> Option<usize> {
         let term_led = |machine: usize| {
-            let status = self.machines[machine]
-                .process
-                .as_ref()?
-                .parts
-                .replica
-                .status();
+            let status = self.status(machine)?;
             (status.role == Role::Primary).then_some((status.term, machine))
         };
         self.operator

@@ -232,7 +232,7 @@ impl Cluster {
             } = Storage::open(self.machine(name).disk.clone(), sizes).unwrap();
             // Opening syncs whatever survived, even if the last run never heard that it had.
             for entry in &recovered.entries {
-                self.referee.synced(name, entry.position);
+                self.referee.synced(name, *entry);
             }
             Process::new(
                 boot,
