@@ -171,7 +171,7 @@ impl Voter {
         let (id, now, patience) = (self.store.id(), cx.now, cx.tuning.patience());
         let is_missed = |other| {
             let heard_at = self.heard_at.get(&other).unwrap_or(&self.started_at);
-            !self.release.is_serving() && now.since(*heard_at) > patience
+            !self.release.is_serving() && now.since(*heard_at) >= patience
         };
         let dials = |other| other < id || (other > id && is_missed(other));
         self.contacts.update(cx, self.store.roster(), dials);
