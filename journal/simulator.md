@@ -13,7 +13,8 @@
 
 ## What it found
 
-No run lost or repeated a commit, or showed a wrong cache. Everything it found concerned availability or staleness.
+No run lost or repeated a commit, or showed a wrong cache. All that it found concerned availability or staleness,
+except for the two primaries in the second table.
 
 | Symptom | Seeds | Cause | Fix |
 | --- | --- | --- | --- |
@@ -28,7 +29,22 @@ No run lost or repeated a commit, or showed a wrong cache. Everything it found c
 
 The last four needed the final phase, in which one fault never ends. The first version healed everything before it asked
 for progress, and so could not see them. Each of three long runs found one more, and the fourth, of 100,000 seeds, was
-clean; it repeated seeds of the third. Expect longer runs to find further ways to get stuck, at about one in 100,000 seeds.
+clean; it repeated seeds of the third.
+
+More seeds were the wrong tool: another 170,000 found nothing. The lasting fault struck only a calm cluster, so it met a
+standby that was behind only by accident. Once it could strike during a squall, 8 of the first 20,000 seeds stuck.
+
+| Symptom | Seeds | Cause | Fix |
+| --- | --- | --- | --- |
+| All commits stopped | 7 of 20,000 | the primary's disk hung in a read, or before its first commit; neither counted as a hang | both do, and the successor need not be serving |
+| All calls were refused | 1 of 20,000 | a full primary waited to hand over for a standby that needed its checkpoint | only the successor must be current |
+| An election without a fault | 1 of 330,000 | a voter deposed the primary that it had just voted for | see [what we rely on](what-we-rely-on.md) |
+| Two primaries in a term | 1 of 330,000 | an old disk, from before two replacements, joined a replaced machine whose disk was old too | the configuration overrules such a disk |
+| A restarted voter served behind what was durable | 1 of 160,000 | its two answers came from either side of two lost disks, and an old heartbeat arrived | the first heartbeat must echo a challenge |
+| An edge took over 20 s to catch up | 1 of 190,000 | a late request set its source back | a report moves it on again |
+
+A new primary gets twice its last sync more before it counts as hung. Without that, with 3 s syncs on every disk, 49 of
+600 periods of 10 s saw a commit instead of 183. With 4.5 s syncs hardly any do, before or after: each primary hands over.
 
 ## What it missed, and its own mistakes
 
