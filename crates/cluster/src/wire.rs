@@ -26,6 +26,8 @@ pub(crate) enum Message {
     Copy {
         nonce: u64,
         after: Place,
+        /// Or else a single message.
+        wants_window: bool,
     },
     /// Payload: entries.
     Copied(Copied),
@@ -154,6 +156,8 @@ pub(crate) struct Copied {
     pub term: u64,
     pub end: Place,
     pub supply: Supply,
+    /// Whether nothing follows until the next request.
+    pub is_last: bool,
 }
 
 #[derive(Clone, Debug, Codec)]

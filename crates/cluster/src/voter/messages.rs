@@ -5,6 +5,7 @@ use worldkeep_schema::{DecodeError, WorldId};
 
 use super::recovery::successors;
 use super::store::Lineage;
+use super::supply::CopyRequest;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::Roster;
@@ -83,8 +84,16 @@ impl Voter {
                 }),
                 _,
             ) => self.roster_confirmed(cx, from, &roster),
-            (Message::Copy { nonce, after }, _) => {
-                self.copy_requests.insert(from, (nonce, after.0));
+            (
+                Message::Copy {
+                    nonce,
+                    after,
+                    wants_window,
+                },
+                _,
+            ) => {
+                let request = CopyRequest::new(cx, nonce, after.0, wants_window);
+                self.copy_requests.insert(from, request);
             }
             (Message::Copied(copied), Phase::Recovering(recovery)) => {
                 recovery.copied(cx, &mut self.store, &mut self.checkpoints, copied, &payload)?;

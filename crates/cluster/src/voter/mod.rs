@@ -13,11 +13,12 @@ mod primary;
 mod recovery;
 mod shortcut;
 mod store;
+mod supply;
 mod translate;
 
 use std::collections::BTreeMap;
 
-use worldkeep_log::{Position, Recovered};
+use worldkeep_log::Recovered;
 use worldkeep_schema::Moment;
 
 use crate::context::Context;
@@ -34,6 +35,7 @@ use consensus::{Consensus, Contact};
 use primary::Primary;
 use recovery::Recovery;
 use store::{Lineage, Store};
+use supply::CopyRequest;
 
 pub(crate) struct Voter {
     store: Store,
@@ -55,7 +57,7 @@ pub(crate) struct Voter {
     next_query: Moment,
     /// Requests of other voters that wait for the disk, with their nonces.
     queries: BTreeMap<VoterId, u64>,
-    copy_requests: BTreeMap<VoterId, (u64, Position)>,
+    copy_requests: BTreeMap<VoterId, CopyRequest>,
     pending: Option<Pending>,
 }
 
@@ -316,9 +318,8 @@ impl Voter {
 
     fn serve_voters(&mut self, cx: &mut Context) {
         self.answer_queries(cx);
-        self.copy_requests.retain(|to, (nonce, after)| {
-            !recovery::supply(cx, &self.store, &self.checkpoints, *to, *nonce, *after)
-        });
+        self.copy_requests
+            .retain(|to, request| !request.answer(cx, &self.store, &self.checkpoints, *to));
         let period = if self.awaits_roster() {
             cx.tuning.heartbeat
         } else {

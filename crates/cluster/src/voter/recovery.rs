@@ -17,9 +17,8 @@ use super::checkpoints::Checkpoints;
 use super::store::{Store, VOTE_SPENT};
 use crate::VoterId;
 use crate::context::Context;
-use crate::log::Read;
 use crate::roster::{Contacts, Roster};
-use crate::wire::{self, Answer, Copied, Message, Payload, Place, Supply};
+use crate::wire::{self, Answer, Copied, Message, Place, Supply};
 
 pub(super) struct Recovery {
     nonce: u64,
@@ -44,6 +43,9 @@ struct Copying {
     after: Position,
     progress_at: Moment,
     awaits_checkpoint: bool,
+    /// Whether the last request was answered in full. One that is repeated asks for little, or its
+    /// answers would pile up on a slow link.
+    is_answered: bool,
 }
 
 impl Recovery {
@@ -168,6 +170,7 @@ impl Recovery {
             after,
             progress_at: cx.now,
             awaits_checkpoint: false,
+            is_answered: false,
         });
     }
 
@@ -193,6 +196,7 @@ impl Recovery {
                 Message::Copy {
                     nonce: self.nonce,
                     after: Place(copying.after),
+                    wants_window: std::mem::take(&mut copying.is_answered),
                 },
             );
         }
@@ -220,7 +224,11 @@ impl Recovery {
             && copying.take(cx, store, checkpoints, copied.supply, entries)
         {
             copying.progress_at = cx.now;
-            self.next_ask = cx.now;
+            copying.is_answered = copied.is_last;
+            self.next_ask = match copied.is_last {
+                true => cx.now,
+                false => cx.now + cx.tuning.election_timeout,
+            };
         } else {
             self.ask_again(cx, store);
         }
@@ -315,43 +323,4 @@ impl Copying {
         };
         std::mem::replace(&mut self.after, after) != after
     }
-}
-
-/// The other side of step 3. Returns false if it must be called again, when the disk has answered.
-pub(super) fn supply(
-    cx: &mut Context,
-    store: &Store,
-    checkpoints: &Checkpoints,
-    to: VoterId,
-    nonce: u64,
-    after: Position,
-) -> bool {
-    let log = &store.log;
-    let mut entries = Vec::new();
-    let supply = match (log.last_possible_match(after), checkpoints.manifest(cx)) {
-        (None, Some(manifest)) => Supply::Checkpoint(manifest),
-        (Some(hint), _) if hint != after => Supply::Mismatch(Place(hint)),
-        _ if after.index >= log.end().index => Supply::Entries,
-        _ => match log.read(
-            after.index + 1,
-            log.end().index,
-            2 * cx.tuning.entry_bytes_max,
-        ) {
-            Read::Entries(found) => {
-                entries = found;
-                Supply::Entries
-            }
-            Read::Later => return false,
-            Read::Pruned => Supply::Entries,
-        },
-    };
-    let copied = Copied {
-        nonce,
-        after: Place(after),
-        term: store.term(),
-        end: Place(log.end()),
-        supply,
-    };
-    cx.send_with(to, Message::Copied(copied), Payload::Entries(&entries));
-    true
 }

@@ -1,6 +1,6 @@
 //! The restart rule, one clause at a time. Random faults seldom reach the narrower ones.
 
-use worldkeep_cluster::{Command, Event, Role, VoterId};
+use worldkeep_cluster::{Command, Event, Role, Tuning, VoterId};
 use worldkeep_log::MemoryDisk;
 
 use crate::harness::{Cluster, Name, ms, tiny};
@@ -268,4 +268,44 @@ fn answers_from_either_side_of_two_lost_disks_do_not_make_a_voter_serve() {
     assert!(!cluster.is_serving(behind));
     cluster.network.cuts.clear();
     cluster.settle();
+}
+
+/// Returns a standby that has lost a log of this size, and is down.
+fn wiped_standby(log_bytes: u32) -> (Cluster, Name) {
+    let tuning = Tuning {
+        checkpoint_log_bytes: 8 << 20,
+        ..tiny()
+    };
+    let mut cluster = Cluster::new(12, tuning, 0);
+    let [primary, standby, _] = cluster.roles();
+    cluster.submit(primary, log_bytes);
+    cluster.settle();
+    cluster.kill(standby);
+    cluster.machine(standby).disk = MemoryDisk::default();
+    (cluster, standby)
+}
+
+#[test]
+fn a_log_is_copied_a_window_for_each_round_trip() {
+    let (mut cluster, standby) = wiped_standby(300_000);
+    cluster.network.delay = ms(10);
+    cluster.start(standby);
+    cluster.run_until(ms(2_000), "recovery", |cluster| {
+        cluster.status(standby).role != Role::Recovering
+    });
+    cluster.settle();
+}
+
+#[test]
+fn repeated_requests_for_a_log_do_not_swamp_a_slow_link() {
+    let (mut cluster, standby) = wiped_standby(100_000);
+    cluster.network.bytes_per_second = Some(13_000);
+    cluster.start(standby);
+    cluster.run(ms(1_000));
+    cluster.network.delay = ms(700);
+    cluster.run(ms(700));
+    cluster.network.delay = ms(0);
+    cluster.run_until(ms(15_000), "recovery", |cluster| {
+        cluster.status(standby).role != Role::Recovering
+    });
 }
