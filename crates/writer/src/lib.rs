@@ -152,7 +152,9 @@ impl Writer {
             return;
         }
         self.advance(clock.now);
-        if self.lead.intake.size_bytes() + inputs.len() > self.config.queue_bytes_max {
+        // An empty queue takes any size, or the same inputs would be sent and dropped for ever.
+        let queued = self.lead.intake.size_bytes();
+        if queued > 0 && queued + inputs.len() > self.config.queue_bytes_max {
             self.stats.inputs_dropped += 1;
             return;
         }

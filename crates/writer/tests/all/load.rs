@@ -231,3 +231,16 @@ fn a_publish_that_the_log_is_slow_to_take_gets_nobody_refused() {
     rig.settle();
     assert!(matches!(rig.outcomes[&request], Outcome::Committed { .. }));
 }
+
+#[test]
+fn inputs_larger_than_the_whole_queue_run_when_it_is_empty() {
+    let config = WriterConfig {
+        queue_bytes_max: 1000,
+        ..WriterConfig::default()
+    };
+    let (mut rig, _) = Rig::with_config(config);
+    let mut client = rig.open(1, false);
+    let (request, input) = client.request(rig.say(&"x".repeat(2000)));
+    rig.send_and_settle(&input);
+    assert!(rig.outcomes.contains_key(&request));
+}
