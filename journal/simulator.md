@@ -42,6 +42,11 @@ standby that was behind only by accident. Once it could strike during a squall, 
 | Two primaries in a term | 1 of 330,000 | an old disk, from before two replacements, joined a replaced machine whose disk was old too | the configuration overrules such a disk |
 | A restarted voter served behind what was durable | 1 of 160,000 | its two answers came from either side of two lost disks, and an old heartbeat arrived | the first heartbeat must echo a challenge |
 | An edge took over 20 s to catch up | 1 of 190,000 | a late request set its source back | a report moves it on again |
+| A voter took over 20 s to catch up | 2 of 460,000 | it copied two entries' worth for each round trip | it asks for a window |
+| A client's calls never ran | 1 of 1,100,000 | sent again together, they were larger than the writer's whole queue, which is tiny here | an empty queue takes any size |
+
+The last row is the only failure in 1,100,000 seeds with the other fixes, and 200,000 more passed with it. Asking for a
+window at every request, repeated ones too, was a wrong first try: after one delay a slow link filled with copies.
 
 A new primary gets twice its last sync more before it counts as hung. Without that, with 3 s syncs on every disk, 49 of
 600 periods of 10 s saw a commit instead of 183. With 4.5 s syncs hardly any do, before or after: each primary hands over.

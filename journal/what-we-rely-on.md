@@ -32,7 +32,7 @@ written can hold a failed write.
 | wasmtime 48.0.12 | The epoch cannot be dodged; a bulk copy is checked only at its start, and is bounded by the 64 MiB. An error from the limiter or the epoch's callback traps, and the store is then dropped. Shared memories would bypass the limiter, but `threads` and `gc` are not built. 512 KiB of stack fits a 2 MiB thread, and imports never call back. NaNs and relaxed SIMD may differ between machines, which is harmless because the log holds rows |
 | rustls 0.23.49, tokio-rustls 0.26.6 | The buffer limit that we lift is for sending only, and we drain plaintext after each read, as the other limit demands. AES-GCM keys are renewed after 2^23 or 2^24 records, and the answer leaves with the next write; tests now cover both ends. The client writes after every read. What is buffered at the hand-over to a `Wire` is read without an event |
 | tungstenite 0.30.0 | An incomplete header consumes nothing; the length is checked before use; the server's handshake checks method, headers, version and key |
-| mio 1.2.6 | A short read or write re-arms epoll's edge, except at the end of the stream, which both ends remember. An old event for a reused token costs an idle read |
+| mio 1.2.6 | It promises a new event only after `WouldBlock`. We rely on epoll, where a short read or write will do too, except at the end of the stream, which both ends remember. An old event for a reused token costs an idle read |
 | jsonwebtoken 12.0.0 | `exp` and `aud` of a wrong type count as missing; unknown critical headers and `none` are refused; the key's family is checked by our provider |
 | Files | New names, renames and removals sync their directory. Only a write is repeated after a full disk, never the log's sync |
 
