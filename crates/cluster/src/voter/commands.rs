@@ -77,11 +77,13 @@ impl Voter {
         let primary = consensus.primary().ok_or(not_primary)?;
         let to = match to {
             None => primary.best_successor(cx, consensus.library()),
+            // It is so already, as an operator finds who repeats the command.
+            Some(id) if id == self.store.id() => {
+                let (term, to) = (primary.term - 1, consensus.seat());
+                return Ok(Awaited::Successor { term, to });
+            }
             Some(id) => {
-                let seat = roster
-                    .seat(id)
-                    .filter(|_| id != self.store.id())
-                    .ok_or(CommandError::UnknownVoter(id))?;
+                let seat = roster.seat(id).ok_or(CommandError::UnknownVoter(id))?;
                 primary
                     .active(cx)
                     .any(|(active, health)| active == seat && health.fit)

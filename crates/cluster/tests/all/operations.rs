@@ -267,3 +267,13 @@ fn a_wrong_configuration_or_directory_is_refused() {
     };
     assert_eq!(start(1, &[1, 2, 3], of_voter_2), Some(foreign));
 }
+
+#[test]
+fn handing_over_to_the_primary_itself_succeeds_and_changes_nothing() {
+    let mut cluster = Cluster::new(21, tiny(), 0);
+    let primary = cluster.roles()[0];
+    let (term, to) = (cluster.status(primary).term, Some(VoterId(primary)));
+    assert_eq!(cluster.command(primary, Command::HandOver { to }), Ok(()));
+    cluster.run_loaded(ms(2_000));
+    assert_eq!(cluster.status(primary).term, term);
+}
