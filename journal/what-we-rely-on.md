@@ -40,7 +40,6 @@ written can hold a failed write.
 
 - raft-rs fixed, after 0.7.0, a late rejection that sets `next_idx` below `matched` (its commit 2fbeee5). By reading, it
   costs us a few heartbeats, and needs messages out of order.
-- A node takes a client's `close_notify` for silence until TCP closes too, or the client's time runs out.
 - A node closes with status 1000 whatever the cause, which travels in the message before. The Rust client resets the
   connection without a close frame, and draws its masks from a fast generator.
 - A token may name other audiences beside ours, as an access token does, and `azp` is not checked.

@@ -46,6 +46,8 @@ pub struct Wire {
     unsent: BytesMut,
     /// The end of the stream raises no further event, so a short read no longer means "drained".
     hung_up: bool,
+    /// The peer has ended TLS, and may wait for this side before it closes the socket.
+    tls_ended: bool,
 }
 
 impl Wire {
@@ -60,6 +62,7 @@ impl Wire {
             tls,
             unsent: BytesMut::new(),
             hung_up: false,
+            tls_ended: false,
         }
     }
 
@@ -85,6 +88,9 @@ impl Wire {
 
     /// The end of the stream is an error.
     pub fn read<'a>(&mut self, scratch: &'a mut Scratch) -> io::Result<Received<'a>> {
+        if self.tls_ended {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
         scratch.reset();
         let length = match self.socket.read(&mut scratch.raw) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
@@ -97,10 +103,10 @@ impl Wire {
                 more,
             });
         };
-        decrypt(tls, &scratch.raw[..length], &mut scratch.converted)?;
+        self.tls_ended = decrypt(tls, &scratch.raw[..length], &mut scratch.converted)?;
         Ok(Received {
             bytes: &mut scratch.converted,
-            more,
+            more: more || self.tls_ended,
         })
     }
 
@@ -162,18 +168,25 @@ fn unless_blocked(result: io::Result<usize>) -> io::Result<usize> {
     }
 }
 
-fn decrypt(tls: &mut rustls::Connection, mut cipher: &[u8], plain: &mut Vec<u8>) -> io::Result<()> {
+/// Returns whether the peer has ended the session.
+fn decrypt(
+    tls: &mut rustls::Connection,
+    mut cipher: &[u8],
+    plain: &mut Vec<u8>,
+) -> io::Result<bool> {
     loop {
+        let ended = tls
+            .process_new_packets()
+            .map_err(io::Error::other)?
+            .peer_has_closed();
         let mut reader = tls.reader();
         while let Ok(chunk @ [_, ..]) = reader.fill_buf() {
             plain.extend_from_slice(chunk);
             let length = chunk.len();
             reader.consume(length);
         }
-        // After the peer's close_notify, TLS takes no more input.
-        if cipher.is_empty() || tls.read_tls(&mut cipher)? == 0 {
-            return Ok(());
+        if ended || cipher.is_empty() || tls.read_tls(&mut cipher)? == 0 {
+            return Ok(ended);
         }
-        tls.process_new_packets().map_err(io::Error::other)?;
     }
 }

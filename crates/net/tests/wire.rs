@@ -13,7 +13,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 /// A busy link uses up its keys about once an hour.
 #[test]
-fn echoes_past_the_librarys_buffers_survive_new_keys() {
+fn echoes_past_the_librarys_buffers_survive_new_keys_and_end_with_the_session() {
     let directory = tempfile::tempdir().unwrap();
     let tls = PeerTls::new(&WorldKeys::create(&directory.path().join("keys")).unwrap()).unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -29,6 +29,10 @@ fn echoes_past_the_librarys_buffers_survive_new_keys() {
             assert!(echoed == sent);
             far.conn.refresh_traffic_keys().unwrap();
         }
+        far.conn.send_close_notify();
+        far.flush().unwrap();
+        // The socket stays open until the wire has noticed.
+        far
     });
 
     let (mut socket, _) = listener.accept().unwrap();
