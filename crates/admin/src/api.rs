@@ -6,9 +6,11 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use ureq::unversioned::transport::DefaultConnector;
 use worldkeep_auth::{AUTHORITY_CERTIFICATE_FILE, KeyError, Signer};
 
 use crate::Status;
+use crate::resolver::NumbersFirst;
 
 const ADMIN_TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -78,7 +80,11 @@ impl Api {
             url,
             token: None,
             timeout: REQUEST_TIMEOUT,
-            agent: config.build().new_agent(),
+            agent: ureq::Agent::with_parts(
+                config.build(),
+                DefaultConnector::new(),
+                NumbersFirst::default(),
+            ),
         })
     }
 

@@ -15,6 +15,7 @@ mod binary;
 mod fleet;
 mod local;
 mod process;
+mod resolver;
 mod status;
 
 pub use api::{Api, ApiError, PublishOptions};

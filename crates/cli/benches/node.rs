@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use serde_json::json;
+use serde_json::{Value, json};
 use worldkeep_admin::{Api, LocalCluster, LocalOptions};
 use worldkeep_client::{Client, Config, Event, Pool, SocketOptions, Trust};
 use worldkeep_config::Encryption;
@@ -49,51 +49,83 @@ fn start(options: LocalOptions) -> LocalCluster {
     cluster
 }
 
-/// How long each purchase took, one after the other for a phase.
-fn buy_for_a_phase(api: &Api) -> Vec<Duration> {
+/// How long each request took, one after the other for a phase.
+fn repeat_for_a_phase(mut request: impl FnMut()) -> Vec<Duration> {
     let start = Instant::now();
-    let buy = || {
+    let mut timed = || {
         let sent = Instant::now();
-        assert_eq!(
-            api.call("buy", json!(["stall"])).unwrap()["outcome"],
-            "committed"
-        );
+        request();
         sent.elapsed()
     };
-    std::iter::from_fn(|| (start.elapsed() < PHASE).then(buy)).collect()
+    std::iter::from_fn(|| (start.elapsed() < PHASE).then(&mut timed)).collect()
+}
+
+/// Returns the request's ID.
+fn buy(api: &Api, request_id: Option<&str>) -> String {
+    let answer = api.call_as(request_id, "buy", json!(["stall"])).unwrap();
+    assert_eq!(answer["outcome"], "committed");
+    answer["request_id"].as_str().unwrap().to_owned()
+}
+
+fn calls(api: &Api) -> Vec<Duration> {
+    repeat_for_a_phase(|| _ = buy(api, None))
+}
+
+fn calls_with_ids(api: &Api) -> Vec<Duration> {
+    let opened: Value = api.post("/v1/streams", &json!({})).unwrap();
+    let (stream, mut sequence) = (opened["stream"].as_str().unwrap(), 0);
+    repeat_for_a_phase(|| {
+        sequence += 1;
+        buy(api, Some(&format!("{stream}-{sequence}")));
+    })
+}
+
+fn queries(api: &Api) -> Vec<Duration> {
+    repeat_for_a_phase(|| {
+        let text = "SELECT * FROM till WHERE name = :name";
+        let answer = api.query(text, json!({ "name": "stall" })).unwrap();
+        assert_eq!(answer["rows"][0]["name"], "stall");
+    })
+}
+
+fn look_ups(api: &Api) -> Vec<Duration> {
+    let path = format!("/v1/requests/{}?call=buy", buy(api, None));
+    repeat_for_a_phase(|| assert_eq!(api.get::<Value>(&path).unwrap()["outcome"], "committed"))
 }
 
 fn http() {
     let mut cluster = start(LocalOptions::new(PROGRAM).threads(2));
     let primary = cluster.primary().unwrap();
-    for callers in [1, 64] {
-        let url = cluster.admin(primary).url().to_owned();
-        let api = |number| {
-            Api::new(&url, None)
-                .unwrap()
-                .with_token(&cluster.player_token(&format!("caller {number}")))
-        };
-        let threads: Vec<_> = (0..callers)
-            .map(api)
-            .map(|api| std::thread::spawn(move || buy_for_a_phase(&api)))
-            .collect();
-        let mut times: Vec<_> = threads
-            .into_iter()
-            .flat_map(|thread| thread.join().unwrap())
-            .collect();
-        times.sort_unstable();
-        report(
-            &format!("http_{callers}_callers"),
-            times.len() as f64 / PHASE.as_secs_f64(),
-            "calls/s",
-        );
-        for percent in [50, 99] {
-            report(
-                &format!("http_{callers}_callers_p{percent}"),
-                times[times.len() * percent / 100].as_secs_f64() * 1e3,
-                "ms",
-            );
+    let url = cluster.admin(primary).url().to_owned();
+    let measure = |name: &str, unit: &str, caller: fn(&Api) -> Vec<Duration>| {
+        for callers in [1, 64] {
+            let threads: Vec<_> = (0..callers)
+                .map(|number| cluster.player_token(&format!("caller {number}")))
+                .map(|token| Api::new(&url, None).unwrap().with_token(&token))
+                .map(|api| std::thread::spawn(move || caller(&api)))
+                .collect();
+            let times = threads
+                .into_iter()
+                .flat_map(|thread| thread.join().unwrap());
+            report_times(&format!("{name}_{callers}_callers"), unit, times.collect());
         }
+    };
+    measure("http", "calls/s", calls);
+    measure("http_with_ids", "calls/s", calls_with_ids);
+    measure("http_queries", "queries/s", queries);
+    measure("http_look_ups", "look-ups/s", look_ups);
+}
+
+fn report_times(name: &str, unit: &str, mut times: Vec<Duration>) {
+    times.sort_unstable();
+    report(name, times.len() as f64 / PHASE.as_secs_f64(), unit);
+    for percent in [50, 99] {
+        let time = times[times.len() * percent / 100];
+        report(
+            &format!("{name}_p{percent}"),
+            time.as_secs_f64() * 1e3,
+            "ms",
+        );
     }
 }
 
@@ -203,7 +235,7 @@ fn clients() {
             "KiB",
         );
 
-        let buyer = std::thread::spawn(move || buy_for_a_phase(&primary));
+        let buyer = std::thread::spawn(move || calls(&primary));
         let (cores, frames) = load_during(&edge, || poll_for_a_phase(&mut pools));
         let purchases = buyer.join().unwrap().len();
         report(&format!("{name}_frames"), frames, "frames/s");
