@@ -6,13 +6,17 @@ export class DecodeError extends Error {
 
 const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 const encoder = new TextEncoder();
-/** Floats pass through here, since a `DataView` for each frame costs more than the copy. */
-const floatBytes = new Uint8Array(8);
-const floatView = new DataView(floatBytes.buffer);
-/** Below this, a loop beats the call into `TextDecoder`. */
-const SHORT_STRING_BYTES = 16;
-/** Seven groups of seven bits are exact in a double. */
-const EXACT_VARINT_BYTES = 7;
+/** Floats and wide integers pass through here, since a `DataView` for each frame costs more. */
+const scratch = new Uint8Array(8);
+const scratchView = new DataView(scratch.buffer);
+/** Up to this, a loop beats the call into `TextDecoder` or `TextEncoder`. */
+const SHORT_TEXT_MAX = 64;
+/** One for each length. A string built from an array is flat, and leaves no garbage as `+=` does. */
+const CODES = Array.from({ length: SHORT_TEXT_MAX + 1 }, (_, length) =>
+  Array.from({ length }, () => 0),
+);
+/** A double is exact to 53 bits, which leaves these for the upper half. */
+const EXACT_HIGH_BITS = 21;
 
 /** With a leading 1 that keeps the length, this many bytes are exact in a double. */
 const PACKED_KEY_BYTES = 6;
@@ -20,7 +24,7 @@ const PACKED_KEY_BYTES = 6;
 export class Reader {
   position = 0;
 
-  constructor(private readonly bytes: Uint8Array) {}
+  constructor(readonly bytes: Uint8Array) {}
 
   get left(): number {
     return this.bytes.length - this.position;
@@ -32,19 +36,23 @@ export class Reader {
     return byte;
   }
 
-  /** A view, which keeps the whole frame alive. */
-  take(count: number): Uint8Array {
+  /** Returns where the skipped bytes start. */
+  skip(count: number): number {
     if (count > this.left) throw truncated();
     this.position += count;
-    return this.bytes.subarray(this.position - count, this.position);
+    return this.position - count;
+  }
+
+  /** A view, which keeps the whole frame alive. */
+  take(count: number): Uint8Array {
+    return this.bytes.subarray(this.skip(count), this.position);
   }
 
   /** A varint that must be exact as a number. */
   number(): number {
     const value = this.varint();
-    if (typeof value === "number") return value;
-    if (value > Number.MAX_SAFE_INTEGER) throw badInteger();
-    return Number(value);
+    if (typeof value !== "number") throw badInteger();
+    return value;
   }
 
   bigint(): bigint {
@@ -52,22 +60,26 @@ export class Reader {
   }
 
   private varint(): number | bigint {
-    let byte = this.byte();
-    if (byte < 0x80) return byte;
-    let value = byte & 0x7f;
-    let scale = 0x80;
-    for (let count = 1; count < EXACT_VARINT_BYTES; count++, scale *= 0x80) {
-      byte = this.byte();
-      if (byte === 0) throw badInteger();
-      value += (byte & 0x7f) * scale;
-      if (byte < 0x80) return value;
-    }
+    const first = this.byte();
+    return first < 0x80 ? first : this.longVarint(first & 0x7f);
+  }
+
+  /** Gathers two 32-bit halves, since arithmetic on a `bigint` allocates at each step. */
+  private longVarint(lowest: number): number | bigint {
+    let low = lowest;
     let high = 0;
-    for (let shift = 0; ; shift += 7) {
-      byte = this.byte();
-      if (byte === 0 || (shift === 14 && byte > 1)) throw badInteger();
-      high |= (byte & 0x7f) << shift;
-      if (byte < 0x80) return (BigInt(high) << 49n) | BigInt(value);
+    for (let shift = 7; ; shift += 7) {
+      const byte = this.byte();
+      if (byte === 0 || (shift === 63 && byte > 1)) throw badInteger();
+      const bits = byte & 0x7f;
+      if (shift < 32) low |= bits << shift;
+      if (shift >= 28) high |= shift === 28 ? bits >> 4 : bits << (shift - 32);
+      if (byte >= 0x80) continue;
+      if (shift < 28) return low;
+      if (high >>> EXACT_HIGH_BITS === 0) return high * 2 ** 32 + (low >>> 0);
+      scratchView.setInt32(0, low, true);
+      scratchView.setInt32(4, high, true);
+      return scratchView.getBigUint64(0, true);
     }
   }
 
@@ -79,26 +91,20 @@ export class Reader {
   }
 
   float(size: 4 | 8): number {
-    for (let at = 0; at < size; at++) floatBytes[at] = this.byte();
-    return size === 4 ? floatView.getFloat32(0, true) : floatView.getFloat64(0, true);
+    for (let at = 0; at < size; at++) scratch[at] = this.byte();
+    return size === 4 ? scratchView.getFloat32(0, true) : scratchView.getFloat64(0, true);
   }
 
   string(): string {
-    const length = this.length();
-    const start = this.position;
-    if (length < SHORT_STRING_BYTES) {
-      let text = "";
+    const start = this.skip(this.length());
+    const { bytes, position } = this;
+    if (position - start <= SHORT_TEXT_MAX) {
       let bits = 0;
-      for (let count = 0; count < length; count++) {
-        const byte = this.byte();
-        bits |= byte;
-        text += String.fromCharCode(byte);
-      }
-      if (bits < 0x80) return text;
-      this.position = start;
+      for (let at = start; at < position; at++) bits |= bytes[at] as number;
+      if (bits < 0x80) return latin1(bytes, start, position);
     }
     try {
-      return decoder.decode(this.take(length));
+      return decoder.decode(bytes.subarray(start, position));
     } catch {
       throw new DecodeError("a string is not UTF-8");
     }
@@ -142,9 +148,9 @@ export class Writer {
   }
 
   float(size: 4 | 8, value: number): void {
-    if (size === 4) floatView.setFloat32(0, value, true);
-    else floatView.setFloat64(0, value, true);
-    this.raw(floatBytes.subarray(0, size));
+    if (size === 4) scratchView.setFloat32(0, value, true);
+    else scratchView.setFloat64(0, value, true);
+    this.raw(scratch.subarray(0, size));
   }
 
   string(text: string): void {
@@ -174,21 +180,40 @@ export type BytesKey = number | string;
 
 /** A short key is packed into a number, which needs no string to be built, hashed or compared. */
 function keyOf(bytes: Uint8Array, start: number, end: number): BytesKey {
-  if (end - start > PACKED_KEY_BYTES) {
-    let text = "";
-    for (let at = start; at < end; at++) text += String.fromCharCode(bytes[at] as number);
-    return text;
-  }
+  if (end - start > PACKED_KEY_BYTES) return latin1(bytes, start, end);
   let key = 1;
   for (let at = start; at < end; at++) key = key * 256 + (bytes[at] as number);
   return key;
 }
 
-const HEX = Array.from({ length: 256 }, (_, byte) => byte.toString(16).padStart(2, "0"));
+function codesFor(length: number): number[] {
+  return CODES[length] as number[];
+}
 
-export function toHex(bytes: Uint8Array): string {
+/** One character for each byte. */
+function latin1(bytes: Uint8Array, start: number, end: number): string {
   let text = "";
-  for (const byte of bytes) text += HEX[byte];
+  for (let from = start; from < end; from += SHORT_TEXT_MAX) {
+    const codes = codesFor(Math.min(end - from, SHORT_TEXT_MAX));
+    for (let at = 0; at < codes.length; at++) codes[at] = bytes[from + at] as number;
+    text += String.fromCharCode.apply(null, codes);
+  }
+  return text;
+}
+
+const DIGITS = "0123456789abcdef";
+
+export function toHex(bytes: Uint8Array, start = 0, end = bytes.length): string {
+  let text = "";
+  for (let from = start; from < end; ) {
+    const codes = codesFor(Math.min(2 * (end - from), SHORT_TEXT_MAX));
+    for (let at = 0; at < codes.length; at += 2) {
+      const byte = bytes[from++] as number;
+      codes[at] = DIGITS.charCodeAt(byte >> 4);
+      codes[at + 1] = DIGITS.charCodeAt(byte & 15);
+    }
+    text += String.fromCharCode.apply(null, codes);
+  }
   return text;
 }
 

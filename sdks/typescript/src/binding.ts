@@ -27,6 +27,7 @@ const keyWriter = new Writer();
 export class Binding {
   private readonly columns: readonly Column[];
   private readonly empty: Row;
+  private readonly copy: (row: Row) => Row;
   private readonly keyNames: readonly string[];
   private readonly keyCodec: Codec<unknown>;
   /** Whether a key can be used in a `Map` as it is. */
@@ -51,7 +52,8 @@ export class Binding {
     this.approximate = shape.columns.some(
       ([name, type]) => JSON.stringify(types.get(name) ?? type) !== JSON.stringify(type),
     );
-    this.empty = template([...types.keys()]);
+    this.copy = (definition?.copy as (row: Row) => Row) ?? ((row) => ({ ...row }));
+    this.empty = this.copy(template([...types.keys()]));
     this.rowCodec = record(fields.map(([name, type]) => [name, codecFor(type)]));
     this.mask = new Uint8Array(Math.ceil(shape.columns.length / 8));
 
@@ -94,7 +96,7 @@ export class Binding {
   }
 
   readRow(reader: Reader): Row {
-    const row = { ...this.empty };
+    const row = this.copy(this.empty);
     for (const column of this.columns) this.readColumn(column, reader, row);
     return row;
   }
@@ -103,7 +105,7 @@ export class Binding {
   patch(old: Row, reader: Reader): Row {
     const { mask, columns } = this;
     for (let at = 0; at < mask.length; at++) mask[at] = reader.byte();
-    const row = { ...old };
+    const row = this.copy(old);
     let touched = false;
     for (let at = 0; at < mask.length; at++) {
       for (let bits = mask[at] as number; bits !== 0; bits &= bits - 1) {

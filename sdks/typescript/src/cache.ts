@@ -24,19 +24,43 @@ export interface GameEvent {
 
 /** What one update did. */
 export class Changes {
-  /** Net changes to the union of all queries: at most one for each row. */
-  all: Change[] = [];
-  /** In the order that they were emitted. */
-  readonly allEvents: GameEvent[] = [];
+  private changes: Change[] | null = null;
+  private emitted: GameEvent[] | null = null;
 
-  of<R>(table: TableDef<R>): Change<R>[] {
-    return this.all.filter((change) => change.table === table.name) as Change<R>[];
+  /** Net changes to the union of all queries: at most one for each row. */
+  get all(): readonly Change[] {
+    return this.changes ?? NONE;
+  }
+
+  /** In the order that they were emitted. */
+  get allEvents(): readonly GameEvent[] {
+    return this.emitted ?? NONE;
+  }
+
+  of<R>(table: TableDef<R>): readonly Change<R>[] {
+    const all = this.all as readonly Change<R>[];
+    for (const change of all) {
+      if (change.table !== table.name) return all.filter((change) => change.table === table.name);
+    }
+    return all;
   }
 
   events<R>(table: TableDef<R>): R[] {
     return this.allEvents.flatMap((event) => (event.table === table.name ? [event.row as R] : []));
   }
+  add(change: Change) {
+    if (this.changes) this.changes.push(change);
+    else this.changes = [change];
+  }
+  addEvent(change: GameEvent) {
+    if (this.emitted) this.emitted.push(change);
+    else this.emitted = [change];
+  }
+  set(all: Change[]) {
+    this.changes = all;
+  }
 }
+const NONE: readonly never[] = [];
 
 /** A live view of one table. It is empty while no query selects from it. */
 export interface Table<R = Row, K = unknown> extends Iterable<R> {
@@ -54,7 +78,7 @@ export interface Cache {
 }
 
 class Store {
-  readonly rows = new Map<unknown, Row>();
+  readonly rows = new Map<unknown, { row: Row }>();
   readonly name: string;
   readonly binding: Binding;
   readonly shapeText: string;
@@ -70,50 +94,54 @@ class Store {
   apply(kind: number, reader: Reader, changes: Changes): void {
     const { name: table, binding, rows } = this;
     if (kind === Item.Event) {
-      changes.allEvents.push({ table, row: binding.readRow(reader) });
+      changes.addEvent({ table, row: binding.readRow(reader) });
       return;
     }
     if (kind === Item.Insert) {
       const row = binding.readRow(reader);
       const key = binding.keyOf(row);
       if (rows.has(key)) throw broken(`an insert of a row that is cached, in \`${table}\``);
-      rows.set(key, row);
-      changes.all.push({ table, old: null, new: row });
+      rows.set(key, { row });
+      changes.add({ table, old: null, new: row });
       return;
     }
     const key = binding.readKey(reader);
-    const old = rows.get(key);
-    if (!old) throw broken(`a change to a row that is not cached, in \`${table}\``);
+    const slot = rows.get(key);
+    if (!slot) throw broken(`a change to a row that is not cached, in \`${table}\``);
+    const old = slot.row;
     if (kind === Item.Delete) {
       rows.delete(key);
-      changes.all.push({ table, old, new: null });
+      changes.add({ table, old, new: null });
       return;
     }
     const row = binding.patch(old, reader);
     if (row === old) return;
-    rows.set(key, row);
-    changes.all.push({ table, old, new: row });
+    slot.row = row;
+    changes.add({ table, old, new: row });
   }
 
   undo(change: Change): void {
-    if (change.old) this.rows.set(this.binding.keyOf(change.old), change.old);
+    if (change.old) this.rows.set(this.binding.keyOf(change.old), { row: change.old });
     else this.rows.delete(this.binding.keyOf(change.new));
   }
 
   /** Gives way to a table filled from nothing, turning its inserts into the difference. */
   retire(heir: Store | undefined, changes: Changes): void {
     const table = this.name;
-    changes.all = changes.all.flatMap((change): Change | [] => {
-      if (!heir || change.table !== table || change.old) return change;
-      const key = heir.binding.keyOf(change.new);
-      const old = this.rows.get(key);
-      if (!old) return change;
-      this.rows.delete(key);
-      if (!heir.binding.same(change.new, old, this.binding)) return { table, old, new: change.new };
-      heir.rows.set(key, old);
-      return [];
-    });
-    for (const old of this.rows.values()) changes.all.push({ table, old, new: null });
+    changes.set(
+      changes.all.flatMap((change): Change | [] => {
+        if (!heir || change.table !== table || change.old) return change;
+        const key = heir.binding.keyOf(change.new);
+        const old = this.rows.get(key)?.row;
+        if (!old) return change;
+        this.rows.delete(key);
+        if (!heir.binding.same(change.new, old, this.binding))
+          return { table, old, new: change.new };
+        heir.rows.set(key, { row: old });
+        return [];
+      }),
+    );
+    for (const { row: old } of this.rows.values()) changes.add({ table, old, new: null });
   }
 }
 
@@ -141,8 +169,10 @@ export class RowCache implements Cache {
       get size() {
         return store()?.rows.size ?? 0;
       },
-      get: (key) => store()?.rows.get(store()?.binding.mapKey(key)) as R | undefined,
-      [Symbol.iterator]: () => (store()?.rows ?? new Map()).values(),
+      get: (key) => store()?.rows.get(store()?.binding.mapKey(key))?.row as R | undefined,
+      *[Symbol.iterator]() {
+        for (const slot of store()?.rows.values() ?? []) yield slot.row as R;
+      },
     };
   }
 

@@ -123,7 +123,7 @@ export const bytes: Codec<Uint8Array> = {
 
 /** An identity or a world. */
 export const opaqueId: Codec<string> = {
-  read: (reader) => toHex(reader.take(16)),
+  read: (reader) => toHex(reader.bytes, reader.skip(16), reader.position),
   write(writer, value) {
     expect(typeof value === "string" && value.length === 32, "32 hexadecimal digits", value);
     writer.raw(fromHex(value));

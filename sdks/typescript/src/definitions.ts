@@ -12,6 +12,8 @@ export class TableDef<R = unknown, K = unknown> {
     readonly name: string,
     readonly columns: readonly Field[],
     readonly key: readonly string[],
+    /** Generated for each table, since code that all tables share copies a row far more slowly. */
+    readonly copy?: (row: never) => R,
   ) {}
 
   /** For queries that select only these columns. They must include the key. */

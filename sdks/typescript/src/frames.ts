@@ -7,9 +7,9 @@
 
 import { Reader, Writer } from "./binary.js";
 import { Changes, isRowOperation, type RowCache } from "./cache.js";
-import type { Calls } from "./calls.js";
+import type { Calls, Finished } from "./calls.js";
 import { broken, closedBy, QueryError } from "./errors.js";
-import type { Emitter } from "./events.js";
+import type { Emitter, Update } from "./events.js";
 import * as wire from "./protocol.js";
 import { Item } from "./protocol.js";
 import type { Questions, Subscriptions } from "./subscriptions.js";
@@ -28,10 +28,28 @@ export interface State {
   resumable: boolean;
 }
 
-interface OpenTransaction {
-  readonly offset: number;
-  readonly tag: Uint8Array;
-  readonly changes: Changes;
+/** Most programs never read a tag, and a view of it costs as much as a changed row. */
+class Transaction implements Update {
+  readonly cause = "transaction";
+  readonly changes = new Changes();
+  call: Finished | null = null;
+  readonly #frame: Uint8Array;
+  readonly #tagStart: number;
+  readonly #tagEnd: number;
+
+  constructor(
+    readonly offset: number,
+    reader: Reader,
+    tagLength: number,
+  ) {
+    this.#frame = reader.bytes;
+    this.#tagStart = reader.skip(tagLength);
+    this.#tagEnd = reader.position;
+  }
+
+  get tag(): Uint8Array {
+    return this.#frame.subarray(this.#tagStart, this.#tagEnd);
+  }
 }
 
 const NO_TAG = new Uint8Array(0);
@@ -41,7 +59,7 @@ export class FrameReader {
   /** Set once the connection is given up, which a listener may do in the middle of a frame. */
   abandoned = false;
   private unfinished: Reader | null = null;
-  private open: OpenTransaction | null = null;
+  private open: Transaction | null = null;
   private block: { readonly start: wire.Block; readonly operations: Writer } | null = null;
 
   constructor(
@@ -118,20 +136,21 @@ export class FrameReader {
   private begin(reader: Reader, tagLength: number): void {
     const advance = reader.number();
     if (advance === 0 || !this.followsWorld) throw broken("a transaction is out of order");
-    const tag = tagLength === 0 ? NO_TAG : reader.take(tagLength);
-    this.open = { offset: this.announced + advance, tag, changes: new Changes() };
+    this.open = new Transaction(this.announced + advance, reader, tagLength);
   }
 
   /** `value` is the result, if the open transaction is this client's call. */
   private commit(value: Uint8Array | null): void {
     if (!this.open) return;
-    const { offset, tag, changes } = this.open;
+    const update = this.open;
+    const { offset } = update;
     const { cache, calls, events } = this.state;
     const call =
       value && calls.settle(calls.expected, { tag: "Committed", value: { offset, value } });
     this.open = null;
     cache.offset = this.announced = offset;
-    events.emit("update", { cause: "transaction", offset, tag, changes, call });
+    update.call = call;
+    events.emit("update", update);
     if (call) events.emit("finished", call);
   }
 

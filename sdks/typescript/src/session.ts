@@ -123,7 +123,7 @@ export class Session {
       });
     });
     this.socket = socket;
-    socket.binaryType = "arraybuffer";
+    if (socket.binaryType !== "nodebuffer") socket.binaryType = "arraybuffer";
     socket.addEventListener(
       "open",
       ifCurrent(() => this.hello()),
@@ -157,12 +157,16 @@ export class Session {
 
   private receive(data: unknown): void {
     const { frames } = this;
-    if (!frames || !(data instanceof ArrayBuffer)) {
+    if (!frames || typeof data === "string") {
       this.lose(broken("it sent text"));
       return;
     }
-    this.bytesReceived += data.byteLength;
-    this.inTurn(data.byteLength, (deadline) => this.apply(frames, new Uint8Array(data), deadline));
+    const frame =
+      data instanceof Uint8Array
+        ? new Uint8Array(data.buffer, data.byteOffset, data.length)
+        : new Uint8Array(data as ArrayBuffer);
+    this.bytesReceived += frame.length;
+    this.inTurn(frame.length, (deadline) => this.apply(frames, frame, deadline));
   }
 
   private inTurn(bytes: number, work: (deadline: number) => boolean): void {

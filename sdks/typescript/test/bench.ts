@@ -1,66 +1,74 @@
 /**
- * Row changes for each second of processor time, from a frame's bytes to a listener, with no
- * network. A frame is 20 transactions that each move a row; every fifth also takes a row out of view
- * and brings one in.
+ * Row changes for each second of processor time, from a frame's bytes to a listener that reads each
+ * row: first with no network, then through a WebSocket. All tables pass through one process, as in a
+ * game, so the later ones run on code that is no longer specialised to one kind of row.
  */
 
-import { type Field, TableDef } from "worldkeep";
+import { fork } from "node:child_process";
+import { once } from "node:events";
+import { Client } from "worldkeep";
+import { CHANGES, framesOf, LAST_OFFSET, ROWS, WORKLOADS, type Workload } from "./bench-frames.js";
 import { report } from "./figures.js";
-import { Frame, Scripted } from "./frames.js";
+import { Scripted } from "./frames.js";
 
-const ROWS = 10_000;
-const FRAMES = 20_000;
-const COLUMNS: Field[] = [
-  ["name", "string"],
-  ["x", "i32"],
-  ["y", "i32"],
-  ["gold", "u64"],
-];
+const LOOK_UPS = 100 * ROWS;
 
-async function measure(title: string, key: Field[]): Promise<void> {
-  const table = new TableDef(
-    "avatar",
-    [...key, ...COLUMNS],
-    key.map(([name]) => name),
-  );
-  const keyOf = (id: number) => Object.fromEntries(key.map(([name]) => [name, id]));
-  const row = (id: number) => ({ ...keyOf(id), name: `player ${id}`, x: 0, y: 0, gold: 1n << 40n });
-  const frames = [];
-  let oldest = 0;
-  for (let index = 0; index < FRAMES; index++) {
-    const frame = new Frame(20 * index, table);
-    for (let count = 1; count <= 20; count++) {
-      const id = oldest + 1 + Math.floor(Math.random() * (ROWS - 1));
-      frame.transaction().update({ ...keyOf(id), x: index, y: -index });
-      if (count % 5 === 0) frame.delete(keyOf(oldest)).insert(row(ROWS + oldest++));
-    }
-    frames.push(frame.writer.finish());
-  }
-
-  const node = new Scripted({ tables: [table] });
-  const socket = await node.accept();
-  socket.receive(
-    new Frame(0, table).welcome().snapshot(
-      0,
-      Array.from({ length: ROWS }, (_, id) => row(id)),
-    ),
-  );
-  let changes = 0;
-  node.client.on("update", (update) => {
-    changes += update.changes.of(table).length;
-  });
-  const started = process.cpuUsage();
-  for (const frame of frames) socket.receive(frame);
+function secondsSince(started: NodeJS.CpuUsage): number {
   const { user, system } = process.cpuUsage(started);
-  const seconds = (user + system) / 1e6;
-  node.stop();
-  if (changes !== FRAMES * 28) throw new Error(`only ${changes} changes arrived`);
-  report(`caches/typescript/${title}`, changes / seconds, "changes/s");
+  return (user + system) / 1e6;
 }
 
-await measure("u32_key", [["id", "u32"]]);
-await measure("u64_key", [["id", "u64"]]);
-await measure("two_column_key", [
-  ["zone", "u32"],
-  ["id", "u64"],
-]);
+async function changeRate(client: Client, { table }: Workload, send: () => void): Promise<number> {
+  let changes = 0;
+  const applied = new Promise<void>((resolve) => {
+    client.on("update", (update) => {
+      for (const change of update.changes.of(table)) {
+        if (typeof (change.new ?? change.old).x === "number") changes++;
+      }
+      if (update.offset === LAST_OFFSET) resolve();
+    });
+  });
+  const started = process.cpuUsage();
+  send();
+  await applied;
+  if (changes !== CHANGES) throw new Error(`only ${changes} changes arrived`);
+  return changes / secondsSince(started);
+}
+
+function lookUpRate(client: Client, { table }: Workload): number {
+  const rows = client.cache.table(table);
+  const keys = Array.from(rows, (row) => table.key.map((name) => row[name])).map((columns) =>
+    columns.length === 1 ? columns[0] : columns,
+  );
+  const started = process.cpuUsage();
+  for (let count = 0; count < LOOK_UPS; count++) {
+    if (!rows.get(keys[(7919 * count) % ROWS])) throw new Error("a row is missing");
+  }
+  return LOOK_UPS / secondsSince(started);
+}
+
+for (const workload of WORKLOADS) {
+  const name = `caches/typescript/${workload.name}`;
+  const [greeting, frames] = framesOf(workload);
+  const node = new Scripted({ tables: [workload.table] });
+  const socket = await node.accept();
+  socket.receive(greeting);
+  const send = () => {
+    for (const frame of frames) socket.receive(frame);
+  };
+  report(name, await changeRate(node.client, workload, send), "changes/s");
+  report(`${name}/get`, lookUpRate(node.client, workload), "look-ups/s");
+  node.stop();
+}
+
+const node = fork(new URL("bench-node.js", import.meta.url));
+for (const workload of WORKLOADS) {
+  const [port] = await once(node, "message");
+  const options = { nodes: [`ws://127.0.0.1:${port}`], silenceMaxMs: 60_000 };
+  const client = new Client({ ...options, tables: [workload.table] });
+  await client.ready();
+  const rate = await changeRate(client, workload, () => node.send("start"));
+  report(`caches/typescript/${workload.name}/socket`, rate, "changes/s");
+  client.reconnect();
+  await client.close();
+}

@@ -1,0 +1,74 @@
+/**
+ * What `bench.ts` applies. A frame is 20 transactions that each move one of 10,000 rows; every fifth
+ * also takes a row out of view and brings one in.
+ */
+
+import { createHash } from "node:crypto";
+import { type Field, type Row, TableDef } from "worldkeep";
+import { Frame } from "./frames.js";
+
+export const ROWS = 10_000;
+const FRAMES = 20_000;
+export const CHANGES = FRAMES * 28;
+export const LAST_OFFSET = FRAMES * 20;
+
+const COLUMNS: Field[] = [
+  ["name", "string"],
+  ["x", "i32"],
+  ["y", "i32"],
+  ["gold", "u64"],
+];
+
+export interface Workload {
+  readonly name: string;
+  readonly table: TableDef<Row>;
+  /** The key columns of the row with this number. */
+  keyOf(id: number): Row;
+}
+
+function workload(name: string, key: Field[], keyOf: Workload["keyOf"]): Workload {
+  const keyNames = key.map(([name]) => name);
+  const columns = [...key, ...COLUMNS];
+  // The function that `worldkeep generate` writes for such a table.
+  const members = columns.map(([name]) => `${name}: row.${name}`);
+  const copy = new Function("row", `return { ${members} };`) as (row: Row) => Row;
+  return { name, table: new TableDef("avatar", columns, keyNames, copy), keyOf };
+}
+
+const hex = (id: number) => createHash("sha256").update(`${id}`).digest("hex").slice(0, 32);
+const scattered = (id: number) => BigInt.asUintN(64, BigInt(id) * 0x9e3779b97f4a7c15n);
+
+export const WORKLOADS = [
+  workload("u32_key", [["id", "u32"]], (id) => ({ id })),
+  workload("u64_key", [["id", "u64"]], (id) => ({ id: BigInt(id) })),
+  workload(
+    "two_column_key",
+    [
+      ["zone", "u32"],
+      ["id", "u64"],
+    ],
+    (id) => ({ zone: id, id: BigInt(id) }),
+  ),
+  workload("random_u64_key", [["uid", "u64"]], (id) => ({ uid: scattered(id) })),
+  workload("string_key", [["title", "string"]], (id) => ({ title: `the hero of ${id}` })),
+  workload("identity_key", [["owner", "identity"]], (id) => ({ owner: hex(id) })),
+];
+
+/** The greeting with its snapshot, and the frames after it. */
+export function framesOf({ table, keyOf }: Workload): [Uint8Array, Uint8Array[]] {
+  const keys = Array.from({ length: ROWS + 4 * FRAMES }, (_, id) => keyOf(id));
+  const row = (id: number) => ({ name: `player ${id}`, x: 0, y: 0, gold: 1n << 40n, ...keys[id] });
+  const rows = Array.from({ length: ROWS }, (_, id) => row(id));
+  const greeting = new Frame(0, table).welcome().snapshot(0, rows).writer.finish();
+  let oldest = 0;
+  const frames = Array.from({ length: FRAMES }, (_, index) => {
+    const frame = new Frame(20 * index, table);
+    for (let count = 1; count <= 20; count++) {
+      const id = oldest + 1 + Math.floor(Math.random() * (ROWS - 1));
+      frame.transaction().update({ x: index, y: -index, ...keys[id] });
+      if (count % 5 === 0) frame.delete({ ...keys[oldest] }).insert(row(ROWS + oldest++));
+    }
+    return frame.writer.finish();
+  });
+  return [greeting, frames];
+}
