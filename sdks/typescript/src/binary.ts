@@ -18,8 +18,12 @@ const CODES = Array.from({ length: SHORT_TEXT_MAX + 1 }, (_, length) =>
 /** A double is exact to 53 bits, which leaves these for the upper half. */
 const EXACT_HIGH_BITS = 21;
 
-/** With a leading 1 that keeps the length, this many bytes are exact in a double. */
-const PACKED_KEY_BYTES = 6;
+/** Part of an array, named without the cost of a view. */
+export interface Span {
+  bytes: Uint8Array;
+  start: number;
+  end: number;
+}
 
 export class Reader {
   position = 0;
@@ -83,6 +87,10 @@ export class Reader {
     }
   }
 
+  skipVarint(): void {
+    while (this.byte() >= 0x80);
+  }
+
   /** A list's length. Every element takes a byte or more. */
   length(): number {
     const length = this.number();
@@ -110,11 +118,6 @@ export class Reader {
     }
   }
 
-  /** The bytes that were read from `start` on. */
-  keySince(start: number): BytesKey {
-    return keyOf(this.bytes, start, this.position);
-  }
-
   finish(): void {
     if (this.left > 0) throw new DecodeError("bytes are left over after the last value");
   }
@@ -122,7 +125,8 @@ export class Reader {
 
 export class Writer {
   length = 0;
-  private bytes = new Uint8Array(64);
+  /** Replaced whenever it is too small. */
+  bytes = new Uint8Array(64);
 
   byte(byte: number): void {
     this.reserve(1);
@@ -136,15 +140,21 @@ export class Writer {
   }
 
   number(value: number): void {
-    let rest = value;
-    for (; rest >= 0x80; rest = Math.floor(rest / 0x80)) this.byte((rest % 0x80) | 0x80);
-    this.byte(rest);
+    this.halves(value >>> 0, (value / 2 ** 32) >>> 0);
   }
 
   bigint(value: bigint): void {
-    let rest = value;
-    for (; rest > Number.MAX_SAFE_INTEGER; rest >>= 7n) this.byte(Number(rest & 0x7fn) | 0x80);
-    this.number(Number(rest));
+    scratchView.setBigUint64(0, value, true);
+    this.halves(scratchView.getInt32(0, true), scratchView.getInt32(4, true));
+  }
+
+  private halves(lower: number, upper: number): void {
+    let low = lower;
+    for (let high = upper; high !== 0 || low >>> 7 !== 0; high >>>= 7) {
+      this.byte(low | 0x80);
+      low = (low >>> 7) | (high << 25);
+    }
+    this.byte(low);
   }
 
   float(size: 4 | 8, value: number): void {
@@ -154,17 +164,34 @@ export class Writer {
   }
 
   string(text: string): void {
+    if (text.length <= SHORT_TEXT_MAX && this.ascii(text)) return;
     const bytes = encoder.encode(text);
     this.number(bytes.length);
     this.raw(bytes);
   }
 
-  finish(): Uint8Array<ArrayBuffer> {
-    return this.bytes.slice(0, this.length);
+  /** Returns false, and writes nothing, if it is not ASCII. Its length must fit one byte. */
+  private ascii(text: string): boolean {
+    this.reserve(1 + text.length);
+    const { bytes, length } = this;
+    bytes[length] = text.length;
+    for (let at = 0; at < text.length; at++) {
+      const code = text.charCodeAt(at);
+      if (code >= 0x80) return false;
+      bytes[length + 1 + at] = code;
+    }
+    this.length += 1 + text.length;
+    return true;
   }
 
-  toKey(): BytesKey {
-    return keyOf(this.bytes, 0, this.length);
+  hex(text: string): void {
+    for (let at = 0; at < text.length; at += 2) {
+      this.byte((digitAt(text, at) << 4) | digitAt(text, at + 1));
+    }
+  }
+
+  finish(): Uint8Array<ArrayBuffer> {
+    return this.bytes.slice(0, this.length);
   }
 
   private reserve(count: number): void {
@@ -175,23 +202,12 @@ export class Writer {
   }
 }
 
-/** Equal exactly when the bytes are, for use in a `Map`. */
-export type BytesKey = number | string;
-
-/** A short key is packed into a number, which needs no string to be built, hashed or compared. */
-function keyOf(bytes: Uint8Array, start: number, end: number): BytesKey {
-  if (end - start > PACKED_KEY_BYTES) return latin1(bytes, start, end);
-  let key = 1;
-  for (let at = start; at < end; at++) key = key * 256 + (bytes[at] as number);
-  return key;
-}
-
 function codesFor(length: number): number[] {
   return CODES[length] as number[];
 }
 
 /** One character for each byte. */
-function latin1(bytes: Uint8Array, start: number, end: number): string {
+export function latin1(bytes: Uint8Array, start: number, end: number): string {
   let text = "";
   for (let from = start; from < end; from += SHORT_TEXT_MAX) {
     const codes = codesFor(Math.min(end - from, SHORT_TEXT_MAX));
@@ -217,12 +233,20 @@ export function toHex(bytes: Uint8Array, start = 0, end = bytes.length): string 
   return text;
 }
 
+const DIGIT_VALUES = Int8Array.from({ length: 0x80 }, (_, code) =>
+  DIGITS.indexOf(String.fromCharCode(code).toLowerCase()),
+);
+
+function digitAt(text: string, at: number): number {
+  const value = DIGIT_VALUES[text.charCodeAt(at)] ?? -1;
+  if (value < 0) throw new TypeError("expected pairs of hexadecimal digits");
+  return value;
+}
+
 export function fromHex(text: string): Uint8Array {
-  if (text.length % 2 === 1 || /[^0-9a-f]/i.test(text)) {
-    throw new TypeError("expected pairs of hexadecimal digits");
-  }
-  const byte = (_: unknown, at: number) => Number.parseInt(text.slice(2 * at, 2 * at + 2), 16);
-  return Uint8Array.from({ length: text.length / 2 }, byte);
+  const writer = new Writer();
+  writer.hex(text);
+  return writer.finish();
 }
 
 function truncated(): DecodeError {

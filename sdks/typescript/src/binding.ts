@@ -6,7 +6,7 @@
  * shape's columns.
  */
 
-import { type BytesKey, DecodeError, type Reader, Writer } from "./binary.js";
+import { DecodeError, latin1, type Reader, type Span, Writer } from "./binary.js";
 import { type Codec, record, template, tuple } from "./codec.js";
 import type { TableDef } from "./definitions.js";
 import { broken, incompatible } from "./errors.js";
@@ -23,15 +23,24 @@ interface Column {
 }
 
 const keyWriter = new Writer();
+/** The last key that any binding returned. */
+const lastKey: Span = { bytes: keyWriter.bytes, start: 0, end: 0 };
+
+function span(bytes: Uint8Array, start: number, end: number): Span {
+  lastKey.bytes = bytes;
+  lastKey.start = start;
+  lastKey.end = end;
+  return lastKey;
+}
 
 export class Binding {
   private readonly columns: readonly Column[];
   private readonly empty: Row;
   private readonly copy: (row: Row) => Row;
-  private readonly keyNames: readonly string[];
+  private readonly keyColumns: readonly Column[];
   private readonly keyCodec: Codec<unknown>;
-  /** Whether a key can be used in a `Map` as it is. */
-  private readonly plainKey: boolean;
+  /** Where each column of the last row read starts, and where that row ends. */
+  private readonly bounds: Int32Array;
   private readonly rowCodec: Codec<Row>;
   private readonly mask: Uint8Array;
   /** Whether some column's type is not quite the definition's. */
@@ -59,46 +68,62 @@ export class Binding {
 
     const key = shape.key.flatMap((at) => this.columns[at] ?? []);
     if (key.length < shape.key.length) throw broken(`\`${shape.name}\` has a bad shape`);
-    this.keyNames = key.map((column) => column.name);
+    this.keyColumns = key;
     const only = key.length === 1 ? key[0] : undefined;
     this.keyCodec = only?.codec ?? tuple(...key.map((column) => column.codec));
-    const keyType = only && types.get(only.name);
-    this.plainKey = typeof keyType === "string" && keyType !== "bytes";
+    this.bounds = new Int32Array(shape.columns.length + 1);
   }
 
   /** One-off queries need no key, so only the cache asks for this. */
   checkKey(definition: TableDef): void {
-    const [theirs, ours] = [this.keyNames.join(", "), definition.key.join(", ")];
+    const theirs = this.keyColumns.map((column) => column.name).join(", ");
+    const ours = definition.key.join(", ");
     if (theirs !== ours) {
       throw incompatible(`the key of \`${this.shape.name}\` is (${theirs}), not (${ours})`);
     }
   }
 
-  /** A key as the program gives it, in the form that the map uses. */
-  mapKey(key: unknown): unknown {
-    if (this.plainKey) return key;
+  /** Like every key that a binding returns, it holds until the next is asked for. */
+  encodeKey(key: unknown): Span {
     keyWriter.length = 0;
     this.keyCodec.write(keyWriter, key);
-    return keyWriter.toKey();
+    return span(keyWriter.bytes, 0, keyWriter.length);
   }
 
-  keyOf(row: Row): unknown {
-    const names = this.keyNames;
-    return this.mapKey(
-      names.length === 1 ? row[names[0] as string] : names.map((name) => row[name]),
-    );
+  keyOf(row: Row): Span {
+    const values = this.keyColumns.map((column) => row[column.name]);
+    return this.encodeKey(values.length === 1 ? values[0] : values);
   }
 
-  readKey(reader: Reader): unknown {
+  readKey(reader: Reader): Span {
     const start = reader.position;
-    const key = this.keyCodec.read(reader);
-    return this.plainKey ? key : reader.keySince(start);
+    for (const { codec } of this.keyColumns) {
+      if (codec.skip) codec.skip(reader);
+      else codec.read(reader);
+    }
+    return span(reader.bytes, start, reader.position);
   }
 
   readRow(reader: Reader): Row {
+    const { columns, bounds } = this;
     const row = this.copy(this.empty);
-    for (const column of this.columns) this.readColumn(column, reader, row);
+    bounds[0] = reader.position;
+    for (let at = 0; at < columns.length; at++) {
+      this.readColumn(columns[at] as Column, reader, row);
+      bounds[at + 1] = reader.position;
+    }
     return row;
+  }
+
+  keyOfLastRow({ bytes }: Reader): Span {
+    keyWriter.length = 0;
+    for (const column of this.shape.key) {
+      const end = this.bounds[column + 1] as number;
+      for (let at = this.bounds[column] as number; at < end; at++) {
+        keyWriter.byte(bytes[at] as number);
+      }
+    }
+    return span(keyWriter.bytes, 0, keyWriter.length);
   }
 
   /** Returns a new row, or `old` itself if the patch touched no column that it has. */
@@ -134,10 +159,10 @@ export class Binding {
     return sameColumns && this.fingerprint(row) === others.fingerprint(other);
   }
 
-  private fingerprint(row: Row): BytesKey {
+  private fingerprint(row: Row): string {
     keyWriter.length = 0;
     this.rowCodec.write(keyWriter, row);
-    return keyWriter.toKey();
+    return latin1(keyWriter.bytes, 0, keyWriter.length);
   }
 }
 

@@ -5,11 +5,12 @@
  * undone. Rows are never changed in place, so a row that is still the same object has not changed.
  */
 
-import { Reader } from "./binary.js";
+import { Reader, type Span } from "./binary.js";
 import { Binding, type Row } from "./binding.js";
 import type { TableDef } from "./definitions.js";
 import { broken } from "./errors.js";
 import { type Block, Item, type Shape } from "./protocol.js";
+import { RowMap } from "./rows.js";
 
 /** An insert has no `old`, and a delete has no `new`. Entering and leaving a view count too. */
 export type Change<R = Row> =
@@ -24,21 +25,13 @@ export interface GameEvent {
 
 /** What one update did. */
 export class Changes {
-  private changes: Change[] | null = null;
-  private emitted: GameEvent[] | null = null;
-
   /** Net changes to the union of all queries: at most one for each row. */
-  get all(): readonly Change[] {
-    return this.changes ?? NONE;
-  }
-
+  all: Change[] = [];
   /** In the order that they were emitted. */
-  get allEvents(): readonly GameEvent[] {
-    return this.emitted ?? NONE;
-  }
+  readonly allEvents: GameEvent[] = [];
 
   of<R>(table: TableDef<R>): readonly Change<R>[] {
-    const all = this.all as readonly Change<R>[];
+    const all = this.all as Change<R>[];
     for (const change of all) {
       if (change.table !== table.name) return all.filter((change) => change.table === table.name);
     }
@@ -48,21 +41,18 @@ export class Changes {
   events<R>(table: TableDef<R>): R[] {
     return this.allEvents.flatMap((event) => (event.table === table.name ? [event.row as R] : []));
   }
-  add(change: Change) {
-    if (this.changes) this.changes.push(change);
-    else this.changes = [change];
-  }
-  addEvent(change: GameEvent) {
-    if (this.emitted) this.emitted.push(change);
-    else this.emitted = [change];
-  }
-  set(all: Change[]) {
-    this.changes = all;
-  }
 }
-const NONE: readonly never[] = [];
 
-/** A live view of one table. It is empty while no query selects from it. */
+/** Most transactions change one row, and a first `push` would make room for 17. */
+function note(changes: Changes, change: Change): void {
+  if (changes.all.length === 0) changes.all = [change];
+  else changes.all.push(change);
+}
+
+/**
+ * A live view of one table. It is empty while no query selects from it. A loop gets the rows as they
+ * were when it began, in no particular order.
+ */
 export interface Table<R = Row, K = unknown> extends Iterable<R> {
   readonly size: number;
   get(key: K): R | undefined;
@@ -78,7 +68,7 @@ export interface Cache {
 }
 
 class Store {
-  readonly rows = new Map<unknown, { row: Row }>();
+  readonly map = new RowMap<Row>();
   readonly name: string;
   readonly binding: Binding;
   readonly shapeText: string;
@@ -90,58 +80,68 @@ class Store {
     if (definition) this.binding.checkKey(definition);
   }
 
+  get(key: unknown): Row | undefined {
+    const place = this.map.find(this.binding.encodeKey(key));
+    return place < 0 ? undefined : this.map.rows[place];
+  }
+
   /** On an error the rows are as they were. */
   apply(kind: number, reader: Reader, changes: Changes): void {
-    const { name: table, binding, rows } = this;
+    const { name: table, binding, map } = this;
     if (kind === Item.Event) {
-      changes.addEvent({ table, row: binding.readRow(reader) });
+      changes.allEvents.push({ table, row: binding.readRow(reader) });
       return;
     }
     if (kind === Item.Insert) {
       const row = binding.readRow(reader);
-      const key = binding.keyOf(row);
-      if (rows.has(key)) throw broken(`an insert of a row that is cached, in \`${table}\``);
-      rows.set(key, { row });
-      changes.add({ table, old: null, new: row });
+      if (!map.add(binding.keyOfLastRow(reader), row)) {
+        throw broken(`an insert of a row that is cached, in \`${table}\``);
+      }
+      note(changes, { table, old: null, new: row });
       return;
     }
-    const key = binding.readKey(reader);
-    const slot = rows.get(key);
-    if (!slot) throw broken(`a change to a row that is not cached, in \`${table}\``);
-    const old = slot.row;
+    const place = map.find(binding.readKey(reader));
+    if (place < 0) throw broken(`a change to a row that is not cached, in \`${table}\``);
+    const old = map.rows[place] as Row;
     if (kind === Item.Delete) {
-      rows.delete(key);
-      changes.add({ table, old, new: null });
+      map.remove(place);
+      note(changes, { table, old, new: null });
       return;
     }
     const row = binding.patch(old, reader);
     if (row === old) return;
-    slot.row = row;
-    changes.add({ table, old, new: row });
+    map.rows[place] = row;
+    note(changes, { table, old, new: row });
   }
 
   undo(change: Change): void {
-    if (change.old) this.rows.set(this.binding.keyOf(change.old), { row: change.old });
-    else this.rows.delete(this.binding.keyOf(change.new));
+    const key = this.binding.keyOf(change.old ?? change.new);
+    this.take(key);
+    if (change.old) this.map.add(key, change.old);
   }
 
   /** Gives way to a table filled from nothing, turning its inserts into the difference. */
   retire(heir: Store | undefined, changes: Changes): void {
     const table = this.name;
-    changes.set(
-      changes.all.flatMap((change): Change | [] => {
-        if (!heir || change.table !== table || change.old) return change;
-        const key = heir.binding.keyOf(change.new);
-        const old = this.rows.get(key)?.row;
-        if (!old) return change;
-        this.rows.delete(key);
-        if (!heir.binding.same(change.new, old, this.binding))
-          return { table, old, new: change.new };
-        heir.rows.set(key, { row: old });
-        return [];
-      }),
-    );
-    for (const { row: old } of this.rows.values()) changes.add({ table, old, new: null });
+    changes.all = changes.all.flatMap((change): Change | [] => {
+      if (!heir || change.table !== table || change.old) return change;
+      const key = heir.binding.keyOf(change.new);
+      const old = this.take(key);
+      if (!old) return change;
+      const place = heir.map.find(key);
+      if (!heir.binding.same(change.new, old, this.binding)) return { table, old, new: change.new };
+      heir.map.rows[place] = old;
+      return [];
+    });
+    for (const old of this.map.rows) note(changes, { table, old, new: null });
+  }
+
+  private take(key: Span): Row | undefined {
+    const place = this.map.find(key);
+    if (place < 0) return undefined;
+    const row = this.map.rows[place];
+    this.map.remove(place);
+    return row;
   }
 }
 
@@ -164,15 +164,13 @@ export class RowCache implements Cache {
     if (typeof table !== "string" && !this.definitions.has(name)) {
       throw new TypeError(`give \`${name}\` to the client, in its \`tables\` option`);
     }
-    const store = () => this.byName.get(name);
+    const rows = () => (this.byName.get(name)?.map.rows ?? []) as R[];
     return {
       get size() {
-        return store()?.rows.size ?? 0;
+        return rows().length;
       },
-      get: (key) => store()?.rows.get(store()?.binding.mapKey(key))?.row as R | undefined,
-      *[Symbol.iterator]() {
-        for (const slot of store()?.rows.values() ?? []) yield slot.row as R;
-      },
+      get: (key) => this.byName.get(name)?.get(key) as R | undefined,
+      [Symbol.iterator]: () => rows().slice().values(),
     };
   }
 

@@ -3,11 +3,13 @@
  * that names the field, so nothing is rounded or wrapped in silence.
  */
 
-import { badInteger, DecodeError, fromHex, Reader, toHex, Writer } from "./binary.js";
+import { badInteger, DecodeError, Reader, toHex, Writer } from "./binary.js";
 
 export interface Codec<T> {
   read(reader: Reader): T;
   write(writer: Writer, value: T): void;
+  /** Passes over a value unchecked, where that is cheaper than reading it. */
+  skip?(reader: Reader): void;
 }
 
 export type ValueOf<C> = C extends Codec<infer T> ? T : never;
@@ -56,6 +58,7 @@ function wideInteger(name: string, signed: boolean): Codec<bigint> {
       const value = reader.bigint();
       return signed ? (value >> 1n) ^ -(value & 1n) : value;
     },
+    skip: (reader) => reader.skipVarint(),
     write(writer, given) {
       expect(typeof given === "bigint" || Number.isSafeInteger(given), name, given);
       const value = BigInt(given);
@@ -106,6 +109,7 @@ export const bool: Codec<boolean> = {
 
 export const string: Codec<string> = {
   read: (reader) => reader.string(),
+  skip: (reader) => reader.skip(reader.length()),
   write(writer, value) {
     expect(typeof value === "string", "a string", value);
     writer.string(value);
@@ -124,9 +128,10 @@ export const bytes: Codec<Uint8Array> = {
 /** An identity or a world. */
 export const opaqueId: Codec<string> = {
   read: (reader) => toHex(reader.bytes, reader.skip(16), reader.position),
+  skip: (reader) => reader.skip(16),
   write(writer, value) {
     expect(typeof value === "string" && value.length === 32, "32 hexadecimal digits", value);
-    writer.raw(fromHex(value));
+    writer.hex(value);
   },
 };
 
@@ -166,7 +171,9 @@ export function tuple<T extends readonly unknown[]>(
     write(writer, values) {
       const fits = Array.isArray(values) && values.length === parts.length;
       expect(fits, `an array of ${parts.length}`, values);
-      for (const [at, part] of parts.entries()) writePart(part, writer, values[at], at);
+      for (let at = 0; at < parts.length; at++) {
+        writePart(parts[at] as Codec<unknown>, writer, values[at], at);
+      }
     },
   };
 }

@@ -8,7 +8,10 @@ import { type Field, type Row, TableDef } from "worldkeep";
 import { Frame } from "./frames.js";
 
 export const ROWS = 10_000;
-const FRAMES = 20_000;
+/** After this many frames the first rows are back in view, and the same frames follow again. */
+const LAP = 20_000;
+/** Enough that compiling, which takes about 0.1 s, is a small part of the time. */
+const FRAMES = 5 * LAP;
 export const CHANGES = FRAMES * 28;
 export const LAST_OFFSET = FRAMES * 20;
 
@@ -56,19 +59,25 @@ export const WORKLOADS = [
 
 /** The greeting with its snapshot, and the frames after it. */
 export function framesOf({ table, keyOf }: Workload): [Uint8Array, Uint8Array[]] {
-  const keys = Array.from({ length: ROWS + 4 * FRAMES }, (_, id) => keyOf(id));
-  const row = (id: number) => ({ name: `player ${id}`, x: 0, y: 0, gold: 1n << 40n, ...keys[id] });
+  const keys = Array.from({ length: 4 * LAP }, (_, id) => keyOf(id));
+  const key = (id: number) => keys[id % keys.length] as Row;
+  const row = (id: number) => ({ name: `player ${id}`, x: 0, y: 0, gold: 1n << 40n, ...key(id) });
   const rows = Array.from({ length: ROWS }, (_, id) => row(id));
   const greeting = new Frame(0, table).welcome().snapshot(0, rows).writer.finish();
   let oldest = 0;
-  const frames = Array.from({ length: FRAMES }, (_, index) => {
-    const frame = new Frame(20 * index, table);
+  const lap = Array.from({ length: LAP }, (_, index) => {
+    const items = new Frame(null, table);
     for (let count = 1; count <= 20; count++) {
       const id = oldest + 1 + Math.floor(Math.random() * (ROWS - 1));
-      frame.transaction().update({ x: index, y: -index, ...keys[id] });
-      if (count % 5 === 0) frame.delete({ ...keys[oldest] }).insert(row(ROWS + oldest++));
+      items.transaction().update({ x: index, y: -index, ...key(id) });
+      if (count % 5 === 0) items.delete(key(oldest)).insert(row(ROWS + oldest++));
     }
-    return frame.writer.finish();
+    return items.writer.finish();
+  });
+  const frames = Array.from({ length: FRAMES }, (_, index) => {
+    const { writer } = new Frame(20 * index);
+    writer.raw(lap[index % LAP] as Uint8Array);
+    return writer.finish();
   });
   return [greeting, frames];
 }
