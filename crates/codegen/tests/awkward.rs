@@ -1,11 +1,13 @@
 //! Bindings for a schema full of clashes and odd shapes. Both files are committed: the Rust one is
-//! compiled here, and the TypeScript one with the SDK's tests. `UPDATE_BINDINGS=1` rewrites them.
+//! compiled here, and the TypeScript one with the SDK's tests.
 
 #[rustfmt::skip]
 #[path = "awkward/bindings.rs"]
 mod bindings;
 
 use std::path::Path;
+use worldkeep_conformance_module::MODULE;
+use worldkeep_logic::{Compiler, NativeCompiler, native_module};
 use worldkeep_schema::{
     Access, Call, CallDef, CallId, Field, Row, Schema, TableDef, TableId, TableKind, Type, Typed,
     Visibility,
@@ -93,31 +95,38 @@ fn schema() -> Schema {
     }
 }
 
+/// These and the conformance adapters'. `UPDATE_BINDINGS=1` rewrites them.
 #[test]
 fn the_committed_bindings_are_current() {
-    for (path, text) in [
+    let compiler = NativeCompiler::new().with(&MODULE);
+    let conformance = compiler.compile(&native_module(&MODULE)).unwrap();
+    for (schema, rust, typescript) in [
         (
-            "tests/awkward/bindings.rs",
-            worldkeep_codegen::rust(&schema()),
+            &schema(),
+            "crates/codegen/tests/awkward/bindings.rs",
+            "sdks/typescript/test/generated/awkward.ts",
         ),
         (
-            "../../sdks/typescript/test/generated/awkward.ts",
-            worldkeep_codegen::typescript(&schema()),
+            &conformance.description().schema,
+            "sdks/conformance/runner/src/bin/rust-adapter/bindings.rs",
+            "sdks/typescript/test/generated/conformance.ts",
         ),
     ] {
-        let (path, text) = (
-            Path::new(env!("CARGO_MANIFEST_DIR")).join(path),
-            text.unwrap(),
-        );
-        if std::env::var_os("UPDATE_BINDINGS").is_some() {
-            std::fs::write(&path, &text).unwrap();
-        }
-        assert_eq!(
-            std::fs::read_to_string(&path).unwrap().replace('\r', ""),
-            text
-        );
-        assert!(!text.contains("tick"), "only timers can make this call");
+        check_file(rust, &worldkeep_codegen::rust(schema).unwrap());
+        check_file(typescript, &worldkeep_codegen::typescript(schema).unwrap());
     }
+}
+
+fn check_file(path: &str, text: &str) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../..")
+        .join(path);
+    if std::env::var_os("UPDATE_BINDINGS").is_some() {
+        std::fs::write(&path, text).unwrap();
+    }
+    let committed = std::fs::read_to_string(&path).unwrap().replace('\r', "");
+    assert_eq!(committed, text, "{}", path.display());
+    assert!(!text.contains("tick"), "only timers can make this call");
 }
 
 #[test]
