@@ -65,12 +65,23 @@ fn table(names: &Names, row: &str, table: &TableDef) -> String {
             "[{}]",
             join(key().map(|column| format!("{:?}", column.name)), ", ")
         ),
+        copy(row, &table.columns),
     ];
     definition(
         &table.name,
         &format!("TableDef<{row}, {key_type}>"),
         &arguments,
     )
+}
+
+/// JavaScript engines compile a literal for its one kind of object, and the SDK may not use `eval`.
+fn copy(row: &str, columns: &[Field]) -> String {
+    let member = |Field { name, .. }: &Field| match property(name) {
+        plain if plain == *name => format!("{name}: row.{name}"),
+        quoted => format!("{quoted}: row[{name:?}]"),
+    };
+    let members = join(columns.iter().map(member), ", ");
+    format!("(row: {row}) => ({{ {members} }})")
 }
 
 fn call(names: &Names, takes: &str, call: &CallDef) -> String {

@@ -61,7 +61,7 @@ export class Binding {
     this.approximate = shape.columns.some(
       ([name, type]) => JSON.stringify(types.get(name) ?? type) !== JSON.stringify(type),
     );
-    this.copy = (definition?.copy as (row: Row) => Row) ?? ((row) => ({ ...row }));
+    this.copy = (definition?.copy as Binding["copy"] | undefined) ?? ((row) => ({ ...row }));
     this.empty = this.copy(template([...types.keys()]));
     this.rowCodec = record(fields.map(([name, type]) => [name, codecFor(type)]));
     this.mask = new Uint8Array(Math.ceil(shape.columns.length / 8));

@@ -1,20 +1,36 @@
 /** What a client tells its program. */
 
+import type { Reader } from "./binary.js";
 import type { Changes } from "./cache.js";
 import type { Finished } from "./calls.js";
 import type { ConnectionError, QueryError } from "./errors.js";
 import type { Schema } from "./protocol.js";
 
 /** One whole step of the cache, which already shows all of it. */
-export interface Update {
-  /** A snapshot's changes are its difference from what the cache held. */
-  readonly cause: "transaction" | "snapshot" | "queries";
-  readonly offset: number;
-  /** What the game's logic attached to the transaction. */
-  readonly tag: Uint8Array;
-  readonly changes: Changes;
+export class Update {
   /** Set if this is the client's own call, unless it is replayed after a reconnect. */
-  readonly call: Finished | null;
+  call: Finished | null = null;
+  readonly #frame: Uint8Array;
+  readonly #tagStart: number;
+  readonly #tagEnd: number;
+
+  constructor(
+    /** A snapshot's changes are its difference from what the cache held. */
+    readonly cause: "transaction" | "snapshot" | "queries",
+    readonly offset: number,
+    readonly changes: Changes,
+    reader: Reader,
+    tagLength: number,
+  ) {
+    this.#frame = reader.bytes;
+    this.#tagStart = reader.skip(tagLength);
+    this.#tagEnd = reader.position;
+  }
+
+  /** What the game's logic attached to the transaction. Made on demand, as few programs read it. */
+  get tag(): Uint8Array {
+    return this.#frame.subarray(this.#tagStart, this.#tagEnd);
+  }
 }
 
 export interface Events {

@@ -7,9 +7,9 @@
 
 import { Reader, Writer } from "./binary.js";
 import { Changes, isRowOperation, type RowCache } from "./cache.js";
-import type { Calls, Finished } from "./calls.js";
+import type { Calls } from "./calls.js";
 import { broken, closedBy, QueryError } from "./errors.js";
-import type { Emitter, Update } from "./events.js";
+import { type Emitter, Update } from "./events.js";
 import * as wire from "./protocol.js";
 import { Item } from "./protocol.js";
 import type { Questions, Subscriptions } from "./subscriptions.js";
@@ -28,38 +28,14 @@ export interface State {
   resumable: boolean;
 }
 
-/** Most programs never read a tag, and a view of it costs as much as a changed row. */
-class Transaction implements Update {
-  readonly cause = "transaction";
-  readonly changes = new Changes();
-  call: Finished | null = null;
-  readonly #frame: Uint8Array;
-  readonly #tagStart: number;
-  readonly #tagEnd: number;
-
-  constructor(
-    readonly offset: number,
-    reader: Reader,
-    tagLength: number,
-  ) {
-    this.#frame = reader.bytes;
-    this.#tagStart = reader.skip(tagLength);
-    this.#tagEnd = reader.position;
-  }
-
-  get tag(): Uint8Array {
-    return this.#frame.subarray(this.#tagStart, this.#tagEnd);
-  }
-}
-
-const NO_TAG = new Uint8Array(0);
+const NO_TAG = new Reader(new Uint8Array(0));
 
 export class FrameReader {
   phase: "greeting" | "syncing" | "live" = "greeting";
   /** Set once the connection is given up, which a listener may do in the middle of a frame. */
   abandoned = false;
   private unfinished: Reader | null = null;
-  private open: Transaction | null = null;
+  private open: Update | null = null;
   private block: { readonly start: wire.Block; readonly operations: Writer } | null = null;
 
   constructor(
@@ -136,7 +112,8 @@ export class FrameReader {
   private begin(reader: Reader, tagLength: number): void {
     const advance = reader.number();
     if (advance === 0 || !this.followsWorld) throw broken("a transaction is out of order");
-    this.open = new Transaction(this.announced + advance, reader, tagLength);
+    const offset = this.announced + advance;
+    this.open = new Update("transaction", offset, new Changes(), reader, tagLength);
   }
 
   /** `value` is the result, if the open transaction is this client's call. */
@@ -253,6 +230,6 @@ export class FrameReader {
       subscriptions.answer(offset);
     }
     const cause = reset ? "snapshot" : "queries";
-    events.emit("update", { cause, offset, tag: NO_TAG, changes, call: null });
+    events.emit("update", new Update(cause, offset, changes, NO_TAG, 0));
   }
 }

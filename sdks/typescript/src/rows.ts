@@ -9,14 +9,18 @@ import { latin1, type Span } from "./binary.js";
 
 const FREE = -1;
 const SLOTS_MIN = 8;
+/** Enough for most keys, which then need no object of their own. */
+const HEAD_BYTES = 24;
 /** Players choose some keys, and must not be able to choose ones that collide. */
 const SEED = (Math.random() * 2 ** 32) | 0;
 
 export class RowMap<R> {
   /** A row's place here holds until the next removal, which moves the last row into the gap. */
   readonly rows: R[] = [];
-  /** A character for each byte. */
-  private readonly keys: string[] = [];
+  /** The start of each key. No key is the start of another, so none needs its length. */
+  private heads = new Uint8Array(headsLength(SLOTS_MIN));
+  /** The rest of each key, with a character for each byte. */
+  private readonly tails: string[] = [];
   private readonly hashes: number[] = [];
   /** Places, by linear probing. At most half are in use. */
   private slots = new Int32Array(SLOTS_MIN).fill(FREE);
@@ -31,39 +35,54 @@ export class RowMap<R> {
     const hash = hashOf(key);
     const slot = this.slotFor(key, hash);
     if (this.slots[slot] !== FREE) return false;
+    const { bytes, start, end } = key;
+    const split = Math.min(end, start + HEAD_BYTES);
+    const head = HEAD_BYTES * this.rows.length - start;
+    for (let at = start; at < split; at++) this.heads[head + at] = bytes[at] as number;
     this.slots[slot] = this.rows.length;
     this.rows.push(row);
-    this.keys.push(latin1(key.bytes, key.start, key.end));
+    this.tails.push(latin1(bytes, split, end));
     this.hashes.push(hash);
     if (2 * this.rows.length > this.slots.length) this.resize(2 * this.slots.length);
     return true;
   }
 
   remove(place: number): void {
-    const { rows, keys, hashes } = this;
+    const { rows, tails, hashes } = this;
     const last = rows.length - 1;
     this.vacate(this.slotHolding(place, hashes[place] as number));
     if (place !== last) {
       this.slots[this.slotHolding(last, hashes[last] as number)] = place;
       rows[place] = rows[last] as R;
-      keys[place] = keys[last] as string;
+      this.heads.copyWithin(HEAD_BYTES * place, HEAD_BYTES * last, HEAD_BYTES * (last + 1));
+      tails[place] = tails[last] as string;
       hashes[place] = hashes[last] as number;
     }
     rows.pop();
-    keys.pop();
+    tails.pop();
     hashes.pop();
     if (16 * last < this.slots.length - SLOTS_MIN) this.resize(this.slots.length / 2);
   }
 
   /** The key's slot, or the free one that it would get. */
   private slotFor(key: Span, hash: number): number {
-    const { slots, hashes, keys } = this;
+    const { slots, hashes } = this;
     const mask = slots.length - 1;
     for (let slot = hash & mask; ; slot = (slot + 1) & mask) {
       const place = slots[slot] as number;
       if (place === FREE) return slot;
-      if (hashes[place] === hash && isSame(key, keys[place] as string)) return slot;
+      if (hashes[place] === hash && this.isAt(key, place)) return slot;
     }
+  }
+
+  private isAt({ bytes, start, end }: Span, place: number): boolean {
+    const split = Math.min(end, start + HEAD_BYTES);
+    const head = HEAD_BYTES * place - start;
+    for (let at = start; at < split; at++) if (this.heads[head + at] !== bytes[at]) return false;
+    for (let at = split; at < end; at++) {
+      if (this.tails[place]?.charCodeAt(at - split) !== bytes[at]) return false;
+    }
+    return true;
   }
 
   private slotHolding(place: number, hash: number): number {
@@ -89,11 +108,19 @@ export class RowMap<R> {
   }
 
   private resize(length: number): void {
+    const heads = this.heads.subarray(0, HEAD_BYTES * this.rows.length);
+    this.heads = new Uint8Array(headsLength(length));
+    this.heads.set(heads);
     this.slots = new Int32Array(length).fill(FREE);
     this.hashes.forEach((hash, place) => {
       this.slots[this.slotHolding(FREE, hash)] = place;
     });
   }
+}
+
+/** With room for the row that makes the map grow. */
+function headsLength(slots: number): number {
+  return HEAD_BYTES * (slots / 2 + 1);
 }
 
 /** 30 bits, which every engine keeps unboxed. */
@@ -104,12 +131,4 @@ function hashOf({ bytes, start, end }: Span): number {
     hash ^= hash >>> 15;
   }
   return Math.imul(hash, 0x85ebca6b) >>> 2;
-}
-
-function isSame({ bytes, start, end }: Span, key: string): boolean {
-  if (key.length !== end - start) return false;
-  for (let at = start; at < end; at++) {
-    if (bytes[at] !== key.charCodeAt(at - start)) return false;
-  }
-  return true;
 }

@@ -123,6 +123,7 @@ export class Session {
       });
     });
     this.socket = socket;
+    // Node's sockets would copy each message to make an `ArrayBuffer` of it.
     if (socket.binaryType !== "nodebuffer") socket.binaryType = "arraybuffer";
     socket.addEventListener(
       "open",
@@ -157,14 +158,11 @@ export class Session {
 
   private receive(data: unknown): void {
     const { frames } = this;
-    if (!frames || typeof data === "string") {
+    const frame = bytesOf(data);
+    if (!frames || !frame) {
       this.lose(broken("it sent text"));
       return;
     }
-    const frame =
-      data instanceof Uint8Array
-        ? new Uint8Array(data.buffer, data.byteOffset, data.length)
-        : new Uint8Array(data as ArrayBuffer);
     this.bytesReceived += frame.length;
     this.inTurn(frame.length, (deadline) => this.apply(frames, frame, deadline));
   }
@@ -305,6 +303,12 @@ export class Session {
     state.events.emit("queryDropped", new QueryError(error));
     return true;
   }
+}
+
+/** Never a `Buffer`, whose methods differ, and whose views would reach the program. */
+function bytesOf(data: unknown): Uint8Array | null {
+  if (data instanceof Uint8Array) return new Uint8Array(data.buffer, data.byteOffset, data.length);
+  return data instanceof ArrayBuffer ? new Uint8Array(data) : null;
 }
 
 function closed(): ConnectionError {

@@ -71,6 +71,16 @@ test("a snapshot is its difference, and rows that did not change are the same ob
   assert.equal(rows()[0], unchanged);
 });
 
+test("a loop over a table sees one offset, whatever arrives meanwhile", async (context) => {
+  const { socket, client } = await live(context);
+  const seen = [];
+  for (const row of client.cache.table(heroes)) {
+    seen.push(row);
+    socket.receive(new Frame(client.cache.offset).transaction().delete(row));
+  }
+  assert.deepEqual([seen, client.cache.table(heroes).size], [START, 0]);
+});
+
 test("old bindings read a widened column as before, while its values fit", async (context) => {
   const { socket, endings, rows } = await live(context);
   const wider = new TableDef(
@@ -95,6 +105,11 @@ test("generated tables with awkward keys and names keep their rows", async (cont
   assert.deepEqual(client.cache.table(tables.trade).get([trade.at, trade.match]), trade);
 
   const odd = { id: Uint8Array.of(1), grid: [[null, -1n]], ["__proto__"]: 7n };
+  const nine = Object.fromEntries(Array.from({ length: 9 }, (_, at) => [at, at]));
+  const whole = { ...odd, maybe: [null], nine, loose: { since: 0n }, marker: undefined };
+  socket.receive(new Frame(11, tables.option).snapshot(12, [whole]));
+  assert.deepEqual([...client.cache.table(tables.option)], [whole]);
+
   const picked = tables.option.pick("id", "grid", "__proto__");
   const other = await live(context, { tables: [picked] });
   other.socket.receive(new Frame(10, picked).snapshot(11, [odd]));
