@@ -32,6 +32,10 @@ pub struct Status {
     /// Hexadecimal. Nodes that have applied the same records have the same.
     pub checksum: String,
     pub rows: u64,
+    /// Streams of requests, each with the outcomes that it keeps.
+    pub streams: u64,
+    /// Kept for clients that resume.
+    pub history_bytes: u64,
     /// Positions in the log, which are not offsets.
     pub log_end: u64,
     pub log_durable: u64,

@@ -37,6 +37,8 @@ impl Node {
             offset: committed.offset.0,
             checksum: format!("{:016x}", committed.checksum),
             rows: committed.rows,
+            streams: committed.streams as u64,
+            history_bytes: committed.history_bytes as u64,
             resumes: committed.resumes,
             snapshots: committed.snapshots,
             clients: self.client_count() as u64,

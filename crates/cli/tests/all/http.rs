@@ -266,7 +266,12 @@ fn metrics_count_calls() {
         .call("buy", json!(["stall"]))
         .unwrap();
     let text = |api: Api| String::from_utf8(api.get_bytes("/metrics").unwrap()).unwrap();
-    assert!(text(world.stranger(0)).contains("\nworldkeep_offset 2\n"));
+    let public = text(world.stranger(0));
+    assert!(public.contains("\nworldkeep_offset 2\n"));
+    for store in ["streams", "history_bytes"] {
+        let (_, value) = public.split_once(&format!("\nworldkeep_{store} ")).unwrap();
+        assert!(!value.starts_with('0'), "{store}");
+    }
     assert!(
         text(world.cluster.admin(primary)).contains("\nworldkeep_calls_total{call=\"buy\"} 1\n")
     );

@@ -5,7 +5,7 @@ use std::fmt::Write;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use worldkeep_admin::{Role, Status};
+use worldkeep_admin::{CallCost, Role, Status};
 
 use super::extract::Admin;
 use super::{HttpError, Shared};
@@ -40,21 +40,18 @@ fn render(status: &Status) -> String {
         "On the primary: log entries that a voter has not synced.",
         behind,
     );
-    let label = |name: &str| format!("{{call={name:?}}}");
-    let counts = status
-        .calls
-        .iter()
-        .map(|call| (label(&call.name), call.count as f64));
+    let each_call = |value: fn(&CallCost) -> f64| {
+        let sample = move |call: &CallCost| (format!("{{call={:?}}}", call.name), value(call));
+        status.calls.iter().map(sample)
+    };
+    let counts = each_call(|call| call.count as f64);
     family(
         &mut text,
         "calls_total",
         "Calls run by this node's writer.",
         counts,
     );
-    let seconds = status
-        .calls
-        .iter()
-        .map(|call| (label(&call.name), call.seconds));
+    let seconds = each_call(|call| call.seconds);
     family(
         &mut text,
         "call_seconds_total",
@@ -95,6 +92,8 @@ fn plain_metrics(status: &Status) -> Vec<(&'static str, &'static str, f64)> {
         ("term", "The term of the newest primary known.", status.term as f64),
         ("offset", "The last commit applied here.", status.offset as f64),
         ("rows", "Rows in committed state.", status.rows as f64),
+        ("streams", "Streams of requests, each with the outcomes that it keeps.", status.streams as f64),
+        ("history_bytes", "Past commits kept for clients that resume.", status.history_bytes as f64),
         ("edges", "Edges fed through this node.", status.edges as f64),
         ("elections_total", "Elections in which this voter stood.", status.elections as f64),
         ("syncs_total", "Syncs of the log.", status.syncs as f64),

@@ -61,6 +61,9 @@ pub struct CommittedStatus {
     pub checksum: u64,
     pub rows: u64,
     pub sessions: usize,
+    pub streams: usize,
+    /// Kept for clients that resume.
+    pub history_bytes: usize,
     /// Totals since the start.
     pub resumes: u64,
     pub snapshots: u64,
@@ -185,6 +188,9 @@ impl Committed {
             checksum: world.map_or(0, World::checksum),
             rows: world.map_or(0, World::row_count) as u64,
             sessions: self.members.len(),
+            streams: world.map_or(0, World::stream_count),
+            history_bytes: (self.loaded.as_ref())
+                .map_or(0, |loaded| loaded.views.statistics().history_bytes),
             resumes: self.resumes,
             snapshots: self.snapshots,
         }
