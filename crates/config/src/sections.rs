@@ -117,6 +117,8 @@ impl Encryption {
 pub struct SignIn {
     /// Whether anyone may ask for a guest's token.
     pub guests: bool,
+    /// A written `oidc = []` would clash with the first `[[sign_in.oidc]]` that an operator adds.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub oidc: Vec<Oidc>,
 }
 
