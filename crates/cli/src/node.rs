@@ -3,6 +3,7 @@
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -16,7 +17,7 @@ use worldkeep_node::Exit;
 pub struct Node {
     /// The node's TOML file
     file: PathBuf,
-    /// Only check the file
+    /// Only check the file, and the keys and certificate that it names
     #[arg(long)]
     check: bool,
     /// End at once when standard input closes, so that the node cannot outlive its parent
@@ -28,6 +29,8 @@ impl Node {
     pub fn run(self) -> Result<()> {
         let config = load_config(&self.file)?;
         if self.check {
+            worldkeep_node::check_credentials(&config)
+                .with_context(|| self.file.display().to_string())?;
             show!("{} is valid", self.file.display());
             return Ok(());
         }
@@ -55,15 +58,37 @@ impl Node {
         keep_returning_memory()?;
         // Taken now, since an upgrade replaces the file, after which the system no longer names it.
         let program = std::env::current_exe()?;
-        match worldkeep_node::run(config).with_context(|| self.file.display().to_string())? {
+        let successor = program.clone();
+        let exit = worldkeep_node::run(config, Box::new(move || check_successor(&successor)));
+        match exit.with_context(|| self.file.display().to_string())? {
             Exit::Stop => Ok(()),
             Exit::Restart => {
-                let error = std::process::Command::new(&program)
-                    .args(std::env::args_os().skip(1))
-                    .exec();
+                let error = this_command(&program).exec();
                 Err(error).with_context(|| format!("cannot run {} again", program.display()))
             }
         }
+    }
+}
+
+fn this_command(program: &Path) -> Command {
+    let mut command = Command::new(program);
+    command.args(std::env::args_os().skip(1));
+    command
+}
+
+/// Asks the program that is now on disk, since only it knows which keys it accepts.
+fn check_successor(program: &Path) -> Result<(), String> {
+    let output = (this_command(program).arg("--check").output())
+        .map_err(|error| format!("cannot run {}: {error}", program.display()))?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    match complaint.trim().trim_start_matches("error: ") {
+        _ if output.status.success() => Ok(()),
+        "" => Err(format!(
+            "{} ended with {}",
+            program.display(),
+            output.status
+        )),
+        complaint => Err(complaint.to_owned()),
     }
 }
 

@@ -30,7 +30,10 @@ use std::net::SocketAddr;
 
 pub use follow::{Followed, Follower, follow};
 pub use node::Exit;
-pub use start::run;
+pub use start::{check_credentials, run};
+
+/// Says why the process that a restart would start cannot run. It may block.
+pub type SuccessorCheck = Box<dyn Fn() -> Result<(), String> + Send + Sync>;
 
 /// Why a node could not start, or a follower cannot go on.
 #[derive(Debug, thiserror::Error)]

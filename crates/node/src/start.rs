@@ -18,7 +18,7 @@ use crate::node::{Exit, Node};
 use crate::process::{self, Priority};
 use crate::sign_in::Doorkeeper;
 use crate::threads::{self, Router, VoterAddresses};
-use crate::{NodeError, http};
+use crate::{NodeError, SuccessorCheck, http};
 
 /// Open files kept back for the log, links and the like.
 const FILES_RESERVED: usize = 256;
@@ -26,17 +26,9 @@ const SESSION_THREADS_MAX: usize = 16;
 const HTTP_THREADS_MAX: usize = 4;
 
 /// Runs a node until it is told to stop or to restart. Its threads end only with the process.
-pub fn run(config: NodeConfig) -> Result<Exit, NodeError> {
+pub fn run(config: NodeConfig, check_successor: SuccessorCheck) -> Result<Exit, NodeError> {
     process::end_on_any_panic();
-    let keys = WorldKeys::load(&config.keys).map_err(NodeError::Keys)?;
-    let tls = config
-        .clients
-        .encrypted()
-        .then(|| worldkeep_auth::tls::for_clients(&keys, &config.clients));
-    let tls = tls
-        .transpose()
-        .map_err(NodeError::Certificate)?
-        .map(TlsAcceptor::from);
+    let (keys, tls) = credentials(&config)?;
     let listener = listen("clients.listen", config.clients.listen)?;
     let admission = admission(&config);
     let doorkeeper = Arc::new(Doorkeeper::new(&keys, &config.sign_in));
@@ -62,11 +54,27 @@ pub fn run(config: NodeConfig) -> Result<Exit, NodeError> {
             Arc::clone(&node),
             tokio::net::TcpListener::from_std(listener)?,
             tls,
+            check_successor,
         ));
         node.run().await
     });
     runtime.shutdown_background();
     Ok(exit?)
+}
+
+/// Reads the keys and the certificate that a node's file names, as a start would.
+pub fn check_credentials(config: &NodeConfig) -> Result<(), NodeError> {
+    credentials(config).map(drop)
+}
+
+fn credentials(config: &NodeConfig) -> Result<(WorldKeys, Option<TlsAcceptor>), NodeError> {
+    let keys = WorldKeys::load(&config.keys).map_err(NodeError::Keys)?;
+    let tls = config
+        .clients
+        .encrypted()
+        .then(|| worldkeep_auth::tls::for_clients(&keys, &config.clients));
+    let tls = tls.transpose().map_err(NodeError::Certificate)?;
+    Ok((keys, tls.map(TlsAcceptor::from)))
 }
 
 pub(crate) fn cluster_config(config: &NodeConfig) -> worldkeep_cluster::Config {

@@ -150,6 +150,14 @@ fn init_writes_files_that_encrypt_beyond_loopback() {
         assert_eq!(config.peers.voters[2].address, "[2001:db8::1]:7500");
     }
     fails(&mut init(&[]), "never overwritten");
+
+    let file = directory.path().join("edge1.toml");
+    let provider = "[[sign_in.oidc]]\nissuer = 'https://id.example.com'\naudience = 'game'";
+    std::fs::write(&file, std::fs::read_to_string(&file).unwrap() + provider).unwrap();
+    let mut check = program(&["node", file.to_str().unwrap(), "--check"]);
+    succeeds(&mut check);
+    std::fs::remove_file(directory.path().join("keys/player.key")).unwrap();
+    fails(&mut check, "player.key");
 }
 
 #[test]

@@ -58,6 +58,27 @@ fn a_rolling_restart_refuses_while_a_voter_is_down() {
 }
 
 #[test]
+fn a_rolling_restart_spares_a_node_that_could_not_start_again() {
+    let world = World::without_module(options().edges(1));
+    let (edge, file) = (
+        world.cluster.admin(3),
+        world.cluster.node_directory(3).join("node.toml"),
+    );
+    let boot = edge.status().unwrap().boot;
+
+    let mut config = world.cluster.config(3).clone();
+    config.clients.certificate = Some("renewed.pem".into());
+    config.clients.private_key = Some("renewed.key".into());
+    config.save(&file).unwrap();
+    fails(&mut world.command(&["rolling-restart"]), "renewed.pem");
+    std::fs::write(&file, "rôle = 'edge'").unwrap();
+    fails(&mut world.command(&["rolling-restart"]), "would not start");
+
+    let status = edge.status().unwrap();
+    assert_eq!((status.boot, status.draining), (boot, false));
+}
+
+#[test]
 fn an_edge_is_added_and_another_drained() {
     let mut world = World::start(options().edges(1));
     let load = Load::start(&world);
@@ -124,15 +145,7 @@ fn a_lost_voter_is_replaced_and_cannot_come_back() {
     world.cluster.primary().unwrap();
     let new = world.cluster.add_replacement(2, 4).unwrap();
     let address = world.cluster.config(new).peers.listen.unwrap().to_string();
-    eventually("the old voter to count as gone", || {
-        world
-            .command(&["replace-voter", "2", "4", &address])
-            .output()
-            .unwrap()
-            .status
-            .success()
-            .then_some(())
-    });
+    world.run_once_accepted(&["replace-voter", "2", "4", &address]);
     world.cluster.wait_until_serving().unwrap();
 
     world.cluster.restart(1).unwrap();
@@ -164,15 +177,7 @@ fn two_voters_go_on_only_once_told_to() {
     assert_eq!((status.role, status.serving), (Role::Recovering, false));
 
     fails(&mut world.command(&["remove-voter", "3"]), "--accept-risk");
-    eventually("the removal", || {
-        world
-            .command(&["remove-voter", "3", "--accept-risk"])
-            .output()
-            .unwrap()
-            .status
-            .success()
-            .then_some(())
-    });
+    world.run_once_accepted(&["remove-voter", "3", "--accept-risk"]);
     world.cluster.wait_until_serving().unwrap();
     assert_eq!(
         world

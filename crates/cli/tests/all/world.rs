@@ -104,6 +104,15 @@ impl World {
     pub fn run(&self, arguments: &[&str]) -> String {
         succeeds(&mut self.command(arguments))
     }
+
+    /// For commands that are refused until a voter has been silent for long enough.
+    #[track_caller]
+    pub fn run_once_accepted(&self, arguments: &[&str]) {
+        eventually(arguments[0], || {
+            let status = self.command(arguments).output().unwrap().status;
+            status.success().then_some(())
+        });
+    }
 }
 
 pub fn program(arguments: &[&str]) -> Command {

@@ -1,5 +1,6 @@
 //! What only administrators may do.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -150,7 +151,16 @@ pub(super) async fn drain(
     Json::ok(json!({ "clients": gateway.node.client_count() }))
 }
 
+/// Refused if the new program cannot use the new file, since the node would not come back.
 pub(super) async fn restart(State(gateway): Shared, _: Admin) -> Answer {
+    let checker = Arc::clone(&gateway);
+    tokio::task::spawn_blocking(move || (checker.check_successor)())
+        .await
+        .expect("a panic ends the process")
+        .map_err(|problem| {
+            let message = format!("the node would not start again, so it stays up: {problem}");
+            HttpError::new(StatusCode::CONFLICT, "refused", message)
+        })?;
     tokio::spawn(async move {
         tokio::time::sleep(RESTART_DELAY).await;
         gateway.node.restart.notify_one();

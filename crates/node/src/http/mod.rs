@@ -32,6 +32,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use worldkeep_net::Stream;
 
+use crate::SuccessorCheck;
 use crate::admission::Ticket;
 use crate::node::Node;
 use error::HttpError;
@@ -51,15 +52,22 @@ struct Gateway {
     pool: Pool,
     probe: Probe,
     large_answers: LargeAnswers,
+    check_successor: SuccessorCheck,
 }
 
 type Shared = axum::extract::State<Arc<Gateway>>;
 
-pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener, tls: Option<TlsAcceptor>) {
+pub(crate) async fn serve(
+    node: Arc<Node>,
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    check_successor: SuccessorCheck,
+) {
     let gateway = Arc::new(Gateway {
         pool: Pool::new(&node),
         probe: Probe::default(),
         large_answers: LargeAnswers::default(),
+        check_successor,
         node,
     });
     let routes = routes().with_state(Arc::clone(&gateway));
