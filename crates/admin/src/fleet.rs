@@ -1,5 +1,6 @@
 //! Operations that span several nodes, or take a while.
 
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
@@ -79,7 +80,18 @@ impl Fleet {
     pub fn found(&self, image: &[u8], progress: Progress<'_>) -> Result<Status, FleetError> {
         let voter = self.voter()?;
         progress("founding, once all three voters answer");
-        voter.post_bytes::<Value>("/v1/admin/found", image)?;
+        let (answer, answered) = mpsc::channel();
+        std::thread::scope(|scope| {
+            scope.spawn(move || answer.send(voter.post_bytes::<Value>("/v1/admin/found", image)));
+            loop {
+                if let Ok(answer) = answered.recv_timeout(PROGRESS_PERIOD) {
+                    return answer;
+                }
+                if let Some(obstacle) = voter.status().ok().and_then(|status| status.waiting_for) {
+                    progress(&format!("{} is waiting for {obstacle}", voter.url()));
+                }
+            }
+        })?;
         wait_for(voter, progress, not_serving)
     }
 

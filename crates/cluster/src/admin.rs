@@ -108,3 +108,12 @@ pub struct Counters {
     pub checkpoints: u64,
     pub restores: u64,
 }
+
+impl Status {
+    pub(crate) const FOUNDING: &str = "a world to be founded";
+
+    /// Whether all three voters have said that they hold no world.
+    pub fn awaits_founding(&self) -> bool {
+        self.waiting_for.as_deref() == Some(Self::FOUNDING)
+    }
+}

@@ -1,6 +1,8 @@
 //! The HTTP API.
 
 use serde_json::{Value, json};
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 use worldkeep_admin::Api;
 use worldkeep_schema::limits::RESULT_BYTES_MAX;
 
@@ -223,6 +225,31 @@ fn a_bad_image_founds_nothing() {
         refusal(admin.query("SELECT * FROM till", json!({}))),
         (503, "unavailable".into())
     );
+    assert!(world.run(&["found"]).starts_with("founded world"));
+}
+
+#[test]
+fn founding_names_a_missing_voter_and_lapses_with_its_command() {
+    let mut world = World::without_module(options().unfounded());
+    (0..3).for_each(|node| world.cluster.kill(node));
+    (0..2).for_each(|node| world.cluster.restart(node).unwrap());
+    for node in 0..2 {
+        eventually("a voter", || world.cluster.admin(node).status().ok());
+    }
+    let mut found = world.command(&["found"]);
+    let mut found = found.stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(found.stderr.take().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap().contains("voter 3")));
+    found.kill().unwrap();
+    found.wait().unwrap();
+
+    world.cluster.restart(2).unwrap();
+    for node in 0..3 {
+        eventually("the voters to hear each other", || {
+            let waiting_for = world.cluster.admin(node).status().ok()?.waiting_for?;
+            waiting_for.contains("founded").then_some(())
+        });
+    }
     assert!(world.run(&["found"]).starts_with("founded world"));
 }
 

@@ -88,12 +88,11 @@ fn everything_works_over_tls_and_nothing_without() {
     assert_eq!(over_http["rows"].as_array().unwrap().len(), 2000);
 
     let address = world.cluster.address(0);
-    assert!(
-        Api::new(&format!("http://{address}"), None)
-            .unwrap()
-            .get_bytes("/health")
-            .is_err()
-    );
+    let plain = Api::new(&format!("http://{address}"), None).unwrap();
+    for path in ["/health", "/v1/connect", "/v1/admin/status"] {
+        let answer = plain.with_token(&world.cluster.admin_token()).get(path);
+        assert_eq!(refusal(answer), (400, "tls_required".into()));
+    }
     let distrust = Api::new(&format!("https://{address}"), None)
         .unwrap()
         .get_bytes("/health")

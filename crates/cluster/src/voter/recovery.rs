@@ -240,7 +240,7 @@ impl Recovery {
         let unanswered = names(self.unanswered(store, contacts));
         let successors = names(successors(store, contacts));
         match &self.step {
-            _ if self.nobody_has_a_world => "a world to be founded".into(),
+            _ if self.nobody_has_a_world => crate::Status::FOUNDING.into(),
             _ if store
                 .roster()
                 .is_some_and(|roster| roster.seat(store.id()).is_none()) =>

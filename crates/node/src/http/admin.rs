@@ -9,7 +9,7 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::json;
-use worldkeep_cluster::{Command, CommandError, Member, VoterId};
+use worldkeep_cluster::{Command, CommandError, Member, Role, VoterId};
 use worldkeep_protocol::{Action, Publish};
 use worldkeep_schema::limits::MODULE_BYTES_MAX;
 use worldkeep_schema::{Codec, Outcome, Reader, Refusal, WorldId};
@@ -24,6 +24,7 @@ use super::{Gateway, HttpError, Shared};
 const PUBLISH_PATIENCE: Duration = Duration::from_secs(170);
 /// Lets the answer to a restart leave before the process does.
 const RESTART_DELAY: Duration = Duration::from_millis(100);
+const FOUNDING_CHECK_PERIOD: Duration = Duration::from_millis(10);
 
 pub(super) async fn status(State(gateway): Shared, _: Admin) -> Answer {
     Json::ok(gateway.node.status().await)
@@ -94,8 +95,16 @@ pub(super) async fn publish(
 /// The body is empty for an empty world, or an image's chunks, each behind its length.
 pub(super) async fn found(State(gateway): Shared, _: Admin, body: Body) -> Answer {
     let body = read_body(body, usize::MAX).await?;
-    if gateway.node.replica_status().await.world.is_some() {
-        return Err(CommandError::AlreadyFounded.into());
+    // The replica would wait too, but would still found the world after the caller had given up.
+    loop {
+        let status = gateway.node.replica_status().await;
+        if status.world.is_some() {
+            return Err(CommandError::AlreadyFounded.into());
+        }
+        if status.awaits_founding() || status.role == Role::Edge {
+            break;
+        }
+        tokio::time::sleep(FOUNDING_CHECK_PERIOD).await;
     }
     let image = match body.is_empty() {
         true => worldkeep_engine::empty_image(),

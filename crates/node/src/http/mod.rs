@@ -40,6 +40,7 @@ use health::Probe;
 use pool::Pool;
 use queries::LargeAnswers;
 
+const TLS_HANDSHAKE_RECORD: u8 = 22;
 const TLS_HANDSHAKE_MAX: Duration = Duration::from_secs(10);
 /// Also how long an idle connection is kept.
 const HEADERS_TIME_MAX: Duration = Duration::from_secs(20);
@@ -127,10 +128,11 @@ async fn serve_connection(
     tls: Option<TlsAcceptor>,
     routes: Router,
 ) {
-    let stream = match tls {
-        None => Stream::Plain(socket),
-        Some(tls) => match tokio::time::timeout(TLS_HANDSHAKE_MAX, tls.accept(socket)).await {
-            Ok(Ok(stream)) => Stream::Tls(Box::new(stream.into())),
+    let (stream, routes) = match tls {
+        None => (Stream::Plain(socket), routes),
+        Some(tls) => match tokio::time::timeout(TLS_HANDSHAKE_MAX, secure(socket, tls)).await {
+            Ok(Ok(stream @ Stream::Tls(_))) => (stream, routes),
+            Ok(Ok(plain)) => (plain, Router::new().fallback(demand_tls)),
             Ok(Err(error)) => return tracing::debug!(%error, "a client's TLS handshake failed"),
             Err(_) => return,
         },
@@ -153,6 +155,22 @@ async fn serve_connection(
         .serve_connection(TokioIo::new(stream), service)
         .with_upgrades()
         .await;
+}
+
+/// Leaves the socket plain if its client does not begin with TLS.
+async fn secure(socket: TcpStream, tls: TlsAcceptor) -> std::io::Result<Stream> {
+    let mut first = [0];
+    socket.peek(&mut first).await?;
+    Ok(match first {
+        [TLS_HANDSHAKE_RECORD] => Stream::Tls(Box::new(tls.accept(socket).await?.into())),
+        _ => Stream::Plain(socket),
+    })
+}
+
+async fn demand_tls() -> impl IntoResponse {
+    let advice = "this node speaks only TLS: use https:// or wss://";
+    let error = HttpError::new(StatusCode::BAD_REQUEST, "tls_required", advice);
+    ([(header::CONNECTION, "close")], error)
 }
 
 /// Pages from anywhere may call, since nothing here trusts a cookie or the caller's address.
