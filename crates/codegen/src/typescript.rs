@@ -58,15 +58,15 @@ fn table(names: &Names, row: &str, table: &TableDef) -> String {
         [only] => only.clone(),
         several => format!("readonly [{}]", several.join(", ")),
     };
-    let arguments = [
+    let mut arguments = vec![
         format!("{:?}", table.name),
         describe_fields(names, &table.columns),
         format!(
             "[{}]",
             join(key().map(|column| format!("{:?}", column.name)), ", ")
         ),
-        copy(row, &table.columns),
     ];
+    arguments.extend(assign(row, &table.columns));
     definition(
         &table.name,
         &format!("TableDef<{row}, {key_type}>"),
@@ -74,14 +74,14 @@ fn table(names: &Names, row: &str, table: &TableDef) -> String {
     )
 }
 
-/// JavaScript engines compile a literal for its one kind of object, and the SDK may not use `eval`.
-fn copy(row: &str, columns: &[Field]) -> String {
-    let member = |Field { name, .. }: &Field| match property(name) {
-        plain if plain == *name => format!("{name}: row.{name}"),
-        quoted => format!("{quoted}: row[{name:?}]"),
+/// JavaScript engines compile this for its one kind of row, and the SDK may not use `eval`.
+fn assign(row: &str, columns: &[Field]) -> Option<String> {
+    // Assigning to `__proto__` would set the prototype, so the SDK copies such rows its own way.
+    let step = |Field { name, .. }: &Field| {
+        (property(name) == *name).then(|| format!("this.{name} = row.{name};"))
     };
-    let members = join(columns.iter().map(member), ", ");
-    format!("(row: {row}) => ({{ {members} }})")
+    let steps: Vec<_> = columns.iter().map(step).collect::<Option<_>>()?;
+    Some(format!("function (row: {row}) {{ {} }}", steps.join(" ")))
 }
 
 fn call(names: &Names, takes: &str, call: &CallDef) -> String {

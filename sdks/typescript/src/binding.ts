@@ -61,7 +61,7 @@ export class Binding {
     this.approximate = shape.columns.some(
       ([name, type]) => JSON.stringify(types.get(name) ?? type) !== JSON.stringify(type),
     );
-    this.copy = (definition?.copy as Binding["copy"] | undefined) ?? ((row) => ({ ...row }));
+    this.copy = copier(definition?.assign);
     this.empty = this.copy(template([...types.keys()]));
     this.rowCodec = record(fields.map(([name, type]) => [name, codecFor(type)]));
     this.mask = new Uint8Array(Math.ceil(shape.columns.length / 8));
@@ -164,6 +164,17 @@ export class Binding {
     this.rowCodec.write(keyWriter, row);
     return latin1(keyWriter.bytes, 0, keyWriter.length);
   }
+}
+
+/**
+ * Calls `assign` as a constructor of plain objects. With a literal, V8 would often learn from a
+ * snapshot that rows live long, and make all later ones in its old generation, which is slower.
+ */
+function copier(assign: TableDef["assign"]): (row: Row) => Row {
+  if (!assign) return (row) => ({ ...row });
+  if (assign.prototype !== Object.prototype) assign.prototype = Object.prototype;
+  const Copy = assign as unknown as new (row: Row) => Row;
+  return (row) => new Copy(row);
 }
 
 function checkColumn(shape: Shape, [name, type]: Field): void {

@@ -13,7 +13,7 @@ export class TableDef<R = unknown, K = unknown> {
     readonly columns: readonly Field[],
     readonly key: readonly string[],
     /** Generated for each table, since code that all tables share copies a row far more slowly. */
-    readonly copy?: (row: never) => R,
+    readonly assign?: (this: Record<string, unknown>, row: never) => void,
   ) {}
 
   /** For queries that select only these columns. They must include the key. */

@@ -33,9 +33,9 @@ function workload(name: string, key: Field[], keyOf: Workload["keyOf"]): Workloa
   const keyNames = key.map(([name]) => name);
   const columns = [...key, ...COLUMNS];
   // The function that `worldkeep generate` writes for such a table.
-  const members = columns.map(([name]) => `${name}: row.${name}`);
-  const copy = new Function("row", `return { ${members} };`) as (row: Row) => Row;
-  return { name, table: new TableDef("avatar", columns, keyNames, copy), keyOf };
+  const steps = columns.map(([name]) => `this.${name} = row.${name};`);
+  const assign = new Function("row", steps.join(" ")) as TableDef["assign"];
+  return { name, table: new TableDef("avatar", columns, keyNames, assign), keyOf };
 }
 
 const hex = (id: number) => createHash("sha256").update(`${id}`).digest("hex").slice(0, 32);

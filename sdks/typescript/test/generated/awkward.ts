@@ -80,19 +80,18 @@ export const tables = {
     "trade",
     [["at", typePoint], ["match", "u64"], ["shape", typeShape]],
     ["at", "match"],
-    (row: Trade) => ({ at: row.at, match: row.match, shape: row.shape }),
+    function (row: Trade) { this.at = row.at; this.match = row.match; this.shape = row.shape; },
   ),
   option: new worldkeep.TableDef<OptionRow, Uint8Array>(
     "option",
     [["id", "bytes"], ["maybe", { option: { option: "u8" } }], ["grid", { list: { list: { option: "i64" } } }], ["nine", typeNine], ["loose", typeLoose], ["marker", typeVecData], ["__proto__", "duration"]],
     ["id"],
-    (row: OptionRow) => ({ id: row.id, maybe: row.maybe, grid: row.grid, nine: row.nine, loose: row.loose, marker: row.marker, ["__proto__"]: row["__proto__"] }),
   ),
   "3d_ping": new worldkeep.TableDef<Row3dPing, never>(
     "3d_ping",
     [["who", "identity"]],
     [],
-    (row: Row3dPing) => ({ who: row.who }),
+    function (row: Row3dPing) { this.who = row.who; },
   ),
 };
 

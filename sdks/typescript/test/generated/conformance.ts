@@ -92,25 +92,25 @@ export const tables = {
     "account",
     [["id", "u32"], ["gold", "i64"], ["zone", "u16"]],
     ["id"],
-    (row: Account) => ({ id: row.id, gold: row.gold, zone: row.zone }),
+    function (row: Account) { this.id = row.id; this.gold = row.gold; this.zone = row.zone; },
   ),
   receipt: new worldkeep.TableDef<Receipt, never>(
     "receipt",
     [["account", "u32"], ["amount", "i64"]],
     [],
-    (row: Receipt) => ({ account: row.account, amount: row.amount }),
+    function (row: Receipt) { this.account = row.account; this.amount = row.amount; },
   ),
   note: new worldkeep.TableDef<Note, number>(
     "note",
     [["id", "u32"], ["owner", "identity"], ["text", "string"]],
     ["id"],
-    (row: Note) => ({ id: row.id, owner: row.owner, text: row.text }),
+    function (row: Note) { this.id = row.id; this.owner = row.owner; this.text = row.text; },
   ),
   sample: new worldkeep.TableDef<Sample, readonly [string, bigint]>(
     "sample",
     [["name", "string"], ["values", typeValues], ["number", "u64"]],
     ["name", "number"],
-    (row: Sample) => ({ name: row.name, values: row.values, number: row.number }),
+    function (row: Sample) { this.name = row.name; this.values = row.values; this.number = row.number; },
   ),
 };
 
