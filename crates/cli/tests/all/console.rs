@@ -8,7 +8,7 @@ use serde_json::json;
 use crate::world::{World, options, succeeds};
 
 #[test]
-#[ignore = "needs `chromium` on the PATH"]
+#[ignore = "needs Chromium, so `./test web` runs it"]
 fn the_console_shows_the_nodes_and_keeps_players_text_as_text() {
     let mut world = World::start(options().edges(1));
     world
@@ -23,7 +23,7 @@ fn the_console_shows_the_nodes_and_keeps_players_text_as_text() {
 
     let profile = tempfile::tempdir().unwrap();
     let is_root = profile.path().metadata().unwrap().uid() == 0;
-    let mut browser = Command::new("chromium");
+    let mut browser = Command::new(std::env::var_os("CHROMIUM").unwrap_or("chromium".into()));
     browser.args([
         "--headless",
         "--disable-gpu",
