@@ -23,7 +23,7 @@ interface Column {
 }
 
 const keyWriter = new Writer();
-/** The last key that any binding returned. */
+/** The last span that any binding returned. */
 const lastKey: Span = { bytes: keyWriter.bytes, start: 0, end: 0 };
 
 function span(bytes: Uint8Array, start: number, end: number): Span {
@@ -41,6 +41,7 @@ export class Binding {
   private readonly keyCodec: Codec<unknown>;
   /** Where each column of the last row read starts, and where that row ends. */
   private readonly bounds: Int32Array;
+  private readonly rowType: string;
   private readonly rowCodec: Codec<Row>;
   private readonly mask: Uint8Array;
   /** Whether some column's type is not quite the definition's. */
@@ -63,6 +64,7 @@ export class Binding {
     );
     this.copy = copier(definition?.assign);
     this.empty = this.copy(template([...types.keys()]));
+    this.rowType = JSON.stringify(fields);
     this.rowCodec = record(fields.map(([name, type]) => [name, codecFor(type)]));
     this.mask = new Uint8Array(Math.ceil(shape.columns.length / 8));
 
@@ -83,16 +85,17 @@ export class Binding {
     }
   }
 
-  /** Like every key that a binding returns, it holds until the next is asked for. */
+  /** Like every span that a binding returns, it holds until the next is asked for. */
   encodeKey(key: unknown): Span {
     keyWriter.length = 0;
     this.keyCodec.write(keyWriter, key);
     return span(keyWriter.bytes, 0, keyWriter.length);
   }
 
-  keyOf(row: Row): Span {
+  /** As the program gives it. */
+  keyOf(row: Row): unknown {
     const values = this.keyColumns.map((column) => row[column.name]);
-    return this.encodeKey(values.length === 1 ? values[0] : values);
+    return values.length === 1 ? values[0] : values;
   }
 
   readKey(reader: Reader): Span {
@@ -153,10 +156,9 @@ export class Binding {
     }
   }
 
-  /** `other` may be a row of an earlier shape. */
+  /** `other` may be a row of an earlier shape, in which the same bytes can mean another value. */
   same(row: Row, other: Row, others: Binding): boolean {
-    const sameColumns = Object.keys(row).join() === Object.keys(other).join();
-    return sameColumns && this.fingerprint(row) === others.fingerprint(other);
+    return this.rowType === others.rowType && this.fingerprint(row) === this.fingerprint(other);
   }
 
   private fingerprint(row: Row): string {

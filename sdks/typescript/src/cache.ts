@@ -5,7 +5,7 @@
  * undone. Rows are never changed in place, so a row that is still the same object has not changed.
  */
 
-import { Reader, type Span } from "./binary.js";
+import { Reader } from "./binary.js";
 import { Binding, type Row } from "./binding.js";
 import type { TableDef } from "./definitions.js";
 import { broken } from "./errors.js";
@@ -81,7 +81,7 @@ class Store {
   }
 
   get(key: unknown): Row | undefined {
-    const place = this.map.find(this.binding.encodeKey(key));
+    const place = this.placeOf(key);
     return place < 0 ? undefined : this.map.rows[place];
   }
 
@@ -117,7 +117,7 @@ class Store {
   undo(change: Change): void {
     const key = this.binding.keyOf(change.old ?? change.new);
     this.take(key);
-    if (change.old) this.map.add(key, change.old);
+    if (change.old) this.map.add(this.binding.encodeKey(key), change.old);
   }
 
   /** Gives way to a table filled from nothing, turning its inserts into the difference. */
@@ -128,20 +128,27 @@ class Store {
       const key = heir.binding.keyOf(change.new);
       const old = this.take(key);
       if (!old) return change;
-      const place = heir.map.find(key);
       if (!heir.binding.same(change.new, old, this.binding)) return { table, old, new: change.new };
-      heir.map.rows[place] = old;
+      heir.map.rows[heir.placeOf(key)] = old;
       return [];
     });
     for (const old of this.map.rows) note(changes, { table, old, new: null });
   }
 
-  private take(key: Span): Row | undefined {
-    const place = this.map.find(key);
-    if (place < 0) return undefined;
-    const row = this.map.rows[place];
-    this.map.remove(place);
-    return row;
+  /** `key` may be an heir's, whose type can differ. */
+  private take(key: unknown): Row | undefined {
+    try {
+      const row = this.get(key);
+      if (row) this.map.remove(this.placeOf(key));
+      return row;
+    } catch (error) {
+      if (error instanceof TypeError) return undefined;
+      throw error;
+    }
+  }
+
+  private placeOf(key: unknown): number {
+    return this.map.find(this.binding.encodeKey(key));
   }
 }
 

@@ -98,6 +98,22 @@ test("old bindings read a widened column as before, while its values fit", async
   assert.match(endings.join(), /a value in `hero` does not fit/);
 });
 
+test("without bindings, retyped columns are compared by value and not by bytes", async (context) => {
+  const { socket, client, updates } = await live(context, { tables: [] });
+  const signed = new TableDef("hero", heroes.columns.with(0, ["id", "i32"]), ["id"]);
+  // As an i32, -1 has the bytes of the u32 1, and 1 has those of 2.
+  socket.receive(new Frame(10, signed).snapshot(11, [hero(-1, 100), hero(1, 5)]));
+  assert.deepEqual(updates[0]?.changes.all, [
+    { table: "hero", old: null, new: hero(-1, 100) },
+    { table: "hero", old: hero(1, 100), new: hero(1, 5) },
+    { table: "hero", old: hero(2, 100), new: null },
+  ]);
+
+  const wide = new TableDef("hero", signed.columns.with(1, ["gold", "u64"]), ["id"]);
+  socket.receive(new Frame(11, wide).snapshot(12, [{ id: 1, gold: 5n }]));
+  assert.deepEqual([...client.cache.table("hero")], [{ id: 1, gold: 5n }]);
+});
+
 test("generated tables with awkward keys and names keep their rows", async (context) => {
   const { socket, client } = await live(context, { tables });
   const trade = { at: { x: -1, y: 2 }, match: 1n << 63n, shape: { tag: "None" } };
