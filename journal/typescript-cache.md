@@ -29,6 +29,9 @@ has six kinds of key, a real socket, and runs five times as long.
 The second row is the commit "Cut the TypeScript cache's garbage, keeping decoded keys in a Map". Through a socket, the
 first row is 0.6 to 1.8 and the third 1.8 to 3.3.
 
+A process that may use 20 cores is charged more, probably for the collector's other threads. Over three runs and all
+keys it went from 0.4-1.5 to 1.2-2.5, and through a socket from 0.4-0.8 to 1.0-1.9.
+
 The table of bytes has two prices. `get` must encode its key, so it fell from 15 to 22 million a second to 6 to 16;
 only a key of two columns gained. And rows lost their order of arrival, which the Rust client never had. It was chosen
 because no kind of key is slow in it, and a look-up still costs under half a change.
