@@ -1,6 +1,7 @@
 //! Rows whose type is known only at run time, for tools.
 
 use super::store::Binding;
+use super::typed::types_agree;
 use crate::Reason;
 use std::fmt;
 use std::sync::Arc;
@@ -142,5 +143,19 @@ impl Binding for DynamicTable {
 
     fn owns(&self, row: &DynamicRow) -> bool {
         row.table() == self.name()
+    }
+
+    fn shares_key(&self, row: &DynamicRow) -> bool {
+        let (ours, theirs) = (self.shape(), row.shape());
+        let agree = |(&left, &right): (&u16, &u16)| {
+            let (left, right) = (
+                &ours.columns[usize::from(left)],
+                &theirs.columns[usize::from(right)],
+            );
+            left.name == right.name && types_agree(&left.ty, &right.ty)
+        };
+        self.owns(row)
+            && ours.key.len() == theirs.key.len()
+            && ours.key.iter().zip(&theirs.key).all(agree)
     }
 }

@@ -24,6 +24,10 @@ pub(super) trait Binding: 'static {
     fn same(left: &Self::Row, right: &Self::Row) -> bool;
     /// Whether the row is of this table, since tables without a type share one list of changes.
     fn owns(&self, row: &Self::Row) -> bool;
+    /// Whether the row, which may be of a later shape, has a key that means the same as these rows'.
+    fn shares_key(&self, row: &Self::Row) -> bool {
+        self.owns(row)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -182,8 +186,8 @@ impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
             let Change::Insert(new) = change else {
                 return true;
             };
-            let owned = self.binding.owns(new);
-            match owned.then(|| self.take(&B::key(new))).flatten() {
+            let comparable = self.binding.shares_key(new);
+            match comparable.then(|| self.take(&B::key(new))).flatten() {
                 Some(old) if B::same(&old, new) => return false,
                 Some(old) => {
                     *change = Change::Update {

@@ -3,8 +3,8 @@
 use crate::frames::{Frame, shape};
 use crate::harness::{Harness, Hero, config, hero, heroes};
 use worldkeep_client::protocol::{Block, ServerMessage};
-use worldkeep_client::schema::{Codec, Offset, Row};
-use worldkeep_client::{Cause, Change, Config, Reason, Status};
+use worldkeep_client::schema::{Codec, Offset, Row, Type};
+use worldkeep_client::{Cause, Change, Client, Config, Event, Reason, Status};
 
 fn pay(frame: Frame, gold: u32) -> Frame {
     (frame.transaction(2, b"tag"))
@@ -177,4 +177,28 @@ fn damaged_frames_never_panic_or_tear_the_cache() {
         (1..20_000).contains(&survivors),
         "both kinds of damage were tried"
     );
+}
+
+/// The bytes of `2_u32` are those of `1_i32`, and of a hero with 2 gold.
+#[test]
+fn untyped_rows_are_paired_across_shapes_only_by_a_key_that_means_the_same() {
+    let (mut widened, mut signed, mut rekeyed) = (heroes(), heroes(), heroes());
+    widened.columns[0].ty = Type::U64;
+    signed.columns[0].ty = Type::I32;
+    rekeyed.key = vec![1];
+    for (shape, updates_expected) in [(widened, 1), (signed, 0), (rekeyed, 0)] {
+        let mut harness = Harness::live(Config::new(["untyped"]));
+        let rows = Frame::default().insert(&heroes(), &hero(2, 2));
+        let frame = Frame::from(10).block(11, true, &[shape], rows);
+        let mut changes = Vec::new();
+        let mut note = |_: &mut Client, event: Event<'_>| {
+            if let Event::Update(update) = event {
+                changes.extend_from_slice(update.changes.dynamic());
+            }
+        };
+        harness.client.received(harness.now, &frame.0, &mut note);
+        let is_update = |change: &&Change<_>| matches!(change, Change::Update { .. });
+        assert_eq!(changes.iter().filter(is_update).count(), updates_expected);
+        assert_eq!(changes.len(), 3 - updates_expected);
+    }
 }
