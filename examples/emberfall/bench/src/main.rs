@@ -3,7 +3,8 @@
 //! A rehearsal chooses each call from the world as it then is, as a bot would from its cache. The
 //! timed runs feed the same encoded inputs to a writer that starts from the same world. They cover
 //! all that its thread does: parsing, admission, logic, timers, undo, records and confirmation.
-//! Times are that thread's CPU time. Each figure is one line of JSON.
+//! Inputs come in pieces of a few calls, as they do from many nodes. Times are that thread's CPU
+//! time. Each figure is one line of JSON.
 
 mod script;
 mod seed;
@@ -37,11 +38,18 @@ struct Options {
     /// The median run is reported.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
+    /// Chooses another world and other calls.
+    #[arg(long)]
+    seed: Option<u64>,
 }
 
 fn main() -> Result<()> {
     let options = Options::parse();
-    let plan = Plan::new(Workload::parse(WORKLOAD, Some(options.players), None)?);
+    let plan = Plan::new(Workload::parse(
+        WORKLOAD,
+        Some(options.players),
+        options.seed,
+    )?);
     let resident = resident_bytes()?;
     let (mut stage, slowest_insert) = seed::seed(&plan)?;
     let mut start = stage.world().clone();
@@ -74,24 +82,51 @@ fn main() -> Result<()> {
     );
 
     let (module, compiler) = (emberfall::build_module()?, WasmCompiler::new()?);
-    let mut times = [Vec::new(), Vec::new(), Vec::new()];
+    let mut runs = ["writer/native", "writer/wasm", "writer/replay"].map(|name| (name, Vec::new()));
     for _ in 0..options.runs {
-        times[0].push(time_writer(&start, native_logic()?, &script)?);
-        times[1].push(time_writer(&start, compiler.compile(&module)?, &script)?);
-        times[2].push(time_replay(&start, &log)?);
+        let [native, wasm, replay] = &mut runs;
+        for ((name, laps), logic) in [
+            (native, native_logic()?),
+            (wasm, compiler.compile(&module)?),
+        ] {
+            let stage = Stage::new(start.clone(), logic);
+            laps.push(on_thread(name, || time_writer(stage, &script))?);
+        }
+        let (world, (name, laps)) = (start.clone(), replay);
+        laps.push(on_thread(name, || time_replay(world, &log))?);
     }
-    for (name, mut times) in ["writer/native", "writer/wasm", "writer/replay"]
-        .into_iter()
-        .zip(times)
-    {
-        times.sort();
-        report(
-            name,
-            calls / times[times.len() / 2].as_secs_f64(),
-            "calls/s",
-        );
+    for (name, mut laps) in runs {
+        laps.sort_by_key(|laps| laps.total);
+        let rate = calls / laps[laps.len() / 2].total.as_secs_f64();
+        report(name, rate, "calls/s");
+        let slowest = laps.iter().map(|laps| laps.slowest).max();
+        let slowest = slowest.unwrap_or_default().as_secs_f64() * 1e3;
+        report(&format!("{name}/slowest-round"), slowest, "ms");
     }
     time_image(&mut start)
+}
+
+/// The name lets a profiler tell the timed runs from each other and from their preparation.
+fn on_thread<T: Send>(name: &str, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().name(name.into());
+        let ended = thread.spawn_scoped(scope, work)?.join();
+        ended.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}
+
+#[derive(Default)]
+struct Laps {
+    total: Duration,
+    slowest: Duration,
+}
+
+impl Laps {
+    fn time<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        let (result, time) = timed(work);
+        (self.total, self.slowest) = (self.total + time, self.slowest.max(time));
+        result
+    }
 }
 
 fn native_logic() -> Result<Box<dyn Logic>> {
@@ -101,15 +136,11 @@ fn native_logic() -> Result<Box<dyn Logic>> {
         .compile(&native_module(module))?)
 }
 
-fn time_writer(start: &World, logic: Box<dyn Logic>, script: &script::Script) -> Result<Duration> {
-    let mut stage = Stage::new(start.clone(), logic);
-    let (played, time) = timed(|| {
-        script
-            .rounds
-            .iter()
-            .try_for_each(|inputs| stage.play(inputs.clone()))
-    });
-    played?;
+fn time_writer(mut stage: Stage, script: &script::Script) -> Result<Laps> {
+    let mut laps = Laps::default();
+    for round in &script.rounds {
+        laps.time(|| stage.play(round))?;
+    }
     let stats = stage.stats();
     ensure!(
         stats.committed + stats.rejected == script.calls,
@@ -120,25 +151,23 @@ fn time_writer(start: &World, logic: Box<dyn Logic>, script: &script::Script) ->
         stats.rejected < script.calls * 3 / 100,
         "too many calls were rejected: {stats:?}"
     );
-    Ok(time)
+    Ok(laps)
 }
 
 /// What a standby's writer does, and every node's committed state before its views.
-fn time_replay(start: &World, log: &[Bytes]) -> Result<Duration> {
-    let (mut world, mut applied) = (start.clone(), Applied::default());
-    let (replayed, time) = timed(|| {
-        log.iter()
-            .try_for_each(|batch| world.apply_batch(batch, &mut applied))
-    });
-    Ok(replayed.map(|()| time)?)
+fn time_replay(mut world: World, log: &[Bytes]) -> Result<Laps> {
+    let (mut laps, mut applied) = (Laps::default(), Applied::default());
+    for batch in log {
+        laps.time(|| world.apply_batch(batch, &mut applied))?;
+    }
+    Ok(laps)
 }
 
 fn time_image(world: &mut World) -> Result<()> {
-    let (image, mut slowest) = timed(|| world.begin_image());
-    let (mut chunks, mut total) = (Vec::new(), slowest);
-    while let (Some(chunk), time) = timed(|| world.image_slice(image, IMAGE_SLICE_BYTES)) {
+    let (mut laps, mut chunks) = (Laps::default(), Vec::new());
+    let image = laps.time(|| world.begin_image());
+    while let Some(chunk) = laps.time(|| world.image_slice(image, IMAGE_SLICE_BYTES)) {
         chunks.push(chunk);
-        (slowest, total) = (slowest.max(time), total + time);
     }
     let (loaded, loading) = timed(|| ImageLoader::load(&chunks));
     ensure!(
@@ -151,8 +180,8 @@ fn time_image(world: &mut World) -> Result<()> {
         "MiB",
     );
     for (name, time) in [
-        ("image/write", total),
-        ("image/slowest-slice", slowest),
+        ("image/write", laps.total),
+        ("image/slowest-slice", laps.slowest),
         ("image/load", loading),
     ] {
         report(name, time.as_secs_f64() * 1e3, "ms");

@@ -14,13 +14,15 @@ use worldkeep_schema::{Call, Codec, Row};
 use worldkeep_state::Table;
 
 const CALLS_PER_ROUND: u64 = 300;
+/// The chance that a call is the last of its piece.
+const PIECE_ENDS: f64 = 0.2;
 const TIMERS_PER_SECOND: f64 = 10_000.0;
 /// The positions of `cell` and `owner` among their tables' indexes, and of an offer's `buyer`.
 const FIRST_INDEX: usize = 0;
 const BY_BUYER: usize = 1;
 
 pub struct Script {
-    pub rounds: Vec<Bytes>,
+    pub rounds: Vec<Vec<Bytes>>,
     pub calls: u64,
     pub rejected: u64,
 }
@@ -47,8 +49,8 @@ pub fn rehearse(plan: &Plan, stage: &mut Stage, seconds: u32) -> Result<Script> 
     stage.write_call(ADMIN, 0, &StartRoaming { patrol }, &mut inputs);
     let mut rounds = Vec::new();
     for _ in 0..duration.as_millis() / ROUND.as_millis() {
-        let mut unsent = BTreeMap::new();
-        for _ in 0..CALLS_PER_ROUND {
+        let (mut unsent, mut round) = (BTreeMap::new(), Vec::new());
+        for call in 1..=CALLS_PER_ROUND {
             let (me, kind) = (
                 draw(&rates, &mut rng) as u32,
                 kinds[draw(&weights, &mut rng)].0,
@@ -68,9 +70,11 @@ pub fn rehearse(plan: &Plan, stage: &mut Stage, seconds: u32) -> Result<Script> 
             turn.choose(kind)
                 .or_else(|| turn.walk())
                 .expect("anyone can walk");
+            if call == CALLS_PER_ROUND || rng.f64() < PIECE_ENDS {
+                round.push(Bytes::from(std::mem::take(&mut inputs)));
+            }
         }
-        let round = Bytes::from(std::mem::take(&mut inputs));
-        stage.play(round.clone())?;
+        stage.play(&round)?;
         rounds.push(round);
     }
     Ok(Script {

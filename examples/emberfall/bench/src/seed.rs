@@ -50,18 +50,16 @@ pub fn seed(plan: &Plan) -> Result<(Stage, Duration)> {
         allow_data_loss: false,
         dry_run: false,
     });
-    stage.play(open(ADMIN))?;
-    stage.play(
-        Input::Request {
-            stream: ADMIN,
-            epoch: 1,
-            sequence: 1,
-            acknowledged: 0,
-            action,
-        }
-        .to_bytes()
-        .into(),
-    )?;
+    stage.play(&[open(ADMIN)])?;
+    stage.play(&[Input::Request {
+        stream: ADMIN,
+        epoch: 1,
+        sequence: 1,
+        acknowledged: 0,
+        action,
+    }
+    .to_bytes()
+    .into()])?;
     administer(
         &mut stage,
         &SeedRealm {
@@ -84,7 +82,7 @@ pub fn seed(plan: &Plan) -> Result<(Stage, Duration)> {
         insert(&mut stage, plan.nodes(), |rows| SeedNodes { rows })?,
         insert(&mut stage, plan.items(), |rows| SeedItems { rows })?,
     ];
-    (0..plan.workload.players).try_for_each(|player| stage.play(open(stream_of(player))))?;
+    (0..plan.workload.players).try_for_each(|player| stage.play(&[open(stream_of(player))]))?;
     ensure!(
         stage.world().online_count() == plan.players.len(),
         "some logins failed"
@@ -110,7 +108,7 @@ fn insert<R, C: Call>(
 fn administer<C: Call>(stage: &mut Stage, call: &C) -> Result<Duration> {
     let (mut inputs, committed) = (Vec::new(), stage.stats().committed);
     stage.write_call(ADMIN, 0, call, &mut inputs);
-    let (played, time) = timed(|| stage.play(inputs.into()));
+    let (played, time) = timed(|| stage.play(&[inputs.into()]));
     played?;
     ensure!(
         stage.stats().committed > committed,

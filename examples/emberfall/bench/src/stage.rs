@@ -56,7 +56,7 @@ impl Stage {
     }
 
     /// Runs one round's inputs and timers to their end.
-    pub fn play(&mut self, inputs: Bytes) -> Result<()> {
+    pub fn play(&mut self, pieces: &[Bytes]) -> Result<()> {
         self.clock = Clock {
             now: self.clock.now + ROUND,
             wall: self.clock.wall + ROUND,
@@ -72,7 +72,9 @@ impl Stage {
             .to_bytes()
             .into(),
         );
-        self.writer.inputs(self.clock, inputs);
+        for piece in pieces {
+            self.writer.inputs(self.clock, piece.clone());
+        }
         let mut more = true;
         while more {
             more = self.writer.poll(self.clock) == Some(self.clock.now);
