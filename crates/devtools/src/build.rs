@@ -12,9 +12,10 @@ use std::process::{Command, Stdio};
 
 const TARGET: &str = "wasm32-unknown-unknown";
 const PROFILE: &str = "worldkeep";
-const PROFILE_SETTINGS: [&str; 6] = [
+const PROFILE_SETTINGS: [&str; 7] = [
     "inherits='release'",
     "lto='fat'",
+    "codegen-units=1",
     "debug=false",
     "strip='debuginfo'",
     "panic='abort'",

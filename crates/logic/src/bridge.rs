@@ -5,6 +5,7 @@ use crate::log::{Log, line_text};
 use crate::{Level, TimerId};
 use std::ops::Bound;
 use worldkeep_module::abi::{Conflict, Edge, Op, Range, Schedule, Subject};
+use worldkeep_schema::short::append;
 use worldkeep_schema::{CallId, Codec, DecodeError, Identity, IndexKind, Reader, Schema, TableId};
 use worldkeep_state::{Table, Transaction, TransactionError};
 
@@ -110,6 +111,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
     }
 
     /// As [`Host::request`](worldkeep_module::abi::Host::request).
+    #[inline(always)]
     pub fn serve(
         &mut self,
         op: Op,
@@ -131,7 +133,11 @@ impl<'a, 'w> Bridge<'a, 'w> {
             (_, Some(transaction)) => &mut **transaction,
         };
         match op {
-            Op::Get => write_rows(tx.get(id()?, input)?.into_iter(), scan_bytes, output),
+            Op::Get => Ok(tx
+                .get(id()?, input)?
+                .inspect(|row| append(output, row))
+                .is_some()
+                .into()),
             Op::Insert => written(tx.insert(id()?, input), output),
             Op::Update => written(tx.update(id()?, input), output),
             Op::Upsert => written(tx.upsert(id()?, input), output),
@@ -144,7 +150,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
             ),
             Op::All => write_rows(tx.table(id()?)?.rows(), scan_bytes, output),
             Op::Filter => {
-                let table = tx.table(id()?)?;
+                let table = tx.indexed_table(id()?)?;
                 index_kind(table, index)?;
                 write_rows(table.lookup(index, input), scan_bytes, output)
             }
@@ -221,7 +227,7 @@ fn write_rows<'a>(
                 bytes_max >> 20
             )));
         }
-        output.extend_from_slice(row);
+        append(output, row);
         count += 1;
     }
     Ok(count)

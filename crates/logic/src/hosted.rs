@@ -6,6 +6,7 @@ use crate::log::Log;
 use crate::{CompileError, Context, Description, Entry, Failure, Hook, LogLine, Logic};
 use worldkeep_module::abi::{self, REPLY_ERROR, REPLY_OK};
 use worldkeep_schema::limits::RESULT_BYTES_MAX;
+use worldkeep_schema::short::append;
 use worldkeep_schema::{Codec, Schema, Type};
 use worldkeep_state::Transaction;
 
@@ -73,7 +74,7 @@ impl<R: Runtime> Logic for Hosted<R> {
         self.input.clear();
         entry.encode(&mut self.input);
         context.encode(&mut self.input);
-        self.input.extend_from_slice(arguments);
+        append(&mut self.input, arguments);
         reply.clear();
 
         let mut bridge = Bridge::new(
@@ -159,6 +160,6 @@ fn accept(
     }
     ty.check(bytes)
         .map_err(|error| Fault::Other(format!("the result is not a {ty}: {error}")))?;
-    reply.extend_from_slice(bytes);
+    append(reply, bytes);
     Ok(result)
 }

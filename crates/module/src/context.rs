@@ -1,6 +1,6 @@
 //! A call's handle on its transaction: who, when, chance, and the link to the host.
 
-use crate::abi::{Firing, Header, Host, Level, Op, Subject};
+use crate::abi::{Firing, Header, Level, Op, Subject};
 use std::cell::RefCell;
 use std::fmt;
 use std::io::Write;
@@ -13,8 +13,14 @@ pub struct Context<'a> {
     link: RefCell<Link<'a>>,
 }
 
+/// In WebAssembly there is one kind of host, and an indirect call is costly.
+#[cfg(target_arch = "wasm32")]
+pub(crate) type Linked<'a> = crate::guest::Imports;
+#[cfg(not(target_arch = "wasm32"))]
+pub(crate) type Linked<'a> = dyn crate::abi::Host + 'a;
+
 struct Link<'a> {
-    host: &'a mut dyn Host,
+    host: &'a mut Linked<'a>,
     buffers: &'a mut Buffers,
 }
 
@@ -37,7 +43,7 @@ pub(crate) struct Buffers {
 
 impl<'a> Context<'a> {
     #[inline]
-    pub(crate) fn new(header: Header, host: &'a mut dyn Host, buffers: &'a mut Buffers) -> Self {
+    pub(crate) fn new(header: Header, host: &'a mut Linked<'a>, buffers: &'a mut Buffers) -> Self {
         Context {
             header,
             random: RefCell::new(fastrand::Rng::with_seed(u64::from_le_bytes(header.seed))),

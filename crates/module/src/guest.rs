@@ -1,6 +1,6 @@
 //! The WebAssembly side of the boundary. The signatures are given in [`crate::abi::names`].
 
-use crate::abi::{Host, Op, Subject};
+use crate::abi::{Op, Subject};
 use crate::{Instance, Module};
 use std::cell::RefCell;
 use std::panic::{self, PanicHookInfo};
@@ -20,11 +20,18 @@ unsafe extern "C" {
     fn take_output(output: *mut u8);
 }
 
-struct Imports;
+pub struct Imports;
 
-impl Host for Imports {
+impl Imports {
+    /// As [`Host::request`](crate::abi::Host::request).
     #[inline]
-    fn request(&mut self, op: Op, subject: Subject, input: &[u8], output: &mut Vec<u8>) -> u32 {
+    pub(crate) fn request(
+        &mut self,
+        op: Op,
+        subject: Subject,
+        input: &[u8],
+        output: &mut Vec<u8>,
+    ) -> u32 {
         output.clear();
         // SAFETY: the host reads only `input`, and writes only within the capacity that it is
         // given. It reports the output's length, all of which is written by one call or the other.

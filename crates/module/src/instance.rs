@@ -1,7 +1,7 @@
 //! Runs a module's entry points. The same code runs in WebAssembly and natively.
 
-use crate::abi::{Entry, Header, Host};
-use crate::context::Buffers;
+use crate::abi::{Entry, Header};
+use crate::context::{Buffers, Linked};
 use crate::declare::write_reply;
 use crate::{Context, Module, Result};
 use worldkeep_schema::{Codec, Reader};
@@ -23,7 +23,7 @@ impl Instance {
     }
 
     /// Runs the [`Entry`] that `input` starts with, and returns its reply.
-    pub fn enter(&mut self, input: &[u8], host: &mut dyn Host) -> &[u8] {
+    pub fn enter(&mut self, input: &[u8], host: &mut Linked<'_>) -> &[u8] {
         let (module, reply) = (self.module, &mut self.reply);
         let mut input = Reader::new(input);
         reply.clear();

@@ -1,6 +1,6 @@
 //! The encoding of Rust's own types. `docs/protocol.md` specifies it.
 
-use crate::{DecodeError, Reader};
+use crate::{DecodeError, Reader, short};
 use std::time::Duration;
 
 /// Reserved before a list's elements have proved that they exist.
@@ -54,19 +54,43 @@ pub(crate) fn read_list<'a, T>(
 }
 
 #[inline]
-pub fn write_varint(out: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        out.push(value as u8 | 0x80);
-        value >>= 7;
+pub fn write_varint(out: &mut Vec<u8>, value: u64) {
+    match value {
+        ..0x80 => out.push(value as u8),
+        0x80..0x4000 => out.extend_from_slice(&[value as u8 | 0x80, (value >> 7) as u8]),
+        0x4000..0x20_0000 => out.extend_from_slice(&[
+            value as u8 | 0x80,
+            (value >> 7) as u8 | 0x80,
+            (value >> 14) as u8,
+        ]),
+        _ => write_long_varint(out, value),
     }
-    out.push(value as u8);
+}
+
+/// Spreads the bits over eight bytes at once, and keeps those that are needed.
+fn write_long_varint(out: &mut Vec<u8>, value: u64) {
+    const CONTINUES: u64 = 0x8080_8080_8080_8080;
+    let length = value.ilog2() as usize / 7 + 1;
+    let halves = value & 0x0fff_ffff | value << 4 & 0x0fff_ffff_0000_0000;
+    let quarters = halves & 0x0000_3fff_0000_3fff | halves << 2 & 0x3fff_0000_3fff_0000;
+    let bytes = quarters & 0x007f_007f_007f_007f | quarters << 1 & 0x7f00_7f00_7f00_7f00;
+    let end = out.len() + length;
+    if length <= 8 {
+        out.extend_from_slice(&(bytes | CONTINUES >> (8 * (9 - length))).to_le_bytes());
+        return out.truncate(end);
+    }
+    out.extend_from_slice(&(bytes | CONTINUES).to_le_bytes());
+    match (value >> 56) as u8 {
+        last @ ..0x80 => out.push(last),
+        more => out.extend_from_slice(&[more, 1]),
+    }
 }
 
 /// A length, then the bytes.
 #[inline]
 pub fn write_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
     write_varint(out, bytes.len() as u64);
-    out.extend_from_slice(bytes);
+    short::append(out, bytes);
 }
 
 macro_rules! codec {

@@ -5,6 +5,7 @@
 //!
 //! Methods that take a `row` expect one that [`RowLayout::check`] accepts, and panic otherwise.
 
+use crate::short::{append, common_length, same};
 use crate::{DecodeError, Field, Reader, Type};
 
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -23,8 +24,11 @@ struct Column {
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 enum Width {
-    Varint,
+    /// With the number of bits that its value may have.
+    Varint(u8),
+    /// Any bytes of this length are a value.
     Fixed(u8),
+    Bool,
     Compound,
 }
 
@@ -33,6 +37,8 @@ enum Width {
 pub struct ColumnMask(pub u128);
 
 impl ColumnMask {
+    pub const ALL: ColumnMask = ColumnMask(u128::MAX);
+
     pub fn of(columns: &[u16]) -> Self {
         ColumnMask(columns.iter().fold(0, |mask, column| mask | 1 << column))
     }
@@ -54,22 +60,42 @@ impl ColumnMask {
 }
 
 impl Column {
+    /// Where this column's value ends, if it starts at `start` in a valid row.
+    #[inline(always)]
+    fn end(&self, row: &[u8], start: usize) -> usize {
+        match self.width {
+            Width::Varint(_) => {
+                let mut last = start;
+                while row[last] >= 0x80 {
+                    last += 1;
+                }
+                last + 1
+            }
+            Width::Fixed(length) => start + usize::from(length),
+            Width::Bool => start + 1,
+            Width::Compound => start + self.compound_length(&row[start..]),
+        }
+    }
+
     /// Takes this column's value off the front of a valid row.
     #[inline(always)]
     fn split_off<'a>(&self, rest: &mut &'a [u8]) -> &'a [u8] {
-        let length = match self.width {
-            Width::Varint => {
-                rest.iter()
-                    .position(|byte| *byte < 0x80)
-                    .expect("a valid row")
-                    + 1
-            }
-            Width::Fixed(length) => length.into(),
-            Width::Compound => self.compound_length(rest),
-        };
-        let (value, after) = rest.split_at(length);
+        let (value, after) = rest.split_at(self.end(rest, 0));
         *rest = after;
         value
+    }
+
+    /// As [`Type::skip`], without a call for the commonest types.
+    #[inline(always)]
+    fn skip(&self, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
+        match self.width {
+            Width::Varint(bits) => match reader.varint()? >> (bits - 1) {
+                0 | 1 => Ok(()),
+                _ => Err(DecodeError::BadInteger),
+            },
+            Width::Fixed(length) => reader.take(length.into()).map(drop),
+            Width::Bool | Width::Compound => self.ty.skip(reader),
+        }
     }
 
     fn compound_length(&self, rest: &[u8]) -> usize {
@@ -83,12 +109,14 @@ impl RowLayout {
         let columns = columns.iter().map(|field| Column {
             ty: field.ty.clone(),
             width: match field.ty {
-                Type::Bool | Type::U8 | Type::I8 => Width::Fixed(1),
+                Type::U8 | Type::I8 => Width::Fixed(1),
                 Type::F32 => Width::Fixed(4),
                 Type::F64 => Width::Fixed(8),
                 Type::Identity => Width::Fixed(16),
-                Type::Timestamp | Type::Duration => Width::Varint,
-                _ if field.ty.is_integer() => Width::Varint,
+                Type::U16 | Type::I16 => Width::Varint(16),
+                Type::U32 | Type::I32 => Width::Varint(32),
+                Type::U64 | Type::I64 | Type::Timestamp | Type::Duration => Width::Varint(64),
+                Type::Bool => Width::Bool,
                 _ => Width::Compound,
             },
         });
@@ -125,17 +153,21 @@ impl RowLayout {
     /// Reads and checks one row.
     #[inline]
     pub fn read_row<'a>(&self, reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
-        reader.span(|reader| self.columns.iter().try_for_each(|c| c.ty.skip(reader)))
+        let start = reader.rest();
+        for column in &self.columns {
+            column.skip(reader)?;
+        }
+        Ok(reader.read_since(start))
     }
 
     /// Reads and checks one key.
     #[inline]
     pub fn read_key<'a>(&self, reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
-        let mut types = self
-            .key
-            .iter()
-            .map(|&column| self.column_type(column.into()));
-        reader.span(|reader| types.try_for_each(|ty| ty.skip(reader)))
+        let start = reader.rest();
+        for &column in &self.key {
+            self.columns[usize::from(column)].skip(reader)?;
+        }
+        Ok(reader.read_since(start))
     }
 
     /// Each column's encoded value, in order.
@@ -148,24 +180,43 @@ impl RowLayout {
 
     #[inline]
     pub fn column<'a>(&self, row: &'a [u8], column: usize) -> &'a [u8] {
-        self.leading(row, column + 1).1
+        let start = self.leading_length(row, column);
+        &row[start..self.columns[column].end(row, start)]
     }
 
-    /// The first `count` columns together, and the last of them.
+    /// The length of the first `count` columns together.
+    #[inline(always)]
+    fn leading_length(&self, row: &[u8], count: usize) -> usize {
+        (self.columns[..count].iter()).fold(0, |start, column| column.end(row, start))
+    }
+
+    /// Whether the row's `columns`, joined, are exactly `values`, which may be any bytes.
     #[inline]
-    fn leading<'a>(&self, row: &'a [u8], count: usize) -> (&'a [u8], &'a [u8]) {
-        let (mut rest, mut last) = (row, &row[..0]);
-        for column in &self.columns[..count] {
-            last = column.split_off(&mut rest);
+    pub fn has_values(&self, row: &[u8], columns: &[u16], mut values: &[u8]) -> bool {
+        for &column in columns {
+            let value = self.column(row, column.into());
+            match values.split_at_checked(value.len()) {
+                Some((head, rest)) if same(head, value) => values = rest,
+                _ => return false,
+            }
         }
-        (&row[..row.len() - rest.len()], last)
+        values.is_empty()
+    }
+
+    /// As [`RowLayout::has_values`], for the key's columns.
+    #[inline(always)]
+    pub fn has_key(&self, row: &[u8], key: &[u8]) -> bool {
+        match self.key_leads {
+            true => same(&row[..self.leading_length(row, self.key.len())], key),
+            false => self.has_values(row, &self.key, key),
+        }
     }
 
     /// Appends the values of `columns`, in that order.
     #[inline]
     pub fn write_columns(&self, row: &[u8], columns: &[u16], out: &mut Vec<u8>) {
         for &column in columns {
-            out.extend_from_slice(self.column(row, column.into()));
+            append(out, self.column(row, column.into()));
         }
     }
 
@@ -181,17 +232,30 @@ impl RowLayout {
     #[inline]
     pub fn key<'a>(&self, row: &'a [u8], scratch: &'a mut Vec<u8>) -> &'a [u8] {
         if self.key_leads {
-            return self.leading(row, self.key.len()).0;
+            return &row[..self.leading_length(row, self.key.len())];
         }
         scratch.clear();
         self.write_columns(row, &self.key, scratch);
         scratch
     }
 
+    /// As [`RowLayout::key`], where `row` may be any bytes. They may still not be a row.
+    #[inline]
+    pub fn checked_key<'a>(
+        &self,
+        row: &'a [u8],
+        scratch: &'a mut Vec<u8>,
+    ) -> Result<&'a [u8], DecodeError> {
+        match self.key_leads {
+            true => self.read_key(&mut Reader::new(row)),
+            false => self.check(row).map(|()| self.key(row, scratch)),
+        }
+    }
+
     #[inline]
     pub fn write_key(&self, row: &[u8], out: &mut Vec<u8>) {
         match self.key_leads {
-            true => out.extend_from_slice(self.leading(row, self.key.len()).0),
+            true => append(out, &row[..self.leading_length(row, self.key.len())]),
             false => self.write_columns(row, &self.key, out),
         }
     }
@@ -208,45 +272,96 @@ impl RowLayout {
     /// Appends the patch that turns `old` into `new`, and returns the columns in it.
     #[inline]
     pub fn write_patch(&self, old: &[u8], new: &[u8], out: &mut Vec<u8>) -> ColumnMask {
-        let mask_at = out.len();
-        out.resize(mask_at + self.mask_bytes(), 0);
-        let mut changed = 0;
-        for (column, (old, new)) in self.split(old).zip(self.split(new)).enumerate() {
-            if !same(old, new) {
-                changed |= 1 << column;
-                out[mask_at + column / 8] |= 1 << (column % 8);
-                out.extend_from_slice(new);
+        self.check_and_write_patch(old, new, out)
+            .expect("a valid row")
+    }
+
+    /// As [`RowLayout::write_patch`], where `new` may be any bytes. A column that starts with its
+    /// old value is that value, so only the others need checking.
+    #[inline]
+    pub fn check_and_write_patch(
+        &self,
+        old: &[u8],
+        new: &[u8],
+        out: &mut Vec<u8>,
+    ) -> Result<ColumnMask, DecodeError> {
+        let (mask_at, mut changed) = (out.len(), 0);
+        (0..self.mask_bytes()).for_each(|_| out.push(0));
+        let (mut old, mut new) = (old, new);
+        // From the last change on, the rows have this many bytes in common.
+        let (mut common, mut end) = (common_length(old, new), 0);
+        for (position, column) in self.columns.iter().enumerate() {
+            if common == old.len() {
+                break;
+            }
+            let start = end;
+            end = column.end(old, start);
+            if end > common {
+                let mut reader = Reader::new(&new[start..]);
+                column.skip(&mut reader)?;
+                append(out, reader.read_since(&new[start..]));
+                out[mask_at + position / 8] |= 1 << (position % 8);
+                changed |= 1 << position;
+                (old, new) = (&old[end..], reader.rest());
+                (common, end) = (common_length(old, new), 0);
             }
         }
-        ColumnMask(changed)
+        Reader::new(&new[common..]).finish()?;
+        Ok(ColumnMask(changed))
     }
 
     /// Reads the mask that opens a patch.
     #[inline]
     pub fn read_mask(&self, reader: &mut Reader<'_>) -> Result<ColumnMask, DecodeError> {
-        let bytes = reader.take(self.mask_bytes())?.iter().rev();
-        let mask = bytes.fold(0, |mask, &byte| mask << 8 | u128::from(byte));
-        match mask.unbounded_shr(self.columns.len() as u32) {
-            0 => Ok(ColumnMask(mask)),
-            _ => Err(DecodeError::UnknownColumn),
+        let bytes = reader.take(self.mask_bytes())?;
+        let unused_bits = 8 * bytes.len() - self.columns.len();
+        if (bytes.last()).is_some_and(|last| (last.leading_zeros() as usize) < unused_bits) {
+            return Err(DecodeError::UnknownColumn);
         }
+        Ok(ColumnMask(match *bytes {
+            [only] => only.into(),
+            _ => (bytes.iter().rev()).fold(0, |mask, &byte| mask << 8 | u128::from(byte)),
+        }))
+    }
+
+    /// Reads and checks a patch, and returns the columns in it.
+    #[inline]
+    pub fn skip_patch(&self, patch: &mut Reader<'_>) -> Result<ColumnMask, DecodeError> {
+        let mask = self.read_mask(patch)?;
+        let mut left = mask.0;
+        while left != 0 {
+            self.columns[left.trailing_zeros() as usize].skip(patch)?;
+            left &= left - 1;
+        }
+        Ok(mask)
     }
 
     /// Reads and checks a patch, appends `old` with it applied, and returns the columns in it.
     #[inline]
     pub fn apply_patch(
         &self,
-        old: &[u8],
+        mut old: &[u8],
         patch: &mut Reader<'_>,
         out: &mut Vec<u8>,
     ) -> Result<ColumnMask, DecodeError> {
         let mask = self.read_mask(patch)?;
-        for (column, old) in self.split(old).enumerate() {
-            out.extend_from_slice(match mask.contains(column) {
-                true => patch.span(|patch| self.column_type(column).skip(patch))?,
-                false => old,
-            });
+        let (mut left, mut end) = (mask.0, 0);
+        for column in &self.columns {
+            if left == 0 {
+                break;
+            }
+            let start = end;
+            end = column.end(old, start);
+            if left & 1 == 1 {
+                let value = patch.rest();
+                column.skip(patch)?;
+                append(out, &old[..start]);
+                append(out, patch.read_since(value));
+                (old, end) = (&old[end..], 0);
+            }
+            left >>= 1;
         }
+        append(out, old);
         Ok(mask)
     }
 
@@ -254,10 +369,4 @@ impl RowLayout {
     fn mask_bytes(&self) -> usize {
         self.columns.len().div_ceil(8)
     }
-}
-
-/// Most columns are a few bytes long, which a call to `memcmp` would dwarf.
-#[inline(always)]
-fn same(left: &[u8], right: &[u8]) -> bool {
-    left.len() == right.len() && left.iter().zip(right).all(|(left, right)| left == right)
 }

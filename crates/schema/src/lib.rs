@@ -16,6 +16,7 @@ pub mod limits;
 mod ordered;
 mod outcome;
 mod reader;
+pub mod short;
 mod time;
 mod typed;
 mod types;

@@ -80,25 +80,19 @@ impl<'a> Reader<'a> {
     }
 
     /// An unsigned LEB128 number in its shortest form.
-    #[inline]
+    #[inline(always)]
     pub fn varint(&mut self) -> Result<u64, DecodeError> {
-        let first = self.byte()?;
-        if first < 0x80 {
-            return Ok(first.into());
-        }
-        let mut value = u64::from(first & 0x7f);
-        let mut shift = 7;
-        loop {
-            let byte = self.byte()?;
-            if byte == 0 || (shift == 63 && byte > 1) {
-                return Err(DecodeError::BadInteger);
+        let low = |byte: u8| u64::from(byte & 0x7f);
+        let value;
+        (value, self.rest) = match *self.rest {
+            [a @ 0..0x80, ref rest @ ..] => (a.into(), rest),
+            [a, b @ 1..0x80, ref rest @ ..] => (low(a) | low(b) << 7, rest),
+            [a, b @ 0x80..=0xff, c @ 1..0x80, ref rest @ ..] => {
+                (low(a) | low(b) << 7 | low(c) << 14, rest)
             }
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return Ok(value);
-            }
-            shift += 7;
-        }
+            _ => long_varint(self.rest)?,
+        };
+        Ok(value)
     }
 
     /// A list's length. Every element takes a byte or more, so a longer list cannot follow.
@@ -128,7 +122,13 @@ impl<'a> Reader<'a> {
     ) -> Result<&'a [u8], DecodeError> {
         let start = self.rest;
         read(self)?;
-        Ok(&start[..start.len() - self.rest.len()])
+        Ok(self.read_since(start))
+    }
+
+    /// The bytes that have been read since [`Reader::rest`] gave `start`.
+    #[inline]
+    pub fn read_since(&self, start: &'a [u8]) -> &'a [u8] {
+        &start[..start.len() - self.rest.len()]
     }
 
     /// Runs `read` one level deeper.
@@ -145,4 +145,29 @@ impl<'a> Reader<'a> {
         self.nesting -= 1;
         value
     }
+}
+
+/// A number whose first byte is not its last, and the bytes after it.
+fn long_varint(bytes: &[u8]) -> Result<(u64, &[u8]), DecodeError> {
+    if let Some(word) = bytes.first_chunk().map(|&word| u64::from_le_bytes(word)) {
+        let last = (!word & 0x8080_8080_8080_8080).trailing_zeros() as usize / 8;
+        if last < 8 && bytes[last] != 0 {
+            let sevens = word & 0x7f7f_7f7f_7f7f_7f7f >> (8 * (7 - last));
+            let pairs = sevens & 0x007f_007f_007f_007f | sevens >> 1 & 0x3f80_3f80_3f80_3f80;
+            let fours = pairs & 0x0000_3fff_0000_3fff | pairs >> 2 & 0x0fff_c000_0fff_c000;
+            let value = fours & 0x0fff_ffff | fours >> 4 & 0x00ff_ffff_f000_0000;
+            return Ok((value, &bytes[last + 1..]));
+        }
+    }
+    let mut value = 0;
+    for (position, &byte) in bytes.iter().enumerate() {
+        if byte == 0 || (position == 9 && byte > 1) {
+            return Err(DecodeError::BadInteger);
+        }
+        value |= u64::from(byte & 0x7f) << (7 * position);
+        if byte < 0x80 {
+            return Ok((value, &bytes[position + 1..]));
+        }
+    }
+    Err(DecodeError::Truncated)
 }

@@ -1,8 +1,9 @@
 //! What one record did. It is reused from record to record, so that replay does not allocate.
 
 use crate::Receipt;
-use crate::prefetch::Lookahead;
+use crate::lookahead::Lookahead;
 use std::ops::Range;
+use worldkeep_schema::short::append;
 use worldkeep_schema::{CallId, ColumnMask, Offset, TableId};
 
 #[derive(Clone, Debug, Default)]
@@ -110,7 +111,7 @@ impl Applied {
 
     #[inline]
     fn keep(&mut self, bytes: &[u8]) -> Range<usize> {
-        self.bytes.extend_from_slice(bytes);
+        append(&mut self.bytes, bytes);
         self.bytes.len() - bytes.len()..self.bytes.len()
     }
 }

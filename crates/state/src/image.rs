@@ -5,7 +5,7 @@
 
 use crate::transaction::{check_row, load_row};
 use crate::world::Position;
-use crate::{Module, PIECE_BYTES_MAX, PREFETCH_GROUP, Stream, World};
+use crate::{Module, PIECE_BYTES_MAX, Stream, World};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use worldkeep_schema::{Codec, DecodeError, Offset, Reader, Schema, TableId, TableKind};
@@ -13,6 +13,9 @@ use worldkeep_store::{CaptureId, Table};
 
 /// Covers the records too: a world is always replayed on top of an image of the same version.
 const FORMAT_VERSION: u32 = 1;
+
+/// How many rows are loaded together: about as many misses as a core can wait for.
+const PREFETCH_GROUP: usize = 16;
 
 const HEADER: u8 = 1;
 const PIECE: u8 = 2;
@@ -254,7 +257,7 @@ fn load_rows(world: &mut World, reader: &mut Reader<'_>) -> Result<(), ImageErro
         .store
         .table_mut(id)
         .ok_or_else(|| inconsistent(format!("no table {id}")))?;
-    let key = &mut world.pending.key;
+    let key = &mut world.key;
     while !reader.is_empty() {
         let mut group = [&[][..]; PREFETCH_GROUP];
         let mut count = 0;

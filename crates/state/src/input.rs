@@ -87,7 +87,7 @@ const CALL_VARIANT: u8 = 0;
 
 impl<'a> CallInput<'a> {
     /// `None` if the input is of another kind. The reader is then left somewhere inside it.
-    #[inline]
+    #[inline(always)]
     pub fn read(reader: &mut Reader<'a>) -> Result<Option<Self>, DecodeError> {
         if reader.byte()? != REQUEST_VARIANT {
             return Ok(None);
@@ -119,24 +119,5 @@ impl<'a> CallInput<'a> {
             .encode(out);
         (CALL_VARIANT, self.call).encode(out);
         write_bytes(out, self.arguments);
-    }
-}
-
-/// An input, read without allocating if it is a call.
-#[derive(Clone, Debug, PartialEq)]
-pub enum ParsedInput<'a> {
-    Call(CallInput<'a>),
-    Other(Input),
-}
-
-impl<'a> ParsedInput<'a> {
-    #[inline]
-    pub fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        let start = reader.clone();
-        if let Some(call) = CallInput::read(reader)? {
-            return Ok(ParsedInput::Call(call));
-        }
-        *reader = start;
-        Input::decode(reader).map(ParsedInput::Other)
     }
 }

@@ -8,6 +8,7 @@
 mod applied;
 mod image;
 mod input;
+mod lookahead;
 mod prefetch;
 mod publish;
 mod record;
@@ -22,8 +23,8 @@ mod world;
 
 pub use applied::{Applied, Change, Published};
 pub use image::{ImageError, ImageId, ImageLoader, image_offset};
-pub use input::{Attachment, CallInput, Input, ParsedInput, Receipt};
-pub use prefetch::{PREFETCH_GROUP, Trail};
+pub use input::{Attachment, CallInput, Input, Receipt};
+pub use prefetch::{Prefetcher, Read};
 pub use publish::{Migration, Module, PIECE_BYTES_MAX};
 pub use record::{Cause, RecordError};
 pub use stream::{Session, Status, Stream};
@@ -31,4 +32,4 @@ pub use system::{PERIOD_MIN, Timer};
 pub use transaction::{Transaction, TransactionError};
 pub use undo::Undo;
 pub use world::World;
-pub use worldkeep_store::{CacheLine, KeyHash, Rows, SlotId, Store, Table};
+pub use worldkeep_store::{Burst, CacheLine, KeyHash, Rows, SlotId, Store, Table};

@@ -91,9 +91,10 @@ impl Catalog {
 
     #[inline]
     pub(crate) fn call(&self, id: CallId) -> Option<&CallDef> {
-        self.calls
-            .get(&id)
-            .map(|&position| &self.schema.calls[position])
+        // Ids are positions until a publish retires a call.
+        let calls = &self.schema.calls;
+        let in_place = calls.get(id.0 as usize).filter(|call| call.id == id);
+        in_place.or_else(|| Some(&calls[*self.calls.get(&id)?]))
     }
 }
 

@@ -6,6 +6,7 @@ use crate::applied::StoredChange;
 use crate::record::{mismatch, op};
 use crate::system::is_system;
 use crate::{Applied, Cause, Receipt, RecordError, Status, World};
+use worldkeep_schema::short::append;
 use worldkeep_schema::{Codec, ColumnMask, DecodeError, Outcome, Reader, TableId, TableKind};
 use worldkeep_store::{SlotId, Table};
 
@@ -18,7 +19,7 @@ impl World {
         applied: &mut Applied,
     ) -> Result<(), RecordError> {
         applied.clear();
-        self.look_ahead(batch, &mut applied.lookahead);
+        applied.lookahead.before_record(self, batch.rest());
         let (cause, takes_offset) = Cause::read(batch)?;
         if takes_offset {
             applied.offset = Some(self.offset().next());
@@ -131,18 +132,15 @@ impl World {
             return Err(mismatch("it changes a row and takes no offset"));
         }
         let old_start = applied.bytes.len();
-        let (mut new_start, mut columns) = (old_start, ColumnMask(u128::MAX));
+        let (mut new_start, mut columns) = (old_start, ColumnMask::ALL);
         match kind {
             op::INSERT => {
                 let row = table.layout().read_row(reader)?;
-                if table
-                    .find(table.layout().key(row, &mut self.pending.key))
-                    .is_some()
-                {
+                if table.find(table.layout().key(row, &mut self.key)).is_some() {
                     return Err(mismatch(format!("it inserts a row of table {id} again")));
                 }
                 table.insert(row);
-                applied.bytes.extend_from_slice(row);
+                append(&mut applied.bytes, row);
             }
             op::UPDATE => {
                 let slot = keep_old_row(table, reader, applied)?;
@@ -187,9 +185,9 @@ fn keep_old_row(
     reader: &mut Reader<'_>,
     applied: &mut Applied,
 ) -> Result<SlotId, RecordError> {
-    let slot = table.find(table.layout().read_key(reader)?);
-    let slot =
-        slot.ok_or_else(|| mismatch(format!("a row of `{}` is missing", table.def().name)))?;
-    applied.bytes.extend_from_slice(table.row(slot));
+    let key = table.layout().read_key(reader)?;
+    let (slot, row) = (table.find_row(key, table.hash(key)))
+        .ok_or_else(|| mismatch(format!("a row of `{}` is missing", table.def().name)))?;
+    append(&mut applied.bytes, row);
     Ok(slot)
 }

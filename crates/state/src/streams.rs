@@ -2,7 +2,7 @@
 
 use crate::{Attachment, Session, Stream};
 use worldkeep_schema::{Codec, Identity, StreamId};
-use worldkeep_store::{CacheLine, Slab, SlotId, SlotIndex};
+use worldkeep_store::{CacheLine, KeyHash, Slab, SlotId, SlotIndex};
 use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Clone, Debug, Default)]
@@ -29,17 +29,15 @@ impl Streams {
     }
 
     #[inline]
-    pub(crate) fn index_line(&self, id: StreamId) -> CacheLine {
-        self.by_id.line(self.by_id.hash(&id.0.to_le_bytes()))
+    pub(crate) fn index_line(&self, id: StreamId) -> (KeyHash, CacheLine) {
+        let hash = self.by_id.hash(&id.0.to_le_bytes());
+        (hash, self.by_id.line(hash))
     }
 
-    /// Where the stream most likely is. It reads only the index.
+    /// It reads only the index.
     #[inline]
-    pub(crate) fn likely_line(&self, id: StreamId) -> Option<CacheLine> {
-        Some(
-            self.slab
-                .line(self.by_id.find(&id.0.to_le_bytes(), |_| true)?),
-        )
+    pub(crate) fn likely_slot(&self, hash: KeyHash) -> Option<SlotId> {
+        self.by_id.find_hashed(hash, |_| true)
     }
 
     pub(crate) fn attached_as(&self, attachment: Attachment) -> Option<&Stream> {
@@ -61,11 +59,16 @@ impl Streams {
 
     /// `change` must leave the session alone.
     #[inline]
-    pub(crate) fn change_requests(&mut self, slot: SlotId, change: impl FnOnce(&mut Stream)) {
+    pub(crate) fn change_requests<T>(
+        &mut self,
+        slot: SlotId,
+        change: impl FnOnce(&mut Stream) -> T,
+    ) -> T {
         let stream = &mut self.slab[slot];
         self.checksum = self.checksum.wrapping_sub(stream.requests_checksum());
-        change(stream);
+        let result = change(stream);
         self.checksum = self.checksum.wrapping_add(stream.requests_checksum());
+        result
     }
 
     pub(crate) fn insert(&mut self, stream: Stream) {

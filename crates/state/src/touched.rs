@@ -1,12 +1,12 @@
 //! The keys that the open transaction has written, from which its net changes are worked out.
 
 use crate::record::{op, write_op};
-use crate::{TransactionError, Undo};
+use crate::{Read, TransactionError, Undo};
 use hashbrown::HashTable;
 use std::ops::Range;
-use worldkeep_schema::{TableId, write_varint};
-use worldkeep_store::{SlotId, Store};
-use xxhash_rust::xxh3::xxh3_64;
+use worldkeep_schema::short::{append, same};
+use worldkeep_schema::{ColumnMask, DecodeError, TableId, write_varint};
+use worldkeep_store::{KeyHash, SlotId, Store, Table};
 
 /// Up to this many keys are searched one by one, which beats a hash table.
 const LINEAR_KEYS_MAX: usize = 16;
@@ -22,12 +22,18 @@ pub(crate) struct Pending {
     /// Positions in `touched`, once it is too long to search.
     by_key: HashTable<u32>,
     keys: Vec<u8>,
+    /// An operation for each write. They are the net changes unless `is_tangled`.
+    operations: Vec<u8>,
+    /// Whether a key was written twice, or an earlier draft was not made good.
+    is_tangled: bool,
+    /// Whether the last draft has not been made good.
+    is_drafting: bool,
     /// Encoded as operations.
     events: Vec<u8>,
     pub(crate) tag: Vec<u8>,
+    pub(crate) reads: Vec<Read>,
     size_bytes: usize,
     pub(crate) size_bytes_max: usize,
-    pub(crate) key: Vec<u8>,
     pub(crate) index_key: Vec<u8>,
     pub(crate) buffer: Vec<u8>,
 }
@@ -54,33 +60,55 @@ impl Pending {
         self.touched.clear();
         self.by_key.clear();
         self.keys.clear();
+        self.operations.clear();
+        (self.is_tangled, self.is_drafting) = (false, false);
         self.events.clear();
         self.tag.clear();
+        self.reads.clear();
         (self.size_bytes, self.size_bytes_max) = (0, size_bytes_max);
     }
 
-    /// Must be called before the row at `key`, now `current`, becomes one of `new_bytes`. The
+    /// Checks the row that is to replace `current`, and returns the columns in which they differ.
+    /// That takes the same pass as writing the operation, so the operation is kept.
+    #[inline]
+    pub(crate) fn draft(
+        &mut self,
+        table: &Table,
+        key: &[u8],
+        current: Option<&[u8]>,
+        new: Option<&[u8]>,
+    ) -> Result<ColumnMask, DecodeError> {
+        self.is_tangled |= std::mem::replace(&mut self.is_drafting, true);
+        if self.is_tangled {
+            self.operations.clear();
+        }
+        write_operation(table, key, current, new, &mut self.operations)
+    }
+
+    /// Follows [`Pending::draft`]. Must be called before the row at `key`, now `current`, becomes one of `new_bytes`. The
     /// caller then sets the entry's slot.
     #[inline]
     pub(crate) fn touch(
         &mut self,
         table: TableId,
-        key: &[u8],
+        (key, hash): (&[u8], KeyHash),
         current: Option<&[u8]>,
         new_bytes: usize,
         undo: &mut Undo,
     ) -> Result<&mut Touched, TransactionError> {
-        let hash = xxh3_64(key).wrapping_add(table.0.into());
+        let hash = hash.widened();
         let size_bytes = OVERHEAD_BYTES + new_bytes.max(current.map_or(0, <[u8]>::len));
         if let Some(position) = self.find(table, hash, key) {
+            self.is_tangled = true;
             let growth = size_bytes.saturating_sub(self.touched[position].size_bytes);
             self.grow(growth)?;
             self.touched[position].size_bytes += growth;
             return Ok(&mut self.touched[position]);
         }
         self.grow(size_bytes)?;
+        self.is_drafting = false;
         let before = undo.keep_row(table, key, current);
-        self.keys.extend_from_slice(key);
+        append(&mut self.keys, key);
         let key = self.keys.len() - key.len()..self.keys.len();
         self.touched.push(Touched {
             table,
@@ -103,7 +131,7 @@ impl Pending {
     #[inline]
     fn find(&self, table: TableId, hash: u64, key: &[u8]) -> Option<usize> {
         let is_it = |each: &Touched| {
-            each.hash == hash && each.table == table && self.keys[each.key.clone()] == *key
+            each.hash == hash && each.table == table && same(&self.keys[each.key.clone()], key)
         };
         if self.by_key.is_empty() {
             return self.touched.iter().position(is_it);
@@ -139,35 +167,59 @@ impl Pending {
     /// Appends the net changes, the events, the tag and the closing zero.
     #[inline]
     pub(crate) fn write_operations(&self, store: &Store, undo: &Undo, out: &mut Vec<u8>) {
+        match self.is_tangled || self.is_drafting {
+            true => self.write_net_changes(store, undo, out),
+            false => append(out, &self.operations),
+        }
+        append(out, &self.events);
+        if !self.tag.is_empty() {
+            write_varint(out, (self.tag.len() as u64) << op::KIND_BITS | op::TAG);
+            append(out, &self.tag);
+        }
+        write_varint(out, op::END);
+    }
+
+    fn write_net_changes(&self, store: &Store, undo: &Undo, out: &mut Vec<u8>) {
         for touched in &self.touched {
             let table = store.table(touched.table).expect("a touched table");
             let key = &self.keys[touched.key.clone()];
             let before = touched.before.clone().map(|row| &undo.bytes[row]);
-            let start = out.len();
-            match (before, touched.slot.map(|slot| table.row(slot))) {
-                (None, None) => {}
-                (None, Some(row)) => {
-                    write_op(op::INSERT, touched.table, out);
-                    out.extend_from_slice(row);
-                }
-                (Some(_), None) => {
-                    write_op(op::DELETE, touched.table, out);
-                    out.extend_from_slice(key);
-                }
-                (Some(old), Some(new)) => {
-                    write_op(op::UPDATE, touched.table, out);
-                    out.extend_from_slice(key);
-                    if table.layout().write_patch(old, new, out).is_empty() {
-                        out.truncate(start);
-                    }
-                }
-            }
+            let after = touched.slot.map(|slot| table.row(slot));
+            write_operation(table, key, before, after, out).expect("a stored row");
         }
-        out.extend_from_slice(&self.events);
-        if !self.tag.is_empty() {
-            write_varint(out, (self.tag.len() as u64) << op::KIND_BITS | op::TAG);
-            out.extend_from_slice(&self.tag);
-        }
-        write_varint(out, op::END);
     }
+}
+
+/// Checks `after`, and returns the columns that change. It writes nothing if none do.
+#[inline]
+fn write_operation(
+    table: &Table,
+    key: &[u8],
+    before: Option<&[u8]>,
+    after: Option<&[u8]>,
+    out: &mut Vec<u8>,
+) -> Result<ColumnMask, DecodeError> {
+    let (id, start) = (table.def().id, out.len());
+    match (before, after) {
+        (None, None) => return Ok(ColumnMask::default()),
+        (None, Some(row)) => {
+            table.layout().check(row)?;
+            write_op(op::INSERT, id, out);
+            append(out, row);
+        }
+        (Some(_), None) => {
+            write_op(op::DELETE, id, out);
+            append(out, key);
+        }
+        (Some(old), Some(new)) => {
+            write_op(op::UPDATE, id, out);
+            append(out, key);
+            let changed = table.layout().check_and_write_patch(old, new, out)?;
+            if changed.is_empty() {
+                out.truncate(start);
+            }
+            return Ok(changed);
+        }
+    }
+    Ok(ColumnMask::ALL)
 }

@@ -4,12 +4,15 @@
 //! Every argument may come from game logic and is checked; a write that fails changes nothing and
 //! leaves the transaction usable.
 
-use crate::{Cause, PERIOD_MIN, Trail, Undo, World};
-use std::cell::Cell;
+use crate::system::is_system;
+use crate::{Cause, PERIOD_MIN, Read, Undo, World};
 use std::mem;
 use worldkeep_schema::limits::{ROW_BYTES_MAX, TAG_BYTES_MAX, TRANSACTION_BYTES_MAX};
+use worldkeep_schema::short::append;
 use worldkeep_schema::{ColumnMask, DecodeError, Identity, Offset, Refusal, TableId, TableKind};
-use worldkeep_store::{CacheLine, KeyHash, Table};
+use worldkeep_store::{CacheLine, Store, Table};
+
+const READS_NOTED_MAX: usize = 8;
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum TransactionError {
@@ -49,9 +52,6 @@ pub struct Transaction<'a> {
     /// The lengths of the undo's steps and bytes to go back to, until the changes are kept.
     rollback: Option<(usize, usize)>,
     presence: Option<(Identity, bool)>,
-    trail: [Cell<[CacheLine; 2]>; Trail::ROWS],
-    keys_read: [Cell<Option<(TableId, KeyHash)>>; Trail::ROWS],
-    rows_read: Cell<usize>,
 }
 
 impl World {
@@ -65,9 +65,6 @@ impl World {
             undo,
             rollback,
             presence: None,
-            trail: Default::default(),
-            keys_read: Default::default(),
-            rows_read: Cell::new(0),
         }
     }
 }
@@ -79,54 +76,64 @@ impl Transaction<'_> {
         self.world
     }
 
-    /// For all reads: by key, by index, by range and by scan.
+    /// For reads by key, by range and by scan.
     #[inline]
     pub fn table(&self, id: TableId) -> Result<&Table, TransactionError> {
-        self.world
-            .table(id)
-            .ok_or(TransactionError::NoSuchTable(id))
+        self.world.table(id).ok_or_else(|| no_such_table(id))
+    }
+
+    /// For reads through a hash index.
+    #[inline]
+    pub fn indexed_table(&mut self, id: TableId) -> Result<&Table, TransactionError> {
+        if let Some(postponed) = &mut self.world.postponed
+            && let Some(position) = postponed.iter().position(|&each| each == id)
+            && let Some(table) = self.world.store.table_mut(postponed.swap_remove(position))
+        {
+            table.catch_up();
+        }
+        self.table(id)
     }
 
     #[inline]
-    pub fn get(&self, table: TableId, key: &[u8]) -> Result<Option<&[u8]>, TransactionError> {
-        let table = self.table(table)?;
+    pub fn get(&mut self, id: TableId, key: &[u8]) -> Result<Option<&[u8]>, TransactionError> {
+        let World { store, pending, .. } = &mut *self.world;
+        let table = store.table(id).filter(|_| !is_system(id));
+        let table = table.ok_or_else(|| no_such_table(id))?;
         let hash = table.hash(key);
-        let row = table.find_hashed(key, hash).map(|slot| table.row(slot));
-        if let Some((row, step)) = row.zip(self.trail.get(self.rows_read.get())) {
-            step.set([table.index_line(hash), CacheLine::of(row)]);
-            self.keys_read[self.rows_read.get()].set(Some((table.def().id, hash)));
-            self.rows_read.update(|count| count + 1);
+        let row = table.find_row(key, hash).map(|(_, row)| row);
+        if let Some(row) = row.filter(|_| pending.reads.len() < READS_NOTED_MAX) {
+            pending.reads.push(Read {
+                table: id,
+                hash,
+                lines: [table.index_line(hash), CacheLine::of(row)],
+            });
         }
         Ok(row)
     }
 
+    /// The first few rows that [`Transaction::get`] has found.
     #[inline]
-    pub fn trail(&self) -> Trail {
-        Trail::new(self.trail.each_ref().map(Cell::get))
-    }
-
-    /// The keys of the rows on the trail.
-    pub fn keys_read(&self) -> impl Iterator<Item = (TableId, KeyHash)> {
-        self.keys_read.iter().map_while(Cell::get)
+    pub fn reads(&self) -> &[Read] {
+        &self.world.pending.reads
     }
 
     /// Fails if a row has this key.
     #[inline]
     pub fn insert(&mut self, table: TableId, row: &[u8]) -> Result<(), TransactionError> {
-        check_row(self.table(table)?, TableKind::Rows, row)?;
+        check_kind_and_size(self.table(table)?, TableKind::Rows, row)?;
         self.put_row(table, row, Some(false))
     }
 
     /// Fails unless a row has this key.
     #[inline]
     pub fn update(&mut self, table: TableId, row: &[u8]) -> Result<(), TransactionError> {
-        check_row(self.table(table)?, TableKind::Rows, row)?;
+        check_kind_and_size(self.table(table)?, TableKind::Rows, row)?;
         self.put_row(table, row, Some(true))
     }
 
     #[inline]
     pub fn upsert(&mut self, table: TableId, row: &[u8]) -> Result<(), TransactionError> {
-        check_row(self.table(table)?, TableKind::Rows, row)?;
+        check_kind_and_size(self.table(table)?, TableKind::Rows, row)?;
         self.put_row(table, row, None)
     }
 
@@ -149,7 +156,7 @@ impl Transaction<'_> {
             return Err(TransactionError::TagTooLong);
         }
         self.world.pending.tag.clear();
-        self.world.pending.tag.extend_from_slice(tag);
+        append(&mut self.world.pending.tag, tag);
         Ok(())
     }
 
@@ -210,41 +217,55 @@ impl Transaction<'_> {
         row: &[u8],
         exists: Option<bool>,
     ) -> Result<(), TransactionError> {
-        let World { store, pending, .. } = &mut *self.world;
-        let table = store.table_mut(id).expect("a table that was checked");
-        let mut key_buffer = mem::take(&mut pending.key);
-        let key = table.layout().key(row, &mut key_buffer);
-        let slot = table.find(key);
-        let old = slot.map(|slot| table.row(slot));
-        let changed = match (old, exists) {
+        let World {
+            store,
+            pending,
+            postponed,
+            key,
+            ..
+        } = &mut *self.world;
+        let table = table_to_write(store, id, postponed);
+        let key = table.layout().checked_key(row, key);
+        let key = key.map_err(|error| bad_row(table, error))?;
+        let hash = table.hash(key);
+        let (slot, old) = table.find_row(key, hash).unzip();
+        let changed = pending.draft(table, key, old, Some(row));
+        let changed = changed.map_err(|error| bad_row(table, error))?;
+        match (old, exists) {
             (Some(_), Some(false)) => {
                 return Err(TransactionError::DuplicateKey { table: name(table) });
             }
             (None, Some(true)) => return Err(TransactionError::NoSuchRow { table: name(table) }),
-            (Some(old), _) => table.changed_indexed_columns(old, row),
-            (None, _) => ColumnMask(u128::MAX),
-        };
+            _ => {}
+        }
         check_unique(table, row, changed, &mut pending.index_key)?;
-        let touched = pending.touch(id, key, old, row.len(), self.undo)?;
+        let touched = pending.touch(id, (key, hash), old, row.len(), self.undo)?;
         touched.slot = slot;
         match slot {
             Some(slot) => table.replace(slot, row, changed),
             None => touched.slot = Some(table.insert(row)),
         }
-        pending.key = key_buffer;
         Ok(())
     }
 
     #[inline]
     pub(crate) fn remove_row(&mut self, id: TableId, key: &[u8]) -> Result<bool, TransactionError> {
-        let World { store, pending, .. } = &mut *self.world;
-        let table = store.table_mut(id).expect("a table that was checked");
-        let Some(slot) = table.find(key) else {
+        let World {
+            store,
+            pending,
+            postponed,
+            ..
+        } = &mut *self.world;
+        let table = table_to_write(store, id, postponed);
+        let hash = table.hash(key);
+        let Some((slot, old)) = table.find_row(key, hash) else {
             return Ok(false);
         };
+        let old = Some(old);
         pending
-            .touch(id, key, Some(table.row(slot)), 0, self.undo)?
-            .slot = None;
+            .draft(table, key, old, None)
+            .expect("no row to check");
+        pending.touch(id, (key, hash), old, 0, self.undo)?.slot = None;
         table.remove(slot);
         Ok(true)
     }
@@ -270,11 +291,32 @@ impl Drop for Transaction<'_> {
 }
 
 #[inline]
+fn table_to_write<'a>(
+    store: &'a mut Store,
+    id: TableId,
+    postponed: &mut Option<Vec<TableId>>,
+) -> &'a mut Table {
+    let table = store.table_mut(id).expect("a table that was checked");
+    if let Some(postponed) = postponed
+        && table.postpone_indexing()
+    {
+        postponed.push(id);
+    }
+    table
+}
+
+#[inline]
 pub(crate) fn check_row(
     table: &Table,
     kind: TableKind,
     row: &[u8],
 ) -> Result<(), TransactionError> {
+    check_kind_and_size(table, kind, row)?;
+    (table.layout().check(row)).map_err(|error| bad_row(table, error))
+}
+
+#[inline]
+fn check_kind_and_size(table: &Table, kind: TableKind, row: &[u8]) -> Result<(), TransactionError> {
     if table.def().kind != kind {
         return Err(TransactionError::WrongKind { table: name(table) });
     }
@@ -284,13 +326,18 @@ pub(crate) fn check_row(
             bytes: row.len(),
         });
     }
-    table
-        .layout()
-        .check(row)
-        .map_err(|error| TransactionError::BadRow {
-            table: name(table),
-            error,
-        })
+    Ok(())
+}
+
+#[cold]
+fn no_such_table(id: TableId) -> TransactionError {
+    TransactionError::NoSuchTable(id)
+}
+
+#[cold]
+fn bad_row(table: &Table, error: DecodeError) -> TransactionError {
+    let table = name(table);
+    TransactionError::BadRow { table, error }
 }
 
 #[inline]
@@ -319,7 +366,7 @@ pub(crate) fn load_row(
     if table.find(table.layout().key(row, scratch)).is_some() {
         return Err(TransactionError::DuplicateKey { table: name(table) });
     }
-    check_unique(table, row, ColumnMask(u128::MAX), scratch)?;
+    check_unique(table, row, ColumnMask::ALL, scratch)?;
     table.insert(row);
     Ok(())
 }

@@ -4,6 +4,7 @@ use crate::publish::{Replaced, Staged};
 use crate::world::Position;
 use crate::{Module, Session, Stream, World};
 use std::ops::Range;
+use worldkeep_schema::short::append;
 use worldkeep_schema::{StreamId, TableId};
 
 /// How to take back some consecutive records. It holds before-images, which the log does not.
@@ -51,7 +52,7 @@ impl Undo {
 
     #[inline]
     pub(crate) fn keep(&mut self, bytes: &[u8]) -> Range<usize> {
-        self.bytes.extend_from_slice(bytes);
+        append(&mut self.bytes, bytes);
         self.bytes.len() - bytes.len()..self.bytes.len()
     }
 
@@ -112,7 +113,7 @@ impl World {
 
     fn restore_row(&mut self, table: TableId, row: &[u8]) {
         let table = self.store.table_mut(table).expect("a table to undo");
-        match table.find(table.layout().key(row, &mut self.pending.key)) {
+        match table.find(table.layout().key(row, &mut self.key)) {
             Some(slot) => table.replace(slot, row, table.layout().changed(table.row(slot), row)),
             None => drop(table.insert(row)),
         }

@@ -26,6 +26,10 @@ pub struct World {
     pub(crate) streams: Streams,
     pub(crate) images: Images,
     pub(crate) pending: Pending,
+    /// Room for a key that must be pieced together.
+    pub(crate) key: Vec<u8>,
+    /// The tables whose indexes may be behind, while that is allowed.
+    pub(crate) postponed: Option<Vec<TableId>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
@@ -50,6 +54,8 @@ impl Default for World {
             streams: Streams::default(),
             images: Images::default(),
             pending: Pending::default(),
+            key: Vec::new(),
+            postponed: None,
         }
     }
 }
@@ -65,6 +71,8 @@ impl Clone for World {
             streams: self.streams.clone(),
             images: Images::default(),
             pending: Pending::default(),
+            key: Vec::new(),
+            postponed: None,
         };
         self.images.ids().for_each(|image| copy.cancel_image(image));
         copy
@@ -214,6 +222,20 @@ impl World {
         xxh3_64(&(self.position, parts, module, self.staged.checksum()).to_bytes())
     }
 
+    /// Lets transactions leave changes to indexes for later, which is quicker. Until
+    /// [`World::catch_up_indexes`], the world may be used only for transactions and for reads by
+    /// key, and indexes may be read only through [`Transaction::indexed_table`].
+    pub fn postpone_indexing(&mut self) {
+        self.postponed.get_or_insert_default();
+    }
+
+    pub fn catch_up_indexes(&mut self) {
+        for id in self.postponed.take().unwrap_or_default() {
+            let table = self.store.table_mut(id);
+            table.expect("a table that was written").catch_up();
+        }
+    }
+
     /// Writes a record that changes no row and takes no offset.
     #[inline]
     pub fn record(&mut self, cause: &Cause<'_>, undo: &mut Undo, out: &mut Vec<u8>) {
@@ -237,7 +259,9 @@ impl World {
                 return self.end_request(request, acknowledged, outcome, undo);
             }
             Cause::Acknowledge(stream, sequence) => {
-                return self.acknowledge(self.stream_slot(stream)?, sequence, undo);
+                let slot = self.stream_slot(stream)?;
+                return (self.streams)
+                    .change_requests(slot, |stream| acknowledge(stream, sequence, undo));
             }
             Cause::Time(time) => {
                 self.position.time = time;
@@ -291,49 +315,46 @@ impl World {
         mut undo: Option<&mut Undo>,
     ) -> Result<(), RecordError> {
         let slot = self.stream_slot(request.stream)?;
-        if self.streams.slab[slot].next_sequence() != request.sequence {
-            return Err(mismatch(format!("request {request} is out of turn")));
-        }
-        self.acknowledge(slot, acknowledged, undo.as_deref_mut())?;
-        self.streams
-            .change_requests(slot, |stream| stream.push_outcome(outcome));
-        if let Some(undo) = undo {
-            undo.steps.push(Step::Ended(request.stream));
-        }
-        Ok(())
-    }
-
-    #[inline]
-    fn acknowledge(
-        &mut self,
-        slot: SlotId,
-        sequence: u64,
-        undo: Option<&mut Undo>,
-    ) -> Result<(), RecordError> {
-        let stream = &self.streams.slab[slot];
-        let id = stream.session.stream;
-        if sequence >= stream.next_sequence() {
-            return Err(mismatch(format!(
-                "stream {id} acknowledges a request that has not run"
-            )));
-        }
-        if sequence > stream.acknowledged() {
-            let keep = |dropped: &[u8]| {
-                if let Some(undo) = undo {
-                    let dropped = undo.keep(dropped);
-                    undo.steps.push(Step::Acknowledged(id, dropped));
-                }
-            };
-            self.streams
-                .change_requests(slot, |stream| stream.acknowledge(sequence, keep));
-        }
-        Ok(())
+        self.streams.change_requests(slot, |stream| {
+            if stream.next_sequence() != request.sequence {
+                return Err(mismatch(format!("request {request} is out of turn")));
+            }
+            acknowledge(stream, acknowledged, undo.as_deref_mut())?;
+            stream.push_outcome(outcome);
+            if let Some(undo) = undo {
+                undo.steps.push(Step::Ended(request.stream));
+            }
+            Ok(())
+        })
     }
 
     #[inline]
     pub(crate) fn stream_slot(&self, id: StreamId) -> Result<SlotId, RecordError> {
         self.streams.find(id).ok_or_else(|| no_stream(id))
     }
+}
+
+#[inline(always)]
+fn acknowledge(
+    stream: &mut Stream,
+    sequence: u64,
+    undo: Option<&mut Undo>,
+) -> Result<(), RecordError> {
+    let id = stream.session.stream;
+    if sequence >= stream.next_sequence() {
+        return Err(mismatch(format!(
+            "stream {id} acknowledges a request that has not run"
+        )));
+    }
+    if sequence > stream.acknowledged() {
+        stream.acknowledge(sequence, |dropped| {
+            if let Some(undo) = undo {
+                let dropped = undo.keep(dropped);
+                undo.steps.push(Step::Acknowledged(id, dropped));
+            }
+        });
+    }
+    Ok(())
 }
 
 fn no_stream(id: StreamId) -> RecordError {

@@ -5,7 +5,7 @@
 
 /// An address that is only ever a hint, so it does no harm once what was there has moved.
 /// The default is none.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub struct CacheLine(usize);
 
 impl CacheLine {
@@ -40,5 +40,43 @@ impl CacheLine {
         unsafe {
             std::arch::asm!("prfm pldl1keep, [{}]", in(reg) self.0, options(nostack, readonly, preserves_flags));
         }
+    }
+}
+
+const BURST_LINES: usize = 64;
+
+/// Lines to be asked for back to back.
+///
+/// A prefetch holds up the processor until its address is translated, which in a large world is
+/// itself a cache miss. Only prefetches with nothing between them share that wait.
+#[derive(Clone, Debug)]
+pub struct Burst {
+    lines: [CacheLine; BURST_LINES],
+    count: usize,
+}
+
+impl Default for Burst {
+    fn default() -> Self {
+        Burst {
+            lines: [CacheLine::default(); BURST_LINES],
+            count: 0,
+        }
+    }
+}
+
+impl Burst {
+    #[inline(always)]
+    pub fn add(&mut self, line: CacheLine) {
+        if self.count >= BURST_LINES {
+            self.fetch();
+        }
+        self.lines[self.count % BURST_LINES] = line;
+        self.count += 1;
+    }
+
+    #[inline(never)]
+    pub fn fetch(&mut self) {
+        let count = std::mem::take(&mut self.count);
+        self.lines[..count].iter().for_each(|line| line.prefetch());
     }
 }

@@ -1,6 +1,6 @@
 //! Secondary indexes. All three kinds tolerate duplicates, the unique ones included.
 
-use crate::slab::Paged;
+use crate::groups::Groups;
 use crate::small_bytes::SmallBytes;
 use crate::{Slab, SlotId, SlotIndex};
 use smallvec::SmallVec;
@@ -16,27 +16,13 @@ pub(crate) struct Indexed<'a> {
     pub(crate) rows: &'a Slab<SmallBytes>,
 }
 
-impl Indexed<'_> {
-    /// Whether the row's `columns`, joined, are exactly `values`.
-    #[inline]
-    pub(crate) fn has_values(self, slot: SlotId, columns: &[u16], mut values: &[u8]) -> bool {
-        let row = &self.rows[slot];
-        for &column in columns {
-            let value = self.layout.column(row, column.into());
-            match values.split_at_checked(value.len()) {
-                Some((head, rest)) if head.iter().eq(value) => values = rest,
-                _ => return false,
-            }
-        }
-        values.is_empty()
-    }
-}
-
 #[derive(Clone, Debug)]
 pub(crate) struct Index {
     pub(crate) def: IndexDef,
     pub(crate) mask: ColumnMask,
     entries: Entries,
+    /// Whether changes to groups wait for [`Index::catch_up`].
+    pub(crate) postpones: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -45,61 +31,6 @@ enum Entries {
     Grouped(Groups),
     /// By the sort key of the index's columns, then of the primary key.
     Ordered(BTreeMap<SmallBytes, SlotId>),
-}
-
-/// The rows of each key side by side, so that reading them chases no chain of pointers.
-#[derive(Clone, Debug, Default)]
-struct Groups {
-    by_key: SlotIndex,
-    groups: Slab<Group>,
-    /// By the row's slot: its group, and its position there.
-    places: Paged<(SlotId, u32)>,
-}
-
-/// One cache line. It has its own copy of the key, because reading a member's took two more misses.
-#[derive(Clone, Debug)]
-#[repr(align(64))]
-struct Group {
-    key: SmallBytes,
-    members: SmallVec<[SlotId; 6]>,
-}
-
-const _: () = assert!(size_of::<Option<Group>>() == 64);
-
-impl Groups {
-    #[inline]
-    fn find(&self, key: &[u8]) -> Option<SlotId> {
-        self.by_key
-            .find(key, |group| self.groups[group].key.iter().eq(key))
-    }
-
-    fn insert(&mut self, key: &[u8], slot: SlotId) {
-        let group = self.find(key).unwrap_or_else(|| {
-            let group = self.groups.insert(Group {
-                key: SmallBytes::new(key),
-                members: SmallVec::new(),
-            });
-            self.by_key.insert(key, group);
-            group
-        });
-        while self.places.len() <= slot.0 {
-            self.places.push(Default::default());
-        }
-        let members = &mut self.groups[group].members;
-        self.places[slot] = (group, members.len() as u32);
-        members.push(slot);
-    }
-
-    fn remove(&mut self, slot: SlotId) {
-        let (group, position) = self.places[slot];
-        let members = &mut self.groups[group].members;
-        assert_eq!(members.swap_remove(position as usize), slot);
-        if let Some(&moved) = members.get(position as usize) {
-            self.places[moved] = (group, position);
-        } else if members.is_empty() {
-            self.by_key.remove(&self.groups.remove(group).key, group);
-        }
-    }
 }
 
 impl Index {
@@ -113,6 +44,7 @@ impl Index {
             mask: ColumnMask::of(&def.columns),
             def,
             entries,
+            postpones: false,
         }
     }
 
@@ -174,6 +106,7 @@ impl Index {
         self.write_key(table.layout, row, key);
         match &mut self.entries {
             Entries::Unique(slots) => slots.insert(key, slot),
+            Entries::Grouped(groups) if self.postpones => groups.insert_later(key, slot),
             Entries::Grouped(groups) => groups.insert(key, slot),
             Entries::Ordered(tree) => {
                 table
@@ -192,6 +125,7 @@ impl Index {
         }
         match &mut self.entries {
             Entries::Unique(slots) => slots.remove(key, slot),
+            Entries::Grouped(groups) if self.postpones => groups.remove_later(slot),
             Entries::Grouped(groups) => groups.remove(slot),
             Entries::Ordered(tree) => {
                 table
@@ -202,6 +136,21 @@ impl Index {
         }
     }
 
+    pub(crate) fn catch_up(&mut self) {
+        self.postpones = false;
+        if let Entries::Grouped(groups) = &mut self.entries {
+            groups.catch_up();
+        }
+    }
+
+    #[inline]
+    pub(crate) fn groups(&self) -> Option<&Groups> {
+        match &self.entries {
+            Entries::Grouped(groups) => Some(groups),
+            _ => None,
+        }
+    }
+
     /// The rows under a key as [`Index::write_key`] gives it, or for an ordered index a prefix.
     #[inline]
     pub(crate) fn find<'a>(&'a self, table: Indexed<'a>, key: &[u8]) -> Rows<'a> {
@@ -209,13 +158,12 @@ impl Index {
         let slots = match &self.entries {
             Entries::Unique(slots) => Slots::One(
                 slots
-                    .find(key, |slot| table.has_values(slot, columns, key))
+                    .find(key, |slot| {
+                        table.layout.has_values(&table.rows[slot], columns, key)
+                    })
                     .into_iter(),
             ),
-            Entries::Grouped(groups) => match groups.find(key) {
-                Some(group) => Slots::Group(groups.groups[group].members.iter()),
-                None => return Rows::none(table),
-            },
+            Entries::Grouped(groups) => Slots::Group(groups.members(key).iter()),
             Entries::Ordered(_) => {
                 return self.range(table, Bound::Included(key), Bound::Included(key));
             }

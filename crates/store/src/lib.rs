@@ -7,18 +7,20 @@
 
 mod cache_line;
 mod capture;
+mod groups;
 mod index;
+mod segment;
 mod slab;
 mod slot_index;
 mod small_bytes;
 mod table;
 
-pub use cache_line::CacheLine;
+pub use cache_line::{Burst, CacheLine};
 pub use capture::{CaptureId, Captured};
 pub use index::Rows;
 pub use slab::{Slab, SlotId};
 pub use slot_index::{KeyHash, SlotIndex};
-pub use table::Table;
+pub use table::{Refiling, Table};
 
 use worldkeep_schema::TableId;
 

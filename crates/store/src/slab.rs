@@ -33,6 +33,12 @@ impl<T> Paged<T> {
     }
 
     #[inline]
+    pub(crate) fn get(&self, slot: SlotId) -> Option<&T> {
+        let page = self.pages.get(slot.0 as usize / PAGE_LENGTH)?;
+        page.get(slot.0 as usize % PAGE_LENGTH)
+    }
+
+    #[inline]
     pub(crate) fn push(&mut self, item: T) -> SlotId {
         let slot = SlotId(self.length);
         self.length = slot.0.checked_add(1).expect("fewer than 2^32 slots");
@@ -101,7 +107,7 @@ impl<T> Slab<T> {
 
     #[inline]
     pub fn get(&self, slot: SlotId) -> Option<&T> {
-        (slot.0 < self.slots.len()).then(|| self.slots[slot].as_ref())?
+        self.slots.get(slot)?.as_ref()
     }
 
     /// Where the slot is, found without reading it.
@@ -130,11 +136,11 @@ impl<T> Slab<T> {
         self.change(slot).take().expect("an occupied slot")
     }
 
-    #[inline]
+    #[inline(always)]
     fn change(&mut self, slot: SlotId) -> &mut Option<T> {
         let item = &mut self.slots[slot];
-        for capture in &mut self.captures {
-            capture.preserve(slot, item.as_ref());
+        if !self.captures.is_empty() {
+            preserve(&mut self.captures, slot, item.as_ref());
         }
         item
     }
@@ -160,6 +166,11 @@ impl<T> Slab<T> {
     pub fn end_capture(&mut self, id: CaptureId) {
         self.captures.retain(|capture| capture.id != id);
     }
+}
+
+#[inline(never)]
+fn preserve<T>(captures: &mut [Capture<T>], slot: SlotId, item: Option<&T>) {
+    (captures.iter_mut()).for_each(|capture| capture.preserve(slot, item));
 }
 
 impl<T> Index<SlotId> for Slab<T> {

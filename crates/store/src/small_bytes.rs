@@ -4,7 +4,7 @@ use crate::Captured;
 use std::borrow::Borrow;
 use std::cmp::Ordering;
 use std::ops::Deref;
-use worldkeep_schema::write_bytes;
+use worldkeep_schema::{short, write_bytes};
 
 const INLINE_BYTES_MAX: usize = 30;
 
@@ -21,7 +21,7 @@ impl SmallBytes {
     pub(crate) fn new(bytes: &[u8]) -> Self {
         let mut inline = [0; INLINE_BYTES_MAX];
         match inline.get_mut(..bytes.len()) {
-            Some(used) => used.copy_from_slice(bytes),
+            Some(used) => short::copy(used, bytes),
             None => return SmallBytes::Heap(bytes.into()),
         }
         SmallBytes::Inline(bytes.len() as u8, inline)
@@ -31,7 +31,7 @@ impl SmallBytes {
     pub(crate) fn set(&mut self, bytes: &[u8]) {
         match self {
             SmallBytes::Inline(length, inline) if bytes.len() <= INLINE_BYTES_MAX => {
-                inline[..bytes.len()].copy_from_slice(bytes);
+                short::copy(&mut inline[..bytes.len()], bytes);
                 *length = bytes.len() as u8;
             }
             SmallBytes::Heap(heap) if heap.len() == bytes.len() => heap.copy_from_slice(bytes),

@@ -1,8 +1,9 @@
 //! One table: its rows, its primary key and its secondary indexes.
 
+use crate::groups::Passage;
 use crate::index::{Index, Indexed};
 use crate::small_bytes::SmallBytes;
-use crate::{CacheLine, CaptureId, KeyHash, Rows, Slab, SlotId, SlotIndex};
+use crate::{Burst, CacheLine, CaptureId, KeyHash, Rows, Slab, SlotId, SlotIndex};
 use std::ops::Bound;
 use worldkeep_schema::{ColumnMask, DecodeError, IndexDef, IndexKind, Reader, RowLayout, TableDef};
 use xxhash_rust::xxh3::xxh3_64;
@@ -14,6 +15,8 @@ pub struct Table {
     def: TableDef,
     layout: RowLayout,
     key_mask: ColumnMask,
+    indexed_mask: ColumnMask,
+    unique_mask: ColumnMask,
     rows: Slab<SmallBytes>,
     by_key: SlotIndex,
     indexes: Vec<Index>,
@@ -22,11 +25,30 @@ pub struct Table {
     scratch: Vec<u8>,
 }
 
+/// A coming change to a secondary index, whose memory is being fetched a line at a time.
+#[derive(Clone, Copy, Debug)]
+pub struct Refiling {
+    index: u8,
+    depth: u8,
+    passage: Passage,
+}
+
+impl Refiling {
+    /// How many lines there are, each found through the one before.
+    pub const DEPTH: u8 = Passage::DEPTH;
+}
+
+fn columns_of<'a>(indexes: impl Iterator<Item = &'a IndexDef>) -> ColumnMask {
+    ColumnMask(indexes.fold(0, |all, index| all | ColumnMask::of(&index.columns).0))
+}
+
 impl Table {
     pub fn new(def: TableDef) -> Self {
         Table {
             layout: def.layout(),
             key_mask: ColumnMask::of(&def.key),
+            indexed_mask: columns_of(def.indexes.iter()),
+            unique_mask: columns_of(def.indexes.iter().filter(|index| index.unique)),
             rows: Slab::default(),
             by_key: SlotIndex::default(),
             indexes: def.indexes.iter().cloned().map(Index::new).collect(),
@@ -52,6 +74,12 @@ impl Table {
         self.key_mask
     }
 
+    /// The columns of all secondary indexes.
+    #[inline]
+    pub fn indexed_mask(&self) -> ColumnMask {
+        self.indexed_mask
+    }
+
     #[inline]
     pub fn len(&self) -> usize {
         self.rows.len()
@@ -70,12 +98,12 @@ impl Table {
     /// The row whose primary key's columns, encoded and joined, are `key`.
     #[inline]
     pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        self.find(key).map(|slot| self.row(slot))
+        self.find_row(key, self.hash(key)).map(|(_, row)| row)
     }
 
     #[inline]
     pub fn find(&self, key: &[u8]) -> Option<SlotId> {
-        self.find_hashed(key, self.hash(key))
+        self.find_row(key, self.hash(key)).map(|(slot, _)| slot)
     }
 
     #[inline]
@@ -83,11 +111,12 @@ impl Table {
         self.by_key.hash(key)
     }
 
-    #[inline]
-    pub fn find_hashed(&self, key: &[u8], hash: KeyHash) -> Option<SlotId> {
-        let columns = self.layout.key_columns();
-        self.by_key
-            .find_hashed(hash, |slot| self.indexed().has_values(slot, columns, key))
+    #[inline(always)]
+    pub fn find_row(&self, key: &[u8], hash: KeyHash) -> Option<(SlotId, &[u8])> {
+        self.by_key.find_map(hash, |slot| {
+            let row = &self.rows[slot][..];
+            self.layout.has_key(row, key).then_some((slot, row))
+        })
     }
 
     /// The first memory that a search for this key reads.
@@ -96,15 +125,65 @@ impl Table {
         self.by_key.line(hash)
     }
 
-    /// The second: the first row whose key has this hash. It reads only the index.
+    /// The first row whose key has this hash. It reads only the index.
     #[inline]
-    pub fn likely_row_line(&self, hash: KeyHash) -> Option<CacheLine> {
-        Some(self.rows.line(self.by_key.find_hashed(hash, |_| true)?))
+    pub fn likely_slot(&self, hash: KeyHash) -> Option<SlotId> {
+        self.by_key.find_hashed(hash, |_| true)
+    }
+
+    #[inline]
+    pub fn row_line(&self, slot: SlotId) -> CacheLine {
+        self.rows.line(slot)
+    }
+
+    /// Shows what the hash indexes must do to take out the row in `slot` and put in `row`.
+    #[inline]
+    pub fn foresee(
+        &self,
+        slot: Option<SlotId>,
+        row: Option<&[u8]>,
+        changed: ColumnMask,
+        key: &mut Vec<u8>,
+        mut visit: impl FnMut(Refiling),
+    ) {
+        for (index, position) in self.indexes.iter().zip(0..) {
+            let Some(groups) = index.groups().filter(|_| index.mask.intersects(changed)) else {
+                continue;
+            };
+            let mut start = |passage| {
+                visit(Refiling {
+                    index: position,
+                    depth: 0,
+                    passage,
+                });
+            };
+            slot.map(Passage::OutOf).map(&mut start);
+            if let Some(row) = row {
+                index.write_key(&self.layout, row, key);
+                start(Passage::Into(groups.hash(key)));
+            }
+        }
+    }
+
+    /// Adds the next lines, and returns whether more will follow from them.
+    #[inline]
+    pub fn want_refiling(&self, refiling: &mut Refiling, burst: &mut Burst) -> bool {
+        let index = self.indexes.get(usize::from(refiling.index));
+        if let Some(groups) = index.and_then(Index::groups) {
+            groups.want(refiling.passage, refiling.depth, burst);
+        }
+        refiling.depth += 1;
+        refiling.depth < Refiling::DEPTH
     }
 
     #[inline]
     pub fn row(&self, slot: SlotId) -> &[u8] {
         &self.rows[slot]
+    }
+
+    #[inline]
+    pub fn row_if_any(&self, slot: SlotId) -> Option<&[u8]> {
+        self.rows.get(slot).map(|row| &row[..])
     }
 
     /// Every row, in an order that may differ between replicas.
@@ -155,15 +234,6 @@ impl Table {
         reader.finish()
     }
 
-    /// At least those indexed columns in which two rows differ.
-    #[inline]
-    pub fn changed_indexed_columns(&self, old: &[u8], new: &[u8]) -> ColumnMask {
-        match self.indexes.is_empty() {
-            true => ColumnMask::default(),
-            false => self.layout.changed(old, new),
-        }
-    }
-
     /// A unique index on one of the `changed` columns in which another row has `row`'s values.
     #[inline]
     pub fn conflict(
@@ -172,6 +242,9 @@ impl Table {
         changed: ColumnMask,
         scratch: &mut Vec<u8>,
     ) -> Option<&IndexDef> {
+        if !changed.intersects(self.unique_mask) {
+            return None;
+        }
         let mut unique = (self.indexes.iter())
             .filter(|index| index.def.unique && index.mask.intersects(changed));
         let clash = unique.find(|index| {
@@ -189,30 +262,51 @@ impl Table {
         self.row_sum = self.row_sum.wrapping_add(xxh3_64(row));
         self.by_key
             .insert(self.layout.key(row, &mut self.scratch), slot);
-        self.update_indexes(slot, ColumnMask(u128::MAX), Index::insert);
+        self.update_indexes(slot, ColumnMask::ALL, Index::insert);
         slot
     }
 
     /// `changed` must hold every indexed column in which the rows differ. The key stays the same.
     #[inline]
     pub fn replace(&mut self, slot: SlotId, row: &[u8], changed: ColumnMask) {
-        self.update_indexes(slot, changed, Index::remove);
+        let refiles = changed.intersects(self.indexed_mask);
+        if refiles {
+            self.update_indexes(slot, changed, Index::remove);
+        }
         let stored = &mut self.rows[slot];
         self.row_sum = self
             .row_sum
             .wrapping_sub(xxh3_64(stored))
             .wrapping_add(xxh3_64(row));
         stored.set(row);
-        self.update_indexes(slot, changed, Index::insert);
+        if refiles {
+            self.update_indexes(slot, changed, Index::insert);
+        }
     }
 
     #[inline]
     pub fn remove(&mut self, slot: SlotId) {
-        self.update_indexes(slot, ColumnMask(u128::MAX), Index::remove);
+        self.update_indexes(slot, ColumnMask::ALL, Index::remove);
         let row = self.rows.remove(slot);
         self.row_sum = self.row_sum.wrapping_sub(xxh3_64(&row));
         self.by_key
             .remove(self.layout.key(&row, &mut self.scratch), slot);
+    }
+
+    /// Lets changes to hash indexes that are not unique gather, since many together wait for
+    /// memory hardly longer than one. Until [`Table::catch_up`], a lookup in those may panic.
+    /// Returns whether the table was up to date and now may not be.
+    #[inline]
+    pub fn postpone_indexing(&mut self) -> bool {
+        let starts = self.indexes.first().is_some_and(|index| !index.postpones);
+        if starts {
+            (self.indexes.iter_mut()).for_each(|index| index.postpones = true);
+        }
+        starts
+    }
+
+    pub fn catch_up(&mut self) {
+        self.indexes.iter_mut().for_each(Index::catch_up);
     }
 
     /// Takes a new definition under which the rows and their keys have the same bytes, and builds
@@ -222,6 +316,8 @@ impl Table {
         let mut old = std::mem::take(&mut self.indexes);
         let mut violated = None;
         self.layout = def.layout();
+        self.indexed_mask = columns_of(def.indexes.iter());
+        self.unique_mask = columns_of(def.indexes.iter().filter(|index| index.unique));
         for wanted in &def.indexes {
             let same = |index: &Index| {
                 IndexDef {

@@ -70,7 +70,7 @@ fn write_at_random(rng: &mut Rng, keys: u32, table: &mut Table, model: &mut Mode
         Some(slot) => table.replace(
             slot,
             &bytes,
-            table.changed_indexed_columns(table.row(slot), &bytes),
+            table.layout().changed(table.row(slot), &bytes),
         ),
         None => _ = table.insert(&bytes),
     }

@@ -63,14 +63,14 @@ impl Writer {
     }
 
     #[inline]
-    pub(crate) fn request_call(&mut self, call: CallInput<'_>, encoded: &[u8], since: Duration) {
+    pub(crate) fn request_call(&mut self, call: &CallInput<'_>, encoded: &[u8], since: Duration) {
         let ticket = Ticket::new(call.stream, call.epoch, call.sequence, call.acknowledged);
         let Some(sender) = self.sender_in_turn(ticket) else {
             return self.park_behind_publish(ticket, encoded);
         };
-        match self.admit(&call, sender, since) {
+        match self.admit(call, sender, since) {
             Ok(account) => {
-                self.run_call(ticket, &call, sender.principal);
+                self.run_call(ticket, call, sender.principal);
                 let cost = self.stopwatch.lap();
                 self.costs.add(call.call, cost);
                 if let Some(account) = account {
@@ -149,10 +149,9 @@ impl Writer {
             &mut transaction,
             &mut self.reply,
         );
-        *self.lead.trails.of(call.stream) = transaction.trail();
         let outcome = match ran {
             Ok(()) => {
-                self.lead.key_arguments.learn(call, &transaction);
+                self.lead.foresight.learn(call, &transaction);
                 let outcome = Outcome::Committed {
                     offset: transaction.offset(),
                     value: mem::take(&mut self.reply),
@@ -205,8 +204,7 @@ impl Writer {
         // SipHash, so that a player who learns one call's seed cannot work out the next.
         let mut hasher = DefaultHasher::new();
         self.seeds_drawn += 1;
-        hasher.write_u64(self.config.seed);
-        hasher.write_u64(self.seeds_drawn);
+        hasher.write_u128(u128::from(self.seeds_drawn) << 64 | u128::from(self.config.seed));
         Context {
             caller: caller.identity,
             admin: caller.admin,

@@ -25,6 +25,11 @@ impl Intake {
         self.size_bytes
     }
 
+    #[inline]
+    pub(crate) fn get(&self, position: usize) -> Option<&[u8]> {
+        self.queue.get(position).map(|waiting| &waiting.inputs[..])
+    }
+
     pub(crate) fn push_back(&mut self, waiting: Waiting) {
         self.size_bytes += waiting.inputs.len();
         self.queue.push_back(waiting);

@@ -11,10 +11,10 @@ mod budget;
 mod calls;
 mod clock;
 mod config;
+mod foresight;
 mod intake;
 mod ledger;
 mod modules;
-mod prefetch;
 mod publish;
 mod sessions;
 mod stats;
@@ -26,18 +26,18 @@ pub use stats::{CallCost, Stats};
 use budget::Budgets;
 use bytes::Bytes;
 use clock::{Stopwatch, WorldClock};
+use foresight::{Coming, Foresight};
 use intake::{Intake, Waiting};
 use ledger::Ledger;
 use modules::{Compiled, Modules};
-use prefetch::{KeyArguments, Trails};
 use publish::Publishing;
 use sessions::Sessions;
 use stats::Costs;
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_logic::{LogLine, Logic};
-use worldkeep_schema::{Clock, Moment, Reader};
-use worldkeep_state::{Applied, Input, Module, ParsedInput, RecordError, World};
+use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader};
+use worldkeep_state::{Applied, CallInput, Input, Module, RecordError, World};
 
 /// One poll works on inputs for about this long, or on this many, before it proposes what it has.
 const SLICE: Duration = Duration::from_micros(400);
@@ -77,8 +77,7 @@ struct Lead {
     clock: WorldClock,
     intake: Intake,
     budgets: Budgets,
-    trails: Trails,
-    key_arguments: KeyArguments,
+    foresight: Foresight,
     sessions: Sessions,
     publishing: Option<Publishing>,
     owed_to_inputs: Duration,
@@ -197,7 +196,9 @@ impl Writer {
         }
         self.stopwatch.restart();
         self.advance_publish();
+        self.ledger.world.postpone_indexing();
         self.take_turns();
+        self.ledger.world.catch_up_indexes();
         self.ledger.close();
         self.collect_log();
         self.track_modules();
@@ -285,25 +286,24 @@ impl Writer {
     }
 
     fn run_inputs(&mut self) {
-        self.lead.trails.fit(self.ledger.world.stream_count());
+        self.lead.foresight.begin_slice();
         let mut room = SLICE_INPUTS_MAX;
         while room > 0
             && let Some(Waiting { inputs, since }) = self.lead.intake.pop()
         {
             let mut reader = Reader::new(&inputs);
-            let mut prefetched = 0;
+            self.lead.foresight.begin_piece();
             while room > 0 && !reader.is_empty() {
-                if prefetched == 0 {
-                    prefetched = self.prefetch_calls(reader.clone());
-                }
-                prefetched -= 1;
-                let start = reader.rest();
-                let Ok(input) = ParsedInput::read(&mut reader) else {
+                let coming = Coming {
+                    rest_of_piece: reader.rest(),
+                    intake: &self.lead.intake,
+                };
+                (self.lead.foresight).before_input(coming, &self.ledger.world, &self.lead.budgets);
+                if self.run_input(&mut reader, since).is_err() {
                     self.stats.inputs_dropped += 1;
                     reader = Reader::new(&[]);
                     break;
-                };
-                self.run_input(input, &start[..start.len() - reader.rest().len()], since);
+                }
                 room = if self.stopwatch.elapsed() < SLICE {
                     room - 1
                 } else {
@@ -318,20 +318,29 @@ impl Writer {
     }
 
     #[inline]
-    fn run_input(&mut self, input: ParsedInput<'_>, encoded: &[u8], since: Duration) {
+    fn run_input(&mut self, reader: &mut Reader<'_>, since: Duration) -> Result<(), DecodeError> {
+        let start = reader.rest();
+        if let Some(call) = CallInput::read(reader)? {
+            self.request_call(&call, reader.read_since(start), since);
+            return Ok(());
+        }
+        *reader = Reader::new(start);
+        Input::decode(reader).map(|input| self.run_other(input, reader.read_since(start)))
+    }
+
+    fn run_other(&mut self, input: Input, encoded: &[u8]) {
         match input {
-            ParsedInput::Call(call) => self.request_call(call, encoded, since),
-            ParsedInput::Other(Input::Request {
+            Input::Request {
                 stream,
                 epoch,
                 sequence,
                 acknowledged,
                 action,
-            }) => {
+            } => {
                 let ticket = calls::Ticket::new(stream, epoch, sequence, acknowledged);
                 self.request_other(ticket, action, encoded);
             }
-            ParsedInput::Other(input) => self.session_input(input),
+            input => self.session_input(input),
         }
     }
 }

@@ -5,6 +5,7 @@ use crate::bridge::{Bridge, Fault};
 use std::ptr::NonNull;
 use wasmtime::{Caller, Engine, Linker, Memory};
 use worldkeep_module::abi::{Op, Subject, names};
+use worldkeep_schema::short;
 
 /// What the imports of one instance share.
 pub(super) struct Guest {
@@ -96,7 +97,7 @@ pub(super) fn slice(memory: &[u8], address: u32, length: u32) -> Result<&[u8], F
 pub(super) fn copy_in(memory: &mut [u8], address: u32, bytes: &[u8]) -> Result<(), Fault> {
     let rest = memory.get_mut(address as usize..);
     let target = rest.and_then(|rest| rest.get_mut(..bytes.len()));
-    target.ok_or_else(out_of_bounds)?.copy_from_slice(bytes);
+    short::copy(target.ok_or_else(out_of_bounds)?, bytes);
     Ok(())
 }
 

@@ -39,6 +39,8 @@ impl WasmCompiler {
             .wasm_backtrace_max_frames(None)
             .generate_address_map(false)
             .native_unwind_info(false)
+            // Spares each indirect call a check.
+            .table_lazy_init(false)
             .wasm_multi_memory(false)
             .wasm_memory64(false);
         let engine = Engine::new(&config)?;

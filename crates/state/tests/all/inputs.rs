@@ -1,6 +1,6 @@
 use worldkeep_protocol::Action;
 use worldkeep_schema::{CallId, Codec, Reader, Refusal, StreamId};
-use worldkeep_state::{CallInput, Input, ParsedInput};
+use worldkeep_state::{CallInput, Input};
 
 #[test]
 fn the_borrowed_form_of_a_call_has_the_same_encoding() {
@@ -31,8 +31,8 @@ fn the_borrowed_form_of_a_call_has_the_same_encoding() {
         .to_bytes()
     );
     assert_eq!(
-        ParsedInput::read(&mut Reader::new(&bytes)),
-        Ok(ParsedInput::Call(borrowed))
+        CallInput::read(&mut Reader::new(&bytes)),
+        Ok(Some(borrowed))
     );
 
     for other in [
@@ -40,9 +40,6 @@ fn the_borrowed_form_of_a_call_has_the_same_encoding() {
         Input::Alive { node_boot: 0 },
     ] {
         let bytes = other.to_bytes();
-        assert_eq!(
-            ParsedInput::read(&mut Reader::new(&bytes)),
-            Ok(ParsedInput::Other(other))
-        );
+        assert_eq!(CallInput::read(&mut Reader::new(&bytes)), Ok(None));
     }
 }

@@ -89,11 +89,11 @@ fn main() -> Result<()> {
             (native, native_logic()?),
             (wasm, compiler.compile(&module)?),
         ] {
-            let stage = Stage::new(start.clone(), logic);
-            laps.push(on_thread(name, || time_writer(stage, &script))?);
+            let mut stage = Stage::new(start.clone(), logic);
+            laps.push(on_thread(name, || time_writer(&mut stage, &script))?);
         }
-        let (world, (name, laps)) = (start.clone(), replay);
-        laps.push(on_thread(name, || time_replay(world, &log))?);
+        let (mut world, (name, laps)) = (start.clone(), replay);
+        laps.push(on_thread(name, || time_replay(&mut world, &log))?);
     }
     for (name, mut laps) in runs {
         laps.sort_by_key(|laps| laps.total);
@@ -136,7 +136,7 @@ fn native_logic() -> Result<Box<dyn Logic>> {
         .compile(&native_module(module))?)
 }
 
-fn time_writer(mut stage: Stage, script: &script::Script) -> Result<Laps> {
+fn time_writer(stage: &mut Stage, script: &script::Script) -> Result<Laps> {
     let mut laps = Laps::default();
     for round in &script.rounds {
         laps.time(|| stage.play(round))?;
@@ -155,7 +155,7 @@ fn time_writer(mut stage: Stage, script: &script::Script) -> Result<Laps> {
 }
 
 /// What a standby's writer does, and every node's committed state before its views.
-fn time_replay(mut world: World, log: &[Bytes]) -> Result<Laps> {
+fn time_replay(world: &mut World, log: &[Bytes]) -> Result<Laps> {
     let (mut laps, mut applied) = (Laps::default(), Applied::default());
     for batch in log {
         laps.time(|| world.apply_batch(batch, &mut applied))?;

@@ -1,0 +1,121 @@
+//! Comparing and copying a few bytes.
+//!
+//! Most keys, columns and rows are shorter than 16 bytes. For those, calling `memcmp` or `memcpy`
+//! costs more than the work, and in WebAssembly a copy even leaves the module.
+
+use std::mem::MaybeUninit;
+
+/// The first and the last `N` bytes, which between them cover any length up to twice that.
+#[inline(always)]
+fn ends<const N: usize>(bytes: &[u8]) -> Option<(&[u8; N], &[u8; N])> {
+    bytes.first_chunk().zip(bytes.last_chunk())
+}
+
+#[inline(always)]
+pub fn same(left: &[u8], right: &[u8]) -> bool {
+    let length = left.len();
+    match length {
+        _ if length != right.len() => false,
+        0 => true,
+        1..4 => {
+            let difference = |at: usize| left[at] ^ right[at];
+            difference(0) | difference(length / 2) | difference(length - 1) == 0
+        }
+        4..8 => ends::<4>(left) == ends(right),
+        8..=16 => ends::<8>(left) == ends(right),
+        _ => left == right,
+    }
+}
+
+/// How many bytes the two start with in common.
+#[inline]
+pub fn common_length(left: &[u8], right: &[u8]) -> usize {
+    let (length, mut common) = (left.len().min(right.len()), 0);
+    let word = |bytes: &[u8], at: usize| Some(u64::from_le_bytes(*bytes.get(at..)?.first_chunk()?));
+    while let Some((left, right)) = word(left, common).zip(word(right, common)) {
+        if left != right {
+            return common + (left ^ right).trailing_zeros() as usize / 8;
+        }
+        common += 8;
+    }
+    while common < length && left[common] == right[common] {
+        common += 1;
+    }
+    common
+}
+
+/// As `copy_from_slice`.
+#[inline(always)]
+pub fn copy(to: &mut [u8], from: &[u8]) {
+    // SAFETY: the two types have the same layout, and only initialised bytes are written.
+    initialise(
+        unsafe { &mut *(std::ptr::from_mut(to) as *mut [MaybeUninit<u8>]) },
+        from,
+    );
+}
+
+/// As `extend_from_slice`.
+#[inline(always)]
+pub fn append(out: &mut Vec<u8>, bytes: &[u8]) {
+    let Some(room) = out.spare_capacity_mut().get_mut(..bytes.len()) else {
+        return grow_and_append(out, bytes);
+    };
+    initialise(room, bytes);
+    // SAFETY: that many bytes of the spare capacity have just been written.
+    unsafe { out.set_len(out.len() + bytes.len()) }
+}
+
+#[cold]
+fn grow_and_append(out: &mut Vec<u8>, bytes: &[u8]) {
+    out.extend_from_slice(bytes);
+}
+
+/// Writes every byte of `to`, which must be as long as `from`.
+#[inline(always)]
+fn initialise(to: &mut [MaybeUninit<u8>], from: &[u8]) {
+    #[inline(always)]
+    fn write_ends<const N: usize>(to: &mut [MaybeUninit<u8>], from: &[u8]) {
+        let last = from.len() - N;
+        to[..N].write_copy_of_slice(&from[..N]);
+        to[last..].write_copy_of_slice(&from[last..]);
+    }
+    let length = from.len();
+    assert!(to.len() == length);
+    if length >= 8 {
+        match length {
+            ..=16 => write_ends::<8>(to, from),
+            17..=32 => write_ends::<16>(to, from),
+            _ => _ = to.write_copy_of_slice(from),
+        }
+    } else if length >= 4 {
+        write_ends::<4>(to, from);
+    } else if length > 0 {
+        to[length / 2].write(from[length / 2]);
+        write_ends::<1>(to, from);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_byte_counts_at_every_length() {
+        for length in 0..70 {
+            let bytes = Vec::from_iter(1..=length);
+            let (mut copied, mut appended) = (vec![0; bytes.len()], Vec::with_capacity(64));
+            appended.push(9);
+            copy(&mut copied, &bytes);
+            append(&mut appended, &bytes);
+            assert_eq!((&copied, &appended[1..]), (&bytes, &bytes[..]));
+            assert!(same(&bytes, &copied) && !same(&bytes, &appended));
+            for at in 0..bytes.len() {
+                copied[at] ^= 0x80;
+                assert!(!same(&bytes, &copied), "byte {at} of {length}");
+                assert_eq!(common_length(&bytes, &copied), at);
+                assert_eq!(common_length(&bytes, &bytes[..at]), at);
+                copied[at] ^= 0x80;
+            }
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! A hash index in which rows may agree. The rows of each key lie side by side, so that reading
+//! them chases no chain of pointers.
+//!
+//! Moving a row to another group reads up to seven cache lines, each found through the one before.
+//! So changes can be postponed and then made together, which lets their misses overlap.
+
+use crate::slab::Paged;
+use crate::small_bytes::SmallBytes;
+use crate::{Burst, CacheLine, KeyHash, Slab, SlotId, SlotIndex};
+use smallvec::SmallVec;
+use worldkeep_schema::short::same;
+
+/// The lines of this many changes fit in the first-level cache.
+const POSTPONED_MAX: usize = 64;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Groups {
+    by_key: SlotIndex,
+    groups: Slab<Group>,
+    /// By the row's slot: its group, and its position there.
+    places: Paged<(SlotId, u32)>,
+    postponed: Vec<Change>,
+}
+
+/// One cache line. It has its own copy of the key, because reading a member's took two more misses.
+#[derive(Clone, Debug)]
+#[repr(align(64))]
+struct Group {
+    key: SmallBytes,
+    members: SmallVec<[SlotId; 6]>,
+}
+
+const _: () = assert!(size_of::<Option<Group>>() == 64);
+
+#[derive(Clone, Debug)]
+enum Change {
+    Insert(SlotId, KeyHash, SmallBytes),
+    Remove(SlotId),
+}
+
+/// As much of a change as it takes to fetch its memory.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Passage {
+    Into(KeyHash),
+    OutOf(SlotId),
+}
+
+impl Passage {
+    /// How many lines deep [`Groups::want`] goes.
+    pub(crate) const DEPTH: u8 = 4;
+}
+
+impl Groups {
+    #[inline]
+    pub(crate) fn hash(&self, key: &[u8]) -> KeyHash {
+        self.by_key.hash(key)
+    }
+
+    #[inline]
+    pub(crate) fn members(&self, key: &[u8]) -> &[SlotId] {
+        assert!(self.postponed.is_empty(), "the index is behind its table");
+        let group = self.find(key, self.hash(key));
+        group.map_or(&[], |group| &self.groups[group].members)
+    }
+
+    #[inline]
+    fn find(&self, key: &[u8], hash: KeyHash) -> Option<SlotId> {
+        self.by_key
+            .find_hashed(hash, |group| same(&self.groups[group].key, key))
+    }
+
+    pub(crate) fn insert(&mut self, key: &[u8], slot: SlotId) {
+        self.insert_hashed(key, self.hash(key), slot);
+    }
+
+    fn insert_hashed(&mut self, key: &[u8], hash: KeyHash, slot: SlotId) {
+        let group = self.find(key, hash).unwrap_or_else(|| {
+            let group = self.groups.insert(Group {
+                key: SmallBytes::new(key),
+                members: SmallVec::new(),
+            });
+            self.by_key.insert(key, group);
+            group
+        });
+        while self.places.len() <= slot.0 {
+            self.places.push(Default::default());
+        }
+        let members = &mut self.groups[group].members;
+        self.places[slot] = (group, members.len() as u32);
+        members.push(slot);
+    }
+
+    pub(crate) fn remove(&mut self, slot: SlotId) {
+        let (group, position) = self.places[slot];
+        let members = &mut self.groups[group].members;
+        assert_eq!(members.swap_remove(position as usize), slot);
+        if let Some(&moved) = members.get(position as usize) {
+            self.places[moved] = (group, position);
+        } else if members.is_empty() {
+            self.by_key.remove(&self.groups.remove(group).key, group);
+        }
+    }
+
+    pub(crate) fn insert_later(&mut self, key: &[u8], slot: SlotId) {
+        self.postpone(Change::Insert(slot, self.hash(key), SmallBytes::new(key)));
+    }
+
+    pub(crate) fn remove_later(&mut self, slot: SlotId) {
+        self.postpone(Change::Remove(slot));
+    }
+
+    #[inline]
+    fn postpone(&mut self, change: Change) {
+        if self.postponed.len() == POSTPONED_MAX {
+            self.catch_up();
+        }
+        self.postponed.push(change);
+    }
+
+    /// Makes the postponed changes in their order, so the index ends as if none had waited.
+    pub(crate) fn catch_up(&mut self) {
+        let mut burst = Burst::default();
+        let mut postponed = std::mem::take(&mut self.postponed);
+        for depth in 0..Passage::DEPTH {
+            for change in &postponed {
+                self.want(change.passage(), depth, &mut burst);
+            }
+            burst.fetch();
+        }
+        for change in postponed.drain(..) {
+            match change {
+                Change::Insert(slot, hash, key) => self.insert_hashed(&key, hash, slot),
+                Change::Remove(slot) => self.remove(slot),
+            }
+        }
+        self.postponed = postponed;
+    }
+
+    /// Adds the lines at this depth, and reads those before them. Any passage is harmless.
+    #[inline]
+    pub(crate) fn want(&self, passage: Passage, depth: u8, burst: &mut Burst) {
+        let line = match passage {
+            Passage::Into(hash) => self.line_into(hash, depth),
+            Passage::OutOf(slot) => self.line_out_of(slot, depth, burst),
+        };
+        line.inspect(|&line| burst.add(line));
+    }
+
+    #[inline]
+    fn line_into(&self, hash: KeyHash, depth: u8) -> Option<CacheLine> {
+        let group = || self.by_key.find_hashed(hash, |_| true);
+        match depth {
+            0 => Some(self.by_key.line(hash)),
+            1 => Some(self.groups.line(group()?)),
+            2 => self.groups.get(group()?)?.members.last().map(CacheLine::of),
+            _ => None,
+        }
+    }
+
+    #[inline]
+    fn line_out_of(&self, slot: SlotId, depth: u8, burst: &mut Burst) -> Option<CacheLine> {
+        let place = self.places.get(slot)?;
+        let members = || Some(&self.groups.get(place.0)?.members);
+        match depth {
+            0 => Some(CacheLine::of(place)),
+            1 => Some(self.groups.line(place.0)),
+            2 => {
+                burst.add(CacheLine::of(members()?.last()?));
+                members()?.get(place.1 as usize).map(CacheLine::of)
+            }
+            _ => self.places.get(*members()?.last()?).map(CacheLine::of),
+        }
+    }
+}
+
+impl Change {
+    #[inline]
+    fn passage(&self) -> Passage {
+        match *self {
+            Change::Insert(_, hash, _) => Passage::Into(hash),
+            Change::Remove(slot) => Passage::OutOf(slot),
+        }
+    }
+}
