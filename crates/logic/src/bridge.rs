@@ -133,11 +133,11 @@ impl<'a, 'w> Bridge<'a, 'w> {
             (_, Some(transaction)) => &mut **transaction,
         };
         match op {
-            Op::Get => Ok(tx
-                .get(id()?, input)?
-                .inspect(|row| append(output, row))
-                .is_some()
-                .into()),
+            Op::Get => {
+                let row = tx.get(id()?, input)?;
+                append(output, row.unwrap_or_default());
+                Ok(row.is_some().into())
+            }
             Op::Insert => written(tx.insert(id()?, input), output),
             Op::Update => written(tx.update(id()?, input), output),
             Op::Upsert => written(tx.upsert(id()?, input), output),

@@ -4,7 +4,7 @@ use crate::bridge::{Binding, Bridge, Fault};
 use crate::limits::{self, Limits};
 use crate::log::Log;
 use crate::{CompileError, Context, Description, Entry, Failure, Hook, LogLine, Logic};
-use worldkeep_module::abi::{self, REPLY_ERROR, REPLY_OK};
+use worldkeep_module::abi::{self, REPLY_ERROR, REPLY_OK, REPLY_TAGGED};
 use worldkeep_schema::limits::RESULT_BYTES_MAX;
 use worldkeep_schema::short::append;
 use worldkeep_schema::{Codec, Schema, Type};
@@ -84,7 +84,8 @@ impl<R: Runtime> Logic for Hosted<R> {
             limits_of(entry),
         );
         let answer = self.runtime.enter(&self.input, &mut bridge);
-        let accepted = answer.and_then(|answer| accept(&self.description, entry, answer, reply));
+        let accepted =
+            answer.and_then(|answer| accept(&self.description, entry, answer, transaction, reply));
         let result = accepted.unwrap_or_else(|fault| {
             self.log.write_failure(&fault.to_string());
             Err(Failure::Failed(fault.told_to(context.admin)))
@@ -137,20 +138,31 @@ fn accept(
     description: &Description,
     entry: abi::Entry,
     answer: &[u8],
+    transaction: &mut Transaction<'_>,
     reply: &mut Vec<u8>,
 ) -> Result<Result<(), Failure>, Fault> {
     let call = match entry {
         abi::Entry::Call(position) => Some(&description.schema.calls[position as usize]),
         _ => None,
     };
-    let (ty, bytes, result) = match (answer, call) {
-        ([REPLY_OK], None) => return Ok(Ok(())),
-        ([REPLY_OK, value @ ..], Some(call)) => (&call.value, value, Ok(())),
-        ([REPLY_ERROR, error @ ..], _) => {
-            let ty = call.map_or(&Type::String, |call| &call.error);
-            (ty, error, Err(Failure::Rejected))
+    let malformed = || Fault::Other("the module's reply is malformed".into());
+    let (bytes, result) = match answer {
+        [REPLY_OK, value @ ..] => (value, Ok(())),
+        [REPLY_TAGGED, rest @ .., tag_length] => {
+            let value_length = rest.len().checked_sub(usize::from(*tag_length));
+            let (value, tag) = rest.split_at(value_length.ok_or_else(malformed)?);
+            transaction.set_tag(tag)?;
+            (value, Ok(()))
         }
-        _ => return Err(Fault::Other("the module's reply is malformed".into())),
+        [REPLY_ERROR, error @ ..] => (error, Err(Failure::Rejected)),
+        _ => return Err(malformed()),
+    };
+    let ty = match (call, &result) {
+        (Some(call), Ok(())) => &call.value,
+        (Some(call), Err(_)) => &call.error,
+        (None, Ok(())) if bytes.is_empty() => return Ok(result),
+        (None, Ok(())) => return Err(malformed()),
+        (None, Err(_)) => &Type::String,
     };
     if bytes.len() > RESULT_BYTES_MAX {
         return Err(Fault::Other(format!(

@@ -17,6 +17,9 @@ pub trait Host {
 /// The first byte of a reply is one of these. The value or the error follows.
 pub const REPLY_OK: u8 = 0;
 pub const REPLY_ERROR: u8 = 1;
+/// Takes the place of [`REPLY_OK`] if the reply ends with a tag and then the tag's length, in one
+/// byte. That spares a request.
+pub const REPLY_TAGGED: u8 = 2;
 
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
 pub enum Entry {

@@ -1,9 +1,11 @@
 //! A call's handle on its transaction: who, when, chance, and the link to the host.
 
-use crate::abi::{Firing, Header, Level, Op, Subject};
+use crate::abi::{Firing, Header, Level, Op, REPLY_OK, REPLY_TAGGED, Subject};
 use std::cell::RefCell;
 use std::fmt;
 use std::io::Write;
+use worldkeep_schema::limits::TAG_BYTES_MAX;
+use worldkeep_schema::short::append;
 use worldkeep_schema::{Codec, Identity, Timestamp};
 
 /// The world, as one call sees it.
@@ -29,7 +31,7 @@ impl Link<'_> {
     // for each use. A large module builds and publishes in proportion to its size.
     #[inline(never)]
     fn send(&mut self, op: Op, subject: Subject) -> u32 {
-        let Buffers { input, output } = self.buffers;
+        let Buffers { input, output, .. } = self.buffers;
         self.host.request(op, subject, input, output)
     }
 }
@@ -39,11 +41,25 @@ impl Link<'_> {
 pub(crate) struct Buffers {
     input: Vec<u8>,
     output: Vec<u8>,
+    tag: Vec<u8>,
+}
+
+impl Buffers {
+    /// Ends an entry.
+    #[inline]
+    pub(crate) fn add_tag(&self, reply: &mut Vec<u8>) {
+        if !self.tag.is_empty() && reply[0] == REPLY_OK {
+            reply[0] = REPLY_TAGGED;
+            append(reply, &self.tag);
+            reply.push(self.tag.len() as u8);
+        }
+    }
 }
 
 impl<'a> Context<'a> {
     #[inline]
     pub(crate) fn new(header: Header, host: &'a mut Linked<'a>, buffers: &'a mut Buffers) -> Self {
+        buffers.tag.clear();
         Context {
             header,
             random: RefCell::new(fastrand::Rng::with_seed(u64::from_le_bytes(header.seed))),
@@ -102,8 +118,15 @@ impl<'a> Context<'a> {
     /// Sets up to 15 bytes that every subscriber receives with this transaction.
     #[inline]
     pub fn set_tag(&self, tag: impl AsRef<[u8]>) {
-        let write = |out: &mut Vec<u8>| out.extend_from_slice(tag.as_ref());
-        self.request(Op::SetTag, Subject::default(), write, |_, _| ());
+        let tag = tag.as_ref();
+        if tag.len() > TAG_BYTES_MAX {
+            // The host fails the call, in its own words.
+            let write = |out: &mut Vec<u8>| out.extend_from_slice(tag);
+            return self.request(Op::SetTag, Subject::default(), write, |_, _| ());
+        }
+        let kept = &mut self.link.borrow_mut().buffers.tag;
+        kept.clear();
+        kept.extend_from_slice(tag);
     }
 
     /// What [`info!`](crate::info) and its kin call.

@@ -31,11 +31,13 @@ impl Instance {
             Entry::Call(position) => {
                 let cx = Context::new(header(&mut input), host, &mut self.buffers);
                 (module.calls[position as usize].run)(&cx, input.rest(), reply);
+                self.buffers.add_tag(reply);
             }
             Entry::Hook(wanted) => {
                 let cx = Context::new(header(&mut input), host, &mut self.buffers);
                 let hook = module.hooks.iter().find(|&&(hook, _)| hook == wanted);
                 write_reply(hook.map_or(Ok(()), |(_, run)| run(&cx)), reply);
+                self.buffers.add_tag(reply);
             }
             Entry::Convert(position) => {
                 (module.conversions[position as usize].run)(input.rest(), reply);
@@ -46,6 +48,7 @@ impl Instance {
     }
 }
 
+#[inline(always)]
 fn header(input: &mut Reader<'_>) -> Header {
     Header::decode(input).expect("the host sends a header")
 }

@@ -81,7 +81,11 @@ impl SlotIndex {
         KeyHash(hash): KeyHash,
         mut pick: impl FnMut(SlotId) -> Option<T>,
     ) -> Option<T> {
-        self.segments[self.segment(hash)].search(hash, |slot, _| pick(slot))
+        self.segments[self.segment(hash)].search(
+            hash,
+            #[inline(always)]
+            |slot, _| pick(slot),
+        )
     }
 
     /// Where a search for this hash starts.

@@ -113,10 +113,14 @@ impl Table {
 
     #[inline(always)]
     pub fn find_row(&self, key: &[u8], hash: KeyHash) -> Option<(SlotId, &[u8])> {
-        self.by_key.find_map(hash, |slot| {
-            let row = &self.rows[slot][..];
-            self.layout.has_key(row, key).then_some((slot, row))
-        })
+        self.by_key.find_map(
+            hash,
+            #[inline(always)]
+            |slot| {
+                let row = &self.rows[slot][..];
+                self.layout.has_key(row, key).then_some((slot, row))
+            },
+        )
     }
 
     /// The first memory that a search for this key reads.
