@@ -121,6 +121,7 @@ impl Type {
             Type::F32 => reader.take(4).map(drop),
             Type::F64 => reader.take(8).map(drop),
             Type::Identity => reader.take(16).map(drop),
+            Type::Struct(inner) if inner.fields.is_empty() => Ok(()),
             _ => self.skip_compound(reader),
         }
     }
@@ -141,6 +142,7 @@ impl Type {
     }
 
     /// Checks that `bytes` are exactly one value of this type.
+    #[inline]
     pub fn check(&self, bytes: &[u8]) -> Result<(), DecodeError> {
         let mut reader = Reader::new(bytes);
         self.skip(&mut reader)?;

@@ -6,6 +6,7 @@
 //! `docs/records.md` specifies both formats.
 
 mod applied;
+mod found;
 mod image;
 mod input;
 mod lookahead;
@@ -22,9 +23,10 @@ mod undo;
 mod world;
 
 pub use applied::{Applied, Change, Published};
+pub use found::{Found, Hints, RowPlace};
 pub use image::{ImageError, ImageId, ImageLoader, image_offset};
 pub use input::{Attachment, CallInput, Input, Receipt};
-pub use prefetch::{Prefetcher, Read};
+pub use prefetch::Prefetcher;
 pub use publish::{Migration, Module, PIECE_BYTES_MAX};
 pub use record::{Cause, RecordError};
 pub use stream::{Session, Status, Stream};

@@ -7,7 +7,7 @@
 
 use crate::{Stream, World};
 use worldkeep_schema::{StreamId, TableId};
-use worldkeep_store::{Burst, CacheLine, KeyHash, SlotId, Table};
+use worldkeep_store::{Burst, KeyHash, SlotId, Table};
 
 /// `T` is what its user remembers about a row.
 #[derive(Clone, Debug)]
@@ -81,13 +81,4 @@ impl<T> Prefetcher<T> {
             }
         }
     }
-}
-
-/// A row that a transaction found by its key.
-#[derive(Clone, Copy, Debug)]
-pub struct Read {
-    pub table: TableId,
-    pub hash: KeyHash,
-    /// Its place in the index, and its own.
-    pub lines: [CacheLine; 2],
 }

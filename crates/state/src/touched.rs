@@ -1,12 +1,13 @@
 //! The keys that the open transaction has written, from which its net changes are worked out.
 
 use crate::record::{op, write_op};
-use crate::{Read, TransactionError, Undo};
+use crate::{Found, TransactionError, Undo};
 use hashbrown::HashTable;
 use std::ops::Range;
 use worldkeep_schema::short::{append, same};
 use worldkeep_schema::{ColumnMask, DecodeError, TableId, write_varint};
-use worldkeep_store::{KeyHash, SlotId, Store, Table};
+use worldkeep_store::{SlotId, Store, Table};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Up to this many keys are searched one by one, which beats a hash table.
 const LINEAR_KEYS_MAX: usize = 16;
@@ -31,7 +32,7 @@ pub(crate) struct Pending {
     /// Encoded as operations.
     events: Vec<u8>,
     pub(crate) tag: Vec<u8>,
-    pub(crate) reads: Vec<Read>,
+    pub(crate) found: Found,
     size_bytes: usize,
     pub(crate) size_bytes_max: usize,
     pub(crate) index_key: Vec<u8>,
@@ -41,7 +42,6 @@ pub(crate) struct Pending {
 #[derive(Debug)]
 pub(crate) struct Touched {
     table: TableId,
-    hash: u64,
     key: Range<usize>,
     /// The row as the transaction found it, in the undo's bytes.
     before: Option<Range<usize>>,
@@ -64,7 +64,7 @@ impl Pending {
         (self.is_tangled, self.is_drafting) = (false, false);
         self.events.clear();
         self.tag.clear();
-        self.reads.clear();
+        self.found.clear();
         (self.size_bytes, self.size_bytes_max) = (0, size_bytes_max);
     }
 
@@ -91,14 +91,13 @@ impl Pending {
     pub(crate) fn touch(
         &mut self,
         table: TableId,
-        (key, hash): (&[u8], KeyHash),
+        key: &[u8],
         current: Option<&[u8]>,
         new_bytes: usize,
         undo: &mut Undo,
     ) -> Result<&mut Touched, TransactionError> {
-        let hash = hash.widened();
         let size_bytes = OVERHEAD_BYTES + new_bytes.max(current.map_or(0, <[u8]>::len));
-        if let Some(position) = self.find(table, hash, key) {
+        if let Some(position) = self.find(table, key) {
             self.is_tangled = true;
             let growth = size_bytes.saturating_sub(self.touched[position].size_bytes);
             self.grow(growth)?;
@@ -112,14 +111,16 @@ impl Pending {
         let key = self.keys.len() - key.len()..self.keys.len();
         self.touched.push(Touched {
             table,
-            hash,
             key,
             before,
             slot: None,
             size_bytes,
         });
         if self.touched.len() > LINEAR_KEYS_MAX {
-            let hash_at = |&position: &u32| self.touched[position as usize].hash;
+            let hash_at = |&position: &u32| {
+                let Touched { table, key, .. } = &self.touched[position as usize];
+                hash(*table, &self.keys[key.clone()])
+            };
             for position in self.by_key.len() as u32..self.touched.len() as u32 {
                 self.by_key
                     .insert_unique(hash_at(&position), position, hash_at);
@@ -129,16 +130,14 @@ impl Pending {
     }
 
     #[inline]
-    fn find(&self, table: TableId, hash: u64, key: &[u8]) -> Option<usize> {
-        let is_it = |each: &Touched| {
-            each.hash == hash && each.table == table && same(&self.keys[each.key.clone()], key)
-        };
+    fn find(&self, table: TableId, key: &[u8]) -> Option<usize> {
+        let is_it = |each: &Touched| each.table == table && same(&self.keys[each.key.clone()], key);
         if self.by_key.is_empty() {
             return self.touched.iter().position(is_it);
         }
-        let found = self
-            .by_key
-            .find(hash, |&position| is_it(&self.touched[position as usize]));
+        let found = self.by_key.find(hash(table, key), |&position| {
+            is_it(&self.touched[position as usize])
+        });
         found.map(|&position| position as usize)
     }
 
@@ -188,6 +187,10 @@ impl Pending {
             write_operation(table, key, before, after, out).expect("a stored row");
         }
     }
+}
+
+fn hash(table: TableId, key: &[u8]) -> u64 {
+    xxh3_64_with_seed(key, table.0.into())
 }
 
 /// Checks `after`, and returns the columns that change. It writes nothing if none do.

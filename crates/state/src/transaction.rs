@@ -5,14 +5,12 @@
 //! leaves the transaction usable.
 
 use crate::system::is_system;
-use crate::{Cause, PERIOD_MIN, Read, Undo, World};
+use crate::{Cause, Found, Hints, PERIOD_MIN, Undo, World};
 use std::mem;
 use worldkeep_schema::limits::{ROW_BYTES_MAX, TAG_BYTES_MAX, TRANSACTION_BYTES_MAX};
 use worldkeep_schema::short::append;
 use worldkeep_schema::{ColumnMask, DecodeError, Identity, Offset, Refusal, TableId, TableKind};
-use worldkeep_store::{CacheLine, Store, Table};
-
-const READS_NOTED_MAX: usize = 8;
+use worldkeep_store::{Store, Table};
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum TransactionError {
@@ -99,22 +97,19 @@ impl Transaction<'_> {
         let World { store, pending, .. } = &mut *self.world;
         let table = store.table(id).filter(|_| !is_system(id));
         let table = table.ok_or_else(|| no_such_table(id))?;
-        let hash = table.hash(key);
-        let row = table.find_row(key, hash).map(|(_, row)| row);
-        if let Some(row) = row.filter(|_| pending.reads.len() < READS_NOTED_MAX) {
-            pending.reads.push(Read {
-                table: id,
-                hash,
-                lines: [table.index_line(hash), CacheLine::of(row)],
-            });
-        }
-        Ok(row)
+        Ok(pending.found.read(table, key))
     }
 
-    /// The first few rows that [`Transaction::get`] has found.
+    /// Comes before the first read.
     #[inline]
-    pub fn reads(&self) -> &[Read] {
-        &self.world.pending.reads
+    pub fn hint(&mut self, hints: Hints) {
+        self.world.pending.found.hints = hints;
+    }
+
+    /// Which rows [`Transaction::get`] has found, and how.
+    #[inline]
+    pub fn found(&self) -> &Found {
+        &self.world.pending.found
     }
 
     /// Fails if a row has this key.
@@ -227,8 +222,7 @@ impl Transaction<'_> {
         let table = table_to_write(store, id, postponed);
         let key = table.layout().checked_key(row, key);
         let key = key.map_err(|error| bad_row(table, error))?;
-        let hash = table.hash(key);
-        let (slot, old) = table.find_row(key, hash).unzip();
+        let (slot, old) = pending.found.to_write(table, key).unzip();
         let changed = pending.draft(table, key, old, Some(row));
         let changed = changed.map_err(|error| bad_row(table, error))?;
         match (old, exists) {
@@ -239,7 +233,7 @@ impl Transaction<'_> {
             _ => {}
         }
         check_unique(table, row, changed, &mut pending.index_key)?;
-        let touched = pending.touch(id, (key, hash), old, row.len(), self.undo)?;
+        let touched = pending.touch(id, key, old, row.len(), self.undo)?;
         touched.slot = slot;
         match slot {
             Some(slot) => table.replace(slot, row, changed),
@@ -257,15 +251,14 @@ impl Transaction<'_> {
             ..
         } = &mut *self.world;
         let table = table_to_write(store, id, postponed);
-        let hash = table.hash(key);
-        let Some((slot, old)) = table.find_row(key, hash) else {
+        let Some((slot, old)) = pending.found.to_write(table, key) else {
             return Ok(false);
         };
         let old = Some(old);
         pending
             .draft(table, key, old, None)
             .expect("no row to check");
-        pending.touch(id, (key, hash), old, 0, self.undo)?.slot = None;
+        pending.touch(id, key, old, 0, self.undo)?.slot = None;
         table.remove(slot);
         Ok(true)
     }

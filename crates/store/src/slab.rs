@@ -110,10 +110,10 @@ impl<T> Slab<T> {
         self.slots.get(slot)?.as_ref()
     }
 
-    /// Where the slot is, found without reading it.
+    /// Where the slot is, found without reading it. A slot that does not exist is nowhere.
     #[inline]
     pub fn line(&self, slot: SlotId) -> CacheLine {
-        CacheLine::of(&self.slots[slot])
+        self.slots.get(slot).map(CacheLine::of).unwrap_or_default()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (SlotId, &T)> {

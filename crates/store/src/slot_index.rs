@@ -31,14 +31,6 @@ pub struct SlotIndex {
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct KeyHash(u32);
 
-impl KeyHash {
-    /// For use in another hash table.
-    #[inline]
-    pub fn widened(self) -> u64 {
-        u64::from(self.0) << 32 | u64::from(self.0)
-    }
-}
-
 impl Default for SlotIndex {
     fn default() -> Self {
         let segments = vec![Segment::new(0, 1)];

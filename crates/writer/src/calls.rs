@@ -141,6 +141,7 @@ impl Writer {
             );
         };
         let (mut transaction, batch) = self.ledger.begin();
+        transaction.hint(self.lead.foresight.hints(call));
         let entry = Entry::Call(call.call);
         let ran = logic.invoke(
             entry,

@@ -73,9 +73,9 @@ impl Habit {
         self.runs_until_lesson = RUNS_PER_LESSON;
         for_each_value(world, call, |path, _| self.keys.retain(|key| key.0 != path));
         for_each_value(world, call, |path, value| {
-            for read in transaction.reads() {
+            for &(read, hash) in transaction.found().unhinted_reads() {
                 let (key, table) = ((path, read.table), world.table(read.table));
-                let is_named = table.is_some_and(|table| table.hash(value) == read.hash);
+                let is_named = table.is_some_and(|table| table.hash(value) == hash);
                 if is_named && self.keys.len() < KEYS_MAX && !self.keys.contains(&key) {
                     self.keys.push(key);
                 }

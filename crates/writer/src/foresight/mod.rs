@@ -12,7 +12,7 @@ use crate::intake::Intake;
 use arguments::KeyArguments;
 use trails::Trails;
 use worldkeep_schema::Reader;
-use worldkeep_state::{CacheLine, CallInput, Prefetcher, Transaction, World};
+use worldkeep_state::{CacheLine, CallInput, Hints, Prefetcher, Transaction, World};
 
 /// Running this many calls takes longer than a cache miss.
 const CALLS_PER_STEP: usize = 8;
@@ -101,12 +101,18 @@ impl Foresight {
         self.inputs_until_step -= 1;
     }
 
-    /// Takes a call that has just run.
+    #[inline]
+    pub(crate) fn hints(&self, call: &CallInput<'_>) -> Hints {
+        self.trails.hints(call.stream)
+    }
+
+    /// Takes a call that has just succeeded.
     #[inline]
     pub(crate) fn learn(&mut self, call: &CallInput<'_>, transaction: &Transaction<'_>) {
         let habit = self.key_arguments.learn(call, transaction);
-        let unnamed = (transaction.reads().iter()).filter(|read| !habit.names_rows_of(read.table));
-        self.trails.note(call.stream, unnamed);
+        (self.trails).note(call.stream, transaction.found(), |table| {
+            habit.names_rows_of(table)
+        });
     }
 
     fn step(&mut self, coming: Coming<'_>, world: &World, budgets: &Budgets) {
@@ -114,7 +120,7 @@ impl Foresight {
         self.prefetcher.advance(
             world,
             |stream, burst| {
-                self.trails.want_rows(stream.session().stream, burst);
+                self.trails.want_rows(stream.session().stream, world, burst);
                 burst.add(budgets.account_line(stream.owner()));
             },
             |_, _, ()| {},

@@ -1,17 +1,16 @@
 //! Where each stream's latest calls found their rows. A caller's next call tends to read the same
 //! ones, such as the player's own.
 
-use worldkeep_schema::StreamId;
-use worldkeep_state::{Burst, CacheLine, Read};
+use worldkeep_schema::{StreamId, TableId};
+use worldkeep_state::{Burst, CacheLine, Found, Hints, RowPlace, World};
 
-const ROWS: usize = 4;
-const PAGE_TRAILS: usize = 1 << 10;
+const PAGE_TRAILS: usize = 1 << 11;
 /// 32 MiB in all. With more streams in use than fit, some overwrite each other's.
 const PAGES: usize = 1 << 9;
 
 #[derive(Clone, Copy, Default)]
-#[repr(align(64))]
-struct Trail([[CacheLine; 2]; ROWS]);
+#[repr(align(32))]
+struct Trail(Hints);
 
 /// By the low bits of the stream's id. Pages are made as they are needed, so nothing is copied.
 pub(super) struct Trails(Box<[Option<Box<[Trail; PAGE_TRAILS]>>; PAGES]>);
@@ -34,21 +33,41 @@ fn new_page() -> Box<[Trail; PAGE_TRAILS]> {
 }
 
 impl Trails {
-    /// Older rows stay while there is room, so one call of another kind does not wipe them out.
     #[inline]
-    pub(super) fn note<'a>(
+    pub(super) fn hints(&self, stream: StreamId) -> Hints {
+        self.get(stream).copied().unwrap_or_default().0
+    }
+
+    /// Adds the rows that a call read, unless its arguments name rows of their table. Older rows
+    /// stay while there is room, so one call of another kind does not wipe them out.
+    #[inline]
+    pub(super) fn note(
         &mut self,
         stream: StreamId,
-        reads: impl Iterator<Item = &'a Read> + Clone,
+        found: &Found,
+        is_named: impl Fn(TableId) -> bool,
     ) {
+        let reads = found.unhinted_reads().iter().map(|&(place, _)| place);
+        let mut new = reads.filter(|place| !is_named(place.table)).peekable();
+        if new.peek().is_some() {
+            self.set(
+                stream,
+                found.hints(true).chain(new).chain(found.hints(false)),
+            );
+        }
+    }
+
+    #[inline(never)]
+    fn set(&mut self, stream: StreamId, places: impl Iterator<Item = RowPlace>) {
         let (page, position) = place_of(stream);
-        let Trail(rows) = &mut self.0[page].get_or_insert_with(new_page)[position];
-        let read = reads.take(ROWS).map(|read| read.lines);
-        if !read.clone().all(|lines| rows.contains(&lines)) {
-            let older = (*rows)
-                .into_iter()
-                .filter(|older| read.clone().all(|lines| lines != *older));
-            (rows.iter_mut().zip(read.clone().chain(older))).for_each(|(row, lines)| *row = lines);
+        let Trail(hints) = &mut self.0[page].get_or_insert_with(new_page)[position];
+        let mut count = 0;
+        *hints = Hints::default();
+        for place in places {
+            if count < hints.len() && !hints.contains(&place) {
+                hints[count] = place;
+                count += 1;
+            }
         }
     }
 
@@ -59,9 +78,11 @@ impl Trails {
 
     /// Reads the trail, so it comes some time after [`Trails::want`].
     #[inline]
-    pub(super) fn want_rows(&self, stream: StreamId, burst: &mut Burst) {
-        if let Some(Trail(rows)) = self.get(stream) {
-            rows.as_flattened().iter().for_each(|&line| burst.add(line));
+    pub(super) fn want_rows(&self, stream: StreamId, world: &World, burst: &mut Burst) {
+        for RowPlace { table, slot } in self.hints(stream) {
+            if let Some(table) = world.store().table(table) {
+                burst.add(table.row_line(slot));
+            }
         }
     }
 
