@@ -90,6 +90,31 @@ fn only_the_shortest_form_in_range_is_read() {
 }
 
 #[test]
+fn numbers_of_every_length_are_read_whatever_follows() {
+    let mut rng = fastrand::Rng::with_seed(3);
+    for value in (0..64).flat_map(|bit| [1 << bit, u64::MAX >> bit, rng.u64(..) >> bit]) {
+        let (mut expected, mut rest) = (Vec::new(), value);
+        while rest >= 0x80 {
+            expected.push(rest as u8 | 0x80);
+            rest >>= 7;
+        }
+        expected.push(rest as u8);
+        assert_eq!(value.to_bytes(), expected);
+        let read = |parts: &[&[u8]]| {
+            let bytes = parts.concat();
+            let mut reader = Reader::new(&bytes);
+            reader.varint().map(|value| (value, reader.rest().len()))
+        };
+        let unfinished = Vec::from_iter(expected.iter().map(|byte| byte | 0x80));
+        assert!(read(&[&unfinished]).is_err());
+        for after in [&[][..], &[0; 9], &[1; 2], &[0xff; 9]] {
+            assert_eq!(read(&[&expected, after]), Ok((value, after.len())));
+            assert_eq!(read(&[&unfinished, &[0], after]), Err(DecodeError::BadInteger));
+        }
+    }
+}
+
+#[test]
 fn deep_nesting_is_refused_before_it_can_exhaust_the_stack() {
     let option = Type::Option(Box::new(Type::Bool)).to_bytes()[0];
     assert_eq!(
@@ -138,6 +163,29 @@ fn a_patch_turns_the_old_row_into_the_new() {
     }
     let beyond_the_last_column = layout.read_mask(&mut Reader::new(&[0, 2]));
     assert_eq!(beyond_the_last_column, Err(DecodeError::UnknownColumn));
+}
+
+#[test]
+fn writing_a_patch_refuses_exactly_the_bytes_that_are_no_row() {
+    let (layout, mut rng) = (layout(), fastrand::Rng::with_seed(4));
+    for (old, _) in bag_pairs() {
+        let (old, mut new) = (old.to_bytes(), old.to_bytes());
+        let at = rng.usize(..new.len());
+        match rng.u8(..5) {
+            0 => new.truncate(at),
+            1 => new.insert(at + 1, rng.u8(..)),
+            _ => new[at] = rng.u8(..),
+        }
+        let (mut patch, mut patched) = (Vec::new(), Vec::new());
+        let written = layout.check_and_write_patch(&old, &new, &mut patch);
+        assert_eq!(written, layout.check(&new).map(|()| layout.changed(&old, &new)));
+        if written.is_ok() {
+            let mut reader = Reader::new(&patch);
+            assert_eq!(layout.apply_patch(&old, &mut reader.clone(), &mut patched), written);
+            assert_eq!(layout.skip_patch(&mut reader), written);
+            assert_eq!((patched, reader.finish()), (new, Ok(())));
+        }
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use worldkeep_schema::{
     Codec, ColumnMask, Field, IndexDef, IndexKind, Reader, TableDef, TableId, TableKind, Type,
     Visibility,
 };
-use worldkeep_store::{CaptureId, Store, Table};
+use worldkeep_store::{CaptureId, SlotId, SlotIndex, Store, Table};
 
 /// A name, the key, a group and a score. The key does not lead, and names make some rows long.
 type Row = (String, u32, u8, i32);
@@ -247,4 +247,38 @@ fn a_store_finds_tables_after_removals() {
     assert!(store.remove(TableId(3)).is_some() && store.remove(TableId(3)).is_none());
     let found = [0, 3, 900, 901].map(|id| store.table(TableId(id)).map(|table| table.def().id.0));
     assert_eq!(found, [Some(0), None, Some(900), None]);
+}
+
+#[test]
+fn indexes_that_catch_up_end_as_if_they_had_never_waited() {
+    let mut sides = [(); 2].map(|()| (Rng::with_seed(5), Table::new(def(0)), Model::new()));
+    for writes in 0..300 {
+        assert!(sides[1].1.postpone_indexing() && !sides[1].1.postpone_indexing());
+        for (rng, table, model) in &mut sides {
+            (0..writes).for_each(|_| write_at_random(rng, 40, table, model));
+            table.catch_up();
+            check_reads(rng, 40, table, model);
+        }
+        let [eager, postponed] = sides.each_ref().map(|side| side.1.lookup(BY_GROUP, &[253]));
+        assert!(eager.eq(postponed));
+    }
+}
+
+/// Keys with many slots overflow their buckets, into each other's and around the end.
+#[test]
+fn a_slot_index_finds_exactly_what_is_in_it() {
+    for (seed, keys) in (0..40).zip([3, 20, 300].into_iter().cycle()) {
+        let (mut rng, mut index) = (Rng::with_seed(seed), SlotIndex::default());
+        let (mut is_in, key_of) = (vec![false; rng.usize(30..400)], |slot: usize| slot % keys);
+        for _ in 0..5000 {
+            let slot = rng.usize(..is_in.len());
+            let (key, id) = (key_of(slot).to_le_bytes(), SlotId(slot as u32));
+            assert_eq!(index.find(&key, |each| each == id).is_some(), is_in[slot]);
+            match is_in[slot] {
+                true => index.remove(&key, id),
+                false => index.insert(&key, id),
+            }
+            is_in[slot] ^= true;
+        }
+    }
 }

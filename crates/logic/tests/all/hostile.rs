@@ -3,7 +3,7 @@
 use crate::rig::{Rig, WASM, assert_mentions};
 use probe::CountCalls;
 use worldkeep_logic::{CompileError, Compiler, Description, Logic};
-use worldkeep_module::abi::Op;
+use worldkeep_module::abi::{Op, REPLY_TAGGED};
 use worldkeep_schema::Codec;
 
 const INPUT: u32 = 1 << 15;
@@ -79,6 +79,10 @@ fn a_bad_request_or_reply_fails_the_call() {
             u64::from(address) << 32 | u64::from(length)
         )
     };
+    let tagged = |tag_length: u8| {
+        let store = |at, byte| format!("(i32.store8 (i32.const {at}) (i32.const {byte}))");
+        store(9000, REPLY_TAGGED) + &store(9019, tag_length) + &reply(9000, 20)
+    };
     for (body, expected) in [
         (request([99, 0, 0, 0, 0, 0, 0]), "no request 99"),
         (
@@ -116,6 +120,9 @@ fn a_bad_request_or_reply_fails_the_call() {
         (reply(MEMORY_BYTES, 1), "outside its memory"),
         (reply(0, 0), "reply is malformed"),
         (reply(0, 1), "the result is not a u32"),
+        (tagged(19), "reply is malformed"),
+        (tagged(16), "a tag has at most 15 bytes"),
+        (tagged(15), "the result is not a u32"),
     ] {
         let mut rig = Rig::new(forge(&description, &body, "").unwrap());
         assert_mentions(&rig.attempt(CountCalls {}).unwrap_err(), expected);

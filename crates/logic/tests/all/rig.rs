@@ -117,6 +117,7 @@ impl Rig {
     /// Commits if the entry succeeds, and checks that it left no trace otherwise.
     pub fn invoke(&mut self, entry: Entry, arguments: &[u8]) -> (Result<(), Failure>, Vec<u8>) {
         let (mut undo, mut reply, mut batch) = (Undo::default(), Vec::new(), Vec::new());
+        self.world.postpone_indexing();
         let mut transaction = self.world.begin(&mut undo);
         let result = (self.logic).invoke(
             entry,
@@ -129,6 +130,7 @@ impl Rig {
             Ok(()) => transaction.commit(&Cause::Timer(CallId(0)), &mut batch),
             Err(_) => drop(transaction),
         }
+        self.world.catch_up_indexes();
         self.replay(&batch);
         (result, reply)
     }

@@ -93,6 +93,7 @@ pub fn describe(world: &World) -> String {
             (
                 attached,
                 world.presences(stream.owner()),
+                world.streams_held(stream.owner()),
                 stream.next_sequence(),
                 outcomes,
             )

@@ -176,6 +176,20 @@ fn damaged_records_never_panic() {
     assert!(refused > 1000, "only {refused} were refused");
 }
 
+/// What was read ahead in one batch must do no harm in another, or in another world.
+#[test]
+fn batches_that_are_abandoned_leave_nothing_behind() {
+    let (mut applied, primaries) = (Applied::default(), Vec::from_iter((0..10).map(played)));
+    for records in 0..100 {
+        let [abandoned, whole] = [records % 10, records / 10].map(|which| &primaries[which]);
+        let (mut world, mut reader) = (World::with_schema(schema()), Reader::new(&abandoned.batch));
+        (0..records).for_each(|_| world.apply_next(&mut reader, &mut applied).unwrap());
+        let mut world = World::with_schema(schema());
+        world.apply_batch(&whole.batch, &mut applied).unwrap();
+        assert_same(&world, &whole.world);
+    }
+}
+
 #[test]
 fn a_batch_that_is_repeated_is_an_error() {
     let Primary {

@@ -7,7 +7,7 @@ use worldkeep_schema::{
     CallId, Codec, IndexKind, Missed, Refusal, Repeat, TableId, Timestamp, Type,
 };
 use worldkeep_state::TransactionError as Error;
-use worldkeep_state::{Applied, Cause, Migration, Transaction, Undo, World};
+use worldkeep_state::{RowPlace, SlotId, Applied, Cause, Migration, Transaction, Undo, World};
 
 fn row(id: u32, seat: u8, text_bytes: usize) -> Vec<u8> {
     let row: Row = (id, seat, "x".repeat(text_bytes));
@@ -168,4 +168,49 @@ fn a_migration_that_breaks_a_constraint_changes_nothing() {
         );
         assert_eq!((describe(&world), world.checksum()), before);
     }
+}
+
+#[test]
+fn hints_change_no_answer() {
+    let (mut world, mut undo) = (World::with_schema(schema()), Undo::default());
+    let row = |id: u32| row(id, id as u8, 0);
+    let mut transaction = world.begin(&mut undo);
+    let places = [(ACCOUNTS, 0), (ACCOUNTS, 1), (ACCOUNTS, 99), (EVENTS, 2)];
+    transaction.hint(places.map(|(table, slot)| RowPlace {
+        table,
+        slot: SlotId(slot),
+    }));
+    (1..=3).for_each(|id| transaction.insert(ACCOUNTS, &row(id)).unwrap());
+    assert_eq!(transaction.get(ACCOUNTS, &[2]), Ok(Some(&row(2)[..])));
+    assert!(transaction.found().unhinted_reads().is_empty());
+    assert_eq!(transaction.get(ACCOUNTS, &[3]), Ok(Some(&row(3)[..])));
+    assert_eq!(transaction.found().unhinted_reads().len(), 1);
+
+    // One slot is left vacant, and the other goes to another row.
+    (2..=3).for_each(|id| assert_eq!(transaction.delete(ACCOUNTS, &[id]), Ok(true)));
+    transaction.insert(ACCOUNTS, &row(4)).unwrap();
+    for key in [&[2][..], &[3], &[], &[1, 1]] {
+        assert_eq!(transaction.get(ACCOUNTS, key), Ok(None));
+        assert_eq!(transaction.delete(ACCOUNTS, key), Ok(false));
+    }
+    assert_eq!(transaction.get(ACCOUNTS, &[4]), Ok(Some(&row(4)[..])));
+}
+
+#[test]
+fn a_transaction_reads_its_own_writes_through_an_index_that_waits() {
+    let mut schema = schema();
+    schema.tables[0].indexes[0].unique = false;
+    let (mut world, mut undo) = (World::with_schema(schema), Undo::default());
+    let row = |id: u32| row(id, 7, 0);
+    world.postpone_indexing();
+    let mut transaction = world.begin(&mut undo);
+    for count in 1..=3 {
+        transaction.insert(ACCOUNTS, &row(count)).unwrap();
+        let table = transaction.indexed_table(ACCOUNTS).unwrap();
+        assert_eq!(table.lookup(0, &[7]).count() as u32, count);
+    }
+    transaction.commit(&Cause::Timer(CALL), &mut Vec::new());
+    world.begin(&mut undo).insert(ACCOUNTS, &row(4)).unwrap();
+    world.catch_up_indexes();
+    assert_eq!(world.table(ACCOUNTS).unwrap().lookup(0, &[7]).count(), 3);
 }
