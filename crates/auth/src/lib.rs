@@ -25,5 +25,5 @@ mod token;
 mod verifier;
 
 pub use keys::{AUTHORITY_CERTIFICATE_FILE, KeyError, WorldKeys, random_bytes};
-pub use token::{Signer, identity_of, player_identity};
+pub use token::{Signer, guest_subject, identity_of, player_identity};
 pub use verifier::{TokenError, Verifier};

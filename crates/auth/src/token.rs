@@ -86,17 +86,22 @@ pub fn player_identity(subject: &str) -> Identity {
     identity_of(PLAYER_ISSUER, subject)
 }
 
-/// The first 16 bytes of SHA-256 over the issuer, a zero byte and the subject.
+/// A subject for a guest who is admitted now.
+pub fn guest_subject() -> String {
+    let random = u128::from_le_bytes(crate::random_bytes());
+    format!("{}-{random:032x}", jsonwebtoken::get_current_timestamp())
+}
+
+/// The first 16 bytes of SHA-256 over the issuer, a zero byte and the subject. A guest's also
+/// shows the time that its subject starts with.
 pub fn identity_of(issuer: &str, subject: &str) -> Identity {
     let mut hash = digest::Context::new(&digest::SHA256);
     for part in [issuer.as_bytes(), &[0], subject.as_bytes()] {
         hash.update(part);
     }
-    Identity(
-        *hash
-            .finish()
-            .as_ref()
-            .first_chunk()
-            .expect("SHA-256 is long enough"),
-    )
+    let hash = hash.finish();
+    let identity = Identity(*hash.as_ref().first_chunk().expect("SHA-256 is long enough"));
+    let admitted = subject.split_once('-').filter(|_| issuer == GUEST_ISSUER);
+    let admitted = admitted.and_then(|(seconds, _)| seconds.parse().ok());
+    admitted.map_or(identity, |seconds| identity.into_guest(seconds))
 }

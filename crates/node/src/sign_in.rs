@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use worldkeep_auth::{Signer, TokenError, Verifier, WorldKeys, random_bytes};
+use worldkeep_auth::{Signer, TokenError, Verifier, WorldKeys, guest_subject, random_bytes};
 use worldkeep_config::SignIn;
 use worldkeep_engine::{Authenticator, SignedIn};
 use worldkeep_protocol::CloseReason;
@@ -41,7 +41,7 @@ impl Doorkeeper {
     pub fn admit_guest(&self) -> Result<SignedIn, CloseReason> {
         let refusal = || CloseReason::Unauthenticated(TokenError::NoGuests.to_string());
         let signer = self.guests.as_ref().ok_or_else(refusal)?;
-        let subject = hex::encode(random_bytes::<16>());
+        let subject = guest_subject();
         let principal = Principal {
             identity: signer.identity(&subject),
             admin: false,

@@ -1,6 +1,6 @@
 //! The numbers and names that identify things.
 
-use crate::Codec;
+use crate::{Codec, Timestamp};
 use std::fmt;
 use std::str::FromStr;
 
@@ -64,6 +64,28 @@ opaque_id! {
     Identity;
     /// One history. Founding and restoring each make a new one.
     WorldId;
+}
+
+/// One identity in 2^32 has this by chance, and is then rationed as a guest is.
+const GUEST_MARK: [u8; 4] = *b"gues";
+
+impl Identity {
+    /// Replaces the second half with a mark and the time, in seconds since 1970, at which a guest
+    /// was admitted. So every node can tell how new a guest is without keeping anything.
+    #[must_use]
+    pub fn into_guest(mut self, admitted_seconds: u32) -> Identity {
+        self.0[8..12].copy_from_slice(&GUEST_MARK);
+        self.0[12..].copy_from_slice(&admitted_seconds.to_be_bytes());
+        self
+    }
+
+    /// When this guest was first admitted. `None` for anyone who has signed in.
+    pub fn guest_since(self) -> Option<Timestamp> {
+        let seconds = self.0[8..].strip_prefix(&GUEST_MARK)?.first_chunk()?;
+        Some(Timestamp(
+            i64::from(u32::from_be_bytes(*seconds)) * 1_000_000,
+        ))
+    }
 }
 
 impl Offset {

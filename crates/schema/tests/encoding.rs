@@ -109,7 +109,10 @@ fn numbers_of_every_length_are_read_whatever_follows() {
         assert!(read(&[&unfinished]).is_err());
         for after in [&[][..], &[0; 9], &[1; 2], &[0xff; 9]] {
             assert_eq!(read(&[&expected, after]), Ok((value, after.len())));
-            assert_eq!(read(&[&unfinished, &[0], after]), Err(DecodeError::BadInteger));
+            assert_eq!(
+                read(&[&unfinished, &[0], after]),
+                Err(DecodeError::BadInteger)
+            );
         }
     }
 }
@@ -178,10 +181,16 @@ fn writing_a_patch_refuses_exactly_the_bytes_that_are_no_row() {
         }
         let (mut patch, mut patched) = (Vec::new(), Vec::new());
         let written = layout.check_and_write_patch(&old, &new, &mut patch);
-        assert_eq!(written, layout.check(&new).map(|()| layout.changed(&old, &new)));
+        assert_eq!(
+            written,
+            layout.check(&new).map(|()| layout.changed(&old, &new))
+        );
         if written.is_ok() {
             let mut reader = Reader::new(&patch);
-            assert_eq!(layout.apply_patch(&old, &mut reader.clone(), &mut patched), written);
+            assert_eq!(
+                layout.apply_patch(&old, &mut reader.clone(), &mut patched),
+                written
+            );
             assert_eq!(layout.skip_patch(&mut reader), written);
             assert_eq!((patched, reader.finish()), (new, Ok(())));
         }

@@ -1,4 +1,4 @@
-//! All streams, found by id or by attachment, and who is online because of them.
+//! All streams, found by id or by attachment, and how many each identity has.
 
 use crate::{Attachment, Session, Stream};
 use worldkeep_schema::{Codec, Identity, StreamId};
@@ -10,10 +10,19 @@ pub(crate) struct Streams {
     pub(crate) slab: Slab<Stream>,
     by_id: SlotIndex,
     by_attachment: SlotIndex,
-    /// How many sessions keep each identity online.
-    presences: Slab<(Identity, u32)>,
-    presence_by_identity: SlotIndex,
+    holders: Slab<Holder>,
+    holder_by_identity: SlotIndex,
+    online_count: usize,
     checksum: u64,
+}
+
+/// An identity that has streams.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Holder {
+    identity: Identity,
+    pub(crate) streams: u32,
+    /// How many of their sessions keep it online.
+    pub(crate) presences: u32,
 }
 
 impl Streams {
@@ -48,13 +57,13 @@ impl Streams {
         Some(&self.slab[slot])
     }
 
-    pub(crate) fn presences(&self, identity: Identity) -> u32 {
-        self.find_presence(identity)
-            .map_or(0, |slot| self.presences[slot].1)
+    pub(crate) fn holder(&self, identity: Identity) -> Holder {
+        let slot = self.find_holder(identity);
+        slot.map(|slot| self.holders[slot]).unwrap_or_default()
     }
 
     pub(crate) fn online_count(&self) -> usize {
-        self.presences.len()
+        self.online_count
     }
 
     /// `change` must leave the session alone.
@@ -78,9 +87,7 @@ impl Streams {
         self.by_id.insert(&session.stream.0.to_le_bytes(), slot);
         self.by_attachment
             .insert(&attachment_key(session.attachment), slot);
-        if session.keeps_online() {
-            self.add_presence(session.owner);
-        }
+        self.count(&session, 1);
     }
 
     pub(crate) fn remove(&mut self, id: StreamId) -> Option<Stream> {
@@ -90,9 +97,7 @@ impl Streams {
         self.by_id.remove(&id.0.to_le_bytes(), slot);
         self.by_attachment
             .remove(&attachment_key(stream.session.attachment), slot);
-        if stream.session.keeps_online() {
-            self.remove_presence(stream.session.owner);
-        }
+        self.count(&stream.session, -1);
         Some(stream)
     }
 
@@ -106,26 +111,31 @@ impl Streams {
         before
     }
 
-    fn find_presence(&self, identity: Identity) -> Option<SlotId> {
-        self.presence_by_identity
-            .find(&identity.0, |slot| self.presences[slot].0 == identity)
+    fn find_holder(&self, identity: Identity) -> Option<SlotId> {
+        self.holder_by_identity
+            .find(&identity.0, |slot| self.holders[slot].identity == identity)
     }
 
-    fn add_presence(&mut self, identity: Identity) {
-        match self.find_presence(identity) {
-            Some(slot) => self.presences[slot].1 += 1,
-            None => self
-                .presence_by_identity
-                .insert(&identity.0, self.presences.insert((identity, 1))),
+    fn count(&mut self, session: &Session, change: i32) {
+        let identity = session.owner;
+        let slot = self.find_holder(identity).unwrap_or_else(|| {
+            let slot = self.holders.insert(Holder {
+                identity,
+                ..Holder::default()
+            });
+            self.holder_by_identity.insert(&identity.0, slot);
+            slot
+        });
+        let holder = &mut self.holders[slot];
+        holder.streams = holder.streams.strict_add_signed(change);
+        if session.keeps_online() {
+            self.online_count -= usize::from(holder.presences > 0);
+            holder.presences = holder.presences.strict_add_signed(change);
+            self.online_count += usize::from(holder.presences > 0);
         }
-    }
-
-    fn remove_presence(&mut self, identity: Identity) {
-        let slot = self.find_presence(identity).expect("a counted session");
-        self.presences[slot].1 -= 1;
-        if self.presences[slot].1 == 0 {
-            self.presences.remove(slot);
-            self.presence_by_identity.remove(&identity.0, slot);
+        if holder.streams == 0 {
+            self.holders.remove(slot);
+            self.holder_by_identity.remove(&identity.0, slot);
         }
     }
 }

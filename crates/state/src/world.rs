@@ -204,7 +204,12 @@ impl World {
 
     /// How many sessions keep this identity online.
     pub fn presences(&self, identity: Identity) -> u32 {
-        self.streams.presences(identity)
+        self.streams.holder(identity).presences
+    }
+
+    /// How many streams this identity has, in use or retained.
+    pub fn streams_held(&self, identity: Identity) -> u32 {
+        self.streams.holder(identity).streams
     }
 
     pub fn online_count(&self) -> usize {

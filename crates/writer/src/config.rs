@@ -29,7 +29,7 @@ pub struct WriterConfig {
     pub grace: Duration,
     /// How long a stream and its outcomes outlive the session.
     pub retention: Duration,
-    /// Streams that are in use or retained. Past this, new ones are refused.
+    /// Streams that are in use or retained. Guests and large holders are refused new ones sooner.
     pub streams_max: usize,
     /// Connect and disconnect hooks together.
     pub hooks_per_second: u32,

@@ -7,6 +7,7 @@
 //! It does no I/O. Hand it everything that has arrived, call [`Writer::poll`], then carry out
 //! every [`Writer::next_effect`].
 
+mod admission;
 mod budget;
 mod calls;
 mod clock;

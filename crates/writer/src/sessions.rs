@@ -8,6 +8,7 @@
 //! time, and works out from their replicated state which are over. So a new primary has nothing to
 //! rebuild, and gives every session a whole grace period from its own start.
 
+use crate::admission::{admit_stream, is_newcomer};
 use crate::calls::shortened;
 use crate::modules::Compiled;
 use crate::{SLICE, Writer};
@@ -16,7 +17,7 @@ use std::time::Duration;
 use worldkeep_logic::{Entry, Failure, Hook};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Codec, Moment, Principal, StreamId};
-use worldkeep_state::{Attachment, Cause, Input, Session, Status};
+use worldkeep_state::{Attachment, Cause, Input, Session, Status, Stream};
 
 const SWEEP_PERIOD: Duration = Duration::from_millis(500);
 /// A sweep takes at least a microsecond for each stream, which keeps its cost near 1%.
@@ -34,8 +35,9 @@ pub(crate) struct Sessions {
     lease_clock: Duration,
     /// When each node was last heard, on the lease clock. Others count as heard at its start.
     leases: BTreeMap<u64, Duration>,
-    /// Inputs that need a hook and wait for their turn.
-    paced: VecDeque<Input>,
+    /// Inputs that need a hook and wait for their turn. Newcomers' are in the second queue, so
+    /// that a flood of them keeps nobody else waiting.
+    paced: [VecDeque<Input>; 2],
     /// When the hooks so far would have ended, had they been evenly spaced.
     hooks_paid_until: Moment,
     sweep_position: u32,
@@ -58,6 +60,10 @@ impl Sessions {
         self.lease_clock += passed.min(LEASE_STEP_MAX);
     }
 
+    fn next_paced(&mut self) -> Option<Input> {
+        self.paced.iter_mut().find_map(VecDeque::pop_front)
+    }
+
     fn renew(&mut self, node_boot: u64) {
         self.leases.insert(node_boot, self.lease_clock);
     }
@@ -77,13 +83,25 @@ impl Writer {
         {
             self.lead.sessions.renew(node_boot);
         }
-        let may_hook = self.lead.sessions.paced.is_empty() && self.may_hook();
+        let rank = usize::from(self.is_for_newcomer(&input));
+        let ahead = &self.lead.sessions.paced[..=rank];
+        let may_hook = ahead.iter().all(VecDeque::is_empty) && self.may_hook();
         if self.try_session_input(&input, may_hook).is_err() {
-            match self.lead.sessions.paced.len() < PACED_MAX {
-                true => self.lead.sessions.paced.push_back(input),
+            let queue = &mut self.lead.sessions.paced[rank];
+            match queue.len() < PACED_MAX {
+                true => queue.push_back(input),
                 false => self.stats.inputs_dropped += 1,
             }
         }
+    }
+
+    fn is_for_newcomer(&self, input: &Input) -> bool {
+        let identity = match *input {
+            Input::Open { identity, .. } => Some(identity),
+            Input::Detach { stream, .. } => self.world().stream(stream).map(Stream::owner),
+            _ => None,
+        };
+        identity.is_some_and(|identity| is_newcomer(identity, self.ledger.time))
     }
 
     pub(crate) fn tend_sessions(&mut self) {
@@ -91,7 +109,7 @@ impl Writer {
             self.sweep();
         }
         while self.may_hook()
-            && let Some(input) = self.lead.sessions.paced.pop_front()
+            && let Some(input) = self.lead.sessions.next_paced()
         {
             assert!(
                 self.try_session_input(&input, true).is_ok(),
@@ -111,7 +129,8 @@ impl Writer {
         } else {
             SWEEP_SLICE_PERIOD
         };
-        let paced = (!sessions.paced.is_empty()).then(|| self.ledger.now + wait);
+        let is_waiting = sessions.paced.iter().any(|queue| !queue.is_empty());
+        let paced = is_waiting.then(|| self.ledger.now + wait);
         sweep.into_iter().chain(paced).min()
     }
 
@@ -207,13 +226,16 @@ impl Writer {
                     .filter(|stream| stream.owner() == principal.identity);
                 (id, owned.ok_or(CloseReason::StreamGone)?.epoch() + 1)
             }
-            None if world.stream_count() >= self.config.streams_max && !principal.admin => {
-                let limit = self.config.streams_max;
-                return Err(CloseReason::OverLimit(format!(
-                    "the world has {limit} streams"
-                )));
+            None if principal.admin => (world.next_stream(), 1),
+            None => {
+                admit_stream(
+                    world,
+                    principal.identity,
+                    self.ledger.time,
+                    self.config.streams_max,
+                )?;
+                (world.next_stream(), 1)
             }
-            None => (world.next_stream(), 1),
         };
         let Principal {
             identity: owner,

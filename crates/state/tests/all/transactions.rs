@@ -7,7 +7,7 @@ use worldkeep_schema::{
     CallId, Codec, IndexKind, Missed, Refusal, Repeat, TableId, Timestamp, Type,
 };
 use worldkeep_state::TransactionError as Error;
-use worldkeep_state::{RowPlace, SlotId, Applied, Cause, Migration, Transaction, Undo, World};
+use worldkeep_state::{Applied, Cause, Migration, RowPlace, SlotId, Transaction, Undo, World};
 
 fn row(id: u32, seat: u8, text_bytes: usize) -> Vec<u8> {
     let row: Row = (id, seat, "x".repeat(text_bytes));

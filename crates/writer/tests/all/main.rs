@@ -1,3 +1,4 @@
+mod admission;
 mod failover;
 mod games;
 mod load;

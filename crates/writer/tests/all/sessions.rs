@@ -137,18 +137,3 @@ fn a_storm_of_logins_and_logouts_is_paced_while_calls_go_on() {
         (0, 2 * 2988)
     );
 }
-
-#[test]
-fn new_streams_are_refused_past_the_limit() {
-    let (mut rig, _) = Rig::with_config(WriterConfig {
-        streams_max: 2,
-        ..WriterConfig::default()
-    });
-    let client = rig.open(1, false);
-    let open = rig.open_input(2, false, None);
-    assert!(matches!(
-        rig.try_open(&open),
-        Err(CloseReason::OverLimit(_))
-    ));
-    assert!(rig.reopen(1, false, &client).is_ok());
-}
