@@ -46,7 +46,7 @@ pub(crate) struct Buffers {
 
 impl Buffers {
     /// Ends an entry.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn add_tag(&self, reply: &mut Vec<u8>) {
         if !self.tag.is_empty() && reply[0] == REPLY_OK {
             reply[0] = REPLY_TAGGED;

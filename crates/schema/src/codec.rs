@@ -215,9 +215,12 @@ impl<T: Codec> Codec for Option<T> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        bool::decode(reader)?.then(|| T::decode(reader)).transpose()
+        match bool::decode(reader)? {
+            true => T::decode(reader).map(Some),
+            false => Ok(None),
+        }
     }
 }
 

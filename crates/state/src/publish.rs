@@ -13,7 +13,8 @@ use hashbrown::HashMap;
 use std::mem;
 use std::sync::Arc;
 use worldkeep_schema::{
-    CallDef, CallId, Codec, Reader, Schema, TableDef, TableId, TableKind, write_bytes,
+    CallDef, CallId, Codec, Field, Reader, RowLayout, Schema, TableDef, TableId, TableKind, Type,
+    write_bytes,
 };
 use worldkeep_store::Table;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
@@ -78,6 +79,8 @@ pub(crate) struct Catalog {
     pub(crate) schema: Arc<Schema>,
     pub(crate) checksum: u64,
     calls: HashMap<CallId, usize>,
+    /// By the call's position: its parameters as one row, which is quicker to check.
+    arguments: Vec<RowLayout>,
 }
 
 impl Catalog {
@@ -85,17 +88,31 @@ impl Catalog {
         Catalog {
             checksum: xxh3_64(&schema.to_bytes()),
             calls: schema.calls.iter().map(|call| call.id).zip(0..).collect(),
+            arguments: (schema.calls.iter())
+                .map(|call| RowLayout::new(&flattened(&call.parameters), &[]))
+                .collect(),
             schema: Arc::new(schema),
         }
     }
 
     #[inline]
-    pub(crate) fn call(&self, id: CallId) -> Option<&CallDef> {
+    pub(crate) fn call(&self, id: CallId) -> Option<(&CallDef, &RowLayout)> {
         // Ids are positions until a publish retires a call.
-        let calls = &self.schema.calls;
-        let in_place = calls.get(id.0 as usize).filter(|call| call.id == id);
-        in_place.or_else(|| Some(&calls[*self.calls.get(&id)?]))
+        let position = match self.schema.calls.get(id.0 as usize) {
+            Some(call) if call.id == id => id.0 as usize,
+            _ => *self.calls.get(&id)?,
+        };
+        Some((&self.schema.calls[position], &self.arguments[position]))
     }
+}
+
+/// A struct is encoded as its fields are.
+fn flattened(fields: &[Field]) -> Vec<Field> {
+    let parts = fields.iter().map(|field| match &field.ty {
+        Type::Struct(inner) => flattened(&inner.fields),
+        _ => vec![field.clone()],
+    });
+    parts.flatten().collect()
 }
 
 /// A change of schema, in its logged form.

@@ -9,8 +9,8 @@ use crate::undo::Step;
 use crate::{Attachment, Cause, Module, RecordError, Stream, Undo, system};
 use std::sync::Arc;
 use worldkeep_schema::{
-    CallDef, CallId, Codec, Identity, Offset, Reader, Refusal, RequestId, Schema, StreamId,
-    TableId, Timestamp,
+    CallDef, CallId, Codec, DecodeError, Field, Identity, Offset, Reader, Refusal, RequestId,
+    Schema, StreamId, TableId, Timestamp,
 };
 use worldkeep_store::{SlotId, Store, Table};
 use xxhash_rust::xxh3::xxh3_64;
@@ -155,23 +155,19 @@ impl World {
 
     #[inline]
     pub fn call(&self, id: CallId) -> Option<&CallDef> {
-        self.catalog.call(id)
+        self.catalog.call(id).map(|(call, _)| call)
     }
 
     /// Finds a call and checks that `arguments` are exactly its parameters.
     #[inline]
     pub fn check_call(&self, id: CallId, arguments: &[u8]) -> Result<&CallDef, Refusal> {
-        let call = self.call(id).ok_or(Refusal::UnknownCall)?;
-        let mut reader = Reader::new(arguments);
-        for parameter in &call.parameters {
-            let (name, ty) = (&parameter.name, &parameter.ty);
-            let bad = |error| Refusal::BadArguments(format!("`{name}` ({ty}): {error}"));
-            ty.skip(&mut reader).map_err(bad)?;
+        let Some((call, layout)) = self.catalog.call(id) else {
+            return Err(Refusal::UnknownCall);
+        };
+        match layout.check(arguments) {
+            Ok(()) => Ok(call),
+            Err(error) => Err(bad_arguments(call, arguments, error)),
         }
-        reader
-            .finish()
-            .map_err(|error| Refusal::BadArguments(error.to_string()))?;
-        Ok(call)
     }
 
     #[inline]
@@ -360,6 +356,17 @@ fn acknowledge(
         });
     }
     Ok(())
+}
+
+/// Names the parameter that is at fault, if one is.
+#[cold]
+fn bad_arguments(call: &CallDef, arguments: &[u8], error: DecodeError) -> Refusal {
+    let mut reader = Reader::new(arguments);
+    let bad = (call.parameters.iter()).find(|each| each.ty.skip(&mut reader).is_err());
+    Refusal::BadArguments(match bad {
+        Some(Field { name, ty }) => format!("`{name}` ({ty}): {error}"),
+        None => error.to_string(),
+    })
 }
 
 fn no_stream(id: StreamId) -> RecordError {

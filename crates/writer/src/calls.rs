@@ -106,15 +106,11 @@ impl Writer {
     ) -> Result<Option<AccountId>, Refusal> {
         let Principal { identity, admin } = sender.principal;
         check_size(call.arguments.len(), ARGUMENT_BYTES_MAX)?;
-        match self
-            .world()
-            .call(call.call)
-            .ok_or(Refusal::UnknownCall)?
-            .access
-        {
-            Access::Anyone => {}
-            Access::Admin if admin => {}
-            Access::Admin | Access::Timer => return Err(Refusal::Forbidden),
+        match self.world().call(call.call).map(|call| call.access) {
+            None => return Err(Refusal::UnknownCall),
+            Some(Access::Anyone) => {}
+            Some(Access::Admin) if admin => {}
+            Some(Access::Admin | Access::Timer) => return Err(Refusal::Forbidden),
         }
         self.world().check_call(call.call, call.arguments)?;
         if self.disk_full {
