@@ -35,11 +35,9 @@ pub fn expand(input: &DeriveInput, schema: &Tokens) -> syn::Result<Tokens> {
     Ok(quote! {
         #[automatically_derived]
         impl #parameters #schema::Codec for #name #arguments #conditions {
-            #[cfg_attr(target_arch = "wasm32", inline(always))]
-            #[cfg_attr(not(target_arch = "wasm32"), inline)]
+            #[inline]
             fn encode(&self, out: &mut ::std::vec::Vec<u8>) { #encode }
-            #[cfg_attr(target_arch = "wasm32", inline(always))]
-            #[cfg_attr(not(target_arch = "wasm32"), inline)]
+            #[inline]
             fn decode(
                 reader: &mut #schema::Reader<'_>,
             ) -> ::core::result::Result<Self, #schema::DecodeError> { #decode }

@@ -12,10 +12,9 @@ use std::process::{Command, Stdio};
 
 const TARGET: &str = "wasm32-unknown-unknown";
 const PROFILE: &str = "worldkeep";
-const PROFILE_SETTINGS: [&str; 7] = [
+const PROFILE_SETTINGS: [&str; 6] = [
     "inherits='release'",
     "lto='fat'",
-    "codegen-units=1",
     "debug=false",
     "strip='debuginfo'",
     "panic='abort'",

@@ -53,7 +53,7 @@ pub(crate) fn read_list<'a, T>(
     })
 }
 
-#[inline(always)]
+#[inline]
 pub fn write_varint(out: &mut Vec<u8>, value: u64) {
     match value {
         ..0x80 => out.push(value as u8),

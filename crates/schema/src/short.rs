@@ -48,10 +48,8 @@ pub fn common_length(left: &[u8], right: &[u8]) -> usize {
 #[inline(always)]
 pub fn copy(to: &mut [u8], from: &[u8]) {
     // SAFETY: the two types have the same layout, and only initialised bytes are written.
-    initialise(
-        unsafe { &mut *(std::ptr::from_mut(to) as *mut [MaybeUninit<u8>]) },
-        from,
-    );
+    let to = unsafe { &mut *(std::ptr::from_mut(to) as *mut [MaybeUninit<u8>]) };
+    initialise(to, from);
 }
 
 /// As `extend_from_slice`.

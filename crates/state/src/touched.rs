@@ -85,8 +85,8 @@ impl Pending {
         write_operation(table, key, current, new, &mut self.operations)
     }
 
-    /// Follows [`Pending::draft`]. Must be called before the row at `key`, now `current`, becomes one of `new_bytes`. The
-    /// caller then sets the entry's slot.
+    /// Follows [`Pending::draft`], before the row at `key`, now `current`, becomes one of
+    /// `new_bytes`. The caller then sets the entry's slot.
     #[inline]
     pub(crate) fn touch(
         &mut self,

@@ -5,7 +5,7 @@
 
 /// An address that is only ever a hint, so it does no harm once what was there has moved.
 /// The default is none.
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct CacheLine(usize);
 
 impl CacheLine {

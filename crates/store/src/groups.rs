@@ -119,6 +119,9 @@ impl Groups {
 
     /// Makes the postponed changes in their order, so the index ends as if none had waited.
     pub(crate) fn catch_up(&mut self) {
+        if self.postponed.is_empty() {
+            return;
+        }
         let mut burst = Burst::default();
         let mut postponed = std::mem::take(&mut self.postponed);
         for depth in 0..Passage::DEPTH {

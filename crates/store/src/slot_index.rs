@@ -2,8 +2,8 @@
 //!
 //! It holds no keys, only 32 bits of each one's hash; the caller compares the key with the slot's
 //! item. The table is split into segments by the hash's leading bits (extendible hashing), and a
-//! full segment splits in two, so no insertion rehashes more than one segment. A search
-//! usually reads one cache line, whose place is known beforehand.
+//! full segment splits in two, so no insertion rehashes more than one segment. A search usually
+//! reads one cache line, whose place is known beforehand.
 //!
 //! Its seed is random, so players cannot choose keys that collide. It cannot be iterated, so the
 //! seed shows in nothing but speed.

@@ -154,17 +154,16 @@ impl Table {
             let Some(groups) = index.groups().filter(|_| index.mask.intersects(changed)) else {
                 continue;
             };
-            let mut start = |passage| {
+            let into = row.map(|row| {
+                index.write_key(&self.layout, row, key);
+                Passage::Into(groups.hash(key))
+            });
+            for passage in slot.map(Passage::OutOf).into_iter().chain(into) {
                 visit(Refiling {
                     index: position,
                     depth: 0,
                     passage,
                 });
-            };
-            slot.map(Passage::OutOf).map(&mut start);
-            if let Some(row) = row {
-                index.write_key(&self.layout, row, key);
-                start(Passage::Into(groups.hash(key)));
             }
         }
     }

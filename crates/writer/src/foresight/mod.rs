@@ -60,12 +60,10 @@ impl<'a> Coming<'a> {
         if place.bytes_left == 0 {
             place.piece += 1;
             place.bytes_left = self.piece(place.piece)?.len();
-            let next = self.piece(place.piece + 1).map(CacheLine::of);
-            next.inspect(|line| {
-                [*line, line.next()]
-                    .into_iter()
-                    .for_each(CacheLine::prefetch)
-            });
+            if let Some(line) = self.piece(place.piece + 1).map(CacheLine::of) {
+                line.prefetch();
+                line.next().prefetch();
+            }
         }
         let piece = self.piece(place.piece)?;
         let mut reader = Reader::new(&piece[piece.len().checked_sub(place.bytes_left)?..]);
