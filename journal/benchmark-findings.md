@@ -23,8 +23,7 @@ WebAssembly did 327,000 and 361,000 calls a second, and four times 460,000 to 47
 
 Two more runs each way at 35b97af, side by side on a machine that was idle for most of them, gave 309,000 and 335,000 with
 it, and 366,000 and 439,000 without. So it probably costs Emberfall about a fifth of the writer, which is what limits
-200,000 players. It is still in, since every cluster figure was taken with it. The next step is to prefetch only for calls
-where it pays, or to remove it.
+200,000 players. [Later runs](writer-speed.md) found the opposite for its successor, which also looks inside arguments.
 
 ## A job kept every player waiting for a second
 

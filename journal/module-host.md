@@ -30,6 +30,14 @@ rows that the loop itself changes, and a crossing for each batch. `limit` covers
 Registering tables at link time would spare the `module!` list. It was not built: numbers would be known only at run
 time, and two modules in one test binary would share one registry. The compiler reports anything that the list lacks.
 
+A tag now travels with the reply, which spares one crossing in four on Emberfall's mix. A module that sends it as a request
+still runs. Inside WebAssembly the host is called directly, not through a trait object.
+
+Forcing the codecs inline, and building with one codegen unit, saved no time that five builds side by side could show
+(828,000 to 870,000 calls a second on average, with up to 130,000 between runs of one build).
+The large module below grew from 3.4 to 4.7 MB, and its build from 48 to 81 s. The commit "Let the compiler decide
+what a module inlines" took both out again: 3.7 MB and 40 s.
+
 ## The deadline
 
 | Option | Why not |

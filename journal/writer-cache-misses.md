@@ -1,5 +1,7 @@
 # The writer waits for memory
 
+This is the first round of work on it. [The second](writer-speed.md) replaced the probing and the prefetching below.
+
 **Problem.** The first store ran Emberfall's mix on 3 million rows at a quarter of the million calls a second that we
 want. `perf` put about half of the samples in key lookups, spread over the index and the first read of the row. A move
 touches a dozen cache lines one after another: the stream and its index, its outcomes, the budget, the player's row, the

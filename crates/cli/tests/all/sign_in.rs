@@ -180,7 +180,7 @@ fn guests_come_in_only_where_allowed_and_keep_their_identity() {
     let world = World::start(options().configure(|node, config| config.sign_in.guests = node < 2));
     let guest = world.connect(0, "").unwrap();
     let (identity, token) = (guest.client().identity(), guest.client().token());
-    let admitted = identity.guest_since().expect("a guest's identity says so");
+    let admitted = identity.unwrap().guest_since().unwrap();
     let admitted = std::time::UNIX_EPOCH + std::time::Duration::from_micros(admitted.0 as u64);
     assert!(admitted.elapsed().unwrap().as_secs() < 600);
     assert_eq!(
