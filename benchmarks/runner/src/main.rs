@@ -2,6 +2,7 @@
 //!
 //! Prints one JSON line for each figure, and fails at the first wrong answer. `./bench` runs it.
 
+mod abuse;
 mod features;
 mod figures;
 mod transfers;
@@ -11,15 +12,22 @@ use anyhow::{Result, bail};
 
 fn main() -> Result<()> {
     let names = Vec::from_iter(std::env::args().skip(1));
-    let mut wanted_features = Vec::new();
+    let (mut wanted_features, mut wanted_abuses) = (Vec::new(), Vec::new());
     for name in &names {
         match name.as_str() {
             "transfers" => transfers::throughput()?,
             "sdks" => transfers::through_each_sdk()?,
             "features" => wanted_features.extend(features::names()),
             name if features::names().any(|known| known == name) => wanted_features.push(name),
-            name => bail!("there is no benchmark `{name}`; see ./bench --help"),
+            "abuse" => wanted_abuses.extend(abuse::names()),
+            name => match abuse::names().find(|&kind| name.strip_prefix("abuse/") == Some(kind)) {
+                Some(kind) => wanted_abuses.push(kind),
+                None => bail!("there is no benchmark `{name}`; see ./bench --help"),
+            },
         }
+    }
+    if !wanted_abuses.is_empty() {
+        abuse::run(&wanted_abuses)?;
     }
     if wanted_features.is_empty() {
         return Ok(());
