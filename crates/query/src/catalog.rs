@@ -135,6 +135,11 @@ impl Table {
         self.definition.kind == TableKind::Events
     }
 
+    #[inline]
+    pub fn is_public(&self) -> bool {
+        matches!(self.definition.visibility, Visibility::Public)
+    }
+
     pub fn paths(&self) -> &[Path] {
         &self.paths
     }

@@ -111,6 +111,13 @@ impl Filter {
         self.tests.iter().all(|test| test.passes(table, row))
     }
 
+    /// The time that matching `row` may take, in rows of a few bytes under one test.
+    #[inline]
+    pub fn work(&self, row: &[u8]) -> usize {
+        const BYTES_PER_ROW: usize = 256;
+        1 + self.tests.len() / 3 + self.tests.len() * row.len() / BYTES_PER_ROW
+    }
+
     /// Every column that decides whether a row matches.
     pub fn columns(&self) -> ColumnMask {
         let tested = self.tests.iter().map(Test::columns);

@@ -19,7 +19,7 @@ mod plan;
 mod scalar;
 mod tree;
 
-pub use bind::{Anchors, Bound, SELECTIONS_MAX};
+pub use bind::{AnchorRows, Anchors, Bound, SELECTIONS_MAX};
 pub use catalog::{Catalog, Path, Table, check_rules};
 pub use conjunction::ATOMS_MAX;
 pub use error::too_large;

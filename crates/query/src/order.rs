@@ -32,14 +32,19 @@ impl Order {
     /// Bytes that sort as the rows do.
     pub fn sort_key(&self, table: &Table, row: &[u8]) -> Vec<u8> {
         let mut key = Vec::with_capacity(16);
+        self.write_sort_key(table, row, &mut key);
+        key
+    }
+
+    #[inline]
+    pub fn write_sort_key(&self, table: &Table, row: &[u8], key: &mut Vec<u8>) {
         for sort in &self.0 {
             let start = key.len();
-            table.layout().write_ordered(row, &[sort.column], &mut key);
+            table.layout().write_ordered(row, &[sort.column], key);
             if sort.descending {
                 key[start..].iter_mut().for_each(|byte| *byte = !*byte);
             }
         }
-        key
     }
 
     #[must_use]

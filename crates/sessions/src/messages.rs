@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use std::ops::Range;
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use worldkeep_protocol::{Block, CloseReason, Hello, Query, QueryChange, Welcome};
 use worldkeep_schema::{Offset, Outcome, Principal, RequestId};
 use worldkeep_views::{Deltas, Steps, Viewer};
@@ -37,6 +38,10 @@ pub(crate) enum Read {
     Query { ticket: u32, query: Query },
     Lookup(RequestId),
 }
+
+/// Counts one player's requests that are on their way to the writer, from all its connections to
+/// this node, without the first of each. Most connections have only that one, and never touch this.
+pub(crate) type CallWindow = Arc<AtomicU32>;
 
 /// A stretch of a node's story, which every shard reads in order.
 #[derive(Default)]
@@ -77,6 +82,7 @@ pub(crate) enum News {
     Welcome {
         welcome: Welcome,
         epoch: u64,
+        window: Option<CallWindow>,
     },
     /// Encoded items that announce no offset.
     Items(Bytes),
@@ -94,10 +100,8 @@ pub(crate) enum News {
         sequence: u64,
         outcome: Outcome,
     },
-    /// The read is over, and took about this much of the views' time.
-    Answered {
-        cost: Duration,
-    },
+    /// The read is over.
+    Answered,
     Close(CloseReason),
     Left,
 }

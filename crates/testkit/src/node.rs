@@ -11,6 +11,7 @@ use worldkeep_logic::{Compiler, LogLine, NativeCompiler};
 use worldkeep_schema::{Clock, Codec, Identity, Moment, Principal, Timestamp, WorldId};
 use worldkeep_sessions::{
     Authenticator, Committed, CommittedOutput, Config, Shard, ShardOutput, SignedIn, Sockets,
+    ViewsConfig,
 };
 use worldkeep_state::{Input, World};
 use worldkeep_writer::{Effect, Writer, WriterConfig};
@@ -48,7 +49,11 @@ impl Node {
             hold_max: Duration::ZERO,
             ..Config::default()
         };
-        let mut committed = Committed::new(sessions.clone(), Default::default(), BOOT);
+        let views = ViewsConfig {
+            paced: false,
+            ..ViewsConfig::default()
+        };
+        let mut committed = Committed::new(sessions.clone(), views, BOOT);
         committed.load(WorldId::default(), World::new());
         committed.set_serving(true);
         Node {

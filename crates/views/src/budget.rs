@@ -1,10 +1,40 @@
-//! Bounds on what one client can make a node read and hold.
+//! Bounds on what one client can make a node read and hold, and what each kind of work counts for.
 
 use std::cell::Cell;
+use std::time::Duration;
 use worldkeep_protocol::QueryError;
 use worldkeep_query::too_large;
 
-/// Work is counted in rows read, each about 100 ns with a cold cache.
+/// Work is counted in rows read, and all else in as many rows as take the same time: about this
+/// each. Counts need no clock, so the simulator and a node pace work alike.
+/// `cargo bench -p worldkeep-views -- weights` compares them with a clock.
+pub const TIME_PER_ROW: Duration = Duration::from_nanos(50);
+
+pub(crate) mod work {
+    /// Finding where a scan starts.
+    pub const LOOKUP: usize = 8;
+    /// Adding a row to a set.
+    pub const REMEMBERED_ROW: usize = 4;
+    /// Keeping a row with its sort key, and sorting it among the others.
+    pub const SORTED_ROW: usize = 3;
+    /// Making a topic, telling the shards, and dropping it in the end.
+    pub const TOPIC: usize = 24;
+    /// Going over one of a viewer's topics, when any of them change.
+    pub const HELD_TOPIC: usize = 2;
+    /// Looking for a changed row's topics in one group, or in one more leaf of its tree.
+    pub const SEARCH: usize = 1;
+    /// Passing a changed row on to a topic.
+    pub const HIT: usize = 2;
+    /// Comparing a changed row with a ranking's boundary.
+    pub const RANKED_ROW: usize = 3;
+    /// Routing a row that was not written. It outweighs what that row costs another player's
+    /// ordinary query, so whoever causes such rows is the first to run out.
+    pub const UNWRITTEN_ROW: usize = 16;
+    /// Copying this many bytes on their way to a socket counts as a row.
+    pub const BYTES_PER_ROW: usize = 64;
+}
+
+/// Work is counted in rows: see [`TIME_PER_ROW`].
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// The rows of one client's queries together. A row counts once for each topic that has it.
@@ -13,16 +43,22 @@ pub struct Limits {
     pub topics_max: usize,
     /// One client's plans, parameters and topics, counted as if it shared none.
     pub held_bytes_max: usize,
-    /// For one query change, snapshot or one-off query.
+    /// For a player's query change, snapshot or one-off query. An administrator's may take 4 times this.
     pub request_work_max: usize,
     /// For moving one view or one `LIMIT` in a commit. Past it, the viewers are evicted.
     pub commit_work_max: usize,
+    /// Whether players are held to their shares of the time. Off only where time is not real.
+    pub paced: bool,
+    /// How far a player's standing queries may run ahead of their share of the thread.
+    pub standing_reserve: usize,
     /// Operations that wait in one [`Deltas`](crate::Deltas). Past it, a view that moves is evicted.
     pub deltas_bytes_max: usize,
     /// For one resume. Past it, the client gets a snapshot.
     pub resume_work_max: usize,
     /// The recent commits that are kept for resumes.
     pub history_bytes_max: usize,
+    /// The small topics' rows that are kept encoded, for the next view that moves there.
+    pub encoded_bytes_max: usize,
 }
 
 impl Default for Limits {
@@ -33,26 +69,36 @@ impl Default for Limits {
             held_bytes_max: 4 << 20,
             request_work_max: 1_000_000,
             commit_work_max: 100_000,
+            paced: true,
+            standing_reserve: 400_000,
             deltas_bytes_max: 256 << 20,
             resume_work_max: 100_000,
             history_bytes_max: 32 << 20,
+            encoded_bytes_max: 32 << 20,
         }
     }
 }
 
+/// Rows that a scan passes over may be hidden from the viewer. They are charged only in whole
+/// pages, so that running out of budget does not tell whether some one row exists.
+pub(crate) const PAGE_ROWS: usize = 256;
+
 /// Scans end early once it is spent, so whoever made it must [`Budget::check`] it before trusting
 /// what they found.
 pub(crate) struct Budget {
-    limit: usize,
+    limit: Cell<usize>,
     spent: Cell<usize>,
+    /// What scans passed over without filling a page. It takes time, but is no part of the limit.
+    unpaged: Cell<usize>,
 }
 
 impl Budget {
     #[inline]
     pub fn new(limit: usize) -> Budget {
         Budget {
-            limit,
+            limit: Cell::new(limit),
             spent: Cell::new(0),
+            unpaged: Cell::new(0),
         }
     }
 
@@ -63,25 +109,43 @@ impl Budget {
         !self.is_exhausted()
     }
 
+    /// Counts a row that may be hidden. `page` holds the rows and the work that a scan still owes.
     #[inline]
-    pub fn is_exhausted(&self) -> bool {
-        self.spent.get() > self.limit
+    pub fn pass_over(&self, work: usize, page: &mut (usize, usize)) -> bool {
+        *page = (page.0 + 1, page.1 + work);
+        self.unpaged.set(self.unpaged.get() + work);
+        if page.0 < PAGE_ROWS {
+            return true;
+        }
+        let (_, owed) = std::mem::take(page);
+        self.unpaged.set(self.unpaged.get() - owed);
+        self.spend(owed)
     }
 
+    pub fn raise(&self, work: usize) {
+        self.limit.set(self.limit.get() + work);
+    }
+
+    #[inline]
+    pub fn is_exhausted(&self) -> bool {
+        self.spent.get() > self.limit.get()
+    }
+
+    #[inline]
     pub fn spent(&self) -> usize {
-        self.spent.get()
+        self.spent.get() + self.unpaged.get() / PAGE_ROWS * PAGE_ROWS
     }
 
     pub fn left(&self) -> usize {
-        self.limit.saturating_sub(self.spent.get())
+        self.limit.get().saturating_sub(self.spent.get())
     }
 
     pub fn check(&self) -> Result<(), QueryError> {
         match self.is_exhausted() {
             false => Ok(()),
             true => Err(too_large(format!(
-                "answering would read over {} rows; narrow the query or add an index",
-                self.limit
+                "answering would take longer than reading {} rows; narrow the query or add an index",
+                self.limit.get()
             ))),
         }
     }

@@ -4,7 +4,7 @@ use std::ops::{BitOr, Range};
 use worldkeep_store::SlotId;
 
 /// One connection. A slot may be used again once its viewer is removed; keep slots dense.
-#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct Viewer {
     pub shard: u16,
     pub slot: u32,

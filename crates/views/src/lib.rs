@@ -8,11 +8,13 @@
 //! A viewer gets the net change to the union of its queries: at most one operation for each row in
 //! a transaction, and never a value from a transaction after which it may not see that row.
 
+mod accounts;
 mod audience;
 mod budget;
 mod deltas;
 mod encoder;
 mod fanout;
+mod flat_map;
 mod history;
 mod once;
 mod plans;
@@ -21,7 +23,9 @@ mod resume;
 mod topics;
 mod views;
 
-pub use budget::Limits;
+pub use accounts::{BRIEF_HOLD, LONG_HOLD_SHARE, TIME_SHARE};
+pub use budget::{Limits, TIME_PER_ROW};
 pub use deltas::{Deltas, Steps, Viewer};
 pub use fanout::Fanout;
+pub use flat_map::FlatMap;
 pub use views::{Eviction, Resumed, Statistics, Subscribed, Views};

@@ -1,5 +1,6 @@
 //! Plans each text once, however many clients send it.
 
+use crate::budget::Budget;
 use hashbrown::HashMap;
 use std::sync::Arc;
 use worldkeep_protocol::{QueryError, QueryErrorKind};
@@ -8,7 +9,7 @@ use worldkeep_query::{ATOMS_MAX, Catalog, Plan};
 /// Plans that no subscription uses are dropped once about this much has been added.
 const IDLE_BYTES_MAX: usize = 4 << 20;
 /// A short text can multiply out into many conditions, each as costly as reading this many rows.
-const WORK_PER_ATOM: usize = 32;
+const WORK_PER_ATOM: usize = 24;
 
 pub(crate) struct Prepared {
     pub text: Arc<str>,
@@ -21,8 +22,6 @@ pub(crate) struct Plans {
     by_text: [HashMap<Arc<str>, Arc<Prepared>>; 2],
     bytes_kept: usize,
     bytes_added: usize,
-    /// Planning takes about as long for each byte of text as reading a row does.
-    pub work: usize,
 }
 
 impl Prepared {
@@ -35,19 +34,21 @@ impl Plans {
     pub fn get(
         &mut self,
         catalog: &Catalog,
-        text: &str,
-        admin: bool,
+        (text, admin): (&str, bool),
+        budget: &Budget,
     ) -> Result<Arc<Prepared>, QueryError> {
         if let Some(known) = self.by_text[usize::from(admin)].get(text) {
             return Ok(known.clone());
         }
+        budget.check()?;
         let plan = catalog.plan(text, admin);
         let atoms = match &plan {
             Ok(plan) => plan.atoms(),
             Err(error) if error.kind == QueryErrorKind::TooLarge => ATOMS_MAX,
             Err(_) => 0,
         };
-        self.work += text.len() + atoms * WORK_PER_ATOM;
+        // Planning takes about as long for each byte of text as reading a row does.
+        budget.spend(text.len() + atoms * WORK_PER_ATOM);
         let prepared = Arc::new(Prepared {
             plan: plan?,
             text: text.into(),
@@ -58,14 +59,6 @@ impl Plans {
         }
         self.by_text[usize::from(admin)].insert(prepared.text.clone(), prepared.clone());
         Ok(prepared)
-    }
-
-    /// After a change of schema, every text must be planned again.
-    pub fn clear(&mut self) {
-        *self = Plans {
-            work: self.work,
-            ..Plans::default()
-        };
     }
 
     fn drop_idle(&mut self) {

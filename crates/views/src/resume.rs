@@ -3,6 +3,7 @@
 //! The replay is the live code on an audience of one, reading the world as it was, so it is exact
 //! for every shape of query. It visits only the commits that touch that viewer's topics.
 
+use crate::accounts::Accounts;
 use crate::audience::{Audience, Request, Rows, Subscription};
 use crate::budget::Budget;
 use crate::read::Snapshot;
@@ -16,11 +17,11 @@ use worldkeep_schema::{Offset, Principal};
 const CHANGE_WORK: usize = 12;
 /// All resumes together may take this much for each commit, so that a storm of them falls back to
 /// snapshots before it can double the cost of committing.
-const ALLOWANCE_PER_COMMIT: usize = 8;
+const ALLOWANCE_PER_COMMIT: usize = 16;
 /// How many resumes of the greatest cost can be saved up for.
 const BURST: usize = 10;
 /// Any resume may take this much, since a snapshot of a few hundred rows and sending it cost as much.
-const WORK_MIN: usize = 3000;
+const WORK_MIN: usize = 6000;
 
 /// An offset, its tag, and the viewer's operations.
 pub type Transaction = (Offset, Vec<u8>, Vec<u8>);
@@ -44,10 +45,11 @@ impl Allowance {
         }
     }
 
-    /// Gives `attempt` what one resume may take now, unless that is nothing.
+    /// Gives `attempt` what one resume may take now, `work_max` at most, unless that is nothing.
     pub fn spend<T>(
         &mut self,
         now: Offset,
+        work_max: usize,
         attempt: impl FnOnce(&Budget) -> Option<T>,
     ) -> Option<T> {
         let commits = (now.0 - std::mem::replace(&mut self.as_of, now).0) as usize;
@@ -59,7 +61,7 @@ impl Allowance {
         if left < WORK_MIN && self.wasted >= total {
             return None;
         }
-        let budget = Budget::new(left.max(WORK_MIN).min(self.work_max));
+        let budget = Budget::new(left.max(WORK_MIN).min(self.work_max).min(work_max));
         let result = attempt(&budget);
         match (left >= WORK_MIN, &result) {
             (true, _) => self.used += budget.spent(),
@@ -80,11 +82,13 @@ pub(crate) fn replay(
     let (mut deltas, mut fanout) = (Deltas::default(), Fanout::new(0));
     let mut audience = Audience::new(Limits {
         commit_work_max: limits.commit_work_max.min(start.budget.left()),
+        encoded_bytes_max: 0,
         ..limits
     });
     let request = Request {
         viewer: Viewer { shard: 0, slot: 0 },
         principal,
+        payer: None,
         drop: &[],
         set,
         rows: Rows::Ignore,
@@ -93,6 +97,7 @@ pub(crate) fn replay(
     changed.ok()?;
     fanout.run(&deltas, steps, |_, _| {});
     let (mut pending, mut missed, mut bytes) = (BTreeSet::new(), Vec::new(), 0);
+    let accounts = Accounts::new(&limits);
     note_commits(start, &audience, &mut pending);
     while let Some(offset) = pending.pop_first() {
         if start.budget.is_exhausted() {
@@ -101,12 +106,12 @@ pub(crate) fn replay(
         let (tag, changes) = start.history.commit(offset, start.catalog);
         let work = CHANGE_WORK * changes.clone().count().saturating_sub(1);
         deltas.clear();
-        let (steps, ()) =
-            deltas.record(|deltas| audience.commit(start.at(offset), changes, deltas));
+        let (after, charged) = ((start.at(offset), &accounts), accounts.charged());
+        let (steps, ()) = deltas.record(|deltas| audience.commit(after, changes, deltas));
         let mut ops = Vec::new();
         fanout.run(&deltas, steps, |_, more| ops.extend_from_slice(more));
         let rebound = std::mem::take(&mut audience.work);
-        start.budget.spend(work + rebound);
+        start.budget.spend(work + accounts.charged() - charged);
         bytes += ops.len() + tag.len();
         if !audience.evicted.is_empty() || bytes > OUTBOX_BYTES_MAX / 2 {
             return None;

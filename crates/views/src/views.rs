@@ -1,6 +1,7 @@
 //! The subscriptions of one node. Every call takes the world at the latest offset that it was given.
 
-use crate::audience::{Audience, Request, Rows, Subscription, at_most, blame};
+use crate::accounts::{Accounts, BRIEF_WORK};
+use crate::audience::{Audience, LINK_WORK_PER_ROW, Request, Rows, Subscription, at_most, blame};
 use crate::budget::Budget;
 use crate::history::History;
 use crate::plans::Plans;
@@ -9,21 +10,26 @@ use crate::resume::{self, Allowance, Transaction};
 use crate::{Deltas, Limits, Steps, Viewer, once};
 use hashbrown::HashSet;
 use std::fmt;
+use std::time::Duration;
 use worldkeep_protocol::{self as protocol, Query, QueryChange, QueryError, QueryId, TableShape};
 use worldkeep_query::{Catalog, Table};
 use worldkeep_schema::limits::{QUERIES_MAX, TRANSACTION_BYTES_MAX};
 use worldkeep_schema::{ColumnMask, Offset, Principal, TableDef};
 use worldkeep_state::{Applied, Change, Published, World};
 
-/// Added to a commit's budget for links, for each row that it writes.
-const LINK_WORK_PER_CHANGE: usize = 32;
+/// An administrator's request may take this many times what a player's may.
+const ADMIN_WORK_FACTOR: usize = 4;
 
 pub struct Views {
     past: Past,
     plans: Plans,
     audience: Audience,
     allowance: Allowance,
+    accounts: Accounts,
     limits: Limits,
+    /// Whether requests get [`BRIEF_WORK`] at most.
+    brief: bool,
+    cut_short: bool,
     work: usize,
 }
 
@@ -55,6 +61,8 @@ pub struct Resumed {
 pub enum Eviction {
     SchemaChanged,
     TooLarge(QueryError),
+    /// Its player's standing queries cost too much. See [`Views::barred_for`].
+    Overdrawn,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -104,7 +112,10 @@ impl Views {
             plans: Plans::default(),
             audience: Audience::new(limits),
             allowance: Allowance::new(world.offset(), &limits),
+            accounts: Accounts::new(&limits),
             limits,
+            brief: false,
+            cut_short: false,
             work: 0,
         }
     }
@@ -123,13 +134,14 @@ impl Views {
     #[inline]
     fn write_commit(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
         (self.past.history).append(world.offset(), applied.tag(), changes_of(applied));
+        if self.audience.topics.is_empty() {
+            return;
+        }
         let written = applied.changes().len() + applied.events().len();
-        let budget = Budget::new(self.limits.commit_work_max + written * LINK_WORK_PER_CHANGE);
-        (self.audience).commit(
-            self.past.latest(world, &budget),
-            changes_of(applied),
-            deltas,
-        );
+        (self.accounts).begin_commit(world.time(), written, self.audience.len());
+        let budget = Budget::new(self.limits.commit_work_max + written * LINK_WORK_PER_ROW);
+        let after = (self.past.latest(world, &budget), &self.accounts);
+        self.audience.commit(after, changes_of(applied), deltas);
         self.work += budget.spent();
     }
 
@@ -168,7 +180,7 @@ impl Views {
         );
         self.audience.evict_readers(&tables, deltas);
         self.past.catalog = catalog;
-        self.plans.clear();
+        self.plans = Plans::default();
         if !oversized {
             self.past.history.restart(Offset(world.offset().0 - 1));
             self.write_commit(world, applied, deltas);
@@ -186,14 +198,17 @@ impl Views {
         change: &QueryChange,
         deltas: &mut Deltas,
     ) -> Result<Subscribed, QueryError> {
-        let request = Request {
-            viewer,
-            principal,
-            drop: &change.drop,
-            set: self.prepare(principal, &change.set)?,
-            rows: Rows::Send,
-        };
-        self.change(world, request, deltas)
+        self.request(principal, |views, budget| {
+            let request = Request {
+                viewer,
+                principal,
+                payer: views.accounts.payer(principal),
+                drop: &change.drop,
+                set: views.prepare(principal, &change.set, budget)?,
+                rows: Rows::Send,
+            };
+            views.change(world, request, budget, deltas)
+        })
     }
 
     /// Adds a viewer whose cache holds the result of `queries` at the offset `from`.
@@ -211,23 +226,26 @@ impl Views {
             self.audience.queries_of(viewer).is_none(),
             "{viewer:?} is in use"
         );
-        let set = self.prepare(principal, queries)?;
-        let Some(transactions) = self.replay(world, principal, &set, from) else {
-            return Ok(None);
-        };
-        let request = Request {
-            viewer,
-            principal,
-            drop: &[],
-            set,
-            rows: Rows::Count,
-        };
-        let Subscribed { steps, shapes, .. } = self.change(world, request, deltas)?;
-        Ok(Some(Resumed {
-            steps,
-            shapes,
-            transactions,
-        }))
+        self.request(principal, |views, budget| {
+            let set = views.prepare(principal, queries, budget)?;
+            let Some(transactions) = views.replay(world, principal, &set, from) else {
+                return Ok(None);
+            };
+            let request = Request {
+                viewer,
+                principal,
+                payer: views.accounts.payer(principal),
+                drop: &[],
+                set,
+                rows: Rows::Count,
+            };
+            let Subscribed { steps, shapes, .. } = views.change(world, request, budget, deltas)?;
+            Ok(Some(Resumed {
+                steps,
+                shapes,
+                transactions,
+            }))
+        })
     }
 
     /// Plans a viewer's queries afresh, and returns all their rows. On an error a viewer that was
@@ -242,14 +260,17 @@ impl Views {
             .audience
             .queries_of(viewer)
             .expect("a viewer that was added");
-        let request = Request {
-            viewer,
-            principal,
-            drop: &[],
-            set: self.prepare(principal, &queries)?,
-            rows: Rows::SendAll,
-        };
-        self.change(world, request, deltas)
+        self.request(principal, |views, budget| {
+            let request = Request {
+                viewer,
+                principal,
+                payer: views.accounts.payer(principal),
+                drop: &[],
+                set: views.prepare(principal, &queries, budget)?,
+                rows: Rows::SendAll,
+            };
+            views.change(world, request, budget, deltas)
+        })
     }
 
     /// A viewer that is not here is ignored.
@@ -265,17 +286,27 @@ impl Views {
         principal: Principal,
         query: &Query,
     ) -> Result<protocol::Rows, QueryError> {
-        let prepared = self
-            .plans
-            .get(&self.past.catalog, &query.text, principal.admin)?;
-        let budget = Budget::new(self.limits.request_work_max);
-        let rows = once::answer(
-            self.past.latest(world, &budget),
-            (&prepared.plan, query),
-            principal.identity,
-        );
-        self.work += budget.spent();
-        rows
+        self.request(principal, |views, budget| {
+            let text = (query.text.as_str(), principal.admin);
+            let prepared = views.plans.get(&views.past.catalog, text, budget)?;
+            let snapshot = views.past.latest(world, budget);
+            once::answer(snapshot, (&prepared.plan, query), principal.identity)
+        })
+    }
+
+    /// While set, a request fails once it has taken [`BRIEF_HOLD`](crate::BRIEF_HOLD).
+    pub fn set_brief(&mut self, brief: bool) {
+        (self.brief, self.cut_short) = (brief, false);
+    }
+
+    /// Whether the last request since [`Views::set_brief`] failed for that reason.
+    pub fn was_cut_short(&self) -> bool {
+        self.cut_short
+    }
+
+    /// For how long a player who was [overdrawn](Eviction::Overdrawn) should get no subscription.
+    pub fn barred_for(&self, world: &World, principal: Principal) -> Option<Duration> {
+        (self.accounts).barred_for(self.accounts.payer(principal)?, world.time())
     }
 
     /// The viewers that did not get the latest commit, and will get no more. Each needs a
@@ -285,10 +316,10 @@ impl Views {
         std::mem::take(&mut self.audience.evicted)
     }
 
-    /// The rows read so far, each about 100 ns with a cold cache. Its growth over a call is what
-    /// that call cost, by which a caller can pace requests without a clock.
+    /// The rows read so far. Its growth over a call, times [`TIME_PER_ROW`](crate::TIME_PER_ROW), is
+    /// what that call cost, by which a caller can pace requests without a clock.
     pub fn work(&self) -> usize {
-        self.work + self.audience.work + self.plans.work
+        self.work + self.audience.work
     }
 
     pub fn statistics(&self) -> Statistics {
@@ -301,17 +332,31 @@ impl Views {
         }
     }
 
+    /// Runs a client's request within its limit on work.
+    fn request<T>(&mut self, principal: Principal, run: impl FnOnce(&mut Self, &Budget) -> T) -> T {
+        let work_max = self.limits.request_work_max;
+        let budget = Budget::new(match (self.brief, principal.admin) {
+            (true, _) => work_max.min(BRIEF_WORK),
+            (false, false) => work_max,
+            (false, true) => work_max.saturating_mul(ADMIN_WORK_FACTOR),
+        });
+        let result = run(self, &budget);
+        self.cut_short = self.brief && budget.is_exhausted();
+        self.work += budget.spent();
+        result
+    }
+
     fn prepare(
         &mut self,
         principal: Principal,
         queries: &[(QueryId, Query)],
+        budget: &Budget,
     ) -> Result<Vec<Subscription>, QueryError> {
         at_most(queries.len(), QUERIES_MAX, "subscriptions")?;
         let mut bytes = 0;
         let prepare = |(id, query): &(QueryId, Query)| {
-            let prepared = self
-                .plans
-                .get(&self.past.catalog, &query.text, principal.admin);
+            let text = (query.text.as_str(), principal.admin);
+            let prepared = self.plans.get(&self.past.catalog, text, budget);
             let prepared = prepared.map_err(|error| blame(*id, error))?;
             // Checked again after binding. Here it keeps one message from planning for seconds.
             bytes += prepared.bytes();
@@ -325,13 +370,12 @@ impl Views {
         &mut self,
         world: &World,
         request: Request,
+        budget: &Budget,
         deltas: &mut Deltas,
     ) -> Result<Subscribed, QueryError> {
-        let budget = Budget::new(self.limits.request_work_max);
-        let snapshot = self.past.latest(world, &budget);
+        let snapshot = self.past.latest(world, budget);
         let (steps, changed) =
             deltas.record(|deltas| self.audience.change(snapshot, request, deltas));
-        self.work += budget.spent();
         changed.map(|(ops, shapes)| Subscribed { steps, ops, shapes })
     }
 
@@ -345,7 +389,8 @@ impl Views {
         if !(self.past.history.start()..world.offset()).contains(&from) {
             return (from == world.offset()).then(Vec::new);
         }
-        self.allowance.spend(world.offset(), |budget| {
+        let work_max = if self.brief { BRIEF_WORK } else { usize::MAX };
+        self.allowance.spend(world.offset(), work_max, |budget| {
             let start = self.past.latest(world, budget).at(from);
             let missed = resume::replay(start, self.limits, principal, set.to_vec());
             self.work += budget.spent();
@@ -370,6 +415,10 @@ impl fmt::Display for Eviction {
                 f.write_str("a publish changed a table or a rule that its queries read")
             }
             Eviction::TooLarge(error) => error.fmt(f),
+            Eviction::Overdrawn => f.write_str(
+                "this player's subscriptions cost more than its share of each commit; \
+                 narrow them or add an index",
+            ),
         }
     }
 }

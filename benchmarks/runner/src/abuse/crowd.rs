@@ -12,7 +12,7 @@ use worldkeep_client::{Client, ClientId, Event, Pool, Query, SocketOptions};
 pub const MOVERS: u32 = 1_000;
 /// These only drop their connections and come back.
 const RETURNERS: u32 = 100;
-const PLAY: Duration = Duration::from_secs(4);
+const PLAY: Duration = Duration::from_secs(5);
 /// What has no answer this long after the end is infinitely late, as is anything refused.
 const GRACE: Duration = Duration::from_secs(2);
 const INFINITELY_LATE_MS: f64 = 1e9;

@@ -132,7 +132,10 @@ fn forms(rng: &mut Rng) -> Vec<Query> {
     let form = |number: usize| {
         let [x, y, score, zone] = [1, 5, 25, 125].map(|place| WAYS[number / place % 5]);
         let conditions = format!("x {x} AND y {y} AND score {score} AND zone {zone}");
-        Query::new(format!("SELECT * FROM unit WHERE id = :id AND {conditions}")).bind("id", absent)
+        Query::new(format!(
+            "SELECT * FROM unit WHERE id = :id AND {conditions}"
+        ))
+        .bind("id", absent)
     };
     (0..500).map(form).collect()
 }

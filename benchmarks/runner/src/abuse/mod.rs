@@ -57,7 +57,10 @@ impl Scene {
 
     fn measure(&mut self, kind: &Kind, connections: usize) -> Result<()> {
         let name = format!("abuse/{}/{connections}", kind.name);
-        let (config, over) = (self.world.player(&name).table::<Unit>(), AtomicBool::new(false));
+        let (config, over) = (
+            self.world.player(&name).table::<Unit>(),
+            AtomicBool::new(false),
+        );
         let waits = std::thread::scope(|scope| {
             let abuser = scope.spawn(|| abuser::run(kind, &config, connections, &over));
             let waits = self.crowd.play();

@@ -10,7 +10,7 @@ use worldkeep_schema::{Identity, Type, Value};
 
 /// A plan's parameters, as the kinds that it uses them as.
 #[derive(Clone, Debug)]
-pub(super) struct Arguments(pub(super) Box<[Argument]>);
+pub(super) struct Arguments(pub(super) SmallVec<[Argument; 2]>);
 
 #[derive(Clone, Debug)]
 pub(super) enum Argument {
@@ -29,30 +29,31 @@ impl Argument {
 
 impl Plan {
     /// Values that the query does not mention are ignored.
-    pub(super) fn arguments(&self, given: &[(String, Value)]) -> Result<Arguments> {
-        if given.iter().any(|(name, _)| name == VIEWER) {
+    pub(super) fn arguments(&self, given: &[(impl AsRef<str>, Value)]) -> Result<Arguments> {
+        let named = given.iter().map(|(name, value)| (name.as_ref(), value));
+        let mut by_name: SmallVec<[_; 4]> = named.collect();
+        if by_name.iter().any(|&(name, _)| name == VIEWER) {
             return Err(invalid(
                 "`:viewer` is always the caller's identity, and cannot be given",
             ));
         }
-        let mut by_name: SmallVec<[_; 4]> = given.iter().collect();
-        by_name.sort_unstable_by_key(|(name, _)| name);
-        let mut arguments = Vec::with_capacity(self.parameters.len());
+        by_name.sort_unstable_by_key(|&(name, _)| name);
+        let mut arguments = SmallVec::with_capacity(self.parameters.len());
         for parameter in &self.parameters {
             arguments.push(argument(parameter, &by_name)?);
         }
-        Ok(Arguments(arguments.into()))
+        Ok(Arguments(arguments))
     }
 }
 
-fn argument(parameter: &Parameter, by_name: &[&(String, Value)]) -> Result<Argument> {
+fn argument(parameter: &Parameter, by_name: &[(&str, &Value)]) -> Result<Argument> {
     let Parameter { name, kind, .. } = parameter;
-    let first = by_name.partition_point(|(given, _)| given < name);
+    let first = by_name.partition_point(|&(given, _)| given < name.as_str());
     let mut values = by_name[first..]
         .iter()
         .take_while(|(given, _)| given == name);
     let value = match (values.next(), values.next()) {
-        (Some((_, value)), None) => value,
+        (Some(&(_, value)), None) => value,
         (None, _) => return Err(invalid(format!("`:{name}` has no value"))),
         _ => return Err(invalid(format!("`:{name}` has two values"))),
     };

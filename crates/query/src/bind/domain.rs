@@ -168,17 +168,15 @@ fn greatest_integer(high: &Bound<Scalar>) -> i128 {
 /// The constrained columns of one table, ascending.
 pub(super) struct Domains<'t> {
     pub table: &'t Table,
-    pub columns: Vec<(usize, Domain)>,
+    pub columns: SmallVec<[(usize, Domain); 2]>,
 }
 
 impl Domains<'_> {
-    #[must_use]
-    pub fn settled(mut self) -> Self {
+    pub fn settle(&mut self) {
         for (column, domain) in &mut self.columns {
             domain.settle(self.table.column_type(*column));
         }
         self.list_windows();
-        self
     }
 
     /// How many filters these make at most, and roughly the bytes of the largest.
@@ -201,28 +199,45 @@ impl Domains<'_> {
         (count, bytes)
     }
 
-    /// One filter for each combination of listed values. Each also has `tests`.
-    pub fn into_filters(self, tests: &[Test]) -> Vec<Filter> {
-        let mut filters = vec![Filter {
-            table: self.table.id(),
-            equal: ColumnMask(0),
-            key: Key::new(),
-            tests: tests.into(),
-        }];
-        let mut scratch = Vec::new();
-        for (column, domain) in self.columns {
-            let ty = self.table.column_type(column);
-            match domain.listed {
-                Some(values) => filters = with_each(&filters, (column, ty), &values, &mut scratch),
-                None => {
-                    let tests = range_tests(column, domain);
-                    filters
-                        .iter_mut()
-                        .for_each(|filter| add_tests(filter, &tests));
-                }
+    /// Gives one filter for each combination of listed values, leaving out the values that a column
+    /// cannot hold. Each also has `tests`. `key` is only lent as a buffer.
+    pub fn for_each_filter(&self, tests: &[Test], key: &mut Vec<u8>, mut give: impl FnMut(Filter)) {
+        key.clear();
+        let so_far = (ColumnMask(0), key, &mut tests.to_vec());
+        self.complete(&self.columns, so_far, &mut give);
+    }
+
+    fn complete(
+        &self,
+        columns: &[(usize, Domain)],
+        (equal, key, tests): (ColumnMask, &mut Vec<u8>, &mut Vec<Test>),
+        give: &mut impl FnMut(Filter),
+    ) {
+        let Some((&(column, ref domain), rest)) = columns.split_first() else {
+            return give(Filter {
+                table: self.table.id(),
+                equal,
+                key: Key::from_slice(key),
+                tests: tests[..].into(),
+            });
+        };
+        let Some(values) = &domain.listed else {
+            tests.extend(range_tests(column, domain));
+            return self.complete(rest, (equal, key, tests), give);
+        };
+        let (ty, key_length, test_count) = (self.table.column_type(column), key.len(), tests.len());
+        for value in values {
+            if is_float(present_type(ty)) && !value.is_null() {
+                // Equal floats can differ in their bytes.
+                let (low, high) = (Included(value.clone()), Included(value.clone()));
+                tests.push(Test::Within { column, low, high });
+                self.complete(rest, (equal, key, tests), give);
+            } else if value.write(ty, key) {
+                self.complete(rest, (ColumnMask(equal.0 | 1 << column), key, tests), give);
             }
+            key.truncate(key_length);
+            tests.truncate(test_count);
         }
-        filters
     }
 
     /// Turns narrow ranges of integers into lists, if that lets an index find them as cells.
@@ -278,45 +293,13 @@ impl Domains<'_> {
     }
 }
 
-/// Each filter with each value in turn, leaving out the values that the column cannot hold.
-fn with_each(
-    filters: &[Filter],
-    (column, ty): (usize, &Type),
-    values: &[Scalar],
-    encoded: &mut Vec<u8>,
-) -> Vec<Filter> {
-    let mut narrowed = Vec::with_capacity(filters.len() * values.len());
-    for value in values {
-        let first = narrowed.len();
-        encoded.clear();
-        if is_float(present_type(ty)) && !value.is_null() {
-            // Equal floats can differ in their bytes.
-            let (low, high) = (Included(value.clone()), Included(value.clone()));
-            let test = [Test::Within { column, low, high }];
-            narrowed.extend_from_slice(filters);
-            (narrowed[first..].iter_mut()).for_each(|filter| add_tests(filter, &test));
-        } else if value.write(ty, encoded) {
-            narrowed.extend_from_slice(filters);
-            for filter in &mut narrowed[first..] {
-                filter.equal.0 |= 1 << column;
-                filter.key.extend_from_slice(encoded);
-            }
-        }
-    }
-    narrowed
-}
-
-fn range_tests(column: usize, domain: Domain) -> Vec<Test> {
-    let (low, high, values) = (domain.low, domain.high, domain.excluded);
+fn range_tests(column: usize, domain: &Domain) -> impl Iterator<Item = Test> {
+    let (low, high) = (domain.low.clone(), domain.high.clone());
     let ranged = low != Unbounded || high != Unbounded;
     let within = ranged.then_some(Test::Within { column, low, high });
-    let none_of = (!values.is_empty()).then(|| Test::NoneOf {
+    let none_of = (!domain.excluded.is_empty()).then(|| Test::NoneOf {
         column,
-        values: values.into_iter().collect(),
+        values: domain.excluded.iter().cloned().collect(),
     });
-    within.into_iter().chain(none_of).collect()
-}
-
-fn add_tests(filter: &mut Filter, tests: &[Test]) {
-    filter.tests = [&filter.tests[..], tests].concat().into();
+    within.into_iter().chain(none_of)
 }

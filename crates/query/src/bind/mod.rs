@@ -21,12 +21,16 @@ pub const SELECTIONS_MAX: usize = 4096;
 const STEPS_MAX: usize = 100_000;
 /// Selections are compared in pairs, to drop those within another, only if they are this few.
 const PRUNED_MAX: usize = 32;
+/// A cell and its neighbours.
+const SELECTIONS_EXPECTED: usize = 9;
+
+pub type AnchorRows<'r> = SmallVec<[&'r [u8]; 2]>;
 
 /// Where a binding reads the rows that it follows.
 pub trait Anchors<'r> {
     /// The rows that pass `filter`. The binding stands until a row enters or leaves them, or one of
     /// them changes in a column of `used`.
-    fn read(&mut self, filter: Filter, used: ColumnMask) -> Result<Vec<&'r [u8]>>;
+    fn read(&mut self, filter: Filter, used: ColumnMask) -> Result<AnchorRows<'r>>;
 
     /// Hears of the work that binding took, in values handled, whether or not it succeeded.
     fn charge(&mut self, steps: usize);
@@ -52,7 +56,7 @@ impl Plan {
     pub fn bind<'r>(
         &self,
         catalog: &Catalog,
-        parameters: &[(String, Value)],
+        parameters: &[(impl AsRef<str>, Value)],
         viewer: Identity,
         anchors: &mut dyn Anchors<'r>,
     ) -> Result<Bound> {
@@ -66,6 +70,7 @@ impl Plan {
             subqueries: Vec::with_capacity(self.subqueries.len()),
             rows: SmallVec::new(),
             steps: 0,
+            scratch: Vec::new(),
         };
         let bound = self.bind_with(&mut binder);
         binder.anchors.charge(binder.steps);
@@ -91,7 +96,7 @@ impl Plan {
             })?;
             binder.subqueries.push(values);
         }
-        let mut selections = Vec::new();
+        let mut selections = Vec::with_capacity(SELECTIONS_EXPECTED);
         binder.branches(&self.branches, &mut |binder, branch| {
             binder.select(branch, &mut selections)
         })?;
@@ -127,6 +132,7 @@ struct Binder<'a, 'r> {
     /// The current row of each anchor so far, with its source.
     rows: SmallVec<[(usize, &'a Table, &'r [u8]); 4]>,
     steps: usize,
+    scratch: Vec<u8>,
 }
 
 type Found<'f, 'a, 'r> = dyn FnMut(&mut Binder<'a, 'r>, &Branch) -> Result<()> + 'f;
@@ -152,7 +158,9 @@ impl<'a, 'r> Binder<'a, 'r> {
             return found(self, branch);
         };
         let table = self.catalog.table(anchor.step.table);
-        for filter in self.filters(&anchor.step)? {
+        let mut filters = SmallVec::<[Filter; 1]>::new();
+        self.filters(&anchor.step, |filter| filters.push(filter))?;
+        for filter in filters {
             let mut rows = self.anchors.read(filter, anchor.used)?;
             // Rows that agree in every column that is used would only repeat each other.
             rows.sort_by_cached_key(|row| table.key_of(row, anchor.used));
@@ -172,9 +180,10 @@ impl<'a, 'r> Binder<'a, 'r> {
     fn select(&mut self, branch: &Branch, selections: &mut Vec<Selection>) -> Result<()> {
         let target = branch.target.as_ref().expect("not a subquery");
         let first = selections.len();
-        selections.extend(self.filters(target)?.into_iter().map(Selection::from));
+        self.filters(target, |filter| selections.push(filter.into()))?;
         for link in &branch.links {
-            let partners = self.filters(&link.step)?;
+            let mut partners = Vec::new();
+            self.filters(&link.step, |filter| partners.push(filter))?;
             for selection in selections.split_off(first) {
                 for filter in partners.iter().cloned() {
                     let on = link.on.clone();
@@ -195,27 +204,27 @@ impl<'a, 'r> Binder<'a, 'r> {
         }
     }
 
-    fn filters(&mut self, step: &Step) -> Result<Vec<Filter>> {
-        let mut columns = Vec::with_capacity(step.conditions.len());
+    fn filters(&mut self, step: &Step, give: impl FnMut(Filter)) -> Result<()> {
+        let table = self.catalog.table(step.table);
+        let columns = SmallVec::new();
+        let mut domains = Domains { table, columns };
         for conditions in step.conditions.chunk_by(|left, right| left.0 == right.0) {
             let mut domain = Domain::everything();
             for (_, condition) in conditions {
                 self.narrow(&mut domain, condition)?;
             }
-            columns.push((conditions[0].0, domain));
+            domains.columns.push((conditions[0].0, domain));
         }
-        let table = self.catalog.table(step.table);
-        let domains = Domains { table, columns }.settled();
+        domains.settle();
         let (count, bytes_each) = domains.measure(&step.tests);
         if count > SELECTIONS_MAX {
             return Err(too_many_selections());
         }
         self.spend(1 + count * bytes_each.div_ceil(size_of::<Scalar>()))?;
-        Ok(if count == 0 {
-            Vec::new()
-        } else {
-            domains.into_filters(&step.tests)
-        })
+        if count > 0 {
+            domains.for_each_filter(&step.tests, &mut self.scratch, give);
+        }
+        Ok(())
     }
 
     fn all_hold(&mut self, atoms: &[Atom]) -> Result<bool> {

@@ -33,6 +33,9 @@ impl Committed {
     fn publish_transaction(&mut self, offset: Offset) {
         let loaded = self.loaded.as_mut().expect("a record was applied");
         let release = &mut self.releases.open;
+        if let Some(Receipt::Outcome { request, .. }) = &self.applied.receipt {
+            self.members.prefetch(request.stream);
+        }
         let steps = loaded
             .views
             .commit(&loaded.world, &self.applied, &mut release.deltas);
@@ -70,8 +73,8 @@ impl Committed {
                 loaded.schemas = schemas;
             }
         }
-        for (viewer, _) in evicted {
-            self.refresh(viewer);
+        for (viewer, eviction) in evicted {
+            self.refresh(viewer, &eviction);
         }
     }
 
@@ -99,7 +102,8 @@ impl Committed {
                     None => {}
                 }
                 if let Some((viewer, greeting)) = self.members.opened(attachment, stream, epoch) {
-                    self.work.push_back((viewer, Work::Welcome(greeting)));
+                    let principal = greeting.principal;
+                    (self.players).push(self.now, principal, viewer, Work::Welcome(greeting));
                 }
             }
             Receipt::OpenRefused { attachment, reason } => {

@@ -5,22 +5,20 @@
 
 use crate::messages::Greeting;
 use bytes::Bytes;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_schema::{Codec, Moment, Principal, StreamId};
 use worldkeep_state::{Attachment, Input, Status, World};
-use worldkeep_views::Viewer;
+use worldkeep_views::{FlatMap, Viewer};
 
 const LEASE_RENEWAL: Duration = Duration::from_secs(1);
-
-type Map<K, V> = HashMap<K, V, foldhash::fast::FixedState>;
 
 pub(super) struct Members {
     node_boot: u64,
     connections: u64,
     members: BTreeMap<Viewer, Member>,
     opening: BTreeMap<u64, Opening>,
-    by_stream: Map<StreamId, Viewer>,
+    by_stream: FlatMap<Viewer>,
     /// Keyed by stream and epoch. The value says whether the client said goodbye.
     detaching: BTreeMap<(StreamId, u64), bool>,
     inputs: Vec<u8>,
@@ -35,6 +33,7 @@ pub(super) struct Member {
     pub stage: Stage,
     /// Whether the views know it.
     pub is_watching: bool,
+    pub has_queries: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -74,7 +73,7 @@ impl Members {
             connections: 0,
             members: BTreeMap::new(),
             opening: BTreeMap::new(),
-            by_stream: Map::default(),
+            by_stream: FlatMap::default(),
             detaching: BTreeMap::new(),
             inputs: Vec::new(),
             resend_after,
@@ -101,7 +100,13 @@ impl Members {
 
     #[inline]
     pub fn attached_to(&self, stream: StreamId) -> Option<Viewer> {
-        self.by_stream.get(&stream).copied()
+        self.by_stream.get(stream.0)
+    }
+
+    /// A hint that [`Members::attached_to`] follows.
+    #[inline]
+    pub fn prefetch(&self, stream: StreamId) {
+        self.by_stream.prefetch(stream.0);
     }
 
     pub fn take_new_lease(&mut self) {
@@ -117,6 +122,7 @@ impl Members {
             principal: greeting.principal,
             stage,
             is_watching: false,
+            has_queries: false,
         };
         assert!(
             self.members.insert(viewer, member).is_none(),
@@ -162,7 +168,7 @@ impl Members {
             .get_mut(&viewer)
             .expect("an opener is a member")
             .stage = Stage::Attached { stream, epoch };
-        self.by_stream.insert(stream, viewer);
+        self.by_stream.insert(stream.0, viewer);
         Some((viewer, greeting))
     }
 
@@ -171,7 +177,7 @@ impl Members {
         match member.stage {
             Stage::Opening { connection } => drop(self.opening.remove(&connection)),
             Stage::Attached { stream, epoch } => {
-                self.by_stream.remove(&stream);
+                self.by_stream.remove(stream.0);
                 self.detach(stream, epoch, clean);
             }
         }

@@ -2,18 +2,19 @@
 
 mod apply;
 mod members;
+mod players;
 mod reads;
 mod releases;
 mod schemas;
 
-use crate::messages::{Ask, News, Notice, Question, Release};
+use crate::messages::{Ask, Greeting, News, Notice, Question, Release};
 use crate::{Config, ViewsConfig};
 use bytes::Bytes;
 use members::Members;
+use players::{LOGINS_AT_ONCE, LOGINS_PER_SECOND, Players};
 use reads::Work;
 use releases::Releases;
 use schemas::Schemas;
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
@@ -30,8 +31,10 @@ pub struct Committed {
     loaded: Option<Loaded>,
     serving: bool,
     members: Members,
-    /// Snapshots and queries, which take turns with live traffic.
-    work: VecDeque<(Viewer, Work)>,
+    /// With their snapshots and queries, which take turns with live traffic.
+    players: Players,
+    /// As of the last question or poll.
+    now: Moment,
     releases: Releases,
     applied: Applied,
     resumes: u64,
@@ -78,7 +81,8 @@ impl Committed {
             views_config,
             loaded: None,
             serving: false,
-            work: VecDeque::new(),
+            players: Players::new(views_config.paced),
+            now: Moment(0),
             releases: Releases::default(),
             applied: Applied::default(),
             resumes: 0,
@@ -129,26 +133,17 @@ impl Committed {
     }
 
     pub fn ask(&mut self, now: Moment, Ask { viewer, question }: Ask) {
+        self.now = now;
         match question {
-            Question::Open(greeting) => match self.loaded.as_ref().filter(|_| self.serving) {
-                None => self.releases.open.tell(viewer, News::Close(not_serving())),
-                Some(loaded)
-                    if greeting
-                        .hello
-                        .resume
-                        .as_ref()
-                        .is_some_and(|r| r.world != loaded.id) =>
-                {
-                    self.releases
-                        .open
-                        .tell(viewer, News::Close(CloseReason::OtherWorld));
-                }
-                Some(_) => self.members.open(now, viewer, greeting),
+            Question::Open(greeting) => match self.admit(&greeting) {
+                Ok(()) => self.members.open(now, viewer, greeting),
+                Err(reason) => self.releases.open.tell(viewer, News::Close(reason)),
             },
-            Question::Read(read) if self.members.get(viewer).is_some() => {
-                self.work.push_back((viewer, Work::Read(read)));
+            Question::Read(read) => {
+                if let Some(member) = self.members.get(viewer) {
+                    (self.players).push(now, member.principal, viewer, Work::Read(read));
+                }
             }
-            Question::Read(_) => {}
             Question::Leave { clean } => {
                 self.remove(viewer, clean);
                 self.releases.open.tell(viewer, News::Left);
@@ -163,6 +158,7 @@ impl Committed {
 
     /// Does a turn's work, and returns when there will be more.
     pub fn poll(&mut self, now: Moment, output: &mut CommittedOutput) -> Option<Moment> {
+        self.now = now;
         self.releases.reclaim();
         if !self.is_backlogged() {
             self.work_one_turn();
@@ -173,11 +169,11 @@ impl Committed {
         output.inputs = self.members.take_inputs();
         let offset = self.world().map_or(Offset(0), World::offset);
         output.release = self.releases.close(offset, !self.members.is_empty());
-        match (self.is_backlogged(), self.work.is_empty()) {
-            (true, _) => Some(now + BACKLOG_RECHECK),
-            (false, false) => Some(now),
-            (false, true) => resend_at,
+        if self.is_backlogged() {
+            return Some(now + BACKLOG_RECHECK);
         }
+        let work_at = self.players.next_due().map(|due| due.max(now));
+        resend_at.into_iter().chain(work_at).min()
     }
 
     pub fn status(&self) -> CommittedStatus {
@@ -196,6 +192,20 @@ impl Committed {
         }
     }
 
+    fn admit(&mut self, greeting: &Greeting) -> Result<(), CloseReason> {
+        let loaded = (self.loaded.as_ref().filter(|_| self.serving)).ok_or_else(not_serving)?;
+        if (greeting.hello.resume.as_ref()).is_some_and(|resume| resume.world != loaded.id) {
+            return Err(CloseReason::OtherWorld);
+        }
+        if !self.players.admit(self.now, greeting.principal) {
+            return Err(CloseReason::OverLimit(format!(
+                "a player may connect to a node {LOGINS_AT_ONCE} times at once, \
+                 then {LOGINS_PER_SECOND} times a second"
+            )));
+        }
+        Ok(())
+    }
+
     fn close(&mut self, viewer: Viewer, reason: CloseReason) {
         self.remove(viewer, false);
         self.releases.open.tell(viewer, News::Close(reason));
@@ -205,7 +215,7 @@ impl Committed {
         let Some(member) = self.members.remove(viewer, clean) else {
             return;
         };
-        self.work.retain(|(worker, _)| *worker != viewer);
+        self.players.leave(viewer, &member);
         if let (true, Some(loaded)) = (member.is_watching, &mut self.loaded) {
             let release = &mut self.releases.open;
             let steps = loaded.views.remove(viewer, &mut release.deltas);

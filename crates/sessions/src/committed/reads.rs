@@ -3,19 +3,21 @@
 //! Only a bounded amount is done in a turn, so that 40,000 logins do not hold up live traffic.
 
 use super::members::Stage;
+use super::players::WATCHING_MAX;
 use super::{Committed, Loaded};
 use crate::messages::{Greeting, News, Notice, Read, Release};
 use bytes::Bytes;
 use std::iter::Peekable;
 use std::time::Duration;
-use worldkeep_protocol::{Block, CloseReason, Found, QueryChange, ServerMessage, Welcome, ops};
+use worldkeep_protocol::{
+    Block, CloseReason, Found, QueryChange, QueryError, QueryErrorKind, ServerMessage, Welcome, ops,
+};
 use worldkeep_schema::{Identity, Offset, Outcome, Principal, RequestId};
 use worldkeep_state::World;
-use worldkeep_views::{Resumed, Subscribed, Viewer};
+use worldkeep_views::{Eviction, Resumed, Subscribed, TIME_PER_ROW, Viewer, Views};
 
-/// Costs are estimated from rows read, so that the simulator and a node pace work alike.
-const COST_PER_ROW: Duration = Duration::from_nanos(100);
-const COST_PER_REQUEST: Duration = Duration::from_micros(10);
+/// On top of the rows that it reads.
+const COST_PER_REQUEST: Duration = Duration::from_micros(3);
 /// Forced snapshots may make one release this many times the limit on all that are unread.
 const REFRESH_OVERDRAFT: usize = 8;
 
@@ -28,56 +30,98 @@ impl Committed {
     pub(super) fn work_one_turn(&mut self) {
         let mut spent = Duration::ZERO;
         while spent < self.config.read_turn
-            && let Some((viewer, work)) = self.work.pop_front()
+            && let Some((viewer, work)) = self.players.next(self.now)
         {
-            let rows_before = self.rows_read();
-            let is_read = matches!(work, Work::Read(_));
-            match work {
+            spent += self.on_account_of(viewer, |this, principal| match work {
                 Work::Welcome(greeting) => {
-                    if let Err(reason) = self.welcome(viewer, *greeting) {
-                        self.close(viewer, reason);
+                    if let Err(reason) = this.welcome(viewer, *greeting) {
+                        this.close(viewer, reason);
                     }
                 }
-                Work::Read(read) => self.answer(viewer, read),
-            }
-            let cost = COST_PER_REQUEST + COST_PER_ROW * (self.rows_read() - rows_before) as u32;
-            if is_read {
-                self.releases.open.tell(viewer, News::Answered { cost });
-            }
-            spent += cost;
+                Work::Read(read) => match this.answer(viewer, principal, &read) {
+                    Some(()) => this.releases.open.tell(viewer, News::Answered),
+                    None => this.players.put_aside(principal, viewer, Work::Read(read)),
+                },
+            });
         }
     }
 
-    fn rows_read(&self) -> usize {
-        self.loaded.as_ref().map_or(0, |loaded| loaded.views.work())
+    /// Keeps `work` brief if its player has no reserve. Returns what it cost.
+    fn on_account_of(
+        &mut self,
+        viewer: Viewer,
+        work: impl FnOnce(&mut Self, Principal),
+    ) -> Duration {
+        let member = self.members.get(viewer).expect("work ends with its member");
+        let principal = member.principal;
+        let is_brief = self.players.must_be_brief(self.now, principal);
+        let rows_before = self.views().work();
+        self.views().set_brief(is_brief);
+        work(self, principal);
+        self.views().set_brief(false);
+        let cost = COST_PER_REQUEST + TIME_PER_ROW * (self.views().work() - rows_before) as u32;
+        self.players.charge(self.now, principal, cost);
+        cost
+    }
+
+    fn views(&mut self) -> &mut Views {
+        &mut self.loaded.as_mut().expect("members need a world").views
     }
 
     /// Gives a fresh snapshot to a viewer whose cache the last transaction could not update.
     ///
     /// This cannot wait for a later turn. So if one transaction forces more snapshots than a node
     /// can hold, the remaining clients reconnect, which is paced.
-    pub(super) fn refresh(&mut self, viewer: Viewer) {
+    pub(super) fn refresh(&mut self, viewer: Viewer, eviction: &Eviction) {
         if self.releases.open.size() > REFRESH_OVERDRAFT * self.config.release_bytes_max {
             let reason = "too many clients need a snapshot at once";
             return self.close(viewer, CloseReason::Unavailable(reason.into()));
         }
-        let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
-        match views.resnapshot(world, viewer, &mut self.releases.open.deltas) {
-            Ok(snapshot) => {
-                self.snapshots += 1;
-                send_block(
-                    &mut self.releases.open,
-                    viewer,
-                    world.offset(),
-                    true,
-                    snapshot,
-                );
+        match eviction {
+            Eviction::SchemaChanged => self.resnapshot(viewer),
+            Eviction::TooLarge(_) => {
+                _ = self.on_account_of(viewer, |this, _| this.resnapshot(viewer))
             }
-            Err(error) => self.close(viewer, CloseReason::BadQuery(error)),
+            Eviction::Overdrawn => self.close(viewer, CloseReason::OverLimit(eviction.to_string())),
         }
     }
 
+    fn resnapshot(&mut self, viewer: Viewer) {
+        let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
+        let release = &mut self.releases.open;
+        match views.resnapshot(world, viewer, &mut release.deltas) {
+            Ok(snapshot) => {
+                self.snapshots += 1;
+                send_block(release, viewer, world.offset(), true, snapshot);
+            }
+            Err(error) => {
+                let reason = close_reason(views, error);
+                self.close(viewer, reason);
+            }
+        }
+    }
+
+    /// Checks that a connection may add queries. The error is a limit on its player.
+    fn check_may_watch(&mut self, viewer: Viewer) -> Result<(), String> {
+        let Loaded { world, views, .. } = self.loaded.as_ref().expect("members need a world");
+        let member = self.members.get(viewer).expect("work ends with its member");
+        if let Some(wait) = views.barred_for(world, member.principal) {
+            let (cause, seconds) = (Eviction::Overdrawn, wait.as_secs() + 1);
+            return Err(format!("{cause}, or try again in {seconds} s"));
+        }
+        if !member.has_queries && !self.players.may_watch_on_another(member.principal) {
+            return Err(format!(
+                "a player may have subscriptions on {WATCHING_MAX} connections to a node"
+            ));
+        }
+        Ok(())
+    }
+
     fn welcome(&mut self, viewer: Viewer, greeting: Greeting) -> Result<(), CloseReason> {
+        let has_queries = !greeting.hello.queries.is_empty();
+        if has_queries {
+            (self.check_may_watch(viewer)).map_err(CloseReason::OverLimit)?;
+        }
         let Greeting {
             hello,
             principal,
@@ -125,7 +169,7 @@ impl Committed {
         });
         let start = match resumed
             .transpose()
-            .map_err(CloseReason::BadQuery)?
+            .map_err(|error| close_reason(views, error))?
             .flatten()
         {
             Some(resumed) => Ok(resumed),
@@ -136,10 +180,11 @@ impl Committed {
                 };
                 let snapshot =
                     views.subscribe(world, viewer, principal, &change, &mut release.deltas);
-                Err(snapshot.map_err(CloseReason::BadQuery)?)
+                Err(snapshot.map_err(|error| close_reason(views, error))?)
             }
         };
         member.is_watching = true;
+        self.players.set_has_queries(member, has_queries);
 
         let acknowledged = acknowledged.max(stream.acknowledged());
         let welcome = Welcome {
@@ -150,7 +195,15 @@ impl Committed {
             acknowledged,
             token: new_token,
         };
-        release.tell(viewer, News::Welcome { welcome, epoch });
+        let window = self.players.window(principal);
+        release.tell(
+            viewer,
+            News::Welcome {
+                welcome,
+                epoch,
+                window,
+            },
+        );
         let schema = if principal.admin {
             &schemas.admins
         } else {
@@ -186,39 +239,56 @@ impl Committed {
         Ok(())
     }
 
-    fn answer(&mut self, viewer: Viewer, read: Read) {
-        let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
-        let principal: Principal = self
-            .members
-            .get(viewer)
-            .expect("work ends with its member")
-            .principal;
-        let release = &mut self.releases.open;
-        match read {
-            Read::Change(change) => {
-                match views.subscribe(world, viewer, principal, &change, &mut release.deltas) {
-                    Ok(changed) => send_block(release, viewer, world.offset(), false, changed),
-                    Err(error) => release.tell(
-                        viewer,
-                        News::Items(item(&ServerMessage::ChangeRefused(error))),
-                    ),
-                }
-            }
-            Read::Query { ticket, query } => {
-                let rows = views.query_once(world, principal, &query);
-                release.tell(
-                    viewer,
-                    News::Bulk(item(&ServerMessage::Rows { ticket, rows })),
-                );
+    /// `None` if the read had to be brief and was not. Nothing has changed then.
+    fn answer(&mut self, viewer: Viewer, principal: Principal, read: &Read) -> Option<()> {
+        let news = match *read {
+            Read::Change(ref change) => match self.change(viewer, principal, change) {
+                Ok(()) => return Some(()),
+                Err(error) => News::Items(item(&ServerMessage::ChangeRefused(error))),
+            },
+            Read::Query { ticket, ref query } => {
+                let Loaded { world, views, .. } =
+                    self.loaded.as_mut().expect("members need a world");
+                let rows = views.query_once(world, principal, query);
+                News::Bulk(item(&ServerMessage::Rows { ticket, rows }))
             }
             Read::Lookup(request) => {
+                let world = self.world().expect("members need a world");
                 let found = look_up(world, principal.identity, request);
-                release.tell(
-                    viewer,
-                    News::Items(item(&ServerMessage::Found { request, found })),
-                );
+                News::Items(item(&ServerMessage::Found { request, found }))
             }
+        };
+        (!self.views().was_cut_short()).then(|| self.releases.open.tell(viewer, news))
+    }
+
+    fn change(
+        &mut self,
+        viewer: Viewer,
+        principal: Principal,
+        change: &QueryChange,
+    ) -> Result<(), QueryError> {
+        if !change.set.is_empty() {
+            self.check_may_watch(viewer).map_err(|reason| QueryError {
+                query: None,
+                kind: QueryErrorKind::TooLarge,
+                reason,
+            })?;
         }
+        let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
+        let release = &mut self.releases.open;
+        let changed = views.subscribe(world, viewer, principal, change, &mut release.deltas)?;
+        let member = self.members.get(viewer).expect("work ends with its member");
+        (self.players).set_has_queries(member, !changed.shapes.is_empty());
+        send_block(release, viewer, world.offset(), false, changed);
+        Ok(())
+    }
+}
+
+/// A snapshot cannot wait for its player's reserve: the client would give the node up first.
+fn close_reason(views: &Views, error: QueryError) -> CloseReason {
+    match views.was_cut_short() {
+        true => CloseReason::OverLimit("this player has had too many large reads of late".into()),
+        false => CloseReason::BadQuery(error),
     }
 }
 

@@ -116,7 +116,7 @@ impl Shard {
 
     /// Starts the next read, or ends a session whose client has said goodbye and has no request
     /// left that could still be lost.
-    pub(super) fn advance_session(&mut self, now: Moment, slot: u32) {
+    pub(super) fn advance_session(&mut self, _now: Moment, slot: u32) {
         let connection = &mut self.connections[slot as usize];
         let Phase::Live(session) = &mut connection.phase else {
             return;
@@ -127,7 +127,7 @@ impl Shard {
         if session.said_goodbye && session.requests.is_idle() {
             self.end_session(slot);
             self.closing.push(slot);
-        } else if let Some(read) = session.reads.start(now, connection.admin) {
+        } else if let Some(read) = session.reads.start() {
             self.ask(slot, Question::Read(read));
         }
     }

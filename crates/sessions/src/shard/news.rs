@@ -120,9 +120,16 @@ impl Shard {
                 return self.free_if_unused(slot);
             }
             (News::Close(reason), _) => return self.close(ConnectionId(slot), reason.clone()),
-            (News::Welcome { welcome, epoch }, Phase::Opening) => {
+            (
+                News::Welcome {
+                    welcome,
+                    epoch,
+                    window,
+                },
+                Phase::Opening,
+            ) => {
                 connection.phase = Phase::Live(Session {
-                    requests: Requests::new(welcome, *epoch),
+                    requests: Requests::new(welcome, *epoch, window.clone()),
                     reads: Reads::default(),
                     said_goodbye: false,
                 });
@@ -150,7 +157,7 @@ impl Shard {
                 }
                 ops::write_outcome(frame.items(), *sequence, outcome);
             }
-            (News::Answered { cost }, Phase::Live(session)) => session.reads.finish(now, *cost),
+            (News::Answered, Phase::Live(session)) => session.reads.finish(),
         }
         // What a client asked for, or missed, is bounded by other limits, and must not count as
         // lag: it would be dropped again at every reconnect.

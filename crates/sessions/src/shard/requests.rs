@@ -3,8 +3,10 @@
 //! A request that was passed on is never refused here, since it may have run. It is kept and sent
 //! again until its outcome commits. Refusals are passed on too, and become final the same way.
 
+use crate::messages::CallWindow;
 use bytes::Bytes;
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use worldkeep_protocol::{Action, CloseReason, Request, Welcome};
 use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX};
@@ -34,6 +36,10 @@ pub(super) struct Requests {
     /// The encoded inputs of the requests after `settled`, back to back, and their sizes.
     pending: VecDeque<u8>,
     sizes: VecDeque<u32>,
+    /// How many of them have been passed on, and their bytes. The rest wait for the window.
+    sent: usize,
+    sent_bytes: usize,
+    window: Option<CallWindow>,
     /// When the oldest pending request was last sent, or became the oldest.
     waiting_since: Moment,
     /// Set by a refusal for being over budget. New requests then wait for [`Requests::retry`], so
@@ -71,7 +77,7 @@ impl Uplink {
 }
 
 impl Requests {
-    pub fn new(welcome: &Welcome, epoch: u64) -> Self {
+    pub fn new(welcome: &Welcome, epoch: u64, window: Option<CallWindow>) -> Self {
         Requests {
             stream: welcome.stream,
             epoch,
@@ -79,6 +85,9 @@ impl Requests {
             acknowledged: 0,
             pending: VecDeque::new(),
             sizes: VecDeque::new(),
+            sent: 0,
+            sent_bytes: 0,
+            window,
             waiting_since: Moment(0),
             throttled: false,
         }
@@ -130,7 +139,7 @@ impl Requests {
         self.pending.extend(encoded);
         let size = encoded.len();
         self.sizes.push_back(size as u32);
-        if self.throttled {
+        if self.sent + 1 < self.sizes.len() || !self.take_place() {
             inputs.truncate(start);
         }
         uplink.pending_bytes += size;
@@ -175,6 +184,40 @@ impl Requests {
         uplink.pending_bytes -= size as usize;
         self.settled = sequence;
         self.waiting_since = now;
+        (self.sent, self.sent_bytes) = (self.sent - 1, self.sent_bytes - size as usize);
+        self.free_places(self.sent.min(1));
+        self.send_from(self.sent_bytes, uplink);
+    }
+
+    /// Counts the next request as passed on, if it may be. A player's connections share the room
+    /// that one has, so that more of them cannot queue more ahead of the other players' calls.
+    #[inline]
+    fn take_place(&mut self) -> bool {
+        let count = |taken: u32| (u64::from(taken) < REQUESTS_IN_FLIGHT_MAX).then_some(taken + 1);
+        let has_place = !self.throttled
+            && (self.window.as_ref().filter(|_| self.sent > 0))
+                .is_none_or(|window| window.fetch_update(Relaxed, Relaxed, count).is_ok());
+        if has_place {
+            self.sent_bytes += self.sizes[self.sent] as usize;
+            self.sent += 1;
+        }
+        has_place
+    }
+
+    #[inline]
+    fn free_places(&self, count: usize) {
+        if let Some(window) = self.window.as_ref().filter(|_| count > 0) {
+            window.fetch_sub(count as u32, Relaxed);
+        }
+    }
+
+    /// Passes on the requests that have a place or can get one, from this byte of `pending` on.
+    #[inline]
+    fn send_from(&mut self, start: usize, uplink: &mut Uplink) {
+        while self.sent < self.sizes.len() && self.take_place() {}
+        if start < self.sent_bytes {
+            (uplink.inputs()).extend(self.pending.range(start..self.sent_bytes));
+        }
     }
 
     pub fn throttle(&mut self) {
@@ -192,16 +235,14 @@ impl Requests {
     }
 
     pub fn resend(&mut self, now: Moment, uplink: &mut Uplink) {
-        let (front, back) = self.pending.as_slices();
-        let inputs = uplink.inputs();
-        inputs.extend_from_slice(front);
-        inputs.extend_from_slice(back);
         self.waiting_since = now;
         self.throttled = false;
+        self.send_from(0, uplink);
     }
 
     pub fn abandon(&mut self, uplink: &mut Uplink) {
         uplink.pending_bytes -= self.pending.len();
+        self.free_places(self.sent.saturating_sub(1));
         self.pending.clear();
         self.sizes.clear();
     }

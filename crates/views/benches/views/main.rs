@@ -1,12 +1,13 @@
 //! Times the views alone, on one thread and without sockets.
 //!
-//! `cargo bench -p worldkeep-views [-- edge|game|ranges|leaderboard]`
+//! `cargo bench -p worldkeep-views [-- edge|game|ranges|leaderboard|weights]`
 
 mod game;
 mod shapes;
 #[allow(dead_code)]
 #[path = "../../tests/all/tables.rs"]
 mod tables;
+mod weights;
 
 use std::time::{Duration, Instant};
 use worldkeep_protocol::{Query, QueryChange, QueryId};
@@ -36,11 +37,12 @@ struct Times(Vec<Duration>);
 
 fn main() {
     let chosen = std::env::args().skip(1).find(|word| !word.starts_with('-'));
-    let scenes: [(&str, fn()); 4] = [
+    let scenes: [(&str, fn()); 5] = [
         ("edge", game::edge),
         ("game", game::run),
         ("ranges", shapes::ranges),
         ("leaderboard", shapes::leaderboard),
+        ("weights", weights::run),
     ];
     for (name, run) in scenes {
         if chosen.as_ref().is_none_or(|chosen| chosen == name) {
@@ -128,7 +130,7 @@ impl Bench {
             times.push(start.elapsed());
         }
         self.commit_time += batch_start.elapsed();
-        assert!(self.views.take_evicted().is_empty());
+        assert_eq!(self.views.take_evicted(), []);
         self.fan_out(&steps);
         times
     }

@@ -1,44 +1,57 @@
 //! One transaction: binds again the viewers whose anchors it changed, and writes the operations.
 
-use super::matching::{Hit, Matching, find_hits, merge};
+use super::matching::Matching;
+use super::routing::{Hit, Router, merge};
 use super::shift::Shift;
 use super::subscription::distinct;
-use super::{Audience, Subscription, WatcherId, held};
-use crate::budget::Budget;
+use super::{Audience, Subscription, TopicIds, WatcherId, held};
+use crate::accounts::{Accounts, Stop};
+use crate::budget::{Budget, work};
 use crate::deltas::{Sides, Span, Step, TopicId};
 use crate::read::Snapshot;
 use crate::topics::{Role, Subject};
 use crate::{Deltas, Eviction};
+use smallvec::SmallVec;
 use worldkeep_query::{Catalog, too_large};
 use worldkeep_schema::TableId;
 use worldkeep_state::Change;
-use worldkeep_store::SlotId;
+use worldkeep_store::{CacheLine, SlotId};
+
+type Shifts = Vec<(WatcherId, Shift)>;
+/// Watchers, each with an anchor of its own that changed.
+type Disturbed = SmallVec<[(WatcherId, TopicId); 4]>;
 
 impl Audience {
-    /// `after` is the world that `changes` led to. Its budget is for following links; each view
-    /// and each ranking that moves has one of its own.
+    /// `after` is the world that `changes` led to. Its budget is for following shared links; each
+    /// view and each ranking that moves has one of its own.
     #[inline]
     pub fn commit<'a>(
         &mut self,
-        after: Snapshot<'a, '_>,
+        (after, accounts): (Snapshot<'a, '_>, &Accounts),
         changes: impl Iterator<Item = Change<'a>> + Clone,
         deltas: &mut Deltas,
     ) {
+        let router = Router::new(after, accounts);
         // Binding comes first, so that the topics that it makes are matched with all the others.
-        let disturbed = self.disturbed_anchors(after, changes.clone());
-        let mut shifts = Vec::new();
+        let disturbed = self.disturbed_anchors(&router, changes.clone());
+        let mut shifts = Shifts::new();
         for anchors in disturbed.chunk_by(|left, right| left.0 == right.0) {
-            shifts.extend(self.rebind(after, anchors, deltas));
+            shifts.extend(self.rebind(&router, anchors, deltas));
         }
-        let mut matching = Matching::new(after, std::mem::take(&mut self.hits));
-        self.work += matching.run(&mut self.topics, changes, self.limits.commit_work_max);
+        let mut matching = Matching::new(router, std::mem::take(&mut self.hits));
+        matching.run(&mut self.topics, changes, self.limits.commit_work_max);
         let overgrown = self.count(after.catalog, &matching);
-        if overgrown || !matching.broken_groups.is_empty() || !matching.broken_rankings.is_empty() {
-            self.evict_broken(&mut matching, deltas);
+        if overgrown
+            || accounts.has_stopped_any()
+            || !matching.broken_groups.is_empty()
+            || !matching.broken_rankings.is_empty()
+        {
+            self.evict_broken(&mut matching, overgrown, &shifts, deltas);
         }
         if !shifts.is_empty() {
-            self.write_shifts(after, &matching, shifts, deltas);
+            self.write_shifts(&matching, &shifts, deltas);
         }
+        self.work += matching.router.work.get();
         for hits in matching
             .hits
             .chunk_by_mut(|left, right| left.row == right.row)
@@ -55,21 +68,21 @@ impl Audience {
         self.topics.sweep();
     }
 
-    /// Each watcher with each of its anchors that changed, sorted.
+    /// Sorted and distinct.
     #[inline]
     fn disturbed_anchors<'a>(
         &mut self,
-        after: Snapshot,
+        router: &Router<'a, '_>,
         changes: impl Iterator<Item = Change<'a>>,
-    ) -> Vec<(WatcherId, TopicId)> {
-        let mut anchors = Vec::new();
+    ) -> Disturbed {
+        let mut anchors = SmallVec::<[TopicId; 4]>::new();
         for change in changes {
             for &id in &self.topics.interest(change.table).anchors {
                 let group = &self.topics[id];
                 let used = matches!(group.form.role, Role::Anchor(used) if change.columns.intersects(used));
                 let whole = change.old.is_none() || change.new.is_none();
                 if used || whole || change.columns.intersects(group.tested[0]) {
-                    find_hits(after, (&self.topics, id), (0, &change), &mut self.hits);
+                    router.find_hits((&self.topics, id), (0, &change), &mut self.hits);
                     let disturbing = self
                         .hits
                         .drain(..)
@@ -77,9 +90,10 @@ impl Audience {
                     anchors.extend(disturbing.map(|hit| hit.topic));
                 }
             }
+            router.unlist_stopped(&mut self.topics);
         }
         if anchors.is_empty() {
-            return Vec::new();
+            return Disturbed::new();
         }
         let followers = |anchor: TopicId| {
             self.topics[anchor]
@@ -93,30 +107,38 @@ impl Audience {
     /// Binds again one watcher's queries that follow `anchors`. Returns how its topics shift.
     fn rebind(
         &mut self,
-        after: Snapshot,
+        router: &Router,
         anchors: &[(WatcherId, TopicId)],
         deltas: &mut Deltas,
     ) -> Option<(WatcherId, Shift)> {
         let id = anchors[0].0;
-        let budget = Budget::new(self.limits.commit_work_max);
-        let old = held(&self.watchers[SlotId(id)].subscriptions);
-        // First, because this short loop fetches all the topics into the cache at once.
-        let watched_before: Vec<_> = self.watched(&old).collect();
         let watcher = &mut self.watchers[SlotId(id)];
+        let payer = watcher.payer;
+        if router.accounts.stop_of(payer).is_some() {
+            return None;
+        }
+        for subscription in &watcher.subscriptions {
+            CacheLine::of(subscription).prefetch();
+            CacheLine::of(subscription).next().prefetch();
+        }
+        let old = held(&watcher.subscriptions);
+        // They arrive while the queries are bound.
+        old.iter().for_each(|&topic| self.topics.prefetch(topic));
+        let budget = Budget::new(self.limits.commit_work_max);
         let follows = |s: &&mut Subscription| {
-            anchors
-                .iter()
-                .any(|(_, anchor)| s.topics.binary_search(anchor).is_ok())
+            let is_disturbed = |&topic: &TopicId| anchors.binary_search(&(id, topic)).is_ok();
+            s.topics.iter().any(is_disturbed)
         };
         let bound = (watcher.subscriptions.iter_mut().filter(follows)).try_for_each(|s| {
             s.bind(
-                after.spending(&budget),
+                router.after.spending(&budget),
                 &mut self.topics,
                 watcher.principal.identity,
             )
         });
         let new = held(&watcher.subscriptions);
-        self.work += budget.spent();
+        router.spent(&budget, payer);
+        (router.accounts).charge(new.len() * work::HELD_TOPIC, || payer);
         self.rehold(id, &old, &new, deltas);
         let checked = bound
             .and_then(|()| self.check_topic_count(&new))
@@ -125,14 +147,15 @@ impl Audience {
             self.evict(id, Eviction::TooLarge(error), deltas);
             return None;
         }
-        let (old, new) = (watched_before, self.watched(&new).collect());
+        let [old, new]: [TopicIds; 2] = [old, new].map(|held| self.watched(&held).collect());
         (old != new).then_some((id, Shift { old, new }))
     }
 
-    /// Keeps the selections' row counts. Returns whether one grew past the limit.
+    /// Keeps the selections' row counts, and drops their encoded rows. Returns whether one grew past the limit.
     #[inline]
     fn count(&mut self, catalog: &Catalog, matching: &Matching) -> bool {
         let mut overgrown = false;
+        (matching.hits.iter()).for_each(|hit| self.topics.mark_changed(hit.topic));
         let is_stored = |hit: &Hit| {
             !catalog
                 .table(matching.rows[hit.row as usize].table)
@@ -154,45 +177,68 @@ impl Audience {
         overgrown
     }
 
+    /// Evicts those for whom the matching is incomplete, or whose topics have too many rows.
     #[cold]
-    fn evict_broken(&mut self, matching: &mut Matching, deltas: &mut Deltas) {
+    fn evict_broken(
+        &mut self,
+        matching: &mut Matching,
+        overgrown: bool,
+        shifts: &Shifts,
+        deltas: &mut Deltas,
+    ) {
+        let accounts = matching.router.accounts;
         let groups = distinct(std::mem::take(&mut matching.broken_groups));
-        let in_broken_group =
-            |topic: &TopicId| groups.binary_search(&self.topics[*topic].group).is_ok();
+        let is_incomplete = |id: &TopicId| {
+            let topic = &self.topics[*id];
+            groups.binary_search(&topic.group).is_ok()
+                || matching.broken_rankings.contains(id)
+                || accounts.stop_of(topic.holders.payer()).is_some()
+                || (accounts.stop_of(self.topics[topic.group].holders.payer())).is_some()
+        };
         let is_broken = |id: &TopicId| {
             let topic = &self.topics[*id];
-            in_broken_group(id)
-                || matching.broken_rankings.contains(id)
-                || topic
-                    .ranking()
-                    .is_some_and(|r| r.contest.feeds.iter().any(in_broken_group))
-                || topic
-                    .row_count
-                    .is_some_and(|count| count as usize > self.limits.rows_max)
+            is_incomplete(id)
+                || (topic.ranking()).is_some_and(|r| r.contest.feeds.iter().any(is_incomplete))
+                || (topic.row_count).is_some_and(|count| count as usize > self.limits.rows_max)
         };
-        for id in self.watchers_with(|subscription| subscription.topics.iter().any(is_broken)) {
-            let error = too_large("the view has too many rows, or one commit moved too many");
-            self.evict(id, Eviction::TooLarge(error), deltas);
+        let mut broken = self.watchers_with(|watcher| accounts.stop_of(watcher.payer).is_some());
+        // Reading every watcher's topics takes milliseconds, which a stopped player must not cause.
+        if overgrown || !groups.is_empty() || !matching.broken_rankings.is_empty() {
+            broken.extend(self.watchers_with(|watcher| {
+                (watcher.subscriptions.iter()).any(|s| s.topics.iter().any(is_broken))
+            }));
+        }
+        let leaving = (shifts.iter()).filter(|(_, shift)| shift.old.iter().any(is_broken));
+        broken.extend(leaving.map(|(id, _)| id));
+        for id in distinct::<[_; 1]>(broken.into()) {
+            let eviction = match accounts.stop_of(self.watchers[SlotId(id)].payer) {
+                Some(Stop::Overdrawn) => Eviction::Overdrawn,
+                _ => Eviction::TooLarge(too_large(
+                    "the view has too many rows, or one commit moved too many",
+                )),
+            };
+            self.evict(id, eviction, deltas);
         }
     }
 
     /// A viewer whose topics shift gets its own operations, since the shared ones would be wrong.
-    fn write_shifts(
-        &mut self,
-        after: Snapshot,
-        matching: &Matching,
-        shifts: Vec<(WatcherId, Shift)>,
-        deltas: &mut Deltas,
-    ) {
-        let mut by_topic = matching.hits.clone();
+    fn write_shifts(&mut self, matching: &Matching, shifts: &Shifts, deltas: &mut Deltas) {
+        let (router, after) = (&matching.router, matching.router.after);
+        let mut by_topic = SmallVec::<[Hit; 8]>::from_slice(&matching.hits);
         by_topic.sort_unstable_by_key(|hit| hit.topic);
         let touched = matching
             .rows
             .iter()
             .filter_map(|row| Some((row.table, row.new?)));
-        let touched: Vec<(TableId, &[u8])> = distinct(touched.collect());
-        for (id, shift) in shifts {
-            if self.watchers[SlotId(id)].evicted {
+        let touched: SmallVec<[(TableId, &[u8]); 4]> = distinct(touched.collect());
+        for &(id, ref shift) in shifts {
+            let watcher = &self.watchers[SlotId(id)];
+            let (viewer, payer) = (watcher.viewer, watcher.payer);
+            if watcher.evicted {
+                continue;
+            }
+            if router.accounts.stop_of(payer).is_some() {
+                self.evict(id, Eviction::Overdrawn, deltas);
                 continue;
             }
             if deltas.ops.len() > self.limits.deltas_bytes_max {
@@ -205,7 +251,7 @@ impl Audience {
             self.write_touched(
                 after.catalog,
                 &matching.rows,
-                &own_hits(&shift, &by_topic),
+                &own_hits(shift, &by_topic),
                 &mut deltas.ops,
             );
             shift.write_moved_rows(
@@ -214,17 +260,23 @@ impl Audience {
                 &touched,
                 &mut deltas.ops,
             );
-            self.work += budget.spent();
-            let checked = (budget.check())
-                .and_then(|()| self.check_size(&shift.new, deltas.ops.len() - start));
-            match checked {
-                Ok(()) => deltas.steps.push(Step::Own {
-                    viewer: self.watchers[SlotId(id)].viewer,
-                    ops: Span::since(start, &deltas.ops),
-                }),
-                Err(error) => {
+            router.spent(&budget, payer);
+            let bytes = deltas.ops.len() - start;
+            (router.accounts).charge(bytes / work::BYTES_PER_ROW, || payer);
+            match (budget.check()).and_then(|()| self.check_size(&shift.new, bytes)) {
+                Ok(()) if router.accounts.stop_of(payer).is_none() => {
+                    deltas.steps.push(Step::Own {
+                        viewer,
+                        ops: Span::since(start, &deltas.ops),
+                    })
+                }
+                checked => {
                     deltas.ops.truncate(start);
-                    self.evict(id, Eviction::TooLarge(error), deltas);
+                    let eviction = match (router.accounts.stop_of(payer), checked) {
+                        (None, Err(error)) => Eviction::TooLarge(error),
+                        _ => Eviction::Overdrawn,
+                    };
+                    self.evict(id, eviction, deltas);
                 }
             }
         }

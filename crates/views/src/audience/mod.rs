@@ -2,19 +2,24 @@
 
 mod commit;
 mod matching;
+mod routing;
 mod shift;
 mod subscription;
 
+pub(crate) use matching::LINK_WORK_PER_ROW;
 pub(crate) use subscription::{Subscription, blame};
 
+use crate::accounts::Payer;
+use crate::budget::work;
 use crate::deltas::TopicId;
 use crate::read::Snapshot;
 use crate::topics::{Role, Topics};
 use crate::{Deltas, Eviction, Limits, Viewer};
 use hashbrown::hash_map::Entry;
 use hashbrown::{HashMap, HashSet};
-use matching::Hit;
+use routing::Hit;
 use shift::Shift;
+use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use subscription::distinct;
 use worldkeep_protocol::{Query, QueryError, QueryErrorKind, QueryId, TableShape};
@@ -36,10 +41,13 @@ pub(crate) struct Audience {
 }
 
 type WatcherId = u32;
+/// All of a viewer's. Allocating for them would wait for memory in the middle of a move.
+type TopicIds = SmallVec<[TopicId; 64]>;
 
 struct Watcher {
     viewer: Viewer,
     principal: Principal,
+    payer: Option<Payer>,
     subscriptions: Box<[Subscription]>,
     /// It holds no topics, and its cache is stale.
     evicted: bool,
@@ -59,6 +67,7 @@ pub(crate) enum Rows {
 pub(crate) struct Request<'r> {
     pub viewer: Viewer,
     pub principal: Principal,
+    pub payer: Option<Payer>,
     pub drop: &'r [QueryId],
     pub set: Vec<Subscription>,
     pub rows: Rows,
@@ -69,7 +78,7 @@ type Shapes = BTreeMap<TableId, ColumnMask>;
 impl Audience {
     pub fn new(limits: Limits) -> Audience {
         Audience {
-            topics: Topics::default(),
+            topics: Topics::new(limits.encoded_bytes_max),
             evicted: Vec::new(),
             work: 0,
             limits,
@@ -108,7 +117,7 @@ impl Audience {
         deltas: &mut Deltas,
     ) -> Result<(Vec<u8>, Vec<TableShape>), QueryError> {
         let current = self.watcher(request.viewer);
-        let old = current.map_or(Vec::new(), |watcher| held(&watcher.subscriptions));
+        let old = current.map_or(TopicIds::new(), |watcher| held(&watcher.subscriptions));
         let (kept, mut subscriptions) = merge(current, &request)?;
         let shapes = shapes_of(snapshot.catalog, &subscriptions)?;
         for next in kept..subscriptions.len() {
@@ -116,6 +125,7 @@ impl Audience {
             self.check_held_bytes(&subscriptions[..=next])?;
         }
         let new = held(&subscriptions);
+        (snapshot.budget).spend((old.len() + new.len()) * work::HELD_TOPIC + subscriptions.len());
         self.check_topic_count(&new)?;
         let mut ops = Vec::new();
         if request.rows != Rows::Ignore {
@@ -136,12 +146,14 @@ impl Audience {
                 Rows::Count => shift.count_rows(snapshot, &mut self.topics),
                 _ => shift.write_moved_rows(snapshot, &mut self.topics, &[], &mut ops),
             }
+            snapshot.budget.spend(ops.len() / work::BYTES_PER_ROW);
             snapshot.budget.check()?;
             self.check_size(&shift.new, ops.len())?;
         }
         let watcher = Watcher {
             viewer: request.viewer,
             principal: request.principal,
+            payer: request.payer,
             subscriptions: subscriptions.into(),
             evicted: false,
         };
@@ -185,15 +197,15 @@ impl Audience {
                 .iter()
                 .any(|t| tables.contains(t))
         };
-        for id in self.watchers_with(reads) {
+        for id in self.watchers_with(|watcher| watcher.subscriptions.iter().any(reads)) {
             self.evict(id, Eviction::SchemaChanged, deltas);
         }
         self.topics.sweep();
     }
 
-    fn watchers_with(&self, wanted: impl Fn(&Subscription) -> bool) -> Vec<WatcherId> {
+    fn watchers_with(&self, wanted: impl Fn(&Watcher) -> bool) -> Vec<WatcherId> {
         let watchers = self.watchers.iter();
-        let found = watchers.filter(|(_, w)| !w.evicted && w.subscriptions.iter().any(&wanted));
+        let found = watchers.filter(|(_, w)| !w.evicted && wanted(w));
         found.map(|(id, _)| id.0).collect()
     }
 
@@ -207,21 +219,23 @@ impl Audience {
     fn release_all(&mut self, id: WatcherId, deltas: &mut Deltas) {
         let subscriptions = &mut self.watchers[SlotId(id)].subscriptions;
         let old = held(subscriptions);
+        for &topic in &old {
+            self.topics.prefetch(topic);
+            self.topics.prefetch_subject(topic);
+        }
         subscriptions
             .iter_mut()
-            .for_each(|s| s.topics = Box::default());
+            .for_each(|s| s.topics = SmallVec::new());
         self.rehold(id, &old, &[], deltas);
     }
 
     /// Makes a watcher hold `new` in place of `old`, and tells its shard.
     fn rehold(&mut self, id: WatcherId, old: &[TopicId], new: &[TopicId], deltas: &mut Deltas) {
-        let removed: Vec<_> = lacking(old, new).collect();
-        let added: Vec<_> = lacking(new, old).collect();
-        added.iter().for_each(|&topic| self.topics.hold(topic, id));
-        removed
-            .iter()
-            .for_each(|&topic| self.topics.release(topic, id));
-        let viewer = self.watchers[SlotId(id)].viewer;
+        let removed: TopicIds = lacking(old, new).collect();
+        let added: TopicIds = lacking(new, old).collect();
+        let Watcher { viewer, payer, .. } = self.watchers[SlotId(id)];
+        (added.iter()).for_each(|&topic| self.topics.hold(topic, id, payer));
+        (removed.iter()).for_each(|&topic| self.topics.release(topic, id, payer));
         deltas.rewatch(viewer, self.watched(&removed), self.watched(&added));
     }
 
@@ -321,8 +335,8 @@ fn shapes_of(catalog: &Catalog, subscriptions: &[Subscription]) -> Result<Shapes
 }
 
 /// Sorted and distinct.
-fn held(subscriptions: &[Subscription]) -> Vec<TopicId> {
-    let mut topics = Vec::with_capacity(subscriptions.iter().map(|s| s.topics.len()).sum());
+fn held(subscriptions: &[Subscription]) -> TopicIds {
+    let mut topics = TopicIds::with_capacity(subscriptions.iter().map(|s| s.topics.len()).sum());
     subscriptions
         .iter()
         .for_each(|s| topics.extend_from_slice(&s.topics));

@@ -1,9 +1,9 @@
 //! The rows that enter and leave when a viewer's topics change.
 
-use super::lacking;
+use super::{TopicIds, lacking};
 use crate::deltas::TopicId;
 use crate::read::{Snapshot, Start};
-use crate::topics::{GroupId, Subject, Topics};
+use crate::topics::{ENCODED_BYTES_MAX, Fit, GroupId, Subject, Topics};
 use smallvec::SmallVec;
 use worldkeep_query::Table;
 use worldkeep_schema::TableId;
@@ -14,8 +14,8 @@ const PREFETCHED_TOPICS_MAX: usize = 32;
 
 /// The topics whose rows a viewer gets, before and after. Both are sorted.
 pub(super) struct Shift {
-    pub old: Vec<TopicId>,
-    pub new: Vec<TopicId>,
+    pub old: TopicIds,
+    pub new: TopicIds,
 }
 
 /// A viewer's topics on one table, old and new, arranged to tell which of them have a row.
@@ -41,54 +41,85 @@ impl Shift {
         let removed = lacking(&self.old, &self.new).map(|topic| (topic, false));
         let added = lacking(&self.new, &self.old).map(|topic| (topic, true));
         let moved: SmallVec<[_; PREFETCHED_TOPICS_MAX]> = removed.chain(added).collect();
-        for &(topic, _) in moved.iter().take(PREFETCHED_TOPICS_MAX) {
-            if let Subject::Selection(selection) = &topics[topic].subject {
-                snapshot.prefetch(&selection.filter);
-            }
-        }
+        prefetch(snapshot, topics, &moved);
         for (topic, added) in moved {
-            let group = topics.group_of(topic);
-            let (table, encoder) = (snapshot.catalog.table(group.form.table), group.encoder());
-            let position = known.iter().position(|(id, _)| *id == table.id());
+            let table = topics.group_of(topic).form.table;
+            let position = known.iter().position(|(id, _)| *id == table);
             let position = position.unwrap_or_else(|| {
-                known.push((table.id(), self.overlaps(topics, table.id())));
+                known.push((table, self.overlaps(topics, table)));
                 known.len() - 1
             });
             let overlaps = &known[position].1;
-            let alone = overlaps.others.is_empty() && overlaps.exact.len() == 1;
-            let touched = rows_of(touched, table.id());
-            // Of the topics that move together, the first one that has a row reports it.
-            let (moving, staying) = if added {
-                (&self.new, &self.old)
+            if let Some(ops) = topics.encoded(topic, added).filter(|_| overlaps.are_none()) {
+                out.extend_from_slice(ops);
+                let rows = topics[topic].row_count.expect("encoded rows were counted");
+                snapshot.budget.spend(1 + rows as usize);
             } else {
-                (&self.old, &self.new)
-            };
-            let reports = |other: TopicId| {
-                staying.binary_search(&other).is_ok()
-                    || other < topic && moving.binary_search(&other).is_ok()
-            };
-            let mut count = 0;
-            for_each_row(snapshot, topics, topic, |row| {
-                count += 1;
-                let is_touched = touched
-                    .binary_search_by(|(_, other)| (*other).cmp(row))
-                    .is_ok();
-                if !is_touched && (alone || !overlaps.any(snapshot, topics, (table, row), reports))
-                {
-                    match added {
-                        true => encoder.write_insert(table, row, out),
-                        false => encoder.write_delete(table, row, out),
-                    }
-                }
-                out.len() <= bytes_max
-            });
+                let besides = (overlaps, rows_of(touched, table));
+                self.write_stored_rows(snapshot, topics, (topic, added), besides, (out, bytes_max));
+            }
             if snapshot.budget.is_exhausted() || out.len() > bytes_max {
                 return;
             }
-            if added {
-                topics[topic].row_count = Some(count);
-            }
         }
+    }
+
+    /// Reads one topic that is added or removed. If that ends in time, the topic keeps what was found.
+    fn write_stored_rows(
+        &self,
+        snapshot: Snapshot,
+        topics: &mut Topics,
+        (topic, added): (TopicId, bool),
+        (overlaps, touched): (&Overlaps, &[(TableId, &[u8])]),
+        (out, bytes_max): (&mut Vec<u8>, usize),
+    ) {
+        let group = topics.group_of(topic);
+        let (table, encoder) = (snapshot.catalog.table(group.form.table), group.encoder());
+        let write = |row, is_insert, out: &mut Vec<u8>| match is_insert {
+            true => encoder.write_insert(table, row, out),
+            false => encoder.write_delete(table, row, out),
+        };
+        // Of the topics that move together, the first one that has a row reports it.
+        let (moving, staying) = match added {
+            true => (&self.new, &self.old),
+            false => (&self.old, &self.new),
+        };
+        let reports = |other: TopicId| {
+            staying.binary_search(&other).is_ok()
+                || other < topic && moving.binary_search(&other).is_ok()
+        };
+        let alone = overlaps.are_none();
+        // A topic that nobody holds is about to be dropped, or may be one player's own rows.
+        let mut keeps = alone && !topics[topic].holders.is_empty();
+        let (start, mut count, mut kept) = (out.len(), 0, SmallVec::<[&[u8]; 64]>::new());
+        for_each_row(snapshot, topics, topic, |row| {
+            count += 1;
+            let is_touched = touched
+                .binary_search_by(|(_, other)| (*other).cmp(row))
+                .is_ok();
+            if !is_touched && (alone || !overlaps.any(snapshot, topics, (table, row), reports)) {
+                write(row, added, out);
+            }
+            keeps &= !is_touched && out.len() - start <= ENCODED_BYTES_MAX;
+            if keeps {
+                kept.push(row);
+            }
+            out.len() <= bytes_max
+        });
+        if snapshot.budget.is_exhausted() || out.len() > bytes_max {
+            return;
+        }
+        if keeps {
+            let end = out.len();
+            kept.iter().for_each(|row| write(row, !added, out));
+            let (own, opposite) = out[start..].split_at(end - start);
+            match added {
+                true => topics.keep_encoded(topic, own, opposite),
+                false => topics.keep_encoded(topic, opposite, own),
+            }
+            out.truncate(end);
+        }
+        topics[topic].row_count = Some(count);
     }
 
     /// Counts the rows of those new topics that have not been counted.
@@ -128,6 +159,11 @@ impl Shift {
 }
 
 impl Overlaps {
+    #[inline]
+    fn are_none(&self) -> bool {
+        self.others.is_empty() && self.exact.len() == 1
+    }
+
     /// Whether `row` is in a topic that is `wanted`.
     fn any(
         &self,
@@ -138,11 +174,7 @@ impl Overlaps {
     ) -> bool {
         snapshot
             .budget
-            .spend((self.exact.len() + self.others.len()) / 4);
-        let mut found = false;
-        for &group in &self.exact {
-            topics[group].near(table, row, |topic, _| found |= wanted(topic));
-        }
+            .spend(self.exact.len() + self.others.len() / 2);
         let has_row = |topic: TopicId| match &topics[topic].subject {
             Subject::Selection(selection) => snapshot.selects(selection, row),
             Subject::Ranking(ranking) => {
@@ -150,12 +182,33 @@ impl Overlaps {
                     && (topics.feeds(&ranking.contest)).any(|feed| snapshot.selects(feed, row))
             }
         };
+        let mut found = false;
+        for &group in &self.exact {
+            topics[group].near(table, row, |topic, fit| {
+                found |= wanted(topic) && (fit == Fit::Sure || has_row(topic));
+            });
+        }
         found
             || self
                 .others
                 .iter()
                 .any(|&topic| wanted(topic) && has_row(topic))
     }
+}
+
+/// Asks for memory in rounds, so that the waits of all the topics overlap.
+fn prefetch(snapshot: Snapshot, topics: &Topics, moved: &[(TopicId, bool)]) {
+    let mut stored = SmallVec::<[TopicId; PREFETCHED_TOPICS_MAX]>::new();
+    for &(topic, added) in moved.iter().take(PREFETCHED_TOPICS_MAX) {
+        if !topics.prefetch_encoded(topic, added) {
+            topics.prefetch_subject(topic);
+            stored.push(topic);
+        }
+    }
+    snapshot.prefetch(stored.iter().filter_map(|&id| match &topics[id].subject {
+        Subject::Selection(selection) => Some(&selection.filter),
+        Subject::Ranking(_) => None,
+    }));
 }
 
 fn rows_of<'t, 'r>(

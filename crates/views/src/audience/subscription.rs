@@ -1,16 +1,18 @@
 //! One standing query of one viewer, and the topics that it comes to.
 
+use super::TopicIds;
 use crate::deltas::TopicId;
 use crate::plans::Prepared;
 use crate::read::Snapshot;
 use crate::topics::{Contest, Role, Topics};
+use smallvec::{Array, SmallVec};
 use std::sync::Arc;
 use worldkeep_protocol::{Query, QueryError, QueryId};
-use worldkeep_query::{Anchors, Filter, Selection};
-use worldkeep_schema::{Codec, ColumnMask, Identity, Value};
+use worldkeep_query::{AnchorRows, Anchors, Filter, Selection};
+use worldkeep_schema::{Codec, ColumnMask, DecodeError, Identity, Reader, Value};
 
-/// Comparing with this many topics at hand is cheaper than a cache miss in the table of all.
-const PREVIOUS_MAX: usize = 32;
+/// The places of this many topics are fetched side by side, before any is looked up.
+const FORESEEN_MAX: usize = 32;
 /// Every binding decodes the parameters again, also those that the query does not use.
 const DECODED_BYTES_PER_STEP: usize = 16;
 
@@ -19,9 +21,9 @@ pub(crate) struct Subscription {
     pub id: QueryId,
     pub prepared: Arc<Prepared>,
     /// Encoded, which is their smallest form, and fit for any later plan of the text.
-    parameters: Box<[u8]>,
+    parameters: SmallVec<[u8; 24]>,
     /// Those that it watches and those that it follows. Sorted and distinct.
-    pub topics: Box<[TopicId]>,
+    pub topics: SmallVec<[TopicId; 10]>,
     topic_bytes: u32,
 }
 
@@ -29,9 +31,7 @@ pub(crate) struct Subscription {
 struct Follower<'a, 'b, 't> {
     snapshot: Snapshot<'a, 'b>,
     topics: &'t mut Topics,
-    /// Those of the last binding, most of which a move keeps.
-    previous: &'t [TopicId],
-    found: Vec<TopicId>,
+    found: TopicIds,
     bytes: usize,
 }
 
@@ -41,22 +41,26 @@ impl Subscription {
         Subscription {
             id,
             prepared,
-            parameters: query.parameters.to_bytes().into(),
-            topics: Box::default(),
+            parameters: query.parameters.to_bytes()[..].into(),
+            topics: SmallVec::new(),
             topic_bytes: 0,
         }
     }
 
     pub fn query(&self) -> Query {
+        let parameters = self.parameters().into_iter();
         Query {
             text: self.prepared.text.to_string(),
-            parameters: self.parameters(),
+            parameters: (parameters.map(|(name, value)| (name.to_owned(), value))).collect(),
         }
     }
 
-    fn parameters(&self) -> Vec<(String, Value)> {
+    fn parameters(&self) -> SmallVec<[(&str, Value); 2]> {
+        let mut reader = Reader::new(&self.parameters);
+        let count = reader.length().expect("its own encoding");
+        let next = |_| Ok::<_, DecodeError>((reader.str()?, Value::decode(&mut reader)?));
         // Values nested more deeply than any type are refused by binding as missing.
-        Codec::from_bytes(&self.parameters).unwrap_or_default()
+        ((0..count).map(next).collect::<Result<_, _>>()).unwrap_or_default()
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -73,8 +77,7 @@ impl Subscription {
         let mut follower = Follower {
             snapshot,
             topics,
-            previous: &self.topics[..self.topics.len().min(PREVIOUS_MAX)],
-            found: Vec::with_capacity(16),
+            found: TopicIds::new(),
             bytes: 0,
         };
         let bound = self.find_topics(&mut follower, viewer);
@@ -88,20 +91,16 @@ impl Subscription {
         let (plan, snapshot) = (&self.prepared.plan, follower.snapshot);
         follower.charge(self.parameters.len() / DECODED_BYTES_PER_STEP);
         let bound = plan.bind(snapshot.catalog, &self.parameters(), viewer, follower)?;
-        let selections = bound.selections.into_iter();
         match bound.limit {
-            None => {
-                for selection in selections {
-                    let topic = follower.topic(Role::Rows(plan.columns()), selection);
-                    follower.found.push(topic);
-                }
-            }
+            None => follower.add_all(Role::Rows(plan.columns()), bound.selections),
             Some((0, _)) => {}
             Some((limit, order)) => {
-                let feeds = selections.map(|selection| follower.topic(Role::Feed, selection));
+                let first = follower.found.len();
+                follower.add_all(Role::Feed, bound.selections);
+                snapshot.budget.check()?;
                 let contest = Contest {
                     table: plan.table(),
-                    feeds: distinct(feeds.collect()).into(),
+                    feeds: distinct(TopicIds::from(&follower.found[first..]))[..].into(),
                     order,
                     limit,
                 };
@@ -114,22 +113,27 @@ impl Subscription {
 }
 
 impl Follower<'_, '_, '_> {
-    fn topic(&mut self, role: Role, selection: Selection) -> TopicId {
+    fn add(&mut self, role: Role, selection: Selection) {
         self.bytes += selection.bytes();
-        let same = |topic: &&TopicId| self.topics.is_selection(**topic, role, &selection);
-        match self.previous.iter().find(same) {
-            Some(&kept) => kept,
-            None => self.topics.selection(self.snapshot, role, selection),
+        (self.found).push(self.topics.selection(self.snapshot, role, selection));
+    }
+
+    /// Stops once the budget is exhausted.
+    fn add_all(&mut self, role: Role, selections: Vec<Selection>) {
+        for selection in selections.iter().take(FORESEEN_MAX) {
+            self.topics.foresee(role, selection);
+        }
+        let budget = self.snapshot.budget;
+        for selection in selections.into_iter().take_while(|_| budget.spend(1)) {
+            self.add(role, selection);
         }
     }
 }
 
 impl<'a> Anchors<'a> for Follower<'a, '_, '_> {
-    fn read(&mut self, filter: Filter, used: ColumnMask) -> Result<Vec<&'a [u8]>, QueryError> {
-        let rows = self.snapshot.scan(&filter).collect();
-        self.snapshot.budget.check()?;
-        let topic = self.topic(Role::Anchor(used), filter.into());
-        self.found.push(topic);
+    fn read(&mut self, filter: Filter, used: ColumnMask) -> Result<AnchorRows<'a>, QueryError> {
+        let rows = self.snapshot.anchor_rows(&filter)?;
+        self.add(Role::Anchor(used), filter.into());
         Ok(rows)
     }
 
@@ -145,7 +149,8 @@ pub(crate) fn blame(query: QueryId, error: QueryError) -> QueryError {
     }
 }
 
-pub(crate) fn distinct<T: Ord>(mut items: Vec<T>) -> Vec<T> {
+#[inline]
+pub(crate) fn distinct<A: Array<Item: Ord>>(mut items: SmallVec<A>) -> SmallVec<A> {
     items.sort_unstable();
     items.dedup();
     items

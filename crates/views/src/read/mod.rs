@@ -5,18 +5,16 @@ mod path;
 
 pub(crate) use ordered::{Place, Start};
 
-use crate::budget::Budget;
+use crate::budget::{Budget, work};
 use crate::history::History;
 use hashbrown::HashSet;
 use path::Stored;
+use smallvec::SmallVec;
 use std::collections::BTreeMap;
-use worldkeep_query::{Catalog, Filter, Link, Selection, Table};
+use worldkeep_protocol::QueryError;
+use worldkeep_query::{AnchorRows, Catalog, Filter, Link, Selection, Table};
 use worldkeep_schema::Offset;
 use worldkeep_state::World;
-
-/// Rows that a scan passes over may be hidden from the viewer. They are charged only in whole
-/// pages, so that running out of budget does not tell whether some one row exists.
-const PAGE_ROWS: usize = 256;
 
 /// The world at one offset. What it reads is incomplete once the budget is exhausted.
 #[derive(Clone, Copy)]
@@ -39,7 +37,8 @@ pub(crate) struct Scan<'a, 'f> {
     rewritten: BTreeMap<&'a [u8], bool>,
     /// The rows that pass and are no longer stored. They come first, in no useful order.
     restored: Vec<&'a [u8]>,
-    passed_over: usize,
+    /// The rows passed over since the last whole page, and their work.
+    page: (usize, usize),
     budget: &'f Budget,
 }
 
@@ -66,11 +65,25 @@ impl<'a, 'b> Snapshot<'a, 'b> {
         self.scan_both(filter, None)
     }
 
-    /// A hint that `filter` is about to be scanned.
-    pub fn prefetch(self, filter: &Filter) {
-        let table = self.catalog.table(filter.table);
-        if !table.holds_events() {
-            path::prefetch(self.stored(table), table, filter);
+    /// The rows that a binding follows. They are paid for here, with the sort that comes next.
+    pub fn anchor_rows(self, filter: &Filter) -> Result<AnchorRows<'a>, QueryError> {
+        let paid = |_: &&[u8]| self.budget.spend(work::SORTED_ROW);
+        let rows = self.scan(filter).take_while(paid).collect();
+        self.budget.check().map(|()| rows)
+    }
+
+    /// A hint that `filters` are about to be scanned. The look-ups come close together, so that the
+    /// processor can start one while it waits for another.
+    pub fn prefetch<'f>(self, filters: impl Iterator<Item = &'f Filter>) {
+        let hashed = filters.filter_map(|filter| {
+            let table = self.catalog.table(filter.table);
+            let (index, key) = path::hashed(table, filter)?;
+            Some((self.stored(table), index, key))
+        });
+        let hashed: SmallVec<[_; 16]> = hashed.collect();
+        let found = (hashed.iter()).map(|(stored, index, key)| stored.lookup(*index, key));
+        for rows in &SmallVec::<[_; 16]>::from_iter(found) {
+            rows.prefetch(path::READ_AHEAD_ROWS);
         }
     }
 
@@ -94,7 +107,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
     where
         'b: 'f,
     {
-        self.budget.spend(1);
+        self.budget.spend(work::LOOKUP);
         let mut scan = Scan {
             table: self.catalog.table(filters.0.table),
             filters,
@@ -102,7 +115,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
             keyed,
             rewritten: BTreeMap::new(),
             restored: Vec::new(),
-            passed_over: 0,
+            page: (0, 0),
             budget: self.budget,
         };
         if self.offset < self.world.offset() && !scan.table.holds_events() {
@@ -132,6 +145,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
             Filter::joining(table, (far, partner), on).is_none_or(|joined| {
                 let joined = joined.with_key_of(&selection.filter, table);
                 (self.scan_both(&joined, Some(&selection.filter)))
+                    .take_while(|_| self.budget.spend(work::REMEMBERED_ROW))
                     .filter(|row| seen.insert(*row) && self.is_linked(selection, row))
                     .all(&mut visit)
             })
@@ -195,11 +209,15 @@ impl<'a> Iterator for Scan<'a, '_> {
         }
         loop {
             let row = self.stored.next()?;
+            let work = self.filters.0.work(row) + self.filters.1.map_or(0, |f| f.work(row) - 1);
             if self.passes(row, self.keyed) && !self.rewritten.contains_key(row) {
-                return self.budget.spend(1).then_some(row);
+                return self.budget.spend(work).then_some(row);
             }
-            self.passed_over += 1;
-            if self.passed_over.is_multiple_of(PAGE_ROWS) && !self.budget.spend(PAGE_ROWS) {
+            let may_go_on = match self.table.is_public() {
+                true => self.budget.spend(work),
+                false => self.budget.pass_over(work, &mut self.page),
+            };
+            if !may_go_on {
                 return None;
             }
         }

@@ -5,7 +5,12 @@
 
 use super::Snapshot;
 use super::path::{self, KeyRange, Stored};
+use crate::budget::work;
+use smallvec::SmallVec;
 use worldkeep_query::{Filter, Order, Path, Selection, SortColumn, Table};
+
+/// Fewer rows are not worth cutting down before the end.
+const UNCUT_ROWS_MAX: usize = 256;
 
 /// A position in an order. The row need not exist any more.
 #[derive(Clone, Debug)]
@@ -34,6 +39,36 @@ struct Walk<'t> {
     fixed_in_order: Vec<u16>,
 }
 
+/// The first `count` distinct rows of those offered, among others. It holds a few times that many
+/// at most, so most rows of a large table only have their key made and compared.
+struct Leaders<'a> {
+    count: usize,
+    rows: Vec<(SmallVec<[u8; 24]>, &'a [u8])>,
+    /// The key of the last leader at the last cut.
+    bar: Option<SmallVec<[u8; 24]>>,
+}
+
+impl<'a> Leaders<'a> {
+    /// Returns whether the row was kept.
+    fn offer(&mut self, key: &[u8], row: &'a [u8]) -> bool {
+        if self.bar.as_ref().is_some_and(|bar| *key >= **bar) {
+            return false;
+        }
+        self.rows.push((key.into(), row));
+        if self.rows.len() / 2 >= self.count.max(UNCUT_ROWS_MAX) {
+            self.cut();
+            self.bar = (self.rows.get(self.count - 1)).map(|(key, _)| key.clone());
+        }
+        true
+    }
+
+    fn cut(&mut self) {
+        self.rows.sort_unstable_by(|(a, _), (b, _)| a.cmp(b));
+        self.rows.dedup_by(|(a, _), (b, _)| a == b);
+        self.rows.truncate(self.count);
+    }
+}
+
 impl Place {
     pub fn new(table: &Table, order: &Order, row: &[u8]) -> Place {
         Place {
@@ -52,23 +87,21 @@ impl<'a> Snapshot<'a, '_> {
         start: Start,
         count: usize,
     ) -> Vec<&'a [u8]> {
-        let mut found = Vec::new();
+        let (rows, bar) = (Vec::new(), None);
+        let mut leaders = Leaders { count, rows, bar };
         for selection in selections.filter(|_| count > 0) {
-            self.gather(selection, order, (start, count), &mut found);
+            self.gather(selection, order, start, &mut leaders);
         }
-        found.sort_unstable();
-        found.dedup();
-        found.into_iter().take(count).map(|(_, row)| row).collect()
+        if self.budget.is_exhausted() {
+            return Vec::new();
+        }
+        leaders.cut();
+        leaders.rows.into_iter().map(|(_, row)| row).collect()
     }
 
-    /// Adds at least the first `count` rows of `selection` from `start`, with their sort keys.
-    fn gather(
-        self,
-        selection: &Selection,
-        order: &Order,
-        (start, count): (Start, usize),
-        found: &mut Vec<(Vec<u8>, &'a [u8])>,
-    ) {
+    /// Offers at least the first rows of `selection` from `start`.
+    fn gather(self, selection: &Selection, order: &Order, start: Start, leaders: &mut Leaders<'a>) {
+        let count = leaders.count;
         let filter = &selection.filter;
         let table = self.catalog.table(filter.table);
         let (start_row, inclusive) = match start {
@@ -77,10 +110,14 @@ impl<'a> Snapshot<'a, '_> {
             Start::After(row) => (Some(row), false),
         };
         let start_key = start_row.map_or(Vec::new(), |row| order.sort_key(table, row));
+        let mut key = Vec::new();
         let mut offer = |row: &'a [u8]| {
-            let key = order.sort_key(table, row);
+            key.clear();
+            order.write_sort_key(table, row, &mut key);
             let wanted = key > start_key || inclusive && key == start_key;
-            found.extend(wanted.then_some((key, row)));
+            let kept = wanted && leaders.offer(&key, row);
+            let work = order.columns().len().div_ceil(2) + key.len() / work::BYTES_PER_ROW;
+            (self.budget).spend(work + usize::from(kept) * work::SORTED_ROW);
             wanted
         };
         let from_link = path::best_link(self.catalog, selection).is_some();

@@ -8,16 +8,25 @@ use worldkeep_state::{Rows, Table as StoredTable};
 
 /// A hash index with this few rows under the key beats a range of unknown size.
 const FEW_ROWS: usize = 256;
-const READ_AHEAD_ROWS: usize = 64;
+pub(super) const READ_AHEAD_ROWS: usize = 64;
 
 /// Stored rows, among which are all those of a filter.
 pub(super) enum Stored<'a> {
     One(Option<&'a [u8]>),
     /// From a hash index, with how many of the next rows have been asked for.
     Scattered(Rows<'a>, usize),
+    /// From an ordered index, with a second cursor that is some rows further on.
+    Ranged(Rows<'a>, ReadAhead<'a>),
     Forward(Rows<'a>),
     Backward(Rows<'a>),
     All(Box<dyn Iterator<Item = &'a [u8]> + 'a>),
+}
+
+pub(super) struct ReadAhead<'a> {
+    rows: Rows<'a>,
+    lead: usize,
+    /// Doubles, so that a scan that ends early has read little in vain.
+    stride: usize,
 }
 
 /// Greater is better. The default is that of reading the whole table.
@@ -50,6 +59,17 @@ impl<'a> Iterator for Stored<'a> {
                     *fetched = READ_AHEAD_ROWS;
                 }
                 *fetched -= 1;
+                rows.next()
+            }
+            Stored::Ranged(rows, ahead) => {
+                if ahead.lead == 0 {
+                    // This loop is so short that the processor waits for many rows at once.
+                    let next = ahead.rows.by_ref().take(ahead.stride);
+                    std::hint::black_box(next.map(<[u8]>::len).sum::<usize>());
+                    ahead.lead = ahead.stride;
+                    ahead.stride = READ_AHEAD_ROWS.min(2 * ahead.stride);
+                }
+                ahead.lead -= 1;
                 rows.next()
             }
             Stored::Forward(rows) => rows.next(),
@@ -133,18 +153,22 @@ pub(super) fn open<'a>(
     }
     match rows.size_hint() {
         (_, Some(_)) => (Stored::Scattered(rows, 0), keyed),
-        (_, None) => (Stored::Forward(rows), keyed),
+        (_, None) => {
+            let ahead = ReadAhead {
+                rows: rows.clone(),
+                lead: 0,
+                stride: 1,
+            };
+            (Stored::Ranged(rows, ahead), keyed)
+        }
     }
 }
 
-/// Asks the processor for the first rows of `filter`, if a hash index has exactly its key.
-pub(super) fn prefetch(stored: &StoredTable, table: &Table, filter: &Filter) {
+/// The hash index that has exactly `filter`'s key, and that key.
+pub(super) fn hashed(table: &Table, filter: &Filter) -> Option<(usize, SmallVec<[u8; 32]>)> {
     let fits = |path: &&Path| !path.ordered && path.mask == filter.equal;
-    if let Some(path) = table.paths().iter().find(fits)
-        && let Some(index) = path.index
-    {
-        (stored.lookup(index, &hash_key(table, path, filter))).prefetch(READ_AHEAD_ROWS);
-    }
+    let path = table.paths().iter().find(fits)?;
+    Some((path.index?, hash_key(table, path, filter)))
 }
 
 fn hash_key(table: &Table, path: &Path, filter: &Filter) -> SmallVec<[u8; 32]> {

@@ -4,34 +4,25 @@
 //! topics with those keys, and from there through an R-tree to those whose ranges hold it. So a
 //! commit pays for each form of query on its tables, but not for queries that it does not touch.
 
+use super::boxes::{Boxes, DIMENSIONS_MAX, Extent, Point, Stabbed};
+use crate::FlatMap;
+use crate::accounts::Holders;
 use crate::deltas::TopicId;
 use crate::encoder::Encoder;
-use hashbrown::HashMap;
-use hashbrown::hash_map::Entry;
-use rstar::primitives::{GeomWithData, Rectangle};
-use rstar::{ParentNode, RStarInsertionStrategy, RTree, RTreeNode, RTreeObject, RTreeParams};
+use foldhash::quality::RandomState;
 use smallvec::SmallVec;
+use std::hash::BuildHasher;
 use std::ops::Bound;
-use worldkeep_query::{Catalog, Filter, Key, Link, Scalar, Selection, Table};
+use worldkeep_query::{Catalog, Filter, Link, Scalar, Selection, Table};
 use worldkeep_schema::{ColumnMask, TableId};
+use worldkeep_store::{Slab, SlotId};
 
-/// Further ranges are tested topic by topic.
-const DIMENSIONS: usize = 3;
-/// Stands for infinity, which would make the R-tree's areas meaningless.
+/// Stands for infinity, which would make the R-tree's volumes meaningless.
 const FAR: f64 = 1e30;
-
-type Point = [f64; DIMENSIONS];
-type Extent = GeomWithData<Rectangle<Point>, TopicId>;
-
-/// Fewer levels than the default, and so fewer cache misses in a large tree.
-struct Wide;
-
-impl RTreeParams for Wide {
-    const MIN_SIZE: usize = 5;
-    const MAX_SIZE: usize = 14;
-    const REINSERTION_COUNT: usize = 4;
-    type DefaultInsertionStrategy = RStarInsertionStrategy;
-}
+/// A key of up to this many bytes is its own code. No key is a prefix of another, so zeros can pad it.
+const SHORT_KEY_BYTES: usize = 7;
+/// Marks the code of a longer key, which is a hash that other keys may share.
+const HASHED: u64 = 1 << 63;
 
 /// Why a topic is kept.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
@@ -59,7 +50,7 @@ pub(crate) struct Search {
     pub driver: Option<usize>,
     pub equal: ColumnMask,
     /// Each column, and whether it has a low and a high end. Open ranges would spoil a shared tree.
-    ranges: SmallVec<[(usize, bool, bool); DIMENSIONS]>,
+    ranges: SmallVec<[(usize, bool, bool); DIMENSIONS_MAX]>,
     /// Whether having the key is all that a topic asks of a row.
     pub exact: bool,
     /// Whether the key and the indexed ranges are.
@@ -78,12 +69,33 @@ pub(crate) struct Group {
     /// Every column that any topic has tested, of its own table and then of each link's.
     pub tested: SmallVec<[ColumnMask; 1]>,
     pub topic_count: usize,
-    buckets: HashMap<Key, Bucket>,
+    /// Of all its topics.
+    pub holders: Holders,
+    /// By the code of each key.
+    buckets: FlatMap<Bucket>,
+    trees: Slab<Boxes>,
+    hasher: RandomState,
 }
 
+#[derive(Clone, Copy)]
 enum Bucket {
     One(TopicId),
-    Many(Box<RTree<Extent, Wide>>),
+    Many(SlotId),
+}
+
+/// What the index can tell of whether a topic has a row.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(crate) enum Fit {
+    Sure,
+    Maybe,
+    /// The topic took time to rule out.
+    No,
+}
+
+impl Default for Bucket {
+    fn default() -> Self {
+        Bucket::One(TopicId(0))
+    }
 }
 
 fn coordinate(bound: &Bound<Scalar>, open: f64) -> f64 {
@@ -93,34 +105,44 @@ fn coordinate(bound: &Bound<Scalar>, open: f64) -> f64 {
     }
 }
 
-/// Visits the extents that hold `point`, and tells whether it is off their edges: unequal values can
-/// share a coordinate. The tree's own search branches on every comparison, and mostly guesses wrong.
-fn stab(node: &ParentNode<Extent>, point: &Point, visit: &mut impl FnMut(TopicId, bool)) {
-    let mut holding = 0u32;
-    for (position, child) in node.children().iter().enumerate() {
-        let (low, high) = (child.envelope().lower(), child.envelope().upper());
-        let holds = (0..DIMENSIONS).fold(true, |all, n| {
-            all & (low[n] <= point[n]) & (point[n] <= high[n])
-        });
-        holding |= u32::from(holds) << position;
-    }
-    while holding != 0 {
-        match &node.children()[holding.trailing_zeros() as usize] {
-            RTreeNode::Parent(child) => stab(child, point, visit),
-            RTreeNode::Leaf(extent) => {
-                let (low, high) = (extent.geom().lower(), extent.geom().upper());
-                visit(
-                    extent.data,
-                    (0..DIMENSIONS).all(|n| low[n] < point[n] && point[n] < high[n]),
-                );
-            }
+#[inline]
+fn short_code<'k>(values: impl Iterator<Item = &'k [u8]>) -> Option<u64> {
+    let (mut code, mut length) = (0, 0);
+    for value in values {
+        if length + value.len() > SHORT_KEY_BYTES {
+            return None;
         }
-        holding &= holding - 1;
+        for &byte in value {
+            code |= u64::from(byte) << (8 * length);
+            length += 1;
+        }
+    }
+    Some(code)
+}
+
+/// Set if a short key is all that a selection asks of a row. Its group then knows it by this alone.
+#[inline]
+pub(super) fn sole_code(selection: &Selection) -> Option<u64> {
+    short_code([&selection.filter.key[..]].into_iter()).filter(|_| is_exact(selection))
+}
+
+#[inline]
+fn is_exact(selection: &Selection) -> bool {
+    selection.links.is_empty() && selection.filter.tests.is_empty()
+}
+
+impl Form {
+    pub fn of(role: Role, selection: &Selection) -> Form {
+        Form {
+            table: selection.filter.table,
+            role,
+            search: Some(Search::of(selection)),
+        }
     }
 }
 
 impl Search {
-    pub fn of(selection: &Selection) -> Search {
+    fn of(selection: &Selection) -> Search {
         let narrowness = |filter: &Filter| (filter.equal.0.count_ones(), filter.ranges().count());
         let links = selection.links.iter().enumerate();
         let driver = (links.max_by_key(|(_, link)| narrowness(&link.filter)))
@@ -141,10 +163,10 @@ impl Search {
             links: selection.links.iter().map(join).collect(),
             driver: driver.map(|(position, _)| position),
             equal: filter.equal,
-            ranges: filter.ranges().take(DIMENSIONS).map(ends).collect(),
-            exact: selection.links.is_empty() && filter.tests.is_empty(),
+            ranges: filter.ranges().take(DIMENSIONS_MAX).map(ends).collect(),
+            exact: is_exact(selection),
             boxed: selection.links.is_empty()
-                && filter.tests.len() == filter.ranges().take(DIMENSIONS).count(),
+                && filter.tests.len() == filter.ranges().take(DIMENSIONS_MAX).count(),
         }
     }
 
@@ -152,12 +174,12 @@ impl Search {
         (self.driver).map_or(&selection.filter, |link| &selection.links[link].filter)
     }
 
-    fn extent(&self, topic: TopicId, selection: &Selection) -> Extent {
-        let (mut low, mut high) = ([0.0; DIMENSIONS], [1.0; DIMENSIONS]);
-        for (n, (_, from, to)) in self.filter(selection).ranges().take(DIMENSIONS).enumerate() {
-            (low[n], high[n]) = (coordinate(from, -FAR), coordinate(to, FAR));
+    fn extent(&self, selection: &Selection) -> Extent {
+        let mut extent = Extent::default();
+        for (ends, (_, from, to)) in extent.iter_mut().zip(self.filter(selection).ranges()) {
+            *ends = [coordinate(from, -FAR), coordinate(to, FAR)];
         }
-        Extent::new(Rectangle::from_corners(low, high), topic)
+        extent
     }
 }
 
@@ -171,7 +193,10 @@ impl Group {
             },
             tested: SmallVec::from_elem(ColumnMask(0), 1 + links),
             topic_count: 0,
-            buckets: HashMap::new(),
+            holders: Holders::default(),
+            buckets: FlatMap::default(),
+            trees: Slab::default(),
+            hasher: RandomState::default(),
             form,
         }
     }
@@ -191,49 +216,79 @@ impl Group {
         for (tested, filter) in self.tested.iter_mut().zip(selection.filters()) {
             tested.0 |= filter.columns().0;
         }
-        let search = self.form.search.as_ref().expect("a group of selections");
-        let extent = |topic| search.extent(topic, selection_of(topic));
-        match self.buckets.entry(search.filter(selection).key.clone()) {
-            Entry::Vacant(vacant) => drop(vacant.insert(Bucket::One(topic))),
-            Entry::Occupied(occupied) => match occupied.into_mut() {
-                Bucket::Many(tree) => tree.insert(extent(topic)),
-                bucket @ &mut Bucket::One(other) => {
-                    let tree = RTree::bulk_load_with_params(vec![extent(other), extent(topic)]);
-                    *bucket = Bucket::Many(Box::new(tree));
-                }
-            },
-        }
+        let (code, extent) = (self.code(selection), self.search().extent(selection));
+        let tree = match self.buckets.get(code) {
+            None => return self.buckets.insert(code, Bucket::One(topic)),
+            Some(Bucket::Many(tree)) => tree,
+            Some(Bucket::One(other)) => {
+                let mut tree = Boxes::new(self.search().ranges.len());
+                tree.insert(other, self.search().extent(selection_of(other)));
+                self.trees.insert(tree)
+            }
+        };
+        self.buckets.insert(code, Bucket::Many(tree));
+        self.trees[tree].insert(topic, extent);
     }
 
     pub fn remove(&mut self, topic: TopicId, selection: &Selection) {
-        let search = self.form.search.as_ref().expect("a group of selections");
-        let key = &search.filter(selection).key;
-        if let Some(Bucket::Many(tree)) = self.buckets.get_mut(key) {
-            (tree.remove(&search.extent(topic, selection))).expect("an indexed topic");
-            if tree.size() > 0 {
+        let code = self.code(selection);
+        if let Bucket::Many(tree) = self.buckets.get(code).expect("an indexed topic") {
+            self.trees[tree].remove(topic);
+            if !self.trees[tree].is_empty() {
                 return;
             }
+            self.trees.remove(tree);
         }
-        self.buckets.remove(key).expect("an indexed topic");
+        self.buckets.remove(code);
+    }
+
+    #[inline]
+    pub fn prefetch(&self, sole_code: u64) {
+        self.buckets.prefetch(sole_code);
+    }
+
+    #[inline]
+    pub fn topic_with(&self, sole_code: u64) -> Option<TopicId> {
+        match self.buckets.get(sole_code)? {
+            Bucket::One(topic) => Some(topic),
+            Bucket::Many(_) => unreachable!("equal selections are one topic"),
+        }
     }
 
     /// Visits at least the topics whose indexed filter passes `row`, a row of that filter's table.
-    /// Also tells whether the topic surely has the row, which saves reading the topic to ask it.
+    /// A sure fit saves reading the topic to ask it.
     #[inline]
-    pub fn near(&self, table: &Table, row: &[u8], mut visit: impl FnMut(TopicId, bool)) {
+    pub fn near(&self, table: &Table, row: &[u8], mut visit: impl FnMut(TopicId, Fit)) {
         let search = self.search();
-        match self.buckets.get(&table.key_of(row, search.equal)) {
+        let code = short_code(table.values(row, search.equal))
+            .unwrap_or_else(|| self.hashed_code(&table.key_of(row, search.equal)));
+        let sure_if = |sure: bool| match sure && code & HASHED == 0 {
+            true => Fit::Sure,
+            false => Fit::Maybe,
+        };
+        match self.buckets.get(code) {
             None => {}
-            Some(Bucket::One(topic)) => visit(*topic, search.exact),
+            Some(Bucket::One(topic)) => visit(topic, sure_if(search.exact)),
             Some(Bucket::Many(tree)) => {
-                let mut point = [0.5; DIMENSIONS];
+                let mut point = Point::default();
                 for (place, &(column, ..)) in point.iter_mut().zip(&search.ranges) {
                     *place = table.value(row, column).coordinate().clamp(-FAR, FAR);
                 }
-                stab(tree.root(), &point, &mut |topic, inside| {
-                    visit(topic, search.boxed && inside)
+                self.trees[tree].stab(&point, &mut |topic, stabbed| match stabbed {
+                    Stabbed::Inside => visit(topic, sure_if(search.boxed)),
+                    Stabbed::OnEdge => visit(topic, Fit::Maybe),
+                    Stabbed::Outside => visit(topic, Fit::No),
                 });
             }
         }
+    }
+
+    fn code(&self, selection: &Selection) -> u64 {
+        let key = &self.search().filter(selection).key[..];
+        short_code([key].into_iter()).unwrap_or_else(|| self.hashed_code(key))
+    }
+
+    fn hashed_code(&self, key: &[u8]) -> u64 {
+        self.hasher.hash_one(key) | HASHED
     }
 }

@@ -3,15 +3,21 @@
 //! A topic lives from [`Topics::selection`] or [`Topics::ranking`] until a [`Topics::sweep`] finds
 //! it unheld. So work that fails half way leaves nothing behind, and ids stay valid between sweeps.
 
+mod boxes;
+mod encoded;
 mod group;
 mod ranking;
 
-pub(crate) use group::{Group, Role};
+pub(crate) use encoded::ENCODED_BYTES_MAX;
+pub(crate) use group::{Fit, Group, Role};
 pub(crate) use ranking::{Boundary, Contest, Ranking};
 
+use crate::accounts::{Holders, Payer};
+use crate::budget::work;
 use crate::deltas::TopicId;
 use crate::read::Snapshot;
-use group::{Form, Search};
+use encoded::{Encoded, Freshness};
+use group::{Form, sole_code};
 use hashbrown::{DefaultHashBuilder, HashMap};
 use smallvec::SmallVec;
 use std::hash::{BuildHasher, Hash};
@@ -24,14 +30,17 @@ use worldkeep_store::{Slab, SlotId, SlotIndex};
 #[derive(Default)]
 pub(crate) struct Topics {
     topics: Slab<Topic>,
-    /// By the hash of each topic's role and subject.
+    /// By the hash of each topic's role and subject, unless its group knows it by its key.
     interned: SlotIndex,
     hasher: DefaultHashBuilder,
     groups: Slab<Group>,
     forms: HashMap<Form, GroupId>,
+    /// The last one asked for. A binding asks for many topics of one group in a row.
+    recent_group: Option<GroupId>,
     /// By table id.
     interests: Vec<Interest>,
     maybe_unheld: Vec<TopicId>,
+    freshness: Freshness,
 }
 
 type TopicHash = [u8; 8];
@@ -39,16 +48,22 @@ type TopicHash = [u8; 8];
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub(crate) struct GroupId(u32);
 
+/// What a move needs of every topic comes first, and takes one cache line.
+#[repr(C, align(64))]
 pub(crate) struct Topic {
-    pub subject: Subject,
     pub group: GroupId,
-    /// The offset at which it was made.
-    pub born: Offset,
     /// `None` until its rows are first read, and always for anchors and feeds.
     pub row_count: Option<u32>,
-    holders: u32,
+    /// Whether changed rows and new bindings can find it.
+    listed: bool,
+    /// Watchers.
+    pub holders: Holders,
+    encoded: Encoded,
+    /// The offset at which it was made.
+    pub born: Offset,
     /// An anchor's watchers, or a feed's rankings.
     pub followers: SmallVec<[u32; 4]>,
+    pub subject: Subject,
 }
 
 pub(crate) enum Subject {
@@ -94,11 +109,28 @@ impl Topic {
             Subject::Selection(_) => None,
         }
     }
+
+    fn unfollow(&mut self, follower: u32) {
+        let position = self.followers.iter().position(|&other| other == follower);
+        self.followers.swap_remove(position.expect("a follower"));
+    }
 }
 
 impl Topics {
+    pub fn new(encoded_bytes_max: usize) -> Topics {
+        Topics {
+            freshness: Freshness::new(encoded_bytes_max),
+            ..Topics::default()
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.topics.len()
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.topics.is_empty()
     }
 
     pub fn group_count(&self) -> usize {
@@ -130,23 +162,42 @@ impl Topics {
         contest.feeds.iter().map(|&feed| self[feed].selection())
     }
 
+    /// A hint that this topic is about to be held, released or counted.
     #[inline]
-    pub fn is_selection(&self, topic: TopicId, role: Role, selection: &Selection) -> bool {
-        matches!(&self[topic].subject, Subject::Selection(own) if own == selection)
-            && self.role(topic) == role
+    pub fn prefetch(&self, topic: TopicId) {
+        self.topics.line(topic.slot()).prefetch();
+    }
+
+    /// A hint that its subject and its followers are needed too.
+    #[inline]
+    pub fn prefetch_subject(&self, topic: TopicId) {
+        let second = self.topics.line(topic.slot()).next();
+        second.prefetch();
+        second.next().prefetch();
+    }
+
+    /// A hint that [`Topics::selection`] is about to be asked for this.
+    #[inline]
+    pub fn foresee(&mut self, role: Role, selection: &Selection) {
+        if let Some((group, code)) = self.by_key(role, selection) {
+            group.prefetch(code);
+        }
     }
 
     pub fn selection(&mut self, snapshot: Snapshot, role: Role, selection: Selection) -> TopicId {
-        let hash = self.hash(role, &selection);
         let same = |subject: &Subject| matches!(subject, Subject::Selection(s) if *s == selection);
-        if let Some(known) = self.find(hash, role, same) {
+        let hash = self.hash_unless_keyed(role, &selection);
+        let known = match hash {
+            Some(hash) => self.find(hash, role, same),
+            None => {
+                (self.by_key(role, &selection)).and_then(|(group, code)| group.topic_with(code))
+            }
+        };
+        if let Some(known) = known {
+            self.prefetch(known);
             return known;
         }
-        let form = Form {
-            table: selection.filter.table,
-            role,
-            search: Some(Search::of(&selection)),
-        };
+        let form = Form::of(role, &selection);
         let topic = self.add(snapshot, hash, form, Subject::Selection(selection));
         let group = &mut self.groups[self.topics[topic.slot()].group.slot()];
         group.insert(topic, |topic| self.topics[topic.slot()].selection());
@@ -176,38 +227,72 @@ impl Topics {
         };
         let (feeds, boundary) = (contest.feeds.clone(), standing.boundary);
         let subject = Subject::Ranking(Box::new(Ranking { contest, boundary }));
-        let topic = self.add(snapshot, hash, form, subject);
+        let topic = self.add(snapshot, Some(hash), form, subject);
         self[topic].row_count = Some(standing.row_count as u32);
-        feeds.iter().for_each(|&feed| self.hold(feed, topic.0));
+        (feeds.iter()).for_each(|&feed| self[feed].followers.push(topic.0));
         Ok(topic)
     }
 
-    /// `holder` is a watcher, or for a feed a ranking. Each holds a topic once at most.
-    pub fn hold(&mut self, topic: TopicId, holder: u32) {
-        self[topic].holders += 1;
-        if !matches!(self.role(topic), Role::Rows(_)) {
-            self[topic].followers.push(holder);
+    /// A watcher holds a topic once at most.
+    pub fn hold(&mut self, id: TopicId, watcher: u32, payer: Option<Payer>) {
+        let topic = &mut self.topics[id.slot()];
+        let group = &mut self.groups[topic.group.slot()];
+        topic.holders.add(payer);
+        group.holders.add(payer);
+        if let Role::Anchor(_) = group.form.role {
+            topic.followers.push(watcher);
         }
     }
 
-    pub fn release(&mut self, id: TopicId, holder: u32) {
-        let topic = &mut self[id];
-        if let Some(position) = topic.followers.iter().position(|&other| other == holder) {
-            topic.followers.swap_remove(position);
+    pub fn release(&mut self, id: TopicId, watcher: u32, payer: Option<Payer>) {
+        let topic = &mut self.topics[id.slot()];
+        let group = &mut self.groups[topic.group.slot()];
+        topic.holders.remove(payer);
+        group.holders.remove(payer);
+        if let Role::Anchor(_) = group.form.role {
+            topic.unfollow(watcher);
         }
-        topic.holders -= 1;
-        if topic.holders == 0 {
+        if topic.holders.is_empty() {
             self.maybe_unheld.push(id);
+        }
+    }
+
+    /// Hides the topics that `payer` alone holds, ahead of its eviction at the end of a commit.
+    #[cold]
+    pub fn unlist_those_of(&mut self, payer: Payer) {
+        let topics = self.topics.iter();
+        let own = topics.filter(|(_, topic)| topic.holders.payer() == Some(payer));
+        for id in Vec::from_iter(own.map(|(slot, _)| TopicId(slot.0))) {
+            self.unlist(id);
         }
     }
 
     #[inline]
     pub fn sweep(&mut self) {
         while let Some(id) = self.maybe_unheld.pop() {
-            if (self.topics.get(id.slot())).is_some_and(|topic| topic.holders == 0) {
+            let is_unheld = |topic: &Topic| topic.holders.is_empty() && topic.followers.is_empty();
+            if self.topics.get(id.slot()).is_some_and(is_unheld) {
                 self.remove(id);
             }
         }
+    }
+
+    /// The group that knows `selection` by its key alone, if there is one, and that key's code.
+    #[inline]
+    fn by_key(&mut self, role: Role, selection: &Selection) -> Option<(&Group, u64)> {
+        let (code, filter) = (sole_code(selection)?, &selection.filter);
+        let fits = |Group { form, .. }: &Group| {
+            (form.table, form.role) == (filter.table, role)
+                && (form.search.as_ref()).is_some_and(|s| s.exact && s.equal == filter.equal)
+        };
+        if !(self.recent_group).is_some_and(|id| self.groups.get(id.slot()).is_some_and(fits)) {
+            self.recent_group = self.forms.get(&Form::of(role, selection)).copied();
+        }
+        Some((&self[self.recent_group?], code))
+    }
+
+    fn hash_unless_keyed(&self, role: Role, selection: &Selection) -> Option<TopicHash> {
+        (sole_code(selection).is_none()).then(|| self.hash(role, selection))
     }
 
     fn hash(&self, role: Role, subject: &impl Hash) -> TopicHash {
@@ -227,10 +312,11 @@ impl Topics {
     fn add(
         &mut self,
         snapshot: Snapshot,
-        hash: TopicHash,
+        hash: Option<TopicHash>,
         form: Form,
         subject: Subject,
     ) -> TopicId {
+        snapshot.budget.spend(work::TOPIC);
         let known = self.forms.get(&form).copied();
         let group = known.unwrap_or_else(|| self.add_group(snapshot.catalog, form));
         self.groups[group.slot()].topic_count += 1;
@@ -241,30 +327,45 @@ impl Topics {
                     group,
                     born: snapshot.offset,
                     row_count: None,
-                    holders: 0,
+                    listed: true,
+                    holders: Holders::default(),
+                    encoded: Encoded::default(),
                     followers: SmallVec::new(),
                 })
                 .0,
         );
-        self.interned.insert(&hash, topic.slot());
+        if let Some(hash) = hash {
+            self.interned.insert(&hash, topic.slot());
+        }
         self.maybe_unheld.push(topic);
         topic
     }
 
-    fn remove(&mut self, id: TopicId) {
-        let role = self.role(id);
-        let topic = self.topics.remove(id.slot());
+    fn unlist(&mut self, id: TopicId) {
+        if !std::mem::take(&mut self[id].listed) {
+            return;
+        }
+        let (role, topic) = (self.role(id), &self.topics[id.slot()]);
         let hash = match &topic.subject {
             Subject::Selection(selection) => {
                 self.groups[topic.group.slot()].remove(id, selection);
-                self.hash(role, selection)
+                self.hash_unless_keyed(role, selection)
             }
-            Subject::Ranking(ranking) => {
-                (ranking.contest.feeds.iter()).for_each(|&feed| self.release(feed, id.0));
-                self.hash(role, &ranking.contest)
-            }
+            Subject::Ranking(ranking) => Some(self.hash(role, &ranking.contest)),
         };
-        self.interned.remove(&hash, id.slot());
+        if let Some(hash) = hash {
+            self.interned.remove(&hash, id.slot());
+        }
+    }
+
+    fn remove(&mut self, id: TopicId) {
+        self.unlist(id);
+        self.drop_encoded(id);
+        let topic = self.topics.remove(id.slot());
+        for &feed in topic.ranking().iter().flat_map(|r| &r.contest.feeds) {
+            self[feed].unfollow(id.0);
+            self.maybe_unheld.push(feed);
+        }
         let group = &mut self.groups[topic.group.slot()];
         group.topic_count -= 1;
         if group.topic_count == 0 {

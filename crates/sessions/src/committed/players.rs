@@ -1,0 +1,203 @@
+//! Whose read comes next, and how much of this node one identity may take, however many its connections.
+//!
+//! Reads share one thread with everyone's live traffic, so identities take turns, and each has a
+//! share of the time. A brief read delays nobody noticeably. The rest of a long one does, so it
+//! comes out of a reserve that fills very slowly; without it, only brief reads go on.
+//! Administrators take turns too, and have no other limit.
+
+use super::members::Member;
+use super::reads::Work;
+use crate::messages::CallWindow;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use worldkeep_schema::{Identity, Moment, Principal};
+use worldkeep_views::{BRIEF_HOLD, LONG_HOLD_SHARE, TIME_SHARE, Viewer};
+
+/// How much of the thread's time a player may take ahead of each share.
+const AHEAD_OF_SHARE: Duration = Duration::from_millis(25);
+const RESERVE: Duration = Duration::from_millis(10);
+/// A connection costs a commit, and a new stream is kept for an hour.
+pub(super) const LOGINS_AT_ONCE: u32 = 1024;
+pub(super) const LOGINS_PER_SECOND: u32 = 200;
+/// Each one multiplies what the player's subscriptions cost the session threads.
+pub(super) const WATCHING_MAX: u32 = 16;
+
+type Key = (Identity, bool);
+/// When a turn is due, and its place among those due together.
+type Due = (Moment, u64);
+
+pub(super) struct Players {
+    paced: bool,
+    /// Those with connections or debts.
+    players: BTreeMap<Key, Player>,
+    /// Those with work to do, or only debts to outlive.
+    agenda: BTreeMap<Due, Key>,
+    scheduled: u64,
+}
+
+#[derive(Default)]
+struct Player {
+    connections: u32,
+    watching: u32,
+    window: CallWindow,
+    queue: VecDeque<(Viewer, Work)>,
+    /// Reads that turned out not to be brief, and wait for the reserve.
+    long: VecDeque<(Viewer, Work)>,
+    /// When each allowance will be whole again.
+    share_whole: Moment,
+    reserve_whole: Moment,
+    logins_whole: Moment,
+    due: Option<Due>,
+}
+
+fn key(principal: Principal) -> Key {
+    (principal.identity, principal.admin)
+}
+
+fn before(moment: Moment, time: Duration) -> Moment {
+    Moment(moment.0.saturating_sub(time.as_micros() as u64))
+}
+
+impl Player {
+    fn brief_at(&self) -> Moment {
+        before(self.share_whole, AHEAD_OF_SHARE * TIME_SHARE)
+    }
+
+    fn long_at(&self) -> Moment {
+        before(self.reserve_whole, RESERVE * LONG_HOLD_SHARE)
+    }
+
+    fn next_turn(&self) -> Option<Moment> {
+        match (self.queue.is_empty(), self.long.is_empty()) {
+            (false, _) => Some(self.brief_at()),
+            (true, false) => Some(self.brief_at().max(self.long_at())),
+            (true, true) => (self.connections == 0)
+                .then(|| (self.share_whole.max(self.reserve_whole)).max(self.logins_whole)),
+        }
+    }
+}
+
+impl Players {
+    pub fn new(paced: bool) -> Players {
+        Players {
+            paced,
+            players: BTreeMap::new(),
+            agenda: BTreeMap::new(),
+            scheduled: 0,
+        }
+    }
+
+    /// Counts a new connection, unless the player has made too many of late.
+    pub fn admit(&mut self, now: Moment, principal: Principal) -> bool {
+        let spacing = Duration::from_secs(1) / LOGINS_PER_SECOND;
+        let player = self.players.entry(key(principal)).or_default();
+        if self.paced && !principal.admin {
+            if player.logins_whole.since(now) >= spacing * LOGINS_AT_ONCE {
+                return false;
+            }
+            player.logins_whole = player.logins_whole.max(now) + spacing;
+        }
+        player.connections += 1;
+        true
+    }
+
+    /// A connection has ended, and its work with it.
+    pub fn leave(&mut self, viewer: Viewer, member: &Member) {
+        let player = self.player(member.principal);
+        player.connections -= 1;
+        player.watching -= u32::from(member.has_queries);
+        for queue in [&mut player.queue, &mut player.long] {
+            queue.retain(|(other, _)| *other != viewer);
+        }
+        if player.connections == 0 {
+            self.schedule(Moment(0), key(member.principal));
+        }
+    }
+
+    /// `None` for an administrator.
+    pub fn window(&mut self, principal: Principal) -> Option<CallWindow> {
+        (!principal.admin).then(|| self.player(principal).window.clone())
+    }
+
+    pub fn may_watch_on_another(&mut self, principal: Principal) -> bool {
+        principal.admin || self.player(principal).watching < WATCHING_MAX
+    }
+
+    pub fn set_has_queries(&mut self, member: &mut Member, has_queries: bool) {
+        let player = self.player(member.principal);
+        player.watching = player.watching + u32::from(has_queries) - u32::from(member.has_queries);
+        member.has_queries = has_queries;
+    }
+
+    pub fn push(&mut self, now: Moment, principal: Principal, viewer: Viewer, work: Work) {
+        let player = self.player(principal);
+        player.queue.push_back((viewer, work));
+        if player.queue.len() == 1 {
+            self.schedule(now, key(principal));
+        }
+    }
+
+    /// Puts aside a read that was not brief. A [`Players::charge`] must follow.
+    pub fn put_aside(&mut self, principal: Principal, viewer: Viewer, work: Work) {
+        self.player(principal).long.push_back((viewer, work));
+    }
+
+    pub fn must_be_brief(&mut self, now: Moment, principal: Principal) -> bool {
+        self.player(principal).long_at() > now
+    }
+
+    /// The next work that may start. A [`Players::charge`] must follow.
+    pub fn next(&mut self, now: Moment) -> Option<(Viewer, Work)> {
+        while let Some(entry) = self.agenda.first_entry().filter(|e| e.key().0 <= now) {
+            let key = entry.remove();
+            let player = self.players.get_mut(&key).expect("a scheduled player");
+            player.due = None;
+            if player.next_turn().is_none_or(|turn| turn > now) {
+                self.schedule(now, key);
+                continue;
+            }
+            let queue = match player.long_at() <= now && !player.long.is_empty() {
+                true => &mut player.long,
+                false => &mut player.queue,
+            };
+            let Some(turn) = queue.pop_front() else {
+                self.players.remove(&key);
+                continue;
+            };
+            if queue.is_empty() {
+                *queue = VecDeque::new();
+            }
+            return Some(turn);
+        }
+        None
+    }
+
+    /// Also sends the player to the back of the line.
+    pub fn charge(&mut self, now: Moment, principal: Principal, cost: Duration) {
+        if self.paced && !principal.admin {
+            let player = self.player(principal);
+            let brief = cost.min(BRIEF_HOLD);
+            player.share_whole = player.share_whole.max(now) + brief * TIME_SHARE;
+            player.reserve_whole = player.reserve_whole.max(now) + (cost - brief) * LONG_HOLD_SHARE;
+        }
+        self.schedule(now, key(principal));
+    }
+
+    pub fn next_due(&self) -> Option<Moment> {
+        self.agenda.first_key_value().map(|((due, _), _)| *due)
+    }
+
+    fn schedule(&mut self, now: Moment, key: Key) {
+        let player = self.players.get_mut(&key).expect("a known player");
+        self.scheduled += 1;
+        let due = (player.next_turn()).map(|turn| (turn.max(now), self.scheduled));
+        if let Some(earlier) = std::mem::replace(&mut player.due, due) {
+            self.agenda.remove(&earlier);
+        }
+        self.agenda.extend(due.map(|due| (due, key)));
+    }
+
+    fn player(&mut self, principal: Principal) -> &mut Player {
+        (self.players.get_mut(&key(principal))).expect("a player outlives its connections")
+    }
+}
