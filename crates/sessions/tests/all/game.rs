@@ -20,6 +20,13 @@ pub fn write(cx: &Context, id: u32, text: Vec<u8>) -> Result<u32> {
     Ok(id)
 }
 
+#[call]
+pub fn fill(cx: &Context, first: u32, count: u32) {
+    for id in first..first + count {
+        cx.insert(&Note { id, text: vec![0] });
+    }
+}
+
 fn connect(cx: &Context) -> Result<()> {
     cx.insert(&Online {
         player: cx.caller(),
@@ -34,7 +41,7 @@ fn disconnect(cx: &Context) -> Result<()> {
 
 module! {
     tables: [Note, Online],
-    calls: [Write],
+    calls: [Write, Fill],
     connect: connect,
     disconnect: disconnect,
 }

@@ -4,5 +4,6 @@
 mod bad_input;
 mod game;
 mod outboxes;
+mod players;
 mod requests;
 mod rig;

@@ -253,7 +253,7 @@ impl Rig {
         }
     }
 
-    fn turn(&mut self) {
+    pub fn turn(&mut self) {
         let now = self.clock.now;
         let (mut from_shard, mut from_committed) =
             (ShardOutput::default(), CommittedOutput::default());

@@ -3,15 +3,17 @@
 use crate::tables::game;
 use crate::{Bench, Times, numbered, report, row, viewer};
 use fastrand::Rng;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use worldkeep_protocol::{Query, QueryId};
 use worldkeep_schema::Value;
+use worldkeep_views::{Limits, Views};
 
 const PLAYERS: u32 = 40_000;
 const VIEWERS: u32 = 19_000;
 /// As small a share of the players as 1,000 are of 200,000.
 const EDGE_VIEWERS: u32 = 200;
-const EDGE_COMMITS: u32 = 120_000;
+const EDGE_COMMITS: u32 = 1_800_000;
+const EDGE_BATCH: u32 = 300;
 const CELLS: u32 = 100;
 /// With the resources, which are alike.
 const MONSTERS: u32 = 350_000;
@@ -128,18 +130,27 @@ fn world(players: &Players) -> Bench {
     Bench::new(schema, rows)
 }
 
-/// One of many edges: it takes every commit, and few of them touch its viewers.
+/// A node that takes every commit, of which few or none touch its viewers.
 pub fn edge() {
     let mut players = Players::new();
     let mut bench = world(&players);
+    let mut measure = |bench: &mut Bench, name: &str, with_views: bool| {
+        let mut time = Duration::ZERO;
+        for _ in 0..EDGE_COMMITS / EDGE_BATCH {
+            let batch = bench.batch((0..EDGE_BATCH).map(|_| players.call().1));
+            time += bench.apply(&batch, with_views);
+        }
+        report(
+            name,
+            time.as_secs_f64() * 1e6 / f64::from(EDGE_COMMITS),
+            "us",
+        );
+    };
+    measure(&mut bench, "edge/apply_alone", false);
+    bench.views = Views::new(&bench.world, Limits::default());
+    measure(&mut bench, "edge/no_viewers", true);
     (0..EDGE_VIEWERS).for_each(|n| _ = bench.subscribe(n, queries(n)));
-    let mut rounds = Times::default();
-    for _ in 0..20 {
-        bench.commit_time = Default::default();
-        players.play(&mut bench, EDGE_COMMITS as usize);
-        rounds.0.push(bench.commit_time / EDGE_COMMITS);
-    }
-    rounds.report("apply and route, the mean of each round");
+    measure(&mut bench, "edge/few_viewers", true);
 }
 
 pub fn run() {

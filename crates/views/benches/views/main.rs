@@ -108,14 +108,35 @@ impl Bench {
         time
     }
 
-    /// Writes each row in a transaction of its own, as one batch. Returns each one's time in the views.
-    fn commit(&mut self, rows: impl Iterator<Item = (&'static str, Vec<Value>)>) -> Vec<Duration> {
+    /// Writes each row in a transaction of its own, on the primary.
+    fn batch(&mut self, rows: impl Iterator<Item = (&'static str, Vec<Value>)>) -> Vec<u8> {
         let (mut undo, mut batch) = (Undo::default(), Vec::new());
         for (table, row) in rows {
             let mut transaction = self.primary.begin(&mut undo);
             put(&mut transaction, table, row);
             transaction.commit(&Cause::Timer(CallId(0)), &mut batch);
         }
+        batch
+    }
+
+    /// Applies a batch as a node does, or without the views. Returns the time of it all.
+    fn apply(&mut self, batch: &[u8], with_views: bool) -> Duration {
+        let (mut reader, mut steps) = (Reader::new(batch), Vec::with_capacity(batch.len()));
+        let start = Instant::now();
+        while !reader.is_empty() {
+            (self.world.apply_next(&mut reader, &mut self.applied)).unwrap();
+            if with_views {
+                steps.push((self.views).commit(&self.world, &self.applied, &mut self.deltas));
+            }
+        }
+        let time = start.elapsed();
+        self.fan_out(&steps);
+        time
+    }
+
+    /// Commits the rows as one batch. Returns each one's time in the views.
+    fn commit(&mut self, rows: impl Iterator<Item = (&'static str, Vec<Value>)>) -> Vec<Duration> {
+        let batch = self.batch(rows);
         let (mut reader, mut times, mut steps) = (Reader::new(&batch), Vec::new(), Vec::new());
         let batch_start = Instant::now();
         while !reader.is_empty() {
@@ -162,5 +183,6 @@ impl Times {
         let count = self.0.len();
         report_time(name, self.0.iter().sum::<Duration>() / count as u32);
         report_time(&format!("{name}/p99"), self.0[count * 99 / 100]);
+        report_time(&format!("{name}/max"), self.0[count - 1]);
     }
 }

@@ -9,6 +9,7 @@ use hashbrown::HashMap;
 /// Further ranges are tested topic by topic.
 pub(super) const DIMENSIONS_MAX: usize = 3;
 const FANOUT: usize = 16;
+const SPLIT_CHILDREN_MIN: usize = 6;
 
 pub(super) type Point = [f64; DIMENSIONS_MAX];
 /// The low and the high end in each dimension. Both are finite, and included.
@@ -132,8 +133,9 @@ impl Boxes {
             self.adopt(id, entry);
             return self.refit_above(id);
         }
-        let entries = self.in_best_order(self.entries(id).chain([entry]).collect());
-        let (kept, moved) = entries.split_at(entries.len() / 2);
+        let mut entries = Vec::from_iter(self.entries(id).chain([entry]));
+        let cut = self.best_cut(&mut entries);
+        let (kept, moved) = entries.split_at(cut);
         let sibling = self.add_node(self.nodes[id].is_leaf);
         self.nodes[id].count = 0;
         kept.iter().for_each(|&entry| self.adopt(id, entry));
@@ -147,18 +149,33 @@ impl Boxes {
         self.add_child(self.nodes[id].parent as usize, entry);
     }
 
-    /// Sorts along the axis whose two halves take the least room.
-    fn in_best_order(&self, mut entries: Vec<(u32, Extent)>) -> Vec<(u32, Extent)> {
-        let mut best = (f64::INFINITY, entries.clone());
-        for axis in 0..self.dimensions {
+    /// Sorts along one axis, and returns where to cut so that the halves overlap least, and then
+    /// take the least room.
+    fn best_cut(&self, entries: &mut [(u32, Extent)]) -> usize {
+        let sort = |entries: &mut [(u32, Extent)], axis: usize| {
             entries.sort_by(|(_, a), (_, b)| a[axis].partial_cmp(&b[axis]).expect("finite ends"));
-            let (left, right) = entries.split_at(entries.len() / 2);
-            let halves = [left, right].map(|half| self.volume(envelope(half.iter().copied())));
-            if halves[0] + halves[1] < best.0 {
-                best = (halves[0] + halves[1], entries.clone());
+        };
+        let mut best = ((f64::INFINITY, 0.0, 0), 0, FANOUT / 2);
+        for axis in 0..self.dimensions {
+            sort(entries, axis);
+            for cut in SPLIT_CHILDREN_MIN..=entries.len() - SPLIT_CHILDREN_MIN {
+                let (left, right) = entries.split_at(cut);
+                let [left, right] = [left, right].map(|half| envelope(half.iter().copied()));
+                let room = self.volume(left) + self.volume(right);
+                let cost = (self.overlap(left, right), room, cut.abs_diff(FANOUT / 2));
+                if cost < best.0 {
+                    best = (cost, axis, cut);
+                }
             }
         }
-        best.1
+        let (_, axis, cut) = best;
+        sort(entries, axis);
+        cut
+    }
+
+    fn overlap(&self, left: Extent, right: Extent) -> f64 {
+        let sides = left.iter().zip(&right).take(self.dimensions);
+        (sides.map(|(a, b)| (a[1].min(b[1]) - a[0].max(b[0])).max(0.0))).product()
     }
 
     /// How much `own` would grow. Then how far apart the ends are, since an open end swamps volumes.

@@ -3,7 +3,7 @@
 use crate::row;
 use crate::stage::Stage;
 use crate::stories::{around, guildmates};
-use crate::tables::game;
+use crate::tables::{game, numbers, schema};
 use worldkeep_protocol::{Query, QueryChange, QueryErrorKind, QueryId};
 use worldkeep_schema::limits::QUERIES_MAX;
 use worldkeep_schema::{Offset, Value};
@@ -80,6 +80,35 @@ fn a_move_that_is_too_large_for_a_commit_becomes_a_snapshot() {
     assert!(matches!(stage.evicted[..], [(1, Eviction::TooLarge(_))]));
     stage.resnapshot(1).unwrap();
     assert_eq!(stage.caches[&1].rows().len(), 1000);
+}
+
+#[test]
+fn a_view_that_leaves_a_join_in_the_commit_that_breaks_it_is_evicted() {
+    const MEMBERS: &str = "SELECT m.* FROM member m JOIN club c ON c.id = m.club \
+        JOIN pass p ON c.town = p.town WHERE p.id = 1";
+    let tables = || {
+        [
+            numbers("member", "id club").hashed("club"),
+            numbers("club", "id town").hashed("town"),
+            numbers("pass", "id town"),
+        ]
+    };
+    let limits = Limits {
+        commit_work_max: 100,
+        ..Limits::default()
+    };
+    for clients in [1..2, 1..3] {
+        let mut stage = Stage::limited(schema(tables()), limits);
+        stage.fill("member", 1000, |n| row![n, 1]);
+        stage.put("club", row![1, 7]);
+        stage.put("pass", row![1, 7]);
+        (clients.clone()).for_each(|client| stage.set(client, 0, MEMBERS).unwrap());
+        stage.commit(|writes| {
+            writes.delete("pass", 1);
+            writes.put("club", row![1, 8]);
+        });
+        assert!(stage.evicted.iter().map(|(client, _)| *client).eq(clients));
+    }
 }
 
 #[test]

@@ -1,3 +1,4 @@
+mod accounts;
 mod cache;
 mod costs;
 mod limits;

@@ -3,6 +3,7 @@
 use crate::cache::{Cache, describe};
 use crate::tables::encode;
 use std::collections::BTreeMap;
+use std::time::Duration;
 use worldkeep_protocol::{Query, QueryChange, QueryError, QueryId};
 use worldkeep_schema::{
     CallId, Codec, Identity, Offset, Outcome, Principal, Reader, RequestId, Schema, Value,
@@ -17,6 +18,8 @@ use worldkeep_views::{
 const SHARDS: u32 = 2;
 /// The one client who is an administrator.
 pub const ADMIN: u32 = 5;
+/// Clients whose numbers are this far apart have one identity.
+pub const SAME_PLAYER: u32 = 10_000;
 
 pub struct Stage {
     primary: World,
@@ -32,7 +35,7 @@ pub struct Stage {
 pub struct Writes<'a, 'w>(pub &'a mut Transaction<'w>);
 
 pub fn identity(client: u32) -> Identity {
-    Identity(u128::from(client).to_be_bytes())
+    Identity(u128::from(client % SAME_PLAYER).to_be_bytes())
 }
 
 pub fn principal(client: u32) -> Principal {
@@ -93,6 +96,12 @@ impl Stage {
         let mut transaction = self.primary.begin(&mut undo);
         write(&mut Writes(&mut transaction));
         transaction.commit(&Cause::Timer(CallId(0)), &mut batch);
+        self.apply(&batch);
+    }
+
+    pub fn pass(&mut self, time: Duration) {
+        let (cause, mut batch) = (Cause::Time(self.world.time() + time), Vec::new());
+        (self.primary).record(&cause, &mut Undo::default(), &mut batch);
         self.apply(&batch);
     }
 

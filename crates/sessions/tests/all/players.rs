@@ -1,0 +1,233 @@
+//! What one identity may take of a node, however many connections it has.
+
+use crate::game::Fill;
+use crate::rig::{Peer, Rig, hello};
+use worldkeep_protocol::*;
+use worldkeep_schema::limits::REQUESTS_IN_FLIGHT_MAX;
+use worldkeep_schema::{Codec, Outcome};
+use worldkeep_sessions::Config;
+
+const ADMIN: u32 = 0;
+const ABUSER: u32 = 1;
+const OTHER: u32 = 2;
+const ONE_NOTE: &str = "SELECT * FROM note WHERE id = 1";
+/// Each reads until it has found this many, and counts for 0.6 ms.
+const BRIEF: &str = "SELECT id FROM note LIMIT 12000";
+/// No index helps, so it reads every note, and counts for 5 ms.
+const LONG: &str = "SELECT * FROM note WHERE text = X'ffff'";
+
+fn rig_with_notes(count: u32) -> Rig {
+    let mut rig = Rig::new(Config::default());
+    let author = rig.join(hello(ADMIN, &[]));
+    let call = rig.world().schema().call_named("fill").unwrap().id;
+    for first in (0..count).step_by(1000) {
+        let arguments = Fill { first, count: 1000 }.to_bytes();
+        rig.request(author, Action::Call { call, arguments });
+        rig.run_ms(1);
+    }
+    assert_eq!(rig.rows("note"), count as usize);
+    rig
+}
+
+fn join_many(rig: &mut Rig, player: u32, count: usize, queries: &[&str]) -> Vec<Peer> {
+    let peers = Vec::from_iter((0..count).map(|_| rig.connect()));
+    (peers.iter()).for_each(|&peer| rig.send(peer, &ClientMessage::Hello(hello(player, queries))));
+    rig.run_ms(20);
+    peers
+}
+
+fn ask(rig: &mut Rig, peer: Peer, text: &str) {
+    let query = text.into();
+    rig.send(peer, &ClientMessage::Query { ticket: 0, query });
+}
+
+fn answers(rig: &Rig, peers: &[Peer]) -> usize {
+    let messages = peers.iter().flat_map(|&peer| rig.heard(peer).messages);
+    let answers = messages.filter_map(|message| match message {
+        ServerMessage::Rows { rows, .. } => Some(rows.unwrap()),
+        _ => None,
+    });
+    answers.count()
+}
+
+fn is_over_limit(rig: &Rig, peer: Peer, cause: &str) -> bool {
+    matches!(rig.heard(peer).close_reason(), Some(CloseReason::OverLimit(why)) if why.contains(cause))
+}
+
+fn are_open(rig: &mut Rig, peers: &[Peer]) -> bool {
+    (peers.iter()).all(|&peer| !rig.wire(peer).closed && !rig.wire(peer).frames.is_empty())
+}
+
+#[test]
+fn more_connections_get_a_player_no_more_reads_and_others_go_first() {
+    let [alone, many] = [(1, 300), (300, 1)].map(|(connections, each)| {
+        let mut rig = rig_with_notes(100_000);
+        let abusers = join_many(&mut rig, ABUSER, connections, &[]);
+        let other = rig.join(hello(OTHER, &[]));
+        for &abuser in &abusers {
+            (0..each).for_each(|_| ask(&mut rig, abuser, BRIEF));
+        }
+        ask(&mut rig, other, ONE_NOTE);
+        rig.run_ms(1);
+        assert_eq!(answers(&rig, &[other]), 1);
+        rig.run_ms(1000);
+        answers(&rig, &abusers)
+    });
+    assert!((100..130).contains(&alone), "{alone}: 25 ms, then 5%");
+    assert_eq!(alone, many);
+}
+
+#[test]
+fn long_reads_wait_for_the_reserve_while_brief_ones_go_on() {
+    let mut rig = rig_with_notes(100_000);
+    let [reports, shop] = [(); 2].map(|()| rig.join(hello(ABUSER, &[])));
+    (0..5).for_each(|_| ask(&mut rig, reports, LONG));
+    rig.run_ms(100);
+    assert_eq!(answers(&rig, &[reports]), 3);
+
+    ask(&mut rig, shop, BRIEF);
+    rig.write(shop, 1, 1);
+    let (small, large) = (hello(ABUSER, &[ONE_NOTE]), hello(ABUSER, &[LONG]));
+    let [small, large, other] = [small, large, hello(OTHER, &[LONG])].map(|hello| rig.join(hello));
+    assert_eq!(answers(&rig, &[shop]), 1);
+    assert!(matches!(
+        rig.heard(shop).outcomes[..],
+        [Outcome::Committed { .. }]
+    ));
+    assert!(are_open(&mut rig, &[small, other]));
+    assert!(is_over_limit(&rig, large, "large reads"));
+
+    rig.run_ms(2000);
+    assert_eq!(answers(&rig, &[reports]), 4);
+    rig.run_ms(2000);
+    assert_eq!(answers(&rig, &[reports]), 5);
+}
+
+#[test]
+fn a_new_connection_inherits_its_players_debt_and_an_administrator_has_none() {
+    let mut rig = rig_with_notes(100_000);
+    for (player, answered) in [(ABUSER, 3), (ADMIN, 10)] {
+        let mut peers = Vec::new();
+        for _ in 0..10 {
+            let peer = rig.join(hello(player, &[]));
+            ask(&mut rig, peer, LONG);
+            rig.run_ms(5);
+            rig.hang_up(peer);
+            rig.run_ms(5);
+            peers.push(peer);
+        }
+        assert_eq!(answers(&rig, &peers), answered);
+    }
+}
+
+#[test]
+fn costly_subscriptions_close_their_players_connections_for_a_while() {
+    const TOP: &str = "SELECT * FROM note ORDER BY text DESC LIMIT 1";
+    let mut rig = rig_with_notes(10_000);
+    let (abuser, other) = (
+        rig.join(hello(ABUSER, &[TOP])),
+        rig.join(hello(OTHER, &[ONE_NOTE])),
+    );
+    let author = rig.join(hello(ADMIN, &[]));
+    (0..50).for_each(|n| rig.write(author, n % 2, 1));
+    assert!(is_over_limit(&rig, abuser, "subscriptions cost more"));
+    assert_eq!(rig.heard(other).transactions.len(), 25);
+
+    let again = rig.join(hello(ABUSER, &[ONE_NOTE]));
+    assert!(is_over_limit(&rig, again, "try again in"));
+    rig.run_ms(13_000);
+    let later = rig.join(hello(ABUSER, &[ONE_NOTE]));
+    assert!(are_open(&mut rig, &[later]));
+}
+
+#[test]
+fn a_player_has_subscriptions_on_few_connections_and_may_still_replace_one() {
+    let mut rig = Rig::new(Config::default());
+    let watching = join_many(&mut rig, ABUSER, 16, &[ONE_NOTE]);
+    let (extra, plain) = (
+        rig.join(hello(ABUSER, &[ONE_NOTE])),
+        rig.join(hello(ABUSER, &[])),
+    );
+    assert!(are_open(&mut rig, &watching));
+    assert!(is_over_limit(&rig, extra, "16 connections"));
+
+    let change = |rig: &mut Rig, peer, set: Vec<_>| {
+        let drop = vec![QueryId(0)];
+        rig.send(peer, &ClientMessage::Change(QueryChange { drop, set }));
+        rig.run_ms(2);
+        rig.heard(peer).messages.pop() == Some(ServerMessage::BlockEnd)
+    };
+    let one = || vec![(QueryId(0), ONE_NOTE.into())];
+    assert!(!change(&mut rig, plain, one()));
+    assert!(change(&mut rig, watching[0], one()));
+    assert!(change(&mut rig, watching[0], Vec::new()));
+    assert!(change(&mut rig, plain, one()));
+
+    let welcome = rig.heard(watching[1]).welcome().clone();
+    let resume = Some(Resume {
+        world: welcome.world,
+        stream: welcome.stream,
+        acknowledged: 0,
+        offset: None,
+    });
+    let back = rig.join(Hello {
+        resume,
+        ..hello(ABUSER, &[ONE_NOTE])
+    });
+    assert!(are_open(&mut rig, &[back]));
+}
+
+#[test]
+fn a_storm_of_logins_is_refused_only_if_it_is_one_players() {
+    let mut rig = Rig::new(Config::default());
+    let storm = join_many(&mut rig, ABUSER, 1500, &[]);
+    let refused = |&&peer: &&Peer| is_over_limit(&rig, peer, "times a second");
+    assert_eq!(storm.iter().filter(refused).count(), 1500 - 1024);
+    let crowd = Vec::from_iter((10..3000).map(|player| {
+        let peer = rig.connect();
+        rig.send(peer, &ClientMessage::Hello(hello(player, &[ONE_NOTE])));
+        peer
+    }));
+    rig.run_ms(200);
+    assert!(are_open(&mut rig, &crowd));
+    let later = join_many(&mut rig, ABUSER, 40, &[]);
+    assert!(are_open(&mut rig, &later));
+}
+
+#[test]
+fn a_players_connections_share_the_room_for_calls_and_all_are_served() {
+    const WINDOW: u64 = REQUESTS_IN_FLIGHT_MAX;
+    let mut rig = Rig::new(Config::default());
+    let flood = |rig: &mut Rig, peers: &[Peer]| {
+        for &peer in peers {
+            (0..WINDOW as u32).for_each(|id| rig.request(peer, rig.writing(id, vec![1])));
+        }
+    };
+    let first_turn = |rig: &mut Rig| {
+        let before = rig.world().offset();
+        rig.turn();
+        rig.world().offset().0 - before.0
+    };
+    let peers = join_many(&mut rig, ABUSER, 10, &[]);
+    flood(&mut rig, &peers[..8]);
+    assert_eq!(first_turn(&mut rig), WINDOW + 8);
+
+    // Neither a failover nor a lost connection keeps a place.
+    rig.has_primary = false;
+    rig.run_ms(1);
+    rig.hang_up(peers[1]);
+    rig.has_primary = true;
+    rig.shard.route_changed(rig.clock.now);
+    rig.run_ms(100);
+    for &peer in &peers[2..8] {
+        let outcomes = rig.heard(peer).outcomes;
+        assert!(
+            outcomes
+                .iter()
+                .all(|o| matches!(o, Outcome::Committed { .. }))
+        );
+        assert_eq!(outcomes.len() as u64, WINDOW);
+    }
+    flood(&mut rig, &peers[8..]);
+    assert_eq!(first_turn(&mut rig), WINDOW + 2);
+}

@@ -1,0 +1,168 @@
+//! A player pays for what its standing queries cost in commits, and nobody else does.
+
+use crate::row;
+use crate::stage::{ADMIN, SAME_PLAYER, Stage, principal};
+use crate::tables::{numbers, schema};
+use std::time::Duration;
+use worldkeep_protocol::Query;
+use worldkeep_views::{Eviction, Limits};
+
+const UNITS: u32 = 20_000;
+const ABUSER: u32 = 1;
+const BYSTANDER: u32 = 2;
+
+/// Units lie in one zone. The bystander watches the one that moves, and many others one that rests.
+fn stage(limits: Limits) -> Stage {
+    let unit = numbers("unit", "id x y zone").ordered("x").hashed("zone");
+    let zone = numbers("zone", "id owner").hashed("owner");
+    let mut stage = Stage::limited(schema([unit, zone]), limits);
+    stage.fill("unit", UNITS, |n| row![n, n, 5, 0]);
+    stage
+        .set(BYSTANDER, 0, "SELECT * FROM unit WHERE id = 0")
+        .unwrap();
+    for client in 10..310 {
+        stage
+            .set(client, 0, "SELECT * FROM unit WHERE id = 10")
+            .unwrap();
+    }
+    stage
+}
+
+/// Commits 50,000 times a second, until somebody is evicted. Returns how many commits that took.
+fn play(stage: &mut Stage, commits: u32) -> Option<u32> {
+    (0..commits).find(|n| {
+        stage.pass(Duration::from_micros(20));
+        stage.commit(|writes| {
+            writes.put("unit", row![0, 1 - n % 2, 9 - n % 2 * 9, 0]);
+            writes.put("zone", row![0, 1 - n % 2]);
+        });
+        assert!(stage.told(BYSTANDER).contains("unit 0"));
+        !stage.evicted.is_empty()
+    })
+}
+
+fn overlapping_ranges() -> Vec<Query> {
+    (2..500)
+        .map(|n| format!("SELECT * FROM unit WHERE x < {n}").as_str().into())
+        .collect()
+}
+
+fn many_forms() -> Vec<Query> {
+    const WAYS: [&str; 5] = ["<> 7", "= 5", "> 5", "< 5", "BETWEEN 5 AND 50000"];
+    let form = |n: usize| {
+        let [x, y, zone] = [1, 5, 25].map(|place| WAYS[n / place % 5]);
+        let more = ["", "AND x < y", "AND x < zone"][n / 125];
+        format!("SELECT * FROM unit WHERE id = 99999 AND x {x} AND y {y} AND zone {zone} {more}")
+    };
+    (0..375).map(|n| Query::new(form(n))).collect()
+}
+
+const WIDE_VIEW: &str = "SELECT u.* FROM unit u JOIN unit me ON u.x > me.x + 15000 WHERE me.id = 0";
+const UNINDEXED_TOP: &str = "SELECT * FROM unit WHERE x < 5000 ORDER BY y LIMIT 3";
+const WIDE_JOIN: &str =
+    "SELECT u.* FROM unit u JOIN zone z ON z.id = u.zone WHERE z.owner = 1 AND u.y BETWEEN 6 AND 8";
+
+#[test]
+fn each_costly_kind_of_standing_query_ends_its_own_player_alone() {
+    let single = [WIDE_VIEW, UNINDEXED_TOP, WIDE_JOIN].map(|text| vec![text.into()]);
+    for queries in single
+        .into_iter()
+        .chain([overlapping_ranges(), many_forms()])
+    {
+        let mut stage = stage(Limits {
+            commit_work_max: 1_000_000,
+            ..Limits::default()
+        });
+        for client in [ABUSER, ABUSER + SAME_PLAYER] {
+            for (id, query) in (0..).zip(&queries) {
+                stage.set(client, id, query.clone()).unwrap();
+            }
+        }
+        assert!(play(&mut stage, 5000).is_some(), "{}", queries[0].text);
+        for (client, eviction) in &stage.evicted {
+            assert_eq!(
+                (client % SAME_PLAYER, eviction),
+                (ABUSER, &Eviction::Overdrawn)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_player_who_was_overdrawn_waits_until_its_reserve_is_whole() {
+    let mut stage = stage(Limits::default());
+    stage.set(ABUSER, 0, WIDE_VIEW).unwrap();
+    play(&mut stage, 5000).unwrap();
+    stage.disconnect(ABUSER);
+    let barred_for =
+        |stage: &Stage, client| stage.views.barred_for(&stage.world, principal(client));
+    assert_eq!(barred_for(&stage, BYSTANDER), None);
+    let wait = barred_for(&stage, ABUSER).unwrap();
+    assert!((10..12).contains(&wait.as_secs()), "{wait:?}");
+    stage.pass(wait - Duration::from_millis(1));
+    assert!(barred_for(&stage, ABUSER).is_some());
+    stage.pass(Duration::from_millis(1));
+    assert_eq!(barred_for(&stage, ABUSER), None);
+}
+
+#[test]
+fn one_commit_stops_working_for_a_player_who_has_run_out() {
+    let mut stage = stage(Limits::default());
+    for n in 0..200 {
+        let top = format!("SELECT * FROM unit ORDER BY y LIMIT {}", n + 1);
+        stage.set(ABUSER, n, top.as_str()).unwrap();
+    }
+    let work = stage.work(|stage| stage.put("unit", row![0, 0, 9, 0]));
+    assert_eq!(stage.evicted, [(ABUSER, Eviction::Overdrawn)]);
+    assert!(work < 600_000, "{work}; all the rankings take 8 million");
+}
+
+#[test]
+fn nobody_pays_for_seeing_every_commit_or_for_an_occasional_large_move() {
+    let mut stage = stage(Limits::default());
+    stage.set(3, 0, "SELECT * FROM unit WHERE x < 100").unwrap();
+    let far = "SELECT u.* FROM unit u JOIN unit me ON u.x > me.x WHERE me.id = 1";
+    stage.set(4, 0, far).unwrap();
+    // No time passes, as if the commits came infinitely fast.
+    for n in 0..20_000 {
+        stage.put("unit", row![0, n % 2, n, 0]);
+        assert_eq!(stage.evicted, []);
+    }
+    for n in 0..20 {
+        stage.pass(Duration::from_secs(3));
+        stage.put("unit", row![1, n % 2 * UNITS, 5, 0]);
+        assert_eq!(stage.evicted, []);
+    }
+}
+
+#[test]
+fn an_administrator_or_a_topic_that_players_share_is_not_ended() {
+    for clients in [&[ADMIN][..], &[3, 4]] {
+        let mut stage = stage(Limits::default());
+        (clients.iter()).for_each(|&client| stage.set(client, 0, UNINDEXED_TOP).unwrap());
+        assert_eq!(play(&mut stage, 200), None);
+    }
+}
+
+#[test]
+fn one_players_join_that_is_too_wide_does_not_break_the_others() {
+    let mut stage = stage(Limits {
+        commit_work_max: 1000,
+        ..Limits::default()
+    });
+    stage.put("unit", row![1, 1, 6, 1]);
+    stage.set(ABUSER, 0, WIDE_JOIN).unwrap();
+    for client in [3, 4] {
+        let narrow = WIDE_JOIN.replace("owner = 1", "owner = 2");
+        stage.set(client, 0, narrow.as_str()).unwrap();
+    }
+    stage.commit(|writes| {
+        writes.put("zone", row![0, 1]);
+        writes.put("zone", row![1, 2]);
+    });
+    assert!(matches!(
+        stage.evicted[..],
+        [(ABUSER, Eviction::TooLarge(_))]
+    ));
+    assert_eq!(stage.told(3), "+unit 1 1 6 1");
+}
