@@ -108,7 +108,7 @@ impl History {
         });
         block.bytes.push(tag.len() as u8);
         block.bytes.extend_from_slice(tag);
-        for change in changes {
+        changes.for_each(|change| {
             let start = block.bytes.len() as u32;
             let lengths = [change.old, change.new].map(|row| {
                 row.map_or(0, |row| {
@@ -122,7 +122,7 @@ impl History {
                 table: change.table,
                 commit,
             });
-        }
+        });
     }
 
     #[cold]

@@ -139,6 +139,15 @@ impl Views {
         }
         let written = applied.changes().len() + applied.events().len();
         (self.accounts).begin_commit(world.time(), written, self.audience.len());
+        let concerns =
+            |change| (self.audience).may_concern(&self.past.catalog, &self.accounts, &change);
+        if changes_of(applied).any(concerns) {
+            self.route(world, applied, written, deltas);
+        }
+    }
+
+    #[inline(never)]
+    fn route(&mut self, world: &World, applied: &Applied, written: usize, deltas: &mut Deltas) {
         let budget = Budget::new(self.limits.commit_work_max + written * LINK_WORK_PER_ROW);
         let after = (self.past.latest(world, &budget), &self.accounts);
         self.audience.commit(after, changes_of(applied), deltas);

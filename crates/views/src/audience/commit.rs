@@ -9,7 +9,7 @@ use crate::accounts::{Accounts, Stop};
 use crate::budget::{Budget, work};
 use crate::deltas::{Sides, Span, Step, TopicId};
 use crate::read::Snapshot;
-use crate::topics::{Role, Subject};
+use crate::topics::{GroupId, Subject};
 use crate::{Deltas, Eviction};
 use smallvec::SmallVec;
 use worldkeep_query::{Catalog, too_large};
@@ -22,6 +22,25 @@ type Shifts = Vec<(WatcherId, Shift)>;
 type Disturbed = SmallVec<[(WatcherId, TopicId); 4]>;
 
 impl Audience {
+    /// False only if the change cannot matter to any viewer. On one of many edges, most do not.
+    #[inline]
+    pub fn may_concern(&self, catalog: &Catalog, accounts: &Accounts, change: &Change) -> bool {
+        let (interest, table) = (
+            self.topics.interest(change.table),
+            catalog.table(change.table),
+        );
+        let may_have = |&id: &GroupId| {
+            let group = &self.topics[id];
+            accounts.charge(work::SEARCH, || group.holders.payer());
+            group.may_have(table, change)
+        };
+        let is_followed = |id: &GroupId| self.topics[*id].is_followed_in(change) && may_have(id);
+        !interest.linking.is_empty()
+            || interest.selecting.iter().any(may_have)
+            || interest.anchors.iter().any(is_followed)
+            || accounts.has_stopped_any()
+    }
+
     /// `after` is the world that `changes` led to. Its budget is for following shared links; each
     /// view and each ranking that moves has one of its own.
     #[inline]
@@ -79,9 +98,8 @@ impl Audience {
         for change in changes {
             for &id in &self.topics.interest(change.table).anchors {
                 let group = &self.topics[id];
-                let used = matches!(group.form.role, Role::Anchor(used) if change.columns.intersects(used));
-                let whole = change.old.is_none() || change.new.is_none();
-                if used || whole || change.columns.intersects(group.tested[0]) {
+                if group.is_followed_in(&change) {
+                    let used = group.uses(change.columns);
                     router.find_hits((&self.topics, id), (0, &change), &mut self.hits);
                     let disturbing = self
                         .hits

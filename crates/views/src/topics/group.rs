@@ -15,6 +15,7 @@ use std::hash::BuildHasher;
 use std::ops::Bound;
 use worldkeep_query::{Catalog, Filter, Link, Scalar, Selection, Table};
 use worldkeep_schema::{ColumnMask, TableId};
+use worldkeep_state::Change;
 use worldkeep_store::{Slab, SlotId};
 
 /// Stands for infinity, which would make the R-tree's volumes meaningless.
@@ -260,8 +261,7 @@ impl Group {
     #[inline]
     pub fn near(&self, table: &Table, row: &[u8], mut visit: impl FnMut(TopicId, Fit)) {
         let search = self.search();
-        let code = short_code(table.values(row, search.equal))
-            .unwrap_or_else(|| self.hashed_code(&table.key_of(row, search.equal)));
+        let code = self.code_of_row(table, row);
         let sure_if = |sure: bool| match sure && code & HASHED == 0 {
             true => Fit::Sure,
             false => Fit::Maybe,
@@ -281,6 +281,39 @@ impl Group {
                 });
             }
         }
+    }
+
+    /// False only if no topic has the row, before the change or after it.
+    #[inline]
+    pub fn may_have(&self, table: &Table, change: &Change) -> bool {
+        let search = self.search();
+        let has_key = |row| self.buckets.get(self.code_of_row(table, row)).is_some();
+        search.driver.is_some()
+            || change.new.is_some_and(has_key)
+            || (change.new.is_none() || change.columns.intersects(search.equal))
+                && change.old.is_some_and(has_key)
+    }
+
+    /// Whether a change to one of its rows can matter to a group of anchors.
+    #[inline]
+    pub fn is_followed_in(&self, change: &Change) -> bool {
+        self.uses(change.columns)
+            || change.columns.intersects(self.tested[0])
+            || change.old.is_none()
+            || change.new.is_none()
+    }
+
+    /// Whether its followers are bound to any of these columns.
+    #[inline]
+    pub fn uses(&self, columns: ColumnMask) -> bool {
+        matches!(self.form.role, Role::Anchor(used) if columns.intersects(used))
+    }
+
+    #[inline]
+    fn code_of_row(&self, table: &Table, row: &[u8]) -> u64 {
+        let equal = self.search().equal;
+        short_code(table.values(row, equal))
+            .unwrap_or_else(|| self.hashed_code(&table.key_of(row, equal)))
     }
 
     fn code(&self, selection: &Selection) -> u64 {
