@@ -26,7 +26,7 @@ pub const BRIEF_WORK: usize = BRIEF_HOLD.div_duration_f64(TIME_PER_ROW).round() 
 /// The share also grows with each written row, by this much divided among the viewers, within these
 /// bounds. So a player may always see every commit, and a few players may use the whole thread.
 const WORK_PER_WRITTEN_ROW: usize = 2048;
-const WORK_PER_WRITTEN_ROW_BOUNDS: (usize, usize) = (8, 64);
+const WORK_PER_WRITTEN_ROW_BOUNDS: (usize, usize) = (8, 128);
 /// Work is billed in pieces of this size, each to whoever's work ends it. That is right on average,
 /// and spares most commits from asking who holds a topic.
 const SAMPLE_WORK: usize = 1024;
@@ -49,7 +49,7 @@ pub(crate) struct Holders {
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum Stop {
     Overdrawn,
-    /// One of its joins ran out of budget.
+    /// One of its joins or rankings ran out of budget.
     TooLarge,
 }
 

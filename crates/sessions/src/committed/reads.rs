@@ -79,9 +79,10 @@ impl Committed {
         }
         match eviction {
             Eviction::SchemaChanged => self.resnapshot(viewer),
-            Eviction::TooLarge(_) => {
-                _ = self.on_account_of(viewer, |this, _| this.resnapshot(viewer))
-            }
+            Eviction::TooLarge(_) => match self.check_may_watch(viewer) {
+                Ok(()) => _ = self.on_account_of(viewer, |this, _| this.resnapshot(viewer)),
+                Err(limit) => self.close(viewer, CloseReason::OverLimit(limit)),
+            },
             Eviction::Overdrawn => self.close(viewer, CloseReason::OverLimit(eviction.to_string())),
         }
     }

@@ -155,7 +155,7 @@ impl Audience {
             )
         });
         let new = held(&watcher.subscriptions);
-        router.spent(&budget, payer);
+        router.charge(&budget, payer);
         (router.accounts).charge(new.len() * work::HELD_TOPIC, || payer);
         self.rehold(id, &old, &new, deltas);
         let checked = bound
@@ -278,7 +278,7 @@ impl Audience {
                 &touched,
                 &mut deltas.ops,
             );
-            router.spent(&budget, payer);
+            router.charge(&budget, payer);
             let bytes = deltas.ops.len() - start;
             (router.accounts).charge(bytes / work::BYTES_PER_ROW, || payer);
             match (budget.check()).and_then(|()| self.check_size(&shift.new, bytes)) {

@@ -187,10 +187,14 @@ impl<'a, 'b> Matching<'a, 'b> {
             .ranking_hits(topics)
             .chunk_by(|left, right| left.topic == right.topic)
         {
-            let (budget, payer) = (Budget::new(work_max), topics[hits[0].topic].holders.payer());
+            let (ranking, budget) = (hits[0].topic, Budget::new(work_max));
+            let payer = topics[ranking].holders.payer();
             if self.router.accounts.stop_of(payer).is_none() {
                 boundaries_before.extend(self.move_boundary(topics, hits, &budget));
-                self.router.spent(&budget, payer);
+                self.router.settle(&budget, payer);
+                if payer.is_none() && budget.is_exhausted() {
+                    self.broken_rankings.push(ranking);
+                }
             }
         }
         let ranked = self.ranking_hits(topics).into_iter().map(|hit| {
@@ -273,7 +277,6 @@ impl<'a, 'b> Matching<'a, 'b> {
             .contest
             .settle(snapshot, feeds, (&ranking.boundary, count));
         if budget.is_exhausted() {
-            self.broken_rankings.push(id);
             return None;
         }
         let (table, payer) = (ranking.contest.table, topics[id].holders.payer());

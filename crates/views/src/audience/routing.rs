@@ -146,13 +146,18 @@ impl<'a, 'b> Router<'a, 'b> {
         }
         let budget = Budget::new(self.link_work_max);
         follow(snapshot.spending(&budget));
-        self.spent(&budget, Some(payer));
-        if budget.is_exhausted() {
+        self.settle(&budget, Some(payer));
+    }
+
+    /// Charges for a piece of the matching, and stops its payer if it could not be finished.
+    pub fn settle(&self, budget: &Budget, payer: Option<Payer>) {
+        self.charge(budget, payer);
+        if let Some(payer) = payer.filter(|_| budget.is_exhausted()) {
             self.accounts.stop(payer, Stop::TooLarge);
         }
     }
 
-    pub fn spent(&self, budget: &Budget, payer: Option<Payer>) {
+    pub fn charge(&self, budget: &Budget, payer: Option<Payer>) {
         self.work.set(self.work.get() + budget.spent());
         self.accounts.charge(budget.spent(), || payer);
     }
