@@ -122,8 +122,11 @@ impl Budget {
         self.spend(owed)
     }
 
+    /// Once exhausted it stays so, since a scan may have ended early.
     pub fn raise(&self, work: usize) {
-        self.limit.set(self.limit.get() + work);
+        if !self.is_exhausted() {
+            self.limit.set(self.limit.get() + work);
+        }
     }
 
     #[inline]

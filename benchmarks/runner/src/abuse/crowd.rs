@@ -151,9 +151,12 @@ impl Waits {
     pub fn report(self, case: &str) {
         for ((_, name, per_second), mut waits) in ACTS.into_iter().zip(self.0) {
             waits.sort_unstable();
-            let p99 = waits.get(due_in_all(per_second) as usize * 99 / 100);
-            let p99 = p99.map_or(INFINITELY_LATE_MS, |wait| wait.as_secs_f64() * 1e3);
-            report(&format!("{case}/{name}/p99"), p99, "ms");
+            let due = due_in_all(per_second) as usize;
+            for (figure, rank) in [("p99", due * 99 / 100), ("max", due - 1)] {
+                let wait = waits.get(rank).map(|wait| wait.as_secs_f64() * 1e3);
+                let wait = wait.unwrap_or(INFINITELY_LATE_MS);
+                report(&format!("{case}/{name}/{figure}"), wait, "ms");
+            }
         }
     }
 }
