@@ -43,7 +43,7 @@ pub struct Limits {
     pub topics_max: usize,
     /// One client's plans, parameters and topics, counted as if it shared none.
     pub held_bytes_max: usize,
-    /// For a player's query change, snapshot or one-off query. An administrator's may take 4 times this.
+    /// For a player's query change, snapshot or one-off query. Administrators get 4 times this.
     pub request_work_max: usize,
     /// For moving one view or one `LIMIT` in a commit. Past it, the viewers are evicted.
     pub commit_work_max: usize,

@@ -6,6 +6,7 @@ mod players;
 mod reads;
 mod releases;
 mod schemas;
+mod welcome;
 
 use crate::messages::{Ask, Greeting, News, Notice, Question, Release};
 use crate::{Config, ViewsConfig};

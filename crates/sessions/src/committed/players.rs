@@ -1,9 +1,9 @@
-//! Whose read comes next, and how much of this node one identity may take, however many its connections.
+//! Whose read comes next, and how much of this node one identity may take on all its connections.
 //!
 //! Reads share one thread with everyone's live traffic, so identities take turns, and each has a
 //! share of the time. A brief read delays nobody noticeably. The rest of a long one does, so it
 //! comes out of a reserve that fills very slowly; without it, only brief reads go on.
-//! Administrators take turns too, and have no other limit.
+//! Administrators take turns too, but have no limits.
 
 use super::members::Member;
 use super::reads::Work;

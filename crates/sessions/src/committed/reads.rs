@@ -1,25 +1,21 @@
-//! Work that a client asks for: its Welcome, with a snapshot or a replay, and its later reads.
+//! Runs the work that clients ask for, on their players' accounts, and answers their reads.
 //!
 //! Only a bounded amount is done in a turn, so that 40,000 logins do not hold up live traffic.
 
-use super::members::Stage;
 use super::players::WATCHING_MAX;
 use super::{Committed, Loaded};
 use crate::messages::{Greeting, News, Notice, Read, Release};
 use bytes::Bytes;
-use std::iter::Peekable;
 use std::time::Duration;
 use worldkeep_protocol::{
-    Block, CloseReason, Found, QueryChange, QueryError, QueryErrorKind, ServerMessage, Welcome, ops,
+    Block, Found, QueryChange, QueryError, QueryErrorKind, ServerMessage, ops,
 };
-use worldkeep_schema::{Identity, Offset, Outcome, Principal, RequestId};
+use worldkeep_schema::{Identity, Offset, Principal, RequestId};
 use worldkeep_state::World;
-use worldkeep_views::{Eviction, Resumed, Subscribed, TIME_PER_ROW, Viewer, Views};
+use worldkeep_views::{Eviction, Subscribed, TIME_PER_ROW, Viewer, Views};
 
 /// On top of the rows that it reads.
 const COST_PER_REQUEST: Duration = Duration::from_micros(3);
-/// Forced snapshots may make one release this many times the limit on all that are unread.
-const REFRESH_OVERDRAFT: usize = 8;
 
 pub(super) enum Work {
     Welcome(Box<Greeting>),
@@ -47,7 +43,7 @@ impl Committed {
     }
 
     /// Keeps `work` brief if its player has no reserve. Returns what it cost.
-    fn on_account_of(
+    pub(super) fn on_account_of(
         &mut self,
         viewer: Viewer,
         work: impl FnOnce(&mut Self, Principal),
@@ -68,42 +64,8 @@ impl Committed {
         &mut self.loaded.as_mut().expect("members need a world").views
     }
 
-    /// Gives a fresh snapshot to a viewer whose cache the last transaction could not update.
-    ///
-    /// This cannot wait for a later turn. So if one transaction forces more snapshots than a node
-    /// can hold, the remaining clients reconnect, which is paced.
-    pub(super) fn refresh(&mut self, viewer: Viewer, eviction: &Eviction) {
-        if self.releases.open.size() > REFRESH_OVERDRAFT * self.config.release_bytes_max {
-            let reason = "too many clients need a snapshot at once";
-            return self.close(viewer, CloseReason::Unavailable(reason.into()));
-        }
-        match eviction {
-            Eviction::SchemaChanged => self.resnapshot(viewer),
-            Eviction::TooLarge(_) => match self.check_may_watch(viewer) {
-                Ok(()) => _ = self.on_account_of(viewer, |this, _| this.resnapshot(viewer)),
-                Err(limit) => self.close(viewer, CloseReason::OverLimit(limit)),
-            },
-            Eviction::Overdrawn => self.close(viewer, CloseReason::OverLimit(eviction.to_string())),
-        }
-    }
-
-    fn resnapshot(&mut self, viewer: Viewer) {
-        let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
-        let release = &mut self.releases.open;
-        match views.resnapshot(world, viewer, &mut release.deltas) {
-            Ok(snapshot) => {
-                self.snapshots += 1;
-                send_block(release, viewer, world.offset(), true, snapshot);
-            }
-            Err(error) => {
-                let reason = close_reason(views, error);
-                self.close(viewer, reason);
-            }
-        }
-    }
-
     /// Checks that a connection may add queries. The error is a limit on its player.
-    fn check_may_watch(&mut self, viewer: Viewer) -> Result<(), String> {
+    pub(super) fn check_may_watch(&mut self, viewer: Viewer) -> Result<(), String> {
         let Loaded { world, views, .. } = self.loaded.as_ref().expect("members need a world");
         let member = self.members.get(viewer).expect("work ends with its member");
         if let Some(wait) = views.barred_for(world, member.principal) {
@@ -114,128 +76,6 @@ impl Committed {
             return Err(format!(
                 "a player may have subscriptions on {WATCHING_MAX} connections to a node"
             ));
-        }
-        Ok(())
-    }
-
-    fn welcome(&mut self, viewer: Viewer, greeting: Greeting) -> Result<(), CloseReason> {
-        let has_queries = !greeting.hello.queries.is_empty();
-        if has_queries {
-            (self.check_may_watch(viewer)).map_err(CloseReason::OverLimit)?;
-        }
-        let Greeting {
-            hello,
-            principal,
-            new_token,
-        } = greeting;
-        let Loaded {
-            id,
-            world,
-            views,
-            schemas,
-        } = self.loaded.as_mut().expect("members need a world");
-        let member = self.members.get(viewer).expect("work ends with its member");
-        let Stage::Attached {
-            stream: stream_id,
-            epoch,
-        } = member.stage
-        else {
-            unreachable!("a Welcome follows its receipt");
-        };
-        let stream = world.stream(stream_id).ok_or(CloseReason::StreamGone)?;
-        let acknowledged = hello
-            .resume
-            .as_ref()
-            .map_or(0, |resume| resume.acknowledged);
-        if acknowledged >= stream.next_sequence() {
-            return Err(CloseReason::StreamGone);
-        }
-        let from = hello.resume.and_then(|resume| resume.offset);
-        if from > Some(world.offset()) {
-            return Err(CloseReason::Malformed(
-                "the offset to resume from has not been reached".into(),
-            ));
-        }
-
-        let release = &mut self.releases.open;
-        let resumed = from.map(|from| {
-            views.resume(
-                world,
-                viewer,
-                principal,
-                &hello.queries,
-                from,
-                &mut release.deltas,
-            )
-        });
-        let start = match resumed
-            .transpose()
-            .map_err(|error| close_reason(views, error))?
-            .flatten()
-        {
-            Some(resumed) => Ok(resumed),
-            None => {
-                let change = QueryChange {
-                    drop: Vec::new(),
-                    set: hello.queries,
-                };
-                let snapshot =
-                    views.subscribe(world, viewer, principal, &change, &mut release.deltas);
-                Err(snapshot.map_err(|error| close_reason(views, error))?)
-            }
-        };
-        member.is_watching = true;
-        self.players.set_has_queries(member, has_queries);
-
-        let acknowledged = acknowledged.max(stream.acknowledged());
-        let welcome = Welcome {
-            world: *id,
-            identity: principal.identity,
-            stream: stream_id,
-            next_sequence: stream.next_sequence(),
-            acknowledged,
-            token: new_token,
-        };
-        let window = self.players.window(principal);
-        release.tell(
-            viewer,
-            News::Welcome {
-                welcome,
-                epoch,
-                window,
-            },
-        );
-        let schema = if principal.admin {
-            &schemas.admins
-        } else {
-            &schemas.players
-        };
-        if schema.hash != hello.schema_hash {
-            release.tell(viewer, News::Items(schema.item.clone()));
-        }
-        let mut outcomes = stream
-            .outcomes()
-            .skip_while(|(sequence, _)| *sequence <= acknowledged)
-            .peekable();
-        match start {
-            Ok(resumed) => {
-                self.resumes += 1;
-                replay(
-                    release,
-                    viewer,
-                    from.unwrap_or_default(),
-                    resumed,
-                    &mut outcomes,
-                );
-                release.tell(viewer, News::Progress(world.offset()));
-            }
-            Err(snapshot) => {
-                self.snapshots += 1;
-                send_block(release, viewer, world.offset(), true, snapshot);
-            }
-        }
-        for (sequence, outcome) in outcomes {
-            release.tell(viewer, News::Outcome { sequence, outcome });
         }
         Ok(())
     }
@@ -285,15 +125,7 @@ impl Committed {
     }
 }
 
-/// A snapshot cannot wait for its player's reserve: the client would give the node up first.
-fn close_reason(views: &Views, error: QueryError) -> CloseReason {
-    match views.was_cut_short() {
-        true => CloseReason::OverLimit("this player has had too many large reads of late".into()),
-        false => CloseReason::BadQuery(error),
-    }
-}
-
-fn send_block(
+pub(super) fn send_block(
     release: &mut Release,
     viewer: Viewer,
     offset: Offset,
@@ -314,43 +146,6 @@ fn send_block(
     );
 }
 
-/// Sends the missed transactions, with the outcomes that belong among them.
-fn replay(
-    release: &mut Release,
-    viewer: Viewer,
-    mut announced: Offset,
-    resumed: Resumed,
-    outcomes: &mut Peekable<impl Iterator<Item = (u64, Outcome)>>,
-) {
-    release.notices.push(Notice::Watching(resumed.steps));
-    release.tell(
-        viewer,
-        News::Items(item(&ServerMessage::Resumed {
-            shapes: resumed.shapes,
-        })),
-    );
-    for (offset, tag, mut ops) in resumed.transactions {
-        let is_later = |outcome: &Outcome| matches!(outcome, Outcome::Committed { offset: at, .. } if *at > offset);
-        while let Some((sequence, outcome)) = outcomes.next_if(|(_, outcome)| !is_later(outcome)) {
-            match &outcome {
-                Outcome::Committed { offset: at, value } if *at == offset => {
-                    ops::write_committed(&mut ops, value);
-                    break;
-                }
-                // It touched none of the queries, but the cache must not lag behind its outcome.
-                Outcome::Committed { offset: at, .. } if *at > announced => {
-                    announced = *at;
-                    release.tell(viewer, News::Progress(*at));
-                }
-                _ => {}
-            }
-            release.tell(viewer, News::Outcome { sequence, outcome });
-        }
-        announced = offset;
-        release.tell(viewer, News::Replay { offset, tag, ops });
-    }
-}
-
 fn look_up(world: &World, asker: Identity, request: RequestId) -> Found {
     match world.stream(request.stream) {
         // Another node may have seen this stream issued before this one has.
@@ -364,7 +159,7 @@ fn look_up(world: &World, asker: Identity, request: RequestId) -> Found {
     }
 }
 
-fn item(message: &ServerMessage) -> Bytes {
+pub(super) fn item(message: &ServerMessage) -> Bytes {
     let mut item = Vec::new();
     ops::write_message(&mut item, message);
     item.into()
