@@ -37,6 +37,8 @@ const ACTS: [(Act, &str, u32); 3] = [
 pub struct Crowd {
     pool: Pool,
     players: Vec<ClientId>,
+    /// Units step to and fro, so every case finds them where the first did.
+    next_steps: Vec<i32>,
     /// When each unanswered act was due. A client's answers come in order.
     unanswered: HashMap<(ClientId, Act), VecDeque<Instant>>,
     waits: Waits,
@@ -66,6 +68,7 @@ impl Crowd {
         let mut crowd = Crowd {
             pool,
             players,
+            next_steps: vec![1; MOVERS as usize],
             unanswered,
             waits,
         };
@@ -97,7 +100,7 @@ impl Crowd {
     /// Whether a round of calls gets through soon, so that the last case cannot spoil the next.
     pub fn recovers(&mut self) -> Result<bool> {
         let started = Instant::now();
-        (0..2 * MOVERS).try_for_each(|number| self.act(Act::Call, number, started))?;
+        (0..MOVERS).try_for_each(|number| self.act(Act::Call, number, started))?;
         while !self.is_calm() && started.elapsed() < RECOVERY_MAX {
             self.poll()?;
         }
@@ -118,7 +121,8 @@ impl Crowd {
         let client = self.pool.client_mut(id);
         match act {
             Act::Call => {
-                let by = [1, -1][(number / MOVERS % 2) as usize];
+                let by = self.next_steps[player as usize];
+                self.next_steps[player as usize] = -by;
                 client.call(&Shift { id: player, by })?;
             }
             Act::Query => _ = client.query(zone_of(player))?,

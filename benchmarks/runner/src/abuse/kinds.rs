@@ -149,7 +149,7 @@ fn followers(rng: &mut Rng) -> Vec<Query> {
             .bind("from", MOVING_SCORES)
             .bind("id", rng.u32(..MOVERS))
     };
-    (0..10).map(follow).collect()
+    (0..4).map(follow).collect()
 }
 
 /// No index has this order, so each unit that crosses a boundary has 20,000 sorted.

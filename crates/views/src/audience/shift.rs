@@ -172,9 +172,6 @@ impl Overlaps {
         (table, row): (&Table, &[u8]),
         wanted: impl Fn(TopicId) -> bool,
     ) -> bool {
-        snapshot
-            .budget
-            .spend(self.exact.len() + self.others.len() / 2);
         let has_row = |topic: TopicId| match &topics[topic].subject {
             Subject::Selection(selection) => snapshot.selects(selection, row),
             Subject::Ranking(ranking) => {
@@ -188,11 +185,11 @@ impl Overlaps {
                 found |= wanted(topic) && (fit == Fit::Sure || has_row(topic));
             });
         }
+        let mut others = self.others.iter();
+        found = found || others.any(|&topic| wanted(topic) && has_row(topic));
+        let tried = self.others.len() - others.len();
+        snapshot.budget.spend(self.exact.len() + tried / 2);
         found
-            || self
-                .others
-                .iter()
-                .any(|&topic| wanted(topic) && has_row(topic))
     }
 }
 
