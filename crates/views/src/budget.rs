@@ -39,11 +39,13 @@ pub(crate) mod work {
 pub struct Limits {
     /// The rows of one client's queries together. A row counts once for each topic that has it.
     pub rows_max: usize,
+    /// The same for a player, whose snapshot must fit in one request.
+    pub player_rows_max: usize,
     /// The separate keys and ranges that one client watches or follows.
     pub topics_max: usize,
     /// One client's plans, parameters and topics, counted as if it shared none.
     pub held_bytes_max: usize,
-    /// For a player's query change, snapshot or one-off query. Administrators get 4 times this.
+    /// For a player's query change, snapshot or one-off query. Administrators get 10 times this.
     pub request_work_max: usize,
     /// For moving one view or one `LIMIT` in a commit. Past it, the viewers are evicted.
     pub commit_work_max: usize,
@@ -65,12 +67,13 @@ impl Default for Limits {
     fn default() -> Self {
         Limits {
             rows_max: 500_000,
+            player_rows_max: 300_000,
             topics_max: 8192,
             held_bytes_max: 4 << 20,
-            request_work_max: 1_000_000,
+            request_work_max: 400_000,
             commit_work_max: 100_000,
             paced: true,
-            standing_reserve: 400_000,
+            standing_reserve: 250_000,
             deltas_bytes_max: 256 << 20,
             resume_work_max: 100_000,
             history_bytes_max: 32 << 20,

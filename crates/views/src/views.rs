@@ -18,7 +18,7 @@ use worldkeep_schema::{ColumnMask, Offset, Principal, TableDef};
 use worldkeep_state::{Applied, Change, Published, World};
 
 /// An administrator's request may take this many times what a player's may.
-const ADMIN_WORK_FACTOR: usize = 4;
+const ADMIN_WORK_FACTOR: usize = 10;
 
 pub struct Views {
     past: Past,

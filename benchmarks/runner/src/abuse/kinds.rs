@@ -30,7 +30,7 @@ pub enum Misdeed {
 
 pub const KINDS: [Kind; 17] = [
     doing("small-queries", Misdeed::Ask(|_| lowest(1_000))),
-    doing("large-queries", Misdeed::Ask(|_| lowest(400_000))),
+    doing("large-queries", Misdeed::Ask(|_| lowest(290_000))),
     doing(
         "scans",
         Misdeed::Ask(|_| "SELECT * FROM unit WHERE y = -1".into()),
@@ -95,9 +95,9 @@ fn cheap_call(client: &mut Client, rng: &mut Rng) -> Result<Ticket, Error> {
     client.call(&SetScore { id, score })
 }
 
-/// 4,096 ranges that no other query has.
+/// 2,500 ranges that no other query has.
 fn many_keys(rng: &mut Rng) -> Query {
-    let mut some = || Value::List((0..64).map(|_| rng.i32(1..).into()).collect());
+    let mut some = || Value::List((0..50).map(|_| rng.i32(1..).into()).collect());
     Query::new("SELECT * FROM unit WHERE x IN (:xs) AND y IN (:ys) AND score > 0")
         .bind("xs", some())
         .bind("ys", some())
@@ -115,12 +115,12 @@ fn everything(_: &mut Rng) -> Vec<Query> {
     vec![lowest(MOVERS as i32)]
 }
 
-/// Every commit is in each of these ranges.
+/// Every third commit is in each of these ranges.
 fn overlaps(rng: &mut Rng) -> Vec<Query> {
     let range = |_| {
         Query::new("SELECT * FROM unit WHERE score BETWEEN :low AND :high")
             .bind("low", -rng.i32(1..))
-            .bind("high", MOVING_SCORES)
+            .bind("high", MOVING_SCORES / 3)
     };
     (0..480).map(range).collect()
 }
@@ -158,13 +158,13 @@ fn rankings(rng: &mut Rng) -> Vec<Query> {
         Query::new("SELECT * FROM unit WHERE score < 2000000 ORDER BY y, x LIMIT :limit")
             .bind("limit", rng.u32(300..700))
     };
-    (0..4).map(top).collect()
+    (0..2).map(top).collect()
 }
 
 /// Each commit is joined to a whole column of the map.
 fn wide_joins(rng: &mut Rng) -> Vec<Query> {
     const JOIN: &str =
         "SELECT a.* FROM unit a JOIN unit b ON a.x = b.x WHERE b.score < :score AND a.zone > :zone";
-    let join = Query::new(JOIN).bind("score", MOVING_SCORES / 2);
+    let join = Query::new(JOIN).bind("score", MOVING_SCORES / 3);
     vec![join.bind("zone", rng.u32(UNITS..))]
 }

@@ -14,7 +14,7 @@ use kinds::{KINDS, Kind};
 use std::sync::atomic::{AtomicBool, Ordering};
 use worldkeep_bench_module::{Populate, Unit};
 
-/// Just few enough for one query to read them all.
+/// More than one query may read.
 const UNITS: u32 = 900_000;
 const UNITS_PER_CALL: u32 = 250;
 const SIDE: u32 = UNITS.isqrt();

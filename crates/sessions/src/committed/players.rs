@@ -15,7 +15,7 @@ use worldkeep_views::{BRIEF_HOLD, LONG_HOLD_SHARE, TIME_SHARE, Viewer};
 
 /// How much of the thread's time a player may take ahead of each share.
 const AHEAD_OF_SHARE: Duration = Duration::from_millis(25);
-const RESERVE: Duration = Duration::from_millis(10);
+const RESERVE: Duration = Duration::from_millis(5);
 /// A connection costs a commit, and a new stream is kept for an hour.
 pub(super) const LOGINS_AT_ONCE: u32 = 1024;
 pub(super) const LOGINS_PER_SECOND: u32 = 200;

@@ -81,9 +81,9 @@ fn more_connections_get_a_player_no_more_reads_and_others_go_first() {
 fn long_reads_wait_for_the_reserve_while_brief_ones_go_on() {
     let mut rig = rig_with_notes(100_000);
     let [reports, shop] = [(); 2].map(|()| rig.join(hello(ABUSER, &[])));
-    (0..5).for_each(|_| ask(&mut rig, reports, LONG));
+    (0..4).for_each(|_| ask(&mut rig, reports, LONG));
     rig.run_ms(100);
-    assert_eq!(answers(&rig, &[reports]), 3);
+    assert_eq!(answers(&rig, &[reports]), 2);
 
     ask(&mut rig, shop, BRIEF);
     rig.write(shop, 1, 1);
@@ -98,15 +98,15 @@ fn long_reads_wait_for_the_reserve_while_brief_ones_go_on() {
     assert!(is_over_limit(&rig, large, "large reads"));
 
     rig.run_ms(2000);
-    assert_eq!(answers(&rig, &[reports]), 4);
+    assert_eq!(answers(&rig, &[reports]), 3);
     rig.run_ms(2000);
-    assert_eq!(answers(&rig, &[reports]), 5);
+    assert_eq!(answers(&rig, &[reports]), 4);
 }
 
 #[test]
 fn a_new_connection_inherits_its_players_debt_and_an_administrator_has_none() {
     let mut rig = rig_with_notes(100_000);
-    for (player, answered) in [(ABUSER, 3), (ADMIN, 10)] {
+    for (player, answered) in [(ABUSER, 2), (ADMIN, 10)] {
         let mut peers = Vec::new();
         for _ in 0..10 {
             let peer = rig.join(hello(player, &[]));
@@ -135,7 +135,7 @@ fn costly_subscriptions_close_their_players_connections_for_a_while() {
 
     let again = rig.join(hello(ABUSER, &[ONE_NOTE]));
     assert!(is_over_limit(&rig, again, "try again in"));
-    rig.run_ms(13_000);
+    rig.run_ms(9_000);
     let later = rig.join(hello(ABUSER, &[ONE_NOTE]));
     assert!(are_open(&mut rig, &[later]));
 }

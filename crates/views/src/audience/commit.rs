@@ -251,7 +251,7 @@ impl Audience {
         let touched: SmallVec<[(TableId, &[u8]); 4]> = distinct(touched.collect());
         for &(id, ref shift) in shifts {
             let watcher = &self.watchers[SlotId(id)];
-            let (viewer, payer) = (watcher.viewer, watcher.payer);
+            let (viewer, principal, payer) = (watcher.viewer, watcher.principal, watcher.payer);
             if watcher.evicted {
                 continue;
             }
@@ -281,7 +281,7 @@ impl Audience {
             router.charge(&budget, payer);
             let bytes = deltas.ops.len() - start;
             (router.accounts).charge(bytes / work::BYTES_PER_ROW, || payer);
-            match (budget.check()).and_then(|()| self.check_size(&shift.new, bytes)) {
+            match (budget.check()).and_then(|()| self.check_size(principal, &shift.new, bytes)) {
                 Ok(()) if router.accounts.stop_of(payer).is_none() => {
                     deltas.steps.push(Step::Own {
                         viewer,

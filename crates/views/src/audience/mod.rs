@@ -148,7 +148,7 @@ impl Audience {
             }
             snapshot.budget.spend(ops.len() / work::BYTES_PER_ROW);
             snapshot.budget.check()?;
-            self.check_size(&shift.new, ops.len())?;
+            self.check_size(request.principal, &shift.new, ops.len())?;
         }
         let watcher = Watcher {
             viewer: request.viewer,
@@ -264,16 +264,21 @@ impl Audience {
         )
     }
 
-    fn check_size(&self, watched: &[TopicId], op_bytes: usize) -> Result<(), QueryError> {
+    fn check_size(
+        &self,
+        principal: Principal,
+        watched: &[TopicId],
+        op_bytes: usize,
+    ) -> Result<(), QueryError> {
         at_most(op_bytes, SNAPSHOT_BYTES_MAX, "bytes at once")?;
         let counts = watched
             .iter()
             .filter_map(|&topic| self.topics[topic].row_count);
-        at_most(
-            counts.map(|count| count as usize).sum(),
-            self.limits.rows_max,
-            "rows",
-        )
+        let rows_max = match principal.admin {
+            true => self.limits.rows_max,
+            false => self.limits.rows_max.min(self.limits.player_rows_max),
+        };
+        at_most(counts.map(|count| count as usize).sum(), rows_max, "rows")
     }
 }
 

@@ -98,7 +98,7 @@ fn a_player_who_was_overdrawn_waits_until_its_reserve_is_whole() {
         |stage: &Stage, client| stage.views.barred_for(&stage.world, principal(client));
     assert_eq!(barred_for(&stage, BYSTANDER), None);
     let wait = barred_for(&stage, ABUSER).unwrap();
-    assert!((10..12).contains(&wait.as_secs()), "{wait:?}");
+    assert!((6..8).contains(&wait.as_secs()), "{wait:?}");
     stage.pass(wait - Duration::from_millis(1));
     assert!(barred_for(&stage, ABUSER).is_some());
     stage.pass(Duration::from_millis(1));
@@ -114,7 +114,7 @@ fn one_commit_stops_working_for_a_player_who_has_run_out() {
     }
     let work = stage.work(|stage| stage.put("unit", row![0, 0, 9, 0]));
     assert_eq!(stage.evicted, [(ABUSER, Eviction::Overdrawn)]);
-    assert!(work < 600_000, "{work}; all the rankings take 8 million");
+    assert!(work < 400_000, "{work}; all the rankings take 8 million");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! No client can make a node read or hold without bound, or harm another by trying.
 
 use crate::row;
-use crate::stage::Stage;
+use crate::stage::{ADMIN, Stage};
 use crate::stories::{around, guildmates};
 use crate::tables::{game, numbers, schema};
 use worldkeep_protocol::{Query, QueryChange, QueryErrorKind, QueryId};
@@ -37,6 +37,24 @@ fn a_scan_stops_at_the_limit_and_an_index_avoids_it() {
         stage.ask(1, "SELECT * FROM avatar LIMIT 3").unwrap().len(),
         3
     );
+}
+
+#[test]
+fn a_player_can_get_all_that_it_may_hold_in_one_snapshot() {
+    let mut stage = Stage::new(game());
+    stage.fill("resource", 300_000, |n| row![n, 1]);
+    stage.set(1, 0, "SELECT * FROM resource").unwrap();
+    stage.put("score", row![1, 1]);
+    let error = stage.set(1, 1, "SELECT * FROM score").unwrap_err();
+    assert!(error.reason.contains("300000 rows"), "{error}");
+    stage.disconnect(1);
+    for (id, text) in (0..).zip(["SELECT * FROM resource", "SELECT * FROM score"]) {
+        stage.set(ADMIN, id, text).unwrap();
+    }
+    let ids = |n: u32| Value::List((n * 4096..n * 4096 + 4096).map(Value::from).collect());
+    let by_ids = |n| Query::new("SELECT * FROM resource WHERE id IN (:ids)").bind("ids", ids(n));
+    let (drop, set) = (Vec::new(), [0, 1].map(|n| (QueryId(n), by_ids(n))).into());
+    stage.change(1, &QueryChange { drop, set }).unwrap();
 }
 
 #[test]
@@ -223,7 +241,7 @@ fn a_costly_query_is_charged_for_even_if_it_reads_no_row() {
 
 #[test]
 fn planning_stops_once_a_change_is_sure_to_be_refused() {
-    let mut stage = Stage::new(game());
+    let mut stage = limited(|limits| limits.request_work_max = 1_000_000);
     let branches = "(1 = 2 OR 2 = 3) AND ".repeat(7);
     let query = |id| Query::new(format!("SELECT * FROM score WHERE {branches}id = {id}"));
     let mut set: Vec<_> = (0..100).map(|id| (QueryId(id), query(id))).collect();
