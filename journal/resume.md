@@ -35,3 +35,9 @@ rows' work for each. That was wrong for short gaps. Of 13,000 clients with a gap
 A failed try and a snapshot cost more than finishing the replay, which also sends fewer bytes and keeps the events. The
 higher floor doubled the work of a storm in which every try fails, which a test caught. So failed tries at the floor have
 an allowance of their own, and once that is spent a resume falls back without trying.
+
+When look-ups and new topics came to count for more than one row, and a row for 50 ns instead of 100, the floor of 3,000 let only
+882 resume. It is now 6,000, the same time as before, and 12,981 do.
+
+The allowance is the node's. One player who resumes costly views within [its share](abuse.md) can use it up, and the others
+then get only the floor.

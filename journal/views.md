@@ -41,11 +41,43 @@ first touch of each row.
 | As first written, with the node's allocator | 66 µs | 98 µs |
 | Touching 64 rows and the viewer's topics ahead (382dfd0) | 48 µs | 87 µs |
 
-What remains is mostly the 18 index look-ups, at four dependent misses each. Keeping each cell's encoded rows on its topic
-would save those. I did not build it: at 2,100 crossings a second on each of four edges, moves take a tenth of the thread.
+That was in a benchmark, whose caches are warm. In a real node the session threads empty them between two batches, and a
+profile at 30,000 players was a list of single loads: two for each hash look-up, one for each allocation, four for each cell.
+The later figures in this file are from a machine about twice as fast, three runs of each build, taken in turn or side by side.
 
-The slowest login took 22 to 47 ms while all topics lay in one doubling vector, and 10 to 20 ms in the store's paged one.
-I have not found what the rest is.
+| Change | Share of the thread before | After |
+| --- | --- | --- |
+| Small topics keep their rows encoded until one changes; the look-ups of the others run close together | 10% in index look-ups and read-ahead | 4% |
+| A hash table that fetches its tag and its entry together, with keys of up to 7 bytes in the entry. It also interns such topics | 14% | 10% |
+| Binding and moving allocate a few times, not dozens | 6% in the allocator | 1% |
+
+Those shares are of one profile each, and the second is of a smaller whole.
+
+| | Before | After |
+| --- | --- | --- |
+| The three committed threads, `steady.toml` at 30,000 players on 8 cores | 0.48 to 0.58 cores | 0.41 to 0.44 |
+| Moving a view, in the benchmark | 34 to 43 µs | 17 to 19 |
+| A login | 65 to 78 µs | 34 to 41 |
+| A viewer's memory | 2.5 to 2.7 kB | 3.4 to 3.5 |
+
+Fetching the ends of the output buffers ahead gained nothing (0.387 and 0.396 cores without, 0.383 and 0.387 with). One miss
+remains in routing each commit, 7% of the thread. Hiding it needs the row before the store applies it.
+
+## Commits that concern nobody
+
+On one of many edges, most commits touch no topic. Setting up the matching cost as much as its look-ups, so these now come
+first, alone. With 200 viewers of 40,000 players, the views' samples in a profile fell from 176 and 194 ns a commit to 94 and
+97, beside 200 to 400 ns for applying it. A node with no viewers only copies the commit into its history. In a real cluster at
+200,000 commits a second, that thread took a quarter of a core on such a voter, before and after (one run each).
+
+## Long pauses
+
+The slowest login took 22 to 47 ms while all topics lay in one doubling vector, and 10 to 20 ms in the store's paged one. The
+rest is not the views' work. On an idle core the slowest of 19,000 took 1 ms in some runs and 7 to 18 ms in others, and a
+commit that only appends to the history showed 6 ms in the same runs. A program that does nothing but touch fresh huge pages
+found the cause: each took 0.06 ms of CPU time in two runs and 5 ms in a third, presumably when the VM's host had to supply
+the memory. Two or three in one login would make the slowest. On a busy core, the scheduler's 4 ms slices add
+to that. Memory would have to be touched ahead on another thread, for all of a node's parts.
 
 ## Ranges and boxes
 
@@ -60,8 +92,18 @@ grid for each size of range was only reasoned about: it does nothing for ranges 
 | The same, later, on a quieter machine | 0.44 | 0.76 | 0.48 | 1.09 |
 | And a search without branches | 0.42 | 0.71 | 0.45 | 0.94 |
 
-In later runs, which were not pinned to a core, the ratio was 1.7 to 2.3 for ranges and 2.3 to 2.9 for boxes. So the views
-alone miss the aim for boxes. The difference is a microsecond or less, and comes from a deeper tree that is not in cache.
+The library's tree could not bound a removal, which searches every node that contains the extent, and a client can make
+thousands of equal ones. The views now have a tree of their own, which knows each topic's leaf and keeps a node's bounds side
+by side.
+
+| | 100 ranges | 10,000 | 100 boxes | 10,000 |
+| --- | --- | --- | --- | --- |
+| The library's | 0.44 to 0.46 µs | 0.75 to 0.83 | 0.46 to 0.48 | 1.00 to 1.11 |
+| The views' own | 0.41 to 0.43 | 0.56 to 0.61 | 0.45 to 0.48 | 0.90 to 0.96 |
+
+The ratio for boxes was 2.2 to 2.3 and is 1.9 to 2.1, so it is at the aim and not safely within it. Cutting a full node in the
+middle made a search visit 7.4 nodes, where 4 would do; cutting where the halves overlap least, 4.9. Choosing a child by the
+overlap that it would gain made that worse, at 5.8.
 
 ## What the comparison with SQLite found
 
@@ -69,6 +111,8 @@ alone miss the aim for boxes. The difference is a microsecond or less, and comes
   and the process ran out of memory.
 - Trusting the R-tree's extents broke `x BETWEEN 4.0 AND 2.0`, because the library swaps a rectangle's corners.
 
-Eight bugs were then planted one at a time, and the 300 default seeds caught each: no muting of a viewer whose topics
+Eight bugs were planted one at a time, and the 300 default seeds caught each: no muting of a viewer whose topics
 shift; links matched only in the state after; rules skipped on joined tables; `NOT IN` ignoring NULL; a replay that
 overlooks the topics made by a move; ties not read whole; a box's edge trusted; and a read of the past that keeps later rows.
+So were four later ones: encoded rows kept after a change, kept with a row that the commit wrote, or used beside an overlapping
+topic; and the first look-up forgetting a row's old key.
