@@ -5,9 +5,9 @@
 
 use super::drive::Phase;
 use super::{Client, Handler};
-use crate::{Cause, Changes, Event, Finished, QueryRows, Reason, Update};
+use crate::{Cause, Changes, Event, Finished, Reason, Update};
+use worldkeep_protocol::ServerMessage;
 use worldkeep_protocol::ops::{self, Item};
-use worldkeep_protocol::{Block, ClientMessage, FRAME_BYTES_MAX, ServerMessage, Welcome};
 use worldkeep_schema::{Codec, Moment, Offset, Outcome, Reader};
 
 /// A transaction whose operations are being applied.
@@ -138,7 +138,7 @@ impl Client {
     }
 
     #[inline]
-    fn follows_world(&self) -> bool {
+    pub(super) fn follows_world(&self) -> bool {
         matches!(self.session.phase, Phase::Live | Phase::Closing) && !self.session.in_block
     }
 
@@ -212,197 +212,9 @@ impl Client {
         self.session.has_work = true;
         self.rest.calls.settle(sequence, outcome)
     }
-
-    fn message(
-        &mut self,
-        now: Moment,
-        message: ServerMessage,
-        changes: &mut Changes,
-        handler: &mut impl Handler,
-    ) -> Result<(), Reason> {
-        // An answer makes room for the next question.
-        self.session.has_work |= !matches!(message, ServerMessage::Progress(_));
-        match (message, self.session.phase) {
-            (ServerMessage::Close(reason), _) => return Err(Reason::Node(reason)),
-            (ServerMessage::Welcome(welcome), Phase::Greeting) => {
-                self.welcome(now, welcome, handler)?;
-            }
-            (ServerMessage::Welcome(_), _)
-            | (_, Phase::Opening | Phase::Opened | Phase::Greeting) => {
-                return Err(broken("the Welcome is missing or repeated"));
-            }
-            (ServerMessage::Schema { hash, schema }, _) => {
-                self.rest.catalog = Some(self.rest.shared_catalog.intern(hash, schema));
-                handler(self, Event::Schema);
-            }
-            (ServerMessage::Resumed { shapes }, phase) => {
-                if phase != Phase::Syncing
-                    || !self.rest.resumable
-                    || !self.cache.has_shapes(&shapes)
-                {
-                    return Err(broken(
-                        "the session was resumed with other tables than it had",
-                    ));
-                }
-                self.go_live(now);
-                handler(self, Event::Resumed);
-            }
-            (ServerMessage::BlockStart(block), _) => self.start_block(block)?,
-            (ServerMessage::Piece(piece), _) => match &mut self.rest.block {
-                Some((_, bytes)) if bytes.is_empty() => *bytes = piece,
-                Some((_, bytes)) if bytes.len() <= FRAME_BYTES_MAX => bytes.extend(piece),
-                _ => {
-                    return Err(broken(
-                        "a piece is outside a block, or the block is too large",
-                    ));
-                }
-            },
-            (ServerMessage::BlockEnd, _) => self.end_block(now, changes, handler)?,
-            (ServerMessage::ChangeRefused(error), _) => {
-                let ticket = Some(self.rest.queries.answer(false)?);
-                handler(
-                    self,
-                    Event::QueryRefused {
-                        ticket,
-                        error: &error,
-                    },
-                );
-            }
-            (ServerMessage::Rows { ticket, rows }, _) => {
-                let rows = match rows {
-                    Ok(rows) => Ok(QueryRows::read(rows)?),
-                    Err(error) => Err(error),
-                };
-                let ticket = self.rest.questions.answer(
-                    |asked| matches!(asked, ClientMessage::Query { ticket: ours, .. } if *ours == ticket),
-                )?;
-                handler(
-                    self,
-                    Event::Rows {
-                        ticket,
-                        rows: &rows,
-                    },
-                );
-            }
-            (ServerMessage::Found { request, found }, _) => {
-                let question = ClientMessage::Lookup(request);
-                let ticket = self.rest.questions.answer(|asked| *asked == question)?;
-                handler(
-                    self,
-                    Event::Found {
-                        ticket,
-                        found: &found,
-                    },
-                );
-            }
-            (ServerMessage::Progress(offset), _) => self.progress(offset, handler)?,
-        }
-        Ok(())
-    }
-
-    fn welcome(
-        &mut self,
-        now: Moment,
-        welcome: Welcome,
-        handler: &mut impl Handler,
-    ) -> Result<(), Reason> {
-        let lost = self.rest.calls.welcomed(&welcome)?;
-        self.rest.identity = Some(welcome.identity);
-        if let Some(token) = welcome.token {
-            self.rest.token = token;
-        }
-        self.enter(Phase::Syncing, now, self.rest.dialer.patience());
-        handler(self, Event::Connected { node: self.node() });
-        for call in &lost {
-            handler(self, Event::Finished(call));
-        }
-        Ok(())
-    }
-
-    fn go_live(&mut self, now: Moment) {
-        self.rest.resumable = true;
-        if self.session.phase == Phase::Syncing {
-            self.enter(Phase::Live, now, 1);
-            self.rest.dialer.live(now);
-            (self.session.may_send, self.session.has_work) = (true, true);
-        }
-    }
-
-    fn progress(&mut self, offset: Offset, handler: &mut impl Handler) -> Result<(), Reason> {
-        if offset < self.session.announced {
-            return Err(broken("the offset went back"));
-        }
-        self.session.announced = offset;
-        if self.follows_world() && offset > self.cache.offset {
-            self.cache.offset = offset;
-            handler(self, Event::Progress(offset));
-        }
-        Ok(())
-    }
-
-    fn start_block(&mut self, block: Block) -> Result<(), Reason> {
-        if self.session.in_block || block.offset < self.cache.offset {
-            return Err(broken("a block is out of order"));
-        }
-        if !block.reset {
-            self.rest.queries.expect_answer()?;
-        }
-        self.session.in_block = true;
-        self.rest.block = Some((block, Vec::new()));
-        Ok(())
-    }
-
-    fn end_block(
-        &mut self,
-        now: Moment,
-        changes: &mut Changes,
-        handler: &mut impl Handler,
-    ) -> Result<(), Reason> {
-        let (block, operations) =
-            (self.rest.block.take()).ok_or_else(|| broken("a block ends that did not start"))?;
-        let Block {
-            offset,
-            reset,
-            shapes,
-        } = block;
-        self.session.in_block = false;
-        self.cache
-            .apply_block(&shapes, reset, &operations, &self.rest.row_types, changes)?;
-        (self.cache.offset, self.session.announced) = (offset, offset);
-
-        let mut causes = Vec::new();
-        if reset {
-            causes.push(Cause::Snapshot);
-            causes.extend(
-                self.rest
-                    .queries
-                    .snapshot_applied()
-                    .into_iter()
-                    .map(Cause::Queries),
-            );
-            self.go_live(now);
-        } else {
-            causes.push(Cause::Queries(self.rest.queries.answer(true)?));
-        }
-        let mut bytes = operations.len();
-        for cause in causes {
-            let bytes = std::mem::take(&mut bytes);
-            let update = Update {
-                cause,
-                offset,
-                tag: &[],
-                changes,
-                call: None,
-                bytes,
-            };
-            handler(self, Event::Update(update));
-            changes.clear();
-        }
-        Ok(())
-    }
 }
 
 #[cold]
-fn broken(problem: impl Into<String>) -> Reason {
+pub(super) fn broken(problem: impl Into<String>) -> Reason {
     Reason::Protocol(problem.into())
 }

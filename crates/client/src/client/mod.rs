@@ -1,10 +1,11 @@
 //! One client, with no I/O. This file is what a program asks of it, `drive` is what its driver
-//! does, and `frame` reads what a node says.
+//! does, and `frame` and `message` read what a node says.
 //!
 //! Everything can be asked at any time. While the client is offline it waits.
 
 mod drive;
 mod frame;
+mod message;
 
 pub use drive::Effect;
 
