@@ -1,6 +1,8 @@
 //! A seeded cluster of real replicas and real logs, on simulated time, links and disks.
 
 mod app;
+mod faults;
+mod load;
 mod network;
 mod process;
 mod referee;
@@ -14,9 +16,8 @@ use worldkeep_cluster::{
     VoterId,
 };
 use worldkeep_log::{Job, MemoryDisk, Storage};
-use worldkeep_schema::{Codec, Moment, WorldId};
+use worldkeep_schema::{Moment, WorldId};
 
-use app::Input;
 pub use app::State;
 use network::Network;
 use process::Process;
@@ -252,50 +253,6 @@ impl Cluster {
         }
     }
 
-    /// Ends the process. Its peers see their links break, and the kernel keeps unsynced writes.
-    pub fn kill(&mut self, name: Name) {
-        for other in self.up() {
-            let peer = self.process(other).replica.id();
-            self.hint_link(name, peer, Event::LinkDown);
-        }
-        self.machine(name).process = None;
-        self.machine(name).disk.stop_failing();
-    }
-
-    pub fn cut_power(&mut self, name: Name) {
-        let seed = self.rng.u64(..);
-        self.machine(name).process = None;
-        self.machine(name).disk.cut_power(seed);
-    }
-
-    /// Replaces any pause under way. What that held back still comes first, since a writer's
-    /// proposals never overtake each other.
-    pub fn pause(&mut self, name: Name, until: Moment) {
-        let was = std::mem::replace(&mut self.machine(name).paused_until, until);
-        if until < was {
-            let held = self
-                .agenda
-                .extract_if((was, 0)..=(was, u64::MAX), |_, (owner, ..)| *owner == name);
-            let held: Vec<_> = held
-                .map(|((_, serial), happening)| ((until, serial), happening))
-                .collect();
-            self.agenda.extend(held);
-        }
-    }
-
-    pub fn isolate(&mut self, name: Name) {
-        for other in self.machines.keys() {
-            self.network.cuts.extend([(name, *other), (*other, name)]);
-        }
-    }
-
-    /// The node is still heard, but hears nothing.
-    pub fn deafen(&mut self, name: Name) {
-        self.network
-            .cuts
-            .extend(self.machines.keys().map(|other| (*other, name)));
-    }
-
     /// The name of `peer`, if it is up and one of the two has dialled the other.
     fn linked(&self, name: Name, peer: Peer) -> Option<Name> {
         let other = *self.names.get(&peer)?;
@@ -405,74 +362,6 @@ impl Cluster {
             self.run(ms(1));
         }
         self.now.since(start)
-    }
-
-    /// Submits an input whose record has this much padding.
-    pub fn submit(&mut self, name: Name, bytes: u32) -> u64 {
-        self.serial += 1;
-        let (input, now) = (
-            Input {
-                id: self.serial,
-                bytes,
-            },
-            self.now,
-        );
-        self.process(name)
-            .unconfirmed
-            .insert(input.id, (input, now, now));
-        self.inject(name, Event::Inputs(input.to_bytes().into()));
-        input.id
-    }
-
-    /// Runs for a while, with an input on some serving node every two milliseconds.
-    pub fn run_loaded(&mut self, duration: Duration) {
-        for _ in 0..duration.as_millis() / 2 {
-            let up = self.up();
-            if let Some(name) = self.rng.choice(up).filter(|name| self.is_serving(*name))
-                && self.process(name).unconfirmed.len() < 32
-            {
-                let bytes = if self.rng.u8(..) == 0 {
-                    self.rng.u32(..20_000)
-                } else {
-                    self.rng.u32(..100)
-                };
-                self.submit(name, bytes);
-            }
-            self.run(ms(2));
-        }
-    }
-
-    /// How long it takes until an input submitted at `name` has come back to it.
-    #[track_caller]
-    pub fn round_trip(&mut self, name: Name) -> Duration {
-        let input = self.submit(name, 10);
-        self.run_until(ms(20_000), "a commit", |cluster| {
-            !cluster.process(name).unconfirmed.contains_key(&input)
-        })
-    }
-
-    /// Waits until every node that is up serves, can commit, and holds every record.
-    #[track_caller]
-    pub fn settle(&mut self) {
-        self.run_until(ms(20_000), "all nodes serve", |cluster| {
-            cluster.up().iter().all(|name| cluster.is_serving(*name))
-        });
-        let inputs: Vec<_> = self
-            .up()
-            .into_iter()
-            .map(|name| (name, self.submit(name, 10)))
-            .collect();
-        self.run_until(ms(20_000), "all nodes commit and agree", |cluster| {
-            let records = cluster.referee.records();
-            inputs.iter().all(|(name, input)| {
-                let process = cluster.process(*name);
-                !process.unconfirmed.contains_key(input)
-                    && process
-                        .app
-                        .committed
-                        .is_some_and(|state| state.records == records)
-            })
-        });
     }
 
     #[track_caller]
