@@ -170,11 +170,6 @@ impl Client {
         self.rest.token = token.into();
     }
 
-    /// See [`Config::preferred_node`]. To move there now, also [`Client::reconnect`].
-    pub fn prefer_node(&mut self, node: Option<usize>) {
-        self.rest.dialer.preferred = node;
-    }
-
     /// Payload bytes from all connections.
     pub fn bytes_received(&self) -> u64 {
         self.session.bytes_received
