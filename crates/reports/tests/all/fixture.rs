@@ -33,7 +33,7 @@ fn tar(mode: &str, archive: &Path, directory: &Path) -> Command {
     tar
 }
 
-fn unpack() -> tempfile::TempDir {
+pub fn unpack() -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     run(&mut tar("-xzf", &archive("0.1.0"), directory.path()));
     directory

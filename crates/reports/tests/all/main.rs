@@ -3,6 +3,7 @@
 mod caches;
 mod changes;
 mod fixture;
+mod formats;
 mod load;
 mod operations;
 mod storage;
