@@ -34,6 +34,10 @@ pub struct Status {
     pub rows: u64,
     /// Streams of requests, each with the outcomes that it keeps.
     pub streams: u64,
+    /// The outcomes that those streams keep.
+    pub outcome_bytes: u64,
+    /// How long the earliest timer has been due, by this node's wall clock.
+    pub timer_delay_seconds: f64,
     /// Kept for clients that resume.
     pub history_bytes: u64,
     /// Positions in the log, which are not offsets.

@@ -14,7 +14,13 @@ impl Node {
     pub async fn status(&self) -> Status {
         let router = &self.router;
         let replica = self.replica_status();
-        let committed = visit(&router.committed, |committed| committed.status());
+        let committed = visit(&router.committed, |committed| {
+            let world = committed.world();
+            let outcome_bytes = world.map_or(0, |world| world.kept_outcome_bytes());
+            let due = world.and_then(|world| world.next_timer_due());
+            let timer_delay = due.map(|due| clock::read().wall.since(due));
+            (committed.status(), outcome_bytes, timer_delay)
+        });
         let writer = self.config.id.map(|_| {
             visit(&router.voter.writer, |writer| {
                 (writer.status(), writer.call_costs())
@@ -26,7 +32,7 @@ impl Node {
             .map(|shard| visit(shard, |shard| shard.sessions.status(clock::now())));
         let shards: Vec<_> = shards.collect();
 
-        let committed = committed.await;
+        let (committed, outcome_bytes, timer_delay) = committed.await;
         let mut status = Status {
             id: self.config.id,
             version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -38,6 +44,8 @@ impl Node {
             checksum: format!("{:016x}", committed.checksum),
             rows: committed.rows,
             streams: committed.streams as u64,
+            outcome_bytes: outcome_bytes as u64,
+            timer_delay_seconds: timer_delay.unwrap_or_default().as_secs_f64(),
             history_bytes: committed.history_bytes as u64,
             resumes: committed.resumes,
             snapshots: committed.snapshots,

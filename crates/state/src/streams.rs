@@ -13,6 +13,7 @@ pub(crate) struct Streams {
     holders: Slab<Holder>,
     holder_by_identity: SlotIndex,
     online_count: usize,
+    kept_bytes: usize,
     checksum: u64,
 }
 
@@ -66,6 +67,10 @@ impl Streams {
         self.online_count
     }
 
+    pub(crate) fn kept_bytes(&self) -> usize {
+        self.kept_bytes
+    }
+
     /// `change` must leave the session alone.
     #[inline]
     pub(crate) fn change_requests<T>(
@@ -75,7 +80,9 @@ impl Streams {
     ) -> T {
         let stream = &mut self.slab[slot];
         self.checksum = self.checksum.wrapping_sub(stream.requests_checksum());
+        self.kept_bytes -= stream.kept_bytes();
         let result = change(stream);
+        self.kept_bytes += stream.kept_bytes();
         self.checksum = self.checksum.wrapping_add(stream.requests_checksum());
         result
     }
@@ -83,6 +90,7 @@ impl Streams {
     pub(crate) fn insert(&mut self, stream: Stream) {
         let session = stream.session;
         self.checksum = self.checksum.wrapping_add(whole_checksum(&stream));
+        self.kept_bytes += stream.kept_bytes();
         let slot = self.slab.insert(stream);
         self.by_id.insert(&session.stream.0.to_le_bytes(), slot);
         self.by_attachment
@@ -94,6 +102,7 @@ impl Streams {
         let slot = self.find(id)?;
         let stream = self.slab.remove(slot);
         self.checksum = self.checksum.wrapping_sub(whole_checksum(&stream));
+        self.kept_bytes -= stream.kept_bytes();
         self.by_id.remove(&id.0.to_le_bytes(), slot);
         self.by_attachment
             .remove(&attachment_key(stream.session.attachment), slot);

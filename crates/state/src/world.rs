@@ -184,6 +184,11 @@ impl World {
         self.streams.slab.len()
     }
 
+    /// The size of the unacknowledged outcomes of all streams.
+    pub fn kept_outcome_bytes(&self) -> usize {
+        self.streams.kept_bytes()
+    }
+
     /// For a walk over all streams that is taken in steps: they lie at positions below this.
     pub fn stream_positions(&self) -> u32 {
         self.streams.slab.slot_count()

@@ -295,7 +295,7 @@ fn metrics_count_calls() {
     let text = |api: Api| String::from_utf8(api.get_bytes("/metrics").unwrap()).unwrap();
     let public = text(world.stranger(0));
     assert!(public.contains("\nworldkeep_offset 2\n"));
-    for store in ["streams", "history_bytes"] {
+    for store in ["streams", "outcome_bytes", "history_bytes"] {
         let (_, value) = public.split_once(&format!("\nworldkeep_{store} ")).unwrap();
         assert!(!value.starts_with('0'), "{store}");
     }

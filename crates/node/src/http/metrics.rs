@@ -93,6 +93,8 @@ fn plain_metrics(status: &Status) -> Vec<(&'static str, &'static str, f64)> {
         ("offset", "The last commit applied here.", status.offset as f64),
         ("rows", "Rows in committed state.", status.rows as f64),
         ("streams", "Streams of requests, each with the outcomes that it keeps.", status.streams as f64),
+        ("outcome_bytes", "Outcomes that clients have not acknowledged.", status.outcome_bytes as f64),
+        ("timer_delay_seconds", "How long the earliest timer has been due.", status.timer_delay_seconds),
         ("history_bytes", "Past commits kept for clients that resume.", status.history_bytes as f64),
         ("edges", "Edges fed through this node.", status.edges as f64),
         ("elections_total", "Elections in which this voter stood.", status.elections as f64),

@@ -79,6 +79,25 @@ fn dead_committed_state_ends_readiness_and_forces_a_failover() {
     commits_timers_and_delivery_outlive("committed");
 }
 
+#[test]
+fn timers_that_stop_show_in_another_nodes_metrics() {
+    let mut cluster = bank(LocalOptions::for_tests());
+    let primary = cluster.primary().unwrap();
+    let other = cluster.admin((primary + 1) % 3);
+    let delay_seconds = || {
+        let text = String::from_utf8(other.get_bytes("/metrics").unwrap()).unwrap();
+        let (_, rest) = text.split_once("\nworldkeep_timer_delay_seconds ").unwrap();
+        rest.lines().next().unwrap().parse::<f64>().unwrap()
+    };
+    assert_eq!(delay_seconds(), 0.0);
+    commit(&other, "start_pulse", json!([]));
+
+    let frozen = Frozen::threads(&cluster, primary, "writer");
+    eventually("a late timer", || delay_seconds() > 1.0);
+    drop(frozen);
+    eventually("timers on time", || delay_seconds() < 1.0);
+}
+
 fn commits_timers_and_delivery_outlive(thread: &str) {
     let mut cluster = bank(LocalOptions::for_tests());
     let primary = cluster.primary().unwrap();

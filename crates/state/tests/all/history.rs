@@ -83,6 +83,9 @@ pub fn rows_of(world: &World) -> Rows {
 
 /// All that a world shows, worked out without its checksum.
 pub fn describe(world: &World) -> String {
+    let all = (0..world.stream_positions()).filter_map(|position| world.stream_at(position));
+    let kept_bytes: usize = all.map(|stream| stream.kept_bytes()).sum();
+    assert_eq!(world.kept_outcome_bytes(), kept_bytes);
     let streams: Vec<_> = (1..world.next_stream().0)
         .filter_map(|id| world.stream(StreamId(id)))
         .map(|stream| {
