@@ -15,7 +15,7 @@ use worldkeep_schema::Principal;
 use super::{Gateway, HttpError};
 use crate::admission::Ticket;
 
-const JSON_BYTES_MAX: usize = 512 << 10;
+pub(super) const JSON_BYTES_MAX: usize = 512 << 10;
 const JSON_TIME_MAX: Duration = Duration::from_secs(20);
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 

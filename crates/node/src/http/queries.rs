@@ -9,11 +9,13 @@ use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::{Map, Value as JsonValue, json};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use worldkeep_protocol::{CloseReason, Query, Rows};
-use worldkeep_schema::{Access, Codec, Field, Reader, Schema, TableKind, Type, Value, Visibility};
+use worldkeep_protocol::{CloseReason, FRAME_BYTES_MAX, MESSAGE_BYTES_MAX, Query, Rows};
+use worldkeep_schema::{
+    Access, Codec, Field, Reader, Schema, TableKind, Type, Value, Visibility, limits,
+};
 
 use super::error::Json;
-use super::extract::{Caller, JsonBody, Options};
+use super::extract::{Caller, JSON_BYTES_MAX, JsonBody, Options};
 use super::{HttpError, Shared};
 
 /// Larger results are turned into JSON off the threads that answer handshakes.
@@ -167,10 +169,30 @@ pub(super) async fn schema(
     let session = gateway.pool.take(&caller, None).await?;
     let response = match options.binary {
         true => session.schema.to_bytes().into_response(),
-        false => Json::ok(schema_json(&session.schema)).into_response(),
+        false => {
+            let mut answer = schema_json(&session.schema);
+            answer["limits"] = limits_json();
+            Json::ok(answer).into_response()
+        }
     };
     gateway.pool.put(&caller, None, session);
     Ok(response)
+}
+
+/// The most that a player may send, or be sent.
+fn limits_json() -> JsonValue {
+    json!({
+        "argument_bytes": limits::ARGUMENT_BYTES_MAX,
+        "result_bytes": limits::RESULT_BYTES_MAX,
+        "requests_in_flight": limits::REQUESTS_IN_FLIGHT_MAX,
+        "queries": limits::QUERIES_MAX,
+        "query_bytes": limits::QUERY_BYTES_MAX,
+        "snapshot_bytes": limits::SNAPSHOT_BYTES_MAX,
+        "message_bytes": MESSAGE_BYTES_MAX,
+        "frame_bytes": FRAME_BYTES_MAX,
+        "http_body_bytes": JSON_BYTES_MAX,
+        "http_answer_bytes": ANSWER_BYTES_MAX,
+    })
 }
 
 fn schema_json(schema: &Schema) -> JsonValue {

@@ -1,13 +1,14 @@
-//! Reports of bursts, large snapshots and growing memory.
+//! Reports of bursts, large requests and snapshots, and growing memory.
 
 use std::time::{Duration, Instant};
 
 use bank_first::{Pack, Parcel, Pay};
+use serde_json::{Value, json};
 use worldkeep_admin::{LocalCluster, LocalOptions};
 use worldkeep_client::{Client, Conditions, Connection, Event, Pool, Reason, SocketOptions};
 
 use crate::world::{
-    GOLD, PATIENCE, all_is_well, bank, config, connect, crowd, gold, poll_until_all,
+    GOLD, PATIENCE, all_is_well, bank, config, connect, crowd, gold, player, poll_until_all,
 };
 
 const PAYMENT: Pay = Pay {
@@ -60,6 +61,22 @@ fn a_client_with_a_budget_still_learns_why_it_was_closed() {
     });
     let reason = game.client().stop_reason().unwrap();
     assert!(matches!(reason, Reason::Node(_)), "{reason}");
+}
+
+#[test]
+fn the_advertised_limit_on_arguments_is_the_one_that_holds() {
+    /// The varint before a string of this size.
+    const LENGTH_BYTES: usize = 3;
+    let cluster = bank(LocalOptions::for_tests());
+    let ann = player(&cluster, 0, "ann");
+    let schema: Value = ann.get("/v1/schema").unwrap();
+    let limit = schema["limits"]["argument_bytes"].as_u64().unwrap() as usize;
+    let shout = |bytes: usize| ann.call("shout", json!(["a".repeat(bytes - LENGTH_BYTES)]));
+
+    assert_eq!(shout(limit).unwrap()["outcome"], "committed");
+    let refused = shout(limit + 1).unwrap();
+    assert_eq!(refused["code"], "too_large");
+    assert_eq!(refused["retry"], false);
 }
 
 #[test]
