@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use bank_first::{Pack, Parcel, Pay};
 use serde_json::{Value, json};
-use worldkeep_admin::{LocalCluster, LocalOptions};
+use worldkeep_admin::{ApiError, LocalCluster, LocalOptions};
 use worldkeep_client::{Client, Conditions, Connection, Event, Pool, Reason, SocketOptions};
 
 use crate::world::{
@@ -74,9 +74,10 @@ fn the_advertised_limit_on_arguments_is_the_one_that_holds() {
     let shout = |bytes: usize| ann.call("shout", json!(["a".repeat(bytes - LENGTH_BYTES)]));
 
     assert_eq!(shout(limit).unwrap()["outcome"], "committed");
-    let refused = shout(limit + 1).unwrap();
-    assert_eq!(refused["code"], "too_large");
-    assert_eq!(refused["retry"], false);
+    let Err(ApiError::Refused { code, body, .. }) = shout(limit + 1) else {
+        panic!("one byte more was not refused");
+    };
+    assert_eq!((&*code, &body["retry"]), ("too_large", &json!(false)));
 }
 
 #[test]
