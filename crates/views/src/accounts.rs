@@ -57,8 +57,10 @@ pub(crate) struct Accounts {
     paced: bool,
     reserve: usize,
     time: Timestamp,
-    /// Each player's part of the written rows so far.
+    /// Each player's part of the rows that earlier commits wrote, and of this one's. It may run that
+    /// much further ahead in this one, or a large commit would be work that nobody can afford.
     earned_by_rows: u64,
+    earning: u64,
     until_sample: Cell<isize>,
     books: RefCell<Books>,
     /// In this commit, and how many of them [`Accounts::next_stopped`] has given.
@@ -117,6 +119,7 @@ impl Accounts {
             reserve: limits.standing_reserve,
             time: Timestamp(0),
             earned_by_rows: 0,
+            earning: 0,
             until_sample: Cell::new(SAMPLE_WORK as isize),
             books: RefCell::new(Books {
                 gaps: Rng::with_seed(0),
@@ -133,7 +136,7 @@ impl Accounts {
     pub fn begin_commit(&mut self, time: Timestamp, written_rows: usize, viewers: usize) {
         let (least, most) = WORK_PER_WRITTEN_ROW_BOUNDS;
         let each = (WORK_PER_WRITTEN_ROW >> (viewers | 1).ilog2()).clamp(least, most);
-        self.earned_by_rows += (written_rows * each) as u64;
+        self.earned_by_rows += std::mem::replace(&mut self.earning, (written_rows * each) as u64);
         self.time = time;
         self.stopped.get_mut().clear();
         self.stopped_seen.set(0);
@@ -210,7 +213,7 @@ impl Accounts {
         }
         let debt = books.debts.entry(payer).or_default();
         let ahead = debt.share.saturating_sub(share) + work;
-        let excess = ahead.saturating_sub(BRIEF_WORK as u64);
+        let excess = ahead.saturating_sub(BRIEF_WORK as u64 + self.earning);
         debt.barred &= debt.reserve > reserve;
         debt.share = share + ahead - excess;
         debt.reserve = debt.reserve.max(reserve) + excess;

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 use worldkeep_protocol::QueryError;
 use worldkeep_query::too_large;
+use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 
 /// Work is counted in rows read, and all else in as many rows as take the same time: about this
 /// each. Counts need no clock, so the simulator and a node pace work alike.
@@ -144,6 +145,12 @@ impl Budget {
 
     pub fn left(&self) -> usize {
         self.limit.get().saturating_sub(self.spent.get())
+    }
+
+    /// Copying more than this exhausts the budget, or is too much to send at once.
+    pub fn bytes_max(&self) -> usize {
+        let affordable = (self.left().saturating_add(1)).saturating_mul(work::BYTES_PER_ROW);
+        affordable.min(SNAPSHOT_BYTES_MAX)
     }
 
     pub fn check(&self) -> Result<(), QueryError> {

@@ -30,11 +30,12 @@ pub(crate) fn answer(
     let limit = bound.limit.map_or(usize::MAX, |(limit, _)| limit);
     let table = catalog.table(plan.table());
     let (encoder, mut rows, mut count) = (Encoder::new(table, plan.columns()), Vec::new(), 0);
+    let bytes_max = snapshot.budget.bytes_max();
     // Returns whether there is room for more.
     let mut write = |row| {
         rows.extend_from_slice(&encoder.narrow(table, row));
         count += 1;
-        count < limit && rows.len() <= SNAPSHOT_BYTES_MAX
+        count < limit && rows.len() <= bytes_max
     };
     if let Some(order) = plan.order() {
         let first = snapshot.first_rows(bound.selections.iter(), order, Start::First, limit);

@@ -19,7 +19,7 @@ use schemas::Schemas;
 use std::sync::Arc;
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
-use worldkeep_schema::{Moment, Offset, WorldId};
+use worldkeep_schema::{Moment, Offset, Timestamp, WorldId};
 use worldkeep_state::{Applied, World};
 use worldkeep_views::{Viewer, Views};
 
@@ -36,6 +36,8 @@ pub struct Committed {
     players: Players,
     /// As of the last question or poll.
     now: Moment,
+    /// The world's time, and when it was first seen. It stands still while nothing is logged.
+    world_time: (Timestamp, Moment),
     releases: Releases,
     applied: Applied,
     resumes: u64,
@@ -84,6 +86,7 @@ impl Committed {
             serving: false,
             players: Players::new(views_config.paced),
             now: Moment(0),
+            world_time: (Timestamp(0), Moment(0)),
             releases: Releases::default(),
             applied: Applied::default(),
             resumes: 0,
@@ -160,6 +163,9 @@ impl Committed {
     /// Does a turn's work, and returns when there will be more.
     pub fn poll(&mut self, now: Moment, output: &mut CommittedOutput) -> Option<Moment> {
         self.now = now;
+        if let Some(time) = (self.world().map(World::time)).filter(|&t| t != self.world_time.0) {
+            self.world_time = (time, now);
+        }
         self.releases.reclaim();
         if !self.is_backlogged() {
             self.work_one_turn();

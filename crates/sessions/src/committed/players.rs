@@ -16,6 +16,8 @@ use worldkeep_views::{BRIEF_HOLD, LONG_HOLD_SHARE, TIME_SHARE, Viewer};
 /// How much of the thread's time a player may take ahead of each share.
 const AHEAD_OF_SHARE: Duration = Duration::from_millis(25);
 const RESERVE: Duration = Duration::from_millis(5);
+/// A read that must be brief may try a resume and then a snapshot, and each runs a little over.
+const ATTEMPT_MAX: Duration = BRIEF_HOLD.saturating_mul(3);
 /// A connection costs a commit, and a new stream is kept for an hour.
 pub(super) const LOGINS_AT_ONCE: u32 = 1024;
 pub(super) const LOGINS_PER_SECOND: u32 = 200;
@@ -176,9 +178,15 @@ impl Players {
     pub fn charge(&mut self, now: Moment, principal: Principal, cost: Duration) {
         if self.paced && !principal.admin {
             let player = self.player(principal);
-            let brief = cost.min(BRIEF_HOLD);
+            let has_reserve = player.long_at() <= now;
+            let brief = cost.min(if has_reserve { BRIEF_HOLD } else { ATTEMPT_MAX });
             player.share_whole = player.share_whole.max(now) + brief * TIME_SHARE;
-            player.reserve_whole = player.reserve_whole.max(now) + (cost - brief) * LONG_HOLD_SHARE;
+            // An empty reserve always fills, or a client that kept trying would never be served.
+            let whole = match has_reserve {
+                true => &mut player.reserve_whole,
+                false => &mut player.share_whole,
+            };
+            *whole = now.max(*whole) + (cost - brief) * LONG_HOLD_SHARE;
         }
         self.schedule(now, key(principal));
     }

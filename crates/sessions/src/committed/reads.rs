@@ -68,7 +68,12 @@ impl Committed {
     pub(super) fn check_may_watch(&mut self, viewer: Viewer) -> Result<(), String> {
         let Loaded { world, views, .. } = self.loaded.as_ref().expect("members need a world");
         let member = self.members.get(viewer).expect("work ends with its member");
-        if let Some(wait) = views.barred_for(world, member.principal) {
+        let still_for = match self.world_time {
+            (time, since) if time == world.time() => self.now.since(since),
+            _ => Duration::ZERO,
+        };
+        let barred_for = views.barred_for(world, member.principal);
+        if let Some(wait) = barred_for.and_then(|wait| wait.checked_sub(still_for)) {
             let (cause, seconds) = (Eviction::Overdrawn, wait.as_secs() + 1);
             return Err(format!("{cause}, or try again in {seconds} s"));
         }

@@ -231,3 +231,44 @@ fn a_players_connections_share_the_room_for_calls_and_all_are_served() {
     flood(&mut rig, &peers[8..]);
     assert_eq!(first_turn(&mut rig), WINDOW + 2);
 }
+
+#[test]
+fn a_player_who_keeps_asking_for_a_large_snapshot_gets_it_in_the_end() {
+    const ALL: &str = "SELECT * FROM note";
+    // Many small rows, and a few that are large.
+    for (count, bytes) in [(100_000, 0), (400, 30_000)] {
+        let mut rig = rig_with_notes(if bytes == 0 { count } else { 0 });
+        let author = rig.join(hello(ADMIN, &[]));
+        (0..count * u32::from(bytes > 0)).for_each(|id| rig.write(author, id, bytes));
+        let is_let_in = |rig: &mut Rig| {
+            let peer = rig.join(hello(OTHER, &[ALL]));
+            rig.run_ms(100);
+            let is_refused = is_over_limit(rig, peer, "large reads");
+            if !is_refused {
+                rig.hang_up(peer);
+            }
+            !is_refused
+        };
+        assert!((0..3).any(|_| !is_let_in(&mut rig)));
+        assert!((0..100).any(|_| is_let_in(&mut rig)), "{count} rows");
+    }
+}
+
+#[test]
+fn a_bar_on_subscribing_ends_in_a_world_where_nothing_happens() {
+    const TOP: &str = "SELECT * FROM note ORDER BY text DESC LIMIT 1";
+    let mut rig = rig_with_notes(10_000);
+    let [abuser, plain] = [&[TOP][..], &[]].map(|queries| rig.join(hello(ABUSER, queries)));
+    let author = rig.join(hello(ADMIN, &[]));
+    (0..50).for_each(|n| rig.write(author, n % 2, 1));
+    assert!(is_over_limit(&rig, abuser, "subscriptions cost more"));
+    let subscribes_after = |rig: &mut Rig, millis| {
+        rig.run_ms(millis);
+        let (drop, set) = (Vec::new(), vec![(QueryId(0), ONE_NOTE.into())]);
+        rig.send(plain, &ClientMessage::Change(QueryChange { drop, set }));
+        rig.run_ms(2);
+        rig.heard(plain).messages.pop() == Some(ServerMessage::BlockEnd)
+    };
+    assert!(!subscribes_after(&mut rig, 1_000));
+    assert!(subscribes_after(&mut rig, 8_000));
+}

@@ -14,6 +14,7 @@ use crate::{Deltas, Eviction};
 use smallvec::SmallVec;
 use worldkeep_query::{Catalog, too_large};
 use worldkeep_schema::TableId;
+use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_state::Change;
 use worldkeep_store::{CacheLine, SlotId};
 
@@ -219,7 +220,9 @@ impl Audience {
                 || (topic.ranking()).is_some_and(|r| r.contest.feeds.iter().any(is_incomplete))
                 || (topic.row_count).is_some_and(|count| count as usize > self.limits.rows_max)
         };
-        let mut broken = self.watchers_with(|watcher| accounts.stop_of(watcher.payer).is_some());
+        let mut broken = self.watchers_with(|watcher| {
+            accounts.stop_of(watcher.payer).is_some() && !watcher.subscriptions.is_empty()
+        });
         // Reading every watcher's topics takes milliseconds, which a stopped player must not cause.
         if overgrown || !groups.is_empty() || !matching.broken_rankings.is_empty() {
             broken.extend(self.watchers_with(|watcher| {
@@ -276,7 +279,7 @@ impl Audience {
                 after.spending(&budget),
                 &mut self.topics,
                 &touched,
-                &mut deltas.ops,
+                (&mut deltas.ops, SNAPSHOT_BYTES_MAX),
             );
             router.charge(&budget, payer);
             let bytes = deltas.ops.len() - start;

@@ -142,9 +142,10 @@ impl Audience {
                     .collect(),
                 new: self.watched(&new).collect(),
             };
+            let out = (&mut ops, snapshot.budget.bytes_max());
             match request.rows {
                 Rows::Count => shift.count_rows(snapshot, &mut self.topics),
-                _ => shift.write_moved_rows(snapshot, &mut self.topics, &[], &mut ops),
+                _ => shift.write_moved_rows(snapshot, &mut self.topics, &[], out),
             }
             snapshot.budget.spend(ops.len() / work::BYTES_PER_ROW);
             snapshot.budget.check()?;

@@ -7,7 +7,6 @@ use crate::topics::{ENCODED_BYTES_MAX, Fit, GroupId, Subject, Topics};
 use smallvec::SmallVec;
 use worldkeep_query::Table;
 use worldkeep_schema::TableId;
-use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 
 /// The rows of this many topics are fetched side by side, before any is read.
 const PREFETCHED_TOPICS_MAX: usize = 32;
@@ -29,14 +28,15 @@ struct Overlaps {
 impl Shift {
     /// Writes deletes and inserts, and counts the rows of the added topics. It leaves out the rows
     /// of `touched`, which is sorted. Every other row must be in the same topics as it was before.
+    /// It gives up once it has written more than `room` bytes.
     pub fn write_moved_rows(
         &self,
         snapshot: Snapshot,
         topics: &mut Topics,
         touched: &[(TableId, &[u8])],
-        out: &mut Vec<u8>,
+        (out, room): (&mut Vec<u8>, usize),
     ) {
-        let bytes_max = out.len() + SNAPSHOT_BYTES_MAX;
+        let bytes_max = out.len() + room;
         let mut known: SmallVec<[(TableId, Overlaps); 4]> = SmallVec::new();
         let removed = lacking(&self.old, &self.new).map(|topic| (topic, false));
         let added = lacking(&self.new, &self.old).map(|topic| (topic, true));

@@ -166,3 +166,14 @@ fn one_players_join_that_is_too_wide_does_not_break_the_others() {
     ));
     assert_eq!(stage.told(3), "+unit 1 1 6 1");
 }
+
+#[test]
+fn large_commits_are_paid_for_by_their_own_rows() {
+    let mut stage = stage(Limits::default());
+    stage.set(3, 0, "SELECT * FROM unit WHERE x > 5").unwrap();
+    for round in 1..100 {
+        stage.pass(Duration::from_millis(10));
+        stage.commit(|writes| (0..6000).for_each(|n| writes.put("unit", row![n, n + round, 5, 0])));
+        assert_eq!(stage.evicted, []);
+    }
+}
