@@ -90,6 +90,7 @@ fn draw_node(agenda: &mut Agenda) -> Config {
 
     let writer = &mut node.writer;
     writer.stopwatch = Some(read_stopwatch);
+    writer.cpu_clock = None;
     STOPWATCH.set((
         Duration::ZERO,
         Duration::from_micros(agenda.pick(&[0, 20, 3_000])),

@@ -1,4 +1,6 @@
-//! Decides whose calls are refused when the writer cannot keep up. While it can, nobody's are.
+//! Decides whose calls are refused when the writer cannot keep up. While it can, only long ones
+//! are, by their [reserves](crate::reserve), and those of an identity that is ahead of its share
+//! only wait for the others'.
 //!
 //! The sign of load is how long a call has waited, on a *load clock* that runs only while the
 //! writer works for players or is held up by the log. So a migration, an administrator's import or
@@ -10,14 +12,17 @@
 //! 3. Past the longest wait: everyone is, which empties the queue quickly.
 
 use crate::WriterConfig;
+use crate::reserve::Reserves;
 use std::time::Duration;
-use worldkeep_schema::{Identity, Moment, Refusal};
+use worldkeep_schema::{CallId, Identity, Moment, Refusal};
 use worldkeep_state::CacheLine;
 
 /// Identities share an account if their hashes collide, which bounds the memory.
 const ACCOUNT_BITS: u32 = 16;
 /// One call counts for no more than this. Longer means that the thread was not running.
 const COST_MAX: Duration = Duration::from_millis(20);
+/// How far an identity may be ahead of its share before the others' calls overtake its own.
+const DEBT_PROMPT_NANOS: u32 = 2_000_000;
 /// How far an identity may be ahead of its share while the writer is contended.
 const DEBT_ALLOWED_NANOS: u32 = 25_000_000;
 const DEBT_MAX_NANOS: u32 = 100_000_000;
@@ -31,6 +36,7 @@ const BUSY_PERCENT: u32 = 70;
 pub(crate) struct Budgets {
     /// Empty until this writer first leads.
     accounts: Vec<Account>,
+    reserves: Reserves,
     salt: u64,
     load_clock: Duration,
     now: Moment,
@@ -103,7 +109,7 @@ impl Budgets {
     #[inline]
     pub(crate) fn admit(
         &mut self,
-        identity: Identity,
+        (identity, call): (Identity, CallId),
         since: Duration,
         config: &WriterConfig,
     ) -> Result<AccountId, Refusal> {
@@ -115,6 +121,7 @@ impl Budgets {
         let account = self.accounts[id.0];
         let in_debt = self.now < self.contended_until && account.debt_nanos > DEBT_ALLOWED_NANOS;
         if in_debt
+            || self.reserves.refuses(self.now, identity, call)
             || config
                 .calls_per_second_max
                 .is_some_and(|limit| account.calls > limit)
@@ -148,6 +155,33 @@ impl Budgets {
         self.second.spent_nanos += u64::from(nanos);
     }
 
+    /// Also charges the reserve, unless there is nobody whom the call could have delayed.
+    #[cold]
+    pub(crate) fn charge_long(&mut self, identity: Identity, call: CallId, cost: Duration) {
+        if self.sharers() > 1 {
+            (self.reserves).draw(self.now, identity, call, cost.min(COST_MAX));
+        }
+    }
+
+    /// Whether the others' calls should go first.
+    #[inline]
+    pub(crate) fn is_ahead(&self, identity: Identity) -> bool {
+        let account = &self.accounts[self.account_of(identity).0];
+        account.debt_nanos > DEBT_PROMPT_NANOS && self.debt_now(account) > DEBT_PROMPT_NANOS
+    }
+
+    #[inline]
+    fn sharers(&self) -> u32 {
+        (self.second.active.max(self.active_last_second)).clamp(1, SHARERS_MAX)
+    }
+
+    /// What is left once the account's share of the time that has passed is paid off.
+    #[inline]
+    fn debt_now(&self, account: &Account) -> u32 {
+        let millis = self.now_millis.wrapping_sub(account.at_millis);
+        (account.debt_nanos).saturating_sub(millis.saturating_mul(1_000_000 / self.sharers()))
+    }
+
     #[inline]
     pub(crate) fn account_line(&self, identity: Identity) -> CacheLine {
         CacheLine::of(&self.accounts[self.account_of(identity).0])
@@ -165,17 +199,9 @@ impl Budgets {
     #[inline]
     fn bring_up_to_date(&mut self, identity: Identity) -> AccountId {
         let id = self.account_of(identity);
+        let debt_nanos = self.debt_now(&self.accounts[id.0]);
         let account = &mut self.accounts[id.0];
-        let sharers = self
-            .second
-            .active
-            .max(self.active_last_second)
-            .clamp(1, SHARERS_MAX);
-        let share_nanos = self
-            .now_millis
-            .wrapping_sub(account.at_millis)
-            .saturating_mul(1_000_000 / sharers);
-        account.debt_nanos = account.debt_nanos.saturating_sub(share_nanos);
+        account.debt_nanos = debt_nanos;
         if account.at_millis / 1000 != self.now_millis / 1000 {
             (account.spent_nanos, account.calls) = (0, 0);
         }

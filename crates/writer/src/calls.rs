@@ -3,6 +3,7 @@
 
 use crate::Writer;
 use crate::budget::AccountId;
+use crate::reserve::BRIEF_CALL;
 use std::hash::{DefaultHasher, Hasher};
 use std::mem;
 use std::time::Duration;
@@ -66,8 +67,12 @@ impl Writer {
     pub(crate) fn request_call(&mut self, call: &CallInput<'_>, encoded: &[u8], since: Duration) {
         let ticket = Ticket::new(call.stream, call.epoch, call.sequence, call.acknowledged);
         let Some(sender) = self.sender_in_turn(ticket) else {
-            return self.park_behind_publish(ticket, encoded);
+            return self.keep_if_early(ticket, encoded);
         };
+        let Principal { identity, admin } = sender.principal;
+        if !admin && self.lead.budgets.is_ahead(identity) && self.lead.intake.may_defer() {
+            return self.lead.intake.defer(encoded);
+        }
         match self.admit(call, sender, since) {
             Ok(account) => {
                 self.run_call(ticket, call, sender.principal);
@@ -75,6 +80,10 @@ impl Writer {
                 self.costs.add(call.call, cost);
                 if let Some(account) = account {
                     self.lead.budgets.charge(account, cost);
+                    if cost > BRIEF_CALL {
+                        let ran = self.stopwatch.cpu_time_within(cost);
+                        self.lead.budgets.charge_long(identity, call.call, ran);
+                    }
                 }
             }
             Err(refusal) => {
@@ -86,7 +95,7 @@ impl Writer {
 
     pub(crate) fn request_other(&mut self, ticket: Ticket, action: Action, encoded: &[u8]) {
         let Some(sender) = self.sender_in_turn(ticket) else {
-            return self.park_behind_publish(ticket, encoded);
+            return self.keep_if_early(ticket, encoded);
         };
         match action {
             Action::Call { .. } => unreachable!("calls are parsed apart"),
@@ -94,6 +103,13 @@ impl Writer {
             Action::Publish(publish) => self.begin_publish(ticket, sender.principal, publish),
         }
         self.stopwatch.lap();
+    }
+
+    /// A request that is out of turn may be so only because the one before it waits here.
+    fn keep_if_early(&mut self, ticket: Ticket, encoded: &[u8]) {
+        if !self.park_behind_publish(ticket, encoded) {
+            self.lead.intake.defer_behind_others(encoded);
+        }
     }
 
     /// Returns the account to charge. Administrators have none.
@@ -120,7 +136,7 @@ impl Writer {
             return Err(Refusal::OverBudget);
         }
         (!admin)
-            .then(|| self.lead.budgets.admit(identity, since, &self.config))
+            .then(|| (self.lead.budgets).admit((identity, call.call), since, &self.config))
             .transpose()
     }
 

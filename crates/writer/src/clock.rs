@@ -1,10 +1,13 @@
 //! The time that logic sees, and the stopwatch that measures it.
 
+use crate::WriterConfig;
 use std::time::Duration;
 use worldkeep_schema::{Clock, Moment, Timestamp};
 
 /// While it is ahead of the wall clock, world time loses one part in this many.
 const SLEW: u32 = 16;
+/// Reading the CPU clock is a system call, so slices that are closer than this share one reading.
+const CPU_MARK_LASTS: Duration = Duration::from_millis(1);
 
 /// Follows the primary's wall clock, but never goes back and never stands still: if the wall clock
 /// is behind, after a jump or a failover, it runs a little slow until the two meet.
@@ -34,12 +37,17 @@ pub(crate) struct Stopwatch {
     read: Option<fn() -> Duration>,
     start: Duration,
     last: Duration,
+    read_cpu: Option<fn() -> Duration>,
+    /// One instant, on this stopwatch and on the CPU clock.
+    cpu_mark: Option<(Duration, Duration)>,
 }
 
 impl Stopwatch {
-    pub(crate) fn new(read: Option<fn() -> Duration>) -> Self {
+    pub(crate) fn new(config: &WriterConfig) -> Self {
         Stopwatch {
-            read,
+            read: config.stopwatch,
+            read_cpu: config.stopwatch.and(config.cpu_clock),
+            cpu_mark: None,
             start: Duration::ZERO,
             last: Duration::ZERO,
         }
@@ -57,6 +65,21 @@ impl Stopwatch {
     pub(crate) fn lap(&mut self) -> Duration {
         let now = self.read.map_or(Duration::ZERO, |read| read());
         now.saturating_sub(std::mem::replace(&mut self.last, now))
+    }
+
+    /// Must come before each slice whose laps [`Stopwatch::cpu_time_within`] is asked about.
+    pub(crate) fn mark_cpu(&mut self) {
+        if (self.cpu_mark).is_none_or(|(at, _)| self.last.saturating_sub(at) > CPU_MARK_LASTS) {
+            self.cpu_mark = self.read_cpu.map(|read| (self.last, read()));
+        }
+    }
+
+    /// For how much of the last lap the thread ran. What it did between the mark and the lap may be
+    /// counted too, which is a slice and [`CPU_MARK_LASTS`] at most.
+    pub(crate) fn cpu_time_within(&self, lap: Duration) -> Duration {
+        (self.read_cpu.zip(self.cpu_mark)).map_or(Duration::ZERO, |(read, (_, marked))| {
+            read().saturating_sub(marked).min(lap)
+        })
     }
 
     /// From the restart to the last lap.

@@ -11,6 +11,9 @@ pub struct WriterConfig {
     pub seed: u64,
     /// Measures what calls cost. Without one they cost nothing, and the writer is deterministic.
     pub stopwatch: Option<fn() -> Duration>,
+    /// The thread's own running time, which tells a long call from a busy machine. Without it, no
+    /// call is refused for being long.
+    pub cpu_clock: Option<fn() -> Duration>,
     /// The writer waits while this much is not durable, undo included.
     pub run_ahead_bytes_max: usize,
     /// It also waits while a batch as old as this is not durable.
@@ -40,6 +43,7 @@ impl Default for WriterConfig {
         WriterConfig {
             seed: 0,
             stopwatch: Some(elapsed),
+            cpu_clock: CPU_CLOCK,
             run_ahead_bytes_max: 64 * MIB,
             run_ahead_max: Duration::from_secs(1),
             queue_bytes_max: 96 * MIB,
@@ -54,6 +58,14 @@ impl Default for WriterConfig {
         }
     }
 }
+
+#[cfg(unix)]
+const CPU_CLOCK: Option<fn() -> Duration> = Some(|| {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.try_into().expect("CPU time is not negative")
+});
+#[cfg(not(unix))]
+const CPU_CLOCK: Option<fn() -> Duration> = None;
 
 fn elapsed() -> Duration {
     static START: OnceLock<Instant> = OnceLock::new();

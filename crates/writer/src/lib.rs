@@ -17,6 +17,7 @@ mod intake;
 mod ledger;
 mod modules;
 mod publish;
+mod reserve;
 mod sessions;
 mod stats;
 mod timers;
@@ -92,7 +93,7 @@ impl Writer {
     /// A standby with an empty world.
     pub fn new(config: WriterConfig) -> Self {
         Writer {
-            stopwatch: Stopwatch::new(config.stopwatch),
+            stopwatch: Stopwatch::new(&config),
             config,
             ledger: Ledger::default(),
             modules: Modules::default(),
@@ -287,6 +288,10 @@ impl Writer {
     }
 
     fn run_inputs(&mut self) {
+        if !self.lead.intake.is_empty() {
+            self.stopwatch.mark_cpu();
+        }
+        self.lead.intake.begin_slice();
         self.lead.foresight.begin_slice();
         let mut room = SLICE_INPUTS_MAX;
         while room > 0
@@ -311,11 +316,12 @@ impl Writer {
                     0
                 };
             }
-            self.lead.intake.push_front(Waiting {
+            self.lead.intake.end_piece(Waiting {
                 inputs: inputs.slice_ref(reader.rest()),
                 since,
             });
         }
+        self.lead.intake.end_slice();
     }
 
     #[inline]

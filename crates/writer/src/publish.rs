@@ -79,9 +79,10 @@ impl Writer {
     }
 
     /// Keeps a request that is out of turn only because it follows the publish in progress.
-    pub(crate) fn park_behind_publish(&mut self, ticket: Ticket, encoded: &[u8]) {
+    /// Returns whether it belongs there.
+    pub(crate) fn park_behind_publish(&mut self, ticket: Ticket, encoded: &[u8]) -> bool {
         let Some(publishing) = &mut self.lead.publishing else {
-            return;
+            return false;
         };
         let ahead = publishing.ticket;
         let follows = (ticket.request.stream, ticket.epoch) == (ahead.request.stream, ahead.epoch)
@@ -89,6 +90,7 @@ impl Writer {
         if follows && publishing.parked.len() + encoded.len() <= PARKED_BYTES_MAX {
             publishing.parked.extend_from_slice(encoded);
         }
+        follows
     }
 
     /// Publishing the world's own module is how an operator asks for another try at compiling it.

@@ -9,6 +9,8 @@ use worldkeep_client::{Client, Error, Query, Ticket};
 
 /// Every unit that the crowd moves scores less.
 const MOVING_SCORES: i32 = MOVERS as i32 * Unit::SPACING;
+/// Takes between 1 and 2 ms, which is too brief to draw on the writer's reserve.
+const MIDDLING: u32 = 1_200_000;
 
 pub struct Kind {
     pub name: &'static str,
@@ -28,7 +30,7 @@ pub enum Misdeed {
     StopReading,
 }
 
-pub const KINDS: [Kind; 17] = [
+pub const KINDS: [Kind; 18] = [
     doing("small-queries", Misdeed::Ask(|_| lowest(1_000))),
     doing("large-queries", Misdeed::Ask(|_| lowest(290_000))),
     doing(
@@ -63,6 +65,10 @@ pub const KINDS: [Kind; 17] = [
         misdeed: Misdeed::StopReading,
     },
     doing("call-flood", Misdeed::Call(cheap_call)),
+    doing(
+        "middling-calls",
+        Misdeed::Call(|client, _| client.call(&Ponder { rounds: MIDDLING })),
+    ),
     doing(
         "slow-calls",
         Misdeed::Call(|client, _| client.call(&Ponder { rounds: u32::MAX })),

@@ -33,6 +33,11 @@ pub mod first {
     }
 
     #[call]
+    pub fn be_starved(_cx: &Context, micros: u64) {
+        crate::rig::starve(Duration::from_micros(micros));
+    }
+
+    #[call]
     pub fn work_forever(cx: &Context, micros: u64) {
         spend(Duration::from_micros(micros));
         cx.at(cx.now(), &WorkForever { micros });
@@ -90,7 +95,7 @@ pub mod first {
 
     module! {
         tables: [Note],
-        calls: [Say, Work, WorkForever, Remind, Tick],
+        calls: [Say, Work, WorkForever, Remind, Tick, BeStarved],
         connect: connect,
         disconnect: disconnect,
     }

@@ -11,6 +11,7 @@ use worldkeep_writer::WriterConfig;
 /// A client that calls at a steady rate, with at most 40 calls in flight.
 struct Caller {
     client: Client,
+    call: &'static str,
     cost_micros: u64,
     gap: Duration,
     due: Moment,
@@ -27,6 +28,7 @@ impl Caller {
         let (in_flight, refusals, waits) = Default::default();
         Caller {
             client,
+            call: "work",
             cost_micros,
             gap,
             due,
@@ -50,7 +52,7 @@ impl Caller {
         }
         while self.due <= rig.clock.now {
             if self.in_flight.len() < 40 {
-                let action = rig.call("work", self.cost_micros);
+                let action = rig.call(self.call, self.cost_micros);
                 self.in_flight
                     .push_back((rig.start(&mut self.client, action), rig.clock.now));
             }
@@ -95,7 +97,8 @@ fn a_heavy_client_is_not_refused_while_there_is_room() {
 fn a_hog_is_refused_and_the_others_are_served() {
     let (mut rig, _) = Rig::new();
     let mut callers = players(&mut rig, 50, 10, 10);
-    callers.push(Caller::new(rig.open(100, false), 15_000, 2000));
+    // Too brief for the reserve, so its share of the time is what limits it.
+    callers.push(Caller::new(rig.open(100, false), 1_500, 2000));
     play(&mut rig, &mut callers, 8);
     let (hog, others) = callers.split_last().unwrap();
     assert!(others.iter().all(|caller| caller.refusals.is_empty()));
@@ -104,7 +107,7 @@ fn a_hog_is_refused_and_the_others_are_served() {
         "{:?}",
         wait_at_percentile(others, 99)
     );
-    assert!(hog.refusals.contains(&Refusal::OverBudget) && hog.committed > 30);
+    assert!(hog.refusals.contains(&Refusal::OverBudget) && hog.committed > 300);
 }
 
 #[test]
@@ -243,4 +246,113 @@ fn inputs_larger_than_the_whole_queue_run_when_it_is_empty() {
     let (request, input) = client.request(rig.say(&"x".repeat(2000)));
     rig.send_and_settle(&input);
     assert!(rig.outcomes.contains_key(&request));
+}
+
+/// Also renews the node's lease, without which its sessions end.
+fn play_for_half_a_minute(rig: &mut Rig, callers: &mut [Caller]) {
+    for _ in 0..30 {
+        play(rig, callers, 1);
+        rig.run_for(Duration::from_micros(1), Duration::from_micros(1));
+    }
+}
+
+/// Fifty light players, and then one more.
+fn crowd_and(rig: &mut Rig, cost_micros: u64, per_second: u32) -> Vec<Caller> {
+    let mut callers = players(rig, 50, 10, 10);
+    play(rig, &mut callers, 1);
+    let mut last = Caller::new(rig.open(100, false), cost_micros, per_second);
+    last.due = rig.clock.now;
+    callers.push(last);
+    callers
+}
+
+#[test]
+fn long_calls_stay_out_of_the_others_99th_percentile() {
+    for (cost_micros, per_second) in [
+        (22_000, 2000),
+        (15_000, 2000),
+        (22_000, 1),
+        (8_000, 10),
+        (4_500, 50),
+    ] {
+        let (mut rig, _) = Rig::new();
+        let mut callers = crowd_and(&mut rig, cost_micros, per_second);
+        play_for_half_a_minute(&mut rig, &mut callers);
+        let (hog, others) = callers.split_last().unwrap();
+        let held = Duration::from_micros(cost_micros) * hog.committed as u32;
+        assert!((millis(90)..millis(180)).contains(&held), "{held:?}");
+        assert!(hog.refusals.iter().all(|why| *why == Refusal::OverBudget));
+        assert!(others.iter().all(|caller| caller.refusals.is_empty()));
+        assert!(wait_at_percentile(others, 99) <= millis(1));
+    }
+}
+
+#[test]
+fn a_queue_of_brief_calls_delays_the_others_by_one_of_them() {
+    let (mut rig, _) = Rig::new();
+    let mut callers = crowd_and(&mut rig, 1_900, 20_000);
+    play(&mut rig, &mut callers, 5);
+    let wait = wait_at_percentile(&callers[..50], 99);
+    assert!(wait <= millis(4), "{wait:?}");
+}
+
+#[test]
+fn deferred_calls_all_run_in_order_even_if_the_others_never_let_up() {
+    let (mut rig, _) = Rig::new();
+    let mut others = players(&mut rig, 20, 500, 1000);
+    let mut heavy = rig.open(100, false);
+    let mut actions = vec![rig.call("work", 1_500u64); 6];
+    actions.extend([Action::Refuse(Refusal::Cancelled), rig.say("last")]);
+    let requests = Vec::from_iter(actions.into_iter().map(|a| rig.start(&mut heavy, a)));
+    let end = rig.clock.now + millis(50);
+    while rig.clock.now < end {
+        others.iter_mut().for_each(|caller| caller.step(&mut rig));
+        rig.poll();
+    }
+    let committed = |request| matches!(rig.outcomes[request], Outcome::Committed { .. });
+    assert_eq!(requests.iter().filter(|r| committed(*r)).count(), 7);
+}
+
+#[test]
+fn calls_that_take_a_few_milliseconds_now_and_then_are_not_refused() {
+    for (cost_micros, per_second) in [(3_000, 2), (4_000, 1), (2_000, 40)] {
+        let (mut rig, _) = Rig::new();
+        let mut callers = crowd_and(&mut rig, cost_micros, per_second);
+        play_for_half_a_minute(&mut rig, &mut callers);
+        assert_eq!(callers[50].refusals, []);
+    }
+}
+
+#[test]
+fn a_call_that_was_long_for_want_of_a_processor_costs_no_reserve() {
+    let (mut rig, _) = Rig::new();
+    let mut callers = crowd_and(&mut rig, 30_000, 2);
+    callers[50].call = "be_starved";
+    play_for_half_a_minute(&mut rig, &mut callers);
+    assert_eq!(callers[50].refusals, []);
+}
+
+#[test]
+fn long_calls_are_free_while_nobody_else_calls() {
+    let (mut rig, _) = Rig::new();
+    let mut callers = players(&mut rig, 1, 20_000, 10);
+    play(&mut rig, &mut callers, 5);
+    assert_eq!(callers[0].refusals, []);
+}
+
+#[test]
+fn an_overdrawn_player_loses_only_the_long_call_and_only_for_a_while() {
+    let (mut rig, _) = Rig::new();
+    let mut others = players(&mut rig, 5, 10, 10);
+    let (mut first, mut second) = (rig.open(100, false), rig.open(100, false));
+    let (long, brief) = (rig.call("work", 500_000u64), rig.say("hello"));
+    let mut is_refused_after = |seconds, client: &mut Client, action: &Action| {
+        play(&mut rig, &mut others, seconds);
+        rig.ask(client, action.clone()) == Outcome::Refused(Refusal::OverBudget)
+    };
+    assert!(!is_refused_after(1, &mut first, &long));
+    assert!(!is_refused_after(1, &mut first, &long));
+    assert!(is_refused_after(1, &mut second, &long));
+    assert!(!is_refused_after(0, &mut first, &brief));
+    assert!(!is_refused_after(5, &mut first, &long));
 }

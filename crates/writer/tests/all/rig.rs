@@ -17,10 +17,17 @@ pub const NODE: u64 = 1;
 pub const ADMIN: u16 = 255;
 
 thread_local!(static SPENT: Cell<Duration> = const { Cell::new(Duration::ZERO) });
+thread_local!(static STARVED: Cell<Duration> = const { Cell::new(Duration::ZERO) });
 
 /// Time passes in a poll only when the game says so.
 pub fn spend(time: Duration) {
     SPENT.set(SPENT.get() + time);
+}
+
+/// Time in which the writer's thread has no processor.
+pub fn starve(time: Duration) {
+    spend(time);
+    STARVED.set(STARVED.get() + time);
 }
 
 pub fn millis(count: u64) -> Duration {
@@ -94,6 +101,7 @@ impl Rig {
     pub fn without_module(config: WriterConfig) -> Self {
         let config = WriterConfig {
             stopwatch: Some(|| SPENT.get()),
+            cpu_clock: Some(|| SPENT.get() - STARVED.get()),
             ..config
         };
         let mut rig = Rig {
