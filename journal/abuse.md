@@ -38,11 +38,12 @@ queries' p99 from 0.7 ms to between 9 and 600. It is now 1.1 at most. `followers
 
 What remains:
 
-- **Slow calls** are the writer's. It gives a contended identity a tenth of its time, in pieces of 20 ms. A trial that gave
-  calls the reserve described below, past 2 ms, took the p99 to 5.3 and 6.6 ms in one run. It is not kept: it would also
-  refuse an honest player whose calls take 3 ms, twice a second.
+- **Followers** spend two reserves at once, on a snapshot and on moves, and a row of a move takes about 100 ns where it counts
+  for 50. That is some 55 ms of holds at the start, against the 50 that are 1% of a case; the player is then barred.
 - **A large result** holds the node for 50 to 75 ms once, where its rows count for 18. It is copied four times into memory
   that the process has never touched, which [can take 5 ms for every 2 MiB](views.md#long-pauses).
+  Timed in a run with warm memory, the read took 18 to 19 ms and no copy took 2. With 1,000 connections, each waiting read is
+  also tried for 1 ms, which took 2 on a busy machine.
 - **A flood of calls** still queues one call for each connection ahead of the others'.
 
 ## A share is not enough
@@ -65,6 +66,20 @@ commit, and a change of queries would need its rows brought up to date at the en
 Work is counted, not timed, so that tests and the simulator pace alike, and a thread that loses its CPU costs no player
 anything. `cargo bench -p worldkeep-views -- weights` checks the counts on the costliest requests that I could write. Where
 50 ns is assumed, a row takes 6 to 120, the most in a range whose rows lie all over memory.
+
+## Slow calls
+
+The table's `slow-calls` row is from before the writer had a reserve. It gave a contended identity a tenth of its time, in pieces of 20 ms.
+
+RESULTS
+
+- A reserve that filled at 0.2% would refuse a player whose calls take 3 ms twice a second. It fills at 0.25%, and only the
+  calls that drew on it are refused, so a player who finds one slow call can still walk.
+- A reserve alone is avoided by asking for just under 2 ms, 256 times in a row: that is `middling-calls`. Hence the second queue.
+  It keeps no list of its streams. Any request that is out of turn goes there while it is not empty, and is dropped later if it was a repeat.
+- Calls are timed, not counted, so the reserve needs the thread's CPU clock. Reading it is a system call. It is read once a
+  millisecond at most, and after a call that seemed long.
+- Reserves are kept by identity, not in the 65,536 hashed accounts: a stranger who shared one would be refused for seconds.
 
 ## Standing queries
 
@@ -90,3 +105,7 @@ Only those with subscriptions multiply the work of a commit, so only they are li
   form of its own. Routing now counts for less, and the share grows by at least 8 rows for each row written.
 - The benchmark's units drifted by one step in each case, so the wide join soon joined nothing and looked cured. Counting what
   the abuser itself received showed that, and two more kinds that were refused before they could do harm.
+- The share for written rows was credited when a commit began, and a share cannot be saved up, so the commit itself could
+  not spend it. Commits of 6,000 rows ended a player who only watched them.
+- A snapshot that had to be brief was charged for its bytes only at the end, out of the reserve that it lacked. With 400 rows of
+  30 kB, each try pushed the next one further away.
