@@ -109,3 +109,5 @@ Only those with subscriptions multiply the work of a commit, so only they are li
   not spend it. Commits of 6,000 rows ended a player who only watched them.
 - A snapshot that had to be brief was charged for its bytes only at the end, out of the reserve that it lacked. With 400 rows of
   30 kB, each try pushed the next one further away.
+- The second queue first took anyone who was 2 ms ahead. One pause of the writer did that to whichever player met it, and
+  `./bench writer`, whose script relies on the order of calls, failed in one run of two. A call now adds 2 ms at most, and the bar is 3.

@@ -12,7 +12,7 @@
 //! 3. Past the longest wait: everyone is, which empties the queue quickly.
 
 use crate::WriterConfig;
-use crate::reserve::Reserves;
+use crate::reserve::{BRIEF_CALL, Reserves};
 use std::time::Duration;
 use worldkeep_schema::{CallId, Identity, Moment, Refusal};
 use worldkeep_state::CacheLine;
@@ -21,8 +21,9 @@ use worldkeep_state::CacheLine;
 const ACCOUNT_BITS: u32 = 16;
 /// One call counts for no more than this. Longer means that the thread was not running.
 const COST_MAX: Duration = Duration::from_millis(20);
-/// How far an identity may be ahead of its share before the others' calls overtake its own.
-const DEBT_PROMPT_NANOS: u32 = 2_000_000;
+/// How far an identity may be ahead of its share before the others' calls overtake its own. It is
+/// more than one call adds, so whoever happens to meet a pause of the writer keeps its place.
+const DEBT_PROMPT_NANOS: u32 = 3_000_000;
 /// How far an identity may be ahead of its share while the writer is contended.
 const DEBT_ALLOWED_NANOS: u32 = 25_000_000;
 const DEBT_MAX_NANOS: u32 = 100_000_000;
@@ -37,6 +38,8 @@ pub(crate) struct Budgets {
     /// Empty until this writer first leads.
     accounts: Vec<Account>,
     reserves: Reserves,
+    /// What one call can add to a debt. The rest is the reserve's, if there is a clock for that.
+    call_debt_max_nanos: u32,
     salt: u64,
     load_clock: Duration,
     now: Moment,
@@ -68,11 +71,12 @@ struct Second {
 pub(crate) struct AccountId(usize);
 
 impl Budgets {
-    pub(crate) fn new(salt: u64) -> Self {
+    pub(crate) fn new(config: &WriterConfig) -> Self {
         let accounts = vec![Account::default(); 1 << ACCOUNT_BITS];
         Budgets {
             accounts,
-            salt,
+            call_debt_max_nanos: (config.cpu_clock.map_or(COST_MAX, |_| BRIEF_CALL)).subsec_nanos(),
+            salt: config.seed,
             ..Budgets::default()
         }
     }
@@ -150,7 +154,8 @@ impl Budgets {
         self.add_work(cost);
         let nanos = cost.min(COST_MAX).subsec_nanos();
         let account = &mut self.accounts[id.0];
-        account.debt_nanos = DEBT_MAX_NANOS.min(account.debt_nanos + nanos);
+        account.debt_nanos =
+            DEBT_MAX_NANOS.min(account.debt_nanos + nanos.min(self.call_debt_max_nanos));
         account.spent_nanos = account.spent_nanos.saturating_add(nanos);
         self.second.spent_nanos += u64::from(nanos);
     }

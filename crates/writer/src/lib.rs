@@ -134,7 +134,7 @@ impl Writer {
         self.ledger.now = clock.now;
         self.lead = Lead {
             clock: WorldClock::new(clock.now, self.world().time()),
-            budgets: Budgets::new(self.config.seed),
+            budgets: Budgets::new(&self.config),
             sessions: Sessions::new(clock.now),
             ..Lead::default()
         };

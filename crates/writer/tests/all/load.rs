@@ -356,3 +356,22 @@ fn an_overdrawn_player_loses_only_the_long_call_and_only_for_a_while() {
     assert!(!is_refused_after(0, &mut first, &brief));
     assert!(!is_refused_after(5, &mut first, &long));
 }
+
+#[test]
+fn one_pause_does_not_cost_a_player_its_place() {
+    for pause in ["work", "be_starved"] {
+        let (mut rig, _) = Rig::new();
+        let mut callers = crowd_and(&mut rig, 0, 1);
+        let [.., other, unlucky] = &mut callers[..] else {
+            unreachable!("a crowd")
+        };
+        rig.start(&mut unlucky.client, rig.call(pause, 15_000u64));
+        let requests = [unlucky, other].map(|c| rig.start(&mut c.client, rig.say("hello")));
+        rig.settle();
+        let [first, second] = requests.map(|request| match rig.outcomes[&request] {
+            Outcome::Committed { offset, .. } => offset,
+            _ => panic!("refused"),
+        });
+        assert!(first < second);
+    }
+}
