@@ -71,7 +71,20 @@ anything. `cargo bench -p worldkeep-views -- weights` checks the counts on the c
 
 The table's `slow-calls` row is from before the writer had a reserve. It gave a contended identity a tenth of its time, in pieces of 20 ms.
 
-RESULTS
+These runs shared the machine with builds, so compare each with its own *alone*. The first two ran side by side, before the last
+change under [wrong guesses](#wrong-guesses). Each cell has 1 connection, then 1,000.
+
+| Run | Alone | `slow-calls` | `middling-calls` | `call-flood` | `large-queries` | `followers` |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 3.8 | 46, 38 | 27, 23 | 5.3, 9.9 | | |
+| After | 3.4 | 3.8, 5.5 | 3.0, 5.8 | 5.7, 8.6 | | |
+| Before | 3.8 | 38, 48 | 23, 24 | 6.5, 14 | | |
+| After | 17 | 12, 10 | 5.5, 7.7 | 8.7, 14 | 12, 8.4 | 12, 8.6 |
+| After | 7.7 | 6.7, 2.9 | 2.8, 3.5 | 3.4, 7.7 | 11, 7.2 | 50, 17 |
+| After | 2.6 | 2.8, 3.9 | 2.3, 2.4 | 2.7, 4.6 | 1.7, 6.6 | 6.3, 2.9 |
+
+The longest wait is still 46 to 52 ms: a new abuser's first two calls. `./bench writer` in WebAssembly made 993,000 to 1,010,000
+calls a second before and 964,000 to 1,032,000 after, in four pairs of runs; natively, the median fell by 0.6%.
 
 - A reserve that filled at 0.2% would refuse a player whose calls take 3 ms twice a second. It fills at 0.25%, and only the
   calls that drew on it are refused, so a player who finds one slow call can still walk.
@@ -98,6 +111,9 @@ exhausted the budget was not evicted, and kept 985 of 1,000 rows that it should 
 
 A limit on all of an identity's connections was rejected by reasoning: HTTP keeps up to 4,096 idle sessions for a back end.
 Only those with subscriptions multiply the work of a commit, so only they are limited. Calls share one window instead.
+
+With all 64 of `./bench http`'s callers on one identity, calls were as fast as on 64 (38,000 and 34,000 a second, on a busy
+machine). Queries fell from 78,000 to 14,300 and look-ups from 95,000 to 18,400, which is the 5% share.
 
 ## Wrong guesses
 
