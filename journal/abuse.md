@@ -112,6 +112,9 @@ exhausted the budget was not evicted, and kept 985 of 1,000 rows that it should 
 A limit on all of an identity's connections was rejected by reasoning: HTTP keeps up to 4,096 idle sessions for a back end.
 Only those with subscriptions multiply the work of a commit, so only they are limited. Calls share one window instead.
 
+Five runs of `./bench http` with 64 callers made 57,000 to 67,000 calls and 75,000 to 110,000 queries a second. Before players
+were paced it made about 65,000 and 120,000; those runs were not taken in turn with these.
+
 With all 64 of `./bench http`'s callers on one identity, calls were as fast as on 64 (38,000 and 34,000 a second, on a busy
 machine). Queries fell from 78,000 to 14,300 and look-ups from 95,000 to 18,400, which is the 5% share.
 
