@@ -16,11 +16,15 @@ use std::time::{Duration, Instant, SystemTime};
 pub const STUCK: Duration = Duration::from_secs(120);
 
 /// Repeats `attempt` until it succeeds.
-pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+pub fn eventually<T>(what: &str, attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    within(STUCK, what, attempt)
+}
+
+pub fn within<T>(limit: Duration, what: &str, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
     let start = Instant::now();
     loop {
         match attempt() {
-            Err(_) if start.elapsed() < STUCK => sleep(Duration::from_millis(50)),
+            Err(_) if start.elapsed() < limit => sleep(Duration::from_millis(50)),
             result => return result.with_context(|| format!("stuck waiting until {what}")),
         }
     }

@@ -6,11 +6,15 @@ use crate::cluster::{Cluster, EDGE, VOTERS, node};
 use crate::limits::Session;
 use crate::load::read_all_tables;
 use crate::record::Record;
-use crate::target::{eventually, run};
+use crate::target::{eventually, run, within};
 use crate::verify::caches::answers_match_the_history;
 use anyhow::{Result, ensure};
 use std::fs;
 use std::process::{Command, Stdio};
+use std::time::Duration;
+
+/// A removal is refused only while the voter has been heard in the last 2 s.
+const REMOVAL_PATIENCE: Duration = Duration::from_secs(10);
 
 pub const FAULTS: &[Fault] = &[
     ("the primary hands over", hand_over),
@@ -115,10 +119,14 @@ fn remove(stage: &mut Stage) -> Result<()> {
     stage.cluster.nodes[restarted].start()?;
     stage.outage("a voter waited for a lost one", 500..1000);
     eventually("the restarted voter listens", || target.status(restarted))?;
-    eventually("the lost voter counts as silent", || match remove() {
-        Err(error) if is_guarded(&error) => Err(error),
-        result => Ok(result),
-    })??;
+    within(
+        REMOVAL_PATIENCE,
+        "the lost voter counts as silent",
+        || match remove() {
+            Err(error) if is_guarded(&error) => Err(error),
+            result => Ok(result),
+        },
+    )??;
     stage.load.await_progress()?;
     seat_a_newcomer(stage, lost).map(drop)
 }

@@ -116,11 +116,17 @@ pub fn each_is_settled(record: &Record) -> Result<()> {
             Some(Outcome::Committed { .. }) => true,
             Some(Outcome::Rejected(why)) => match call.action {
                 "transfer" => why == "not enough gold",
-                action => matches!(action, "peek" | "fail"),
+                "fail" => why == "not enough gold" || (call.arguments == [0] && why == "as asked"),
+                action => action == "peek",
             },
-            // On a busy machine, any call can be charged its whole allowance of time.
+            // Only the endless loop takes 20 ms of the writer's own time.
             Some(Outcome::Failed(why)) => {
-                !why.contains("a hidden row") && (call.action == "fail" || why.contains("deadline"))
+                let deadline = why.contains("deadline");
+                !why.contains("a hidden row")
+                    && matches!(
+                        (call.action, &call.arguments[..], deadline),
+                        ("fail", [1..5], false) | ("fail", [5], true)
+                    )
             }
             Some(Outcome::Refused(why)) if why == "cancelled" => call.cancelled,
             Some(Outcome::Refused(why)) => {

@@ -131,6 +131,15 @@ const SPOILS: &[(&str, &str, Spoil)] = &[
         commit(record, "walk")?.reports.clear();
         Some(())
     }),
+    (
+        "a brief call misses the deadline",
+        "only time is lost",
+        |record| {
+            commit(record, "walk")?.reports[0].outcome =
+                Outcome::Failed("the module ran past its deadline of 20ms".into());
+            Some(())
+        },
+    ),
     ("a timer fires twice", "timers", |record| {
         repeat(record, "ring")
     }),
