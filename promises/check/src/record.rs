@@ -19,6 +19,8 @@ pub enum Table {
     Secret,
     Register,
     Ballast,
+    /// Only probes use it, so the model leaves it out.
+    Grain,
 }
 
 /// Each column as a number, the key first. Identities and bytes are digested.
@@ -158,7 +160,7 @@ impl Record {
 }
 
 impl Table {
-    pub const ALL: [Table; 6] = [
+    pub const MODELLED: [Table; 6] = [
         Table::Account,
         Table::Seat,
         Table::Note,

@@ -83,6 +83,14 @@ impl Target {
         Ok(target)
     }
 
+    /// The same world, reached through one node only.
+    pub fn through(&self, node: usize) -> Target {
+        Target {
+            nodes: vec![self.nodes[node].clone()],
+            ..self.clone()
+        }
+    }
+
     pub fn command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(bundled("worldkeep"));
         command.args(arguments).env_remove("WORLDKEEP_TOKEN");

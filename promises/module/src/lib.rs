@@ -263,8 +263,8 @@ fn leave(cx: &Context) -> Result<()> {
 }
 
 module! {
-    tables: [Entry, Account, Seat, Note, Secret, Register, Ballast, Paid, Scratch],
-    calls: [Transfer, Walk, Sit, Post, Take, Read, Peek, Swap, Fill, Remind, Ring, Tick, Fail, Burn, Probe, Veto],
+    tables: [Entry, Account, Seat, Note, Secret, Register, Ballast, Paid, Scratch, Grain],
+    calls: [Transfer, Walk, Sit, Post, Take, Read, Peek, Swap, Fill, Remind, Ring, Tick, Fail, Burn, Probe, Veto, Sow],
     init: start,
     migrate: published,
     connect: arrive,

@@ -15,6 +15,15 @@ pub struct Scratch {
     pub data: Vec<u8>,
 }
 
+/// Many small rows, for reads that take long. No index has `weight`.
+#[table(public)]
+pub struct Grain {
+    #[key]
+    #[unique(ordered)]
+    pub id: u64,
+    pub weight: u64,
+}
+
 fn write_rows(cx: &Context, ids: Range<u64>, bytes: u64, content: u64) {
     for id in ids {
         cx.upsert(&Scratch {
@@ -84,4 +93,13 @@ pub fn veto(cx: &Context, on: bool) {
             data: Vec::new(),
         });
     }
+}
+
+#[call(admin)]
+pub fn sow(cx: &Context, first: u64, count: u64, weight: u64) -> Result<u64> {
+    enter(cx, "probe", 0, &[]);
+    for id in first..first + count {
+        cx.upsert(&Grain { id, weight });
+    }
+    Ok(0)
 }

@@ -4,7 +4,7 @@ use super::inbound::{self, Message, Shape};
 use super::wire::Reader;
 use crate::record::{Cause, Change, Key, Outcome, Row, Step, Table};
 use anyhow::{Context, Result, bail, ensure};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Debug)]
 pub enum Heard {
@@ -31,6 +31,8 @@ pub struct Cache {
     rows: BTreeMap<Key, Row>,
     shapes: Vec<Shape>,
     block: Option<Block>,
+    /// The keys that the step under way has changed.
+    touched: BTreeSet<Key>,
 }
 
 impl Cache {
@@ -177,15 +179,19 @@ impl Cache {
             events.push(shape.row(input)?);
             return Ok(());
         }
-        let table = Table::ALL
+        let table = Table::MODELLED
             .into_iter()
+            .chain([Table::Grain])
             .find(|table| table.name() == shape.name);
         let key = (
             table.context("a row of a table that was not asked for")?,
             Reader(input.0).column(shape.columns[0])?,
         );
+        if step.changes.is_empty() {
+            self.touched.clear();
+        }
         ensure!(
-            step.changes.iter().all(|change| change.0 != key),
+            self.touched.insert(key),
             "two operations on {key:?} at {}",
             step.offset
         );

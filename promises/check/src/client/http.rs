@@ -13,11 +13,16 @@ pub struct Http {
 
 impl Http {
     pub fn new(token: &str, patience: Duration) -> Self {
+        Http::keeping(0, token, patience)
+    }
+
+    /// Keeps this many connections open between requests.
+    pub fn keeping(connections: usize, token: &str, patience: Duration) -> Self {
         let config = ureq::Agent::config_builder()
             .http_status_as_error(false)
             .proxy(None);
         let config = config
-            .max_idle_connections(0)
+            .max_idle_connections(connections)
             .timeout_global(Some(patience));
         Http {
             agent: config.build().into(),

@@ -1,7 +1,7 @@
 //! A WebSocket to one node.
 
 use anyhow::{Result, anyhow, bail};
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::time::{Duration, Instant};
 use tungstenite::{Bytes, Error, Message, WebSocket};
@@ -10,6 +10,7 @@ pub struct Socket {
     socket: WebSocket<TcpStream>,
     patience: Duration,
     heard_at: Instant,
+    pub last_pong: Option<Bytes>,
 }
 
 impl Socket {
@@ -32,11 +33,17 @@ impl Socket {
             socket,
             patience,
             heard_at: Instant::now(),
+            last_pong: None,
         })
     }
 
     pub fn send(&mut self, message: Vec<u8>) -> Result<()> {
         Ok(self.socket.send(Message::binary(message))?)
+    }
+
+    /// Writes bytes that are framed already, rightly or not.
+    pub fn send_raw(&mut self, bytes: &[u8]) -> Result<()> {
+        Ok(self.socket.get_mut().write_all(bytes)?)
     }
 
     /// Waits a few milliseconds for a frame.
@@ -45,6 +52,10 @@ impl Socket {
             Ok(Message::Binary(frame)) => {
                 self.heard_at = Instant::now();
                 Ok(Some(frame))
+            }
+            Ok(Message::Pong(payload)) => {
+                self.last_pong = Some(payload);
+                Ok(None)
             }
             Ok(_) => Ok(None),
             Err(Error::Io(error))

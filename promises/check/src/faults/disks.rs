@@ -3,12 +3,13 @@
 use super::{Fault, Stage};
 use crate::client::http;
 use crate::cluster::VOTERS;
-use crate::record::Outcome;
+use crate::limits::Session;
+use crate::record::{Outcome, View};
 use crate::target::{eventually, run};
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 pub const FAULTS: &[Fault] = &[
@@ -21,6 +22,10 @@ pub const FAULTS: &[Fault] = &[
             .and_then(|standby| play_on(stage, &[standby], "hung"))
     }),
     ("the primary's disk hangs", primary_hangs),
+    (
+        "the primary's disk hangs while a standby is behind",
+        hang_with_a_standby_behind,
+    ),
     ("both standbys' disks hang", |stage| {
         stall_standbys(stage, "hung")
     }),
@@ -37,6 +42,10 @@ pub const FAULTS: &[Fault] = &[
     ("a voter comes back with an empty disk", |stage| {
         lose_commits(stage, false)
     }),
+    (
+        "a voter with an old disk is asked while it catches up",
+        ask_an_old_disk,
+    ),
     ("a log is damaged", |stage| {
         damage(stage, "log-", flip_a_byte)
     }),
@@ -83,6 +92,18 @@ fn primary_hangs(stage: &mut Stage) -> Result<()> {
     stage.load.await_progress()
 }
 
+/// The standby that is behind must catch up and carry the commits, without the hung disk.
+fn hang_with_a_standby_behind(stage: &mut Stage) -> Result<()> {
+    let [primary, behind, _] = stage.cluster.roles()?;
+    stage.cluster.nodes[behind].set_disk("hung")?;
+    stage.wait(500..1000);
+    stage.load.await_progress()?;
+    stage.cluster.nodes[primary].set_disk("hung")?;
+    stage.wait(0..300);
+    stage.cluster.nodes[behind].set_disk("")?;
+    stage.load.await_progress()
+}
+
 fn stall_standbys(stage: &mut Stage, mode: &str) -> Result<()> {
     let [_, standbys @ ..] = stage.cluster.roles()?;
     standbys
@@ -104,24 +125,31 @@ fn sync_fails(stage: &mut Stage) -> Result<()> {
     stage.load.await_progress()
 }
 
+/// Stops the voter for it, and lets the world go on afterwards.
+fn copy_disk(stage: &mut Stage, voter: usize) -> Result<PathBuf> {
+    let data = stage.cluster.nodes[voter].data();
+    let copy = data.with_extension("old");
+    stage.kill(voter)?;
+    run(Command::new("cp").arg("-a").args([&data, &copy]))?;
+    stage.recover()?;
+    Ok(copy)
+}
+
 /// Two voters commit without the third. One of them then forgets those commits, while the other
 /// is away. If it trusted its disk, it and the third would elect a primary that lacks them.
 fn lose_commits(stage: &mut Stage, keep_old_copy: bool) -> Result<()> {
     let forgetful = stage.any_voter();
     let (witness, absent) = ((forgetful + 1) % 3, (forgetful + 2) % 3);
     let data = stage.cluster.nodes[forgetful].data();
-    let old_copy = data.with_extension("old");
-    if keep_old_copy {
-        stage.kill(forgetful)?;
-        run(Command::new("cp").arg("-a").args([&data, &old_copy]))?;
-        stage.recover()?;
-    }
+    let old_copy = keep_old_copy
+        .then(|| copy_disk(stage, forgetful))
+        .transpose()?;
     stage.cluster.isolate(absent);
     stage.load.await_progress()?;
     stage.kill(forgetful)?;
     stage.kill(witness)?;
     fs::remove_dir_all(&data)?;
-    if keep_old_copy {
+    if let Some(old_copy) = old_copy {
         fs::rename(old_copy, data)?;
     }
     stage.cluster.network.heal();
@@ -133,6 +161,30 @@ fn lose_commits(stage: &mut Stage, keep_old_copy: bool) -> Result<()> {
     ensure!(
         status["role"] == "recovering" && status["serving"] == false,
         "it trusts its disk: {status}"
+    );
+    Ok(())
+}
+
+/// Its very first answer has all that was committed before it started.
+fn ask_an_old_disk(stage: &mut Stage) -> Result<()> {
+    let voter = stage.any_voter();
+    let old_copy = copy_disk(stage, voter)?;
+    stage.kill(voter)?;
+    stage.load.await_progress()?;
+    let target = stage.cluster.target.clone();
+    let committed = Session::open(&target.through((voter + 1) % 3), "witness")?.commit()?;
+    let node = &mut stage.cluster.nodes[voter];
+    fs::remove_dir_all(node.data())?;
+    fs::rename(old_copy, node.data())?;
+    node.start()?;
+    node.set_disk("slow")?;
+    let answer = eventually("the voter answers", || {
+        target.admin().view(&target.nodes[voter], View::Richest)
+    })?;
+    ensure!(
+        answer.offset >= committed,
+        "it answered at offset {}, though {committed} had been committed",
+        answer.offset
     );
     Ok(())
 }

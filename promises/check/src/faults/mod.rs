@@ -3,6 +3,7 @@
 
 mod crashes;
 mod disks;
+mod edges;
 mod mayhem;
 mod network;
 mod operations;
@@ -39,8 +40,10 @@ const fn chapter(name: &'static str, faults: &'static [Fault]) -> Chapter {
 }
 
 pub const CHAPTERS: &[Chapter] = &[
+    chapter("shares", limits::shares::PROBES),
     chapter("crashes", crashes::FAULTS),
     chapter("network", network::FAULTS),
+    chapter("edges", edges::FAULTS),
     chapter("disks", disks::FAULTS),
     Chapter {
         epilogue: operations::restore,
@@ -67,7 +70,7 @@ impl Stage {
         sleep(Duration::from_millis(self.rng.u64(milliseconds)));
     }
 
-    fn primary(&self) -> Result<usize> {
+    pub fn primary(&self) -> Result<usize> {
         Ok(self.cluster.roles()?[0])
     }
 
@@ -79,7 +82,7 @@ impl Stage {
         self.rng.usize(..3)
     }
 
-    fn kill(&mut self, node: usize) -> Result<()> {
+    pub fn kill(&mut self, node: usize) -> Result<()> {
         self.cluster.nodes[node].kill()
     }
 

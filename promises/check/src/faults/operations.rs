@@ -18,6 +18,10 @@ const REMOVAL_PATIENCE: Duration = Duration::from_secs(10);
 
 pub const FAULTS: &[Fault] = &[
     ("the primary hands over", hand_over),
+    (
+        "the primary hands over to a chosen voter, and to itself",
+        hand_over_to,
+    ),
     ("the edge is drained", |stage| drain(stage, EDGE)),
     ("the primary is drained", |stage| {
         drain(stage, stage.primary()?)
@@ -26,6 +30,10 @@ pub const FAULTS: &[Fault] = &[
     ("a rolling restart", |stage| {
         stage.cluster.target.cli(&["rolling-restart"]).map(drop)
     }),
+    (
+        "a rolling restart meets a bad file",
+        restart_with_a_bad_file,
+    ),
     ("a backup runs through a failover", back_up),
     ("a lost voter is replaced", |stage| replace(stage, false)),
     ("a voter is replaced, and the others lose power", |stage| {
@@ -39,6 +47,45 @@ fn hand_over(stage: &mut Stage) -> Result<()> {
         stage.cluster.target.cli(&["hand-over"])?;
         stage.recover()?;
     }
+    Ok(())
+}
+
+fn hand_over_to(stage: &mut Stage) -> Result<()> {
+    let chosen = stage.standby()?;
+    let (target, id) = (&stage.cluster.target, stage.cluster.id(chosen).to_string());
+    let hand_over = || {
+        target.cli(&["hand-over", "--to", &id])?;
+        stage.load.await_progress()?;
+        let mut status = target.status(chosen)?;
+        ensure!(status["role"] == "primary", "the chosen voter is {status}");
+        Ok(status["term"].take())
+    };
+    let terms = [hand_over()?, hand_over()?];
+    ensure!(
+        terms[0] == terms[1],
+        "a hand-over to the primary itself caused an election: {terms:?}"
+    );
+    Ok(())
+}
+
+fn restart_with_a_bad_file(stage: &mut Stage) -> Result<()> {
+    let (target, file) = (&stage.cluster.target, stage.cluster.nodes[EDGE].config());
+    let boots = || {
+        (0..=EDGE)
+            .map(|node| number(&target.status(node)?["boot"]))
+            .collect::<Result<Vec<_>>>()
+    };
+    let (before, good) = (boots()?, fs::read_to_string(&file)?);
+    fs::write(&file, format!("{good}no_such_key = 1\n"))?;
+    let restarted = target.cli(&["rolling-restart"]);
+    fs::write(&file, good)?;
+    ensure!(
+        restarted
+            .as_ref()
+            .is_err_and(|error| error.to_string().contains("no_such_key")),
+        "the restart did not fail with the key's name: {restarted:?}"
+    );
+    ensure!(boots()? == before, "a node was restarted all the same");
     Ok(())
 }
 

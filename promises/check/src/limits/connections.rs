@@ -13,7 +13,7 @@ use serde_json::json;
 use std::thread;
 use std::time::Instant;
 
-const MESSAGE_BYTES_MAX: usize = 256 << 10;
+pub const MESSAGE_BYTES_MAX: usize = 256 << 10;
 const QUERY_BYTES_MAX: usize = 8 << 10;
 
 pub fn tokens(target: &Target) -> Result<()> {

@@ -2,7 +2,9 @@
 
 mod calls;
 mod connections;
+mod frames;
 mod session;
+pub mod shares;
 mod web;
 
 use crate::faults::Fault;
@@ -17,6 +19,12 @@ pub const PROBES: &[Fault] = &[
     }),
     ("mangled messages", |stage| {
         connections::mangled(&stage.cluster.target, &mut stage.rng)
+    }),
+    ("WebSocket fragments and pings", |stage| {
+        frames::good(&stage.cluster.target)
+    }),
+    ("bad WebSocket frames", |stage| {
+        frames::bad(&stage.cluster.target)
     }),
     ("misused streams", |stage| {
         connections::streams(&stage.cluster.target)

@@ -4,14 +4,14 @@ use crate::client::cache::{Cache, Heard};
 use crate::client::inbound::{Message, Schema, Welcome};
 use crate::client::outbound::{self, Hello, Resume};
 use crate::client::socket::Socket;
-use crate::record::Outcome;
+use crate::record::{Cause, Outcome};
 use crate::target::{STUCK, Target, eventually};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use std::collections::VecDeque;
 use std::time::Instant;
 
 pub struct Session {
-    socket: Socket,
+    pub socket: Socket,
     cache: Cache,
     heard: VecDeque<Heard>,
     token: String,
@@ -42,6 +42,11 @@ impl Session {
 
     /// Waits for the first snapshot.
     pub fn greet(target: &Target, hello: &Hello) -> Result<Session> {
+        Session::try_greet(target, hello)?.map_err(|reason| anyhow!("turned away: {reason}"))
+    }
+
+    /// The inner error is the reason for which the node closed the connection.
+    pub fn try_greet(target: &Target, hello: &Hello) -> Result<Result<Session, String>> {
         let mut session = Session::connect(target)?;
         session.token.clone_from(&hello.token);
         session.send(hello.encode());
@@ -49,7 +54,10 @@ impl Session {
             match session.next()? {
                 Heard::Message(Message::Welcome(welcome)) => session.welcome = Some(welcome),
                 Heard::Message(Message::Schema(schema)) => session.schema = schema,
-                Heard::Step(_) => return Ok(session),
+                Heard::Message(Message::Close(reason)) => return Ok(Err(reason)),
+                Heard::Step(step) if matches!(step.cause, Cause::Snapshot(_)) => {
+                    return Ok(Ok(session));
+                }
                 other => bail!("{other:?} in answer to a good Hello"),
             }
         }
@@ -133,6 +141,14 @@ impl Session {
         match self.next_where(|heard| !matches!(heard, Heard::Step(_)))? {
             Heard::Outcome(_, outcome) => Ok(outcome),
             other => bail!("{other:?} in place of an outcome"),
+        }
+    }
+
+    /// Commits a call on this very connection, and gives its offset.
+    pub fn commit(&mut self) -> Result<u64> {
+        match self.call(self.schema.calls["probe"], &[0, 0, 0])? {
+            Outcome::Committed { offset, .. } => Ok(offset),
+            other => bail!("a call that does nothing got {other:?}"),
         }
     }
 

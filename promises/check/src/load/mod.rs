@@ -144,7 +144,7 @@ pub fn read_all_tables(target: &Target) -> Result<History> {
         ..History::default()
     };
     for node in &target.nodes {
-        for table in Table::ALL {
+        for table in Table::MODELLED {
             let answer = eventually("every node answers", || {
                 target.admin().view(node, View::Whole(table))
             })?;
