@@ -12,10 +12,10 @@ fn a_leaderboard_steps_past_few_rows_whatever_its_size_and_ties() {
     let mut stage = Stage::new(game());
     stage.fill("score", 50_000, |n| row![n, 1]);
     let top = "SELECT * FROM score ORDER BY points DESC LIMIT 100";
-    assert!(stage.work(|stage| stage.set(1, 0, top).unwrap()) < 1200);
+    assert!(stage.work(|stage| stage.set(1, 0, top).unwrap()) < 1167);
     assert!(stage.work(|stage| stage.put("score", row![5, 2])) < 25);
     assert_eq!(stage.told(1), "+score 5 2, -score 49900 1");
-    assert!(stage.work(|stage| stage.put("score", row![5, 0])) < 25);
+    assert!(stage.work(|stage| stage.put("score", row![5, 0])) < 22);
     assert_eq!(stage.told(1), "+score 49900 1, -score 5 2");
 }
 
@@ -27,7 +27,7 @@ fn only_a_change_of_cell_binds_a_view_again_and_reads_only_the_edges() {
     stage.set(1, 0, around("monster", 1)).unwrap();
     assert_eq!(stage.work(|stage| stage.put("avatar", row![1, 5, 5, 9])), 0);
     let work = stage.work(|stage| stage.put("avatar", row![1, 6, 5, 9]));
-    assert!((750..850).contains(&work), "{work}");
+    assert!((750..833).contains(&work), "{work}");
 }
 
 #[test]

@@ -241,12 +241,17 @@ fn a_costly_query_is_charged_for_even_if_it_reads_no_row() {
 
 #[test]
 fn planning_stops_once_a_change_is_sure_to_be_refused() {
-    let mut stage = limited(|limits| limits.request_work_max = 1_000_000);
     let branches = "(1 = 2 OR 2 = 3) AND ".repeat(7);
     let query = |id| Query::new(format!("SELECT * FROM score WHERE {branches}id = {id}"));
     let mut set: Vec<_> = (0..100).map(|id| (QueryId(id), query(id))).collect();
     set.push((QueryId(100), "never parsed".into()));
     let drop = Vec::new();
-    let error = stage.change(1, &QueryChange { drop, set }).unwrap_err();
-    assert!(error.reason.contains("memory"), "{error}");
+    let change = QueryChange { drop, set };
+    // By default the work runs out first.
+    let default = Limits::default().request_work_max;
+    for (work_max, cause) in [(default, "would take longer"), (1_000_000, "memory")] {
+        let mut stage = limited(|limits| limits.request_work_max = work_max);
+        let error = stage.change(1, &change).unwrap_err();
+        assert!(error.reason.contains(cause), "{error}");
+    }
 }

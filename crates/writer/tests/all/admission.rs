@@ -95,6 +95,7 @@ fn the_last_quarter_is_for_those_who_hold_few_streams() {
     assert_eq!(rig.committed.stream_count(), STREAMS_MAX * 3 / 4);
     let reason = flood(&mut rig, (2000..).map(identity));
     assert_eq!(reason, "the world has 2048 streams");
+    assert_eq!(rig.committed.stream_count(), STREAMS_MAX);
     assert!(rig.reopen(1, false, &first).is_ok());
     rig.open(ADMIN, false);
 }
