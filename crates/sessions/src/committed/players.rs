@@ -94,7 +94,7 @@ impl Players {
         let spacing = Duration::from_secs(1) / LOGINS_PER_SECOND;
         let player = self.players.entry(key(principal)).or_default();
         if self.paced && !principal.admin {
-            if player.logins_whole.since(now) >= spacing * LOGINS_AT_ONCE {
+            if player.logins_whole.since(now) > spacing * (LOGINS_AT_ONCE - 1) {
                 return false;
             }
             player.logins_whole = player.logins_whole.max(now) + spacing;

@@ -195,6 +195,16 @@ fn a_storm_of_logins_is_refused_only_if_it_is_one_players() {
 }
 
 #[test]
+fn a_login_waits_for_its_whole_share_of_a_second() {
+    let mut rig = Rig::new(Config::default());
+    join_many(&mut rig, ABUSER, 1024, &[]);
+    rig.run_ms(4);
+    let more = join_many(&mut rig, ABUSER, 10, &[]);
+    let admitted = |&&peer: &&Peer| !is_over_limit(&rig, peer, "times a second");
+    assert_eq!(more.iter().filter(admitted).count(), 4, "in 24 ms");
+}
+
+#[test]
 fn a_players_connections_share_the_room_for_calls_and_all_are_served() {
     const WINDOW: u64 = REQUESTS_IN_FLIGHT_MAX;
     let mut rig = Rig::new(Config::default());
