@@ -81,6 +81,10 @@ impl Node {
         Ok(fs::write(self.config(), text)?)
     }
 
+    pub fn file_lists(&self, voter: u64) -> Result<bool> {
+        Ok(fs::read_to_string(self.config())?.contains(&format!("{{ id = {voter},")))
+    }
+
     /// Does nothing if it runs already.
     pub fn start(&mut self) -> Result<()> {
         if self.process.is_some() {

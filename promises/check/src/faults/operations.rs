@@ -134,6 +134,13 @@ fn replace(stage: &mut Stage, with_power_cut: bool) -> Result<()> {
 }
 
 fn seat_a_newcomer(stage: &mut Stage, seat: usize) -> Result<node::Node> {
+    // An operator should update all files before each replacement. This one does the least that can
+    // work: an edge has no disk, so its file must name some voter that remains.
+    let cluster = &stage.cluster;
+    let is_listed = |other| cluster.nodes[EDGE].file_lists(cluster.id((seat + other) % 3));
+    if !is_listed(1)? && !is_listed(2)? {
+        cluster.configure(EDGE)?;
+    }
     let old_id = stage.cluster.id(seat).to_string();
     let old = stage.cluster.swap_machine(seat)?;
     let (new_id, address) = (
