@@ -23,14 +23,26 @@ and `crashes` failed at the power cut of all voters, when the edge stopped by it
 The program does not import libc's `statvfs`, so the library cannot fake a
 low disk. `space` mounts small file systems instead.
 
+## Clients that move hide an edge's faults
+
+The players leave a node that fails them, so they commit even if an edge never leaves a stalled source. `edges` keeps one
+client on one connection instead.
+
+Ten planted faults each failed the step meant for them: a 17th subscriber, no limit on logins or pings, a larger share for
+brief and for long reads, free subscriptions, one stream too many, an edge that keeps a silent source or one with no
+primary, and a refused hand-over to the primary. One did not: a voter that serves before it is current still gave a current
+first answer. The likely reason is that every new session waits for its own record in the log.
+
 ## What it found
 
 No run lost or repeated a commit, or showed a wrong row. It found these:
 
 - A node that turned a resuming client away started the frame at offset 0, which by the protocol costs the client its cache.
 - A replaced voter that came back was never told so, and waited for ever.
+- A player could log in 1,025 times at once, since any part of the next 5 ms counted as all of it.
 - Three things were undocumented: the limit on messages that change nothing, that a replaced row's old size counts
   against a transaction, and that a voter cannot be removed just after it was last heard.
 
-One false alarm: a paused edge seemed to exit with status 1 and no message. The raw wait status 1 means SIGHUP, and the
-shell that had started the run ended during the pause.
+Two false alarms. After many rounds, an edge's file named only voters that had been replaced, so it reached nobody when it
+restarted; the check now keeps one living voter there. And a paused node dies of SIGHUP if the shell that started the run
+ends during the pause.
