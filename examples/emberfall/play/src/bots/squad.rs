@@ -223,10 +223,11 @@ impl<'a> Squad<'a> {
         while let Some(bot) = self.roster.next_to_reconnect() {
             self.troubles.rewire(bot, &mut self.roster);
         }
-        self.troubles.drop_senders(&mut self.roster);
         if self.now() >= self.next_chores {
             self.do_chores()?;
         }
+        // A dropped client looks live until it is next served, and the chores would believe that.
+        self.troubles.drop_senders(&mut self.roster);
         Ok(())
     }
 

@@ -156,3 +156,23 @@ fn a_node_that_is_lost_from_outside_is_scored_as_a_fault() {
         ["commits_resumed_ms", "caches_live_ms"].map(|key| fault[key].as_f64().unwrap());
     assert!(resumed <= live && live < 1e9, "{fault}");
 }
+
+#[test]
+fn a_socket_that_the_workload_drops_as_the_run_ends_is_not_a_healthy_disconnect() {
+    let directory = tempfile::tempdir().unwrap();
+    let workload = crate::steady(2)
+        .replace("players = 40000", "players = 60")
+        .replace("calls_per_player = 1.5", "calls_per_player = 40")
+        + "\n[[phase]]\nname = \"drops\"\nseconds = 0.1\nreconnects_per_s = 500\n";
+    let mut run = leader("run", directory.path(), &workload);
+    assert!(run.args(["--report", "r.json"]).status().unwrap().success());
+    let report = std::fs::read(directory.path().join("r.json")).unwrap();
+    let report: Value = serde_json::from_slice(&report).unwrap();
+
+    // On a busy machine a node may really fall silent, and that has a reason.
+    let explained = (report["reasons"].as_object().unwrap().iter())
+        .filter(|(reason, _)| reason.starts_with("a healthy client"))
+        .map(|(_, count)| count.as_u64().unwrap());
+    let counted = report["phases"][1]["healthy_disconnects"].as_u64().unwrap();
+    assert!(counted <= explained.sum(), "{counted} have no reason");
+}
