@@ -47,6 +47,36 @@ cannot be divided among them.
 - That relieving the standbys would show. Halving their incoming messages made no difference while the edges were the limit.
 - Larger groups of frames gained 2 ms at p99 and lost 12 at p99.9, in one run. That was not kept.
 
+## On faster machines, with links that stall
+
+A later round had newer machines, with a round trip of 1.1 ms: three voters of 6 cores and 55 edges of 2. It also had
+[edges shared between the standbys](edge-feed.md#sharing-the-edges-and-leaving-a-stalled-source). Each row is one run of
+`peak.toml` at `a81682a`, and gives its worst phase. The machines differ from row to row.
+
+| Edges for each machine of bots | Frames/s on each edge | Bots' lag to send, p99 | Median machine's p99 | p99 | p99.9 |
+| --- | --- | --- | --- | --- | --- |
+| 4 | 42,000 | 12.7 | 36 | 41.0 | 893 |
+| 4, with a UDP probe running beside | 42,000 | 15.6 | 45 | 55.3 | 750 |
+| 11, on 72 machines, with the probe | 42,000 | 17.3 | 51 | 52.5 | 198 |
+| 1 | 36,000 | 0.4 | 22 | 41.5, 33.5 | 799, 909 |
+| 2 | 36,000 | 0.7 | 26 | 30.1 | 467 |
+
+**The hosts throttle.** A bot thread that was 20% busy sent its calls 12 ms late. A loop of 1 ms sleeps on that machine lost
+6 to 19 ms at exactly every 100 ms, without waiting in its own run queue. That is a CPU quota outside the VM, and it began at
+about 60% of the VM's cores. The tunnel costs more for each further peer, so giving the bots more machines, each with more
+edges, made it worse.
+
+**Links stall.** Between some pairs of machines nothing passes for up to 250, 500 or 1,000 ms, and then everything arrives.
+A UDP echo of 50 packets a second, in its own process, shows the same: over 150 ms on 75 of 762 pairs in 100 s beside the game, and on a
+few of an idle network. No packet is lost. With one edge for each machine of bots, 21 of 55 pairs stayed at a p99 of 23 ms or
+less in all four phases, and the worst reached 893. A stall of over 1.5 s makes a link's clients reconnect, 190 to 370 at once.
+
+We left out the machines that stalled most in probes and trial runs, about three in ten. That helped less than we hoped: the same few
+recur, but new ones join them as a link gets busier. A server cannot route around the one link to a client, so p99.9 is missed
+here. One set of 40 machines had no stalls, and there no delivery took over 52 ms.
+
+Without stalls, the goal of 20 ms is 2 ms away: a caller's own result takes 7.7 ms at p50, over six hops and a replicated sync.
+
 ## Five times the peak
 
 One run of `capacity.toml`, shortened to 30 s, on 634 machines. The standbys fed 24 edges that held no clients, and those

@@ -54,9 +54,37 @@ With 40,000 players and everything on the 32 CPUs:
 | No edge, 5 session threads a voter, budget 900,000, frames held 33 ms | 888,000 | 67 ms |
 
 A frame costs a session thread about 11 µs, and the bots about as much again. In both tables the session threads never
-rest, so the budget and `hold_max` do not decide the wait: the CPUs do. That is why 8 cores hold 20,000 players at 50 ms
-and not the 27,500 aimed for, and why peak on one machine is at the edge of 50 ms. [Performance](../docs/performance.md)
-has the full runs.
+rest, so the budget and `hold_max` do not decide the wait: the CPUs do. That is why 8 cores of that machine held 20,000
+players at 50 ms and not the 27,500 aimed for, and why peak on it was at the edge of 50 ms.
+
+## On a faster machine
+
+The later work was on a newer EPYC, where a frame costs 7 µs. With no change at all, `dee9343` played the peak there at a p99
+of 29 ms, and 35,000 players on 8 cores at 49.9. So **most of the step from 20,000 players to 35,000 is the machine's**.
+SpacetimeDB gained less from it, going from 5,500 to 7,000, and that is most of why the ratio rose from 3.6 to 5.
+
+These are runs of 12 s with 40,000 players on 8 cores. Equal set-ups differ by 10 ms, since the slowest session thread
+decides the p99.
+
+| Design | p99, ms | Verdict |
+| --- | --- | --- |
+| No spare node unless there are faults, so one copy of the world less; a budget that the CPUs can just fill | 47 to 60 | kept |
+| 9 or 12 session threads, not 6, to use the idle core | 84 to 101 | They write 940,000 to a million frames, not 850,000, but each waits whole time slices for a CPU |
+| The same with scheduler slices of 300 µs | no better | |
+| 9 threads and a fixed hold of 35 ms | 55, 56 | |
+| Resting for a 16th of the hold, a 40th, or not at all | no clear difference | left alone |
+| Shards that any of a node's threads may take (commit `3e273d8`) | 50 to 57, against 55 to 60 beside it | Removed. The unevenness is between nodes, which it cannot mend |
+| Reno in place of BBR, which arms a timer for each socket | no difference, here or between machines | |
+
+Six threads use six cores, nearly all of it in the kernel's TCP. Everything else on three voters takes under one. So what is
+left to gain is one idle core, and after that only a transport that costs less than a TCP write for each frame.
+
+[The views](views.md) and [the writer](writer-speed.md) then became cheaper, and 35,000 players went from 49.9 ms to between
+36 and 42. [Performance](../docs/performance.md#players-on-8-cores) has the final sweep.
+
+The peer is near its cliff at 7,500 players. One build of it gave 44.8, 48.8, 48.3 and 55.2 ms there on a morning when
+Worldkeep's 40,000 gave 47 to 60. A second, in the final sweep, gave 53, 138 and 1,605. Taking the first build's median would
+make the ratio 4.7.
 
 ## Tried and dropped
 
@@ -90,3 +118,7 @@ On loopback the sender also pays for waking the reader, which no server does for
 bots now nap for 150 µs between rounds instead of sleeping in `epoll`. The share of a session thread's time under the lock
 that wakes readers fell from about 20% to 10% (*busy*; the second run also had half as many bot threads). The nap is part
 of every measured latency.
+
+Three reports showed one or two "healthy" disconnects with no reason, always in the last phase. The bots had dropped those
+sockets themselves. In a run's last 50 ms a bot counts as caught up without a newer call to prove it, and one that had just
+asked to reconnect still looked live. It now asks after that check, not before.
