@@ -79,7 +79,7 @@ Without stalls, the goal of 20 ms is 2 ms away: a caller's own result takes 7.7 
 
 ## Five times the peak
 
-One run of `capacity.toml`, shortened to 30 s, on 634 machines. The standbys fed 24 edges that held no clients, and those
+The first run of `capacity.toml`, shortened to 30 s, was on 634 machines. The standbys fed 24 edges that held no clients, and those
 fed 152 that did. It carried 295,000 commits and 23.5 million deliveries a second with a clean audit, but p99 was 152 ms
 and 0.8% of calls were refused. The writer refuses only when calls have waited 100 ms in its own queue, and alone it
 manages 330,000 to 450,000 calls a second, so the writer is what ends here, not the packets: no edge's server used more
@@ -87,3 +87,29 @@ than one core.
 
 A second run, at 150,000 players with the primary lost, never started. One of 454 workers did not greet the coordinator in
 time, was turned away, and did not try again. The budget for machines did not allow a third.
+
+With [a faster writer](writer-speed.md) and the newer machines, the writer stopped being the limit: the primary's whole process
+takes 1.4 cores. What was left was to lay the edges out around the stalls. Every run is listed, and all audits were clean.
+
+| Commit | Seconds | Edges with clients | Edges for each machine of bots | Frames/s on each edge | p50 | p99 | p99.9 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A build between `dee9343` and `a81682a` | 20 | 51 | | 70,000 | 51 | 213 | |
+| `a81682a` | 15 | 70 of 2 cores | 1 | 40,000 | 53 | 224 | 643 |
+| `14c9349` | 20 | 112 of 3 or 4 cores | 1 | 64,000 | 22.5 | 154 | 872 |
+| | 20 | The same | 4 | 56,000 | 25.7 | 48.1 | 272 |
+| | 60 | The same | 4 | 56,000 | 26.0 | 61.7 | 422 |
+| | 60 | 200 of 3 or 4 cores | 4 | 36,000 | 22.3 | 48.6 | 500 |
+| With the primary lost | 60 | The same | 4 | 36,000 | 23.4 | 115 | 844 |
+
+Stalls grow with a link's packet rate, so the same frames over four links took the p99 from 154 ms to 48. That needs spare cores
+for the tunnel, which is why it had hurt on machines of two. Doubling the edges again gained less than we guessed: the p99.9 did
+not move. No machines were left out of these runs.
+
+In the last run commits resumed in 191 ms. Then 12,735 calls were refused as overload, where none is without a fault: a fifth of
+a second is 57,000 calls, and they all come at once. We did not separate how much of its p99 is that backlog and how much is
+stalls, of which it had more than its neighbour: 874 clients gave up a silent link, against 61.
+
+A thousand machines were not to be had. Requests for 986, 500 and 232 failed within half an hour; later the cluster grew to 418,
+and the budget ended there. The peak was played on 400 of them with the primary lost. `market`, `social` and `own` had a p99 of 28,
+28 and 14 ms, but `nearby` and `view` had 71 and 76. Those two alone contain the monsters' timers, which are due by the primary's
+clock, and the nodes' logs put the new primary's clock 70 to 170 ms behind the others'. That is the likely cause; it was not rerun.
