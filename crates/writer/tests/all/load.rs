@@ -95,19 +95,21 @@ fn a_heavy_client_is_not_refused_while_there_is_room() {
 
 #[test]
 fn a_hog_is_refused_and_the_others_are_served() {
-    let (mut rig, _) = Rig::new();
-    let mut callers = players(&mut rig, 50, 10, 10);
-    // Too brief for the reserve, so its share of the time is what limits it.
-    callers.push(Caller::new(rig.open(100, false), 1_500, 2000));
-    play(&mut rig, &mut callers, 8);
-    let (hog, others) = callers.split_last().unwrap();
-    assert!(others.iter().all(|caller| caller.refusals.is_empty()));
-    assert!(
-        wait_at_percentile(others, 99) <= millis(50),
-        "{:?}",
-        wait_at_percentile(others, 99)
-    );
-    assert!(hog.refusals.contains(&Refusal::OverBudget) && hog.committed > 300);
+    // Its share of the time limits the first hog, and the reserve the second. Either may hold up
+    // the others for a little over three of its calls.
+    for (cost_micros, wait_max, committed_min) in [(1_500, millis(5), 301), (15_000, millis(50), 3)]
+    {
+        let (mut rig, _) = Rig::new();
+        let mut callers = players(&mut rig, 50, 10, 10);
+        callers.push(Caller::new(rig.open(100, false), cost_micros, 2000));
+        play(&mut rig, &mut callers, 8);
+        let (hog, others) = callers.split_last().unwrap();
+        assert!(others.iter().all(|caller| caller.refusals.is_empty()));
+        let wait = wait_at_percentile(others, 99);
+        assert!(wait <= wait_max, "{wait:?}");
+        assert!(hog.refusals.contains(&Refusal::OverBudget));
+        assert!(hog.committed >= committed_min, "{}", hog.committed);
+    }
 }
 
 #[test]
@@ -281,6 +283,7 @@ fn long_calls_stay_out_of_the_others_99th_percentile() {
         let (hog, others) = callers.split_last().unwrap();
         let held = Duration::from_micros(cost_micros) * hog.committed as u32;
         assert!((millis(90)..millis(180)).contains(&held), "{held:?}");
+        assert!(!hog.refusals.is_empty());
         assert!(hog.refusals.iter().all(|why| *why == Refusal::OverBudget));
         assert!(others.iter().all(|caller| caller.refusals.is_empty()));
         assert!(wait_at_percentile(others, 99) <= millis(1));
