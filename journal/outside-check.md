@@ -33,6 +33,13 @@ brief and for long reads, free subscriptions, one stream too many, an edge that 
 primary, and a refused hand-over to the primary. One did not: a voter that serves before it is current still gave a current
 first answer. The likely reason is that every new session waits for its own record in the log.
 
+## Long calls
+
+The simulator has no CPU clock, so it runs without the reserve for long calls. It does use the writer's second queue: a
+panic planted there failed 94 of seeds 0 to 299. That queue cannot repeat or reorder a call: the writer runs only a stream's
+next number, wherever it waited. The step in `shares` failed as it should with the reserve turned off, and with a
+reserve that also refused the player's brief calls.
+
 ## What it found
 
 No run lost or repeated a commit, or showed a wrong row. It found these:

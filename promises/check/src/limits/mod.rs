@@ -3,6 +3,7 @@
 mod calls;
 mod connections;
 mod frames;
+mod long_calls;
 mod session;
 pub mod shares;
 mod web;

@@ -2,7 +2,7 @@
 //!
 //! Waits are checked only for their lower bounds, which a busy machine cannot break.
 
-use super::Session;
+use super::{Session, long_calls};
 use crate::client::http::Http;
 use crate::client::inbound::Message;
 use crate::client::outbound::{self, Hello};
@@ -26,6 +26,7 @@ pub const PROBES: &[Fault] = &[
         "a player's subscription costs too much",
         costly_subscription,
     ),
+    ("a player makes long calls", long_calls::reserve),
     ("a player hoards streams", streams),
 ];
 
