@@ -50,6 +50,11 @@ No run lost or repeated a commit, or showed a wrong row. It found these:
 - Three things were undocumented: the limit on messages that change nothing, that a replaced row's old size counts
   against a transaction, and that a voter cannot be removed just after it was last heard.
 
-Two false alarms. After many rounds, an edge's file named only voters that had been replaced, so it reached nobody when it
-restarted; the check now keeps one living voter there. And a paused node dies of SIGHUP if the shell that started the run
-ends during the pause.
+Four alarms were false:
+
+- After many rounds, an edge's file named only voters that had been replaced, so it reached nobody when it restarted. The
+  check keeps one living voter there.
+- A paused node dies of SIGHUP if the shell that started the run ends during the pause.
+- One player subscribed to 512 queries in two rounds 0.6 s apart, which overdrew its reserve for reads, as documented. Each
+  round has a new player.
+- A power cut tried to erase unsynced writes from a disk that had just been emptied. Emptying a disk drops those notes.

@@ -91,9 +91,7 @@ impl Node {
             return Ok(());
         }
         self.set_disk("")?;
-        for (notes, _) in self.unsynced_segments()? {
-            fs::remove_file(notes)?;
-        }
+        self.forget_unsynced()?;
         let mut command = Command::new(bundled("worldkeep"));
         if self.small_disk {
             command = in_mount_namespace();
@@ -198,6 +196,19 @@ impl Node {
             .flatten()
             .filter_map(pair)
             .collect())
+    }
+
+    fn forget_unsynced(&self) -> Result<()> {
+        for (notes, _) in self.unsynced_segments()? {
+            fs::remove_file(notes)?;
+        }
+        Ok(())
+    }
+
+    /// Gives a dead node an empty disk, from which a power cut has nothing to take.
+    pub fn wipe(&self) -> Result<()> {
+        self.forget_unsynced()?;
+        Ok(fs::remove_dir_all(self.data())?)
     }
 
     /// Takes all or part of each unsynced write from a dead node's log, and counts those writes.

@@ -22,7 +22,7 @@ pub const FAULTS: &[Fault] = &[
     ("overlapping faults after an empty disk", |stage| {
         let voter = stage.any_voter();
         stage.kill(voter)?;
-        std::fs::remove_dir_all(stage.cluster.nodes[voter].data())?;
+        stage.cluster.nodes[voter].wipe()?;
         overlap(stage)
     }),
 ];

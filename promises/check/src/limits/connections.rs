@@ -167,9 +167,9 @@ pub fn streams(target: &Target) -> Result<()> {
         .context("257 requests in flight")
 }
 
-pub fn queries(target: &Target) -> Result<()> {
+pub fn queries(target: &Target, player: &str) -> Result<()> {
     let padded = |bytes: usize| format!("{:bytes$}", View::Zone(0).sql());
-    let mut session = Session::open(target, "prober")?;
+    let mut session = Session::open(target, player)?;
     let visible = |table: &&str| session.schema.tables.iter().any(|name| name == table);
     ensure!(
         !["entry", "scratch"].iter().any(visible),
@@ -209,7 +209,7 @@ pub fn queries(target: &Target) -> Result<()> {
 
     let with_queries = |count| Hello {
         queries: (0..count).map(|zone| View::Zone(zone).sql()).collect(),
-        ..Hello::new(&target.token("prober"))
+        ..Hello::new(&target.token(player))
     };
     Session::greet(target, &with_queries(512)).context("512 queries")?;
     Session::expect_close(target, with_queries(513).encode(), "BadQuery: TooLarge")

@@ -31,7 +31,9 @@ pub const PROBES: &[Fault] = &[
         connections::streams(&stage.cluster.target)
     }),
     ("bad and forbidden queries", |stage| {
-        connections::queries(&stage.cluster.target)
+        // A player's reserve for large reads would carry over from the round before.
+        let player = format!("prober-{}", stage.rng.u64(..));
+        connections::queries(&stage.cluster.target, &player)
     }),
     ("a reader that lags", |stage| {
         connections::lagging(&stage.cluster.target, &stage.load)
