@@ -49,3 +49,30 @@ its rows, and ordered ones by sorting. The earlier run ended in that refusal wit
 At first, 10,000 boxes over 10 million rows cost 4.4 times as much as 100, in one noisy run. But that run also moved
 10,000 rows instead of 100, in two large ordered indexes. The ratio is now taken over the same 100 rows, and the run over
 all of them is reported beside it.
+
+## Against dee9343
+
+dee9343 and 7626036 ran in turn, three times each, on one 32-core AMD EPYC VM (CPU family 25) on a shared host. `transfers` ran
+alone. The writer and the caches ran on 8 cores, beside cluster benchmarks on the other 24: only `http` for dee9343, and more,
+for longer, for 7626036.
+
+| Thousands a second, in the order of the runs | dee9343 | 7626036 |
+| --- | --- | --- |
+| Transfers | 520, 447, 438 | 559, 544, 498 |
+| HTTP calls, 64 callers | 4.83, 4.98, 4.19 | 35.5, 17.6, 33.5 |
+| The writer, in WebAssembly | 435, 345, 426 | 470, 373, 424 |
+| The writer, natively | 554, 259, 498 | 607, 448, 494 |
+| Replay | 1,540, 1,350, 1,300 | 1,540, 867, 1,380 |
+| Rust deliveries, with sockets | 1,080, 848, 871 | 1,090, 730, 825 |
+| TypeScript changes, `u32_key` | 857, 494, 798 | 1,800, 1,190, 1,560 |
+| TypeScript changes, `two_column_key` | 780, 842, 684 | 1,610, 1,290, 1,360 |
+
+HTTP's median is seven times as high, and TypeScript's about twice. Transfers were higher in each pair, but the ranges overlap.
+The writer and the Rust cache show no difference beyond the noise.
+
+Two of these benchmarks changed between the commits. The writer's now feeds small pieces of calls, which is harder, so level
+figures do not mean a level writer. TypeScript's runs five times as long, and its listener reads each row.
+
+Since one of the writer's runs was under the required 400,000, it was measured three more times with nothing beside it, on a
+fresh VM of the same kind whose CPUs never waited for the host: 565,000, 531,000 and 524,000. dee9343 was not run that way.
+[Other runs](abuse.md#slow-calls) made about a million on another machine. The processor may explain that; it was not tested.
