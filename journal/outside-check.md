@@ -56,5 +56,6 @@ Four alarms were false:
   check keeps one living voter there.
 - A paused node dies of SIGHUP if the shell that started the run ends during the pause.
 - One player subscribed to 512 queries in two rounds 0.6 s apart, which overdrew its reserve for reads, as documented. Each
-  round has a new player.
+  round has a new player. Its name was first drawn from the run's generator, which changed the seed's schedule, so the pass that
+  followed proved nothing. It is now counted.
 - A power cut tried to erase unsynced writes from a disk that had just been emptied. Emptying a disk drops those notes.

@@ -10,6 +10,7 @@ mod web;
 
 use crate::faults::Fault;
 pub use session::Session;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 pub const PROBES: &[Fault] = &[
     ("bad tokens", |stage| {
@@ -31,8 +32,10 @@ pub const PROBES: &[Fault] = &[
         connections::streams(&stage.cluster.target)
     }),
     ("bad and forbidden queries", |stage| {
-        // A player's reserve for large reads would carry over from the round before.
-        let player = format!("prober-{}", stage.rng.u64(..));
+        // A player's reserve for large reads would carry over from the round before. Drawing the
+        // name at random would change the faults that a seed stands for.
+        static ROUND: AtomicU32 = AtomicU32::new(0);
+        let player = format!("prober-{}", ROUND.fetch_add(1, Ordering::Relaxed));
         connections::queries(&stage.cluster.target, &player)
     }),
     ("a reader that lags", |stage| {
