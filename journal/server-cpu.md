@@ -79,8 +79,14 @@ decides the p99.
 Six threads use six cores, nearly all of it in the kernel's TCP. Everything else on three voters takes under one. So what is
 left to gain is one idle core, and after that only a transport that costs less than a TCP write for each frame.
 
-[The views](views.md) and [the writer](writer-speed.md) then became cheaper, and 35,000 players went from 49.9 ms to between
-36 and 42. [Performance](../docs/performance.md#players-on-8-cores) has the final sweep.
+[The views](views.md) and [the writer](writer-speed.md) then became cheaper. [The final sweep](../docs/performance.md#players-on-8-cores)
+has 35,000 players at 36 to 42 ms, but the 49.9 was one run with a fourth node, so that is no measure of those changes. Timed in
+turn on an idle machine of the older kind, with 22,500 players and three nodes each, they show no gain in p99:
+
+| Seeds 401, 402, 403 | p99, ms | Thousands of frames a second |
+| --- | --- | --- |
+| `dee9343` | 52.2, 47.9, 43.0 | 518, 540, 548 |
+| `58752cd` | 48.6, 48.1, 45.8 | 559, 587, 601 |
 
 The peer is near its cliff at 7,500 players. One build of it gave 44.8, 48.8, 48.3 and 55.2 ms there on a morning when
 Worldkeep's 40,000 gave 47 to 60. A second, in the final sweep, gave 53, 138 and 1,605. Taking the first build's median would
