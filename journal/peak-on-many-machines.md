@@ -75,6 +75,10 @@ We left out the machines that stalled most in probes and trial runs, about three
 recur, but new ones join them as a link gets busier. A server cannot route around the one link to a client, so p99.9 is missed
 here. One set of 40 machines had no stalls, and there no delivery took over 52 ms.
 
+Three last runs took whatever machines came, at an MTU of 1,500 and with 36 larger edges, so with 21,000 frames a second on each
+link. Their p99 was 59 ms without a fault, and 107 and 109 with one. An earlier round had 41, and 44.5 with the primary lost, on
+slower machines whose p99.9 was under 70. The p99.9 of about 500 points to stalls again, but no probe ran beside these.
+
 Without stalls, the goal of 20 ms is 2 ms away: a caller's own result takes 7.7 ms at p50, over six hops and a replicated sync.
 
 ## Five times the peak
