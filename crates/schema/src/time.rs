@@ -88,3 +88,12 @@ impl Add<Duration> for Moment {
         Moment(self.0.saturating_add(micros(duration)))
     }
 }
+
+impl Sub<Duration> for Moment {
+    type Output = Moment;
+
+    #[inline]
+    fn sub(self, duration: Duration) -> Moment {
+        Moment(self.0.saturating_sub(micros(duration)))
+    }
+}

@@ -33,7 +33,7 @@ struct Debt {
 
 impl Debt {
     fn overdrawn_until(&self) -> Moment {
-        Moment((self.whole_at.0).saturating_sub((RESERVE * SHARE).as_micros() as u64))
+        self.whole_at - RESERVE * SHARE
     }
 }
 

@@ -56,17 +56,13 @@ fn key(principal: Principal) -> Key {
     (principal.identity, principal.admin)
 }
 
-fn before(moment: Moment, time: Duration) -> Moment {
-    Moment(moment.0.saturating_sub(time.as_micros() as u64))
-}
-
 impl Player {
     fn brief_at(&self) -> Moment {
-        before(self.share_whole, AHEAD_OF_SHARE * TIME_SHARE)
+        self.share_whole - AHEAD_OF_SHARE * TIME_SHARE
     }
 
     fn long_at(&self) -> Moment {
-        before(self.reserve_whole, RESERVE * LONG_HOLD_SHARE)
+        self.reserve_whole - RESERVE * LONG_HOLD_SHARE
     }
 
     fn next_turn(&self) -> Option<Moment> {
