@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::Instant;
 
 use serde_json::json;
 use worldkeep_admin::{LocalCluster, LocalOptions};
@@ -60,8 +61,14 @@ fn writes_are_refused_before_the_disk_fills_and_a_full_one_loses_nothing() {
     let ballast = disk.root.join("ballast");
     assert!(!fill(&ballast, 96));
     let before = pay("disk_full");
+    let refused_at = Instant::now();
     assert_eq!(balance(&cluster), before, "reads go on");
-    assert!(admin.status().unwrap().disk_low);
+    // Each voter looks at its disk on its own schedule, and the first to notice may be the primary.
+    let is_low = |node| cluster.admin(node).status().unwrap().disk_low;
+    assert!((0..3).any(is_low));
+    eventually("every voter reports its disk", || (0..3).all(is_low));
+    let lag = refused_at.elapsed();
+    assert!(lag.as_secs() < 2, "each looks once a second, not {lag:?}");
 
     // With no byte left, a voter that restarts must come back too.
     assert!(fill(&ballast, usize::MAX));
