@@ -110,13 +110,13 @@ impl Shard {
                 "too many messages that do nothing".into(),
             ));
         }
-        self.advance_session(now, slot);
+        self.advance_session(slot);
         Ok(())
     }
 
     /// Starts the next read, or ends a session whose client has said goodbye and has no request
     /// left that could still be lost.
-    pub(super) fn advance_session(&mut self, _now: Moment, slot: u32) {
+    pub(super) fn advance_session(&mut self, slot: u32) {
         let connection = &mut self.connections[slot as usize];
         let Phase::Live(session) = &mut connection.phase else {
             return;

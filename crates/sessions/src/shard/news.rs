@@ -103,7 +103,7 @@ impl Shard {
         if let Phase::Live(session) = &mut self.connections[slot as usize].phase {
             session.requests.settle(now, sequence, &mut self.uplink);
             ops::write_committed(self.frames[slot as usize].transaction(offset, tag), value);
-            self.send_soon(now, slot);
+            self.send_soon(slot);
         }
     }
 
@@ -164,15 +164,15 @@ impl Shard {
         if frame.bytes().len() > piece_bytes && connection.blocked.is_none() {
             frame.seal(&mut connection.sealed);
         }
-        self.send_soon(now, slot);
+        self.send_soon(slot);
     }
 
-    fn send_soon(&mut self, now: Moment, slot: u32) {
+    fn send_soon(&mut self, slot: u32) {
         let frame = &mut self.frames[slot as usize];
         if frame.has_overflowed() {
             return self.close(ConnectionId(slot), CloseReason::Lagging);
         }
         self.pacer.hurry(slot, frame);
-        self.advance_session(now, slot);
+        self.advance_session(slot);
     }
 }

@@ -107,7 +107,7 @@ impl Shard {
             frame.progress(self.offset);
             self.pacer.schedule(now, slot as u32, frame);
         }
-        self.advance_session(now, slot as u32);
+        self.advance_session(slot as u32);
         Ok(())
     }
 

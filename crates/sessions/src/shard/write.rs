@@ -30,14 +30,14 @@ impl Shard {
     }
 
     /// All that a blocked socket had buffered is written.
-    pub fn writable(&mut self, now: Moment, connection: ConnectionId) {
+    pub fn writable(&mut self, connection: ConnectionId) {
         let slot = connection.0;
         let connection = &mut self.connections[slot as usize];
         if connection.blocked.take().is_some() && matches!(connection.phase, Phase::Live(_)) {
             let frame = &mut self.frames[slot as usize];
             frame.limit = self.config.outbox_bytes_max;
             self.pacer.hurry(slot, frame);
-            self.advance_session(now, slot);
+            self.advance_session(slot);
         }
     }
 
@@ -98,7 +98,7 @@ impl Shard {
             }
             Sent::Done if sealed.is_some() => {
                 self.pacer.hurry(slot, frame);
-                self.advance_session(now, slot);
+                self.advance_session(slot);
             }
             Sent::Done => {}
         }

@@ -186,7 +186,7 @@ impl Rig {
     pub fn unstall(&mut self, peer: Peer) {
         self.wire(peer).stalled = false;
         let id = ConnectionId(self.wire(peer).id);
-        self.shard.writable(self.clock.now, id);
+        self.shard.writable(id);
     }
 
     pub fn send(&mut self, peer: Peer, message: &ClientMessage) {

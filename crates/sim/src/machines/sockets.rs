@@ -140,7 +140,7 @@ impl Simulation {
                 }
                 (_, None) => {}
                 (Upward::Message(message), Some(id)) => sessions.received(clock, id, &message),
-                (Upward::Writable, Some(id)) => sessions.writable(clock.now, id),
+                (Upward::Writable, Some(id)) => sessions.writable(id),
                 (Upward::Closed, Some(id)) => {
                     sessions.disconnected(id);
                     process.sockets.remove(&(shard, id));

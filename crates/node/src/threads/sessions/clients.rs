@@ -179,7 +179,7 @@ impl Clients {
         socket.wire.flush()?;
         match &socket.inbound {
             _ if socket.wire.unsent_bytes() > 0 => {}
-            Some(inbound) => shard.writable(now, inbound.connection),
+            Some(inbound) => shard.writable(inbound.connection),
             None => self.linger(now, key)?,
         }
         Ok(())
