@@ -21,7 +21,13 @@ pub enum ClientMessage {
     Lookup(RequestId),
     /// Ends the session now, instead of after the grace period.
     Goodbye,
+    /// In place of `Hello`, from a client that knows all that was added after release 0.1.0.
+    ExtendedHello(Hello, HelloExtension),
 }
+
+/// What a client says at the start, beyond its [`Hello`].
+#[derive(Clone, Debug, Default, Codec, PartialEq)]
+pub struct HelloExtension {}
 
 #[derive(Clone, Debug, Codec, PartialEq)]
 pub struct Hello {

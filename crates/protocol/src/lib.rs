@@ -9,9 +9,9 @@ pub mod ops;
 mod query;
 mod server;
 
-pub use client::{Action, ClientMessage, Hello, Publish, Request, Resume};
+pub use client::{Action, ClientMessage, Hello, HelloExtension, Publish, Request, Resume};
 pub use query::{Query, QueryChange, QueryError, QueryErrorKind, QueryId, Rows, TableShape};
-pub use server::{Block, CloseReason, Found, ServerMessage, Welcome};
+pub use server::{Block, CloseReason, Found, ServerMessage, Welcome, WelcomeExtension};
 
 use std::time::Duration;
 use worldkeep_schema::limits;

@@ -36,7 +36,14 @@ pub enum ServerMessage {
     },
     /// Nothing else up to this offset touches the client's queries. Also the heartbeat.
     Progress(Offset),
+    /// In place of `Welcome`, in answer to an `ExtendedHello`. This variant and those after it are
+    /// never sent in answer to a plain `Hello`.
+    ExtendedWelcome(Welcome, WelcomeExtension),
 }
+
+/// What a node says at the start, beyond its [`Welcome`].
+#[derive(Clone, Debug, Default, Codec, PartialEq)]
+pub struct WelcomeExtension {}
 
 #[derive(Clone, Debug, Codec, PartialEq)]
 pub struct Welcome {

@@ -4,7 +4,9 @@ use bytes::Bytes;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
-use worldkeep_protocol::{Block, CloseReason, Hello, Query, QueryChange, Welcome};
+use worldkeep_protocol::{
+    Block, CloseReason, Hello, HelloExtension, Query, QueryChange, Welcome, WelcomeExtension,
+};
 use worldkeep_schema::{Offset, Outcome, Principal, RequestId};
 use worldkeep_views::{Deltas, Steps, Viewer};
 
@@ -28,6 +30,8 @@ pub(crate) enum Question {
 #[derive(Debug)]
 pub(crate) struct Greeting {
     pub hello: Hello,
+    /// `None` for a client of release 0.1.0.
+    pub extension: Option<HelloExtension>,
     pub principal: Principal,
     pub new_token: Option<String>,
 }
@@ -81,6 +85,7 @@ pub(crate) enum Notice {
 pub(crate) enum News {
     Welcome {
         welcome: Welcome,
+        extension: Option<WelcomeExtension>,
         epoch: u64,
         window: Option<CallWindow>,
     },

@@ -141,12 +141,13 @@ export class FrameReader {
 
   private message(message: wire.ServerMessage): void {
     if (message.tag === "Close") throw closedBy(message.value);
-    if ((message.tag === "Welcome") !== (this.phase === "greeting")) {
+    if (message.tag === "Welcome") throw broken("the Welcome lacks its extension");
+    if ((message.tag === "ExtendedWelcome") !== (this.phase === "greeting")) {
       throw broken("the Welcome is missing or repeated");
     }
     const { state } = this;
     switch (message.tag) {
-      case "Welcome":
+      case "ExtendedWelcome":
         this.welcome(message.value);
         break;
       case "Schema":

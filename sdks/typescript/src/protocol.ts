@@ -106,21 +106,25 @@ const resume = c.struct({
   offset: c.option(c.counter),
 });
 
+const hello = {
+  version: c.u32,
+  token: c.string,
+  presence: c.bool,
+  resume: c.option(resume),
+  schemaHash: c.u64,
+  queries,
+};
+const helloExtension = {};
+
 export const clientMessage = c.variants({
-  Hello: c.struct({
-    version: c.u32,
-    token: c.string,
-    presence: c.bool,
-    resume: c.option(resume),
-    schemaHash: c.u64,
-    queries,
-  }),
+  Hello: c.struct(hello),
   Request: c.struct({ sequence: c.counter, acknowledged: c.counter, action }),
   Acknowledge: c.counter,
   Change: queryChange,
   Query: c.struct({ ticket: c.u32, query }),
   Lookup: requestId,
   Goodbye: c.unit,
+  ExtendedHello: c.struct({ ...hello, ...helloExtension }),
 });
 
 const table = {
@@ -173,19 +177,21 @@ const closeReason = c.variants({
   Unavailable: c.string,
 });
 
-const welcome = c.struct({
+const plainWelcome = {
   world: c.opaqueId,
   identity: c.opaqueId,
   stream: c.u64,
   nextSequence: c.counter,
   acknowledged: c.counter,
   token: c.option(c.string),
-});
+};
+const welcomeExtension = {};
+const welcome = c.struct({ ...plainWelcome, ...welcomeExtension });
 const block = c.struct({ offset: c.counter, reset: c.bool, shapes: c.list(shape) });
 const rows = c.struct({ offset: c.counter, shape, count: c.counter, rows: c.bytes });
 
 export const serverMessage = c.variants({
-  Welcome: welcome,
+  Welcome: c.struct(plainWelcome),
   Close: closeReason,
   Schema: c.struct({ hash: c.u64, schema }),
   Resumed: c.list(shape),
@@ -199,6 +205,7 @@ export const serverMessage = c.variants({
     found: c.variants({ Outcome: outcome, Pending: c.unit, Gone: c.unit }),
   }),
   Progress: c.counter,
+  ExtendedWelcome: welcome,
 });
 
 export type Action = c.ValueOf<typeof action>;

@@ -153,7 +153,7 @@ export class Session {
     questions.askAgain();
     this.frames = new FrameReader(this.state, offset ?? 0, this.dialer.node);
     this.heardAt = performance.now();
-    this.send([{ tag: "Hello", value: hello }]);
+    this.send([{ tag: "ExtendedHello", value: hello }]);
   }
 
   private receive(data: unknown): void {

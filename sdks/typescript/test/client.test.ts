@@ -33,7 +33,7 @@ async function live(context: TestContext, options: Partial<ClientOptions> = {}) 
 
 function resumeOf(socket: FakeSocket) {
   const [hello] = socket.sent;
-  assert(hello?.tag === "Hello");
+  assert(hello?.tag === "ExtendedHello");
   return hello.value.resume;
 }
 

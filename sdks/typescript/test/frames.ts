@@ -70,7 +70,7 @@ export class Frame {
   welcome(stream = 1n): this {
     const [world, identity] = ["01".repeat(16), "02".repeat(16)];
     const value = { world, identity, stream, nextSequence: 1, acknowledged: 0, token: null };
-    return this.message({ tag: "Welcome", value });
+    return this.message({ tag: "ExtendedWelcome", value });
   }
 
   snapshot(offset: number, rows: readonly Row[]): this {

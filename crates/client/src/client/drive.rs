@@ -8,8 +8,8 @@ use super::{Client, Handler};
 use crate::{Event, Reason};
 use std::time::Duration;
 use worldkeep_protocol::{
-    CLIENT_HEARTBEAT_PERIOD, ClientMessage, CloseReason, Hello, MESSAGE_BYTES_MAX, QueryError,
-    VERSION,
+    CLIENT_HEARTBEAT_PERIOD, ClientMessage, CloseReason, Hello, HelloExtension, MESSAGE_BYTES_MAX,
+    QueryError, VERSION,
 };
 use worldkeep_schema::{Codec, Moment, Offset};
 
@@ -250,7 +250,8 @@ impl Client {
         self.session.phase = Phase::Greeting;
         self.session.announced = offset.unwrap_or_default();
         self.session.due = now + CLIENT_HEARTBEAT_PERIOD;
-        Effect::Send(ClientMessage::Hello(hello).to_bytes())
+        let extension = HelloExtension {};
+        Effect::Send(ClientMessage::ExtendedHello(hello, extension).to_bytes())
     }
 
     /// Packs what is waiting into one WebSocket message.

@@ -19,10 +19,10 @@ impl Client {
         self.session.has_work |= !matches!(message, ServerMessage::Progress(_));
         match (message, self.session.phase) {
             (ServerMessage::Close(reason), _) => return Err(Reason::Node(reason)),
-            (ServerMessage::Welcome(welcome), Phase::Greeting) => {
+            (ServerMessage::ExtendedWelcome(welcome, _extension), Phase::Greeting) => {
                 self.welcome(now, welcome, handler)?;
             }
-            (ServerMessage::Welcome(_), _)
+            (ServerMessage::Welcome(_) | ServerMessage::ExtendedWelcome(..), _)
             | (_, Phase::Opening | Phase::Opened | Phase::Greeting) => {
                 return Err(broken("the Welcome is missing or repeated"));
             }

@@ -16,14 +16,15 @@ pub fn shape<R: Row>(table: u16) -> TableShape {
 }
 
 pub fn welcome(stream: u64, next_sequence: u64, acknowledged: u64) -> ServerMessage {
-    ServerMessage::Welcome(Welcome {
+    let welcome = Welcome {
         world: WorldId([1; 16]),
         identity: Identity([2; 16]),
         stream: StreamId(stream),
         next_sequence,
         acknowledged,
         token: None,
-    })
+    };
+    ServerMessage::ExtendedWelcome(welcome, Default::default())
 }
 
 /// A frame, or with `default` a block's operations.

@@ -161,7 +161,7 @@ impl Harness {
         self.dial();
         self.client.connected(self.now);
         match &self.sent()[..] {
-            [ClientMessage::Hello(hello)] => hello.clone(),
+            [ClientMessage::ExtendedHello(hello, _)] => hello.clone(),
             other => panic!("expected only a Hello, got {other:?}"),
         }
     }

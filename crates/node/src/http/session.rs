@@ -10,8 +10,8 @@ use tokio::sync::mpsc::{self, UnboundedReceiver};
 use worldkeep_engine::ShardPart;
 use worldkeep_protocol::ops::{self, Item};
 use worldkeep_protocol::{
-    Action, ClientMessage, CloseReason, Found, Hello, Query, Request, Resume, Rows, ServerMessage,
-    VERSION,
+    Action, ClientMessage, CloseReason, Found, Hello, HelloExtension, Query, Request, Resume, Rows,
+    ServerMessage, VERSION,
 };
 use worldkeep_schema::limits::{KEPT_OUTCOME_BYTES_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{Codec, DecodeError, Offset, Outcome, Reader, RequestId, Schema, StreamId};
@@ -95,14 +95,18 @@ impl Session {
             offset: None,
         });
         let (token, queries) = (token.to_owned(), Vec::new());
-        session.send(ClientMessage::Hello(Hello {
+        let hello = Hello {
             version: VERSION,
             token,
             presence: false,
             resume,
             schema_hash: 0,
             queries,
-        }));
+        };
+        session.send(ClientMessage::ExtendedHello(
+            hello,
+            HelloExtension::default(),
+        ));
         session
             .wait_for_message(|message| matches!(message, ServerMessage::BlockEnd).then_some(()))
             .await?;
@@ -243,7 +247,7 @@ impl Session {
 
     fn hear(&mut self, message: Box<ServerMessage>, offset: &mut Offset) {
         match *message {
-            ServerMessage::Welcome(welcome) => {
+            ServerMessage::ExtendedWelcome(welcome, _) => {
                 (self.stream, self.next_sequence) = (welcome.stream, welcome.next_sequence);
                 self.acknowledged = welcome.acknowledged;
             }

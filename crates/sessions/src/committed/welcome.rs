@@ -5,7 +5,9 @@ use super::reads::{item, send_block};
 use super::{Committed, Loaded};
 use crate::messages::{Greeting, News, Notice, Release};
 use std::iter::Peekable;
-use worldkeep_protocol::{CloseReason, QueryChange, QueryError, ServerMessage, Welcome, ops};
+use worldkeep_protocol::{
+    CloseReason, QueryChange, QueryError, ServerMessage, Welcome, WelcomeExtension, ops,
+};
 use worldkeep_schema::{Offset, Outcome};
 use worldkeep_views::{Eviction, Resumed, Viewer, Views};
 
@@ -24,6 +26,7 @@ impl Committed {
         }
         let Greeting {
             hello,
+            extension,
             principal,
             new_token,
         } = greeting;
@@ -100,6 +103,7 @@ impl Committed {
             viewer,
             News::Welcome {
                 welcome,
+                extension: extension.map(|_| WelcomeExtension {}),
                 epoch,
                 window,
             },

@@ -3,13 +3,14 @@
 use super::requests::{Worth, screen};
 use super::{ConnectionId, Phase, Shard};
 use crate::messages::{Greeting, Question, Read};
-use worldkeep_protocol::{ClientMessage, CloseReason, Hello, VERSION};
+use worldkeep_protocol::{ClientMessage, CloseReason, Hello, HelloExtension, VERSION};
 use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader};
 
 /// Messages that change nothing, in one sweep's time. A reconnect repeats a window of requests.
 const IDLE_MESSAGES_MAX: u32 = 2048;
-/// The encoding of `ClientMessage::Hello`'s variant, which its version follows.
+/// The encodings of the two variants of `ClientMessage` that start with the client's version.
 const HELLO: u8 = 0;
+const EXTENDED_HELLO: u8 = 7;
 
 impl Shard {
     /// One binary WebSocket message has arrived.
@@ -36,7 +37,10 @@ impl Shard {
             let before = reader.rest().len();
             match self.connections[id.0 as usize].phase {
                 Phase::Ended => return Ok(()),
-                Phase::Greeting => self.greet(clock, id.0, read_hello(&mut reader)?)?,
+                Phase::Greeting => {
+                    let (hello, extension) = read_hello(&mut reader)?;
+                    self.greet(clock, id.0, hello, extension)?;
+                }
                 Phase::Opening => return Err(malformed("a message came before the Welcome")),
                 Phase::Live(_) => {
                     let message = ClientMessage::decode(&mut reader).map_err(undecodable)?;
@@ -49,7 +53,13 @@ impl Shard {
         }
     }
 
-    fn greet(&mut self, clock: Clock, slot: u32, hello: Hello) -> Result<(), CloseReason> {
+    fn greet(
+        &mut self,
+        clock: Clock,
+        slot: u32,
+        hello: Hello,
+        extension: Option<HelloExtension>,
+    ) -> Result<(), CloseReason> {
         let from = hello.resume.as_ref().and_then(|resume| resume.offset);
         self.frames[slot as usize].start_at(from.unwrap_or_default());
         if self.draining {
@@ -62,6 +72,7 @@ impl Shard {
         connection.admin = signed_in.principal.admin;
         let greeting = Greeting {
             hello,
+            extension,
             principal: signed_in.principal,
             new_token: signed_in.new_token,
         };
@@ -83,7 +94,9 @@ impl Shard {
         connection.heard_at = now;
         let mut read = |read| session.reads.push(read, bytes).map(|()| Worth::Something);
         let worth = match message {
-            ClientMessage::Hello(_) => return Err(malformed("a second Hello")),
+            ClientMessage::Hello(_) | ClientMessage::ExtendedHello(..) => {
+                return Err(malformed("a second Hello"));
+            }
             ClientMessage::Change(change) => read(Read::Change(change))?,
             ClientMessage::Query { ticket, query } => read(Read::Query { ticket, query })?,
             ClientMessage::Lookup(request) => read(Read::Lookup(request))?,
@@ -134,14 +147,17 @@ impl Shard {
 }
 
 /// Reads the version before the rest, which another version may lay out differently.
-fn read_hello(reader: &mut Reader<'_>) -> Result<Hello, CloseReason> {
-    if reader.byte().map_err(undecodable)? != HELLO {
+fn read_hello(reader: &mut Reader<'_>) -> Result<(Hello, Option<HelloExtension>), CloseReason> {
+    let variant = reader.byte().map_err(undecodable)?;
+    if variant != HELLO && variant != EXTENDED_HELLO {
         return Err(malformed("the first message must be a Hello"));
     }
     if u32::decode(&mut reader.clone()).map_err(undecodable)? != VERSION {
         return Err(CloseReason::UnsupportedVersion { supported: VERSION });
     }
-    Hello::decode(reader).map_err(undecodable)
+    let hello = Hello::decode(reader).map_err(undecodable)?;
+    let extension = (variant == EXTENDED_HELLO).then(|| HelloExtension::decode(reader));
+    Ok((hello, extension.transpose().map_err(undecodable)?))
 }
 
 fn malformed(problem: &str) -> CloseReason {

@@ -123,6 +123,7 @@ impl Shard {
             (
                 News::Welcome {
                     welcome,
+                    extension,
                     epoch,
                     window,
                 },
@@ -133,7 +134,10 @@ impl Shard {
                     reads: Reads::default(),
                     said_goodbye: false,
                 });
-                frame.message(&ServerMessage::Welcome(welcome.clone()));
+                frame.message(&match extension.clone() {
+                    Some(extension) => ServerMessage::ExtendedWelcome(welcome.clone(), extension),
+                    None => ServerMessage::Welcome(welcome.clone()),
+                });
             }
             (News::Welcome { .. }, _) | (_, Phase::Greeting | Phase::Opening | Phase::Ended) => {
                 return;
