@@ -1,6 +1,7 @@
 //! A blocking client for one node's HTTP API.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
@@ -22,9 +23,16 @@ const RESPONSE_BYTES_MAX: u64 = 256 << 20;
 #[derive(Clone)]
 pub struct Api {
     url: String,
-    token: Option<String>,
+    credential: Option<Credential>,
     timeout: Duration,
     agent: ureq::Agent,
+}
+
+#[derive(Clone)]
+enum Credential {
+    Token(String),
+    /// Signs a token for each request, so that a command can outlast any one token.
+    AdminKey(Arc<Signer>),
 }
 
 /// Why a request did not get a good answer.
@@ -41,6 +49,8 @@ pub enum ApiError {
         message: String,
         body: Box<Value>,
     },
+    #[error("`{0}` is not a node's address: its scheme must be http, https, ws or wss")]
+    Scheme(String),
     #[error(transparent)]
     Keys(#[from] KeyError),
 }
@@ -56,10 +66,12 @@ impl Api {
     /// `node` is a URL, or `host:port` for plain HTTP. With TLS, the node's certificate must come
     /// from the PEM `authority`, or without one from a public authority.
     pub fn new(node: &str, authority: Option<&Path>) -> Result<Self, ApiError> {
-        let url = match node.trim_end_matches('/').split_once("://") {
-            Some(("wss" | "https", rest)) => format!("https://{rest}"),
-            Some((_, rest)) => format!("http://{rest}"),
-            None => format!("http://{node}"),
+        let address = node.trim().trim_end_matches('/');
+        let (scheme, rest) = address.split_once("://").unwrap_or(("http", address));
+        let url = match scheme.to_ascii_lowercase().as_str() {
+            "wss" | "https" => format!("https://{rest}"),
+            "ws" | "http" => format!("http://{rest}"),
+            _ => return Err(ApiError::Scheme(node.to_owned())),
         };
         let mut tls = TlsConfig::builder()
             .unversioned_rustls_crypto_provider(worldkeep_auth::tls::provider());
@@ -78,7 +90,7 @@ impl Api {
             .timeout_connect(Some(CONNECT_TIMEOUT));
         Ok(Self {
             url,
-            token: None,
+            credential: None,
             timeout: REQUEST_TIMEOUT,
             agent: ureq::Agent::with_parts(
                 config.build(),
@@ -95,13 +107,16 @@ impl Api {
 
     /// Signs in with the `admin.key` in the directory `keys`.
     pub fn as_admin(&self, keys: &Path) -> Result<Self, ApiError> {
-        Ok(self.with_token(&Signer::for_admins(keys)?.sign("admin", ADMIN_TOKEN_LIFETIME)))
+        Ok(Self {
+            credential: Some(Credential::AdminKey(Arc::new(Signer::for_admins(keys)?))),
+            ..self.clone()
+        })
     }
 
     /// The same node, as the holder of `token`.
     pub fn with_token(&self, token: &str) -> Self {
         Self {
-            token: Some(token.to_owned()),
+            credential: Some(Credential::Token(token.to_owned())),
             ..self.clone()
         }
     }
@@ -119,9 +134,12 @@ impl Api {
         &self.url
     }
 
-    /// The token that this shows.
-    pub fn token(&self) -> Option<&str> {
-        self.token.as_deref()
+    /// The token that this would show now.
+    pub fn token(&self) -> Option<String> {
+        self.credential.as_ref().map(|credential| match credential {
+            Credential::Token(token) => token.clone(),
+            Credential::AdminKey(signer) => signer.sign("admin", ADMIN_TOKEN_LIFETIME),
+        })
     }
 
     /// Gives up after three seconds, since a paused node accepts connections but never answers.
@@ -200,7 +218,7 @@ impl Api {
 
     fn prepare<B>(&self, request: ureq::RequestBuilder<B>) -> ureq::RequestBuilder<B> {
         let request = request.config().timeout_global(Some(self.timeout)).build();
-        match &self.token {
+        match self.token() {
             Some(token) => request.header("authorization", format!("Bearer {token}")),
             None => request,
         }

@@ -127,6 +127,11 @@ pub struct ModuleLine {
     pub text: String,
 }
 
+impl ModuleLine {
+    /// How many of the latest lines a node keeps.
+    pub const KEPT_MAX: usize = 2_000;
+}
+
 /// What one of the module's calls has cost the writer.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct CallCost {

@@ -1,6 +1,6 @@
 //! The `worldkeep` command. Results go to standard output, and progress and errors to standard error.
 
-/// Like `println!`, but a closed pipe, as after `| head`, ends the program quietly.
+/// Like `println!`, but a closed pipe, as after `| head`, is no error.
 macro_rules! show {
     ($($format:tt)*) => {
         $crate::terminal::print_line(format_args!($($format)*))

@@ -13,6 +13,8 @@ use tracing_subscriber::prelude::*;
 use worldkeep_config::{Log, LogFormat, NodeConfig};
 use worldkeep_node::Exit;
 
+use crate::terminal::LogOutput;
+
 #[derive(Args)]
 pub struct Node {
     /// The node's TOML file
@@ -115,7 +117,7 @@ pub fn start_logging(log: &Log) {
         .with_default(level.min(Level::WARN))
         .with_targets([("worldkeep", level), ("module", level)]);
     let lines = tracing_subscriber::fmt::layer()
-        .with_writer(io::stderr)
+        .with_writer(|| LogOutput)
         .log_internal_errors(false);
     let lines = match log.format {
         LogFormat::Text => lines.with_target(false).boxed(),

@@ -10,7 +10,7 @@ use worldkeep_admin::{Api, PublishOptions};
 use worldkeep_auth::Signer;
 
 use crate::target::{DEFAULT_KEYS, Target, ready_node};
-use crate::terminal::{print_table, printable, progress};
+use crate::terminal::{print_table, printable, printable_line, progress};
 
 /// A `.wasm` file as it is, or a crate's directory once built.
 pub fn read_module(path: &Path) -> Result<Vec<u8>> {
@@ -101,13 +101,13 @@ impl Call {
                 .call_as(self.request_id.as_deref(), &self.name, arguments)?;
         let committed = answer["outcome"] == "committed";
         if self.asker.json {
-            show!("{answer}");
+            show!("{}", printable_line(&answer.to_string()));
         } else if committed {
             progress(&format!("committed at offset {}", answer["offset"]));
-            show!("{}", printable(&answer["value"].to_string()));
+            show!("{}", printable_line(&answer["value"].to_string()));
         }
         if !committed {
-            bail!("{}", answer["message"].as_str().unwrap_or_default());
+            bail!(printable_line(answer["message"].as_str().unwrap_or_default()));
         }
         Ok(())
     }
@@ -128,7 +128,7 @@ impl Query {
         let parameters = parse_json(&self.parameters)?;
         let answer = self.asker.node()?.query(&self.sql, parameters)?;
         if self.asker.json {
-            show!("{answer}");
+            show!("{}", printable_line(&answer.to_string()));
             return Ok(());
         }
         let list = |key: &str| answer[key].as_array().into_iter().flatten();

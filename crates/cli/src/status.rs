@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use serde_json::json;
 use worldkeep_admin::{Api, ApiError, Fleet, ModuleLine};
 
 use crate::target::Target;
-use crate::terminal::{print_table, printable, progress};
+use crate::terminal::{output_is_closed, print_table, printable_line, progress};
 
 const FOLLOW_PERIOD: Duration = Duration::from_millis(250);
 const LOGS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -134,7 +134,8 @@ impl Logs {
         let mut tail = LogTail::new(fleet);
         loop {
             tail.new_lines().iter().for_each(|line| show!("{line}"));
-            if !self.follow {
+            tail.check_signed_in()?;
+            if !self.follow || output_is_closed() {
                 return Ok(());
             }
             std::thread::sleep(FOLLOW_PERIOD);
@@ -144,33 +145,69 @@ impl Logs {
 
 /// Logic logs on whichever voter is the primary, so this reads them all.
 pub struct LogTail {
-    /// Each node, and the time of the last line from it.
-    nodes: Vec<(Api, i64)>,
+    nodes: Vec<NodeLog>,
+}
+
+struct NodeLog {
+    node: Api,
+    /// The time of the last line from it.
+    after: i64,
+    /// Why the last attempt to read it failed.
+    failure: Option<ApiError>,
 }
 
 impl LogTail {
     pub fn new(fleet: Fleet) -> Self {
+        let nodes = fleet.nodes.iter().map(|node| NodeLog {
+            node: node.with_timeout(LOGS_TIMEOUT),
+            after: 0,
+            failure: None,
+        });
         Self {
-            nodes: fleet
-                .nodes
-                .iter()
-                .map(|node| (node.with_timeout(LOGS_TIMEOUT), 0))
-                .collect(),
+            nodes: nodes.collect(),
         }
     }
 
-    /// Skips nodes that do not answer.
+    /// A node that does not answer is reported once, and asked again the next time.
     pub fn new_lines(&mut self) -> Vec<String> {
-        let mut lines: Vec<ModuleLine> = Vec::new();
-        for (node, after) in &mut self.nodes {
-            let fresh: Vec<ModuleLine> = node
-                .get(&format!("/v1/admin/logs?after={after}"))
-                .unwrap_or_default();
-            *after = fresh.last().map_or(*after, |line| line.time);
-            lines.extend(fresh);
-        }
+        let mut lines: Vec<_> = self.nodes.iter_mut().flat_map(NodeLog::read).collect();
         lines.sort_by_key(|line| line.time);
         lines.iter().map(format_line).collect()
+    }
+
+    /// Waiting does not cure a token that is refused.
+    fn check_signed_in(&self) -> Result<()> {
+        for log in &self.nodes {
+            if let Some(error @ ApiError::Refused { status: 401 | 403, .. }) = &log.failure {
+                bail!("{} refuses the token: {error}", log.node.url());
+            }
+        }
+        Ok(())
+    }
+}
+
+impl NodeLog {
+    fn read(&mut self) -> Vec<ModuleLine> {
+        let url = self.node.url();
+        match (self.node).get::<Vec<ModuleLine>>(&format!("/v1/admin/logs?after={}", self.after)) {
+            Ok(lines) => {
+                if self.failure.take().is_some() {
+                    progress(&format!("{url} answers again"));
+                }
+                if self.after > 0 && lines.len() == ModuleLine::KEPT_MAX {
+                    progress(&format!("warning: {url} logs faster than it is read, so lines may be missing"));
+                }
+                self.after = lines.last().map_or(self.after, |line| line.time);
+                lines
+            }
+            Err(error) => {
+                if self.failure.is_none() {
+                    progress(&printable_line(&format!("warning: cannot read the log of {url}: {error}")));
+                }
+                self.failure = Some(error);
+                Vec::new()
+            }
+        }
     }
 }
 
@@ -182,7 +219,7 @@ fn format_line(line: &ModuleLine) -> String {
         seconds / 60 % 60,
         seconds % 60
     );
-    printable(&format!(
+    printable_line(&format!(
         "{clock} {:5} {}: {}",
         line.level, line.source, line.text
     ))

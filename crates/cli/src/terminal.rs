@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag;
@@ -10,10 +10,15 @@ use signal_hook::flag;
 /// What a shell reports for a program that Ctrl-C ended.
 const INTERRUPTED: i32 = 130;
 
+static OUTPUT_CLOSED: AtomicBool = AtomicBool::new(false);
+
+/// A reader that has gone does not end the command, whose work and exit status are still wanted.
 pub fn print_line(line: std::fmt::Arguments<'_>) {
     match writeln!(io::stdout(), "{line}") {
         Ok(()) => {}
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(0),
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
+            OUTPUT_CLOSED.store(true, Ordering::Relaxed)
+        }
         Err(error) => {
             progress(&format!("error: cannot write the output: {error}"));
             std::process::exit(1)
@@ -21,25 +26,56 @@ pub fn print_line(line: std::fmt::Arguments<'_>) {
     }
 }
 
+/// For commands that do nothing but print, and so can stop when nobody reads.
+pub fn output_is_closed() -> bool {
+    OUTPUT_CLOSED.load(Ordering::Relaxed)
+}
+
 pub fn progress(line: &str) {
     _ = writeln!(io::stderr(), "{line}");
 }
 
-/// Players' text must not be able to steer an operator's terminal.
-pub fn printable(text: &str) -> String {
-    let escape = |c: char| {
-        if c.is_control() && c != '\n' {
-            c.escape_default().to_string()
-        } else {
-            c.to_string()
+/// Players' text must not be able to steer an operator's terminal, start a line of its own, or
+/// reorder one. The escapes are JSON's, so a JSON text keeps its meaning.
+pub fn printable_line(text: &str) -> String {
+    let escape = |c: char| match c {
+        '\n' => "\\n".to_owned(),
+        '\r' => "\\r".to_owned(),
+        '\t' => "\\t".to_owned(),
+        // The controls, the separators of lines and paragraphs, and the overrides of direction.
+        '\0'..='\x1f' | '\x7f'..='\u{9f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => {
+            format!("\\u{:04x}", u32::from(c))
         }
+        _ => c.to_string(),
     };
     text.chars().map(escape).collect()
 }
 
+/// For messages whose line breaks are the program's own.
+pub fn printable(text: &str) -> String {
+    let lines: Vec<_> = text.split('\n').map(printable_line).collect();
+    lines.join("\n")
+}
+
+/// Standard error, for a logger that writes each event at once. An event stays on one line.
+pub struct LogOutput;
+
+impl Write for LogOutput {
+    fn write(&mut self, event: &[u8]) -> io::Result<usize> {
+        let text = String::from_utf8_lossy(event);
+        let line = printable_line(text.strip_suffix('\n').unwrap_or(&text)) + "\n";
+        io::stderr().write_all(line.as_bytes())?;
+        Ok(event.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        io::stderr().flush()
+    }
+}
+
 /// Prints rows in aligned columns.
 pub fn print_table(rows: &[Vec<String>]) {
-    let cell = |text: &String| printable(text).replace('\n', "\\n");
+    let cell = |text: &String| printable_line(text);
     let rows: Vec<Vec<_>> = rows
         .iter()
         .map(|row| row.iter().map(cell).collect())

@@ -8,8 +8,6 @@ use worldkeep_logic::LogLine;
 
 use crate::clock;
 
-const LINES_KEPT: usize = 2_000;
-
 /// The writer only pushes here. Another thread copies the lines to the node's log, which may block.
 #[derive(Default)]
 pub(crate) struct ModuleLog(Mutex<VecDeque<ModuleLine>>);
@@ -21,7 +19,7 @@ impl ModuleLog {
             .wall
             .0
             .max(lines.back().map_or(0, |last| last.time + 1));
-        if lines.len() == LINES_KEPT {
+        if lines.len() == ModuleLine::KEPT_MAX {
             lines.pop_front();
         }
         let level = format!("{:?}", line.level).to_lowercase();

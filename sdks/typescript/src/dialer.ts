@@ -67,8 +67,8 @@ export class Dialer {
 }
 
 function socketUrl(address: string): string {
-  const text = (address.includes("://") ? address : `ws://${address}`).replace(/^http/, "ws");
-  if (!/^wss?:/.test(text) || !URL.canParse(text)) {
+  const text = (address.includes("://") ? address : `ws://${address}`).replace(/^http/i, "ws");
+  if (!/^wss?:/i.test(text) || !URL.canParse(text)) {
     throw new TypeError(`bad node address \`${address}\`; write it like ws://HOST:PORT`);
   }
   const url = new URL(text);

@@ -37,7 +37,7 @@ impl FromStr for Endpoint {
             false => format!("ws://{address}").parse(),
         }
         .map_err(|_| bad("it is not a URL"))?;
-        let secure = match uri.scheme_str() {
+        let secure = match uri.scheme_str().map(str::to_ascii_lowercase).as_deref() {
             Some("ws" | "http") => false,
             Some("wss" | "https") => true,
             _ => return Err(bad("the scheme must be ws or wss")),
@@ -123,6 +123,9 @@ mod tests {
             parts("wss://play.test/eu"),
             (true, "play.test".into(), 443, format!("/eu{PATH}"))
         );
+        for scheme in ["WSS", "HTTPS", "Https"] {
+            assert_eq!(parts(&format!("{scheme}://a")), parts("wss://a"));
+        }
         assert_eq!(parts("ws://[::1]:9"), (false, "::1".into(), 9, PATH.into()));
     }
 
