@@ -46,6 +46,10 @@ impl Provider {
         &self.config.issuer
     }
 
+    pub fn audience(&self) -> &str {
+        &self.config.audience
+    }
+
     pub fn check(&self, token: &str) -> Result<(), TokenError> {
         let keys = self.keys.read().expect("a panic ends the process");
         let verdict = keys.check(token, &self.config.audience);

@@ -107,7 +107,18 @@ pub fn for_clients(keys: &WorldKeys, clients: &Clients) -> Result<Arc<ServerConf
 
 fn read_credentials(certificate: &Path, key: &Path) -> Result<Credentials, KeyError> {
     let chain = read_certificates(certificate)?;
-    let private = PrivateKeyDer::from_pem_slice(read_text(key)?.as_bytes())
+    // rustls parses only the first, and would pass a broken intermediate on to clients.
+    for (number, member) in (1..).zip(&chain) {
+        RootCertStore::empty()
+            .add(member.clone())
+            .map_err(|error| {
+                KeyError::malformed(
+                    certificate,
+                    format!("its certificate {number} cannot be read: {error}"),
+                )
+            })?;
+    }
+    let private = PrivateKeyDer::from_pem_slice(read_pem(key)?.as_bytes())
         .map_err(|error| KeyError::malformed(key, format!("holds no PEM private key: {error}")))?;
     // rustls checks this again later, but then nothing can name the files.
     CertifiedKey::from_der(chain.clone(), private.clone_key(), &provider()).map_err(|error| {
@@ -120,13 +131,27 @@ fn read_credentials(certificate: &Path, key: &Path) -> Result<Credentials, KeyEr
 
 /// Every certificate in a PEM file, of which there must be one at least.
 pub fn read_certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>, KeyError> {
-    let certificates: Vec<_> = CertificateDer::pem_slice_iter(read_text(file)?.as_bytes())
+    let text = read_pem(file)?;
+    let certificates: Vec<_> = CertificateDer::pem_slice_iter(text.as_bytes())
         .collect::<Result<_, _>>()
         .map_err(|error| KeyError::malformed(file, error))?;
     if certificates.is_empty() {
         return Err(KeyError::malformed(file, "holds no PEM certificate"));
     }
+    // The parser skips whatever it does not recognise, such as a certificate with a mangled first line.
+    if text.matches("CERTIFICATE--").count() != 2 * certificates.len() {
+        let problem = "holds a certificate whose BEGIN or END line is wrong";
+        return Err(KeyError::malformed(file, problem));
+    }
     Ok(certificates)
+}
+
+/// Puts each BEGIN at the start of a line, where the parser looks for it. Files that were joined or
+/// pasted together often have it after a byte-order mark, an indent or the previous END.
+fn read_pem(file: &Path) -> Result<String, KeyError> {
+    let text = read_text(file)?.replace('\u{feff}', "");
+    let text = text.replace("-----BEGIN", "\n-----BEGIN");
+    Ok(text.lines().flat_map(|line| [line.trim(), "\n"]).collect())
 }
 
 /// The key and the certificate of a new authority, as PEM.
@@ -175,4 +200,49 @@ fn common_name(name: &str) -> DistinguishedName {
     let mut distinguished = DistinguishedName::new();
     distinguished.push(DnType::CommonName, name);
     distinguished
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The length of the chain that `join` makes from two certificates.
+    fn chain_length(join: impl Fn(&str, &str) -> String) -> Result<usize, KeyError> {
+        let directory = tempfile::tempdir().unwrap();
+        let [chain, key] = ["chain.pem", "key.pem"].map(|name| directory.path().join(name));
+        let (private, first) = new_authority().unwrap();
+        std::fs::write(&key, private).unwrap();
+        std::fs::write(&chain, join(&first, &new_authority().unwrap().1)).unwrap();
+        Ok(read_credentials(&chain, &key)?.0.len())
+    }
+
+    #[test]
+    fn a_chain_that_was_joined_carelessly_keeps_every_certificate() {
+        let joins: [fn(&str, &str) -> String; 4] = [
+            |a, b| format!("{a}{b}"),
+            |a, b| format!("{}{b}", a.trim_end()),
+            |a, b| format!("\u{feff}{a}\u{feff}{b}").replace('\n', "\r\n"),
+            |a, b| format!("{a}  {}", b.replace('\n', "\n  ")),
+        ];
+        for join in joins {
+            assert_eq!(chain_length(join).unwrap(), 2);
+        }
+    }
+
+    #[test]
+    fn a_chain_with_a_certificate_that_cannot_be_read_is_refused() {
+        let mangled = chain_length(|a, b| format!("{a}{}", &b[1..]));
+        assert!(mangled.unwrap_err().to_string().contains("BEGIN or END"));
+        let without_a_line = chain_length(|a, b| {
+            let mut lines: Vec<_> = b.lines().collect();
+            lines.remove(2);
+            format!("{a}{}", lines.join("\n"))
+        });
+        assert!(
+            without_a_line
+                .unwrap_err()
+                .to_string()
+                .contains("certificate 2")
+        );
+    }
 }

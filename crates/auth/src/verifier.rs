@@ -3,6 +3,7 @@
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use serde::Deserialize;
+use serde_json::Value;
 use worldkeep_config::SignIn;
 use worldkeep_schema::Principal;
 
@@ -56,6 +57,9 @@ impl From<jsonwebtoken::errors::Error> for TokenError {
 struct Claims {
     iss: String,
     sub: String,
+    /// One name, or a list.
+    #[serde(default)]
+    aud: Value,
 }
 
 /// Checks signature, issuer, audience and expiry.
@@ -86,12 +90,12 @@ impl Verifier {
     /// Who holds `token`.
     pub fn verify(&self, token: &str) -> Result<Principal, TokenError> {
         // The unchecked issuer only chooses the key, and the signature then vouches for it.
-        let Claims { iss, sub } = jsonwebtoken::dangerous::insecure_decode_claims(token)?;
+        let Claims { iss, sub, aud } = jsonwebtoken::dangerous::insecure_decode_claims(token)?;
         match iss.as_str() {
             GUEST_ISSUER if !self.guests => Err(TokenError::NoGuests),
             PLAYER_ISSUER | GUEST_ISSUER => check(token, &self.player_key, &self.own_rules),
             ADMIN_ISSUER | PROBE_ISSUER => check(token, &self.admin_key, &self.own_rules),
-            issuer => self.check_foreign(issuer, token),
+            issuer => self.check_foreign(issuer, &aud, token),
         }?;
         if sub.is_empty() {
             return Err(TokenError::Malformed);
@@ -102,20 +106,30 @@ impl Verifier {
         })
     }
 
-    /// One issuer may be listed once for each of several audiences.
-    fn check_foreign(&self, issuer: &str, token: &str) -> Result<(), TokenError> {
-        let mut verdict = Err(TokenError::UnknownIssuer);
-        for provider in self
-            .providers
-            .iter()
+    /// One issuer may be listed once for each of several audiences, each with keys of its own.
+    fn check_foreign(&self, issuer: &str, claimed: &Value, token: &str) -> Result<(), TokenError> {
+        let audiences = claimed
+            .as_array()
+            .map_or(std::slice::from_ref(claimed), Vec::as_slice);
+        let mut providers = (self.providers.iter())
             .filter(|provider| provider.issuer() == issuer)
+            .peekable();
+        providers.peek().ok_or(TokenError::UnknownIssuer)?;
+        if claimed.is_null() {
+            return Err(TokenError::Malformed);
+        }
+        let mut refusal = TokenError::WrongAudience;
+        for provider in
+            providers.filter(|provider| audiences.iter().any(|name| name == provider.audience()))
         {
-            verdict = provider.check(token);
-            if verdict != Err(TokenError::WrongAudience) {
-                break;
+            match provider.check(token) {
+                Ok(()) => return Ok(()),
+                // Keys that do not know the token have less to say about it than those that do.
+                Err(TokenError::UnknownKey) if refusal != TokenError::WrongAudience => {}
+                Err(error) => refusal = error,
             }
         }
-        verdict
+        Err(refusal)
     }
 }
 

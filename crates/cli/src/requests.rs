@@ -107,7 +107,9 @@ impl Call {
             show!("{}", printable_line(&answer["value"].to_string()));
         }
         if !committed {
-            bail!(printable_line(answer["message"].as_str().unwrap_or_default()));
+            bail!(printable_line(
+                answer["message"].as_str().unwrap_or_default()
+            ));
         }
         Ok(())
     }

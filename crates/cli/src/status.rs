@@ -178,7 +178,12 @@ impl LogTail {
     /// Waiting does not cure a token that is refused.
     fn check_signed_in(&self) -> Result<()> {
         for log in &self.nodes {
-            if let Some(error @ ApiError::Refused { status: 401 | 403, .. }) = &log.failure {
+            if let Some(
+                error @ ApiError::Refused {
+                    status: 401 | 403, ..
+                },
+            ) = &log.failure
+            {
                 bail!("{} refuses the token: {error}", log.node.url());
             }
         }
@@ -195,14 +200,18 @@ impl NodeLog {
                     progress(&format!("{url} answers again"));
                 }
                 if self.after > 0 && lines.len() == ModuleLine::KEPT_MAX {
-                    progress(&format!("warning: {url} logs faster than it is read, so lines may be missing"));
+                    progress(&format!(
+                        "warning: {url} logs faster than it is read, so lines may be missing"
+                    ));
                 }
                 self.after = lines.last().map_or(self.after, |line| line.time);
                 lines
             }
             Err(error) => {
                 if self.failure.is_none() {
-                    progress(&printable_line(&format!("warning: cannot read the log of {url}: {error}")));
+                    progress(&printable_line(&format!(
+                        "warning: cannot read the log of {url}: {error}"
+                    )));
                 }
                 self.failure = Some(error);
                 Vec::new()

@@ -176,6 +176,33 @@ fn a_providers_tokens_are_checked_and_its_keys_rotate() {
 }
 
 #[test]
+fn one_issuer_may_have_other_keys_for_each_audience() {
+    let keys = [Key::new("web"), Key::new("phone")];
+    let issuer = "https://id.example";
+    let providers = keys.each_ref().map(|key| {
+        let published = Arc::new(Mutex::new(json!([key.published()])));
+        Oidc {
+            issuer: issuer.into(),
+            audience: key.id.into(),
+            jwks_url: Some(start_provider(published) + "/keys"),
+        }
+    });
+    let world = World::without_module(
+        options().configure(move |_, config| config.sign_in.oidc = providers.to_vec()),
+    );
+    let sign_in = |key: &Key, audience: Value| {
+        let claims = json!({ "iss": issuer, "aud": audience, "sub": "ann", "exp": u32::MAX });
+        let player = world.stranger(0).with_token(&key.sign(&claims));
+        player.get::<Value>("/v1/schema")
+    };
+    for key in &keys {
+        eventually(key.id, || sign_in(key, json!(key.id)).ok());
+        sign_in(key, json!(["web", "phone"])).unwrap();
+    }
+    assert!(sign_in(&keys[0], json!("phone")).is_err());
+}
+
+#[test]
 fn guests_come_in_only_where_allowed_and_keep_their_identity() {
     let world = World::start(options().configure(|node, config| config.sign_in.guests = node < 2));
     let guest = world.connect(0, "").unwrap();
