@@ -22,6 +22,7 @@ mod typed;
 mod types;
 mod validate;
 mod value;
+mod widening;
 
 pub use codec::{Codec, write_bytes, write_varint};
 pub use definition::{

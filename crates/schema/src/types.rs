@@ -148,25 +148,6 @@ impl Type {
         self.skip(&mut reader)?;
         reader.finish()
     }
-
-    /// Whether every value of `older` is, byte for byte, the same value of this type. Integers
-    /// may have been widened and enums may have gained variants at the end.
-    pub fn reads(&self, older: &Type) -> bool {
-        use Type::*;
-        let fields_read = |new: &Composite, old: &Composite| {
-            let mut pairs = new.fields.iter().zip(&old.fields);
-            pairs.all(|(new, old)| new.name == old.name && new.ty.reads(&old.ty))
-        };
-        match (self, older) {
-            (U32, U16) | (U64, U16 | U32) | (I32, I16) | (I64, I16 | I32) => true,
-            (Option(new), Option(old)) | (List(new), List(old)) => new.reads(old),
-            (Struct(new), Struct(old)) => {
-                new.fields.len() == old.fields.len() && fields_read(new, old)
-            }
-            (Enum(new), Enum(old)) => new.fields.len() >= old.fields.len() && fields_read(new, old),
-            _ => self == older,
-        }
-    }
 }
 
 impl fmt::Display for Type {

@@ -11,7 +11,8 @@ import { type Codec, record, template, tuple } from "./codec.js";
 import type { TableDef } from "./definitions.js";
 import { broken, incompatible } from "./errors.js";
 import type { Shape } from "./protocol.js";
-import { codecFor, type Field, isOption, typesAgree } from "./types.js";
+import { codecFor, type Field, isOption } from "./types.js";
+import { codecAcross, typesAgree } from "./widening.js";
 
 export type Row = Record<string, unknown>;
 
@@ -56,7 +57,7 @@ export class Binding {
     const types = new Map(fields);
     this.columns = shape.columns.map(([name, type]) => ({
       name,
-      codec: codecFor(types.get(name) ?? type),
+      codec: codecAcross(type, types.get(name) ?? type),
       kept: types.has(name),
     }));
     this.approximate = shape.columns.some(
@@ -88,7 +89,13 @@ export class Binding {
   /** Like every span that a binding returns, it holds until the next is asked for. */
   encodeKey(key: unknown): Span {
     keyWriter.length = 0;
-    this.keyCodec.write(keyWriter, key);
+    try {
+      this.keyCodec.write(keyWriter, key);
+    } catch (error) {
+      if (!(error instanceof DecodeError)) throw error;
+      // The table's type is too narrow for this key, so no row has it, and none has an empty one.
+      keyWriter.length = 0;
+    }
     return span(keyWriter.bytes, 0, keyWriter.length);
   }
 

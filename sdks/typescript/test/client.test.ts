@@ -98,6 +98,20 @@ test("old bindings read a widened column as before, while its values fit", async
   assert.match(endings.join(), /a value in `hero` does not fit/);
 });
 
+test("bindings read a table whose integers have 8 bits", async (context) => {
+  const { socket, client, endings, rows } = await live(context);
+  const columns = heroes.columns.map(
+    ([name, type]) => [name, type === "u32" ? "u8" : type] as const,
+  );
+  const narrow = new TableDef("hero", columns, ["id"]);
+  socket.receive(new Frame(10, narrow).snapshot(11, [hero(200, 5), hero(201, 5)]));
+  const frame = new Frame(11, narrow).transaction().update({ id: 200, gold: 255 });
+  socket.receive(frame.delete(hero(201, 5)));
+  assert.deepEqual([rows(), endings], [[hero(200, 255)], []]);
+  assert.deepEqual(client.cache.table(heroes).get(200), hero(200, 255));
+  assert.equal(client.cache.table(heroes).get(456), undefined);
+});
+
 test("without bindings, retyped columns are compared by value and not by bytes", async (context) => {
   const { socket, client, updates } = await live(context, { tables: [] });
   const signed = new TableDef("hero", heroes.columns.with(0, ["id", "i32"]), ["id"]);

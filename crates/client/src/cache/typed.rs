@@ -87,8 +87,8 @@ pub(super) struct TypedTable<R> {
 
 struct Mapping {
     layout: RowLayout,
-    /// For each field of the struct, its column in the shape.
-    columns: Vec<Option<usize>>,
+    /// For each field of the struct, its type and its column in the shape.
+    fields: Vec<(Type, Option<usize>)>,
 }
 
 impl<R: Row> TypedTable<R> {
@@ -96,10 +96,10 @@ impl<R: Row> TypedTable<R> {
         let fields = R::columns();
         let mut mapping = None;
         if fields != shape.columns {
-            let columns = fields.iter().map(|field| find_column(shape, field));
+            let mapped = |field: Field| find_column(shape, &field).map(|at| (field.ty, at));
             mapping = Some(Box::new(Mapping {
                 layout: shape.layout(),
-                columns: columns.collect::<Result<_, _>>()?,
+                fields: fields.into_iter().map(mapped).collect::<Result<_, _>>()?,
             }));
         }
         Ok(TypedTable {
@@ -114,7 +114,7 @@ fn find_column(shape: &TableShape, field: &Field) -> Result<Option<usize>, Reaso
     let (table, name) = (&shape.name, &field.name);
     let mut columns = shape.columns.iter().enumerate();
     let problem = match columns.find(|(_, column)| column.name == *name) {
-        Some((at, column)) if types_agree(&column.ty, &field.ty) => return Ok(Some(at)),
+        Some((at, column)) if column.ty.agrees_with(&field.ty) => return Ok(Some(at)),
         Some((_, column)) => format!("`{table}.{name}` is {}, not {}", column.ty, field.ty),
         None if matches!(field.ty, Type::Option(_)) => return Ok(None),
         None => format!("`{table}` has no column `{name}`, or the queries do not select it"),
@@ -144,14 +144,38 @@ fn does_not_fit<R: Row>(error: DecodeError) -> Reason {
 }
 
 impl Mapping {
+    /// Reads a field's column, which has been checked, and writes it as the field's type.
+    fn convert<R: Row>(
+        &self,
+        field: usize,
+        value: &mut Reader<'_>,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Reason> {
+        match &self.fields[field] {
+            (_, None) => None::<()>.encode(out),
+            (ty, Some(column)) => (self.layout.column_type(*column))
+                .convert(ty, value, out)
+                .map_err(does_not_fit::<R>)?,
+        }
+        Ok(())
+    }
+
     fn read_row<R: Row>(&self, reader: &mut Reader<'_>) -> Result<R, Reason> {
-        const NONE: &[u8] = &[0];
         let values: Vec<_> = self.layout.split(self.layout.read_row(reader)?).collect();
         let mut row = Vec::new();
-        for column in &self.columns {
-            row.extend_from_slice(column.map_or(NONE, |column| values[column]));
+        for (field, (_, column)) in self.fields.iter().enumerate() {
+            let value = column.map(|column| values[column]).unwrap_or_default();
+            self.convert::<R>(field, &mut Reader::new(value), &mut row)?;
         }
         R::from_bytes(&row).map_err(does_not_fit::<R>)
+    }
+
+    fn read_key<R: Row>(&self, reader: &mut Reader<'_>) -> Result<R::Key, Reason> {
+        let (mut values, mut key) = (Reader::new(self.layout.read_key(reader)?), Vec::new());
+        for &field in R::KEY {
+            self.convert::<R>(field.into(), &mut values, &mut key)?;
+        }
+        R::Key::from_bytes(&key).map_err(does_not_fit::<R>)
     }
 
     fn patch<R: Row>(&self, row: &mut R, reader: &mut Reader<'_>) -> Result<bool, Reason> {
@@ -159,8 +183,10 @@ impl Mapping {
         let mut touched = false;
         for column in (0..self.layout.column_count()).filter(|&column| mask.contains(column)) {
             let value = reader.span(|reader| self.layout.column_type(column).skip(reader))?;
-            if let Some(field) = self.columns.iter().position(|&c| c == Some(column)) {
-                (row.decode_column(field, &mut Reader::new(value))).map_err(does_not_fit::<R>)?;
+            if let Some(field) = self.fields.iter().position(|(_, at)| *at == Some(column)) {
+                let mut bytes = Vec::new();
+                self.convert::<R>(field, &mut Reader::new(value), &mut bytes)?;
+                (row.decode_column(field, &mut Reader::new(&bytes))).map_err(does_not_fit::<R>)?;
                 touched = true;
             }
         }
@@ -191,7 +217,10 @@ impl<R: Row> Binding for TypedTable<R> {
 
     #[inline]
     fn read_key(&self, reader: &mut Reader<'_>) -> Result<R::Key, Reason> {
-        Ok(R::Key::decode(reader)?)
+        match &self.mapping {
+            None => Ok(R::Key::decode(reader)?),
+            Some(mapping) => mapping.read_key::<R>(reader),
+        }
     }
 
     #[inline]

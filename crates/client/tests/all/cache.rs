@@ -202,3 +202,50 @@ fn untyped_rows_are_paired_across_shapes_only_by_a_key_that_means_the_same() {
         assert_eq!(changes.len(), 3 - updates_expected);
     }
 }
+
+#[derive(Clone, Codec, Debug, PartialEq, Row)]
+#[row(table = "map")]
+struct NarrowMap {
+    #[key]
+    id: u8,
+    height: i8,
+    tiles: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Codec, Row)]
+#[row(table = "map")]
+struct WideMap {
+    #[key]
+    id: u16,
+    height: i32,
+    tiles: Option<Vec<u64>>,
+}
+
+#[test]
+fn a_row_type_with_8_bit_integers_reads_wider_ones_while_they_fit() {
+    let maps = shape::<WideMap>(4);
+    let map = |height, tile| WideMap {
+        id: 200,
+        height,
+        tiles: Some(vec![tile]),
+    };
+    let mut harness = Harness::live(config().table::<NarrowMap>());
+    let rows = Frame::default().insert(&maps, &map(-1, 1));
+    let frame = (Frame::from(10).block(11, true, std::slice::from_ref(&maps), rows))
+        .transaction(1, &[])
+        .update(&maps, &map(-1, 1), &map(-100, 255))
+        .transaction(1, &[])
+        .update(&maps, &map(-100, 255), &map(-100, 256));
+    harness.receive(frame);
+    let expected = NarrowMap {
+        id: 200,
+        height: -100,
+        tiles: Some(vec![255]),
+    };
+    let cached = harness.client.cache().table::<NarrowMap>().get(&200);
+    assert_eq!(cached, Some(&expected));
+    assert!(matches!(
+        harness.seen.endings[..],
+        [Reason::Incompatible(_)]
+    ));
+}

@@ -54,7 +54,9 @@ impl Recode {
             (Type::Option(old), Type::Option(new)) => Recode::Option(inner(old, new)?),
             (_, Type::Option(new)) => Recode::Wrap(inner(old, new)?),
             (Type::Option(old), _) => Recode::Unwrap(inner(old, new)?),
-            (Type::List(old), Type::List(new)) => Recode::List(inner(old, new)?),
+            _ if let Some((old, new)) = old.element().zip(new.element()) => {
+                Recode::List(inner(old, new)?)
+            }
             (Type::Struct(old), Type::Struct(new)) => {
                 Recode::fields(&old.fields, &new.fields, dropped)?
             }

@@ -305,3 +305,30 @@ fn a_string_becomes_bytes_when_nothing_else_changes() {
     rig.publish(native(&name_as_bytes::MODULE)).unwrap();
     assert_eq!(rig.rows::<name_as_bytes::Hero>()[0].name, b"Ann Lee");
 }
+
+version!(narrow_tiles {
+    #[table] pub struct Map { #[key] pub id: u8, pub tiles: Vec<u8>, pub layers: Vec<Option<Vec<u8>>> }
+    module! { tables: [Map] }
+});
+
+version!(wide_tiles {
+    #[table] pub struct Map { #[key] pub id: u16, pub tiles: Vec<u16>, pub layers: Vec<Option<Vec<i64>>> }
+    module! { tables: [Map] }
+});
+
+#[test]
+fn bytes_are_a_list_of_numbers_at_any_depth() {
+    let mut rig = Rig::new(native(&narrow_tiles::MODULE));
+    let narrow = narrow_tiles::Map {
+        id: 200,
+        tiles: vec![1, 255],
+        layers: vec![None, Some(vec![128])],
+    };
+    rig.insert([narrow.clone()]);
+    rig.publish(native(&wide_tiles::MODULE)).unwrap();
+    let wide = &rig.rows::<wide_tiles::Map>()[0];
+    assert_eq!((wide.id, &wide.tiles), (200, &vec![1, 255]));
+    assert_eq!(wide.layers, [None, Some(vec![128])]);
+    rig.publish(native(&narrow_tiles::MODULE)).unwrap();
+    assert_eq!(rig.rows::<narrow_tiles::Map>(), [narrow]);
+}

@@ -1,0 +1,87 @@
+//! Types that have only grown: integers got wider, and enums gained variants at the end.
+
+use crate::{Codec, Composite, DecodeError, Reader, Type, Value, write_varint};
+
+impl Type {
+    /// Whether every value of `older` is, byte for byte, the same value of this type.
+    pub fn reads(&self, older: &Type) -> bool {
+        // An 8-bit integer is one plain byte, and the wider ones are varints.
+        self.grew_from(older, &|old| !matches!(old, Type::U8 | Type::I8))
+    }
+
+    /// Whether one of the two types is the other, grown. A program with either type can then use
+    /// the other's values, through [`Type::convert`].
+    pub fn agrees_with(&self, other: &Type) -> bool {
+        self.grew_from(other, &|_| true) || other.grew_from(self, &|_| true)
+    }
+
+    fn grew_from(&self, older: &Type, may_widen: &impl Fn(&Type) -> bool) -> bool {
+        use Type::*;
+        let fields_grew = |new: &Composite, old: &Composite| {
+            let mut pairs = new.fields.iter().zip(&old.fields);
+            pairs.all(|(new, old)| new.name == old.name && new.ty.grew_from(&old.ty, may_widen))
+        };
+        match (self, older) {
+            (U16, U8) | (U32, U8 | U16) | (U64, U8 | U16 | U32) => may_widen(older),
+            (I16, I8) | (I32, I8 | I16) | (I64, I8 | I16 | I32) => may_widen(older),
+            (Option(new), Option(old)) | (List(new), List(old)) => new.grew_from(old, may_widen),
+            (List(new), Bytes) => **new != U8 && new.grew_from(&U8, may_widen),
+            (Struct(new), Struct(old)) => {
+                new.fields.len() == old.fields.len() && fields_grew(new, old)
+            }
+            (Enum(new), Enum(old)) => new.fields.len() >= old.fields.len() && fields_grew(new, old),
+            _ => self == older,
+        }
+    }
+
+    /// The type of a list's elements. Bytes are a list of `u8`.
+    pub fn element(&self) -> Option<&Type> {
+        match self {
+            Type::List(element) => Some(element),
+            Type::Bytes => Some(&Type::U8),
+            _ => None,
+        }
+    }
+
+    /// Reads a value of this type and writes it as `to`, with which this type must
+    /// [agree](Type::agrees_with). Fails if `to` has no such value.
+    pub fn convert(
+        &self,
+        to: &Type,
+        reader: &mut Reader<'_>,
+        out: &mut Vec<u8>,
+    ) -> Result<(), DecodeError> {
+        match (self, to) {
+            _ if self == to => out.extend_from_slice(reader.span(|value| self.skip(value))?),
+            (Type::Option(from), Type::Option(to)) => {
+                let is_some = bool::decode(reader)?;
+                is_some.encode(out);
+                if is_some {
+                    from.convert(to, reader, out)?;
+                }
+            }
+            (Type::Struct(from), Type::Struct(to)) => {
+                for (from, to) in from.fields.iter().zip(&to.fields) {
+                    from.ty.convert(&to.ty, reader, out)?;
+                }
+            }
+            (Type::Enum(from), Type::Enum(to)) => {
+                let (_, to) = to.read_variant(&mut reader.clone())?;
+                let (number, from) = from.read_variant(reader)?;
+                number.encode(out);
+                from.convert(to, reader, out)?;
+            }
+            _ => match self.element().zip(to.element()) {
+                Some((from, to)) => {
+                    let length = reader.length()?;
+                    write_varint(out, length as u64);
+                    (0..length).try_for_each(|_| from.convert(to, reader, out))?;
+                }
+                None => {
+                    (Value::read(self, reader)?.write(to, out)).or(Err(DecodeError::BadInteger))?
+                }
+            },
+        }
+        Ok(())
+    }
+}

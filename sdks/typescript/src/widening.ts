@@ -1,0 +1,99 @@
+/** Types that have only grown: integers got wider, and enums gained variants at the end. */
+
+import { badInteger, DecodeError, Reader, Writer } from "./binary.js";
+import * as c from "./codec.js";
+import { codecFor, type Field, type Scalar, type Type } from "./types.js";
+
+const WIDER: Partial<Record<Scalar, readonly Type[]>> = {
+  u8: ["u16", "u32", "u64"],
+  u16: ["u32", "u64"],
+  u32: ["u64"],
+  i8: ["i16", "i32", "i64"],
+  i16: ["i32", "i64"],
+  i32: ["i64"],
+};
+
+/** Bytes are a list of `u8`. */
+function elementOf(type: Type): Type | undefined {
+  if (type === "bytes") return "u8";
+  return typeof type === "object" && "list" in type ? type.list : undefined;
+}
+
+function grewFrom(newer: Type, older: Type): boolean {
+  const [newElement, oldElement] = [elementOf(newer), elementOf(older)];
+  if (newElement && oldElement) return grewFrom(newElement, oldElement);
+  if (typeof older === "string") return newer === older || WIDER[older]?.includes(newer) === true;
+  if (typeof newer === "string" || "list" in older) return false;
+  if ("option" in older) return "option" in newer && grewFrom(newer.option, older.option);
+  if ("enum" in older) return "enum" in newer && fieldsGrew(newer.enum, older.enum);
+  const sameLength = "struct" in newer && newer.struct.length === older.struct.length;
+  return sameLength && fieldsGrew(newer.struct, older.struct);
+}
+
+function fieldsGrew(newer: readonly Field[], older: readonly Field[]): boolean {
+  return older.every(([name, type], at) => newer[at]?.[0] === name && grewFrom(newer[at][1], type));
+}
+
+/** Whether one of the two types is the other, grown, so that `convert` takes them. */
+export function typesAgree(left: Type, right: Type): boolean {
+  return grewFrom(left, right) || grewFrom(right, left);
+}
+
+/** Reads a value as `from` and writes it as `to`. Throws a `DecodeError` if `to` has no such value. */
+function copy(from: Type, to: Type, reader: Reader, writer: Writer): void {
+  const [fromElement, toElement] = [elementOf(from), elementOf(to)];
+  if (fromElement && toElement) {
+    const length = reader.length();
+    writer.number(length);
+    for (let left = length; left > 0; left--) copy(fromElement, toElement, reader, writer);
+  } else if (typeof from === "string" || typeof to === "string") {
+    copyScalar(from, to, reader, writer);
+  } else if ("option" in from && "option" in to) {
+    const isSome = c.bool.read(reader);
+    c.bool.write(writer, isSome);
+    if (isSome) copy(from.option, to.option, reader, writer);
+  } else if ("enum" in from && "enum" in to) {
+    const number = reader.number();
+    const [fromVariant, toVariant] = [from.enum[number], to.enum[number]];
+    if (!fromVariant || !toVariant) throw new DecodeError(`there is no variant number ${number}`);
+    writer.number(number);
+    copy(fromVariant[1], toVariant[1], reader, writer);
+  } else if ("struct" in from && "struct" in to) {
+    for (const [at, [, type]] of from.struct.entries()) {
+      copy(type, (to.struct[at] as Field)[1], reader, writer);
+    }
+  }
+}
+
+function copyScalar(from: Type, to: Type, reader: Reader, writer: Writer): void {
+  const value = codecFor(from).read(reader);
+  try {
+    // Of two integers that differ, one has at most 32 bits, so a value that fits is exact.
+    codecFor(to).write(writer, from === to ? value : Number(value));
+  } catch (error) {
+    throw error instanceof TypeError ? badInteger() : error;
+  }
+}
+
+/** The bytes of a value of `from` as those of `to`. The two types must agree. */
+export function convert(from: Type, to: Type, bytes: Uint8Array): Uint8Array {
+  const [reader, writer] = [new Reader(bytes), new Writer()];
+  copy(from, to, reader, writer);
+  reader.finish();
+  return writer.finish();
+}
+
+/** For the program's values of type `ours` in the bytes of `theirs`. The two types must agree. */
+export function codecAcross(theirs: Type, ours: Type): c.Codec<unknown> {
+  const codec = codecFor(ours);
+  if (JSON.stringify(theirs) === JSON.stringify(ours)) return codec;
+  const scratch = new Writer();
+  return {
+    read(reader) {
+      scratch.length = 0;
+      copy(theirs, ours, reader, scratch);
+      return codec.read(new Reader(scratch.bytes));
+    },
+    write: (writer, value) => copy(ours, theirs, new Reader(c.encode(codec, value)), writer),
+  };
+}
