@@ -23,6 +23,10 @@ pub enum ClientMessage {
     Goodbye,
     /// In place of `Hello`, from a client that knows all that was added after release 0.1.0.
     ExtendedHello(Hello, HelloExtension),
+    /// A request with this mark. A plain `Request` is marked with its connection's epoch.
+    MarkedRequest(Request, u64),
+    /// Like `Lookup`, but answered by `ExtendedFound`.
+    ExtendedLookup(RequestId),
 }
 
 /// What a client says at the start, beyond its [`Hello`].

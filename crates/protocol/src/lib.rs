@@ -11,7 +11,7 @@ mod server;
 
 pub use client::{Action, ClientMessage, Hello, HelloExtension, Publish, Request, Resume};
 pub use query::{Query, QueryChange, QueryError, QueryErrorKind, QueryId, Rows, TableShape};
-pub use server::{Block, CloseReason, Found, ServerMessage, Welcome, WelcomeExtension};
+pub use server::{Block, CloseReason, Found, Origin, ServerMessage, Welcome, WelcomeExtension};
 
 use std::time::Duration;
 use worldkeep_schema::limits;

@@ -1,7 +1,9 @@
 //! Messages from a node, other than rows and outcomes.
 
 use crate::{QueryError, Rows, TableShape};
-use worldkeep_schema::{Codec, Identity, Offset, Outcome, RequestId, Schema, StreamId, WorldId};
+use worldkeep_schema::{
+    CallId, Codec, Identity, Offset, Outcome, RequestId, Schema, StreamId, WorldId,
+};
 
 #[derive(Clone, Debug, Codec, PartialEq)]
 pub enum ServerMessage {
@@ -39,11 +41,22 @@ pub enum ServerMessage {
     /// In place of `Welcome`, in answer to an `ExtendedHello`. This variant and those after it are
     /// never sent in answer to a plain `Hello`.
     ExtendedWelcome(Welcome, WelcomeExtension),
+    /// `origin` is the default unless an outcome was found.
+    ExtendedFound {
+        request: RequestId,
+        found: Found,
+        origin: Origin,
+    },
 }
 
 /// What a node says at the start, beyond its [`Welcome`].
 #[derive(Clone, Debug, Default, Codec, PartialEq)]
-pub struct WelcomeExtension {}
+pub struct WelcomeExtension {
+    /// No other connection to this stream has had this number, so it is a mark of the client's own.
+    pub epoch: u64,
+    /// The marks of the outcomes that are about to be sent again, in order.
+    pub marks: Vec<u64>,
+}
 
 #[derive(Clone, Debug, Codec, PartialEq)]
 pub struct Welcome {
@@ -70,6 +83,16 @@ pub struct Block {
     /// The shapes in force from here on, this block included. The cache drops every table that is
     /// not listed or whose shape has changed before it applies the block.
     pub shapes: Vec<TableShape>,
+}
+
+/// Which request an outcome is of. The default stands for one that release 0.1.0 ended, which
+/// recorded neither.
+#[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
+pub struct Origin {
+    /// The call whose types the result has. `None` for a request that was no call.
+    pub call: Option<CallId>,
+    /// Tells two requests apart that were given the same ID.
+    pub mark: u64,
 }
 
 #[derive(Clone, Debug, Codec, Eq, PartialEq)]

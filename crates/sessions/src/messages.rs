@@ -41,6 +41,7 @@ pub(crate) enum Read {
     Change(QueryChange),
     Query { ticket: u32, query: Query },
     Lookup(RequestId),
+    ExtendedLookup(RequestId),
 }
 
 /// Counts one player's requests that are on their way to the writer, from all its connections to

@@ -8,11 +8,13 @@ use crate::world::Position;
 use crate::{Module, PIECE_BYTES_MAX, Stream, World};
 use bytes::Bytes;
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use worldkeep_schema::{Codec, DecodeError, Offset, Reader, Schema, TableId, TableKind};
 use worldkeep_store::{CaptureId, Table};
 
-/// Covers the records too: a world is always replayed on top of an image of the same version.
-const FORMAT_VERSION: u32 = 1;
+/// Covers the records too. Each version only adds to the one before, so all are read alike.
+const FORMAT_VERSION: u32 = 2;
+const VERSIONS_READ: RangeInclusive<u32> = 1..=FORMAT_VERSION;
 
 /// How many rows are loaded together: about as many misses as a core can wait for.
 const PREFETCH_GROUP: usize = 16;
@@ -164,7 +166,7 @@ impl World {
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum ImageError {
-    #[error("the image is in format {0}, and this program reads format {FORMAT_VERSION}")]
+    #[error("the image is in format {0}, and this program reads formats up to {FORMAT_VERSION}")]
     Version(u32),
     #[error("the image is malformed: {0}")]
     Malformed(#[from] DecodeError),
@@ -236,12 +238,12 @@ impl ImageLoader {
 /// The offset that an image is of, if this is its first chunk.
 pub fn image_offset(chunk: &[u8]) -> Option<Offset> {
     let start: (u8, u32, Position) = Codec::decode(&mut Reader::new(chunk)).ok()?;
-    ((start.0, start.1) == (HEADER, FORMAT_VERSION)).then_some(start.2.offset)
+    (start.0 == HEADER && VERSIONS_READ.contains(&start.1)).then_some(start.2.offset)
 }
 
 fn load_header(reader: &mut Reader<'_>) -> Result<World, ImageError> {
     let version = u32::decode(reader)?;
-    if version != FORMAT_VERSION {
+    if !VERSIONS_READ.contains(&version) {
         return Err(ImageError::Version(version));
     }
     let (position, schema): (Position, Schema) = Codec::decode(reader)?;

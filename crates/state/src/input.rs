@@ -23,6 +23,8 @@ pub enum Input {
         epoch: u64,
         sequence: u64,
         acknowledged: u64,
+        /// Kept with the outcome.
+        mark: u64,
         action: Action,
     },
     /// Issues a stream, or attaches the owner's under a new epoch. A repeat changes nothing.
@@ -78,6 +80,7 @@ pub struct CallInput<'a> {
     pub epoch: u64,
     pub sequence: u64,
     pub acknowledged: u64,
+    pub mark: u64,
     pub call: CallId,
     pub arguments: &'a [u8],
 }
@@ -93,6 +96,7 @@ impl<'a> CallInput<'a> {
             return Ok(None);
         }
         let (stream, epoch, sequence, acknowledged) = Codec::decode(reader)?;
+        let mark = reader.varint()?;
         if reader.byte()? != CALL_VARIANT {
             return Ok(None);
         }
@@ -102,6 +106,7 @@ impl<'a> CallInput<'a> {
             epoch,
             sequence,
             acknowledged,
+            mark,
             call,
             arguments,
         }))
@@ -117,7 +122,7 @@ impl<'a> CallInput<'a> {
             self.acknowledged,
         )
             .encode(out);
-        (CALL_VARIANT, self.call).encode(out);
+        (self.mark, CALL_VARIANT, self.call).encode(out);
         write_bytes(out, self.arguments);
     }
 }

@@ -27,10 +27,13 @@ pub(crate) fn mismatch(problem: impl ToString) -> RecordError {
 pub enum Cause<'a> {
     /// The time at which the records that follow ran.
     Time(Timestamp),
-    /// Uses up a stream's next sequence number. `outcome` is an encoded `Outcome`.
+    /// Uses up a stream's next sequence number. `outcome` is what [`write_kept`] wrote.
+    ///
+    /// [`write_kept`]: crate::write_kept
     Request {
         request: RequestId,
         acknowledged: u64,
+        /// Set in format 1 only. Since then the outcome names its call.
         call: Option<CallId>,
         outcome: &'a [u8],
     },

@@ -3,11 +3,12 @@
 //! No bytes can make it panic: a record that is malformed or does not fit is an error.
 
 use crate::applied::StoredChange;
+use crate::kept::read_kept;
 use crate::record::{mismatch, op};
 use crate::system::is_system;
 use crate::{Applied, Cause, Receipt, RecordError, Status, World};
 use worldkeep_schema::short::append;
-use worldkeep_schema::{Codec, ColumnMask, DecodeError, Outcome, Reader, TableId, TableKind};
+use worldkeep_schema::{ColumnMask, DecodeError, Outcome, Reader, TableId, TableKind};
 use worldkeep_store::{SlotId, Table};
 
 impl World {
@@ -55,7 +56,8 @@ impl World {
             | Cause::Publish {
                 request, outcome, ..
             } => {
-                let outcome = Outcome::from_bytes(outcome)?;
+                let (outcome, origin) = read_kept(outcome)?;
+                applied.call = applied.call.or(origin.call);
                 let offset = match outcome {
                     Outcome::Committed { offset, .. } => Some(offset),
                     _ => None,

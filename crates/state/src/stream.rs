@@ -1,6 +1,8 @@
 //! A stream of requests, its session, and the outcomes that its owner has not acknowledged.
 
 use crate::Attachment;
+use crate::kept::read_kept;
+use worldkeep_protocol::Origin;
 use worldkeep_schema::{
     Codec, DecodeError, Identity, Outcome, Reader, StreamId, Timestamp, write_bytes,
 };
@@ -102,10 +104,20 @@ impl Stream {
     /// The kept outcomes with their sequence numbers, in order.
     pub fn outcomes(&self) -> impl Iterator<Item = (u64, Outcome)> {
         self.encoded_outcomes()
-            .map(|(sequence, bytes)| (sequence, decode_kept(bytes)))
+            .map(|(sequence, bytes)| (sequence, decode_kept(bytes).0))
+    }
+
+    /// The marks of the kept outcomes after this sequence number, in order.
+    pub fn marks_after(&self, sequence: u64) -> Vec<u64> {
+        let later = self.encoded_outcomes().filter(|(each, _)| *each > sequence);
+        later.map(|(_, bytes)| decode_kept(bytes).1.mark).collect()
     }
 
     pub fn outcome(&self, sequence: u64) -> Option<Outcome> {
+        Some(self.outcome_with_origin(sequence)?.0)
+    }
+
+    pub fn outcome_with_origin(&self, sequence: u64) -> Option<(Outcome, Origin)> {
         let found = self.encoded_outcomes().find(|(each, _)| *each == sequence);
         found.map(|(_, bytes)| decode_kept(bytes))
     }
@@ -187,7 +199,7 @@ impl Stream {
         let mut kept = Reader::new(reader.bytes()?);
         while !kept.is_empty() {
             let outcome = kept.bytes()?;
-            Outcome::from_bytes(outcome)?;
+            read_kept(outcome)?;
             stream.push_outcome(outcome);
         }
         Ok(stream)
@@ -206,8 +218,8 @@ fn split_outcomes(bytes: &[u8], before_first: u64) -> impl Iterator<Item = (u64,
     (before_first + 1..).map_while(move |sequence| Some((sequence, reader.bytes().ok()?)))
 }
 
-fn decode_kept(bytes: &[u8]) -> Outcome {
-    Outcome::from_bytes(bytes).expect("kept outcomes were checked")
+fn decode_kept(bytes: &[u8]) -> (Outcome, Origin) {
+    read_kept(bytes).expect("kept outcomes were checked")
 }
 
 #[inline]

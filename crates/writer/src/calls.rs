@@ -8,12 +8,12 @@ use std::hash::{DefaultHasher, Hasher};
 use std::mem;
 use std::time::Duration;
 use worldkeep_logic::{Context, Entry, Failure};
-use worldkeep_protocol::Action;
+use worldkeep_protocol::{Action, Origin};
 use worldkeep_schema::limits::{
     ARGUMENT_BYTES_MAX, KEPT_OUTCOME_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX,
 };
-use worldkeep_schema::{Access, CallId, Codec, Outcome, Principal, Refusal, RequestId, StreamId};
-use worldkeep_state::{CallInput, Cause, Status};
+use worldkeep_schema::{Access, CallId, Outcome, Principal, Refusal, RequestId, StreamId};
+use worldkeep_state::{CallInput, Cause, Status, write_kept};
 
 /// What every request says about its place in its stream.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -21,16 +21,24 @@ pub(crate) struct Ticket {
     pub(crate) request: RequestId,
     pub(crate) epoch: u64,
     pub(crate) acknowledged: u64,
+    pub(crate) mark: u64,
 }
 
 impl Ticket {
     #[inline]
-    pub(crate) fn new(stream: StreamId, epoch: u64, sequence: u64, acknowledged: u64) -> Self {
+    pub(crate) fn new(
+        stream: StreamId,
+        epoch: u64,
+        sequence: u64,
+        acknowledged: u64,
+        mark: u64,
+    ) -> Self {
         let acknowledged = acknowledged.min(sequence.saturating_sub(1));
         Ticket {
             request: RequestId { stream, sequence },
             epoch,
             acknowledged,
+            mark,
         }
     }
 }
@@ -65,7 +73,13 @@ impl Writer {
 
     #[inline]
     pub(crate) fn request_call(&mut self, call: &CallInput<'_>, encoded: &[u8], since: Duration) {
-        let ticket = Ticket::new(call.stream, call.epoch, call.sequence, call.acknowledged);
+        let ticket = Ticket::new(
+            call.stream,
+            call.epoch,
+            call.sequence,
+            call.acknowledged,
+            call.mark,
+        );
         let Some(sender) = self.sender_in_turn(ticket) else {
             return self.keep_if_early(ticket, encoded);
         };
@@ -236,11 +250,12 @@ fn request_cause<'a>(
     buffer: &'a mut Vec<u8>,
 ) -> Cause<'a> {
     buffer.clear();
-    outcome.encode(buffer);
+    let mark = ticket.mark;
+    write_kept(outcome, Origin { call, mark }, buffer);
     Cause::Request {
         request: ticket.request,
         acknowledged: ticket.acknowledged,
-        call,
+        call: None,
         outcome: buffer,
     }
 }

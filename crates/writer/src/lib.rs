@@ -342,9 +342,10 @@ impl Writer {
                 epoch,
                 sequence,
                 acknowledged,
+                mark,
                 action,
             } => {
-                let ticket = calls::Ticket::new(stream, epoch, sequence, acknowledged);
+                let ticket = calls::Ticket::new(stream, epoch, sequence, acknowledged, mark);
                 self.request_other(ticket, action, encoded);
             }
             input => self.session_input(input),

@@ -10,10 +10,10 @@ use crate::calls::{Ticket, check_size, shortened};
 use crate::intake::Waiting;
 use crate::modules::Compiled;
 use worldkeep_logic::migration;
-use worldkeep_protocol::Publish;
+use worldkeep_protocol::{Origin, Publish};
 use worldkeep_schema::limits::MODULE_BYTES_MAX;
 use worldkeep_schema::{Codec, Outcome, Principal, Refusal};
-use worldkeep_state::{Cause, Module, PIECE_BYTES_MAX, Undo};
+use worldkeep_state::{Cause, Module, PIECE_BYTES_MAX, Undo, write_kept};
 
 const PARKED_BYTES_MAX: usize = 2 * MODULE_BYTES_MAX;
 
@@ -153,16 +153,18 @@ impl Writer {
         let held = self.stopwatch.elapsed().as_secs_f64() * 1e3;
         let report = shortened(format!("Calls were held for {held:.1} ms.\n{plan}"));
         let offset = self.world().offset().next();
-        let outcome = &Outcome::Committed {
+        let committed = Outcome::Committed {
             offset,
             value: report.to_bytes(),
-        }
-        .to_bytes();
+        };
         let Ticket {
             request,
             acknowledged,
+            mark,
             ..
         } = publishing.ticket;
+        let outcome = &mut Vec::new();
+        write_kept(&committed, Origin { call: None, mark }, outcome);
         self.ledger.commit_apart(
             &Cause::Publish {
                 request,

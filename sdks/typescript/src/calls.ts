@@ -201,7 +201,7 @@ export class Calls {
   }
 
   /** Done for each attempt, since a publish may come between two. */
-  private resolve(definition: CallDef): number {
+  resolve(definition: CallDef): number {
     let id = this.ids.get(definition);
     if (id === undefined) {
       const [takes, value, error] = definition.signature;
@@ -253,6 +253,14 @@ export class Calls {
     for (const call of this.pending) call.done.reject(error);
   }
 }
+
+/** In place of types that a result was not written in, which might read it as another value. */
+export const OTHER_TYPES: c.Codec<never> = {
+  ...(c.unit as c.Codec<never>),
+  read() {
+    throw new DecodeError("it is the result of another call, or the call's types have changed");
+  },
+};
 
 export function decodeOutcome<V, E>(
   outcome: wire.WireOutcome,

@@ -3,7 +3,14 @@
 import { Reader } from "./binary.js";
 import { Binding, type Row } from "./binding.js";
 import { type Cache, RowCache } from "./cache.js";
-import { Calls, decodeOutcome, type PendingCall, PUBLISH, type Work } from "./calls.js";
+import {
+  Calls,
+  decodeOutcome,
+  OTHER_TYPES,
+  type PendingCall,
+  PUBLISH,
+  type Work,
+} from "./calls.js";
 import { bytes, counter, encode } from "./codec.js";
 import { CallDef, type TableDef } from "./definitions.js";
 import { Dialer } from "./dialer.js";
@@ -189,8 +196,13 @@ export class Client {
   lookup(request: wire.RequestId): Promise<Found<Uint8Array, Uint8Array>>;
   lookup<A, V, E>(request: wire.RequestId, call: CallDef<A, V, E>): Promise<Found<V, E>>;
   async lookup(request: wire.RequestId, call?: CallDef): Promise<Found<unknown, unknown>> {
-    const { found } = await this.ask<"Found">({ tag: "Lookup", value: request });
+    const answer = await this.ask<"ExtendedFound">({ tag: "ExtendedLookup", value: request });
+    const { found } = answer;
     if (found.tag !== "Outcome") return { kind: found.tag === "Gone" ? "gone" : "pending" };
+    // An outcome from release 0.1.0 has no mark, and does not name its call.
+    if (call && answer.mark !== 0n && answer.call !== this.state.calls.resolve(call)) {
+      return decodeOutcome(found.value, { value: OTHER_TYPES, error: OTHER_TYPES });
+    }
     const raw = { ...bytes, read: (reader: Reader) => reader.take(reader.left) };
     return decodeOutcome<unknown, unknown>(found.value, call?.codecs ?? { value: raw, error: raw });
   }

@@ -116,15 +116,19 @@ const hello = {
 };
 const helloExtension = {};
 
+const request = { sequence: c.counter, acknowledged: c.counter, action };
+
 export const clientMessage = c.variants({
   Hello: c.struct(hello),
-  Request: c.struct({ sequence: c.counter, acknowledged: c.counter, action }),
+  Request: c.struct(request),
   Acknowledge: c.counter,
   Change: queryChange,
   Query: c.struct({ ticket: c.u32, query }),
   Lookup: requestId,
   Goodbye: c.unit,
   ExtendedHello: c.struct({ ...hello, ...helloExtension }),
+  MarkedRequest: c.struct({ ...request, mark: c.u64 }),
+  ExtendedLookup: requestId,
 });
 
 const table = {
@@ -185,10 +189,14 @@ const plainWelcome = {
   acknowledged: c.counter,
   token: c.option(c.string),
 };
-const welcomeExtension = {};
+const welcomeExtension = { epoch: c.u64, marks: c.list(c.u64) };
 const welcome = c.struct({ ...plainWelcome, ...welcomeExtension });
 const block = c.struct({ offset: c.counter, reset: c.bool, shapes: c.list(shape) });
 const rows = c.struct({ offset: c.counter, shape, count: c.counter, rows: c.bytes });
+const found = {
+  request: requestId,
+  found: c.variants({ Outcome: outcome, Pending: c.unit, Gone: c.unit }),
+};
 
 export const serverMessage = c.variants({
   Welcome: c.struct(plainWelcome),
@@ -200,12 +208,10 @@ export const serverMessage = c.variants({
   BlockEnd: c.unit,
   ChangeRefused: queryError,
   Rows: c.struct({ ticket: c.u32, rows: c.variants({ Ok: rows, Err: queryError }) }),
-  Found: c.struct({
-    request: requestId,
-    found: c.variants({ Outcome: outcome, Pending: c.unit, Gone: c.unit }),
-  }),
+  Found: c.struct(found),
   Progress: c.counter,
   ExtendedWelcome: welcome,
+  ExtendedFound: c.struct({ ...found, call: c.option(c.u32), mark: c.u64 }),
 });
 
 export type Action = c.ValueOf<typeof action>;

@@ -113,8 +113,8 @@ function apply(queries: QuerySet, change: wire.WireChange): QuerySet {
   return queries;
 }
 
-type Question = Extract<wire.ClientMessage, { tag: "Query" | "Lookup" }>;
-export type Answer = Extract<wire.ServerMessage, { tag: "Rows" | "Found" }>;
+type Question = Extract<wire.ClientMessage, { tag: "Query" | "ExtendedLookup" }>;
+export type Answer = Extract<wire.ServerMessage, { tag: "Rows" | "Found" | "ExtendedFound" }>;
 
 /** One-off queries and look-ups that have no answer yet. A node answers them in order. */
 export class Questions {
@@ -143,7 +143,7 @@ export class Questions {
     const fits =
       answer.tag === "Rows"
         ? question?.tag === "Query" && question.value.ticket === answer.value.ticket
-        : question?.tag === "Lookup";
+        : question?.tag === "ExtendedLookup" && answer.tag === "ExtendedFound";
     if (!fits) throw broken("an answer to no question");
     this.sent--;
     this.open.shift()?.done.resolve(answer);

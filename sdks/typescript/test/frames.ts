@@ -69,7 +69,16 @@ export class Frame {
 
   welcome(stream = 1n): this {
     const [world, identity] = ["01".repeat(16), "02".repeat(16)];
-    const value = { world, identity, stream, nextSequence: 1, acknowledged: 0, token: null };
+    const value = {
+      world,
+      identity,
+      stream,
+      nextSequence: 1,
+      acknowledged: 0,
+      token: null,
+      epoch: 1n,
+      marks: [],
+    };
     return this.message({ tag: "ExtendedWelcome", value });
   }
 

@@ -79,7 +79,11 @@ impl Client {
                     },
                 );
             }
-            (ServerMessage::Found { request, found }, _) => {
+            (
+                ServerMessage::Found { request, found }
+                | ServerMessage::ExtendedFound { request, found, .. },
+                _,
+            ) => {
                 let question = ClientMessage::Lookup(request);
                 let ticket = self.rest.questions.answer(|asked| *asked == question)?;
                 handler(

@@ -161,6 +161,7 @@ pub fn run() {
             epoch: 1,
             sequence,
             acknowledged: 0,
+            mark: 1,
             action,
         };
         let started = Instant::now();

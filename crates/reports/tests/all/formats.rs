@@ -93,7 +93,7 @@ fn a_checkpoint_is_written_as_in_0_1_0() {
 }
 
 #[test]
-fn an_image_is_written_as_in_0_1_0() {
+fn an_image_from_0_1_0_is_written_again_with_only_a_new_version() {
     let (mut loader, mut chunks) = (ImageLoader::new(), Vec::new());
     for job in jobs(original(CHECKPOINT)) {
         if let Job::WriteChunk(chunk) = job {
@@ -101,6 +101,7 @@ fn an_image_is_written_as_in_0_1_0() {
             chunks.push(chunk);
         }
     }
+    chunks[0] = [&[1, 2], &chunks[0][2..]].concat().into();
     let written: Vec<_> = loader.finish().unwrap().image().collect();
     assert_eq!(written.len(), chunks.len());
     for (number, (new, old)) in written.iter().zip(&chunks).enumerate() {

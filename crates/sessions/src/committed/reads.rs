@@ -8,7 +8,7 @@ use crate::messages::{Greeting, News, Notice, Read, Release};
 use bytes::Bytes;
 use std::time::Duration;
 use worldkeep_protocol::{
-    Block, Found, QueryChange, QueryError, QueryErrorKind, ServerMessage, ops,
+    Block, Found, Origin, QueryChange, QueryError, QueryErrorKind, ServerMessage, ops,
 };
 use worldkeep_schema::{Identity, Offset, Principal, RequestId};
 use worldkeep_state::World;
@@ -98,10 +98,17 @@ impl Committed {
                 let rows = views.query_once(world, principal, query);
                 News::Bulk(item(&ServerMessage::Rows { ticket, rows }))
             }
-            Read::Lookup(request) => {
+            Read::Lookup(request) | Read::ExtendedLookup(request) => {
                 let world = self.world().expect("members need a world");
-                let found = look_up(world, principal.identity, request);
-                News::Items(item(&ServerMessage::Found { request, found }))
+                let (found, origin) = look_up(world, principal.identity, request);
+                News::Items(item(&match read {
+                    Read::Lookup(_) => ServerMessage::Found { request, found },
+                    _ => ServerMessage::ExtendedFound {
+                        request,
+                        found,
+                        origin,
+                    },
+                }))
             }
         };
         (!self.views().was_cut_short()).then(|| self.releases.open.tell(viewer, news))
@@ -151,17 +158,20 @@ pub(super) fn send_block(
     );
 }
 
-fn look_up(world: &World, asker: Identity, request: RequestId) -> Found {
-    match world.stream(request.stream) {
+fn look_up(world: &World, asker: Identity, request: RequestId) -> (Found, Origin) {
+    let found = match world.stream(request.stream) {
         // Another node may have seen this stream issued before this one has.
         None if request.stream >= world.next_stream() => Found::Pending,
-        Some(stream) if stream.owner() == asker => match stream.outcome(request.sequence) {
-            Some(outcome) => Found::Outcome(outcome),
-            None if request.sequence >= stream.next_sequence() => Found::Pending,
-            None => Found::Gone,
-        },
+        Some(stream) if stream.owner() == asker => {
+            match stream.outcome_with_origin(request.sequence) {
+                Some((outcome, origin)) => return (Found::Outcome(outcome), origin),
+                None if request.sequence >= stream.next_sequence() => Found::Pending,
+                None => Found::Gone,
+            }
+        }
         _ => Found::Gone,
-    }
+    };
+    (found, Origin::default())
 }
 
 pub(super) fn item(message: &ServerMessage) -> Bytes {

@@ -103,7 +103,10 @@ impl Committed {
             viewer,
             News::Welcome {
                 welcome,
-                extension: extension.map(|_| WelcomeExtension {}),
+                extension: extension.map(|_| WelcomeExtension {
+                    epoch,
+                    marks: stream.marks_after(acknowledged),
+                }),
                 epoch,
                 window,
             },

@@ -93,6 +93,10 @@ impl Shard {
         };
         connection.heard_at = now;
         let mut read = |read| session.reads.push(read, bytes).map(|()| Worth::Something);
+        let mark = match message {
+            ClientMessage::MarkedRequest(_, mark) => Some(mark),
+            _ => None,
+        };
         let worth = match message {
             ClientMessage::Hello(_) | ClientMessage::ExtendedHello(..) => {
                 return Err(malformed("a second Hello"));
@@ -100,14 +104,17 @@ impl Shard {
             ClientMessage::Change(change) => read(Read::Change(change))?,
             ClientMessage::Query { ticket, query } => read(Read::Query { ticket, query })?,
             ClientMessage::Lookup(request) => read(Read::Lookup(request))?,
-            ClientMessage::Request(mut request) => {
+            ClientMessage::ExtendedLookup(request) => read(Read::ExtendedLookup(request))?,
+            ClientMessage::Request(mut request) | ClientMessage::MarkedRequest(mut request, _) => {
                 // A client with nothing pending always gets one small request in, so that a few
                 // heavy callers cannot shut out the rest.
                 let has_room = self.uplink.pending_bytes < self.config.request_bytes_max
                     || (session.requests.is_idle() && bytes <= 1024);
                 request.action = screen(request.action, connection.admin, has_room)?;
                 self.status.requests += 1;
-                session.requests.accept(now, request, &mut self.uplink)?
+                session
+                    .requests
+                    .accept(now, request, mark, &mut self.uplink)?
             }
             ClientMessage::Acknowledge(through) => {
                 session.requests.acknowledge(through, &mut self.uplink)?

@@ -101,6 +101,7 @@ impl Requests {
         &mut self,
         now: Moment,
         request: Request,
+        mark: Option<u64>,
         uplink: &mut Uplink,
     ) -> Result<Worth, CloseReason> {
         let Request {
@@ -132,6 +133,7 @@ impl Requests {
             epoch,
             sequence,
             acknowledged,
+            mark: mark.unwrap_or(epoch),
             action,
         }
         .encode(inputs);

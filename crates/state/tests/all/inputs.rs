@@ -10,6 +10,7 @@ fn the_borrowed_form_of_a_call_has_the_same_encoding() {
         epoch,
         sequence,
         acknowledged,
+        mark: 1,
         action,
     };
     let borrowed = CallInput {
@@ -17,6 +18,7 @@ fn the_borrowed_form_of_a_call_has_the_same_encoding() {
         epoch,
         sequence,
         acknowledged,
+        mark: 1,
         call: CallId(200),
         arguments: &[1, 2],
     };

@@ -111,6 +111,7 @@ fn unacknowledged_outcomes_are_bounded_in_number_and_bytes() {
                 epoch,
                 sequence,
                 acknowledged: 0,
+                mark: 1,
                 action: rig.say(&text),
             });
         }

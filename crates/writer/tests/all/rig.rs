@@ -66,6 +66,7 @@ impl Client {
                 epoch,
                 sequence,
                 acknowledged,
+                mark: 1,
                 action,
             },
         )

@@ -56,6 +56,7 @@ pub fn seed(plan: &Plan) -> Result<(Stage, Duration)> {
         epoch: 1,
         sequence: 1,
         acknowledged: 0,
+        mark: 1,
         action,
     }
     .to_bytes()

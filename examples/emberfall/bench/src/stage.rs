@@ -124,6 +124,7 @@ impl Stage {
             epoch: 1,
             sequence,
             acknowledged,
+            mark: 1,
             call: id,
             arguments,
         }
