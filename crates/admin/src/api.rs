@@ -1,5 +1,6 @@
 //! A blocking client for one node's HTTP API.
 
+use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -214,6 +215,19 @@ impl Api {
                     .send(body),
             )?,
         )
+    }
+
+    /// A `POST` of `length` bytes that may take any time. The caller must watch it for a stall.
+    pub(crate) fn upload<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &mut dyn Read,
+        length: u64,
+    ) -> Result<T, ApiError> {
+        let request = self.prepare(self.agent.post(format!("{}{path}", self.url)));
+        let request = request.config().timeout_global(None).build();
+        let request = request.header("content-length", length);
+        self.decode(&self.finish(request.send(ureq::SendBody::from_reader(body)))?)
     }
 
     fn prepare<B>(&self, request: ureq::RequestBuilder<B>) -> ureq::RequestBuilder<B> {

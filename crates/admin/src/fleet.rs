@@ -1,6 +1,5 @@
 //! Operations that span several nodes, or take a while.
 
-use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
@@ -73,26 +72,6 @@ impl Fleet {
             .filter(|(_, status)| fits(status))
             .max_by_key(|(_, status)| (status.term, status.role == Role::Primary));
         Ok(best.ok_or(FleetError::NoSuchNode(what))?.0)
-    }
-
-    /// Founds a world on voters that hold none, and waits until one serves it. `image` is empty, or
-    /// chunks that each follow their length.
-    pub fn found(&self, image: &[u8], progress: Progress<'_>) -> Result<Status, FleetError> {
-        let voter = self.voter()?;
-        progress("founding, once all three voters answer");
-        let (answer, answered) = mpsc::channel();
-        std::thread::scope(|scope| {
-            scope.spawn(move || answer.send(voter.post_bytes::<Value>("/v1/admin/found", image)));
-            loop {
-                if let Ok(answer) = answered.recv_timeout(PROGRESS_PERIOD) {
-                    return answer;
-                }
-                if let Some(obstacle) = voter.status().ok().and_then(|status| status.waiting_for) {
-                    progress(&format!("{} is waiting for {obstacle}", voter.url()));
-                }
-            }
-        })?;
-        wait_for(voter, progress, not_serving)
     }
 
     /// Sends each node's clients elsewhere, and waits until they have gone.

@@ -13,6 +13,7 @@
 mod api;
 mod binary;
 mod fleet;
+mod founding;
 mod local;
 mod process;
 mod resolver;

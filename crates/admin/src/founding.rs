@@ -1,0 +1,158 @@
+//! Founding a world, which takes as long as its image needs to reach the voters.
+
+use std::io::{self, Cursor, Read};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+
+use crate::{Fleet, FleetError, Progress, Status};
+
+const POLL_PERIOD: Duration = Duration::from_millis(50);
+const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
+/// Founding is given up only when nothing has moved for this long.
+const STALL_MAX: Duration = Duration::from_secs(300);
+
+impl Fleet {
+    /// Founds a world on voters that hold none, and waits until one serves it. `image` is empty, or
+    /// chunks that each follow their length.
+    pub fn found(&self, image: &[u8], progress: Progress<'_>) -> Result<Status, FleetError> {
+        self.found_within(image.to_vec(), STALL_MAX, progress)
+    }
+
+    fn found_within(
+        &self,
+        image: Vec<u8>,
+        stall_max: Duration,
+        progress: Progress<'_>,
+    ) -> Result<Status, FleetError> {
+        let voter = self.voter()?;
+        progress("founding, once all three voters answer");
+        let (total, sent) = (image.len() as u64, Arc::new(AtomicU64::new(0)));
+        let mut upload = Upload {
+            image: Cursor::new(image),
+            sent: Arc::clone(&sent),
+        };
+        let ((answer, answered), receiver) = (mpsc::channel(), voter.clone());
+        // Not joined, since a stalled upload never ends.
+        std::thread::spawn(move || {
+            answer.send(receiver.upload::<Value>("/v1/admin/found", &mut upload, total))
+        });
+        let (mut is_founded, mut last_seen) = (false, None);
+        let (mut moved_at, mut reported_at) = (Instant::now(), Instant::now());
+        loop {
+            std::thread::sleep(POLL_PERIOD);
+            if let Ok(answer) = answered.try_recv() {
+                answer?;
+                is_founded = true;
+            }
+            if is_founded && let Some(status) = voter.status().ok().filter(|status| status.serving)
+            {
+                return Ok(status);
+            }
+            if reported_at.elapsed() < PROGRESS_PERIOD {
+                continue;
+            }
+            let sent = sent.load(Ordering::Relaxed);
+            let state = match sent < total {
+                true => format!("{sent} of {total} bytes are sent to {}", voter.url()),
+                false => self.obstacles(),
+            };
+            progress(&state);
+            reported_at = Instant::now();
+            if last_seen.replace(state.clone()).as_ref() != Some(&state) {
+                moved_at = reported_at;
+            } else if moved_at.elapsed() > stall_max {
+                let founded = "; the world is founded, and will serve once that is over";
+                return Err(FleetError::TimedOut(
+                    state + if is_founded { founded } else { "" },
+                ));
+            }
+        }
+    }
+
+    /// What each node waits for. One that copies the image says how far it has got.
+    fn obstacles(&self) -> String {
+        let each = (self.nodes.iter().zip(self.statuses())).map(|(node, status)| match status {
+            Ok(status) => {
+                let obstacle = status.waiting_for.as_deref().unwrap_or("the world to load");
+                format!("{} is waiting for {obstacle}", node.url())
+            }
+            Err(error) => error.to_string(),
+        });
+        each.collect::<Vec<_>>().join("; ")
+    }
+}
+
+struct Upload {
+    image: Cursor<Vec<u8>>,
+    sent: Arc<AtomicU64>,
+}
+
+impl Read for Upload {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.image.read(buffer)?;
+        self.sent.store(self.image.position(), Ordering::Relaxed);
+        Ok(count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+    use crate::Api;
+
+    /// A voter that hands each upload's connection to `receive`, and then says that it has founded.
+    fn voter(receive: fn(&mut dyn Read)) -> Api {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let api = Api::new(&listener.local_addr().unwrap().to_string(), None).unwrap();
+        let serve = move |socket: TcpStream| {
+            let mut request = BufReader::new(&socket);
+            let lines = request.by_ref().lines().map_while(Result::ok);
+            let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+            if head[0].starts_with("POST") {
+                receive(&mut request);
+            }
+            let status = r#"{"id": 1, "serving": true}"#;
+            _ = write!(
+                &socket,
+                "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{status}"
+            );
+        };
+        std::thread::spawn(move || {
+            for socket in listener.incoming().flatten() {
+                std::thread::spawn(move || serve(socket));
+            }
+        });
+        api
+    }
+
+    fn found(voter: Api, stall_max: Duration) -> Result<Status, FleetError> {
+        Fleet { nodes: vec![voter] }.found_within(vec![0; 100], stall_max, &mut |_| {})
+    }
+
+    #[test]
+    fn an_upload_may_take_longer_than_any_other_request() {
+        const TIMEOUT: Duration = Duration::from_secs(2);
+        let slow = voter(|body| {
+            std::thread::sleep(2 * TIMEOUT);
+            body.read_exact(&mut [0; 100]).unwrap();
+        });
+        assert!(
+            found(slow.with_timeout(TIMEOUT), STALL_MAX)
+                .unwrap()
+                .serving
+        );
+    }
+
+    #[test]
+    fn founding_is_given_up_when_nothing_moves() {
+        let stuck = voter(|body| _ = io::copy(body, &mut io::sink()));
+        let result = found(stuck, Duration::ZERO);
+        assert!(matches!(result, Err(FleetError::TimedOut(_))), "{result:?}");
+    }
+}
