@@ -45,6 +45,8 @@ pub struct Status {
     pub log_durable: u64,
     pub log_released: u64,
     pub disk_low: bool,
+    /// How far a voter's wall clock is ahead of the nearest other voter's. Negative if behind.
+    pub clock_error_seconds: f64,
     pub elections: u64,
     pub syncs: u64,
     pub checkpoints: u64,

@@ -89,14 +89,17 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
         _ if status.draining => "draining",
         _ => "serving",
     };
-    row.push(format!(
-        "{state}{}",
-        if status.disk_low {
-            "; its disk is nearly full"
-        } else {
-            ""
-        }
-    ));
+    let mut notes = vec![state.to_owned()];
+    if status.disk_low {
+        notes.push("its disk is nearly full".into());
+    }
+    let error = status.clock_error_seconds;
+    if error.abs() > worldkeep_cluster::CLOCK_ERROR_MAX.as_secs_f64() {
+        notes.push(format!(
+            "its clock differs from the others by {error:+.0} s"
+        ));
+    }
+    row.push(notes.join("; "));
     row
 }
 

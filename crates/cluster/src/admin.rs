@@ -65,6 +65,7 @@ pub struct Status {
     pub id: Peer,
     pub role: Role,
     pub world: Option<WorldId>,
+    /// See [`term_count`](crate::term_count).
     pub term: u64,
     pub primary: Option<VoterId>,
     pub serving: bool,
@@ -77,6 +78,8 @@ pub struct Status {
     pub released: u64,
     pub checkpoint: Option<Position>,
     pub disk_low: bool,
+    /// How far this voter's wall clock is ahead of the nearest other voter's. Negative if behind.
+    pub clock_error_micros: i64,
     pub voters: Vec<VoterStatus>,
     /// The node that feeds this edge.
     pub source: Option<Peer>,

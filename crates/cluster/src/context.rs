@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use worldkeep_log::Job;
-use worldkeep_schema::{Moment, WorldId};
+use worldkeep_schema::{Clock, Moment, WorldId};
 
 use crate::wire::{self, Message, Payload};
 use crate::{Config, Counters, Effect, Fatal, Lane, Peer, Tuning};
@@ -19,6 +19,8 @@ pub(crate) struct Context {
     pub world: Option<WorldId>,
     pub counters: Counters,
     pub rng: fastrand::Rng,
+    /// The last reading of it.
+    pub wall_clock: Clock,
     real_now: Option<Moment>,
     wake: Option<Moment>,
     tokens: u64,
@@ -35,6 +37,7 @@ impl Context {
             world: None,
             counters: Counters::default(),
             rng: fastrand::Rng::with_seed(config.boot),
+            wall_clock: Clock::default(),
             real_now: None,
             wake: None,
             tokens: 0,
@@ -47,6 +50,15 @@ impl Context {
         let before = self.real_now.unwrap_or(real_now);
         self.now = self.now + real_now.since(before).min(2 * self.tuning.heartbeat);
         self.real_now = Some(real_now.max(before));
+        // A deadline that was noted while handling an event may have passed since.
+        self.wake.take_if(|wake| *wake <= self.now);
+    }
+
+    /// The machine's own clocks, in which a pause counts in full.
+    pub fn clock(&self) -> Clock {
+        let now = self.real_now.unwrap_or_default();
+        let wall = self.wall_clock.wall + now.since(self.wall_clock.now);
+        Clock { now, wall }
     }
 
     /// Whether `deadline` has passed. If not, the replica wakes up for it.

@@ -15,7 +15,7 @@
 
 use bytes::Bytes;
 use worldkeep_log::{Done, Job, Position};
-use worldkeep_schema::WorldId;
+use worldkeep_schema::{Moment, Timestamp, WorldId};
 
 use crate::{Command, CommandError, Peer, VoterId};
 
@@ -103,6 +103,9 @@ pub enum Effect {
     Serving(bool),
     /// Whether the writer must refuse new calls, because the disks that commit are nearly full.
     DiskFull(bool),
+    /// For the writer of every voter. `None` while no other voter's clock can be read. The first
+    /// `Lead` comes after the first bounds.
+    Time(Option<TimeBounds>),
 
     Reply {
         token: u64,
@@ -110,6 +113,16 @@ pub enum Effect {
     },
     /// The process must end, with this message. The replica does nothing more.
     Fatal(Fatal),
+}
+
+/// What the voters' wall clocks showed at one moment, leaving out what only one of them showed.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct TimeBounds {
+    pub at: Moment,
+    /// Two clocks had reached this.
+    pub earliest: Timestamp,
+    /// Two clocks had not passed this.
+    pub latest: Timestamp,
 }
 
 /// The two connections of a link.
@@ -167,6 +180,11 @@ pub enum Fatal {
     Removed(VoterId),
     #[error("the voters now run another world; restart this edge to follow it")]
     WorldChanged,
+    #[error(
+        "the voters have lost commits that this node received, as when their disks go back to a \
+         snapshot; start it again to follow their new history"
+    )]
+    HistoryChanged,
     #[error(
         "{0} can no longer be read; restart this voter, and it will repair itself from its peers"
     )]

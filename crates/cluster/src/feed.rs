@@ -13,7 +13,7 @@ use worldkeep_schema::Moment;
 
 use crate::context::Context;
 use crate::log::{Log, Read, weight};
-use crate::wire::{self, Beacon, Message, Payload, Report};
+use crate::wire::{self, Beacon, Message, Payload, Place, Report};
 use crate::{EdgeId, Lane};
 
 #[derive(Default)]
@@ -225,7 +225,7 @@ impl Child {
                         message: wire::encode(
                             cx.world,
                             &Message::Feed {
-                                after,
+                                after: Place(log.position(after).expect("it precedes an entry")),
                                 beacon: beacon.clone(),
                             },
                             Payload::Entries(&entries),
@@ -246,10 +246,14 @@ impl Child {
         }
         self.is_behind = self.sent < durable;
         if self.wants_beacon(cx) {
+            let Some(after) = log.position(self.sent.min(durable)) else {
+                cx.send(edge, Message::TooOld);
+                return false;
+            };
             cx.send(
                 edge,
                 Message::Feed {
-                    after: self.sent,
+                    after: Place(after),
                     beacon: beacon.clone(),
                 },
             );

@@ -16,6 +16,7 @@ mod inputs;
 mod log;
 mod release;
 mod roster;
+mod term;
 mod voter;
 mod wire;
 
@@ -23,7 +24,7 @@ use std::fmt::Display;
 
 use bytes::Bytes;
 use worldkeep_log::Recovered;
-use worldkeep_schema::{DecodeError, Moment};
+use worldkeep_schema::{Clock, DecodeError, Moment};
 
 use context::Context;
 use edge::Edge;
@@ -31,7 +32,9 @@ use voter::Voter;
 
 pub use admin::{Command, CommandError, Counters, Role, Status, VoterStatus};
 pub use config::{Config, ConfigError, EdgeId, Member, Peer, Tuning, VOTERS, VoterId};
-pub use effect::{DurableBatch, Effect, Event, Fatal, ImageId, Lane, Mark, Restore};
+pub use effect::{DurableBatch, Effect, Event, Fatal, ImageId, Lane, Mark, Restore, TimeBounds};
+pub use term::term_count;
+pub use voter::CLOCK_ERROR_MAX;
 
 /// No message is longer, provided that no [`Event::Inputs`] is longer than 64 MiB.
 pub const MESSAGE_BYTES_MAX: usize = 66 << 20;
@@ -80,6 +83,11 @@ impl Replica {
             Node::Voter(voter) => voter.id().into(),
             Node::Edge(edge) => edge.id().into(),
         }
+    }
+
+    /// Tells a voter what its wall clock shows. Call it before each batch of other calls.
+    pub fn set_wall_clock(&mut self, clock: Clock) {
+        self.cx.wall_clock = clock;
     }
 
     pub fn handle(&mut self, now: Moment, event: Event) {

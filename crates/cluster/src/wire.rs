@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use worldkeep_log::{Checkpoint, Entry, Position};
-use worldkeep_schema::{Codec, DecodeError, Reader, WorldId, write_bytes};
+use worldkeep_schema::{Codec, DecodeError, Reader, Timestamp, WorldId, write_bytes};
 
 use crate::roster::Roster;
 use crate::{EdgeId, Lane, VoterId};
@@ -37,6 +37,9 @@ pub(crate) enum Message {
     },
     /// Payload: inputs, from a standby to the primary.
     Inputs,
+    AskTime(TimeQuestion),
+    /// The sender's wall clock.
+    Time(TimeQuestion, Timestamp),
 
     Fetch {
         manifest: Manifest,
@@ -57,9 +60,10 @@ pub(crate) enum Message {
         after: u64,
         relay_address: Option<String>,
     },
-    /// Payload: durable entries, or none to show that the source is alive.
+    /// Payload: durable entries, or none to show that the source is alive. `after` is in the
+    /// source's durable log, so an edge can tell whether that is the log which it has followed.
     Feed {
-        after: u64,
+        after: Place,
         beacon: Beacon,
     },
     /// Payload: inputs, from the edge and those below it.
@@ -140,6 +144,13 @@ pub(crate) struct Health {
     pub disk_stalled: bool,
 }
 
+/// Comes back with the answer, which shows the asker how old that can be.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) struct TimeQuestion {
+    pub boot: u64,
+    pub asked_at: u64,
+}
+
 #[derive(Clone, Debug, Codec)]
 pub(crate) struct Answer {
     pub nonce: u64,
@@ -188,6 +199,7 @@ pub(crate) struct Offer {
     pub has_room: bool,
     /// It can feed an edge that has the log up to here.
     pub base: u64,
+    pub durable: Place,
     /// `None` while it is busy sending it to others.
     pub checkpoint: Option<Manifest>,
 }
@@ -268,7 +280,7 @@ impl Message {
             Message::Raft { term, .. }
             | Message::Answer(Answer { term, .. })
             | Message::Copied(Copied { term, .. }) => *term,
-            Message::Follow { after, .. } | Message::Feed { after, .. } => *after,
+            Message::Follow { after, .. } => *after,
             _ => 0,
         }
     }

@@ -12,6 +12,7 @@ mod mail;
 mod replica;
 mod restore;
 mod shard;
+mod world_clock;
 mod writer;
 
 pub use committed::CommittedPart;

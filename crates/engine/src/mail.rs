@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use std::sync::Arc;
-use worldkeep_cluster::{CommandError, DurableBatch, Event, ImageId, Lane, Mark, Peer, Restore};
+use worldkeep_cluster::{
+    CommandError, DurableBatch, Event, ImageId, Lane, Mark, Peer, Restore, TimeBounds,
+};
 use worldkeep_log::Job;
 use worldkeep_logic::{LogLine, Logic};
 use worldkeep_sessions::{Ask, Release};
@@ -63,6 +65,7 @@ pub enum ToWriter {
     Follow,
     Inputs(Bytes),
     DiskFull(bool),
+    Time(Option<TimeBounds>),
     Compiled {
         module: Module,
         logic: Result<Box<dyn Logic>, String>,

@@ -69,6 +69,7 @@ impl ReplicaPart {
             Effect::Follow => Mail::Writer(ToWriter::Follow),
             Effect::Inputs(inputs) => Mail::Writer(ToWriter::Inputs(inputs)),
             Effect::DiskFull(full) => Mail::Writer(ToWriter::DiskFull(full)),
+            Effect::Time(bounds) => Mail::Writer(ToWriter::Time(bounds)),
             Effect::RouteChanged => {
                 post.extend(
                     (0..self.shards).map(|shard| Mail::Shard(shard, ToShard::RouteChanged)),
@@ -86,6 +87,7 @@ impl Part for ReplicaPart {
     type Message = ToReplica;
 
     fn handle(&mut self, clock: Clock, message: ToReplica, _: &mut Post) {
+        self.replica.set_wall_clock(clock);
         let before = self.reached();
         match message {
             ToReplica::Event(event) => return self.replica.handle(clock.now, event),
@@ -98,6 +100,7 @@ impl Part for ReplicaPart {
     }
 
     fn poll(&mut self, clock: Clock, post: &mut Post) -> Option<Moment> {
+        self.replica.set_wall_clock(clock);
         let wake = self.replica.advance(clock.now);
         while let Some(effect) = self.replica.poll_effect() {
             self.address(effect, post);

@@ -1,6 +1,7 @@
 //! The writer as a part.
 
 use crate::restore::Restorer;
+use crate::world_clock::WorldClock;
 use crate::{Config, Mail, Part, Post, ToReplica, ToWriter};
 use worldkeep_cluster::Event;
 use worldkeep_schema::{Clock, Moment};
@@ -9,6 +10,7 @@ use worldkeep_writer::{CallCost, Effect, Stats, Writer};
 pub struct WriterPart {
     writer: Writer,
     restorer: Restorer,
+    world_clock: WorldClock,
 }
 
 impl WriterPart {
@@ -16,7 +18,15 @@ impl WriterPart {
         WriterPart {
             writer: Writer::new(config.writer.clone()),
             restorer: Restorer::default(),
+            world_clock: WorldClock::default(),
         }
+    }
+
+    /// The writer never sees this machine's wall clock.
+    fn with_world_time(&mut self, now: Moment) -> Clock {
+        self.world_clock.reach(now, self.writer.world().time());
+        let wall = self.world_clock.read(now);
+        Clock { now, wall }
     }
 
     pub fn status(&self) -> Stats {
@@ -32,6 +42,7 @@ impl Part for WriterPart {
     type Message = ToWriter;
 
     fn handle(&mut self, clock: Clock, message: ToWriter, post: &mut Post) {
+        let clock = self.with_world_time(clock.now);
         match message {
             _ if self.restorer.has_failed() => {}
             ToWriter::Restore(step) => {
@@ -49,6 +60,7 @@ impl Part for WriterPart {
             ToWriter::Follow => self.writer.follow(),
             ToWriter::Inputs(inputs) => self.writer.inputs(clock, inputs),
             ToWriter::DiskFull(full) => self.writer.set_refusing(full),
+            ToWriter::Time(bounds) => self.world_clock.set_bounds(clock.now, bounds),
             ToWriter::Compiled { module, logic } => self.writer.compiled(module.digest(), logic),
         }
     }
@@ -57,6 +69,7 @@ impl Part for WriterPart {
         if self.restorer.has_failed() {
             return None;
         }
+        let clock = self.with_world_time(clock.now);
         let wake = self.writer.poll(clock);
         while let Some(effect) = self.writer.next_effect() {
             post.push(match effect {

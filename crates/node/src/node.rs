@@ -140,7 +140,7 @@ impl Node {
                 let primary = status.primary.map(|primary| primary.0);
                 tracing::info!(
                     ?role,
-                    term,
+                    term = worldkeep_cluster::term_count(term),
                     primary,
                     serving,
                     disk_low,

@@ -1,6 +1,7 @@
 //! An edge: no vote and no disk. It loads a voter's checkpoint, then follows durable entries by
 //! index from whichever node feeds it, and feeds other edges in turn.
 
+mod history;
 mod upstream;
 
 use std::time::Duration;
@@ -20,6 +21,7 @@ use crate::wire::{self, Beacon, Message, Offer, Received, Report};
 use crate::{
     CommandError, Config, EdgeId, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus,
 };
+use history::{Match, compare};
 use upstream::Upstream;
 
 pub(crate) struct Edge {
@@ -135,7 +137,9 @@ impl Edge {
                         .receive(cx, manifest, chunk, found.then_some(payload));
                 }
             }
-            (_, Message::Feed { after, beacon }) => self.fed(cx, from, after, beacon, &payload)?,
+            (_, Message::Feed { after, beacon }) => {
+                self.fed(cx, from, after.0, beacon, &payload)?
+            }
             (_, Message::Redirect { to, address }) => {
                 self.upstream.redirected(cx, from, to, address)
             }
@@ -171,11 +175,20 @@ impl Edge {
             return;
         }
         let has_state = self.release.released().is_some();
-        if has_state && offer.base <= self.log.end().index {
-            self.upstream.follow(cx, voter.into(), self.log.end().index);
-        } else if let Some(manifest) = offer.checkpoint
-            // Loading an image interrupts the clients, so first see if another voter has the log.
-            && (!has_state || self.upstream.has_searched_long(cx))
+        let end = self.log.end().index;
+        // Loading an image interrupts the clients, so first see if another voter has the log.
+        let search = match compare(&self.log, offer.durable.0) {
+            _ if !has_state => Duration::ZERO,
+            Match::Differs => return cx.stop(Fatal::HistoryChanged),
+            // A voter that only lags stops being current within this time.
+            Match::TooOldToTell => cx.tuning.contact_timeout,
+            _ if offer.base > end => cx.tuning.election_timeout,
+            Match::Same | Match::TooNewToTell => {
+                return self.upstream.follow(cx, voter.into(), end);
+            }
+        };
+        if let Some(manifest) = offer.checkpoint
+            && (!has_state || self.upstream.has_searched(cx, search))
         {
             self.upstream.leave(cx);
             self.bootstrap = Some(Bootstrap {
@@ -189,18 +202,32 @@ impl Edge {
         &mut self,
         cx: &mut Context,
         from: Peer,
-        after: u64,
+        after: Position,
         beacon: Beacon,
         payload: &Bytes,
     ) -> Result<(), DecodeError> {
-        let entries = wire::decode_entries(
-            payload,
-            Position {
-                term: 0,
-                index: after,
-            },
-            u64::MAX,
-        )?;
+        let entries = wire::decode_entries(payload, after, u64::MAX)?;
+        let end = self.log.end().index;
+        let known = entries.partition_point(|entry| entry.position.index <= end);
+        let last_known = entries[..known].last().map_or(after, |last| last.position);
+        match compare(&self.log, last_known) {
+            Match::Same => {}
+            Match::TooNewToTell => {
+                self.upstream.rewind(cx, from, end);
+                return Ok(());
+            }
+            Match::TooOldToTell => return Ok(()),
+            Match::Differs if self.upstream.source() != Some(from) => return Ok(()),
+            // Only a voter that is in touch with the primary has the last word.
+            Match::Differs if matches!(from, Peer::Voter(_)) && beacon.route.is_some() => {
+                cx.stop(Fatal::HistoryChanged);
+                return Ok(());
+            }
+            Match::Differs => {
+                self.upstream.abandon(cx, from);
+                return Ok(());
+            }
+        }
         if !self.upstream.accept(cx, from, beacon) {
             return Ok(());
         }
@@ -214,13 +241,8 @@ impl Edge {
         if self.log.is_congested(&cx.tuning) {
             return Ok(());
         }
-        let end = self.log.end().index;
-        match end.checked_sub(after) {
-            Some(known) => entries
-                .into_iter()
-                .skip(known as usize)
-                .for_each(|entry| self.log.append(entry)),
-            None => self.upstream.rewind(cx, end),
+        for entry in entries.into_iter().skip(known) {
+            self.log.append(entry);
         }
         Ok(())
     }
@@ -282,6 +304,10 @@ impl Edge {
         else {
             return self.inputs.discard();
         };
+        if !self.upstream.has_announced_route() {
+            // The source has yet to show that it has this edge's history.
+            self.inputs.discard();
+        }
         let report = Message::Report(Report {
             released,
             descendants: self.feed.descendants(),
@@ -326,6 +352,7 @@ impl Edge {
             released: self.release.released().unwrap_or(0),
             checkpoint: None,
             disk_low: false,
+            clock_error_micros: 0,
             voters: voters
                 .map(|member| VoterStatus {
                     member,

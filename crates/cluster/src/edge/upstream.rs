@@ -125,13 +125,9 @@ impl Upstream {
         }
     }
 
-    fn has_searched(&self, cx: &Context, duration: Duration) -> bool {
+    pub fn has_searched(&self, cx: &Context, duration: Duration) -> bool {
         self.searching_since
             .is_some_and(|since| cx.now.since(since) >= duration)
-    }
-
-    pub fn has_searched_long(&self, cx: &Context) -> bool {
-        self.has_searched(cx, cx.tuning.election_timeout)
     }
 
     pub fn search_afresh(&mut self) {
@@ -251,14 +247,15 @@ impl Upstream {
         });
     }
 
-    /// Asks the source to send again all that follows `after`.
-    pub fn rewind(&mut self, cx: &mut Context, after: u64) {
+    /// Asks `peer`, if it is the source, to send again all that follows `after`.
+    pub fn rewind(&mut self, cx: &mut Context, peer: Peer, after: u64) {
         // Every message behind a lost one shows the same gap.
         if let Some(source) = &mut self.source
+            && source.peer == peer
             && !cx.is_recent(source.rewound_at, cx.tuning.heartbeat)
         {
             source.rewound_at = Some(cx.now);
-            let peer = source.peer;
+            source.heard_at = Some(cx.now);
             self.ask(cx, peer, after);
         }
     }
@@ -336,6 +333,11 @@ impl Upstream {
     pub fn take_route_change(&mut self) -> bool {
         let route = self.source().zip(self.beacon.route);
         route.is_some() && std::mem::replace(&mut self.announced, route) != route
+    }
+
+    /// While it has not, inputs may be dropped: sessions send theirs again once it has.
+    pub fn has_announced_route(&self) -> bool {
+        self.announced.is_some()
     }
 
     pub fn link_up(&mut self, cx: &mut Context, peer: Peer, end: u64) {

@@ -274,7 +274,10 @@ impl Consensus {
             .primary
             .take_if(|primary| !is_primary || primary.term != store.term())
         {
-            tracing::info!(term = deposed.term, "no longer the primary");
+            tracing::info!(
+                term = crate::term_count(deposed.term),
+                "no longer the primary"
+            );
             deposed.stop_leading(cx);
             self.contact = None;
             self.timer.restart(cx);

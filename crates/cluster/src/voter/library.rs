@@ -16,6 +16,7 @@ use super::translate::{
 use crate::context::Context;
 use crate::log::{Log, Read};
 use crate::roster::Seat;
+use crate::term::draw_term_after;
 use crate::wire::Raft;
 
 /// The library compares `election_elapsed` with this to see whether a primary's lease holds.
@@ -70,7 +71,11 @@ impl Library {
         std::mem::swap(self.raft.mut_store(), &mut store.log);
         // Before an election the library would read all unapplied entries, for changes of members.
         self.raft.raft_log.applied = self.raft.raft_log.committed;
+        let term_before = self.raft.term;
         action(&mut self.raft);
+        if self.raft.state == StateRole::Candidate && self.raft.term != term_before {
+            self.redraw_term(cx);
+        }
         std::mem::swap(self.raft.mut_store(), &mut store.log);
 
         store.set_vote(cx, self.raft.term, self.raft.vote);
@@ -86,6 +91,18 @@ impl Library {
                 .raft_log
                 .stable_entries(last.position.index, last.position.term);
             store.append(cx, entries);
+        }
+    }
+
+    /// The library stands in the next higher term, which so far only its requests for votes name.
+    fn redraw_term(&mut self, cx: &mut Context) {
+        let next = self.raft.term;
+        let drawn = draw_term_after(next - 1, &mut cx.rng);
+        self.raft.term = drawn;
+        for message in &mut self.raft.msgs {
+            if (message.msg_type, message.term) == (MessageType::MsgRequestVote, next) {
+                message.term = drawn;
+            }
         }
     }
 

@@ -70,7 +70,12 @@ impl Voter {
             return Ok(());
         }
         self.heard_at.insert(from, cx.now);
+        self.clocks.heard(cx, from);
         match (message, &mut self.phase) {
+            (Message::AskTime(question), _) => {
+                cx.send(from, Message::Time(question, cx.clock().wall))
+            }
+            (Message::Time(question, wall), _) => self.clocks.answered(cx, from, question, wall),
             (Message::Answer(answer), Phase::Recovering(recovery)) => {
                 recovery.answered(from, answer.clone());
                 answer
@@ -219,6 +224,7 @@ impl Voter {
             children: self.feed.children() as u32,
             has_room: self.feed.children() < cx.tuning.voter_fanout,
             base: self.store.log.base().index,
+            durable: Place((self.store.log.position(self.durable())).unwrap_or_default()),
             checkpoint: self
                 .checkpoints
                 .manifest(cx)

@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod chunks;
+mod clocks;
 mod commands;
 mod consensus;
 mod disk;
@@ -30,6 +31,8 @@ use crate::wire::{Beacon, Health, Message};
 use crate::{Config, ConfigError, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus};
 use checkpoints::Checkpoints;
 use chunks::{Loader, Uploads};
+pub use clocks::CLOCK_ERROR_MAX;
+use clocks::Clocks;
 use commands::Pending;
 use consensus::{Consensus, Contact};
 use primary::Primary;
@@ -52,6 +55,7 @@ pub(crate) struct Voter {
     next_space_check: Moment,
 
     contacts: Contacts,
+    clocks: Clocks,
     started_at: Moment,
     heard_at: BTreeMap<VoterId, Moment>,
     next_query: Moment,
@@ -114,6 +118,7 @@ impl Voter {
             disk_full: false,
             next_space_check: cx.now,
             contacts,
+            clocks: Clocks::default(),
             started_at: cx.now,
             heard_at: BTreeMap::new(),
             next_query: cx.now,
@@ -195,6 +200,7 @@ impl Voter {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
+        self.clocks.advance(cx);
         self.advance_command(cx);
         self.agree(cx);
         self.store.flush(cx);
@@ -216,7 +222,7 @@ impl Voter {
                 .and_then(|roster| roster.seat(self.store.id()))
         {
             tracing::info!(
-                term = self.store.term(),
+                term = crate::term_count(self.store.term()),
                 index = self.store.log.end().index,
                 "log checked against the other voters"
             );
@@ -252,6 +258,7 @@ impl Voter {
         self.release.advance(cx, &self.store.log, self.durable());
         if let Phase::Running(consensus) = &mut self.phase
             && let Some(primary) = consensus.primary_mut()
+            && self.clocks.has_told_bounds()
             && primary.lead_if_ready(cx, self.release.released())
         {
             consensus.announce(cx, &self.store, None);
@@ -373,6 +380,7 @@ impl Voter {
             released: self.release.released().unwrap_or(0),
             checkpoint: self.checkpoints.position(),
             disk_low: self.store.disk_low,
+            clock_error_micros: self.clocks.error_micros(cx.clock()),
             voters: voters
                 .map(|member| VoterStatus {
                     member: member.clone(),

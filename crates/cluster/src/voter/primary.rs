@@ -86,7 +86,7 @@ impl Standby {
 
 impl Primary {
     pub fn new(cx: &Context, store: &Store, seat: Seat) -> Self {
-        tracing::info!(term = store.term(), "elected primary");
+        tracing::info!(term = crate::term_count(store.term()), "elected primary");
         Self {
             term: store.term(),
             seat,

@@ -7,4 +7,5 @@ mod harness;
 mod measurements;
 mod operations;
 mod restarts;
+mod rollbacks;
 mod voters;

@@ -1,6 +1,6 @@
 //! The restart rule, one clause at a time. Random faults seldom reach the narrower ones.
 
-use worldkeep_cluster::{Command, Event, Role, Tuning, VoterId};
+use worldkeep_cluster::{Command, Event, Role, Tuning, VoterId, term_count};
 use worldkeep_log::MemoryDisk;
 
 use crate::harness::{Cluster, Name, ms, tiny};
@@ -125,12 +125,16 @@ fn votes_given_to_another_run_do_not_count() {
     cluster.deafen(candidate);
     cluster.run(ms(10));
     assert_eq!(
-        cluster.status(candidate).term,
-        earlier.status(candidate).term
+        term_count(cluster.status(candidate).term),
+        term_count(earlier.status(candidate).term)
     );
+    let terms_led = cluster.referee.terms_led();
     cluster.replay(&votes, candidate);
-    cluster.run(ms(20));
-    assert_eq!(cluster.status(candidate).role, Role::Candidate);
+    for _ in 0..20 {
+        cluster.run(ms(1));
+        assert_ne!(cluster.status(candidate).role, Role::Primary);
+    }
+    assert_eq!(cluster.referee.terms_led(), terms_led);
 }
 
 #[test]

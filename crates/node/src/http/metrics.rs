@@ -89,6 +89,7 @@ fn plain_metrics(status: &Status) -> Vec<(&'static str, &'static str, f64)> {
         ("primary", "Whether this node is the primary.", (status.role == Role::Primary).into()),
         ("draining", "Whether this node is sending its clients elsewhere.", status.draining.into()),
         ("disk_low", "Whether this voter's disk is nearly full.", status.disk_low.into()),
+        ("clock_error_seconds", "How far this voter's clock is ahead of the nearest other voter's.", status.clock_error_seconds),
         ("term", "The term of the newest primary known.", status.term as f64),
         ("offset", "The last commit applied here.", status.offset as f64),
         ("rows", "Rows in committed state.", status.rows as f64),

@@ -151,7 +151,7 @@ impl Cluster {
                     self.answer(name, Happening::Event(Event::ImageChunk { image, chunk }));
                 }
             }
-            Effect::DropImage(_) => {}
+            Effect::DropImage(_) | Effect::Time(_) => {}
             Effect::Lead { term } => {
                 let state = app.committed.expect("led without state");
                 self.referee.leads(term, state.records);

@@ -7,7 +7,7 @@ use worldkeep_log::Position;
 
 use super::Name;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Referee {
     /// The hash of the state after each record that any node has applied.
     history: Vec<u64>,

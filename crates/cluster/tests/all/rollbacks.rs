@@ -1,0 +1,68 @@
+//! All three disks go back to a snapshot while an edge keeps running.
+
+use worldkeep_cluster::{Fatal, Tuning};
+
+use crate::harness::{Cluster, FIRST_EDGE, ms, tiny};
+
+const VOTERS: [u32; 3] = [1, 2, 3];
+
+fn restart_voters(cluster: &mut Cluster, meanwhile: impl FnOnce(&mut Cluster)) {
+    VOTERS.into_iter().for_each(|voter| cluster.kill(voter));
+    meanwhile(cluster);
+    VOTERS.into_iter().for_each(|voter| cluster.start(voter));
+}
+
+/// The edge is cut off from the rollback until the voters have made `later` commits.
+fn roll_back(seed: u64, tuning: Tuning, erased: u32, later: u32) -> Cluster {
+    let mut cluster = Cluster::new(seed, tuning, 1);
+    let mut snapshot = None;
+    restart_voters(&mut cluster, |cluster| {
+        let disks = VOTERS.map(|voter| cluster.machine(voter).disk.copy());
+        snapshot = Some((disks, cluster.referee.clone()));
+    });
+    cluster.settle();
+    (0..erased).for_each(|_| _ = cluster.round_trip(FIRST_EDGE));
+
+    restart_voters(&mut cluster, |cluster| {
+        let (disks, referee) = snapshot.unwrap();
+        cluster.referee = referee;
+        for (voter, disk) in VOTERS.into_iter().zip(disks) {
+            cluster.machine(voter).disk = disk;
+        }
+    });
+    cluster.isolate(FIRST_EDGE);
+    cluster.machine(FIRST_EDGE).may_stop = true;
+    (0..later).for_each(|_| _ = cluster.round_trip(1));
+    cluster.network.cuts.clear();
+    cluster.run(ms(5_000));
+    cluster
+}
+
+#[test]
+fn an_edge_stops_rather_than_join_two_histories() {
+    for (seed, (erased, later)) in (0..).zip([(0, 20), (3, 7), (20, 0), (20, 3)]) {
+        let mut cluster = roll_back(seed, Tuning::default(), erased, later);
+        assert_eq!(
+            cluster.machine(FIRST_EDGE).fatal,
+            Some(Fatal::HistoryChanged)
+        );
+    }
+}
+
+#[test]
+fn an_edge_that_has_no_log_to_compare_leaves_the_erased_history_too() {
+    let tuning = Tuning {
+        tail_bytes: 0,
+        ..tiny()
+    };
+    let mut reloaded = 0;
+    for seed in 0..8 {
+        let mut cluster = roll_back(seed, tuning.clone(), 20, 1);
+        if cluster.is_up(FIRST_EDGE) {
+            assert_eq!(cluster.status(FIRST_EDGE).counters.restores, 2);
+            cluster.settle();
+            reloaded += 1;
+        }
+    }
+    assert!(reloaded > 0);
+}
