@@ -39,25 +39,37 @@ impl Doorkeeper {
     }
 
     pub fn admit_guest(&self) -> Result<SignedIn, CloseReason> {
+        self.sign_in_guest(&guest_subject())
+    }
+
+    /// Gives the holder of a guest's token a new one, which is good for a whole lifetime again.
+    pub fn renew_guest(&self, token: &str) -> Option<SignedIn> {
+        self.sign_in_guest(&self.verifier.guest_subject(token)?)
+            .ok()
+    }
+
+    fn sign_in_guest(&self, subject: &str) -> Result<SignedIn, CloseReason> {
         let refusal = || CloseReason::Unauthenticated(TokenError::NoGuests.to_string());
         let signer = self.guests.as_ref().ok_or_else(refusal)?;
-        let subject = guest_subject();
         let principal = Principal {
-            identity: signer.identity(&subject),
+            identity: signer.identity(subject),
             admin: false,
         };
         Ok(SignedIn {
             principal,
-            new_token: Some(signer.sign(&subject, GUEST_TOKEN_LIFETIME)),
+            new_token: Some(signer.sign(subject, GUEST_TOKEN_LIFETIME)),
         })
     }
 }
 
 impl Authenticator for Doorkeeper {
     fn sign_in(&self, token: &str, _: Timestamp) -> Result<SignedIn, CloseReason> {
-        match token {
-            "" => self.admit_guest(),
-            _ => Ok(SignedIn {
+        if token.is_empty() {
+            return self.admit_guest();
+        }
+        match self.renew_guest(token) {
+            Some(guest) => Ok(guest),
+            None => Ok(SignedIn {
                 principal: self.verify(token)?,
                 new_token: None,
             }),

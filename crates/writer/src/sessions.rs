@@ -1,22 +1,17 @@
-//! Sessions: opening and ending them, the nodes' leases, and the connect and disconnect hooks.
-//!
-//! A hook's changes and the change of session are one record, so each hook runs once. Hooks follow
-//! an identity, not a connection: connect runs when its first session with presence starts, and
-//! disconnect when its last one ends.
+//! Sessions: opening and ending them, and the nodes' leases.
 //!
 //! Nothing here keeps a deadline for each session. A sweep walks over all streams, a slice at a
 //! time, and works out from their replicated state which are over. So a new primary has nothing to
 //! rebuild, and gives every session a whole grace period from its own start.
 
+mod hooks;
+
 use crate::admission::{admit_stream, is_newcomer};
-use crate::calls::shortened;
-use crate::modules::Compiled;
 use crate::{SLICE, Writer};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
-use worldkeep_logic::{Entry, Failure, Hook};
 use worldkeep_protocol::CloseReason;
-use worldkeep_schema::{Codec, Moment, Principal, StreamId};
+use worldkeep_schema::{Moment, Principal, StreamId};
 use worldkeep_state::{Attachment, Cause, Input, Session, Status, Stream};
 
 const SWEEP_PERIOD: Duration = Duration::from_millis(500);
@@ -224,7 +219,13 @@ impl Writer {
                 let owned = world
                     .stream(id)
                     .filter(|stream| stream.owner() == principal.identity);
-                (id, owned.ok_or(CloseReason::StreamGone)?.epoch() + 1)
+                let before = owned.ok_or(CloseReason::StreamGone)?.session();
+                // Taking it over would log its player out.
+                if before.keeps_online() && !presence {
+                    let reason = "a client that is online holds this stream";
+                    return Err(CloseReason::Unavailable(reason.into()));
+                }
+                (id, before.epoch + 1)
             }
             None if principal.admin => (world.next_stream(), 1),
             None => {
@@ -250,82 +251,6 @@ impl Writer {
             attachment,
             status: Status::Attached,
         })
-    }
-
-    /// Records the session, with the hook that the change calls for.
-    fn change_session(&mut self, session: Session, may_hook: bool) -> Result<(), NotYet> {
-        let before = self.world().stream(session.stream);
-        let was_counted = before.is_some_and(|stream| stream.session().keeps_online());
-        let hook = match (
-            was_counted,
-            session.keeps_online(),
-            self.world().presences(session.owner),
-        ) {
-            (false, true, 0) => Some(Hook::Connect),
-            (true, false, 1) => Some(Hook::Disconnect),
-            _ => None,
-        };
-        if hook.is_some() && matches!(self.modules.active(), Some(Compiled::Failed(_))) {
-            // The hook cannot be skipped. A session that is over is ended by a later sweep.
-            if session.status == Status::Attached {
-                let reason =
-                    CloseReason::Unavailable("the primary could not compile the module".into());
-                self.ledger
-                    .record(&Cause::OpenRefused(session.attachment, reason));
-            } else if self
-                .session_at(session.stream, session.epoch)
-                .is_some_and(|old| old.status == Status::Attached)
-            {
-                let status = Status::Lingering(self.ledger.time);
-                self.ledger
-                    .record(&Cause::Session(Session { status, ..session }));
-            }
-            return Ok(());
-        }
-        match hook.filter(|&hook| {
-            self.modules
-                .logic()
-                .is_some_and(|logic| logic.has_hook(hook))
-        }) {
-            None => self.ledger.record(&Cause::Session(session)),
-            Some(hook) if may_hook => self.run_hook(hook, session),
-            Some(_) => return Err(NotYet),
-        }
-        self.count_work();
-        Ok(())
-    }
-
-    fn run_hook(&mut self, hook: Hook, session: Session) {
-        let paid_until = self.lead.sessions.hooks_paid_until.max(self.ledger.now);
-        self.lead.sessions.hooks_paid_until = paid_until + self.hook_spacing();
-        self.stats.hooks_run += 1;
-        let context = self.context(Principal {
-            identity: session.owner,
-            admin: session.admin,
-        });
-        let logic = self.modules.logic().expect("logic that has the hook");
-        let (mut transaction, batch) = self.ledger.begin();
-        transaction.assume_online(session.owner, hook == Hook::Connect);
-        let problem = match logic.invoke(
-            Entry::Hook(hook),
-            &context,
-            &[],
-            &mut transaction,
-            &mut self.reply,
-        ) {
-            Ok(()) => return transaction.commit(&Cause::Session(session), batch),
-            Err(Failure::Rejected) => {
-                String::from_bytes(&self.reply).expect("a hook's error was checked")
-            }
-            Err(Failure::Failed(problem)) => problem,
-        };
-        drop(transaction);
-        self.ledger.record(&match hook {
-            Hook::Connect => {
-                Cause::OpenRefused(session.attachment, CloseReason::Denied(shortened(problem)))
-            }
-            _ => Cause::Session(session),
-        });
     }
 
     fn sweep(&mut self) {

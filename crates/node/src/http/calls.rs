@@ -6,6 +6,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
+use worldkeep_engine::SignedIn;
 use worldkeep_protocol::{Action, Found};
 use worldkeep_schema::limits::ARGUMENT_BYTES_MAX;
 use worldkeep_schema::{
@@ -32,7 +33,16 @@ pub(super) struct DecodeAs {
 }
 
 pub(super) async fn guest(State(gateway): Shared) -> Answer {
-    let guest = gateway.node.doorkeeper.admit_guest()?;
+    guest_answer(&gateway.node.doorkeeper.admit_guest()?)
+}
+
+pub(super) async fn renew_guest(State(gateway): Shared, caller: Caller) -> Answer {
+    let guest = (gateway.node.doorkeeper.renew_guest(&caller.token))
+        .ok_or_else(|| HttpError::bad_request("only a guest's token can be renewed"))?;
+    guest_answer(&guest)
+}
+
+fn guest_answer(guest: &SignedIn) -> Answer {
     Json::ok(json!({ "identity": guest.principal.identity.to_string(), "token": guest.new_token }))
 }
 

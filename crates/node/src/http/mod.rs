@@ -91,6 +91,7 @@ fn routes() -> Router<Arc<Gateway>> {
     console::routes()
         .route(worldkeep_protocol::PATH, get(upgrade::connect))
         .route("/v1/guest", post(calls::guest))
+        .route("/v1/guest/renew", post(calls::renew_guest))
         .route("/v1/streams", post(calls::open_stream))
         .route("/v1/call/{name}", post(calls::call))
         .route("/v1/requests/{id}", get(calls::look_up))

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use worldkeep_schema::{Identity, StreamId};
+use worldkeep_schema::{Identity, Principal, StreamId};
 
 use super::HttpError;
 use super::extract::Caller;
@@ -15,6 +15,10 @@ use crate::node::Node;
 const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 const IDLE_SESSIONS_MAX: usize = 4096;
 const SWEEP_PERIOD: Duration = Duration::from_secs(5);
+/// Only opening a session runs the connect hook, which may have banned its player since. So this
+/// many of a player's requests in each period open theirs again, and the rest are taken on trust.
+const CHECKS_PER_PERIOD: u32 = 8;
+const CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// A session is only ever reused for the same identity and rights. The stream is set if the caller
 /// numbers its requests, and then serves no request without an ID.
@@ -29,6 +33,8 @@ pub(super) struct Pool {
 struct Idle {
     sessions: HashMap<Key, Vec<(Session, Instant)>>,
     count: usize,
+    /// When each player's period began, and the checks that it has passed since.
+    checks: HashMap<Identity, (Instant, u32)>,
 }
 
 impl Pool {
@@ -45,13 +51,39 @@ impl Pool {
         caller: &Caller,
         stream: Option<StreamId>,
     ) -> Result<Session, HttpError> {
-        while let Some(mut session) = self.take_idle(key(caller, stream)) {
+        let idle = std::iter::from_fn(|| self.take_idle(key(caller, stream)))
             // A draining node is about to close it, perhaps with a request under way.
-            if session.catch_up() && !self.node.is_draining() {
-                return Ok(session);
-            }
+            .find_map(|mut session| {
+                (session.catch_up() && !self.node.is_draining()).then_some(session)
+            });
+        let Principal { identity, admin } = caller.principal;
+        let stream = match idle {
+            Some(session) if admin || self.is_trusted(identity) => return Ok(session),
+            Some(ref session) => Some(session.stream),
+            None => stream,
+        };
+        let opened = Session::open(&self.node, &caller.token, stream).await;
+        match &opened {
+            Ok(_) => self.count_check(identity),
+            Err(_) => drop(self.idle().checks.remove(&identity)),
         }
-        Session::open(&self.node, &caller.token, stream).await
+        opened
+    }
+
+    fn is_trusted(&self, player: Identity) -> bool {
+        let checks = self.idle().checks.get(&player).copied();
+        checks.is_some_and(|(since, passed)| {
+            passed >= CHECKS_PER_PERIOD && since.elapsed() < CHECK_PERIOD
+        })
+    }
+
+    fn count_check(&self, player: Identity) {
+        let mut idle = self.idle();
+        let checks = idle.checks.entry(player).or_insert((Instant::now(), 0));
+        if checks.0.elapsed() >= CHECK_PERIOD {
+            *checks = (Instant::now(), 0);
+        }
+        checks.1 += 1;
     }
 
     /// Only for a session with nothing under way.
@@ -76,6 +108,7 @@ impl Pool {
                 });
                 !sessions.is_empty()
             });
+            (idle.checks).retain(|_, (since, _)| since.elapsed() < CHECK_PERIOD);
             idle.count = idle.sessions.values().map(Vec::len).sum();
         }
     }

@@ -40,7 +40,8 @@ fn visit(rig: &mut Rig, who: Identity) -> Result<Client, CloseReason> {
 
 /// Returns the reason for the first refusal.
 fn flood(rig: &mut Rig, visitors: impl Iterator<Item = Identity>) -> String {
-    let mut visits = visitors.take(STREAMS_MAX).map(|who| visit(rig, who));
+    let unbanned = visitors.filter(|who| who.0[0] != 13);
+    let mut visits = unbanned.take(STREAMS_MAX).map(|who| visit(rig, who));
     match visits.find_map(Result::err) {
         Some(CloseReason::OverLimit(reason)) => reason,
         other => panic!("{other:?}"),

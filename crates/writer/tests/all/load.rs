@@ -63,6 +63,14 @@ impl Caller {
 
 fn players(rig: &mut Rig, count: u16, cost_micros: u64, per_second: u32) -> Vec<Caller> {
     (1..=count)
+        // The game bans player 13.
+        .map(|player| {
+            if player % 256 == 13 {
+                1001 + player
+            } else {
+                player
+            }
+        })
         .map(|player| Caller::new(rig.open(player, false), cost_micros, per_second))
         .collect()
 }

@@ -137,3 +137,26 @@ fn a_storm_of_logins_and_logouts_is_paced_while_calls_go_on() {
         (0, 2 * 2988)
     );
 }
+
+#[test]
+fn a_session_without_presence_must_pass_the_connect_hook_which_leaves_no_trace() {
+    let (mut rig, _) = Rig::new();
+    let offset = rig.committed.offset();
+    let banned = rig.open_input(13, false, None);
+    assert_eq!(
+        rig.try_open(&banned).err(),
+        Some(CloseReason::Denied("banned".into()))
+    );
+    let tool = rig.open(1, false);
+    rig.reopen(1, false, &tool).unwrap();
+    assert_eq!((rig.notes().len(), rig.committed.offset()), (0, offset));
+}
+
+#[test]
+fn a_session_without_presence_cannot_take_the_stream_of_one_with() {
+    let (mut rig, _) = Rig::new();
+    let client = rig.open(1, true);
+    let refusal = rig.reopen(1, false, &client).unwrap_err();
+    assert!(refusal.is_temporary(), "{refusal}");
+    assert_eq!(rig.notes(), ["hello 1 true"]);
+}

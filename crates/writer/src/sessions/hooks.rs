@@ -1,0 +1,163 @@
+//! The connect and disconnect hooks.
+//!
+//! A hook's changes and the change of session are one record, so each hook runs once. Hooks follow
+//! an identity, not a connection: connect runs when its first session with presence starts, and
+//! disconnect when its last one ends.
+//!
+//! Games ban players in the connect hook, so every other session of a player must pass it too. For
+//! those it runs as a check, whose writes are undone.
+
+use super::NotYet;
+use crate::Writer;
+use crate::calls::shortened;
+use crate::modules::Compiled;
+use worldkeep_logic::{Entry, Failure, Hook};
+use worldkeep_protocol::CloseReason;
+use worldkeep_schema::{Codec, Principal};
+use worldkeep_state::{Cause, Session, Status};
+
+/// The logic that a change of session calls for.
+#[derive(Clone, Copy)]
+enum Needed {
+    Run(Hook),
+    Check,
+}
+
+impl Needed {
+    fn hook(self) -> Hook {
+        match self {
+            Needed::Run(hook) => hook,
+            Needed::Check => Hook::Connect,
+        }
+    }
+}
+
+impl Writer {
+    /// Records the session, with the hook that the change calls for.
+    pub(super) fn change_session(
+        &mut self,
+        session: Session,
+        may_hook: bool,
+    ) -> Result<(), NotYet> {
+        let needed = self.needed_for(&session);
+        if needed.is_some() && matches!(self.modules.active(), Some(Compiled::Failed(_))) {
+            self.change_session_without_logic(session);
+            return Ok(());
+        }
+        let logic = self.modules.logic();
+        match needed.filter(|needed| logic.is_some_and(|logic| logic.has_hook(needed.hook()))) {
+            None => self.ledger.record(&Cause::Session(session)),
+            // It commits nothing, so it is as cheap as a call and need not be paced.
+            Some(Needed::Check) => self.check_and_open(session),
+            Some(Needed::Run(hook)) if may_hook => self.run_hook(hook, session),
+            Some(Needed::Run(_)) => return Err(NotYet),
+        }
+        self.count_work();
+        Ok(())
+    }
+
+    fn needed_for(&self, session: &Session) -> Option<Needed> {
+        let world = self.world();
+        let before = world.stream(session.stream).map(|stream| stream.session());
+        let was_counted = before.is_some_and(Session::keeps_online);
+        let attaches = before.is_none_or(|before| before.epoch != session.epoch);
+        match (
+            was_counted,
+            session.keeps_online(),
+            world.presences(session.owner),
+        ) {
+            (false, true, 0) => Some(Needed::Run(Hook::Connect)),
+            (true, false, 1) => Some(Needed::Run(Hook::Disconnect)),
+            // A player who comes back within the grace period never left. Administrators must be
+            // able to get in and mend a hook that turns everyone away.
+            (false, ..) if attaches && !session.admin => Some(Needed::Check),
+            _ => None,
+        }
+    }
+
+    /// The hook cannot be skipped. A session that is over is ended by a later sweep.
+    fn change_session_without_logic(&mut self, session: Session) {
+        if session.status == Status::Attached {
+            let reason =
+                CloseReason::Unavailable("the primary could not compile the module".into());
+            self.ledger
+                .record(&Cause::OpenRefused(session.attachment, reason));
+        } else if self
+            .session_at(session.stream, session.epoch)
+            .is_some_and(|old| old.status == Status::Attached)
+        {
+            let status = Status::Lingering(self.ledger.time);
+            self.ledger
+                .record(&Cause::Session(Session { status, ..session }));
+        }
+    }
+
+    fn run_hook(&mut self, hook: Hook, session: Session) {
+        let paid_until = self.lead.sessions.hooks_paid_until.max(self.ledger.now);
+        self.lead.sessions.hooks_paid_until = paid_until + self.hook_spacing();
+        self.stats.hooks_run += 1;
+        let context = self.context(owner_of(&session));
+        let logic = self.modules.logic().expect("logic that has the hook");
+        let (mut transaction, batch) = self.ledger.begin();
+        transaction.assume_online(session.owner, hook == Hook::Connect);
+        let entry = Entry::Hook(hook);
+        let failure = match logic.invoke(entry, &context, &[], &mut transaction, &mut self.reply) {
+            Ok(()) => return transaction.commit(&Cause::Session(session), batch),
+            Err(failure) => failure,
+        };
+        drop(transaction);
+        match hook {
+            Hook::Connect => self.deny(&session, failure),
+            _ => self.ledger.record(&Cause::Session(session)),
+        }
+    }
+
+    fn check_and_open(&mut self, session: Session) {
+        self.collect_log();
+        let is_online = self.world().presences(session.owner) > 0;
+        let context = self.context(owner_of(&session));
+        let logic = self.modules.logic().expect("logic that has the hook");
+        let (mut transaction, _) = self.ledger.begin();
+        // A connect hook may count on its player being offline, as when it inserts an avatar. So
+        // the check asks whether the player could log out and in again.
+        if is_online {
+            transaction.assume_online(session.owner, false);
+            let entry = Entry::Hook(Hook::Disconnect);
+            if (logic.invoke(entry, &context, &[], &mut transaction, &mut self.reply)).is_err() {
+                drop(transaction);
+                transaction = self.ledger.begin().0;
+            }
+        }
+        transaction.assume_online(session.owner, true);
+        let entry = Entry::Hook(Hook::Connect);
+        let verdict = logic.invoke(entry, &context, &[], &mut transaction, &mut self.reply);
+        drop(transaction);
+        match verdict {
+            Ok(()) => {
+                // Its lines would tell of a login that did not happen.
+                logic.take_log();
+                self.ledger.record(&Cause::Session(session));
+            }
+            Err(failure) => self.deny(&session, failure),
+        }
+    }
+
+    fn deny(&mut self, session: &Session, failure: Failure) {
+        let reason = match failure {
+            Failure::Rejected => {
+                String::from_bytes(&self.reply).expect("a hook's error was checked")
+            }
+            Failure::Failed(problem) => problem,
+        };
+        let reason = CloseReason::Denied(shortened(reason));
+        self.ledger
+            .record(&Cause::OpenRefused(session.attachment, reason));
+    }
+}
+
+fn owner_of(session: &Session) -> Principal {
+    Principal {
+        identity: session.owner,
+        admin: session.admin,
+    }
+}
