@@ -3,9 +3,11 @@
 //! The build has a Cargo profile of its own, so it neither disturbs nor waits for the crate's
 //! native builds, and it gives the same code whatever the crate's release profile says.
 
+use crate::sources::{Artifact, stale_packages};
+use serde::Deserialize;
 use std::env;
 use std::ffi::OsString;
-use std::fs;
+use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -38,8 +40,10 @@ pub enum BuildError {
     Compilation(PathBuf),
     #[error("cargo built no .wasm file for {}", .0.display())]
     NoArtifact(PathBuf),
-    #[error("cannot read {}: {source}", path.display())]
-    Read { path: PathBuf, source: io::Error },
+    #[error("cannot use {}: {source}", path.display())]
+    File { path: PathBuf, source: io::Error },
+    #[error("cargo keeps an earlier build of {0}; run `cargo clean`")]
+    Stale(String),
 }
 
 /// Builds the library crate in `directory` and returns the module, ready to publish.
@@ -50,31 +54,98 @@ pub fn build_module(directory: impl AsRef<Path>) -> Result<Vec<u8>, BuildError> 
     if !directory.join("Cargo.toml").is_file() {
         return Err(BuildError::NotACrate(directory.into()));
     }
-    let output = cargo_command(directory)?
-        .output()
-        .map_err(BuildError::Cargo)?;
-    if !output.status.success() {
-        return Err(BuildError::Compilation(directory.into()));
+    let rustc = wasm_compiler(directory)?;
+    let cargo = Cargo { directory, rustc };
+    let _lock = cargo.lock_target_directory()?;
+    let mut cleaned = false;
+    loop {
+        let artifacts = cargo.build()?;
+        // Cargo reports a crate after its dependencies, so the last WebAssembly file is the module.
+        let mut files = artifacts.iter().flat_map(|artifact| &artifact.filenames);
+        let module = (files.rfind(|file| file.extension().is_some_and(|it| it == "wasm")))
+            .ok_or_else(|| BuildError::NoArtifact(directory.into()))?;
+        let stale = stale_packages(&artifacts, module).map_err(file_error(module))?;
+        match stale.first() {
+            None => return fs::read(module).map_err(file_error(module)),
+            Some(package) if cleaned => return Err(BuildError::Stale(package.clone())),
+            Some(_) => cleaned = true,
+        }
+        let packages = stale.iter().flat_map(|package| ["--package", package]);
+        cargo.run(cargo.for_module("clean").arg("--quiet").args(packages))?;
     }
-    let path = last_wasm_artifact(&String::from_utf8_lossy(&output.stdout))
-        .ok_or_else(|| BuildError::NoArtifact(directory.into()))?;
-    fs::read(&path).map_err(|source| BuildError::Read { path, source })
 }
 
-fn cargo_command(directory: &Path) -> Result<Command, BuildError> {
-    let mut cargo = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
-    cargo
-        .current_dir(directory)
-        .env("RUSTC", wasm_compiler(directory)?)
-        .args(["rustc", "--lib", "--crate-type", "cdylib"])
-        .args(["--target", TARGET, "--profile", PROFILE])
-        .arg("--message-format=json-render-diagnostics")
-        .stdin(Stdio::null())
-        .stderr(Stdio::inherit());
-    for setting in PROFILE_SETTINGS {
-        cargo.args(["--config", &format!("profile.{PROFILE}.{setting}")]);
+fn file_error(path: &Path) -> impl Fn(io::Error) -> BuildError {
+    move |source| BuildError::File {
+        path: path.into(),
+        source,
     }
-    Ok(cargo)
+}
+
+struct Cargo<'a> {
+    directory: &'a Path,
+    rustc: OsString,
+}
+
+impl Cargo<'_> {
+    fn build(&self) -> Result<Vec<Artifact>, BuildError> {
+        let mut build = self.for_module("rustc");
+        build
+            .args(["--lib", "--crate-type", "cdylib"])
+            .arg("--message-format=json-render-diagnostics");
+        let messages = self.run(&mut build)?;
+        let artifacts = messages.lines().flat_map(serde_json::from_str);
+        Ok(artifacts.collect())
+    }
+
+    /// Crates of one name share a file there, so no other build may come between this one and
+    /// the reading of its result.
+    fn lock_target_directory(&self) -> Result<File, BuildError> {
+        #[derive(Deserialize)]
+        struct Metadata {
+            target_directory: PathBuf,
+        }
+        let mut ask = self.command("metadata");
+        let metadata = self.run(ask.args(["--no-deps", "--format-version=1"]))?;
+        let Metadata { target_directory } =
+            serde_json::from_str(&metadata).map_err(|error| BuildError::Cargo(error.into()))?;
+        let path = target_directory.join(".worldkeep-lock");
+        let lock = || {
+            fs::create_dir_all(&target_directory)?;
+            let file = File::create(&path)?;
+            file.lock().map(|()| file)
+        };
+        lock().map_err(file_error(&path))
+    }
+
+    fn command(&self, subcommand: &str) -> Command {
+        let mut cargo = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
+        cargo
+            .arg(subcommand)
+            .current_dir(self.directory)
+            .env("RUSTC", &self.rustc)
+            .stdin(Stdio::null())
+            .stderr(Stdio::inherit());
+        cargo
+    }
+
+    fn for_module(&self, subcommand: &str) -> Command {
+        let mut cargo = self.command(subcommand);
+        cargo.args(["--target", TARGET, "--profile", PROFILE]);
+        for setting in PROFILE_SETTINGS {
+            cargo.args(["--config", &format!("profile.{PROFILE}.{setting}")]);
+        }
+        cargo
+    }
+
+    /// Returns what it printed.
+    fn run(&self, command: &mut Command) -> Result<String, BuildError> {
+        let output = command.output().map_err(BuildError::Cargo)?;
+        match output.status.success() {
+            true => Ok(String::from_utf8_lossy(&output.stdout).into()),
+            false => Err(BuildError::Compilation(self.directory.into())),
+        }
+    }
 }
 
 /// The first compiler that has the target's standard library. The last candidate is where
@@ -99,16 +170,4 @@ fn wasm_compiler(directory: &Path) -> Result<OsString, BuildError> {
     candidates
         .find(builds_wasm)
         .ok_or(BuildError::NoWasmCompiler)
-}
-
-/// Cargo reports a crate after its dependencies, so the last WebAssembly file is the module.
-fn last_wasm_artifact(messages: &str) -> Option<PathBuf> {
-    messages.lines().rev().find_map(|line| {
-        let message: serde_json::Value = serde_json::from_str(line).ok()?;
-        let files = message.get("filenames")?.as_array()?;
-        let mut files = files.iter().filter_map(|file| file.as_str());
-        files
-            .find(|file| file.ends_with(".wasm"))
-            .map(PathBuf::from)
-    })
 }

@@ -4,6 +4,7 @@ mod build;
 mod dev;
 mod new;
 mod sdk;
+mod sources;
 
 pub use build::{BuildError, build_module};
 pub use dev::{DevWorld, dev};

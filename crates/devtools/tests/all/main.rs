@@ -1,3 +1,4 @@
+mod build;
 mod dev;
 mod new;
 /// The new game's own tests run here too.
