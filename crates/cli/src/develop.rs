@@ -98,6 +98,8 @@ impl Dev {
 
 impl DevWorld for DevCluster {
     fn publish(&mut self, module: &[u8]) -> Result<String, String> {
+        // A node may have ended during the build, and another cluster's may have its port.
+        (self.cluster.check_port(0)).map_err(|error| error.to_string())?;
         self.cluster
             .admin(0)
             .publish(module, self.options)

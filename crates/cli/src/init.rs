@@ -42,11 +42,7 @@ impl Init {
         );
         let places = self.places()?;
         let keys = self.directory.join("keys");
-        ensure!(
-            !keys.exists(),
-            "{} exists, and keys are never overwritten",
-            keys.display()
-        );
+        self.check_directory(places.len())?;
         WorldKeys::create(&keys)?;
         let voters = (1..=3).zip(&places).map(|(id, place)| Peer {
             id,
@@ -54,17 +50,12 @@ impl Init {
         });
         let (voters, mut urls): (Vec<_>, _) = (voters.collect(), Vec::new());
         for (number, place) in (1..).zip(&places) {
-            let (name, config) = match number {
-                1..=3 => (
-                    format!("voter{number}"),
-                    NodeConfig::voter(number, "keys", format!("data{number}")),
-                ),
-                _ => (format!("edge{}", number - 3), NodeConfig::edge("keys")),
+            let config = match number {
+                1..=3 => NodeConfig::voter(number, "keys", format!("data{number}")),
+                _ => NodeConfig::edge("keys"),
             };
-            let (config, file) = (
-                place.settle(config, &voters),
-                self.directory.join(name).with_extension("toml"),
-            );
+            let config = place.settle(config, &voters);
+            let file = self.directory.join(file_name(number as usize));
             config
                 .save(&file)
                 .with_context(|| format!("cannot write {}", file.display()))?;
@@ -84,6 +75,19 @@ impl Init {
             "Start each with `worldkeep node FILE`, then run `worldkeep found --keys {}`.",
             keys.display()
         );
+        Ok(())
+    }
+
+    fn check_directory(&self, nodes: usize) -> Result<()> {
+        let others = ["keys", "nodes", "data1", "data2", "data3"].map(String::from);
+        for name in others.into_iter().chain((1..=nodes).map(file_name)) {
+            let path = self.directory.join(name);
+            ensure!(
+                !path.exists(),
+                "{} exists, and a world's files are never overwritten",
+                path.display()
+            );
+        }
         Ok(())
     }
 
@@ -112,6 +116,14 @@ impl Init {
             });
         }
         Ok(places)
+    }
+}
+
+/// Nodes are numbered from 1, voters first.
+fn file_name(node: usize) -> String {
+    match node {
+        1..=3 => format!("voter{node}.toml"),
+        _ => format!("edge{}.toml", node - 3),
     }
 }
 

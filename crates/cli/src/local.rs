@@ -44,6 +44,7 @@ pub struct Layout {
 
 impl Layout {
     pub fn start(&self, directory: &Path, guests: bool) -> Result<LocalCluster> {
+        LocalCluster::check_directory(directory)?;
         let options = LocalOptions::new(std::env::current_exe()?)
             .directory(directory)
             .edges(self.edges.into())

@@ -2,10 +2,11 @@
 //!
 //! Nodes are numbered from 0, voters first. No process outlives its [`LocalCluster`].
 
+mod directory;
 mod options;
 mod waiting;
 
-use std::fs::{File, TryLockError};
+use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
@@ -43,6 +44,10 @@ pub enum LocalError {
     },
     #[error("a cluster is already running in {}", .0.display())]
     InUse(PathBuf),
+    #[error("{} belongs to a world that is not a local cluster's, so it is left alone", .0.display())]
+    OtherWorld(PathBuf),
+    #[error("a node of another cluster is using {0}; stop it, or choose another port")]
+    PortTaken(SocketAddr),
     #[error("gave up waiting for {0}")]
     TimedOut(String),
 }
@@ -67,16 +72,6 @@ pub struct LocalCluster {
     _temporary: Option<tempfile::TempDir>,
 }
 
-fn lock(directory: &Path) -> Result<File, LocalError> {
-    std::fs::create_dir_all(directory)?;
-    let file = File::create(directory.join("lock"))?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => Err(LocalError::InUse(directory.to_owned())),
-        Err(TryLockError::Error(error)) => Err(error.into()),
-    }
-}
-
 impl LocalCluster {
     /// Starts the nodes, founds a world if they hold none, and waits until all serve.
     pub fn start(options: LocalOptions) -> Result<Self, LocalError> {
@@ -87,7 +82,7 @@ impl LocalCluster {
         };
         let (nodes, voters, ports) = Default::default();
         let mut cluster = Self {
-            _lock: lock(&directory)?,
+            _lock: directory::lock(&directory)?,
             nodes,
             options,
             directory,
@@ -129,12 +124,6 @@ impl LocalCluster {
             cluster.wait_until_serving()?;
         }
         Ok(cluster)
-    }
-
-    /// Deletes the world kept in `directory`, unless a cluster is running there.
-    pub fn erase(directory: &Path) -> Result<(), LocalError> {
-        let _lock = lock(directory)?;
-        Ok(std::fs::remove_dir_all(directory)?)
     }
 
     /// Starts another edge and returns its number, without waiting for it to serve.

@@ -61,6 +61,19 @@ impl LocalCluster {
             .1)
     }
 
+    /// Fails unless it is the node's own process that answers on its port.
+    pub fn check_port(&self, node: usize) -> Result<(), LocalError> {
+        self.check_answer(node, &self.admin(node).status()?)
+    }
+
+    /// A copy of this cluster's directory has the same keys, so a good answer proves nothing.
+    fn check_answer(&self, node: usize, status: &Status) -> Result<(), LocalError> {
+        match self.pid(node) == Some(status.pid) {
+            true => Ok(()),
+            false => Err(LocalError::PortTaken(self.address(node))),
+        }
+    }
+
     /// Waits until every active node answers, `each` holds for every answer, and `all` for them together.
     pub(super) fn wait_for(
         &mut self,
@@ -79,6 +92,9 @@ impl LocalCluster {
             let statuses: Result<Vec<_>, ApiError> = active
                 .map(|(number, node)| Ok((number, node.api.status()?)))
                 .collect();
+            for (node, status) in statuses.iter().flatten() {
+                self.check_answer(*node, status)?;
+            }
             match statuses {
                 Ok(statuses)
                     if statuses.iter().all(|(_, status)| each(status)) && all(&statuses) =>

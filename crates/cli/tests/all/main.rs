@@ -6,6 +6,7 @@ mod console;
 mod http;
 mod load;
 mod operations;
+mod other_worlds;
 mod output;
 mod security;
 mod sign_in;

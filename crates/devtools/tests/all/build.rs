@@ -20,7 +20,11 @@ fn what_is_built_is_the_source_that_is_there_whatever_its_times() {
     let dependencies = "[workspace]\n[dependencies]\nrules = { path = \"rules\" }\n";
     unpack(&game.join("Cargo.toml"), &(manifest("game") + dependencies));
     unpack(&game.join("rules/Cargo.toml"), &manifest("rules"));
-    for (own, rules) in [("own-1", "rules-1"), ("own-2", "rules-1"), ("own-2", "rules-2")] {
+    for (own, rules) in [
+        ("own-1", "rules-1"),
+        ("own-2", "rules-1"),
+        ("own-2", "rules-2"),
+    ] {
         let source = format!(
             "#[unsafe(no_mangle)] extern \"C\" fn text(own: bool) -> *const u8 {{
                 if own {{ {own:?} }} else {{ rules::TEXT }}.as_ptr()
@@ -31,6 +35,9 @@ fn what_is_built_is_the_source_that_is_there_whatever_its_times() {
         unpack(&game.join("rules/src/lib.rs"), &source);
         let module = build_module(&game).unwrap();
         let module = String::from_utf8_lossy(&module);
-        assert!(module.contains(own) && module.contains(rules), "{own} {rules}");
+        assert!(
+            module.contains(own) && module.contains(rules),
+            "{own} {rules}"
+        );
     }
 }

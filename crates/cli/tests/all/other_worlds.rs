@@ -1,0 +1,78 @@
+//! A developer's command never touches a world that it did not start.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use worldkeep_admin::{LocalCluster, LocalError};
+
+use crate::world::{fails, options, program, succeeds};
+
+fn files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut found = BTreeMap::new();
+    for entry in fs::read_dir(directory).unwrap() {
+        let path = entry.unwrap().path();
+        match path.is_dir() {
+            true => found.extend(files(&path)),
+            false => _ = found.insert(path.clone(), fs::read(path).unwrap()),
+        }
+    }
+    found
+}
+
+#[test]
+fn no_local_command_changes_the_files_that_init_wrote() {
+    let game = tempfile::tempdir().unwrap();
+    fs::write(game.path().join("Cargo.toml"), "").unwrap();
+    let here = |arguments: &[&str]| {
+        let mut command = program(arguments);
+        command.current_dir(&game);
+        command
+    };
+    succeeds(&mut here(&["init", ".worldkeep"]));
+    let world = game.path().join(".worldkeep");
+    let parts = ["voter1.toml voter2.toml voter3.toml nodes", "keys"];
+    for stored_away in ["", parts[0], parts[1]] {
+        let names = || stored_away.split_whitespace();
+        names().for_each(|name| fs::rename(world.join(name), game.path().join(name)).unwrap());
+        let before = files(&world);
+        let refusal = "is not a local cluster's";
+        fails(&mut here(&["dev", "--fresh", "--port", "0"]), refusal);
+        fails(&mut here(&["dev", "--port", "0"]), refusal);
+        fails(&mut here(&["cluster", "--port", "0"]), refusal);
+        fails(&mut here(&["init", ".worldkeep"]), "never overwritten");
+        assert_eq!(files(&world), before);
+        names().for_each(|name| fs::rename(game.path().join(name), world.join(name)).unwrap());
+    }
+}
+
+#[test]
+fn erasing_a_local_world_leaves_other_files() {
+    let directory = tempfile::tempdir().unwrap();
+    drop(LocalCluster::start(options().edges(1).directory(directory.path())).unwrap());
+    fs::write(directory.path().join("voters.txt"), "mine").unwrap();
+    LocalCluster::erase(directory.path()).unwrap();
+    let left = Vec::from_iter(files(directory.path()).into_keys());
+    assert_eq!(
+        left,
+        ["lock", "voters.txt"].map(|it| directory.path().join(it))
+    );
+}
+
+/// The copy's nodes are a program that starts and never binds, so the original always answers first.
+#[test]
+fn a_copy_with_the_same_keys_does_not_take_the_originals_nodes_for_its_own() {
+    use std::os::unix::fs::PermissionsExt;
+    let original = LocalCluster::start(options().edges(0)).unwrap();
+    let copy = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink(original.keys(), copy.path().join("keys")).unwrap();
+    let slow = copy.path().join("slow");
+    fs::write(&slow, "#!/bin/sh\nexec cat\n").unwrap();
+    fs::set_permissions(&slow, fs::Permissions::from_mode(0o700)).unwrap();
+    let taken = [0, 1, 2].map(|node| original.address(node));
+    let options = worldkeep_admin::LocalOptions::new(slow)
+        .directory(copy.path())
+        .configure(move |node, config| config.clients.listen = taken[node]);
+    let started = LocalCluster::start(options);
+    assert!(matches!(started, Err(LocalError::PortTaken(_))));
+}
