@@ -3,9 +3,9 @@
 use crate::restore::Restorer;
 use crate::{Config, Mail, Part, Post, ToCommitted, ToReplica, ToShard};
 use worldkeep_cluster::{Event, ImageId, Mark, Restore};
-use worldkeep_schema::{Clock, Moment};
+use worldkeep_schema::{Clock, Codec, Moment};
 use worldkeep_sessions::{Committed, CommittedOutput, CommittedStatus};
-use worldkeep_state::World;
+use worldkeep_state::{Input, World};
 
 pub struct CommittedPart {
     committed: Committed,
@@ -16,6 +16,10 @@ pub struct CommittedPart {
     image_chunk_bytes: usize,
     /// Kept back while the shards are behind, which slows the replica down.
     reached: Option<Mark>,
+    /// When the batches since the last poll began to be applied, if they held a job's step.
+    stepping_since: Option<Moment>,
+    /// A node that is catching up has no players whom a job could delay.
+    is_serving: bool,
 }
 
 impl CommittedPart {
@@ -28,6 +32,8 @@ impl CommittedPart {
             image: None,
             image_chunk_bytes: config.image_chunk_bytes,
             reached: None,
+            stepping_since: None,
+            is_serving: false,
         }
     }
 
@@ -75,8 +81,12 @@ impl Part for CommittedPart {
             _ if self.restorer.has_failed() => {}
             ToCommitted::Restore(step) => self.restore(step, post),
             ToCommitted::Durable(batch) => {
+                let runs = self.world().map(World::runs_checksum);
                 if let Err(error) = self.committed.apply(batch.records()) {
                     self.restorer.fail_to_replay(&batch, &error, post);
+                }
+                if self.is_serving && runs != self.world().map(World::runs_checksum) {
+                    self.stepping_since.get_or_insert(clock.now);
                 }
             }
             ToCommitted::Mark(mark) => self.reached = Some(mark),
@@ -94,7 +104,10 @@ impl Part for CommittedPart {
                 }
             }
             ToCommitted::RouteChanged => self.committed.route_changed(),
-            ToCommitted::Serving(serving) => self.committed.set_serving(serving),
+            ToCommitted::Serving(serving) => {
+                self.is_serving = serving;
+                self.committed.set_serving(serving);
+            }
             ToCommitted::Asks(asks) => asks
                 .into_iter()
                 .for_each(|ask| self.committed.ask(clock.now, ask)),
@@ -113,6 +126,10 @@ impl Part for CommittedPart {
             );
         }
         post.extend(output.inputs.map(|inputs| Event::Inputs(inputs).into()));
+        if let Some(since) = self.stepping_since.take() {
+            let cost = Input::StepCost(clock.now.since(since));
+            post.push(Event::Inputs(cost.to_bytes().into()).into());
+        }
         if let Some(mark) = self.reached.take_if(|_| !self.committed.is_backlogged()) {
             post.push(Mail::Replica(ToReplica::CommittedReached(mark)));
         }

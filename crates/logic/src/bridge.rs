@@ -4,10 +4,10 @@ use crate::limits::Limits;
 use crate::log::{Log, line_text};
 use crate::{Level, TimerId};
 use std::ops::Bound;
-use worldkeep_module::abi::{Conflict, Edge, Op, Range, Schedule, Subject};
+use worldkeep_module::abi::{Conflict, Edge, Op, Range, Schedule, StepEnd, Subject};
 use worldkeep_schema::short::append;
 use worldkeep_schema::{CallId, Codec, DecodeError, Identity, IndexKind, Reader, Schema, TableId};
-use worldkeep_state::{Table, Transaction, TransactionError};
+use worldkeep_state::{Place, Table, Transaction, TransactionError};
 
 /// What ends an entry, other than a reply.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -164,6 +164,12 @@ impl<'a, 'w> Bridge<'a, 'w> {
             Op::Emit => answer(tx.emit(id()?, input)?, output),
             Op::Schedule => answer(schedule(tx, binding, input)?, output),
             Op::Cancel => Ok(tx.cancel(TimerId::from_bytes(input)?.0)?.into()),
+            Op::StartStep => {
+                let run = tx.world().run(TimerId::from_bytes(input)?.0);
+                let run = run.ok_or_else(|| Fault::Other("a job has no pass under way".into()))?;
+                answer(run.place.map(|place| place.values), output)
+            }
+            Op::EndStep => end_step(tx, (id()?, index), input),
             Op::SetTag => answer(tx.set_tag(input)?, output),
             Op::IsOnline => Ok(tx.is_online(Identity::from_bytes(input)?).into()),
             Op::Log => {
@@ -273,4 +279,20 @@ fn schedule(tx: &mut Transaction<'_>, binding: &Binding, input: &[u8]) -> Result
     } = Schedule::decode(&mut input)?;
     let call = listed(&binding.calls, call, "call")?;
     Ok(TimerId(tx.schedule(call, input.rest(), first, repeat)?))
+}
+
+fn end_step(
+    tx: &mut Transaction<'_>,
+    (id, index): (TableId, usize),
+    input: &[u8],
+) -> Result<u32, Fault> {
+    let StepEnd { pass, rows, place } = StepEnd::from_bytes(input)?;
+    let table = tx.table(id)?;
+    index_kind(table, index)?;
+    let place = place.map(|values| Place {
+        table: id,
+        columns: table.def().indexes[index].columns.clone(),
+        values,
+    });
+    Ok(tx.end_step(pass.0, rows, place)?.into())
 }

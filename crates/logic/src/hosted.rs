@@ -7,7 +7,7 @@ use crate::{CompileError, Context, Description, Entry, Failure, Hook, LogLine, L
 use worldkeep_module::abi::{self, REPLY_ERROR, REPLY_OK, REPLY_TAGGED};
 use worldkeep_schema::limits::RESULT_BYTES_MAX;
 use worldkeep_schema::short::append;
-use worldkeep_schema::{Codec, Schema, Type};
+use worldkeep_schema::{CallId, Codec, Schema, Type};
 use worldkeep_state::Transaction;
 
 /// Runs a module's code.
@@ -20,6 +20,8 @@ pub(crate) struct Hosted<R> {
     runtime: R,
     description: Description,
     binding: Binding,
+    /// Sorted.
+    jobs: Vec<CallId>,
     log: Log,
     input: Vec<u8>,
 }
@@ -35,6 +37,7 @@ pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileE
         description: description.map_err(CompileError)?,
         runtime,
         binding,
+        jobs: Vec::new(),
         log,
         input: Vec::new(),
     }))
@@ -54,6 +57,14 @@ impl<R: Runtime> Logic for Hosted<R> {
 
     fn bind(&mut self, schema: &Schema) {
         self.binding = Binding::new(&self.description.schema, schema);
+        let jobs = (self.description.call_hints()).filter(|hints| hints.job.is_some());
+        let calls = jobs.filter_map(|hints| schema.call_named(&hints.call));
+        self.jobs = calls.map(|call| call.id).collect();
+        self.jobs.sort_unstable();
+    }
+
+    fn is_job(&self, call: CallId) -> bool {
+        self.jobs.binary_search(&call).is_ok()
     }
 
     fn invoke(
@@ -88,7 +99,9 @@ impl<R: Runtime> Logic for Hosted<R> {
             answer.and_then(|answer| accept(&self.description, entry, answer, transaction, reply));
         let result = accepted.unwrap_or_else(|fault| {
             self.log.write_failure(&fault.to_string());
-            Err(Failure::Failed(fault.told_to(context.admin)))
+            // Only administrators can read why a timer failed.
+            let is_trusted = context.admin || context.timer.is_some();
+            Err(Failure::Failed(fault.told_to(is_trusted)))
         });
         self.log.end_entry(|| name_of(&self.description, entry));
         result

@@ -61,6 +61,9 @@ pub trait Logic: Send {
     /// The lines that were logged since the last time, failures included. Free if there are none.
     fn take_log(&mut self) -> Vec<LogLine>;
 
+    /// Whether a timer with this call begins a pass, which then takes steps.
+    fn is_job(&self, call: CallId) -> bool;
+
     fn has_hook(&self, hook: Hook) -> bool {
         self.description().hooks.contains(&hook)
     }
@@ -79,4 +82,11 @@ pub enum Failure {
     Rejected,
     /// It panicked or passed a limit. The text is safe to show to the caller.
     Failed(String),
+}
+
+impl Failure {
+    /// Whether only time was lacking, so that the same call may succeed on another try.
+    pub fn missed_deadline(&self) -> bool {
+        matches!(self, Failure::Failed(problem) if problem.starts_with(limits::PAST_DEADLINE))
+    }
 }

@@ -32,6 +32,9 @@ pub const DESCRIPTION: Limits = Limits {
     ..CALL
 };
 
+/// How the failure of an entry that ran out of time begins.
+pub const PAST_DEADLINE: &str = "the module ran past its deadline";
+
 /// A longer line is cut.
 pub const LOG_LINE_BYTES_MAX: usize = 4 << 10;
 /// One entry's further lines are dropped.

@@ -1,31 +1,47 @@
 //! `#[call]` and `#[job]`. Each leaves its function as it is, and adds a struct of its arguments.
 
+use crate::table::parse::{default_value, take};
 use heck::ToUpperCamelCase;
 use proc_macro2::TokenStream as Tokens;
 use quote::{format_ident, quote, quote_spanned};
 use syn::ext::IdentExt;
 use syn::parse::{ParseStream, Parser};
 use syn::spanned::Spanned;
-use syn::{Error, Expr, FnArg, Ident, ItemFn, LitInt, Pat, ReturnType, Token, Type, Visibility};
+use syn::{
+    Error, Expr, FnArg, Ident, ItemFn, LitInt, LitStr, Pat, Path, ReturnType, Token, Type,
+    Visibility,
+};
 
 pub fn expand_call(options: Tokens, item: Tokens) -> syn::Result<Tokens> {
-    let access = match options.to_string().as_str() {
-        "" => quote!(Anyone),
-        "admin" => quote!(Admin),
-        "timer" => quote!(Timer),
-        _ => return Err(Error::new_spanned(options, "expected `admin` or `timer`")),
-    };
-    let function = syn::parse2(item)?;
+    let (mut access, mut hints) = (None, Hints::default());
+    let parser = syn::meta::parser(|meta| {
+        match meta.path.require_ident()?.to_string().as_str() {
+            "admin" if access.is_none() => access = Some(quote!(Admin)),
+            "timer" if access.is_none() => access = Some(quote!(Timer)),
+            "was" => hints.was = Some(meta.value()?.parse()?),
+            _ => return Err(meta.error("expected `admin` or `timer`, or `was = \"old_name\"`")),
+        }
+        Ok(())
+    });
+    parser.parse2(options)?;
+    let mut function = syn::parse2(item)?;
+    hints.take_from(&mut function, 1)?;
     let call = Call::new(&function, 1, "a call's first parameter is `cx: &Context`")?;
     let (ident, names) = (&function.sig.ident, &call.names);
     let body =
         quote!(::worldkeep_module::declare::Returned::into_result(#ident(cx, #(self.#names),*)));
-    Ok(call.expand(access, Tokens::new(), body))
+    Ok(call.expand(access.unwrap_or(quote!(Anyone)), &hints, body))
 }
 
 pub fn expand_job(options: Tokens, item: Tokens) -> syn::Result<Tokens> {
-    let (index, rows) = job_options.parse2(options)?;
-    let function = syn::parse2(item)?;
+    let (Job { index, rows, then }, was) = job_options.parse2(options)?;
+    let mut hints = Hints {
+        was,
+        job: Some(index.clone()),
+        ..Hints::default()
+    };
+    let mut function = syn::parse2(item)?;
+    hints.take_from(&mut function, 2)?;
     let call = Call::new(
         &function,
         2,
@@ -38,47 +54,113 @@ pub fn expand_job(options: Tokens, item: Tokens) -> syn::Result<Tokens> {
         ..
     } = &call;
     let ident = &function.sig.ident;
-    let place = quote! {
-        /// Where the previous step stopped.
-        job_place: ::core::option::Option<::std::vec::Vec<u8>>,
-    };
+    let then = then.map(
+        |then| quote!(cx.after(::core::time::Duration::ZERO, &#then { #(#names: self.#names),* });),
+    );
     let body = quote! {
-        let job_place = cx.job_step(#index, self.job_place.clone(), #rows, |row| {
+        let has_ended = cx.job_step(|| #index, #rows, |row| {
             let visited = #ident(cx, row, #(::core::clone::Clone::clone(&self.#names)),*);
             ::worldkeep_module::declare::Returned::into_result(visited)
         })?;
-        if job_place.is_some() {
-            cx.after(::worldkeep_module::Context::JOB_PAUSE, &Self { job_place, #(#names: self.#names),* });
-        }
+        if has_ended { #then }
         ::core::result::Result::Ok(())
     };
-    let expanded = call.expand(quote!(Timer), place, body);
+    let expanded = call.expand(quote!(Timer), &hints, body);
     Ok(quote! {
         #expanded
         impl #arguments {
             /// A pass over the whole table, to be scheduled.
             pub fn start(#(#names: #types),*) -> Self {
-                Self { job_place: ::core::option::Option::None, #(#names),* }
+                Self { #(#names),* }
             }
         }
     })
 }
 
-fn job_options(input: ParseStream<'_>) -> syn::Result<(Expr, u32)> {
+struct Job {
+    index: Expr,
+    rows: u32,
+    then: Option<Path>,
+}
+
+/// Also returns the name that the job had.
+fn job_options(input: ParseStream<'_>) -> syn::Result<(Job, Option<LitStr>)> {
     let usage =
         |error: Error| Error::new(error.span(), "expected `#[job(Table::INDEX, rows = 200)]`");
     let index = input.parse().map_err(usage)?;
     input.parse::<Token![,]>().map_err(usage)?;
-    let option: Ident = input.parse().map_err(usage)?;
-    input.parse::<Token![=]>().map_err(usage)?;
-    let rows = input.parse::<LitInt>().map_err(usage)?.base10_parse()?;
-    if option != "rows" || rows == 0 {
-        return Err(Error::new_spanned(
-            option,
-            "expected `rows`, with a number above 0",
-        ));
+    let (span, mut rows, mut then, mut was) = (input.span(), 0, None, None);
+    let parser = syn::meta::parser(|meta| {
+        match meta.path.require_ident()?.to_string().as_str() {
+            "rows" => rows = meta.value()?.parse::<LitInt>()?.base10_parse()?,
+            "then" => then = Some(meta.value()?.parse()?),
+            "was" => was = Some(meta.value()?.parse()?),
+            _ => return Err(meta.error("expected `rows`, `then` or `was`")),
+        }
+        Ok(())
+    });
+    parser.parse2(input.parse()?)?;
+    if rows == 0 {
+        return Err(Error::new(span, "expected `rows`, with a number above 0"));
     }
-    Ok((index, rows))
+    Ok((Job { index, rows, then }, was))
+}
+
+/// What a publish needs to know in order to keep the call's timers.
+#[derive(Default)]
+struct Hints {
+    was: Option<LitStr>,
+    renamed: Vec<Tokens>,
+    defaults: Vec<Tokens>,
+    job: Option<Expr>,
+}
+
+impl Hints {
+    /// Takes `#[was]` and `#[default]` off the parameters after the `leading` ones.
+    fn take_from(&mut self, function: &mut ItemFn, leading: usize) -> syn::Result<()> {
+        for input in function.sig.inputs.iter_mut().skip(leading) {
+            let name = parameter(input)?.0.unraw().to_string();
+            let FnArg::Typed(typed) = input else { continue };
+            if let Some(was) = take(&mut typed.attrs, &["was"]).pop() {
+                let was: LitStr = was.parse_args()?;
+                self.renamed.push(quote!((#name.into(), #was.into())));
+            }
+            if let Some(default) = take(&mut typed.attrs, &["default"]).pop() {
+                let (ty, value) = (&typed.ty, default_value(&default)?);
+                let bytes = quote!(<#ty as ::worldkeep_module::schema::Codec>::to_bytes(&(#value)));
+                self.defaults.push(quote!((#name.into(), #bytes)));
+            }
+        }
+        Ok(())
+    }
+
+    fn expand(&self, call: &str) -> Option<Tokens> {
+        let Hints {
+            was,
+            renamed,
+            defaults,
+            job,
+        } = self;
+        if was.is_none() && renamed.is_empty() && defaults.is_empty() && job.is_none() {
+            return None;
+        }
+        let optional = |value: Option<Tokens>| match value {
+            Some(value) => quote!(::core::option::Option::Some(#value)),
+            None => quote!(::core::option::Option::None),
+        };
+        let was = optional(was.as_ref().map(|was| quote!(#was.into())));
+        let job = optional(job.as_ref().map(|index| quote!(#index.subject())));
+        Some(quote! {
+            const HINTS: ::core::option::Option<fn() -> ::worldkeep_module::abi::CallHints> =
+                ::core::option::Option::Some(|| ::worldkeep_module::abi::CallHints {
+                    call: #call.into(),
+                    was: #was,
+                    renamed: ::std::vec![#(#renamed),*],
+                    defaults: ::std::vec![#(#defaults),*],
+                    job: #job,
+                });
+        })
+    }
 }
 
 struct Call<'a> {
@@ -116,7 +198,7 @@ impl<'a> Call<'a> {
         })
     }
 
-    fn expand(&self, access: Tokens, extra_fields: Tokens, body: Tokens) -> Tokens {
+    fn expand(&self, access: Tokens, hints: &Hints, body: Tokens) -> Tokens {
         let Call {
             function,
             arguments,
@@ -125,6 +207,7 @@ impl<'a> Call<'a> {
         } = self;
         let name = function.sig.ident.unraw().to_string();
         let doc = format!("The arguments of the call `{name}`.");
+        let hints = hints.expand(&name);
         let derives = crate::data_derives(&[]);
         // `module!` has to see it from wherever it is.
         let visibility = match &function.vis {
@@ -142,7 +225,7 @@ impl<'a> Call<'a> {
 
             #[doc = #doc]
             #derives
-            #visibility struct #arguments { #(pub #names: #types,)* #extra_fields }
+            #visibility struct #arguments { #(pub #names: #types,)* }
 
             impl ::worldkeep_module::schema::Call for #arguments {
                 const NAME: &'static str = #name;
@@ -152,6 +235,7 @@ impl<'a> Call<'a> {
 
             impl ::worldkeep_module::Handler for #arguments {
                 const ACCESS: ::worldkeep_module::schema::Access = ::worldkeep_module::schema::Access::#access;
+                #hints
 
                 #[inline]
                 fn run(self, cx: &::worldkeep_module::Context) -> ::core::result::Result<Self::Value, Self::Error> {

@@ -141,10 +141,14 @@ ops! {
     Log,
     /// Text. Fails the call.
     Panic,
+    /// A pass's [`TimerId`]. Its place, as in [`StepEnd`].
+    StartStep,
+    /// A [`StepEnd`], about the job's index. 1 unless the pass has been cancelled.
+    EndStep,
 }
 
 /// The table and index that a request is about, where it has one.
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
 pub struct Subject {
     pub table: u32,
     pub index: u32,
@@ -174,6 +178,15 @@ pub struct Schedule {
     pub repeat: Option<Repeat>,
 }
 
+/// How far one step of a job has come.
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub struct StepEnd {
+    pub pass: TimerId,
+    pub rows: u32,
+    /// The last row's values in the job's index, or `None` if no row is left.
+    pub place: Option<Vec<u8>>,
+}
+
 /// All that a module says about itself.
 #[derive(Clone, Debug, Default, Codec, Eq, PartialEq)]
 pub struct Description {
@@ -182,6 +195,15 @@ pub struct Description {
     pub hooks: Vec<Hook>,
     pub hints: Vec<Hint>,
     pub conversions: Vec<Conversion>,
+}
+
+impl Description {
+    pub fn call_hints(&self) -> impl Iterator<Item = &CallHints> {
+        self.hints.iter().filter_map(|hint| match hint {
+            Hint::Call(hints) => Some(hints),
+            _ => None,
+        })
+    }
 }
 
 /// Tells a migration what a comparison of two schemas cannot.
@@ -201,6 +223,20 @@ pub enum Hint {
         column: String,
         value: Vec<u8>,
     },
+    Call(CallHints),
+}
+
+/// What lets one call's timers and passes outlive a change to it.
+#[derive(Clone, Debug, Default, Codec, Eq, PartialEq)]
+pub struct CallHints {
+    pub call: String,
+    pub was: Option<String>,
+    /// A parameter, and the name that it had.
+    pub renamed: Vec<(String, String)>,
+    /// A parameter, and its encoded value in timers that were set without it.
+    pub defaults: Vec<(String, Vec<u8>)>,
+    /// The index that it walks, if it is a job.
+    pub job: Option<Subject>,
 }
 
 /// Code that turns rows with the columns `from` into rows of `table`.

@@ -1,7 +1,7 @@
 //! A call's handle on its transaction: who, when, chance, and the link to the host.
 
 use crate::abi::{Firing, Header, Level, Op, REPLY_OK, REPLY_TAGGED, Subject};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::fmt;
 use std::io::Write;
 use worldkeep_schema::limits::TAG_BYTES_MAX;
@@ -13,6 +13,8 @@ pub struct Context<'a> {
     header: Header,
     random: RefCell<fastrand::Rng>,
     link: RefCell<Link<'a>>,
+    /// Ends a job's step at once.
+    pub(crate) has_cancelled_itself: Cell<bool>,
 }
 
 /// In WebAssembly there is one kind of host, and an indirect call is costly.
@@ -64,6 +66,7 @@ impl<'a> Context<'a> {
             header,
             random: RefCell::new(fastrand::Rng::with_seed(u64::from_le_bytes(header.seed))),
             link: RefCell::new(Link { host, buffers }),
+            has_cancelled_itself: Cell::new(false),
         }
     }
 

@@ -1,7 +1,7 @@
 //! What the macros expand to. Declarations are constants rather than code, which keeps a module
 //! with hundreds of tables quick to compile.
 
-use crate::abi::{self, Description, Hint, Hook, REPLY_ERROR, REPLY_OK};
+use crate::abi::{self, CallHints, Description, Hint, Hook, REPLY_ERROR, REPLY_OK};
 use crate::{Context, Result};
 use worldkeep_schema::{
     Access, Call, CallDef, CallId, Codec, Field, IndexDef, IndexKind, Row, TableDef, TableId,
@@ -47,6 +47,7 @@ pub trait Event: Declared {}
 #[diagnostic::on_unimplemented(message = "`{Self}` does not come from a #[call] or a #[job]")]
 pub trait Handler: Call + Listed {
     const ACCESS: Access;
+    const HINTS: Option<fn() -> CallHints> = None;
 
     fn run(self, cx: &Context) -> Result<Self::Value, Self::Error>;
 }
@@ -110,6 +111,7 @@ pub struct IndexDeclaration {
 pub struct CallDeclaration {
     name: &'static str,
     access: Access,
+    hints: Option<fn() -> CallHints>,
     arguments: fn() -> Type,
     value: fn() -> Type,
     error: fn() -> Type,
@@ -131,6 +133,8 @@ impl Module {
         }
         let calls = (0..).zip(self.calls);
         description.schema.calls = calls.map(|(id, call)| call.define(CallId(id))).collect();
+        let hints = self.calls.iter().filter_map(|call| call.hints);
+        (description.hints).extend(hints.map(|hints| Hint::Call(hints())));
         description.hooks = self.hooks.iter().map(|&(hook, _)| hook).collect();
         description.conversions = self.conversions.iter().map(|c| (c.describe)()).collect();
         description
@@ -184,6 +188,7 @@ impl CallDeclaration {
         CallDeclaration {
             name: C::NAME,
             access: C::ACCESS,
+            hints: C::HINTS,
             arguments: C::ty,
             value: C::Value::ty,
             error: C::Error::ty,

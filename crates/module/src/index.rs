@@ -35,7 +35,8 @@ impl<T: Table, V, Order, Uniqueness> Index<T, V, Order, Uniqueness> {
     }
 
     #[inline]
-    fn subject(&self) -> Subject {
+    #[doc(hidden)]
+    pub fn subject(&self) -> Subject {
         Subject {
             table: T::POSITION,
             index: self.position,

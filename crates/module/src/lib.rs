@@ -30,6 +30,7 @@ pub mod declare;
 pub mod guest;
 mod index;
 mod instance;
+mod jobs;
 mod messages;
 #[cfg(doctest)]
 mod mistakes;

@@ -1,8 +1,8 @@
-//! Calls that run later, and jobs, which are timers that set themselves again.
+//! Calls that run later.
 
-use crate::abi::{Edge, Op, Schedule, Subject, TimerId};
+use crate::abi::{Op, Schedule, Subject, TimerId};
 use crate::declare::decode;
-use crate::{Context, Handler, Index, Ordered, Table, Unique};
+use crate::{Context, Handler};
 use std::time::Duration;
 use worldkeep_schema::{Codec, Missed, Repeat, Timestamp};
 
@@ -42,39 +42,12 @@ impl Context<'_> {
         self.request(Op::Schedule, Subject::default(), write, |_, id| decode(id))
     }
 
-    /// Returns whether the timer was still pending.
+    /// Stops a timer, and the pass that it has begun if its call is a job. Returns whether any of
+    /// its work was left: it was waiting, under way, or kept after a failure.
     pub fn cancel(&self, timer: TimerId) -> bool {
+        if self.timer().is_some_and(|own| own.id == timer) {
+            self.has_cancelled_itself.set(true);
+        }
         self.ask(Op::Cancel, Subject::default(), &timer)
-    }
-
-    /// Between a job's steps. Without it, a job can write faster than nodes apply its changes, and
-    /// every player's call then waits behind them.
-    #[doc(hidden)]
-    pub const JOB_PAUSE: Duration = Duration::from_millis(1);
-
-    /// One step of a job: visits up to `rows` rows past `after`, and returns where the next step
-    /// starts, unless this was the last.
-    #[doc(hidden)]
-    pub fn job_step<T: Table, V: Codec, Columns, E>(
-        &self,
-        index: Index<T, V, Ordered<Columns>, Unique>,
-        after: Option<Vec<u8>>,
-        rows: u32,
-        mut visit: impl FnMut(T) -> Result<(), E>,
-    ) -> Result<Option<Vec<u8>>, E> {
-        let value_of = index.value_of;
-        let mut scan = self.scan(index).limit(rows);
-        if let Some(values) = after {
-            let exclusive = true;
-            scan.range.lower = Edge { values, exclusive };
-        }
-        let mut next = None;
-        for (number, row) in (1..).zip(scan) {
-            if number == rows {
-                next = Some(value_of(&row).to_bytes());
-            }
-            visit(row)?;
-        }
-        Ok(next)
     }
 }

@@ -79,6 +79,16 @@ pub enum Action {
     /// there first, its outcome stands. Clients may only send `Refusal::Cancelled`.
     Refuse(Refusal),
     Publish(Publish),
+    /// For administrators. It commits with no value, or is refused if nothing has the id.
+    Timer(TimerCommand),
+}
+
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub enum TimerCommand {
+    /// Runs the failure with this id again.
+    Retry(u64),
+    /// Removes the timer, run or failure with this id.
+    Cancel(u64),
 }
 
 #[derive(Clone, Debug, Codec, PartialEq)]

@@ -9,7 +9,9 @@ pub mod ops;
 mod query;
 mod server;
 
-pub use client::{Action, ClientMessage, Hello, HelloExtension, Publish, Request, Resume};
+pub use client::{
+    Action, ClientMessage, Hello, HelloExtension, Publish, Request, Resume, TimerCommand,
+};
 pub use query::{Query, QueryChange, QueryError, QueryErrorKind, QueryId, Rows, TableShape};
 pub use server::{Block, CloseReason, Found, Origin, ServerMessage, Welcome, WelcomeExtension};
 

@@ -3,6 +3,7 @@
 //! Inputs travel encoded, back to back. Any of them may be lost, repeated or late, so a node sends
 //! each again until its receipt has committed.
 
+use std::time::Duration;
 use worldkeep_protocol::{Action, CloseReason};
 use worldkeep_schema::{
     CallId, Codec, DecodeError, Identity, Outcome, Reader, RequestId, StreamId, write_bytes,
@@ -49,6 +50,8 @@ pub enum Input {
     },
     /// Renews the lease on all of a node's sessions. It is not logged.
     Alive { node_boot: u64 },
+    /// How long a node took to apply some records that held a job's step. It is not logged.
+    StepCost(Duration),
 }
 
 #[derive(Clone, Debug, PartialEq)]

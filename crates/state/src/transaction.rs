@@ -313,7 +313,8 @@ fn check_kind_and_size(table: &Table, kind: TableKind, row: &[u8]) -> Result<(),
     if table.def().kind != kind {
         return Err(TransactionError::WrongKind { table: name(table) });
     }
-    if row.len() > ROW_BYTES_MAX {
+    // The engine's rows add their own columns to arguments that may be nearly this large.
+    if row.len() > ROW_BYTES_MAX && !is_system(table.def().id) {
         return Err(TransactionError::RowTooLarge {
             table: name(table),
             bytes: row.len(),

@@ -135,7 +135,9 @@ impl Node {
     pub fn next_stop(&self, lingering: bool) -> Option<Timestamp> {
         let sweep = self.writer_wake.filter(|_| lingering);
         let sweep = sweep.map(|wake| self.game.wall + wake.since(self.game.now));
-        sweep.into_iter().chain(self.world().next_timer_due()).min()
+        let step = self.world().runs().next().map(|run| run.at);
+        let stops = [sweep, step, self.world().next_timer_due()];
+        stops.into_iter().flatten().min()
     }
 
     pub fn set_time(&mut self, time: Timestamp) {

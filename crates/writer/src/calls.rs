@@ -114,6 +114,7 @@ impl Writer {
         match action {
             Action::Call { .. } => unreachable!("calls are parsed apart"),
             Action::Refuse(refusal) => self.refuse(ticket, None, refusal),
+            Action::Timer(command) => self.command_timer(ticket, sender, command),
             Action::Publish(publish) => self.begin_publish(ticket, sender.principal, publish),
         }
         self.stopwatch.lap();
@@ -243,7 +244,7 @@ impl Writer {
 }
 
 #[inline]
-fn request_cause<'a>(
+pub(crate) fn request_cause<'a>(
     ticket: Ticket,
     call: Option<CallId>,
     outcome: &Outcome,

@@ -8,6 +8,8 @@
 //! every [`Writer::next_effect`].
 
 mod admission;
+mod allowance;
+mod backlog;
 mod budget;
 mod calls;
 mod clock;
@@ -18,13 +20,17 @@ mod ledger;
 mod modules;
 mod publish;
 mod reserve;
+mod runs;
 mod sessions;
 mod stats;
+mod timer_errors;
 mod timers;
 
 pub use config::WriterConfig;
 pub use stats::{CallCost, Stats};
+pub use timer_errors::TimerErrors;
 
+use backlog::Backlog;
 use budget::Budgets;
 use bytes::Bytes;
 use clock::{Stopwatch, WorldClock};
@@ -33,10 +39,13 @@ use intake::{Intake, Waiting};
 use ledger::Ledger;
 use modules::{Compiled, Modules};
 use publish::Publishing;
+use runs::Runs;
 use sessions::Sessions;
 use stats::Costs;
 use std::collections::VecDeque;
 use std::time::Duration;
+use timer_errors::Tallies;
+use timers::Round;
 use worldkeep_logic::{LogLine, Logic};
 use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader};
 use worldkeep_state::{Applied, CallInput, Input, Module, RecordError, World};
@@ -66,6 +75,7 @@ pub struct Writer {
     stopwatch: Stopwatch,
     stats: Stats,
     costs: Costs,
+    tallies: Tallies,
     log: VecDeque<LogLine>,
     seeds_drawn: u64,
     applied: Applied,
@@ -81,6 +91,9 @@ struct Lead {
     budgets: Budgets,
     foresight: Foresight,
     sessions: Sessions,
+    backlog: Backlog,
+    round: Round,
+    runs: Runs,
     publishing: Option<Publishing>,
     owed_to_inputs: Duration,
     /// Whether the last poll found the log too far behind.
@@ -102,6 +115,7 @@ impl Writer {
             disk_full: false,
             stats: Stats::default(),
             costs: Costs::default(),
+            tallies: Tallies::default(),
             log: VecDeque::new(),
             seeds_drawn: 0,
             applied: Applied::default(),
@@ -199,7 +213,10 @@ impl Writer {
         self.stopwatch.restart();
         self.advance_publish();
         self.ledger.world.postpone_indexing();
-        self.take_turns();
+        if !self.fire_backlog() {
+            self.take_turns();
+            self.take_steps();
+        }
         self.ledger.world.catch_up_indexes();
         self.ledger.close();
         self.collect_log();
@@ -256,13 +273,17 @@ impl Writer {
     }
 
     fn next_wake(&mut self) -> Option<Moment> {
-        if !self.lead.intake.is_empty() || self.publish_is_due() {
+        if !self.lead.intake.is_empty() || self.is_firing_backlog() || self.publish_is_due() {
             return Some(self.ledger.now);
         }
-        [self.next_timer_wake(), self.next_sessions_wake()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.next_timer_wake(),
+            self.next_step_wake(),
+            self.next_sessions_wake(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// While inputs wait, they get at least as much time as timers and paced hooks do.
@@ -348,6 +369,7 @@ impl Writer {
                 let ticket = calls::Ticket::new(stream, epoch, sequence, acknowledged, mark);
                 self.request_other(ticket, action, encoded);
             }
+            Input::StepCost(cost) => self.lead.runs.hear_step_cost(cost),
             input => self.session_input(input),
         }
     }

@@ -4,6 +4,7 @@
 //! wait that long. So what a call takes beyond [`BRIEF_CALL`] comes out of a reserve that fills very
 //! slowly. While that is overdrawn, only the calls that drew on it are refused.
 
+use crate::allowance::Allowance;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_schema::{CallId, Identity, Moment};
@@ -24,23 +25,25 @@ pub(crate) struct Reserves {
     overdrawn_until: Moment,
 }
 
-#[derive(Default)]
 struct Debt {
-    whole_at: Moment,
+    reserve: Allowance,
     /// Those that have drawn on the reserve since it was last whole.
     calls: Vec<CallId>,
 }
 
-impl Debt {
-    fn overdrawn_until(&self) -> Moment {
-        self.whole_at - RESERVE * SHARE
+impl Default for Debt {
+    fn default() -> Self {
+        Debt {
+            reserve: Allowance::new(RESERVE, SHARE),
+            calls: Vec::new(),
+        }
     }
 }
 
 impl Reserves {
     #[inline]
     pub(crate) fn refuses(&self, now: Moment, identity: Identity, call: CallId) -> bool {
-        let bars = |debt: &Debt| now < debt.overdrawn_until() && debt.calls.contains(&call);
+        let bars = |debt: &Debt| debt.reserve.is_overdrawn(now) && debt.calls.contains(&call);
         now < self.overdrawn_until && self.debts.get(&identity).is_some_and(bars)
     }
 
@@ -49,17 +52,17 @@ impl Reserves {
             return;
         }
         if self.debts.len() >= self.tidy_at {
-            self.debts.retain(|_, debt| debt.whole_at > now);
+            self.debts.retain(|_, debt| !debt.reserve.is_full(now));
             self.tidy_at = DEBTS_KEPT_MIN.max(2 * self.debts.len());
         }
         let debt = self.debts.entry(identity).or_default();
-        if debt.whole_at <= now {
+        if debt.reserve.is_full(now) {
             debt.calls.clear();
         }
         if !debt.calls.contains(&call) {
             debt.calls.push(call);
         }
-        debt.whole_at = debt.whole_at.max(now) + (cost - BRIEF_CALL) * SHARE;
-        self.overdrawn_until = self.overdrawn_until.max(debt.overdrawn_until());
+        debt.reserve.spend(now, cost - BRIEF_CALL);
+        self.overdrawn_until = self.overdrawn_until.max(debt.reserve.overdrawn_until());
     }
 }

@@ -193,7 +193,7 @@ impl Writer {
                         .record(&Cause::Acknowledge(stream, acknowledged));
                 }
             }
-            Input::Alive { .. } | Input::Request { .. } => {}
+            Input::Alive { .. } | Input::Request { .. } | Input::StepCost(_) => {}
         }
         Ok(())
     }

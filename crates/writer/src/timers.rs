@@ -2,34 +2,54 @@
 //! however the primary changes.
 //!
 //! A tick whose call is rejected or fails is used up all the same. After a failure, a repeating
-//! timer skips to its first tick that is at least [`FAILURE_PAUSE`] away.
+//! timer skips to its first tick that is at least [`FAILURE_PAUSE`] away, and any other is left to
+//! [`runs`](crate::runs), as is a job's pass.
 
 use crate::{SLICE, Writer};
+use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_logic::{Entry, Failure, Firing, TimerId};
-use worldkeep_schema::{Identity, Missed, Moment, Principal, Timestamp};
-use worldkeep_state::{Cause, Timer, Transaction};
+use worldkeep_schema::{CallId, Identity, Moment, Principal};
+use worldkeep_state::{Cause, Run, Timer, Transaction, TransactionError, World};
 
-const FAILURE_PAUSE: Duration = Duration::from_secs(1);
-const SLICE_TIMERS_MAX: usize = 128;
+pub(crate) const FAILURE_PAUSE: Duration = Duration::from_secs(1);
+pub(crate) const SLICE_TIMERS_MAX: usize = 128;
 /// The wall clock may jump while the writer sleeps.
-const SLEEP_MAX: Duration = Duration::from_millis(500);
+pub(crate) const SLEEP_MAX: Duration = Duration::from_millis(500);
+/// A timer that is catching up from further behind than this takes turns with the others. In the
+/// order of due times it would keep them all as late as it is.
+const CATCH_UP_IN_ORDER_MAX: Duration = Duration::from_secs(1);
 const NOBODY: Principal = Principal {
     identity: Identity([0; 16]),
     admin: false,
 };
 
+/// The timers that were due at one moment. Each fires once, before any other does.
+#[derive(Default)]
+pub(crate) struct Round(VecDeque<u64>);
+
+impl Round {
+    pub(crate) fn is_over(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn next(&mut self, world: &World) -> Option<Timer> {
+        // Some have been cancelled since.
+        std::iter::from_fn(|| self.0.pop_front()).find_map(|id| world.timer(id))
+    }
+}
+
 impl Writer {
+    pub(crate) fn can_fire_timers(&mut self) -> bool {
+        !self.disk_full && self.modules.logic().is_some()
+    }
+
     /// Takes at most half a slice, plus one firing.
     pub(crate) fn fire_timers(&mut self) {
         for _ in 0..SLICE_TIMERS_MAX {
-            if self
-                .next_timer_due()
-                .is_none_or(|due| due > self.ledger.time)
-            {
+            let Some(timer) = self.next_timer() else {
                 return;
-            }
-            let timer = self.world().timers().next().expect("a timer is due");
+            };
             let call = timer.call;
             self.fire(timer);
             let cost = self.count_work();
@@ -41,74 +61,86 @@ impl Writer {
     }
 
     pub(crate) fn next_timer_wake(&mut self) -> Option<Moment> {
-        let wait = self.next_timer_due()?.since(self.ledger.time);
-        Some(self.ledger.now + wait.min(SLEEP_MAX))
+        let due = self.world().next_timer_due();
+        let wait = due.filter(|_| self.can_fire_timers())?;
+        Some(self.ledger.now + wait.since(self.ledger.time).min(SLEEP_MAX))
     }
 
-    fn next_timer_due(&mut self) -> Option<Timestamp> {
-        let can_fire = !self.disk_full && self.modules.logic().is_some();
-        self.world().next_timer_due().filter(|_| can_fire)
+    pub(crate) fn begin_round(&mut self) {
+        self.lead.round = Round(self.world().timers_due(self.ledger.time).collect());
     }
 
-    fn fire(&mut self, mut timer: Timer) {
-        let (now, due, cause) = (self.ledger.time, timer.due, Cause::Timer(timer.call));
+    fn next_timer(&mut self) -> Option<Timer> {
+        if !self.can_fire_timers() {
+            return None;
+        }
+        let (world, now) = (&self.ledger.world, self.ledger.time);
+        if let Some(timer) = self.lead.round.next(world) {
+            return Some(timer);
+        }
+        world.next_timer_due().filter(|&due| due <= now)?;
+        let first = world.timers().next().expect("a timer is due");
+        if first.catches_up() && now.since(first.due) > CATCH_UP_IN_ORDER_MAX {
+            self.begin_round();
+            return self.lead.round.next(&self.ledger.world);
+        }
+        Some(first)
+    }
+
+    pub(crate) fn fire(&mut self, mut timer: Timer) {
+        let now = self.ledger.time;
+        self.stats.timers_fired += 1;
+        if (self.modules.logic()).is_some_and(|logic| logic.is_job(timer.call)) {
+            let run = Run::new(timer, now);
+            return self.record_timers(run.timer.call, |change| change.put_run(&run));
+        }
+        let next = timer.next_tick(now);
+        // The timer moves on first, so that its call can cancel it.
+        let ran = self.call_for(&mut timer, |change, timer| change.move_timer(timer, next));
+        let Err(failure) = ran else { return };
+        let error = self.report_timer_error(timer.call, &failure);
+        let next = match failure {
+            Failure::Rejected => next,
+            Failure::Failed(_) if timer.repeat.is_some() => timer.tick_after(now + FAILURE_PAUSE),
+            Failure::Failed(_) => return self.retry_or_keep(Run::new(timer, now), &failure, error),
+        };
+        self.record_timers(timer.call, |change| change.move_timer(&mut timer, next));
+    }
+
+    /// Makes the timer's call in one transaction with `prepare`, and commits both or neither.
+    pub(crate) fn call_for(
+        &mut self,
+        timer: &mut Timer,
+        prepare: impl FnOnce(&mut Transaction<'_>, &mut Timer) -> Result<(), TransactionError>,
+    ) -> Result<(), Failure> {
         let mut context = self.context(NOBODY);
         context.timer = Some(Firing {
             id: TimerId(timer.id),
-            due,
+            due: timer.due,
         });
-        let callable = self.world().call(timer.call).is_some();
         let logic = self.modules.logic().expect("timers wait for logic");
-        let on_time = match timer.repeat {
-            Some(repeat) if repeat.missed == Missed::CatchUp => due,
-            _ => now,
-        };
-        self.stats.timers_fired += 1;
-
-        // The timer moves on first, so that its call can cancel it.
         let (mut transaction, batch) = self.ledger.begin();
-        move_on(
-            &mut transaction,
-            &mut timer,
-            due,
-            Some(on_time).filter(|_| callable),
-        );
-        if !callable {
-            return transaction.record(&cause, batch);
-        }
-        let entry = Entry::Call(timer.call);
-        let after = match logic.invoke(
-            entry,
+        prepare(&mut transaction, timer).expect("one timer fits in a transaction");
+        logic.invoke(
+            Entry::Call(timer.call),
             &context,
             &timer.arguments,
             &mut transaction,
             &mut self.reply,
-        ) {
-            Ok(()) => return transaction.commit(&cause, batch),
-            Err(Failure::Rejected) => on_time,
-            Err(Failure::Failed(_)) => now + FAILURE_PAUSE,
-        };
-        drop(transaction);
-        let (mut transaction, batch) = self.ledger.begin();
-        move_on(&mut transaction, &mut timer, due, Some(after));
-        transaction.record(&cause, batch);
+        )?;
+        transaction.commit(&Cause::Timer(timer.call), batch);
+        Ok(())
     }
-}
 
-/// Sets a repeating timer to its first tick later than `after`, and removes any other.
-fn move_on(
-    transaction: &mut Transaction<'_>,
-    timer: &mut Timer,
-    due: Timestamp,
-    after: Option<Timestamp>,
-) {
-    let moved = match timer.repeat.zip(after) {
-        Some((repeat, after)) => {
-            let into_period = after.since(due).as_micros() % repeat.period.as_micros().max(1);
-            timer.due = after - Duration::from_micros(into_period as u64) + repeat.period;
-            transaction.put_timer(timer)
-        }
-        None => transaction.cancel(timer.id).map(drop),
-    };
-    moved.expect("one timer fits in a transaction");
+    /// Records a change to one call's timers, which takes no offset.
+    pub(crate) fn record_timers<T>(
+        &mut self,
+        call: CallId,
+        change: impl FnOnce(&mut Transaction<'_>) -> Result<T, TransactionError>,
+    ) -> T {
+        let (mut transaction, batch) = self.ledger.begin();
+        let result = change(&mut transaction).expect("one timer fits in a transaction");
+        transaction.record(&Cause::Timer(call), batch);
+        result
+    }
 }

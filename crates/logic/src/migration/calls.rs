@@ -1,81 +1,107 @@
-//! Gives calls their ids. A call keeps its id while requests and timers made for the old one still
-//! mean the same.
+//! Gives calls their ids, and works out what becomes of their arguments. A call keeps its id while
+//! requests, outcomes and timers that were made for the old one still mean the same.
 
-use super::Plan;
+use super::recode::{Recode, Source};
+use super::timers::{self, Successor};
+use super::{Plan, match_names};
+use crate::Description;
 use std::collections::BTreeMap;
-use worldkeep_schema::{CallDef, CallId, Type};
+use worldkeep_module::abi::CallHints;
+use worldkeep_schema::{CallDef, CallId, Field};
 use worldkeep_state::World;
 
-pub(super) fn plan(world: &World, plan: &mut Plan) -> Result<(), String> {
-    let old_calls = world.schema().calls.iter();
-    let mut unmatched = BTreeMap::from_iter(old_calls.map(|call| (&call.name, call)));
-    let mut retired = BTreeMap::new();
-    let mut calls = std::mem::take(&mut plan.schema.calls);
-    for call in &mut calls {
-        let name = &call.name;
-        match unmatched.remove(name) {
-            Some(old) if is_compatible(old, call) => {
-                if old.access != call.access {
-                    let (from, to) = (old.access, call.access);
-                    plan.note(format!(
-                        "change who may call `{name}` from {from:?} to {to:?}"
-                    ));
-                }
-                call.id = old.id;
-                continue;
-            }
-            Some(old) => {
-                drop(retired.insert(old.id, format!("change the signature of call `{name}`")))
-            }
-            None => plan.note(format!("add call `{name}`")),
+pub(super) fn plan(world: &World, module: &Description, plan: &mut Plan) -> Result<(), String> {
+    let (old_calls, no_hints) = (&world.schema().calls, CallHints::default());
+    let hints = BTreeMap::from_iter(module.call_hints().map(|hints| (&hints.call, hints)));
+    let hints_of = |call: &CallDef| *hints.get(&call.name).unwrap_or(&&no_hints);
+    let old_names = Vec::from_iter(old_calls.iter().map(|call| &*call.name));
+    let new_names =
+        (module.schema.calls.iter()).map(|call| (&*call.name, hints_of(call).was.as_deref()));
+    let matches = match_names(&old_names, &Vec::from_iter(new_names));
+
+    let mut successors = BTreeMap::new();
+    for (position, (new, found)) in module.schema.calls.iter().zip(matches).enumerate() {
+        let (name, hints) = (&new.name, hints_of(new));
+        let Some(old) = found.map(|found| &old_calls[found]) else {
+            plan.note(format!("add call `{name}`"));
+            plan.schema.calls[position].id = new_id(plan)?;
+            continue;
+        };
+        if old.name != new.name {
+            plan.note(format!("rename call `{}` to `{name}`", old.name));
         }
-        call.id = CallId(
-            plan.calls_numbered
-                .try_into()
-                .or(Err("call ids have run out"))?,
-        );
-        plan.calls_numbered += 1;
+        if old.access != new.access {
+            let (from, to) = (old.access, new.access);
+            plan.note(format!(
+                "change who may call `{name}` from {from:?} to {to:?}"
+            ));
+        }
+        let parameters = timers::own_parameters(old, hints);
+        let sources = match_parameters(parameters, &new.parameters, hints);
+        let id = match is_compatible(old, new, &sources) {
+            true => old.id,
+            false => new_id(plan)?,
+        };
+        plan.schema.calls[position].id = id;
+        let successor = Successor {
+            id,
+            name,
+            job: hints.job,
+            has_place_argument: parameters.len() < old.parameters.len(),
+            arguments: (id != old.id).then(|| recode(parameters, &new.parameters, &sources, hints)),
+        };
+        successors.insert(old.id, successor);
     }
-    plan.schema.calls = calls;
-    retired.extend(
-        unmatched
-            .values()
-            .map(|old| (old.id, format!("drop call `{}`", old.name))),
-    );
-    retire(world, plan, retired);
-    Ok(())
+    timers::plan(world, &successors, plan)
 }
 
-fn is_compatible(old: &CallDef, new: &CallDef) -> bool {
-    // A result may grow too: an error enum gains variants all the time.
-    let alike = |old: &Type, new: &Type| old.reads(new) || new.reads(old);
-    old.parameters.len() == new.parameters.len()
-        && (old.parameters.iter().zip(&new.parameters))
-            .all(|(old, new)| old.name == new.name && new.ty.reads(&old.ty))
-        && alike(&old.value, &new.value)
-        && alike(&old.error, &new.error)
+fn new_id(plan: &mut Plan) -> Result<CallId, String> {
+    let id = plan.calls_numbered.try_into();
+    plan.calls_numbered += 1;
+    id.map(CallId).or(Err("call ids have run out".into()))
 }
 
-/// `retired` has what happens to each call whose id goes out of use.
-fn retire(world: &World, plan: &mut Plan, retired: BTreeMap<CallId, String>) {
-    // Timers may be many, and a publish that only replaces code must be quick.
-    if retired.is_empty() {
-        return;
-    }
-    let mut counts = BTreeMap::<CallId, usize>::new();
-    for timer in world
-        .timers()
-        .filter(|timer| retired.contains_key(&timer.call))
-    {
-        *counts.entry(timer.call).or_default() += 1;
-        plan.cancelled_timers.push(timer.id);
-    }
-    for (call, action) in retired {
-        match counts.get(&call) {
-            Some(timers) => {
-                plan.add_step(format!("{action}, and cancel its {timers} timers"), true)
-            }
-            None => plan.note(action),
-        }
-    }
+/// For each new parameter, the position of its old self.
+fn match_parameters(old: &[Field], new: &[Field], hints: &CallHints) -> Vec<Option<usize>> {
+    let old = Vec::from_iter(old.iter().map(|parameter| &*parameter.name));
+    let new = new.iter().map(|Field { name, .. }| {
+        let was = hints.renamed.iter().find(|(each, _)| each == name);
+        (&**name, was.map(|(_, was)| &**was))
+    });
+    match_names(&old, &Vec::from_iter(new))
+}
+
+/// Outcomes are kept as bytes, so a result may only grow, as an error enum does all the time.
+fn is_compatible(old: &CallDef, new: &CallDef, sources: &[Option<usize>]) -> bool {
+    old.name == new.name
+        && sources
+            .iter()
+            .copied()
+            .eq((0..old.parameters.len()).map(Some))
+        && new.arguments_type().reads(&old.arguments_type())
+        && new.value.reads(&old.value)
+        && new.error.reads(&old.error)
+}
+
+/// Also returns the names of the parameters and of their fields that are gone.
+fn recode(
+    old: &[Field],
+    new: &[Field],
+    sources: &[Option<usize>],
+    hints: &CallHints,
+) -> Result<(Recode, Vec<String>), String> {
+    let gone = (0..old.len()).filter(|&position| !sources.contains(&Some(position)));
+    let mut dropped = Vec::from_iter(gone.map(|position| old[position].name.clone()));
+    let source = |(Field { name, ty }, found): (&Field, &Option<usize>)| match *found {
+        Some(position) => Recode::between(&old[position].ty, ty, &mut dropped)
+            .map(|recode| Source::Old(position, recode))
+            .map_err(|problem| format!("`{name}`: {problem}")),
+        None => (hints.defaults.iter().find(|(each, _)| each == name))
+            .map(|(_, value)| Source::Constant(value.clone()))
+            .or_else(|| Source::implied_by(ty))
+            .ok_or_else(|| format!("`{name}` needs #[default(VALUE)] or #[was(\"old_name\")]")),
+    };
+    let new = (new.iter().zip(sources).map(source)).collect::<Result<_, String>>()?;
+    let old = old.to_vec();
+    Ok((Recode::Struct { old, new }, dropped))
 }

@@ -9,13 +9,14 @@
 mod calls;
 mod recode;
 mod tables;
+mod timers;
 
 use crate::{Context, Description, Entry, Failure, Hook, Logic};
 use std::collections::BTreeMap;
 use std::fmt;
 use tables::Rewrite;
 use worldkeep_schema::{Codec, Schema, TableId};
-use worldkeep_state::{Migration, Transaction, Undo, World};
+use worldkeep_state::{Migration, Run, Transaction, Undo, World};
 
 /// Counters of how many ids were ever given out. A late request or an old timer must never reach
 /// another call under its id. Tables' own counters have two-byte names, so these do not clash.
@@ -32,7 +33,8 @@ pub struct Plan {
     rewrites: BTreeMap<TableId, Rewrite>,
     calls_numbered: u64,
     tables_numbered: u64,
-    cancelled_timers: Vec<u64>,
+    /// The timers, runs and failures that change, as they are to be.
+    timers: Vec<(timers::State, Run)>,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -49,10 +51,10 @@ pub fn plan(world: &mut World, module: &Description) -> Result<Plan, String> {
         rewrites: BTreeMap::new(),
         calls_numbered: read_counter(world, CALLS_NUMBERED)?,
         tables_numbered: read_counter(world, TABLES_NUMBERED)?,
-        cancelled_timers: Vec::new(),
+        timers: Vec::new(),
     };
     tables::plan(world, module, &mut plan)?;
-    calls::plan(world, &mut plan)?;
+    calls::plan(world, module, &mut plan)?;
     Ok(plan)
 }
 
@@ -116,9 +118,7 @@ impl Plan {
         &self,
         transaction: &mut Transaction<'_>,
     ) -> Result<(), worldkeep_state::TransactionError> {
-        for &timer in &self.cancelled_timers {
-            transaction.cancel(timer)?;
-        }
+        timers::apply(&self.timers, transaction)?;
         transaction.raise_counter(CALLS_NUMBERED, self.calls_numbered)?;
         transaction.raise_counter(TABLES_NUMBERED, self.tables_numbered)
     }

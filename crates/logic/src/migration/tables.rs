@@ -313,6 +313,14 @@ pub(super) struct Rewrite {
 }
 
 impl Rewrite {
+    /// Where a new column's values come from. `None` if the module's code makes them.
+    pub fn source(&self, column: usize) -> Option<&Source> {
+        match &self.method {
+            Method::Recode(Recode::Struct { new, .. }) => new.get(column),
+            _ => None,
+        }
+    }
+
     /// Replaces `out` with a valid new row.
     pub fn convert(
         &self,

@@ -5,7 +5,7 @@
 
 use super::ticker::{Demand, Ticker};
 use crate::bridge::Fault;
-use crate::limits::Limits;
+use crate::limits::{Limits, PAST_DEADLINE};
 use rustix::time::{ClockId, clock_gettime};
 use std::time::Duration;
 use wasmtime::{ResourceLimiter, UpdateDeadline};
@@ -53,9 +53,7 @@ impl Meter {
             .get_or_insert_with(|| (now, self.ticker.demand()));
         let limit = self.limits.time;
         if now.saturating_sub(*since) >= limit {
-            return Err(
-                Fault::Other(format!("the module ran past its deadline of {limit:?}")).into(),
-            );
+            return Err(Fault::Other(format!("{PAST_DEADLINE} of {limit:?}")).into());
         }
         Ok(UpdateDeadline::Continue(1))
     }

@@ -3,10 +3,11 @@
 use std::sync::LazyLock;
 use worldkeep_logic::migration::{self, Plan};
 use worldkeep_logic::{
-    Compiler, Context, Entry, Failure, Logic, Module, NativeCompiler, WasmCompiler, native_module,
+    Compiler, Context, Entry, Failure, Firing, Logic, Module, NativeCompiler, TimerId,
+    WasmCompiler, native_module,
 };
 use worldkeep_schema::{Call, CallId, Codec, Outcome, Reader, RequestId, Row, StreamId};
-use worldkeep_state::{Applied, Attachment, Cause, Session, Status, Undo, World};
+use worldkeep_state::{Applied, Attachment, Cause, Run, Session, Status, Timer, Undo, World};
 
 const PUBLISHER: StreamId = StreamId(1);
 
@@ -160,6 +161,17 @@ impl Rig {
             transaction.insert(table, &row.to_bytes()).unwrap();
         }
         transaction.commit(&Cause::Timer(CallId(0)), &mut batch);
+        self.replay(&batch);
+    }
+
+    /// Does as the writer does when a job's timer fires. Later entries run for that pass.
+    pub fn begin_pass(&mut self, timer: Timer) {
+        let (id, due) = (TimerId(timer.id), timer.due);
+        self.context.timer = Some(Firing { id, due });
+        let (mut undo, mut batch) = (Undo::default(), Vec::new());
+        let mut transaction = self.world.begin(&mut undo);
+        transaction.put_run(&Run::new(timer, due)).unwrap();
+        transaction.record(&Cause::Timer(CallId(0)), &mut batch);
         self.replay(&batch);
     }
 

@@ -155,13 +155,9 @@ fn a_job_visits_each_row_once_in_short_steps() {
         }
         rig.call(StartInterest { amount: 5 }).unwrap();
         let mut rows_changed = Vec::new();
-        while let Some(timer) = { rig.world.timers().next() } {
-            assert_eq!(
-                rig.call(Cancel {
-                    timer: worldkeep_logic::TimerId(timer.id)
-                }),
-                Ok(true)
-            );
+        let timer = rig.world.timers().next().unwrap();
+        rig.begin_pass(timer.clone());
+        while rig.world.timer_count() > 0 {
             rig.invoke(Entry::Call(timer.call), &timer.arguments)
                 .0
                 .unwrap();

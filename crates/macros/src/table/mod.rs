@@ -1,6 +1,6 @@
 //! `#[table]` and `#[event]`.
 
-mod parse;
+pub(crate) mod parse;
 
 use heck::ToShoutySnakeCase;
 use parse::{Audience, Index, Table};

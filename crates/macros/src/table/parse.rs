@@ -176,14 +176,14 @@ impl Table {
     }
 }
 
-fn default_value(attribute: &Attribute) -> syn::Result<Expr> {
+pub(crate) fn default_value(attribute: &Attribute) -> syn::Result<Expr> {
     match attribute.meta {
         Meta::Path(_) => Ok(syn::parse_quote!(::core::default::Default::default())),
         _ => attribute.parse_args(),
     }
 }
 
-fn take(attributes: &mut Vec<Attribute>, names: &[&str]) -> Vec<Attribute> {
+pub(crate) fn take(attributes: &mut Vec<Attribute>, names: &[&str]) -> Vec<Attribute> {
     let is_wanted = |a: &mut Attribute| names.iter().any(|name| a.path().is_ident(name));
     attributes.extract_if(.., is_wanted).collect()
 }

@@ -1,4 +1,5 @@
 mod game;
+mod jobs;
 mod players;
 mod publishing;
 mod time;

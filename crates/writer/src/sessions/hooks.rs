@@ -108,7 +108,10 @@ impl Writer {
         drop(transaction);
         match hook {
             Hook::Connect => self.deny(&session, failure),
-            _ => self.ledger.record(&Cause::Session(session)),
+            _ => {
+                self.report_disconnect_error(&failure);
+                self.ledger.record(&Cause::Session(session));
+            }
         }
     }
 

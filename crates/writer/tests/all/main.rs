@@ -5,5 +5,6 @@ mod load;
 mod publishing;
 mod requests;
 mod rig;
+mod runs;
 mod sessions;
 mod timers;

@@ -1,0 +1,191 @@
+//! Timers that have fired and whose work is not done: a job's pass, a call that is to be tried
+//! again, or either of them after it has failed.
+//!
+//! An id is in one table at most: `$timers`, `$runs` or `$failures`. So a repeating job's next tick
+//! waits until its pass has ended, and one id cancels both.
+
+use crate::system::{FAILURES, RUNS};
+use crate::timers::{self, stored};
+use crate::{Timer, Transaction, TransactionError, World};
+use std::time::Duration;
+use worldkeep_schema::{Codec, Field, TableId, Timestamp, Type};
+
+/// How many failures are kept for each call. One call's cannot push out another's.
+pub const FAILURES_MAX: usize = 1000;
+/// The least time between two steps of one pass.
+const STEP_PAUSE: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub struct Run {
+    /// As it was when it fired.
+    pub timer: Timer,
+    pub started: Timestamp,
+    /// When it may go on, or when it failed.
+    pub at: Timestamp,
+    /// How many rows the pass has visited.
+    pub rows: u64,
+    /// `None` until a pass has taken a step.
+    pub place: Option<Place>,
+    /// How often in a row it has failed.
+    pub attempts: u32,
+    /// What went wrong the last time.
+    pub error: Option<String>,
+}
+
+/// The last row that a pass has visited, as its values in the columns of the job's index.
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub struct Place {
+    pub table: TableId,
+    pub columns: Vec<u16>,
+    pub values: Vec<u8>,
+}
+
+pub(crate) fn columns() -> Vec<Field> {
+    let place = vec![
+        Field::new("table", Type::U16),
+        Field::new("columns", Type::List(Box::new(Type::U16))),
+        Field::new("values", Type::Bytes),
+    ];
+    let mut columns = timers::columns();
+    columns.extend([
+        Field::new("started", Type::Timestamp),
+        Field::new("at", Type::Timestamp),
+        Field::new("rows", Type::U64),
+        Field::new(
+            "place",
+            Type::Option(Box::new(Type::structure("Place", place))),
+        ),
+        Field::new("attempts", Type::U32),
+        Field::new("error", Type::Option(Box::new(Type::String))),
+    ]);
+    columns
+}
+
+impl Run {
+    pub fn new(timer: Timer, now: Timestamp) -> Self {
+        Run {
+            timer,
+            started: now,
+            at: now,
+            rows: 0,
+            place: None,
+            attempts: 0,
+            error: None,
+        }
+    }
+}
+
+impl World {
+    /// The runs that are under way, in the order in which they may go on.
+    pub fn runs(&self) -> impl Iterator<Item = Run> {
+        self.rows_in_order(RUNS).map(stored)
+    }
+
+    pub fn run(&self, id: u64) -> Option<Run> {
+        self.row_with_id(RUNS, id)
+    }
+
+    pub fn run_count(&self) -> usize {
+        self.known_table(RUNS).len()
+    }
+
+    /// Changes whenever a run begins, takes a step or ends.
+    pub fn runs_checksum(&self) -> u64 {
+        self.known_table(RUNS).checksum()
+    }
+
+    /// By call, and then the oldest first.
+    pub fn failures(&self) -> impl Iterator<Item = Run> {
+        self.rows_in_order(FAILURES).map(stored)
+    }
+
+    pub fn failure_count(&self) -> usize {
+        self.known_table(FAILURES).len()
+    }
+}
+
+impl Transaction<'_> {
+    /// Takes the place of whatever had the run's id.
+    pub fn put_run(&mut self, run: &Run) -> Result<(), TransactionError> {
+        self.cancel(run.timer.id)?;
+        self.put_encoded(RUNS, run)
+    }
+
+    /// Takes the place of whatever had the run's id.
+    pub fn put_failure(&mut self, run: &Run) -> Result<(), TransactionError> {
+        self.cancel(run.timer.id)?;
+        self.put_encoded(FAILURES, run)
+    }
+
+    /// Records a step that visited `rows` more rows. The pass ends if there is no `place` to go on
+    /// from. Returns false if it has been cancelled.
+    pub fn end_step(
+        &mut self,
+        id: u64,
+        rows: u32,
+        place: Option<Place>,
+    ) -> Result<bool, TransactionError> {
+        let Some(mut run) = self.world().run(id) else {
+            return Ok(false);
+        };
+        match place {
+            None => self.end_run(&mut run)?,
+            Some(place) => {
+                timers::check_size(run.timer.arguments.len() + place.values.len())?;
+                let next = Run {
+                    at: self.world().time() + STEP_PAUSE,
+                    rows: run.rows.saturating_add(rows.into()),
+                    place: Some(place),
+                    attempts: 0,
+                    error: None,
+                    ..run
+                };
+                self.put_encoded(RUNS, &next)?;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Removes the run. A timer that repeats then waits for its next tick.
+    pub fn end_run(&mut self, run: &mut Run) -> Result<(), TransactionError> {
+        self.cancel(run.timer.id)?;
+        let next = run.timer.next_tick(run.started);
+        self.move_timer(&mut run.timer, next)
+    }
+
+    /// Keeps a run that has failed. A timer that repeats goes on at its `next` tick, and its failure
+    /// gets an id of its own. Returns the failure's id, and that of the one which made room for it.
+    pub fn fail_run(
+        &mut self,
+        mut run: Run,
+        next: Option<Timestamp>,
+    ) -> Result<(u64, Option<u64>), TransactionError> {
+        // Four rows may be written, each with the largest arguments.
+        self.world.pending.size_bytes_max = usize::MAX;
+        if next.is_some() {
+            self.cancel(run.timer.id)?;
+            self.move_timer(&mut run.timer, next)?;
+            (run.timer.id, run.timer.repeat) = (self.next_timer_id()?, None);
+        }
+        let kept = (self.world().known_table(FAILURES)).lookup(0, &run.timer.call.to_bytes());
+        let oldest = (kept.rev().nth(FAILURES_MAX - 1)).map(|row| stored::<Run>(row).timer.id);
+        if let Some(oldest) = oldest {
+            self.cancel(oldest)?;
+        }
+        self.put_failure(&run)?;
+        Ok((run.timer.id, oldest))
+    }
+
+    /// Lets a failure go on from where it stopped. Returns whether there was one with this id.
+    pub fn retry(&mut self, id: u64) -> Result<bool, TransactionError> {
+        let Some(failure) = self.world().row_with_id(FAILURES, id) else {
+            return Ok(false);
+        };
+        self.put_run(&Run {
+            at: self.world().time(),
+            attempts: 0,
+            ..failure
+        })?;
+        Ok(true)
+    }
+}

@@ -1,0 +1,185 @@
+//! Timers that are waiting for their time.
+
+use crate::system::{FAILURES, RUNS, TIMERS};
+use crate::{Transaction, TransactionError, World};
+use std::ops::Bound;
+use std::time::Duration;
+use worldkeep_schema::limits::ROW_BYTES_MAX;
+use worldkeep_schema::{
+    CallId, Codec, Field, Missed, Reader, Refusal, Repeat, TableId, Timestamp, Type,
+};
+
+/// Leaves room in a row for a timer's other columns at their longest.
+const ARGUMENT_BYTES_MAX: usize = ROW_BYTES_MAX - 64;
+
+/// The shortest period of a repeating timer.
+pub const PERIOD_MIN: Duration = Duration::from_micros(10);
+
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub struct Timer {
+    pub id: u64,
+    pub due: Timestamp,
+    pub call: CallId,
+    pub repeat: Option<Repeat>,
+    pub arguments: Vec<u8>,
+}
+
+pub(crate) fn columns() -> Vec<Field> {
+    let missed = ["Skip", "CatchUp"].map(|name| Field::new(name, Type::unit()));
+    let repeat = vec![
+        Field::new("period", Type::Duration),
+        Field::new("missed", Type::enumeration("Missed", missed.into())),
+    ];
+    vec![
+        Field::new("id", Type::U64),
+        Field::new("due", Type::Timestamp),
+        Field::new("call", Type::U32),
+        Field::new(
+            "repeat",
+            Type::Option(Box::new(Type::structure("Repeat", repeat))),
+        ),
+        Field::new("arguments", Type::Bytes),
+    ]
+}
+
+impl Timer {
+    pub fn catches_up(&self) -> bool {
+        (self.repeat).is_some_and(|repeat| repeat.missed == Missed::CatchUp)
+    }
+
+    /// The tick that follows this one, which runs at `now`. `None` unless the timer repeats.
+    pub fn next_tick(&self, now: Timestamp) -> Option<Timestamp> {
+        self.tick_after(if self.catches_up() { self.due } else { now })
+    }
+
+    /// The first tick that is later than `time`. `None` unless the timer repeats.
+    pub fn tick_after(&self, time: Timestamp) -> Option<Timestamp> {
+        let period = self.repeat?.period;
+        let into_period = time.since(self.due).as_micros() % period.as_micros().max(1);
+        Some(time - Duration::from_micros(into_period as u64) + period)
+    }
+}
+
+impl World {
+    /// The timers that wait, soonest first, and by id among equals.
+    pub fn timers(&self) -> impl Iterator<Item = Timer> {
+        self.rows_in_order(TIMERS).map(stored)
+    }
+
+    pub fn timer(&self, id: u64) -> Option<Timer> {
+        self.row_with_id(TIMERS, id)
+    }
+
+    /// The ids of the timers that are due at `time`, in the order of [`World::timers`].
+    pub fn timers_due(&self, time: Timestamp) -> impl Iterator<Item = u64> {
+        let timers = self.rows_in_order(TIMERS).map(id_and_due);
+        timers.map_while(move |(id, due)| (due <= time).then_some(id))
+    }
+
+    /// The timers that wait, and those whose [`Run`](crate::Run) is under way.
+    pub fn timer_count(&self) -> usize {
+        self.known_table(TIMERS).len() + self.run_count()
+    }
+
+    pub fn next_timer_due(&self) -> Option<Timestamp> {
+        Some(id_and_due(self.rows_in_order(TIMERS).next()?).1)
+    }
+
+    /// Each table of scheduled work has one index, which is ordered.
+    pub(crate) fn rows_in_order(&self, table: TableId) -> impl Iterator<Item = &[u8]> {
+        (self.known_table(table)).range(0, Bound::Unbounded, Bound::Unbounded)
+    }
+
+    pub(crate) fn row_with_id<T: Codec>(&self, table: TableId, id: u64) -> Option<T> {
+        self.known_table(table).get(&id.to_bytes()).map(stored)
+    }
+}
+
+pub(crate) fn stored<T: Codec>(row: &[u8]) -> T {
+    T::from_bytes(row).expect("a row that the engine wrote")
+}
+
+fn id_and_due(row: &[u8]) -> (u64, Timestamp) {
+    Codec::decode(&mut Reader::new(row)).expect("a timer's row")
+}
+
+impl Transaction<'_> {
+    /// Returns the timer's id, which is never reused.
+    pub fn schedule(
+        &mut self,
+        call: CallId,
+        arguments: &[u8],
+        due: Timestamp,
+        repeat: Option<Repeat>,
+    ) -> Result<u64, TransactionError> {
+        self.check_timer(call, arguments)?;
+        if repeat.is_some_and(|repeat| repeat.period < PERIOD_MIN) {
+            return Err(TransactionError::PeriodTooShort);
+        }
+        let id = self.next_timer_id()?;
+        self.put_timer(&Timer {
+            id,
+            due,
+            call,
+            repeat,
+            arguments: arguments.into(),
+        })?;
+        Ok(id)
+    }
+
+    /// Checks that a timer could make this call.
+    pub fn check_timer(&self, call: CallId, arguments: &[u8]) -> Result<(), TransactionError> {
+        (self.world().check_call(call, arguments)).map_err(TransactionError::BadTimer)?;
+        check_size(arguments.len())
+    }
+
+    /// Removes a timer, whether it waits, is under way or has failed. Returns whether it was there.
+    pub fn cancel(&mut self, id: u64) -> Result<bool, TransactionError> {
+        self.with_buffer(|this, key| {
+            id.encode(key);
+            Ok(this.remove_row(TIMERS, key)?
+                || this.remove_row(RUNS, key)?
+                || this.remove_row(FAILURES, key)?)
+        })
+    }
+
+    /// Sets a timer to its `next` tick, or removes it if there is none.
+    pub fn move_timer(
+        &mut self,
+        timer: &mut Timer,
+        next: Option<Timestamp>,
+    ) -> Result<(), TransactionError> {
+        let Some(next) = next else {
+            return self.cancel(timer.id).map(drop);
+        };
+        let due = std::mem::replace(&mut timer.due, next);
+        let moved = self.put_timer(timer);
+        timer.due = due;
+        moved
+    }
+
+    pub fn put_timer(&mut self, timer: &Timer) -> Result<(), TransactionError> {
+        self.put_encoded(TIMERS, timer)
+    }
+
+    pub(crate) fn put_encoded(
+        &mut self,
+        table: TableId,
+        value: &impl Codec,
+    ) -> Result<(), TransactionError> {
+        self.with_buffer(|this, row| {
+            value.encode(row);
+            this.put_row(table, row, None)
+        })
+    }
+}
+
+pub(crate) fn check_size(bytes: usize) -> Result<(), TransactionError> {
+    match bytes <= ARGUMENT_BYTES_MAX {
+        true => Ok(()),
+        false => Err(TransactionError::BadTimer(Refusal::TooLarge {
+            bytes: bytes as u64,
+            limit: ARGUMENT_BYTES_MAX as u64,
+        })),
+    }
+}

@@ -1,0 +1,123 @@
+//! Fires the timers that fell due while none could, before any call gets to run. Otherwise a
+//! player could act on a world in which something that is past has not yet happened.
+//!
+//! Administrators can still publish and cancel meanwhile, since that is the only remedy for a
+//! backlog that would take hours.
+
+use crate::calls::Ticket;
+use crate::intake::Waiting;
+use crate::sessions::Sessions;
+use crate::timers::SLICE_TIMERS_MAX;
+use crate::{SLICE, Writer};
+use worldkeep_protocol::Action;
+use worldkeep_schema::{Codec, Reader};
+use worldkeep_state::Input;
+
+#[derive(Default)]
+pub(crate) enum Backlog {
+    /// Timers could not fire until now.
+    #[default]
+    Uncounted,
+    /// The current round is the backlog. These inputs wait for it.
+    Firing(Vec<u8>),
+    Cleared,
+}
+
+impl Writer {
+    /// Works on the backlog for a slice. Returns whether all else must still wait.
+    #[inline]
+    pub(crate) fn fire_backlog(&mut self) -> bool {
+        if !self.can_fire_timers() {
+            // No call can run either, and the callers should hear so.
+            self.end_backlog(Backlog::Uncounted);
+            return false;
+        }
+        match self.lead.backlog {
+            Backlog::Cleared => return false,
+            Backlog::Uncounted => self.begin_round(),
+            Backlog::Firing(_) => {}
+        }
+        for _ in 0..SLICE_TIMERS_MAX {
+            let Some(timer) = self.lead.round.next(&self.ledger.world) else {
+                break;
+            };
+            let call = timer.call;
+            self.fire(timer);
+            // Not on the load clock, so that this wait gets no call refused.
+            self.costs.add(call, self.stopwatch.lap());
+            if self.stopwatch.elapsed() >= SLICE {
+                break;
+            }
+        }
+        match self.lead.round.is_over() {
+            true => self.end_backlog(Backlog::Cleared),
+            false => self.hold_inputs(),
+        }
+        self.end_turn();
+        self.is_firing_backlog()
+    }
+
+    pub(crate) fn is_firing_backlog(&self) -> bool {
+        matches!(self.lead.backlog, Backlog::Firing(_))
+    }
+
+    fn end_backlog(&mut self, next: Backlog) {
+        if let Backlog::Firing(held) = std::mem::replace(&mut self.lead.backlog, next) {
+            // No session could be resumed meanwhile, so each gets its whole grace period from now.
+            self.lead.sessions = Sessions::new(self.ledger.now);
+            self.lead.intake.push_front(Waiting {
+                inputs: held.into(),
+                since: self.lead.budgets.load_clock(),
+            });
+        }
+    }
+
+    fn hold_inputs(&mut self) {
+        let mut held = match std::mem::take(&mut self.lead.backlog) {
+            Backlog::Firing(held) => held,
+            _ => Vec::new(),
+        };
+        while let Some(Waiting { inputs, .. }) = self.lead.intake.pop() {
+            let mut reader = Reader::new(&inputs);
+            while !reader.is_empty() {
+                let start = reader.rest();
+                let Ok(input) = Input::decode(&mut reader) else {
+                    self.stats.inputs_dropped += 1;
+                    break;
+                };
+                let encoded = reader.read_since(start);
+                if self.may_overtake_backlog(&input) {
+                    self.run_other(input, encoded);
+                } else if held.len() < self.config.queue_bytes_max {
+                    held.extend_from_slice(encoded);
+                } else {
+                    self.stats.inputs_dropped += 1;
+                    break;
+                }
+            }
+        }
+        self.lead.backlog = Backlog::Firing(held);
+    }
+
+    fn may_overtake_backlog(&self, input: &Input) -> bool {
+        match *input {
+            Input::Open {
+                admin, presence, ..
+            } => admin && !presence,
+            Input::Request {
+                action: Action::Call { .. },
+                ..
+            } => false,
+            Input::Request {
+                stream,
+                epoch,
+                sequence,
+                acknowledged,
+                mark,
+                ..
+            } => (self.sender_in_turn(Ticket::new(stream, epoch, sequence, acknowledged, mark)))
+                .is_some_and(|sender| sender.principal.admin),
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Takes jobs' steps and tries failed timers again, in the time that players leave.
+//!
+//! A step is cheap here and may be dear on a node that keeps rankings of its rows. So nodes report
+//! what steps cost them, and the pause that follows a step is set by whoever found it dearest.
+
+use crate::allowance::Allowance;
+use crate::calls::{Sender, Ticket, request_cause};
+use crate::timers::{FAILURE_PAUSE, SLEEP_MAX, SLICE_TIMERS_MAX};
+use crate::{SLICE, Writer};
+use std::time::Duration;
+use worldkeep_logic::{Failure, limits};
+use worldkeep_protocol::TimerCommand;
+use worldkeep_schema::{Moment, Outcome, Refusal};
+use worldkeep_state::{FAILURES_MAX, Run};
+
+/// Steps take one part in this many of the time of the writer, or of the node that is slowest.
+const STEP_SHARE: u32 = 4;
+/// However busy the writer or slow a node, a step is taken about this often.
+const STEP_WAIT_MAX: Duration = Duration::from_millis(100);
+/// The wait before each new try of work that missed its deadline.
+const RETRY_DELAYS: [Duration; 3] = [
+    Duration::from_millis(100),
+    Duration::from_secs(1),
+    Duration::from_secs(10),
+];
+/// A try is charged the whole deadline, so this is 100 tries at once, and then 5 in 2 s.
+const RETRIES: Allowance = Allowance::new(Duration::from_secs(2), 20);
+
+pub(crate) struct Runs {
+    steps: Allowance,
+    retries: Allowance,
+    /// The most that a recent step cost any node.
+    node_cost: Duration,
+}
+
+impl Default for Runs {
+    fn default() -> Self {
+        Runs {
+            steps: Allowance::new(Duration::ZERO, STEP_SHARE),
+            retries: RETRIES,
+            node_cost: Duration::ZERO,
+        }
+    }
+}
+
+impl Runs {
+    pub(crate) fn hear_step_cost(&mut self, cost: Duration) {
+        self.node_cost = self.node_cost.max(cost.min(STEP_WAIT_MAX / STEP_SHARE));
+    }
+}
+
+impl Writer {
+    /// Takes at most half a slice, plus one step.
+    #[inline]
+    pub(crate) fn take_steps(&mut self) {
+        let now = self.ledger.now;
+        if self.world().run_count() == 0 || !self.can_fire_timers() {
+            return;
+        }
+        let timers_wait =
+            (self.world().next_timer_due()).is_some_and(|due| due <= self.ledger.time);
+        let others_wait = timers_wait || !self.lead.intake.is_empty();
+        let mut allowed_at = self.lead.runs.steps.overdrawn_until();
+        if others_wait {
+            allowed_at = allowed_at + STEP_WAIT_MAX;
+        }
+        if now < allowed_at {
+            return;
+        }
+        let mut steps = 0;
+        while steps < SLICE_TIMERS_MAX
+            && self.stopwatch.elapsed() < SLICE / 2
+            && let Some(run) = { self.world().runs().next() }
+            && run.at <= self.ledger.time
+        {
+            let call = run.timer.call;
+            self.take_step(run);
+            let cost = self.count_work();
+            self.costs.add(call, cost);
+            steps += 1;
+        }
+        let took = self.end_turn().min(limits::CALL.time);
+        if steps > 0 {
+            let runs = &mut self.lead.runs;
+            runs.steps.spend(now, took.max(runs.node_cost));
+            runs.node_cost -= runs.node_cost / 4;
+        }
+    }
+
+    pub(crate) fn next_step_wake(&mut self) -> Option<Moment> {
+        let at = self.world().runs().next().map(|run| run.at);
+        let wait = at.filter(|_| self.can_fire_timers())?;
+        let wake = self.ledger.now + wait.since(self.ledger.time).min(SLEEP_MAX);
+        Some(wake.max(self.lead.runs.steps.overdrawn_until()))
+    }
+
+    fn take_step(&mut self, mut run: Run) {
+        let call = run.timer.call;
+        let is_job = (self.modules.logic()).is_some_and(|logic| logic.is_job(call));
+        let next = run.timer.next_tick(run.started);
+        // A job's step moves its pass on by itself.
+        let ran = self.call_for(&mut run.timer, |change, timer| match is_job {
+            true => Ok(()),
+            false => change
+                .cancel(timer.id)
+                .and_then(|_| change.move_timer(timer, next)),
+        });
+        let Err(failure) = ran else { return };
+        let error = self.report_timer_error(call, &failure);
+        match failure {
+            Failure::Rejected if !is_job => self.record_timers(call, |it| it.end_run(&mut run)),
+            _ => self.retry_or_keep(run, &failure, error),
+        }
+    }
+
+    pub(crate) fn retry_or_keep(&mut self, mut run: Run, failure: &Failure, error: String) {
+        let (now, call) = (self.ledger.time, run.timer.call);
+        let retries = &mut self.lead.runs.retries;
+        let delay = (RETRY_DELAYS.get(run.attempts as usize))
+            .filter(|_| failure.missed_deadline())
+            .filter(|_| retries.try_spend(self.ledger.now, limits::CALL.time));
+        run.at = now + delay.copied().unwrap_or_default();
+        (run.attempts, run.error) = (run.attempts + 1, Some(error));
+        if delay.is_some() {
+            return self.record_timers(call, |change| change.put_run(&run));
+        }
+        let next = match failure {
+            Failure::Rejected => run.timer.next_tick(run.started),
+            Failure::Failed(_) => run.timer.tick_after(now + FAILURE_PAUSE),
+        };
+        let (id, dropped) = self.record_timers(call, |change| change.fail_run(run, next));
+        let mut text = format!("the failure is kept in $failures with the id {id}");
+        if let Some(dropped) = dropped {
+            text += &format!("; a call keeps {FAILURES_MAX}, so failure {dropped} is dropped");
+        }
+        self.log_for_call(call, text);
+    }
+
+    pub(crate) fn command_timer(&mut self, ticket: Ticket, sender: Sender, command: TimerCommand) {
+        if !sender.principal.admin {
+            return self.refuse(ticket, None, Refusal::Forbidden);
+        }
+        let (mut transaction, batch) = self.ledger.begin();
+        let (found, what, id) = match command {
+            TimerCommand::Retry(id) => (transaction.retry(id), "failure", id),
+            TimerCommand::Cancel(id) => (transaction.cancel(id), "timer, run or failure", id),
+        };
+        if !found.expect("one timer fits in a transaction") {
+            drop(transaction);
+            let problem = format!("there is no {what} with the id {id}");
+            return self.refuse(ticket, None, Refusal::BadArguments(problem));
+        }
+        let outcome = Outcome::Committed {
+            offset: transaction.offset(),
+            value: Vec::new(),
+        };
+        let cause = request_cause(ticket, None, &outcome, &mut self.encoded_outcome);
+        transaction.commit(&cause, batch);
+        self.stats.committed += 1;
+    }
+}
