@@ -27,9 +27,13 @@ struct End {
 }
 
 fn pair(encryption: Encryption) -> [End; 2] {
+    ends([ONE, TWO], encryption)
+}
+
+fn ends<const N: usize>(names: [Peer; N], encryption: Encryption) -> [End; N] {
     let directory = tempfile::tempdir().unwrap();
     let keys = WorldKeys::create(&directory.path().join("keys")).unwrap();
-    [ONE, TWO].map(|me| {
+    names.map(|me| {
         let (poll, listener) = (
             Poll::new().unwrap(),
             worldkeep_net::listen(([127, 0, 0, 1], 0).into()).unwrap(),
@@ -88,7 +92,7 @@ impl End {
     }
 }
 
-fn run_until(ends: &mut [End; 2], done: impl Fn(&[End; 2]) -> bool) {
+fn run_until<const N: usize>(ends: &mut [End; N], done: impl Fn(&[End; N]) -> bool) {
     let start = Instant::now();
     while !done(ends) {
         assert!(start.elapsed() < PATIENCE);
@@ -162,4 +166,26 @@ fn a_link_that_goes_silent_is_noticed_and_dialled_again() {
 
     ends[1].links.hang_up(ONE);
     run_until(&mut ends, |ends| ends.iter().all(|end| !end.is_up));
+}
+
+#[test]
+fn two_processes_with_one_name_do_not_break_each_others_links() {
+    let mut ends = ends([ONE, TWO, TWO], Encryption::Off);
+    let address = ends[0].address.to_string();
+    for twin in [1, 2] {
+        ends[twin].links.dial(ONE, address.clone());
+        run_until(&mut ends, |ends| ends[twin].is_up);
+        ends[twin].links.send(ONE, Lane::Bulk, b"here");
+        ends[twin].links.send(ONE, Lane::Control, b"here");
+        run_until(&mut ends, |ends| ends[0].messages.len() == 2 * twin);
+    }
+    ends[0].links.send(TWO, Lane::Bulk, b"to both");
+    run_until(&mut ends, |ends| {
+        ends[1..].iter().all(|end| end.messages == [b"to both"])
+    });
+
+    ends[2].links.hang_up(ONE);
+    ends[1].links.send(ONE, Lane::Bulk, b"still here");
+    run_until(&mut ends, |ends| ends[0].messages.len() == 5);
+    assert_eq!((ends[0].downs, ends[1].downs), (0, 0));
 }

@@ -8,6 +8,7 @@ use tokio::sync::oneshot;
 use worldkeep_cluster::{Lane, MESSAGE_BYTES_MAX, Peer};
 
 use super::Established;
+use super::handshake::Run;
 use crate::{Scratch, Wire};
 
 const LENGTH_BYTES: usize = 4;
@@ -20,6 +21,7 @@ const STAGING_BYTES_KEPT: usize = 512 << 10;
 
 pub(super) struct Connection {
     pub peer: Peer,
+    pub run: Run,
     pub lane: Lane,
     pub wire: Wire,
     pub wants_read: bool,
@@ -36,7 +38,7 @@ impl Connection {
     pub fn new(
         now: Instant,
         Established {
-            peer,
+            peer, run,
             lane,
             wire,
             redial,
@@ -44,7 +46,7 @@ impl Connection {
     ) -> Self {
         let (staged, partial) = Default::default();
         Self {
-            peer,
+            peer, run,
             lane,
             wire,
             wants_read: true,

@@ -11,7 +11,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use worldkeep_cluster::{Lane, Peer};
 
-use super::handshake::Credentials;
+use super::handshake::{Credentials, Run};
 use crate::Wire;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -24,6 +24,7 @@ const COMPLAINT_PERIOD: Duration = Duration::from_secs(30);
 /// An authenticated connection, on its way to [`Links::adopt`](super::Links::adopt).
 pub struct Established {
     pub(super) peer: Peer,
+    pub(super) run: Run,
     pub(super) lane: Lane,
     pub(super) wire: Wire,
     /// Set if this node dialled. Dropping it makes the node dial again.
@@ -94,13 +95,10 @@ async fn keep_dialling(shared: Arc<Shared>, peer: Peer, lane: Lane, address: Str
     let mut complaints = Complaints::default();
     loop {
         match in_time(shared.credentials.dial(peer, lane, &address)).await {
-            Ok(wire) => {
+            Ok((run, wire)) => {
                 let (redial, broken) = oneshot::channel();
                 (shared.deliver)(Established {
-                    peer,
-                    lane,
-                    wire,
-                    redial: Some(redial),
+peer, run, lane, wire, redial: Some(redial),
                 });
                 _ = broken.await;
                 pause = REDIAL_MIN;
@@ -123,8 +121,7 @@ async fn keep_accepting(shared: Arc<Shared>, listener: TcpListener) {
         let (shared, complaints) = (Arc::clone(&shared), Arc::clone(&complaints));
         tokio::spawn(async move {
             match in_time(shared.credentials.accept(socket, from)).await {
-                Ok((peer, lane, wire)) => (shared.deliver)(Established {
-                    peer,
+                Ok((peer, run, lane, wire)) => (shared.deliver)(Established { peer, run,
                     lane,
                     wire,
                     redial: None,

@@ -1,8 +1,8 @@
 //! Sets up one connection of a link.
 //!
 //! Beyond loopback it starts with TLS, in which both ends show a certificate of the world's
-//! authority. With or without TLS, each end then names itself and proves that it holds the world's
-//! keys, over both ends' fresh challenges.
+//! authority. With or without TLS, each end then names itself and its run, and proves that it holds
+//! the world's keys, over both ends' fresh challenges.
 
 use std::io::{self, Error};
 use std::net::SocketAddr;
@@ -18,23 +18,27 @@ use worldkeep_config::Encryption;
 use crate::{Stream, Wire};
 
 /// Ends in the version of everything that nodes say to each other.
-const MAGIC: &[u8; 8] = b"WKLINK01";
-const HELLO_BYTES: usize = MAGIC.len() + 2 + 8 + 16;
+const MAGIC: &[u8; 8] = b"WKLINK02";
+const HELLO_BYTES: usize = MAGIC.len() + 2 + 8 + 8 + 16;
 const PROOF_BYTES: usize = 32;
 const TLS_HANDSHAKE_RECORD: u8 = 22;
 
 type Hello = [u8; HELLO_BYTES];
 
+/// Tells apart two processes that go by one name.
+pub(super) type Run = [u8; 8];
+
 /// What this node shows to others.
 pub(super) struct Credentials {
     pub me: Peer,
+    pub run: Run,
     pub keys: WorldKeys,
     pub tls: PeerTls,
     pub encryption: Encryption,
 }
 
 impl Credentials {
-    pub async fn dial(&self, expected: Peer, lane: Lane, address: &str) -> io::Result<Wire> {
+    pub async fn dial(&self, expected: Peer, lane: Lane, address: &str) -> io::Result<(Run, Wire)> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         let mut stream = if self.must_encrypt(socket.peer_addr()?) {
@@ -48,9 +52,9 @@ impl Credentials {
         } else {
             Stream::Plain(socket)
         };
-        let ours = hello(self.me, lane);
+        let ours = hello(self.me, self.run, lane);
         send(&mut stream, &ours).await?;
-        let (theirs, peer, _) = read_hello(&mut stream).await?;
+        let (theirs, peer, run, _) = read_hello(&mut stream).await?;
         self.check_proof(&mut stream, &claim(b"accept", &ours, &theirs))
             .await?;
         if peer != expected {
@@ -61,14 +65,14 @@ impl Credentials {
             &self.keys.prove_membership(&claim(b"dial", &ours, &theirs)),
         )
         .await?;
-        stream.into_wire()
+        Ok((run, stream.into_wire()?))
     }
 
     pub async fn accept(
         &self,
         socket: TcpStream,
         from: SocketAddr,
-    ) -> io::Result<(Peer, Lane, Wire)> {
+    ) -> io::Result<(Peer, Run, Lane, Wire)> {
         let mut first = [0];
         socket.peek(&mut first).await?;
         let mut stream = if first == [TLS_HANDSHAKE_RECORD] {
@@ -83,15 +87,15 @@ impl Credentials {
         } else {
             Stream::Plain(socket)
         };
-        let (theirs, peer, lane) = read_hello(&mut stream).await?;
-        let ours = hello(self.me, lane);
+        let (theirs, peer, run, lane) = read_hello(&mut stream).await?;
+        let ours = hello(self.me, self.run, lane);
         let proof = self
             .keys
             .prove_membership(&claim(b"accept", &theirs, &ours));
         send(&mut stream, &[&ours[..], &proof].concat()).await?;
         self.check_proof(&mut stream, &claim(b"dial", &theirs, &ours))
             .await?;
-        Ok((peer, lane, stream.into_wire()?))
+        Ok((peer, run, lane, stream.into_wire()?))
     }
 
     fn must_encrypt(&self, other_end: SocketAddr) -> bool {
@@ -114,7 +118,7 @@ fn claim(side: &[u8], dialler: &Hello, acceptor: &Hello) -> Vec<u8> {
     [side, dialler, acceptor].concat()
 }
 
-fn hello(me: Peer, lane: Lane) -> Hello {
+fn hello(me: Peer, run: Run, lane: Lane) -> Hello {
     let (is_edge, number) = match me {
         Peer::Voter(VoterId(number)) => (false, number.into()),
         Peer::Edge(EdgeId(number)) => (true, number),
@@ -124,12 +128,13 @@ fn hello(me: Peer, lane: Lane) -> Hello {
         &MAGIC[..],
         &flags,
         &number.to_le_bytes(),
+        &run,
         &random_bytes::<16>(),
     ];
     parts.concat().try_into().expect("the parts add up")
 }
 
-async fn read_hello(stream: &mut Stream) -> io::Result<(Hello, Peer, Lane)> {
+async fn read_hello(stream: &mut Stream) -> io::Result<(Hello, Peer, Run, Lane)> {
     let mut hello = [0; HELLO_BYTES];
     stream.read_exact(&mut hello).await?;
     let foreign = || {
@@ -140,7 +145,10 @@ async fn read_hello(stream: &mut Stream) -> io::Result<(Hello, Peer, Lane)> {
     let Some([is_bulk, is_edge, rest @ ..]) = hello.strip_prefix(MAGIC) else {
         return Err(foreign());
     };
-    let number = u64::from_le_bytes(*rest.first_chunk().expect("the parts add up"));
+    let ([number, run, ..], _) = rest.as_chunks() else {
+        unreachable!("the parts add up");
+    };
+    let (number, run) = (u64::from_le_bytes(*number), *run);
     let peer = match is_edge {
         0 => Peer::Voter(VoterId(number.try_into().map_err(|_| foreign())?)),
         _ => Peer::Edge(EdgeId(number)),
@@ -148,6 +156,7 @@ async fn read_hello(stream: &mut Stream) -> io::Result<(Hello, Peer, Lane)> {
     Ok((
         hello,
         peer,
+        run,
         if *is_bulk == 0 {
             Lane::Control
         } else {

@@ -2,6 +2,9 @@
 //!
 //! A link is two connections, so that heartbeats and votes never queue behind the log. A message for
 //! a peer with no link, or with a full queue, is dropped: replication sends again what matters.
+//!
+//! Two processes with one name each get a link, and every message for that name. Only the replicas
+//! can tell which of them is meant, and neither must be able to break the other's link.
 
 mod connection;
 mod connector;
@@ -14,8 +17,8 @@ use std::time::{Duration, Instant};
 use mio::{Events, Registry, Token};
 use slab::Slab;
 use tokio::task::JoinSet;
-use worldkeep_auth::WorldKeys;
 use worldkeep_auth::tls::PeerTls;
+use worldkeep_auth::{WorldKeys, random_bytes};
 use worldkeep_cluster::{Event, Lane, Peer};
 use worldkeep_config::Encryption;
 
@@ -23,7 +26,7 @@ use crate::Scratch;
 use connection::Connection;
 use connector::Connector;
 pub use connector::Established;
-use handshake::Credentials;
+use handshake::{Credentials, Run};
 
 /// One connection's share of a turn.
 const READ_BYTES: usize = 256 << 10;
@@ -44,12 +47,26 @@ pub struct Links {
     connector: Connector,
     registry: Registry,
     connections: Slab<Connection>,
-    /// Two nodes may dial each other. Both connections are then read, and the dialled one is written.
-    routes: HashMap<(Peer, Lane), Route>,
+    /// For each name, the oldest first.
+    links: HashMap<Peer, Vec<Link>>,
     events: Vec<Event>,
     scratch: Scratch,
 }
 
+/// The connections to one process.
+struct Link {
+    run: Run,
+    /// By [`Lane`].
+    routes: [Route; 2],
+}
+
+impl Link {
+    fn is_up(&self) -> bool {
+        self.routes.iter().all(|route| route.preferred().is_some())
+    }
+}
+
+/// Two nodes may dial each other. Both connections are then read, and the dialled one is written.
 #[derive(Default)]
 struct Route {
     dialled: Option<usize>,
@@ -88,6 +105,7 @@ impl Links {
             connector: Connector::start(
                 Credentials {
                     me,
+ run: random_bytes(),
                     keys,
                     tls,
                     encryption,
@@ -97,7 +115,7 @@ impl Links {
             )?,
             registry: registry.try_clone()?,
             connections: Slab::new(),
-            routes: HashMap::new(),
+            links: HashMap::new(),
             events: Vec::new(),
             scratch: Scratch::new(READ_BYTES),
         })
@@ -119,16 +137,11 @@ impl Links {
     /// Undoes [`Links::dial`]. A link that the peer dialled stays.
     pub fn hang_up(&mut self, peer: Peer) {
         self.dials.remove(&peer);
-        for lane in [Lane::Control, Lane::Bulk] {
-            if let Some(key) = self
-                .routes
-                .get(&(peer, lane))
-                .and_then(|route| route.dialled)
-            {
-                // Its last words, if the kernel takes them.
-                _ = self.connections[key].write(Instant::now(), &mut self.scratch);
-                self.remove(key);
-            }
+        let routes = (self.links.get(&peer).into_iter().flatten()).flat_map(|link| &link.routes);
+        for key in Vec::from_iter(routes.filter_map(|route| route.dialled)) {
+            // Its last words, if the kernel takes them.
+            _ = self.connections[key].write(Instant::now(), &mut self.scratch);
+            self.remove(key);
         }
     }
 
@@ -142,11 +155,10 @@ impl Links {
             return;
         }
         let mut connection = Connection::new(now, established);
-        let (peer, lane) = (connection.peer, connection.lane);
-        if let Some(older) = self
-            .routes
-            .get_mut(&(peer, lane))
-            .and_then(|route| *route.place_of(&connection))
+        let (peer, run, lane) = (connection.peer, connection.run, connection.lane as usize);
+        if let Some(older) = (self.links.get_mut(&peer).into_iter().flatten())
+            .find(|link| link.run == run)
+            .and_then(|link| *link.routes[lane].place_of(&connection))
         {
             self.remove(older);
         }
@@ -154,14 +166,16 @@ impl Links {
         if let Err(error) = connection.wire.register(&self.registry, Token(key)) {
             return tracing::warn!(%peer, %error, "cannot use a link");
         }
-        let was_up = self.is_up(peer);
-        *self
-            .routes
-            .entry((peer, lane))
-            .or_default()
-            .place_of(&connection) = Some(key);
+        let links = self.links.entry(peer).or_default();
+        let place = (links.iter().position(|link| link.run == run)).unwrap_or_else(|| {
+            let routes = Default::default();
+            links.push(Link { run, routes });
+            links.len() - 1
+        });
+        let was_up = links[place].is_up();
+        *links[place].routes[lane].place_of(&connection) = Some(key);
         self.connections.insert(connection);
-        if !was_up && self.is_up(peer) {
+        if !was_up && links[place].is_up() {
             tracing::info!(%peer, "link up");
             self.events.push(Event::LinkUp(peer));
         }
@@ -198,7 +212,8 @@ impl Links {
 
     /// Queues a message for the next [`Links::flush`].
     pub fn send(&mut self, to: Peer, lane: Lane, message: &[u8]) {
-        if let Some(key) = self.routes.get(&(to, lane)).and_then(Route::preferred) {
+        let links = self.links.get(&to).into_iter().flatten();
+        for key in links.filter_map(|link| link.routes[lane as usize].preferred()) {
             self.connections[key].stage(message);
         }
     }
@@ -224,12 +239,6 @@ impl Links {
         }
     }
 
-    fn is_up(&self, peer: Peer) -> bool {
-        [Lane::Control, Lane::Bulk]
-            .iter()
-            .all(|&lane| self.routes.contains_key(&(peer, lane)))
-    }
-
     fn remove_broken(&mut self, broken: Vec<(usize, io::Error)>) {
         for (key, error) in broken {
             if let Some(peer) = self.remove(key) {
@@ -238,20 +247,22 @@ impl Links {
         }
     }
 
-    /// Returns the peer if that took its link down.
+    /// Returns the peer if that took its link down. A process that came later and has gone again
+    /// does not count, or its going would depose a primary of the same name.
     fn remove(&mut self, key: usize) -> Option<Peer> {
         let connection = self.connections.try_remove(key)?;
-        let (peer, lane) = (connection.peer, connection.lane);
-        let was_up = self.is_up(peer);
-        let route = self
-            .routes
-            .get_mut(&(peer, lane))
-            .expect("every connection has a route");
-        *route.place_of(&connection) = None;
-        if route.preferred().is_none() {
-            self.routes.remove(&(peer, lane));
+        let peer = connection.peer;
+        let links = self.links.get_mut(&peer).expect("every connection has a link");
+        let place = (links.iter().position(|link| link.run == connection.run))
+            .expect("every connection has a link");
+        let was_oldest = links.iter().position(Link::is_up) == Some(place);
+        *links[place].routes[connection.lane as usize].place_of(&connection) = None;
+        let went_down = was_oldest && !links[place].is_up();
+        links.retain(|link| link.routes.iter().any(|route| route.preferred().is_some()));
+        if links.is_empty() {
+            self.links.remove(&peer);
         }
-        (was_up && !self.is_up(peer)).then(|| {
+        went_down.then(|| {
             self.events.push(Event::LinkDown(peer));
             peer
         })
