@@ -19,8 +19,8 @@ pub enum Command {
     /// with an empty disk. Give it to the primary. `old` may be a voter that was removed before.
     Replace { old: VoterId, new: Member },
     /// Shuts out a voter that is gone for good, so that the other two can restart without its
-    /// answer. Give it to either of them. **If one of their disks is old or empty, commits that only
-    /// it and the removed voter held are lost.**
+    /// answer. Give it to either of them. A primary commits the change; any other voter makes it alone.
+    /// **If one of their disks is old or empty, commits that only it and the removed voter held are lost.**
     Remove(VoterId),
 }
 
@@ -44,7 +44,9 @@ pub enum CommandError {
     NoStandby,
     #[error("another command is under way")]
     Busy,
-    #[error("the command did not finish in time; check the status before repeating it")]
+    #[error(
+        "the command did not finish in time, and may still take effect; check the status before repeating it"
+    )]
     TimedOut,
     #[error("the disk failed: {0}")]
     Disk(String),

@@ -16,6 +16,8 @@ const WHOLE: u8 = 1;
 /// The length of the proposal whose parts follow.
 const SPLIT: u8 = 2;
 const PART: u8 = 3;
+/// A new roster, which is in force once it is released. It holds no records.
+pub(crate) const ROSTER: u8 = 5;
 
 /// Proposals that are not in the log yet.
 #[derive(Default)]
@@ -30,6 +32,10 @@ impl Packer {
         if !proposal.is_empty() {
             self.waiting.push_back(proposal);
         }
+    }
+
+    pub fn is_between_proposals(&self) -> bool {
+        self.remainder.is_empty()
     }
 
     /// The kind and data of the next entry.
@@ -72,6 +78,7 @@ impl Unpacker {
     pub fn push(&mut self, entry: Entry) -> Result<Option<Bytes>, &'static str> {
         match (entry.kind, self.partial.take()) {
             (TERM_START, _) => Ok(None),
+            (ROSTER, None) => Ok(None),
             (WHOLE, None) => Ok(Some(entry.data)),
             (SPLIT, None) => {
                 let length = u64::from_bytes(&entry.data).or(Err("has no valid length"))? as usize;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use worldkeep_log::Job;
 use worldkeep_schema::{Clock, Moment, WorldId};
 
+use crate::incarnation::Incarnations;
 use crate::wire::{self, Message, Payload};
 use crate::{Config, Counters, Effect, Fatal, Lane, Peer, Tuning};
 
@@ -17,6 +18,8 @@ pub(crate) struct Context {
     pub tuning: Tuning,
     pub boot: u64,
     pub world: Option<WorldId>,
+    /// On a voter: the processes that hold the seats.
+    pub incarnations: Option<Incarnations>,
     pub counters: Counters,
     pub rng: fastrand::Rng,
     /// The last reading of it.
@@ -35,6 +38,7 @@ impl Context {
             tuning: config.tuning.clone(),
             boot: config.boot,
             world: None,
+            incarnations: None,
             counters: Counters::default(),
             rng: fastrand::Rng::with_seed(config.boot),
             wall_clock: Clock::default(),
@@ -121,8 +125,11 @@ impl Context {
     }
 
     pub fn send_with(&mut self, to: impl Into<Peer>, message: Message, payload: Payload<'_>) {
-        let encoded = wire::encode(self.world, &message, payload);
-        self.send_encoded(to.into(), message.lane(), encoded);
+        let to = to.into();
+        let known = self.incarnations.filter(|_| matches!(to, Peer::Voter(_)));
+        let stamp = known.map(|known| known.stamp(self.boot));
+        let encoded = wire::encode(self.world, stamp, &message, payload);
+        self.send_encoded(to, message.lane(), encoded);
     }
 
     pub fn send_encoded(&mut self, to: Peer, lane: Lane, message: Bytes) {

@@ -4,14 +4,16 @@
 //!
 //! A link is two authenticated connections between two nodes, one for each [`Lane`], carrying
 //! messages both ways. A node dials whom [`Effect::Dial`] names, and accepts any member of the
-//! cluster; each end must learn the other's [`Peer`]. Messages may be lost, repeated or reordered
-//! without harm, so a message for a peer with no link, or with a full queue, is simply dropped.
+//! cluster; each end must learn the other's [`Peer`]. If several processes go by one name, each is
+//! sent every message for that name, and the replicas sort out whose it is. Messages may be lost,
+//! repeated or reordered without harm, so a message for a peer with no link, or with a full queue, is
+//! simply dropped.
 //!
 //! # Order
 //!
-//! `Restore`, `Durable`, `TakeImage`, `Mark` and `Serving` must reach committed state in the order
-//! in which they were emitted; so must `Restore`, `Durable`, `Lead`, `Follow` and `Inputs` the
-//! writer. The writer's proposals must come back in order, with none missing.
+//! `Restore`, `Durable`, `TakeImage`, `TakeChecksum`, `Mark` and `Serving` must reach committed state
+//! in the order in which they were emitted; so must `Restore`, `Durable`, `Lead`, `Follow` and `Inputs`
+//! the writer. The writer's proposals must come back in order, with none missing.
 
 use bytes::Bytes;
 use worldkeep_log::{Done, Job, Position};
@@ -46,6 +48,11 @@ pub enum Event {
     ImageChunk {
         image: ImageId,
         chunk: Option<Bytes>,
+    },
+    /// Answers an [`Effect::TakeChecksum`].
+    Checksum {
+        position: Position,
+        checksum: u64,
     },
     /// Everything emitted before this [`Effect::Mark`] has been applied.
     Reached(Mark),
@@ -88,6 +95,8 @@ pub enum Effect {
     /// dropped or overtaken by a [`Restore`] are ignored.
     PullImage(ImageId),
     DropImage(ImageId),
+    /// Answer with the [`Event::Checksum`] of committed state as it is at this point.
+    TakeChecksum(Position),
 
     /// The writer may run. Everything that will ever commit before its records has been released.
     Lead {
@@ -178,6 +187,20 @@ pub struct ImageId(pub(crate) u64);
 pub enum Fatal {
     #[error("{0} was removed from this world; to use this machine again, add it as a new voter")]
     Removed(VoterId),
+    #[error(
+        "another process was running as {0}, and kept the seat; this data directory stays shut out: \
+         to use this machine as {0}, stop the other process and empty this directory"
+    )]
+    Twin(VoterId),
+    #[error(
+        "at log entry {0}, this node's state differs from that of two voters; restart it to load the world again"
+    )]
+    Diverged(u64),
+    #[error(
+        "this voter's state differs from that of the other two, and its checkpoint may too; \
+         empty its data directory and start it, and it will copy the world from them"
+    )]
+    DivergedOnDisk,
     #[error("the voters now run another world; restart this edge to follow it")]
     WorldChanged,
     #[error(

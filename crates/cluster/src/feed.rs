@@ -224,6 +224,7 @@ impl Child {
                         weight: entries.iter().map(weight).sum(),
                         message: wire::encode(
                             cx.world,
+                            None,
                             &Message::Feed {
                                 after: Place(log.position(after).expect("it precedes an entry")),
                                 beacon: beacon.clone(),

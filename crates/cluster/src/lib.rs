@@ -6,12 +6,14 @@
 
 mod admin;
 mod batch;
+mod checksums;
 mod config;
 mod context;
 mod download;
 mod edge;
 mod effect;
 mod feed;
+mod incarnation;
 mod inputs;
 mod log;
 mod release;

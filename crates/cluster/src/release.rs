@@ -3,14 +3,18 @@
 //! Only images and durable entries pass, in order, and no more than a window ahead of what has
 //! been applied. The gate also decides whether the node is current enough to serve.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use worldkeep_log::{Entry, Position};
-use worldkeep_schema::Moment;
+use worldkeep_schema::{Codec, Moment};
 
-use crate::batch::Unpacker;
+use crate::batch::{ROSTER, Unpacker};
+use crate::checksums::Checksums;
 use crate::context::Context;
 use crate::log::{Log, Read, weight};
-use crate::{DurableBatch, Effect, Fatal, Mark, Restore};
+use crate::roster::Roster;
+use crate::{DurableBatch, Effect, Fatal, Mark, Member, Restore};
 
 #[derive(Default)]
 pub(crate) struct Release {
@@ -19,6 +23,9 @@ pub(crate) struct Release {
     /// The position that committed state stands at, which is never inside a split batch.
     boundary: Position,
     unpacker: Unpacker,
+    /// The last roster that was let through, until it is taken.
+    roster: Option<Roster>,
+    pub checksums: Checksums,
     /// Totals of bytes: passed on, covered by a mark, and covered by a mark that was reached.
     emitted: u64,
     marked: u64,
@@ -52,6 +59,10 @@ impl Release {
         self.boundary
     }
 
+    pub fn take_roster(&mut self) -> Option<Roster> {
+        self.roster.take()
+    }
+
     pub fn emitted_bytes(&self) -> u64 {
         self.emitted
     }
@@ -76,10 +87,17 @@ impl Release {
         }
     }
 
+    /// Lasts until this node has caught up with a primary again.
+    pub fn stop_serving(&mut self, cx: &mut Context) {
+        self.set_serving(cx, false);
+        (self.current_as_of, self.chased, self.latest) = (None, None, None);
+    }
+
     pub fn begin_image(&mut self, cx: &mut Context) {
         self.set_serving(cx, false);
         self.released = None;
         self.current_as_of = None;
+        self.checksums = Checksums::default();
         self.unpacker = Unpacker::default();
         cx.counters.restores += 1;
         let world = cx.world.expect("an image belongs to a world");
@@ -115,6 +133,15 @@ impl Release {
 
     fn pass(&mut self, cx: &mut Context, entry: Entry) {
         let (position, bytes) = (entry.position, weight(&entry));
+        if entry.kind == ROSTER {
+            match Roster::from_bytes(&entry.data) {
+                Ok(roster) => self.roster = Some(roster),
+                Err(_) => cx.stop(Fatal::Inconsistent(format!(
+                    "entry {} is not a roster",
+                    position.index
+                ))),
+            }
+        }
         match self.unpacker.push(entry) {
             Ok(Some(records)) if !records.is_empty() => {
                 cx.emit(Effect::Durable(DurableBatch { position, records }));
@@ -128,9 +155,22 @@ impl Release {
         self.released = Some(position.index);
         self.moved_at = Some(cx.now);
         if self.unpacker.is_between_batches() {
+            self.checksums.moved(cx, self.boundary, position);
             self.boundary = position;
         }
         self.count(cx, bytes);
+    }
+
+    /// Has this node's state compared with that of `voters`, once in each `period`.
+    pub fn ask_for_checksums<'a>(
+        &mut self,
+        cx: &mut Context,
+        voters: impl Iterator<Item = &'a Member>,
+        period: Duration,
+    ) {
+        if self.released.is_some() {
+            self.checksums.advance(cx, self.boundary, voters, period);
+        }
     }
 
     /// Holds off serving until `floor` is released, or an entry of a later term that replaces it.

@@ -2,8 +2,9 @@
 //!
 //! Raft knows only the seats, which never change. To Raft, a replacement is its seat's voter
 //! restarted with an empty disk, and the restart rule makes that safe; the roster shuts the old
-//! machine out. A seat only moves forward (to vacant, or to a higher id), so rosters merge in any
-//! order and need no agreement through the log, which may be stuck when one is changed.
+//! machine out. A change commits through the log, unless an operator removes a voter while the log is
+//! stuck. Voters pass on only changes that are in force. A seat only moves forward (to vacant, or to a
+//! higher id), so what they hear merges in any order.
 
 use std::collections::BTreeMap;
 
@@ -104,6 +105,11 @@ impl Roster {
     pub fn version(&self) -> u64 {
         let age = |holder: &Holder| 2 * u64::from(holder.id.0) + u64::from(holder.removed);
         self.holders().into_iter().map(age).sum()
+    }
+
+    /// Whether every change in `other` has been made here too, or overtaken.
+    pub fn includes(&self, other: &Roster) -> bool {
+        Roster::merged(Some(self), other.clone()) == *self
     }
 
     pub fn remove(&mut self, seat: Seat) {

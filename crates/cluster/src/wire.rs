@@ -1,13 +1,15 @@
 //! The messages between nodes.
 //!
-//! A message is the sender's world, a [`Message`], and then a payload that runs to its end and is
-//! never copied on receipt. Raft's messages have forms of their own here, so no byte from a peer
-//! reaches a protobuf parser, and no peer can name one of Raft's internal messages.
+//! A message is the sender's world, a [`Stamp`] if it is between voters, a [`Message`], and then a
+//! payload that runs to its end and is never copied on receipt. Raft's messages have forms of their
+//! own here, so no byte from a peer reaches a protobuf parser, and no peer can name one of Raft's
+//! internal messages.
 
 use bytes::Bytes;
 use worldkeep_log::{Checkpoint, Entry, Position};
 use worldkeep_schema::{Codec, DecodeError, Reader, Timestamp, WorldId, write_bytes};
 
+use crate::incarnation::{Incarnation, Stamp};
 use crate::roster::Roster;
 use crate::{EdgeId, Lane, VoterId};
 
@@ -76,6 +78,38 @@ pub(crate) enum Message {
     /// The source no longer has the entries that the edge needs.
     TooOld,
     Leave,
+
+    Claim(Claim),
+    /// Asks a voter for the checksums of its state at these places.
+    AskChecksums(Vec<Place>),
+    /// Those of them that it has.
+    Checksums(Vec<(Place, u64)>),
+}
+
+/// The steps by which a process comes to hold its voter's seat.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) enum Claim {
+    /// Is the sender's seat free? `predecessor` is the run that last wrote its disk.
+    Ask {
+        nonce: u64,
+        predecessor: Option<Incarnation>,
+    },
+    /// Passes that question on to the holder, which echoes it if it is running.
+    Probe {
+        nonce: u64,
+    },
+    Echo {
+        nonce: u64,
+    },
+    Free {
+        nonce: u64,
+    },
+    Taken {
+        nonce: u64,
+    },
+    /// Asks for word when the claim in this message's stamp is synced.
+    Confirm,
+    Confirmed,
 }
 
 #[derive(Clone, Debug, Codec)]
@@ -241,6 +275,7 @@ pub(crate) enum Payload<'a> {
 
 pub(crate) struct Received {
     pub world: Option<WorldId>,
+    pub stamp: Option<Stamp>,
     pub message: Message,
     pub payload: Bytes,
 }
@@ -324,8 +359,13 @@ fn bounded(number: u64) -> Result<u64, DecodeError> {
     }
 }
 
-pub(crate) fn encode(world: Option<WorldId>, message: &Message, payload: Payload<'_>) -> Bytes {
-    const HEADER_BYTES: usize = 96;
+pub(crate) fn encode(
+    world: Option<WorldId>,
+    stamp: Option<Stamp>,
+    message: &Message,
+    payload: Payload<'_>,
+) -> Bytes {
+    const HEADER_BYTES: usize = 144;
     const ENTRY_HEADER_BYTES: usize = 16;
     let payload_bytes = match payload {
         Payload::None => 0,
@@ -333,7 +373,7 @@ pub(crate) fn encode(world: Option<WorldId>, message: &Message, payload: Payload
         Payload::Joined(parts) => parts.iter().map(Bytes::len).sum(),
     };
     let mut out = Vec::with_capacity(HEADER_BYTES + payload_bytes);
-    world.encode(&mut out);
+    (world, stamp).encode(&mut out);
     message.encode(&mut out);
     match payload {
         Payload::None => {}
@@ -350,10 +390,11 @@ pub(crate) fn encode(world: Option<WorldId>, message: &Message, payload: Payload
 
 pub(crate) fn decode(bytes: &Bytes) -> Result<Received, DecodeError> {
     let mut reader = Reader::new(bytes);
-    let (world, message) = <(Option<WorldId>, Message)>::decode(&mut reader)?;
+    let (world, stamp, message) = <(Option<WorldId>, Option<Stamp>, Message)>::decode(&mut reader)?;
     bounded(message.largest_number())?;
     Ok(Received {
         world,
+        stamp,
         message,
         payload: bytes.slice_ref(reader.rest()),
     })

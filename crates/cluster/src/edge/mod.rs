@@ -85,6 +85,9 @@ impl Edge {
                 }
             }
             Event::Inputs(inputs) => self.inputs.push(inputs),
+            Event::Checksum { position, checksum } => {
+                self.release.checksums.taken(position, checksum)
+            }
             Event::Reached(mark) => self.release.reached(mark),
             Event::Command { token, .. } => {
                 cx.emit(Effect::Reply {
@@ -117,6 +120,7 @@ impl Edge {
             world,
             message,
             payload,
+            ..
         } = received;
         if let Peer::Voter(_) = from {
             self.voter_heard_at = cx.now;
@@ -142,6 +146,11 @@ impl Edge {
             }
             (_, Message::Redirect { to, address }) => {
                 self.upstream.redirected(cx, from, to, address)
+            }
+            (Peer::Voter(voter), Message::Checksums(checksums)) => {
+                if let Some(index) = self.release.checksums.compare(voter, checksums) {
+                    cx.stop(Fatal::Diverged(index));
+                }
             }
             (_, Message::TooOld) => self.upstream.abandon(cx, from),
             (
@@ -264,6 +273,9 @@ impl Edge {
         self.feed
             .advance(cx, &self.log, end, &beacon, cx.tuning.fanout);
         self.release.advance(cx, &self.log, end);
+        // Less often than a voter, since hundreds of edges ask the same three.
+        let voters = self.contacts.members().iter();
+        (self.release).ask_for_checksums(cx, voters, 3 * cx.tuning.patience());
         if let Some(released) = self.release.released() {
             self.log.evict(released, cx.tuning.tail_bytes);
             self.log.prune(self.log.evicted_through());

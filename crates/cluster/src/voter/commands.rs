@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use worldkeep_schema::{Moment, WorldId};
 
+use super::seat_change::SeatChange;
 use super::store::Lineage;
 use super::{Phase, Voter};
 use crate::context::Context;
@@ -29,9 +30,9 @@ enum Awaited {
         term: u64,
         to: Seat,
     },
-    /// Word from the other remaining voter that it has synced this version of the roster.
+    /// Word from the other remaining voter that it has synced this roster.
     Roster {
-        version: u64,
+        roster: Roster,
         witness: VoterId,
     },
 }
@@ -136,7 +137,7 @@ impl Voter {
             return Err(CommandError::NoStandby);
         }
         roster.replace(seat, new);
-        Ok(self.spread(cx, roster, witness))
+        self.propose_roster(cx, roster, witness)
     }
 
     fn remove(&mut self, cx: &mut Context, gone: VoterId) -> Result<Awaited, CommandError> {
@@ -151,15 +152,39 @@ impl Voter {
             return Err(CommandError::NoStandby);
         }
         roster.remove(seat);
-        Ok(self.spread(cx, roster, witness))
+        if self.primary_id(cx) == Some(self.store.id()) {
+            return self.propose_roster(cx, roster, witness);
+        }
+        // This voter cannot commit, so it decides alone. That is the risk that the operator accepted.
+        self.adopt_roster(cx, roster.clone());
+        Ok(Awaited::Roster { roster, witness })
     }
 
-    fn spread(&mut self, cx: &mut Context, roster: Roster, witness: VoterId) -> Awaited {
-        let version = roster.version();
+    fn propose_roster(
+        &mut self,
+        cx: &Context,
+        roster: Roster,
+        witness: VoterId,
+    ) -> Result<Awaited, CommandError> {
+        let not_primary = CommandError::NotPrimary(self.primary_id(cx));
+        let leading = self
+            .phase
+            .primary_mut()
+            .filter(|primary| primary.is_leading());
+        let primary = leading.ok_or(not_primary)?;
+        if primary.seat_change.is_under_way() {
+            return Err(CommandError::Busy);
+        }
+        let seat = roster.seat(witness).expect("the witness stays");
+        primary.seat_change = SeatChange::new(cx, &self.store, roster.clone(), seat);
+        Ok(Awaited::Roster { roster, witness })
+    }
+
+    /// Puts a roster in force, and tells the others.
+    pub(super) fn adopt_roster(&mut self, cx: &mut Context, roster: Roster) {
         let world = cx.world.expect("a roster belongs to a world");
         self.learn(cx, Lineage { world, roster });
         self.next_query = cx.now;
-        Awaited::Roster { version, witness }
     }
 
     pub(super) fn awaits_roster(&self) -> bool {
@@ -174,11 +199,11 @@ impl Voter {
 
     pub(super) fn roster_confirmed(&mut self, cx: &mut Context, by: VoterId, theirs: &Roster) {
         if let Some(Pending {
-            awaited: Awaited::Roster { version, witness },
+            awaited: Awaited::Roster { roster, witness },
             ..
-        }) = self.pending
-            && witness == by
-            && theirs.version() >= version
+        }) = &self.pending
+            && *witness == by
+            && theirs.includes(roster)
             && self.store.is_lineage_synced()
         {
             self.reply(cx, Ok(()));
@@ -209,7 +234,15 @@ impl Voter {
             .phase
             .consensus()
             .and_then(|consensus| consensus.contact());
+        let was_abandoned = self.phase.primary_mut().is_some_and(|primary| {
+            let was = matches!(primary.seat_change, SeatChange::Abandoned);
+            if was {
+                primary.seat_change = SeatChange::None;
+            }
+            was
+        });
         let result = match &mut pending.awaited {
+            Awaited::Roster { .. } if was_abandoned => Err(CommandError::NoStandby),
             Awaited::NoWorld { .. } if cx.world.is_some() => Err(CommandError::AlreadyFounded),
             Awaited::NoWorld { world, image } => {
                 if matches!(&self.phase, Phase::Recovering(recovery) if recovery.nobody_has_a_world())

@@ -4,13 +4,13 @@ use bytes::Bytes;
 use worldkeep_schema::{DecodeError, WorldId};
 
 use super::recovery::successors;
-use super::store::Lineage;
+use super::store::{Ban, Lineage};
 use super::supply::CopyRequest;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::Roster;
 use crate::wire::{Answer, Message, Offer, Place, Raft, Received};
-use crate::{EdgeId, Peer, VoterId};
+use crate::{EdgeId, Fatal, Peer, VoterId};
 
 impl Voter {
     pub fn receive(
@@ -20,6 +20,7 @@ impl Voter {
         received: Received,
     ) -> Result<(), DecodeError> {
         match from {
+            _ if self.store.ban().is_some() => {}
             Peer::Voter(voter) if voter != self.store.id() => {
                 return self.hear_voter(cx, voter, received);
             }
@@ -44,6 +45,7 @@ impl Voter {
     ) -> Result<(), DecodeError> {
         let Received {
             world,
+            stamp,
             message,
             payload,
         } = received;
@@ -60,18 +62,26 @@ impl Voter {
                 consensus.restarted(cx, seat);
             }
         }
-        if self
-            .contacts
-            .members()
-            .iter()
-            .all(|member| member.id != from)
-        {
+        let is_member = (self.contacts.members().iter()).any(|member| member.id == from);
+        let Some(stamp) = stamp.filter(|_| is_member) else {
             cx.counters.messages_refused += 1;
             return Ok(());
-        }
+        };
         self.heard_at.insert(from, cx.now);
+        let is_between_holders = self.hear_stamp(cx, from, stamp);
+        if let Message::Claim(claim) = message {
+            self.hear_claim(cx, from, stamp, claim);
+        }
+        // Until there is a world, there are no seats to hold.
+        if !is_between_holders && self.store.roster().is_some() {
+            return Ok(());
+        }
         self.clocks.heard(cx, from);
         match (message, &mut self.phase) {
+            (Message::AskChecksums(places), _) => {
+                self.release.checksums.answer(cx, from.into(), places)
+            }
+            (Message::Checksums(checksums), _) => self.hear_checksums(cx, from, checksums),
             (Message::AskTime(question), _) => {
                 cx.send(from, Message::Time(question, cx.clock().wall))
             }
@@ -127,6 +137,19 @@ impl Voter {
             _ => {}
         }
         Ok(())
+    }
+
+    fn hear_checksums(&mut self, cx: &mut Context, from: VoterId, checksums: Vec<(Place, u64)>) {
+        let Some(index) = self.release.checksums.compare(from, checksums) else {
+            return;
+        };
+        // A restart is a cure only if it loads a state from before the fault.
+        if self.checkpoints.position().unwrap_or_default().index <= self.release.checksums.agreed()
+        {
+            return cx.stop(Fatal::Diverged(index));
+        }
+        tracing::error!(index, "this voter's checksum differs from the other two");
+        self.ban(cx, Ban::Diverged);
     }
 
     /// A voter that was shut out cannot shut out another.
@@ -190,6 +213,7 @@ impl Voter {
     fn hear_edge(&mut self, cx: &mut Context, edge: EdgeId, received: Received) {
         match received.message {
             Message::Seek => self.offer(cx, edge),
+            Message::AskChecksums(places) => self.release.checksums.answer(cx, edge.into(), places),
             Message::Fetch { manifest, chunk } => {
                 self.uploads.fetch(cx, edge.into(), manifest, chunk)
             }

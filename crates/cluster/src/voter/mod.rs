@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod chunks;
+mod claim;
 mod clocks;
 mod commands;
 mod consensus;
@@ -12,6 +13,7 @@ mod messages;
 mod outbox;
 mod primary;
 mod recovery;
+mod seat_change;
 mod shortcut;
 mod store;
 mod supply;
@@ -31,6 +33,7 @@ use crate::wire::{Beacon, Health, Message};
 use crate::{Config, ConfigError, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus};
 use checkpoints::Checkpoints;
 use chunks::{Loader, Uploads};
+use claim::Claims;
 pub use clocks::CLOCK_ERROR_MAX;
 use clocks::Clocks;
 use commands::Pending;
@@ -42,6 +45,7 @@ use supply::CopyRequest;
 
 pub(crate) struct Voter {
     store: Store,
+    claims: Claims,
     phase: Phase,
     checkpoints: Checkpoints,
     loader: Option<Loader>,
@@ -106,6 +110,7 @@ impl Voter {
         let mut contacts = Contacts::new(&config.voters);
         contacts.update(cx, store.roster(), |other| other < id);
         Ok(Self {
+            claims: Claims::new(cx, store.incarnations().of(id)),
             phase: Phase::Recovering(Box::new(Recovery::new(cx, &store))),
             store,
             checkpoints,
@@ -135,6 +140,7 @@ impl Voter {
     pub fn handle(&mut self, cx: &mut Context, event: Event) {
         match event {
             Event::LinkUp(Peer::Voter(voter)) => {
+                self.claims.link_up(cx);
                 if let Phase::Recovering(recovery) = &mut self.phase {
                     recovery.link_up(cx);
                 }
@@ -143,6 +149,7 @@ impl Voter {
                 }
             }
             Event::LinkDown(Peer::Voter(voter)) => {
+                self.claims.link_down(voter);
                 let seat = self.store.roster().and_then(|roster| roster.seat(voter));
                 if let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat) {
                     consensus.link_down(cx, seat);
@@ -157,6 +164,9 @@ impl Voter {
             }
             Event::Inputs(inputs) => self.inputs.push(inputs),
             Event::ImageChunk { image, chunk } => self.checkpoints.image_chunk(cx, image, chunk),
+            Event::Checksum { position, checksum } => {
+                self.release.checksums.taken(position, checksum)
+            }
             Event::Reached(mark) => self.release.reached(mark),
             Event::Command { token, command } => self.command(cx, token, command),
             Event::LinkUp(Peer::Edge(_)) | Event::Message { .. } => {}
@@ -201,7 +211,11 @@ impl Voter {
 
     pub fn advance(&mut self, cx: &mut Context) {
         self.clocks.advance(cx);
+        if self.enforce_ban(cx) {
+            return;
+        }
         self.advance_command(cx);
+        self.advance_claims(cx);
         self.agree(cx);
         self.store.flush(cx);
         self.release_entries(cx);
@@ -214,12 +228,10 @@ impl Voter {
 
     fn agree(&mut self, cx: &mut Context) {
         let durable = self.durable();
-        if let Phase::Recovering(recovery) = &mut self.phase
+        if !self.is_claiming()
+            && let Phase::Recovering(recovery) = &mut self.phase
             && recovery.advance(cx, &mut self.store, &self.checkpoints, &self.contacts)
-            && let Some(seat) = self
-                .store
-                .roster()
-                .and_then(|roster| roster.seat(self.store.id()))
+            && let Some(seat) = self.store.seat()
         {
             tracing::info!(
                 term = crate::term_count(self.store.term()),
@@ -256,6 +268,11 @@ impl Voter {
             self.release.sight(cx, contact.commit);
         }
         self.release.advance(cx, &self.store.log, self.durable());
+        if let Some(roster) = self.release.take_roster() {
+            self.adopt_roster(cx, roster);
+        }
+        let others = (self.contacts.members().iter()).filter(|member| member.id != self.store.id());
+        (self.release).ask_for_checksums(cx, others, cx.tuning.patience());
         if let Phase::Running(consensus) = &mut self.phase
             && let Some(primary) = consensus.primary_mut()
             && self.clocks.has_told_bounds()
@@ -370,9 +387,9 @@ impl Voter {
             serving: self.release.is_serving(),
             waiting_for: match (self.checkpoints.download(), &self.phase) {
                 (Some(download), _) if !self.release.is_serving() => Some(download.describe()),
-                (_, Phase::Recovering(recovery)) => {
-                    Some(recovery.waiting_for(&self.store, &self.contacts))
-                }
+                (_, Phase::Recovering(recovery)) => self
+                    .claim_awaits()
+                    .or_else(|| Some(recovery.waiting_for(&self.store, &self.contacts))),
                 _ => self.release.waiting_for(cx),
             },
             log_end: self.store.log.end(),

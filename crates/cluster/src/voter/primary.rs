@@ -10,6 +10,7 @@ use worldkeep_log::Position;
 use worldkeep_schema::Moment;
 
 use super::library::Library;
+use super::seat_change::SeatChange;
 use super::store::Store;
 use crate::batch::Packer;
 use crate::context::Context;
@@ -25,6 +26,7 @@ pub(super) struct Primary {
     elected_at: Moment,
     duty: Duty,
     packer: Packer,
+    pub seat_change: SeatChange,
     /// The index and size of each entry that is not durable yet.
     in_flight: VecDeque<(u64, usize)>,
     in_flight_bytes: usize,
@@ -94,6 +96,7 @@ impl Primary {
             elected_at: cx.now,
             duty: Duty::Waiting,
             packer: Packer::default(),
+            seat_change: SeatChange::None,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
             standbys: Default::default(),
@@ -150,6 +153,7 @@ impl Primary {
             cx.emit(Effect::Follow);
         }
         self.packer = Packer::default();
+        self.seat_change = SeatChange::None;
     }
 
     pub fn propose(&mut self, term: u64, batch: Bytes) {
@@ -166,10 +170,13 @@ impl Primary {
         {
             self.in_flight_bytes -= bytes;
         }
+        let may_append = store.is_all_synced() && self.packer.is_between_proposals();
+        self.seat_change.advance(cx, store, library, may_append);
         if !store.is_all_synced() {
             return;
         }
         while self.in_flight_bytes < cx.tuning.window_bytes
+            && !(self.seat_change.is_under_way() && self.packer.is_between_proposals())
             && let Some((kind, data)) = self.packer.next_entry(cx.tuning.entry_bytes_max)
         {
             let bytes = data.len();

@@ -10,11 +10,12 @@ use worldkeep_log::{Entry, Job, Position, Recovered};
 use worldkeep_schema::{Codec, Moment, Reader, WorldId};
 
 use crate::context::Context;
+use crate::incarnation::Incarnations;
 use crate::log::Log;
-use crate::roster::Roster;
+use crate::roster::{Roster, Seat};
 use crate::{ConfigError, VoterId};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// A vote for nobody, which cannot be given again.
 pub(super) const VOTE_SPENT: u64 = u64::MAX;
@@ -26,6 +27,43 @@ struct Metadata {
     term: u64,
     /// Raft's number for the seat voted for in `term`, zero, or [`VOTE_SPENT`].
     vote: u64,
+    incarnations: Incarnations,
+    ban: Option<Ban>,
+}
+
+/// Why no process may run on a disk again.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(super) enum Ban {
+    /// Another process with the same number kept the seat.
+    Twin,
+    /// Its checkpoint may hold a state that the other voters never had.
+    Diverged,
+}
+
+impl Metadata {
+    fn new(id: VoterId) -> Self {
+        Self {
+            id,
+            lineage: None,
+            term: 0,
+            vote: 0,
+            incarnations: Incarnations::default(),
+            ban: None,
+        }
+    }
+
+    fn read(stored: &[u8]) -> Result<Self, ConfigError> {
+        if stored.first() != Some(&1) {
+            return from_stored(stored);
+        }
+        let (id, lineage, term, vote) = from_stored(stored)?;
+        Ok(Self {
+            lineage,
+            term,
+            vote,
+            ..Self::new(id)
+        })
+    }
 }
 
 /// Kept in every checkpoint too, so that one is enough to start from.
@@ -55,6 +93,7 @@ pub(super) struct Store {
     synced: Ticket,
     vote_ticket: Ticket,
     lineage_ticket: Ticket,
+    incarnations_ticket: Ticket,
     syncs: VecDeque<Sync>,
     synced_index: u64,
     last_sync_took: Duration,
@@ -69,11 +108,11 @@ pub(super) fn to_stored(value: &impl Codec) -> bytes::Bytes {
 pub(super) fn from_stored<T: Codec>(stored: &[u8]) -> Result<T, ConfigError> {
     let mut reader = Reader::new(stored);
     match reader.byte() {
-        Ok(FORMAT) => {
+        Ok(1..=FORMAT) => {
             T::from_bytes(reader.rest()).map_err(|e| ConfigError::UnreadableDisk(e.to_string()))
         }
         _ => Err(ConfigError::UnreadableDisk(format!(
-            "its format is not {FORMAT}"
+            "its format is not between 1 and {FORMAT}"
         ))),
     }
 }
@@ -81,13 +120,8 @@ pub(super) fn from_stored<T: Codec>(stored: &[u8]) -> Result<T, ConfigError> {
 impl Store {
     pub fn open(cx: &mut Context, id: VoterId, disk: &Recovered) -> Result<Self, ConfigError> {
         let metadata = match &disk.metadata {
-            Some(stored) => from_stored(stored)?,
-            None => Metadata {
-                id,
-                lineage: None,
-                term: 0,
-                vote: 0,
-            },
+            Some(stored) => Metadata::read(stored)?,
+            None => Metadata::new(id),
         };
         if metadata.id != id {
             return Err(ConfigError::ForeignDisk {
@@ -96,6 +130,7 @@ impl Store {
             });
         }
         cx.world = metadata.lineage.as_ref().map(|lineage| lineage.world);
+        cx.incarnations = Some(metadata.incarnations);
         let mut store = Self {
             log: Log::recovered(disk),
             disk_low: false,
@@ -105,6 +140,7 @@ impl Store {
             synced: Ticket::default(),
             vote_ticket: Ticket::default(),
             lineage_ticket: Ticket::default(),
+            incarnations_ticket: Ticket::default(),
             syncs: VecDeque::new(),
             synced_index: disk.last().index,
             last_sync_took: Duration::ZERO,
@@ -137,6 +173,18 @@ impl Store {
         self.lineage().map(|lineage| &lineage.roster)
     }
 
+    pub fn seat(&self) -> Option<Seat> {
+        self.roster()?.seat(self.id())
+    }
+
+    pub fn incarnations(&self) -> Incarnations {
+        self.metadata.incarnations
+    }
+
+    pub fn ban(&self) -> Option<Ban> {
+        self.metadata.ban
+    }
+
     fn change(&mut self, cx: &mut Context, job: Job) -> Ticket {
         cx.disk(job);
         self.latest.0 += 1;
@@ -158,6 +206,23 @@ impl Store {
             self.metadata.lineage = Some(merged);
             self.lineage_ticket = self.write_metadata(cx);
         }
+    }
+
+    /// Returns whether any of them was news.
+    pub fn learn_incarnations(&mut self, cx: &mut Context, theirs: Incarnations) -> bool {
+        let merged = self.incarnations().merged(theirs);
+        let is_news = merged != self.incarnations();
+        if is_news {
+            cx.incarnations = Some(merged);
+            self.metadata.incarnations = merged;
+            self.incarnations_ticket = self.write_metadata(cx);
+        }
+        is_news
+    }
+
+    pub fn set_ban(&mut self, cx: &mut Context, ban: Ban) {
+        self.metadata.ban = Some(ban);
+        self.write_metadata(cx);
     }
 
     pub fn set_vote(&mut self, cx: &mut Context, term: u64, vote: u64) {
@@ -251,6 +316,10 @@ impl Store {
 
     pub fn is_lineage_synced(&self) -> bool {
         self.is_synced(self.lineage_ticket)
+    }
+
+    pub fn are_incarnations_synced(&self) -> bool {
+        self.is_synced(self.incarnations_ticket)
     }
 
     pub fn synced_index(&self) -> u64 {

@@ -201,7 +201,7 @@ fn late_word_of_a_sync_on_a_disk_that_was_lost_since_commits_nothing() {
     });
     cluster.replay(&late, standby);
     cluster.run(ms(10));
-    assert_eq!(cluster.status(standby).log_end, lost);
+    assert!(cluster.status(standby).log_end < lost);
     assert_eq!(cluster.referee.records(), records);
     cluster.isolate(standby);
     cluster.round_trip(primary);
@@ -238,7 +238,7 @@ fn an_old_disk_does_not_join_machines_that_were_replaced_since() {
     assert_eq!(cluster.up(), [3, 4, 5]);
 }
 
-/// Only one disk is short at a time, yet neither answer names the last commit.
+/// Only one disk is short at a time, yet neither answer would name the last commit.
 #[test]
 fn answers_from_either_side_of_two_lost_disks_do_not_make_a_voter_serve() {
     let mut cluster = idle_cluster(9);
@@ -253,9 +253,14 @@ fn answers_from_either_side_of_two_lost_disks_do_not_make_a_voter_serve() {
         cluster.start(voter);
     };
 
+    // It claims its seat, but asks for no answers until that is synced.
+    for voter in [primary, standby] {
+        cluster.machine(voter).disk_stalled_until = cluster.now + ms(20);
+    }
+    cluster.start(behind);
+    cluster.run(ms(10));
     cluster.isolate(primary);
     restart(&mut cluster, standby, &old[1]);
-    cluster.start(behind);
     cluster.run(ms(100));
     cluster.network.cuts = [(primary, behind), (behind, primary)].into();
     cluster.run_until(ms(500), "recovery", |cluster| {
@@ -264,9 +269,8 @@ fn answers_from_either_side_of_two_lost_disks_do_not_make_a_voter_serve() {
     cluster.network.cuts.clear();
     cluster.isolate(standby);
     restart(&mut cluster, primary, &old[0]);
-    cluster.run_until(ms(500), "recovery", |cluster| {
-        cluster.status(behind).role != Role::Recovering
-    });
+    cluster.run(ms(500));
+    assert_eq!(cluster.status(behind).role, Role::Recovering);
     cluster.replay(&heartbeats, behind);
     cluster.run(ms(20));
     assert!(!cluster.is_serving(behind));

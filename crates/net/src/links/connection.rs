@@ -38,7 +38,8 @@ impl Connection {
     pub fn new(
         now: Instant,
         Established {
-            peer, run,
+            peer,
+            run,
             lane,
             wire,
             redial,
@@ -46,7 +47,8 @@ impl Connection {
     ) -> Self {
         let (staged, partial) = Default::default();
         Self {
-            peer, run,
+            peer,
+            run,
             lane,
             wire,
             wants_read: true,

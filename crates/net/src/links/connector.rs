@@ -98,7 +98,11 @@ async fn keep_dialling(shared: Arc<Shared>, peer: Peer, lane: Lane, address: Str
             Ok((run, wire)) => {
                 let (redial, broken) = oneshot::channel();
                 (shared.deliver)(Established {
-peer, run, lane, wire, redial: Some(redial),
+                    peer,
+                    run,
+                    lane,
+                    wire,
+                    redial: Some(redial),
                 });
                 _ = broken.await;
                 pause = REDIAL_MIN;
@@ -121,7 +125,9 @@ async fn keep_accepting(shared: Arc<Shared>, listener: TcpListener) {
         let (shared, complaints) = (Arc::clone(&shared), Arc::clone(&complaints));
         tokio::spawn(async move {
             match in_time(shared.credentials.accept(socket, from)).await {
-                Ok((peer, run, lane, wire)) => (shared.deliver)(Established { peer, run,
+                Ok((peer, run, lane, wire)) => (shared.deliver)(Established {
+                    peer,
+                    run,
                     lane,
                     wire,
                     redial: None,

@@ -105,7 +105,7 @@ impl Links {
             connector: Connector::start(
                 Credentials {
                     me,
- run: random_bytes(),
+                    run: random_bytes(),
                     keys,
                     tls,
                     encryption,
@@ -252,7 +252,10 @@ impl Links {
     fn remove(&mut self, key: usize) -> Option<Peer> {
         let connection = self.connections.try_remove(key)?;
         let peer = connection.peer;
-        let links = self.links.get_mut(&peer).expect("every connection has a link");
+        let links = self
+            .links
+            .get_mut(&peer)
+            .expect("every connection has a link");
         let place = (links.iter().position(|link| link.run == connection.run))
             .expect("every connection has a link");
         let was_oldest = links.iter().position(Link::is_up) == Some(place);

@@ -60,6 +60,8 @@ pub struct App {
     pub committed: Option<State>,
     pub serving: bool,
     pub disk_full: bool,
+    /// Makes its checksums wrong, until it loads an image.
+    pub flipped_bits: u64,
     /// The term and the state of a writer that runs ahead.
     pub leading: Option<(u64, State)>,
     loading: Vec<Bytes>,

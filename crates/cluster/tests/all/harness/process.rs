@@ -152,6 +152,14 @@ impl Cluster {
                 }
             }
             Effect::DropImage(_) | Effect::Time(_) => {}
+            Effect::TakeChecksum(position) => {
+                let checksum =
+                    app.committed.expect("a checksum of nothing").hash ^ app.flipped_bits;
+                self.answer(
+                    name,
+                    Happening::Event(Event::Checksum { position, checksum }),
+                );
+            }
             Effect::Lead { term } => {
                 let state = app.committed.expect("led without state");
                 self.referee.leads(term, state.records);

@@ -1,0 +1,89 @@
+//! Which process holds each seat.
+//!
+//! The roster gives a seat to a voter's number, but two processes may be started with one number.
+//! So each run of a voter claims an incarnation that is later than any before it, and every message
+//! between voters says which incarnations its sender knows. Like a roster, that only moves forward.
+
+use worldkeep_schema::Codec;
+
+use crate::VoterId;
+use crate::roster::Seat;
+
+/// One run of a voter. Of two in one seat, the greater came later.
+#[derive(Clone, Copy, Debug, Codec, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) struct Incarnation {
+    voter: VoterId,
+    count: u64,
+    /// Decides between two runs that claimed at the same time.
+    boot: u64,
+}
+
+/// The latest claim to each seat.
+#[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
+pub(crate) struct Incarnations(
+    (
+        Option<Incarnation>,
+        Option<Incarnation>,
+        Option<Incarnation>,
+    ),
+);
+
+/// Goes with every message from one voter to another.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) struct Stamp {
+    pub known: Incarnations,
+    /// Whether the sender is one of them.
+    is_from_holder: bool,
+}
+
+impl Incarnations {
+    fn all(&self) -> impl Iterator<Item = Incarnation> {
+        <[_; 3]>::from(self.0).into_iter().flatten()
+    }
+
+    pub fn of(&self, voter: VoterId) -> Option<Incarnation> {
+        self.all().find(|incarnation| incarnation.voter == voter)
+    }
+
+    /// Whether the run with this boot number holds a seat.
+    pub fn include(&self, boot: u64) -> bool {
+        self.all().any(|incarnation| incarnation.boot == boot)
+    }
+
+    pub fn merged(self, other: Self) -> Self {
+        let (ours, theirs) = (self.0, other.0);
+        Self((
+            ours.0.max(theirs.0),
+            ours.1.max(theirs.1),
+            ours.2.max(theirs.2),
+        ))
+    }
+
+    pub fn with_claim(self, seat: Seat, voter: VoterId, boot: u64) -> Self {
+        let count = self
+            .of(voter)
+            .map_or(0, |last| last.count.saturating_add(1));
+        let mut seats = <[_; 3]>::from(self.0);
+        seats[seat.0] = Some(Incarnation { voter, count, boot });
+        self.merged(Self(seats.into()))
+    }
+
+    pub fn stamp(self, boot: u64) -> Stamp {
+        Stamp {
+            known: self,
+            is_from_holder: self.include(boot),
+        }
+    }
+}
+
+impl Stamp {
+    /// Whether the run that sent this holds the seat of `sender`, as far as `known` says.
+    pub fn is_from_holder(&self, sender: VoterId, known: Incarnations) -> bool {
+        self.is_from_holder && self.known.of(sender) == known.of(sender)
+    }
+
+    /// Whether this was meant for the present claim of the run with this boot number.
+    pub fn is_for(&self, receiver: VoterId, boot: u64, known: Incarnations) -> bool {
+        known.include(boot) && self.known.of(receiver) == known.of(receiver)
+    }
+}

@@ -1,0 +1,243 @@
+//! How a process comes to hold its voter's seat, ahead of the restart rule.
+//!
+//! 1. It asks the other voters whether the seat is free. One that still hears the holder first has
+//!    that echo the question. An echo proves that two processes are running, and the asker stops.
+//! 2. Once all have said yes, it claims the next incarnation, which shuts the earlier run out of
+//!    every voter that hears of it.
+//! 3. It waits until one of them has synced the claim. The restart rule then counts only answers
+//!    that were addressed to it, so they cover all that the earlier run helped to commit.
+//!
+//! A holder that hears of a later claim goes back to step 1, so only an echo ever ends a process.
+//! Steps 2 and 3 keep the log safe. Step 1 keeps a holder that works from being displaced.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use worldkeep_schema::Moment;
+
+use super::recovery::{Recovery, successors};
+use super::store::Ban;
+use super::{Phase, Voter};
+use crate::context::Context;
+use crate::incarnation::{Incarnation, Stamp};
+use crate::wire::{Claim, Message};
+use crate::{Fatal, VoterId};
+
+/// This run's claim to its own seat, and its part in the claims of others.
+pub(super) struct Claims {
+    step: Step,
+    next_ask: Moment,
+    /// The run that last wrote this disk.
+    predecessor: Option<Incarnation>,
+    /// When each other seat's holder last spoke, unless its link has broken since.
+    holders_heard_at: BTreeMap<VoterId, Moment>,
+    /// Questions from runs that have the holder's own disk, and until when the holder may echo them.
+    heirs: BTreeMap<VoterId, (u64, Moment)>,
+    /// Holders that wait to hear that their claim is synced.
+    unconfirmed: BTreeSet<VoterId>,
+    banned_at: Option<Moment>,
+}
+
+enum Step {
+    Asking { nonce: u64, free: BTreeSet<VoterId> },
+    Claimed,
+    Held,
+}
+
+impl Step {
+    fn first(cx: &mut Context) -> Self {
+        Step::Asking {
+            nonce: cx.rng.u64(..),
+            free: BTreeSet::new(),
+        }
+    }
+}
+
+impl Claims {
+    pub fn new(cx: &mut Context, predecessor: Option<Incarnation>) -> Self {
+        Self {
+            step: Step::first(cx),
+            next_ask: cx.now,
+            predecessor,
+            holders_heard_at: BTreeMap::new(),
+            heirs: BTreeMap::new(),
+            unconfirmed: BTreeSet::new(),
+            banned_at: None,
+        }
+    }
+
+    pub fn link_up(&mut self, cx: &Context) {
+        self.next_ask = cx.now;
+    }
+
+    pub fn link_down(&mut self, voter: VoterId) {
+        self.holders_heard_at.remove(&voter);
+    }
+}
+
+impl Voter {
+    /// Learns of the claims in a message's stamp. Returns whether the message passed between the
+    /// holders of two seats.
+    pub(super) fn hear_stamp(&mut self, cx: &mut Context, from: VoterId, stamp: Stamp) -> bool {
+        if self.store.roster().is_none() {
+            return false;
+        }
+        let had_claimed = self.store.incarnations().include(cx.boot);
+        if self.store.learn_incarnations(cx, stamp.known) {
+            if had_claimed && !self.store.incarnations().include(cx.boot) {
+                tracing::warn!("another process has claimed this voter's seat");
+                self.claims.step = Step::first(cx);
+                self.recover_again(cx);
+            } else if self.phase.consensus().is_none() {
+                // An answer may have come from the run that is now shut out.
+                self.recover_again(cx);
+            }
+        }
+        let known = self.store.incarnations();
+        let is_from_holder = stamp.is_from_holder(from, known);
+        if is_from_holder {
+            self.claims.holders_heard_at.insert(from, cx.now);
+        }
+        is_from_holder && stamp.is_for(self.store.id(), cx.boot, known)
+    }
+
+    fn recover_again(&mut self, cx: &mut Context) {
+        if let Some(primary) = self.phase.primary_mut() {
+            primary.stop_leading(cx);
+        }
+        self.release.stop_serving(cx);
+        self.phase = Phase::Recovering(Box::new(Recovery::new(cx, &self.store)));
+    }
+
+    pub(super) fn hear_claim(
+        &mut self,
+        cx: &mut Context,
+        from: VoterId,
+        stamp: Stamp,
+        claim: Claim,
+    ) {
+        let (id, known) = (self.store.id(), self.store.incarnations());
+        let (is_from_holder, is_for_this_run) = (
+            stamp.is_from_holder(from, known),
+            stamp.is_for(id, cx.boot, known),
+        );
+        let claims = &mut self.claims;
+        let reply = |cx: &mut Context, claim| cx.send(from, Message::Claim(claim));
+        match (claim, &mut claims.step) {
+            (Claim::Ask { nonce, predecessor }, _) => {
+                let heard_at = claims.holders_heard_at.get(&from).copied();
+                if !cx.is_recent(heard_at, cx.tuning.patience()) {
+                    return reply(cx, Claim::Free { nonce });
+                }
+                reply(cx, Claim::Probe { nonce });
+                // Unless the disk was copied, its lock shows that the holder has ended.
+                let is_new = (claims.heirs.get(&from)).is_none_or(|(asked, _)| *asked != nonce);
+                if predecessor == known.of(from) && is_new {
+                    let until = cx.now + cx.tuning.heartbeat / 2;
+                    claims.heirs.insert(from, (nonce, until));
+                }
+            }
+            (Claim::Probe { nonce }, _) if is_for_this_run => {
+                reply(cx, Claim::Echo { nonce });
+            }
+            (Claim::Echo { nonce }, _) if is_from_holder => {
+                claims.heirs.remove(&from);
+                reply(cx, Claim::Taken { nonce });
+            }
+            (Claim::Free { nonce }, Step::Asking { nonce: asked, free }) if nonce == *asked => {
+                free.insert(from);
+            }
+            (Claim::Taken { nonce }, Step::Asking { nonce: asked, .. }) if nonce == *asked => {
+                self.ban(cx, Ban::Twin);
+            }
+            (Claim::Confirm, _) if is_from_holder => drop(claims.unconfirmed.insert(from)),
+            (Claim::Confirmed, Step::Claimed) if is_from_holder && is_for_this_run => {
+                claims.step = Step::Held;
+            }
+            _ => {}
+        }
+    }
+
+    /// The other voters that have not said that this one's seat is free.
+    fn undecided(&self) -> Vec<VoterId> {
+        let has_said = |id: &VoterId| match &self.claims.step {
+            Step::Asking { free, .. } => free.contains(id),
+            Step::Claimed | Step::Held => false,
+        };
+        let members = self.contacts.members().iter().map(|member| member.id);
+        members
+            .filter(|id| *id != self.store.id() && !has_said(id))
+            .collect()
+    }
+
+    /// Whether this voter has a seat, and this run does not hold it yet.
+    pub(super) fn is_claiming(&self) -> bool {
+        !matches!(self.claims.step, Step::Held) && self.store.seat().is_some()
+    }
+
+    pub(super) fn advance_claims(&mut self, cx: &mut Context) {
+        self.claims.heirs.retain(|voter, &mut (nonce, until)| {
+            let is_free = cx.is_due(until);
+            if is_free {
+                cx.send(*voter, Message::Claim(Claim::Free { nonce }));
+            }
+            !is_free
+        });
+        while self.store.are_incarnations_synced()
+            && let Some(voter) = self.claims.unconfirmed.pop_first()
+        {
+            cx.send(voter, Message::Claim(Claim::Confirmed));
+        }
+        let Some(seat) = self.store.seat().filter(|_| self.is_claiming()) else {
+            return;
+        };
+        if matches!(self.claims.step, Step::Asking { .. }) && self.undecided().is_empty() {
+            let known = self.store.incarnations();
+            (self.store).learn_incarnations(cx, known.with_claim(seat, self.store.id(), cx.boot));
+            (self.claims.step, self.claims.next_ask) = (Step::Claimed, cx.now);
+            self.recover_again(cx);
+        }
+        if cx.tick(&mut self.claims.next_ask, cx.tuning.heartbeat) {
+            let predecessor = self.claims.predecessor;
+            let claim = match self.claims.step {
+                Step::Asking { nonce, .. } => Claim::Ask { nonce, predecessor },
+                Step::Claimed | Step::Held => Claim::Confirm,
+            };
+            for voter in self.undecided() {
+                cx.send(voter, Message::Claim(claim));
+            }
+        }
+    }
+
+    /// The voters whose word this run needs before it can follow the restart rule.
+    pub(super) fn claim_awaits(&self) -> Option<String> {
+        let names = Vec::from_iter(self.undecided().iter().map(VoterId::to_string));
+        (self.is_claiming() && successors(&self.store, &self.contacts).is_empty()).then(|| {
+            format!(
+                "an answer from {}; if a voter is gone for good, remove it",
+                names.join(" and ")
+            )
+        })
+    }
+
+    /// Ends this run, and every later one on this disk. A supervisor would start it again.
+    pub(super) fn ban(&mut self, cx: &mut Context, ban: Ban) {
+        self.recover_again(cx);
+        self.store.set_ban(cx, ban);
+    }
+
+    /// Returns whether this disk is banned. The process ends once that is synced, or the disk hangs.
+    pub(super) fn enforce_ban(&mut self, cx: &mut Context) -> bool {
+        let Some(ban) = self.store.ban() else {
+            return false;
+        };
+        self.store.flush(cx);
+        let since = *self.claims.banned_at.get_or_insert(cx.now);
+        if self.store.is_all_synced() || cx.is_due(since + cx.tuning.disk_stall_max) {
+            cx.stop(match ban {
+                Ban::Twin => Fatal::Twin(self.store.id()),
+                Ban::Diverged => Fatal::DivergedOnDisk,
+            });
+        }
+        true
+    }
+}
