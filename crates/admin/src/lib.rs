@@ -24,4 +24,4 @@ pub use binary::workspace_binary;
 pub use fleet::{Fleet, FleetError, Progress};
 pub use local::{LocalCluster, LocalError, LocalOptions};
 pub use process::ReservedPort;
-pub use status::{CallCost, ModuleLine, Role, Status, VoterStatus};
+pub use status::{CallCost, ModuleLine, Role, Status, TimerErrors, VoterStatus};

@@ -38,6 +38,10 @@ pub struct Status {
     pub outcome_bytes: u64,
     /// How long the earliest timer has been due, by this node's wall clock.
     pub timer_delay_seconds: f64,
+    /// The rows of `$runs` and of `$failures`.
+    pub timer_runs: u64,
+    pub timer_failures: u64,
+    pub timer_errors: Vec<TimerErrors>,
     /// Kept for clients that resume.
     pub history_bytes: u64,
     /// Positions in the log, which are not offsets.
@@ -140,4 +144,12 @@ pub struct CallCost {
     pub name: String,
     pub count: u64,
     pub seconds: f64,
+}
+
+/// How often a timer's call, a job's step or the disconnect hook has gone wrong on one writer.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct TimerErrors {
+    pub name: String,
+    pub rejected: u64,
+    pub failed: u64,
 }

@@ -17,6 +17,7 @@ mod requests;
 mod status;
 mod target;
 mod terminal;
+mod timers;
 
 use std::process::ExitCode;
 
@@ -52,6 +53,9 @@ enum Command {
     Call(requests::Call),
     /// Run a one-off query
     Query(requests::Query),
+    /// Run a failed timer again, or cancel one
+    #[command(subcommand)]
+    Timer(timers::Timer),
     /// Print a token for a player or an administrator
     Token(requests::Token),
     /// Show the nodes
@@ -91,6 +95,7 @@ fn main() -> ExitCode {
         Command::Publish(command) => command.run(),
         Command::Call(command) => command.run(),
         Command::Query(command) => command.run(),
+        Command::Timer(command) => command.run(),
         Command::Token(command) => command.run(),
         Command::Status(command) => command.run(),
         Command::Console(target) => status::console(&target),

@@ -5,7 +5,7 @@ use crate::world_clock::WorldClock;
 use crate::{Config, Mail, Part, Post, ToReplica, ToWriter};
 use worldkeep_cluster::Event;
 use worldkeep_schema::{Clock, Moment};
-use worldkeep_writer::{CallCost, Effect, Stats, Writer};
+use worldkeep_writer::{CallCost, Effect, Stats, TimerErrors, Writer};
 
 pub struct WriterPart {
     writer: Writer,
@@ -31,6 +31,10 @@ impl WriterPart {
 
     pub fn status(&self) -> Stats {
         self.writer.stats()
+    }
+
+    pub fn timer_errors(&self) -> Vec<TimerErrors> {
+        self.writer.timer_errors()
     }
 
     pub fn call_costs(&self) -> Vec<CallCost> {

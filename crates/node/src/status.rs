@@ -3,7 +3,7 @@
 use worldkeep_admin::{Role, Status, VoterStatus};
 use worldkeep_cluster as cluster;
 use worldkeep_engine::ShardStatus;
-use worldkeep_writer::{CallCost, Stats};
+use worldkeep_writer::{CallCost, Stats, TimerErrors};
 
 use crate::node::Node;
 use crate::threads::visit;
@@ -19,11 +19,12 @@ impl Node {
             let outcome_bytes = world.map_or(0, |world| world.kept_outcome_bytes());
             let due = world.and_then(|world| world.next_timer_due());
             let timer_delay = due.map(|due| clock::read().wall.since(due));
-            (committed.status(), outcome_bytes, timer_delay)
+            let counts = world.map_or((0, 0), |world| (world.run_count(), world.failure_count()));
+            (committed.status(), outcome_bytes, timer_delay, counts)
         });
         let writer = self.config.id.map(|_| {
             visit(&router.voter.writer, |writer| {
-                (writer.status(), writer.call_costs())
+                (writer.status(), writer.call_costs(), writer.timer_errors())
             })
         });
         let shards = router
@@ -32,7 +33,7 @@ impl Node {
             .map(|shard| visit(shard, |shard| shard.sessions.status(clock::now())));
         let shards: Vec<_> = shards.collect();
 
-        let (committed, outcome_bytes, timer_delay) = committed.await;
+        let (committed, outcome_bytes, timer_delay, (runs, failures)) = committed.await;
         let mut status = Status {
             id: self.config.id,
             version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -46,6 +47,8 @@ impl Node {
             streams: committed.streams as u64,
             outcome_bytes: outcome_bytes as u64,
             timer_delay_seconds: timer_delay.unwrap_or_default().as_secs_f64(),
+            timer_runs: runs as u64,
+            timer_failures: failures as u64,
             history_bytes: committed.history_bytes as u64,
             resumes: committed.resumes,
             snapshots: committed.snapshots,
@@ -102,13 +105,22 @@ fn of_replica(replica: cluster::Status) -> Status {
     }
 }
 
-fn add_writer(status: &mut Status, (writer, calls): (Stats, Vec<CallCost>)) {
+fn add_writer(
+    status: &mut Status,
+    (writer, calls, errors): (Stats, Vec<CallCost>, Vec<TimerErrors>),
+) {
     let cost = |call: CallCost| worldkeep_admin::CallCost {
         name: call.name,
         count: call.count,
         seconds: call.time.as_secs_f64(),
     };
     status.calls = calls.into_iter().map(cost).collect();
+    let errors = errors.into_iter().map(|each| worldkeep_admin::TimerErrors {
+        name: each.name,
+        rejected: each.rejected,
+        failed: each.failed,
+    });
+    status.timer_errors = errors.collect();
     status.calls_committed = writer.committed;
     status.calls_rejected = writer.rejected;
     status.calls_failed = writer.failed;

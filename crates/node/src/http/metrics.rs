@@ -58,6 +58,18 @@ fn render(status: &Status) -> String {
         "The writer's time in each call.",
         seconds,
     );
+    let errors = status.timer_errors.iter().flat_map(|each| {
+        [("rejected", each.rejected), ("failed", each.failed)].map(|(outcome, count)| {
+            let labels = format!("{{call={:?},outcome={outcome:?}}}", each.name);
+            (labels, count as f64)
+        })
+    });
+    family(
+        &mut text,
+        "timer_errors_total",
+        "Timers, jobs' steps and disconnect hooks that went wrong on this node's writer.",
+        errors,
+    );
     text
 }
 
@@ -96,6 +108,8 @@ fn plain_metrics(status: &Status) -> Vec<(&'static str, &'static str, f64)> {
         ("streams", "Streams of requests, each with the outcomes that it keeps.", status.streams as f64),
         ("outcome_bytes", "Outcomes that clients have not acknowledged.", status.outcome_bytes as f64),
         ("timer_delay_seconds", "How long the earliest timer has been due.", status.timer_delay_seconds),
+        ("timer_runs", "Passes under way, and timers that wait for another try.", status.timer_runs as f64),
+        ("timer_failures", "Failed timers and passes that are kept.", status.timer_failures as f64),
         ("history_bytes", "Past commits kept for clients that resume.", status.history_bytes as f64),
         ("edges", "Edges fed through this node.", status.edges as f64),
         ("elections_total", "Elections in which this voter stood.", status.elections as f64),

@@ -14,6 +14,7 @@ mod metrics;
 mod pool;
 mod queries;
 mod session;
+mod timers;
 mod upgrade;
 
 use std::sync::Arc;
@@ -102,6 +103,8 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/admin/logs", get(admin::logs))
         .route("/v1/admin/publish", post(admin::publish))
         .route("/v1/admin/found", post(admin::found))
+        .route("/v1/admin/retry-timer", post(timers::retry))
+        .route("/v1/admin/cancel-timer", post(timers::cancel))
         .route("/v1/admin/drain", post(admin::drain))
         .route("/v1/admin/restart", post(admin::restart))
         .route("/v1/admin/hand-over", post(admin::hand_over))

@@ -33,7 +33,8 @@ struct Plain;
 
 impl Dialect for Plain {
     fn is_identifier_start(&self, ch: char) -> bool {
-        ch.is_ascii_alphabetic() || ch == '_'
+        // The names of the engine's own tables start with `$`.
+        ch.is_ascii_alphabetic() || ch == '_' || ch == '$'
     }
 
     fn is_identifier_part(&self, ch: char) -> bool {
