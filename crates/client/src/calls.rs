@@ -3,58 +3,46 @@
 //! A request keeps its sequence number from the moment that it may have been sent, and is sent
 //! again under that number until its outcome arrives, so it runs at most once. Numbers are given
 //! out only after a node has said where the stream stands: a save may be older than the stream.
+//!
+//! Two clients that share a save can give one number to two requests. So a request also has a mark,
+//! the epoch of the connection that numbered it, and takes only an outcome with that mark.
 
 use crate::catalog::{Catalog, Target};
-use crate::{Finished, Reason, Ticket};
+use crate::{Finished, Intent, Reason, Saved, SavedCall, SavedRequest, Ticket};
 use std::collections::VecDeque;
-use worldkeep_protocol::{Action, Publish, Request, Resume, Welcome};
-use worldkeep_schema::limits::REQUESTS_IN_FLIGHT_MAX;
-use worldkeep_schema::{
-    CallId, Codec, Offset, Outcome, Refusal, RequestId, StreamId, Type, WorldId,
+use worldkeep_protocol::{
+    Action, ClientMessage, Publish, Request, Resume, Welcome, WelcomeExtension,
 };
+use worldkeep_schema::limits::REQUESTS_IN_FLIGHT_MAX;
+use worldkeep_schema::{CallId, Identity, Offset, Outcome, Refusal, RequestId, StreamId, WorldId};
 
 /// No module has this call, so the world refuses it, and that refusal is the request's fence.
 const NO_SUCH_CALL: CallId = CallId(u32::MAX);
-
-/// A stream and its unsettled requests, to carry on with in another process. Store it with
-/// [`Codec::to_bytes`], beside the token of the identity that it belongs to.
-#[derive(Clone, Debug, Codec, PartialEq)]
-pub struct Saved {
-    pub world: WorldId,
-    pub stream: StreamId,
-    /// The program has seen the outcomes of all requests up to this one.
-    pub settled: u64,
-    /// In sequence. A restored client gives them the tickets 1, 2, 3 and so on.
-    pub requests: Vec<SavedRequest>,
-}
-
-#[derive(Clone, Debug, Codec, PartialEq)]
-pub struct SavedRequest {
-    pub sequence: u64,
-    pub label: u64,
-    /// `None` for a cancelled call or a publish, which is cancelled unless it has run.
-    pub call: Option<SavedCall>,
-}
-
-#[derive(Clone, Debug, Codec, PartialEq)]
-pub struct SavedCall {
-    pub name: String,
-    /// The types of the arguments, the value and the error.
-    pub signature: (Type, Type, Type),
-    pub arguments: Vec<u8>,
-}
+/// Stream IDs start at 1.
+const NO_STREAM: StreamId = StreamId(0);
+/// One eviction may be by a late copy of this client's own Hello. Two mean another client.
+const EVICTIONS_MAX: u8 = 2;
 
 pub(crate) enum Work {
-    Call { target: Target, arguments: Vec<u8> },
-    Publish(Box<Publish>),
-    Cancelled,
+    Call {
+        target: Target,
+        arguments: Vec<u8>,
+    },
+    /// `None` once it has been through a save, which does not hold the module.
+    Publish(Option<Box<Publish>>),
 }
 
 struct Pending {
     ticket: Ticket,
     label: u64,
     sequence: Option<u64>,
+    mark: u64,
+    /// The only identity that it may run under, once that is known.
+    owner: Option<Identity>,
     may_have_run: bool,
+    /// The outcome under its number is another request's.
+    id_taken: bool,
+    intent: Intent,
     work: Work,
 }
 
@@ -63,6 +51,13 @@ pub(crate) struct Calls {
     stream: Option<(WorldId, StreamId)>,
     /// Known once a node has welcomed this process on the stream.
     next_sequence: Option<u64>,
+    /// That of the latest Welcome.
+    epoch: u64,
+    /// Whose the token is, if a node has said so.
+    identity: Option<Identity>,
+    /// How often another connection has taken the stream over.
+    evictions: u8,
+    /// Those that have a number come first.
     pending: VecDeque<Pending>,
     /// How many of `pending` need no sending on this connection.
     sent: usize,
@@ -82,7 +77,7 @@ impl Calls {
             ..Calls::default()
         };
         if let Some(saved) = saved {
-            calls.stream = Some((saved.world, saved.stream));
+            calls.stream = (saved.stream != NO_STREAM).then_some((saved.world, saved.stream));
             (calls.settled, calls.acknowledged) = (saved.settled, saved.settled);
             let requests = saved.requests.into_iter().zip(1..);
             calls.pending = requests.map(Pending::restore).collect();
@@ -107,21 +102,47 @@ impl Calls {
     }
 
     pub fn push(&mut self, ticket: Ticket, label: u64, work: Work) {
-        let sequence = self.next_sequence.as_mut().map(take_number);
-        let may_have_run = false;
+        let may_number = !self.is_leaving();
+        let next = self.next_sequence.as_mut().filter(|_| may_number);
         self.pending.push_back(Pending {
             ticket,
             label,
-            sequence,
-            may_have_run,
+            sequence: next.map(take_number),
+            mark: self.epoch,
+            owner: self.identity,
+            may_have_run: false,
+            id_taken: false,
+            intent: Intent::Run,
             work,
         });
+    }
+
+    pub fn token_changed(&mut self) {
+        self.identity = None;
+    }
+
+    pub fn evicted(&mut self) {
+        self.evictions = self.evictions.saturating_add(1);
+    }
+
+    /// Whether the stream is to be left to another client, so that new calls wait for a new one.
+    fn is_leaving(&self) -> bool {
+        self.evictions >= EVICTIONS_MAX
+    }
+
+    /// Whether it is leaving, and no call depends on the stream any more.
+    pub fn must_leave_now(&self) -> bool {
+        self.is_leaving() && (self.pending.front()).is_none_or(|call| call.sequence.is_none())
     }
 
     fn position(&self, ticket: Ticket) -> Option<usize> {
         self.pending
             .binary_search_by_key(&ticket, |call| call.ticket)
             .ok()
+    }
+
+    pub fn is_pending(&self, ticket: Ticket) -> bool {
+        self.position(ticket).is_some()
     }
 
     pub fn request_id(&self, ticket: Ticket) -> Option<RequestId> {
@@ -134,24 +155,21 @@ impl Calls {
 
     pub fn cancel(&mut self, ticket: Ticket) -> bool {
         let position = self.position(ticket);
-        position
-            .inspect(|&at| self.pending[at].work = Work::Cancelled)
-            .is_some()
+        position.inspect(|&at| self.pending[at].cancel()).is_some()
     }
 
-    pub fn save(&self) -> Option<Saved> {
-        let (world, stream) = self.next_sequence.and(self.stream)?;
-        let requests = self
-            .pending
-            .iter()
-            .map(Pending::save)
-            .collect::<Option<_>>()?;
-        Some(Saved {
+    pub fn cancel_all(&mut self) {
+        self.pending.iter_mut().for_each(Pending::cancel);
+    }
+
+    pub fn save(&self) -> Saved {
+        let (world, stream) = self.stream.unwrap_or((WorldId([0; 16]), NO_STREAM));
+        Saved {
             world,
             stream,
             settled: self.settled,
-            requests,
-        })
+            requests: self.pending.iter().map(Pending::save).collect(),
+        }
     }
 
     /// For a new connection's Hello.
@@ -167,7 +185,11 @@ impl Calls {
     }
 
     /// Returns the requests whose outcomes were acknowledged after the save that they came from.
-    pub fn welcomed(&mut self, welcome: &Welcome) -> Result<Vec<Finished>, Reason> {
+    pub fn welcomed(
+        &mut self,
+        welcome: &Welcome,
+        extension: &WelcomeExtension,
+    ) -> Result<Vec<Finished>, Reason> {
         let stream = (welcome.world, welcome.stream);
         let settled = self.settled.max(welcome.acknowledged);
         if *self.stream.get_or_insert(stream) != stream || welcome.next_sequence <= settled {
@@ -181,17 +203,34 @@ impl Calls {
 
         let highest = self.pending.iter().rev().find_map(|call| call.sequence);
         let mut next = welcome.next_sequence.max(highest.unwrap_or(0) + 1);
+        (self.epoch, self.identity) = (extension.epoch, Some(welcome.identity));
+        let may_number = !self.is_leaving();
         for call in &mut self.pending {
-            call.sequence.get_or_insert_with(|| take_number(&mut next));
+            if *call.owner.get_or_insert(welcome.identity) != welcome.identity {
+                call.cancel();
+            }
+            match call.sequence {
+                Some(sequence) => {
+                    let kept = extension
+                        .marks
+                        .get(sequence.wrapping_sub(self.expected) as usize);
+                    call.id_taken = kept.is_some_and(|&mark| call.mark != 0 && mark != call.mark);
+                }
+                None if may_number => {
+                    (call.sequence, call.mark) = (Some(take_number(&mut next)), self.epoch);
+                }
+                None => {}
+            }
         }
         self.next_sequence = Some(next);
-        let has_outcome = |call: &Pending| call.sequence < Some(welcome.next_sequence);
+        let has_outcome =
+            |call: &Pending| call.sequence.is_some_and(|at| at < welcome.next_sequence);
         self.sent = self.pending.partition_point(has_outcome);
         Ok(lost)
     }
 
     /// The next request that the window has room for.
-    pub fn next_request(&mut self, catalog: Option<&Catalog>) -> Option<Request> {
+    pub fn next_request(&mut self, catalog: Option<&Catalog>) -> Option<ClientMessage> {
         let call = self.pending.get_mut(self.sent)?;
         let sequence = call.sequence?;
         if sequence > self.acknowledged + REQUESTS_IN_FLIGHT_MAX {
@@ -199,18 +238,22 @@ impl Calls {
         }
         self.sent += 1;
         call.may_have_run = true;
-        let action = match &call.work {
-            Work::Call { target, arguments } => Action::Call {
+        let action = match (call.intent, &call.work) {
+            (Intent::Run, Work::Call { target, arguments }) => Action::Call {
                 call: (catalog.and_then(|catalog| catalog.resolve(target))).unwrap_or(NO_SUCH_CALL),
                 arguments: arguments.clone(),
             },
-            Work::Publish(publish) => Action::Publish(Publish::clone(publish)),
-            Work::Cancelled => Action::Refuse(Refusal::Cancelled),
+            (Intent::Run, Work::Publish(Some(publish))) => Action::Publish(Publish::clone(publish)),
+            _ => Action::Refuse(Refusal::Cancelled),
         };
-        Some(Request {
+        let request = Request {
             sequence,
             acknowledged: self.acknowledged,
             action,
+        };
+        Some(match call.mark {
+            mark if mark == 0 || mark == self.epoch => ClientMessage::Request(request),
+            mark => ClientMessage::MarkedRequest(request, mark),
         })
     }
 
@@ -220,11 +263,8 @@ impl Calls {
 
     /// Returns `None` for a repeat, and for a request that an earlier process made after its save.
     pub fn settle(&mut self, sequence: u64, outcome: Outcome) -> Result<Option<Finished>, Reason> {
-        let was_sent = match self.pending.get(self.sent) {
-            Some(unsent) => Some(sequence) < unsent.sequence,
-            None => Some(sequence) < self.next_sequence,
-        };
-        if sequence != self.expected || !was_sent {
+        let first_unsent = self.pending.get(self.sent).and_then(|call| call.sequence);
+        if sequence != self.expected || Some(sequence) >= first_unsent.or(self.next_sequence) {
             return Err(Reason::Protocol(format!(
                 "outcome {sequence} is out of turn"
             )));
@@ -251,6 +291,7 @@ impl Calls {
         pending.iter_mut().for_each(|call| call.sequence = None);
         *self = Calls {
             pending,
+            identity: self.identity,
             ..Calls::new(None, self.manual_acknowledge)
         };
         lost
@@ -265,16 +306,27 @@ impl Calls {
     }
 
     fn finish(&self, call: Pending, outcome: Option<Outcome>) -> Option<Finished> {
-        let request = RequestId {
-            stream: self.stream?.1,
-            sequence: call.sequence?,
-        };
-        Some(Finished {
+        let mut finished = Finished {
             ticket: call.ticket,
             label: call.label,
-            request,
+            request: RequestId {
+                stream: self.stream?.1,
+                sequence: call.sequence?,
+            },
+            // A cancellation is of the ID, whoever sent it.
+            id_taken: call.id_taken && outcome != Some(Outcome::Refused(Refusal::Cancelled)),
             outcome,
-        })
+            target: match call.work {
+                Work::Call { target, .. } => Some(target),
+                Work::Publish(_) => None,
+            },
+        };
+        if call.intent == Intent::ReportUnknown {
+            (finished.request.stream, finished.request.sequence) = (NO_STREAM, 0);
+            (finished.outcome, finished.id_taken) = (None, false);
+        }
+        finished.outcome.take_if(|_| finished.id_taken);
+        Some(finished)
     }
 }
 
@@ -283,32 +335,48 @@ fn take_number(next: &mut u64) -> u64 {
 }
 
 impl Pending {
-    fn save(&self) -> Option<SavedRequest> {
+    fn cancel(&mut self) {
+        if self.intent == Intent::Run {
+            self.intent = Intent::Cancel;
+        }
+    }
+
+    fn save(&self) -> SavedRequest {
         let call = match &self.work {
             Work::Call { target, arguments } => Some(SavedCall {
                 name: target.name().into(),
                 signature: target.signature().into(),
                 arguments: arguments.clone(),
             }),
-            Work::Publish(_) | Work::Cancelled => None,
+            Work::Publish(_) => None,
         };
-        Some(SavedRequest {
-            sequence: self.sequence?,
+        SavedRequest {
+            sequence: self.sequence.unwrap_or(0),
             label: self.label,
             call,
-        })
+            mark: self.mark,
+            intent: self.intent,
+        }
     }
 
     fn restore((saved, ticket): (SavedRequest, u64)) -> Self {
-        let work = saved.call.map_or(Work::Cancelled, |call| Work::Call {
+        let work = saved.call.map_or(Work::Publish(None), |call| Work::Call {
             target: Target::Named(Box::new((call.name, call.signature.into()))),
             arguments: call.arguments,
         });
+        let sequence = Some(saved.sequence).filter(|&number| number > 0);
         Pending {
             ticket: Ticket(ticket),
             label: saved.label,
-            sequence: Some(saved.sequence),
-            may_have_run: true,
+            sequence,
+            mark: saved.mark,
+            owner: None,
+            may_have_run: sequence.is_some(),
+            id_taken: false,
+            intent: match (sequence, saved.intent) {
+                (None, Intent::Run) => Intent::ReportUnknown,
+                (_, intent) => intent,
+            },
             work,
         }
     }

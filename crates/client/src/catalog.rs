@@ -4,7 +4,7 @@ use crate::cache::types_agree;
 use std::any::TypeId;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
-use worldkeep_schema::{Call, CallDef, CallId, Schema, Type, Typed};
+use worldkeep_schema::{Call, CallDef, CallId, Outcome, Schema, Type, Typed};
 
 pub(crate) struct Catalog {
     pub hash: u64,
@@ -20,7 +20,7 @@ struct KnownCall {
 
 /// Which call is meant. It is looked up each time a request is sent, since a publish may come
 /// between two attempts.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub(crate) enum Target {
     Typed {
         name: &'static str,
@@ -36,7 +36,7 @@ impl Target {
         Target::Typed {
             name: C::NAME,
             rust_type: TypeId::of::<C>(),
-            signature: || [C::ty(), C::Value::ty(), C::Error::ty()],
+            signature: signature_of::<C>,
         }
     }
 
@@ -62,6 +62,33 @@ impl Target {
             Target::Named(named) => named.1.clone(),
         }
     }
+
+    /// Whether `C`'s types read this call's result as the value that it is.
+    pub fn is_read_by<C: Call>(&self, outcome: &Outcome) -> bool {
+        if let Target::Typed { signature, .. } = self
+            && std::ptr::fn_addr_eq(*signature, signature_of::<C> as fn() -> [Type; 3])
+        {
+            return true;
+        }
+        let [_, value, error] = self.signature();
+        let (made_with, read_with, bytes) = match outcome {
+            Outcome::Committed { value: bytes, .. } => (value, C::Value::ty(), bytes),
+            Outcome::Rejected(bytes) => (error, C::Error::ty(), bytes),
+            Outcome::Failed(_) | Outcome::Refused(_) => return true,
+        };
+        // The world's type may have been wider than either, with other variants at its end.
+        types_agree(&made_with, &read_with) && made_with.check(bytes).is_ok()
+    }
+}
+
+impl PartialEq for Target {
+    fn eq(&self, other: &Self) -> bool {
+        self.name() == other.name() && self.signature() == other.signature()
+    }
+}
+
+fn signature_of<C: Call>() -> [Type; 3] {
+    [C::ty(), C::Value::ty(), C::Error::ty()]
 }
 
 impl Catalog {

@@ -48,6 +48,8 @@ pub enum Error {
     UnknownCall(String),
     #[error("bad arguments for `{call}`: {problem}")]
     BadArguments { call: String, problem: String },
+    #[error("this ticket is of no call that is pending, or that finished lately")]
+    UnknownTicket,
     #[error("bad query: {0}")]
     Query(#[from] QueryError),
     /// The client has given up, because trying again would not help.
@@ -84,10 +86,14 @@ pub enum CallError<E> {
     /// It may have run, and the world no longer knows.
     #[error("the outcome of request {0} is gone; it may have run")]
     Unknown(RequestId),
+    /// Another client with the same save used this ID for another request, so this call never ran.
+    /// That request may have had the same purpose: look at the world before calling again.
+    #[error("request {0} was another client's, so this call did not run")]
+    IdTaken(RequestId),
     /// It committed or was rejected, with a result that this program's types cannot hold.
     #[error("the result does not fit this client's types: {0}")]
     Undecodable(DecodeError),
-    /// After `TimedOut` and `Stopped` the call may have run, and may yet. Otherwise it was not made.
+    /// After `TimedOut`, `Stopped` and `Io` the call may have run. Otherwise it was not made.
     #[error(transparent)]
     Client(#[from] Error),
 }

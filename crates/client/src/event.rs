@@ -1,9 +1,10 @@
 //! What a client tells its program.
 
 use crate::cache::{DynamicTable, decode_rows};
+use crate::catalog::Target;
 use crate::{CallError, Changes, DynamicRow, Reason};
 use worldkeep_protocol::{Found, QueryError, Rows, TableShape};
-use worldkeep_schema::{Call, Codec, Offset, Outcome, RequestId, Row};
+use worldkeep_schema::{Call, Codec, DecodeError, Offset, Outcome, RequestId, Row};
 
 /// Matches an answer to what was asked. It means nothing outside its client.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -40,6 +41,9 @@ pub enum Event<'a> {
     Disconnected { node: usize, reason: &'a Reason },
     /// The client has stopped for good, unless it is told to reconnect.
     Stopped(&'a Reason),
+    /// Only from a `Connection`: this many events came during blocking requests, beyond those that
+    /// it could keep for this poll. The cache shows them all, so read it afresh.
+    Missed(u64),
 }
 
 /// One whole step of the cache from an offset to the same or a later one.
@@ -74,10 +78,15 @@ pub struct Finished {
     pub ticket: Ticket,
     /// The program's own number for the call, or 0.
     pub label: u64,
+    /// `0-0` for a call that was saved before it had an ID.
     pub request: RequestId,
-    /// `None` if the world no longer knows: the client was away for too long, or the world was
-    /// restored from a backup. The call may have run.
+    /// `None` if `id_taken`, or if it cannot be known, as when the client was away for too long.
+    /// In that case the call may have run.
     pub outcome: Option<Outcome>,
+    /// See [`CallError::IdTaken`].
+    pub id_taken: bool,
+    /// The call as it was made, perhaps by an earlier version of the program.
+    pub(crate) target: Option<Target>,
 }
 
 impl Finished {
@@ -89,8 +98,14 @@ impl Finished {
         }
     }
 
-    /// The outcome in the types of `C`, which must be the call that was made.
+    /// The outcome in the types of `C`, which must be the call that was made. If it was made with
+    /// types that `C` does not fit, its value or error is [`CallError::Undecodable`].
     pub fn result<C: Call>(&self) -> Result<C::Value, CallError<C::Error>> {
+        if let Some(outcome @ (Outcome::Committed { .. } | Outcome::Rejected(_))) = &self.outcome
+            && !(self.target.as_ref()).is_some_and(|target| target.is_read_by::<C>(outcome))
+        {
+            return Err(CallError::Undecodable(DecodeError::OtherType));
+        }
         self.decode()
     }
 
@@ -104,6 +119,7 @@ impl Finished {
             }
             Some(Outcome::Failed(message)) => Err(CallError::Failed(message.clone())),
             Some(Outcome::Refused(refusal)) => Err(CallError::Refused(refusal.clone())),
+            None if self.id_taken => Err(CallError::IdTaken(self.request)),
             None => Err(CallError::Unknown(self.request)),
         }
     }

@@ -18,15 +18,16 @@ mod event;
 #[cfg(feature = "net")]
 mod net;
 mod queries;
+mod saved;
 
 pub use cache::{Cache, Change, Changes, DynamicRow, Table};
-pub use calls::{Saved, SavedCall, SavedRequest};
 pub use client::{Client, Effect, Handler, Status};
 pub use config::Config;
 pub use error::{CallError, Error, Reason};
 pub use event::{Cause, Event, Finished, QueryRows, Ticket, Update};
 #[cfg(feature = "net")]
 pub use net::{ClientId, Conditions, Connection, Pool, SocketOptions, Trust, Waker};
+pub use saved::{Intent, Saved, SavedCall, SavedRequest};
 pub use worldkeep_protocol as protocol;
 pub use worldkeep_protocol::{
     CloseReason, Found, Publish, Query, QueryChange, QueryError, QueryId,

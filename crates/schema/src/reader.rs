@@ -19,6 +19,8 @@ pub enum DecodeError {
     UnknownColumn,
     #[error("values are nested too deeply")]
     TooDeep,
+    #[error("it was written in another type")]
+    OtherType,
 }
 
 #[derive(Clone, Debug)]

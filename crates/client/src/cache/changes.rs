@@ -53,6 +53,7 @@ struct Slot {
     list: Box<dyn AnyList>,
 }
 
+#[derive(Clone)]
 pub(super) struct List<R> {
     pub changes: Vec<Change<R>>,
     pub events: Vec<R>,
@@ -61,12 +62,13 @@ pub(super) struct List<R> {
 trait AnyList: Any + Send {
     fn len(&self) -> usize;
     fn clear(&mut self);
+    fn copy(&self) -> Box<dyn AnyList>;
 }
 
 /// Keeps a snapshot's room from being held for good.
 const KEPT_CAPACITY_MAX: usize = 4096;
 
-impl<R: Send + 'static> AnyList for List<R> {
+impl<R: Clone + Send + 'static> AnyList for List<R> {
     fn len(&self) -> usize {
         self.changes.len() + self.events.len()
     }
@@ -75,6 +77,24 @@ impl<R: Send + 'static> AnyList for List<R> {
         self.changes.clear();
         self.changes.shrink_to(KEPT_CAPACITY_MAX);
         self.events.clear();
+    }
+
+    fn copy(&self) -> Box<dyn AnyList> {
+        Box::new(self.clone())
+    }
+}
+
+impl Clone for Changes {
+    /// Leaves out the lists that are only kept for their room.
+    fn clone(&self) -> Self {
+        let copy = |slot: &Slot| Slot {
+            list: slot.list.copy(),
+            ..*slot
+        };
+        Changes {
+            lists: self.touched().map(copy).collect(),
+            touched: (0..self.touched.len()).collect(),
+        }
     }
 }
 
@@ -125,7 +145,7 @@ impl Changes {
 
     /// `hint` remembers where the list was, which saves a search among hundreds of tables.
     #[inline]
-    pub(super) fn list_mut<R: Send + 'static>(&mut self, hint: &mut usize) -> &mut List<R> {
+    pub(super) fn list_mut<R: Clone + Send + 'static>(&mut self, hint: &mut usize) -> &mut List<R> {
         let is_ours = |slot: &Slot| slot.row_type == TypeId::of::<R>();
         if !self.lists.get(*hint).is_some_and(is_ours) {
             *hint = (self.lists.iter().position(is_ours)).unwrap_or_else(|| self.add::<R>());
@@ -139,7 +159,7 @@ impl Changes {
         list.expect("a slot holds a list of its row type")
     }
 
-    fn add<R: Send + 'static>(&mut self) -> usize {
+    fn add<R: Clone + Send + 'static>(&mut self) -> usize {
         self.lists.push(Slot {
             row_type: TypeId::of::<R>(),
             touched: false,

@@ -8,8 +8,8 @@ use super::{Client, Handler};
 use crate::{Event, Reason};
 use std::time::Duration;
 use worldkeep_protocol::{
-    CLIENT_HEARTBEAT_PERIOD, ClientMessage, CloseReason, Hello, HelloExtension, MESSAGE_BYTES_MAX,
-    QueryError, VERSION,
+    CLIENT_HEARTBEAT_PERIOD, CLIENT_SILENCE_MAX, ClientMessage, CloseReason, Hello, HelloExtension,
+    MESSAGE_BYTES_MAX, QueryError, VERSION,
 };
 use worldkeep_schema::{Codec, Moment, Offset};
 
@@ -95,7 +95,7 @@ impl Session {
 
 impl Client {
     /// Ends the session at once, which is a logout. [`Event::Stopped`] follows. Calls that are
-    /// pending then stay so, and can be saved.
+    /// pending then are cancelled. To learn whether they had run, save them or reconnect.
     pub fn close(&mut self) {
         self.session.wish = Some(Wish::Close);
     }
@@ -177,6 +177,15 @@ impl Client {
     }
 
     fn poll_due(&mut self, now: Moment, handler: &mut impl Handler) -> Option<Effect> {
+        if self.session.may_send {
+            // After a long pause the node has dropped the connection, whatever frames are still
+            // to be read. A call that was written into it would be in doubt for nothing.
+            if now.since(self.session.due) + CLIENT_HEARTBEAT_PERIOD > CLIENT_SILENCE_MAX {
+                self.lose(now, Reason::Node(CloseReason::Silent), handler);
+            } else if self.rest.calls.must_leave_now() {
+                self.lose(now, Reason::Node(CloseReason::Superseded), handler);
+            }
+        }
         if let Some(wish) = self.session.wish
             && let Some(effect) = self.grant(wish, now, handler)
         {
@@ -214,7 +223,8 @@ impl Client {
             return Some(Effect::Send(message));
         }
         match (wish, self.session.phase) {
-            (Wish::Close, Phase::Closing | Phase::Stopped) => {}
+            (Wish::Close, Phase::Closing) => {}
+            (Wish::Close, Phase::Stopped) => self.rest.calls.cancel_all(),
             (Wish::Close, _) => self.lose(now, Reason::Closed, handler),
             (Wish::Reconnect, _) => {
                 self.rest.dialer.forget_failures();
@@ -236,6 +246,10 @@ impl Client {
 
     fn hello(&mut self, now: Moment) -> Effect {
         let rest = &mut *self.rest;
+        if rest.calls.must_leave_now() {
+            assert!(rest.calls.lose_stream().is_empty(), "no call has a number");
+            rest.resumable = false;
+        }
         let offset = rest.resumable.then_some(self.cache.offset);
         rest.catalog = rest.catalog.take().or_else(|| rest.shared_catalog.newest());
         rest.questions.ask_again();
@@ -284,9 +298,7 @@ impl Client {
     fn next_waiting(&mut self) -> Option<ClientMessage> {
         let rest = &mut *self.rest;
         (rest.queries.next_change().map(ClientMessage::Change))
-            .or_else(|| {
-                (rest.calls.next_request(rest.catalog.as_deref())).map(ClientMessage::Request)
-            })
+            .or_else(|| rest.calls.next_request(rest.catalog.as_deref()))
             .or_else(|| rest.questions.next())
     }
 
@@ -341,8 +353,16 @@ impl Client {
                 Recovery::Here
             }
             Reason::Node(CloseReason::BadQuery(error)) => self.drop_bad_query(error, handler),
+            Reason::Node(CloseReason::Superseded) => {
+                self.rest.calls.evicted();
+                Recovery::Elsewhere
+            }
             Reason::Node(close) if close.is_temporary() => Recovery::Elsewhere,
-            Reason::Node(_) | Reason::Incompatible(_) | Reason::Closed => Recovery::Stop,
+            Reason::Closed => {
+                self.rest.calls.cancel_all();
+                Recovery::Stop
+            }
+            Reason::Node(_) | Reason::Incompatible(_) => Recovery::Stop,
         }
     }
 

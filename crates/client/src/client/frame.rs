@@ -185,7 +185,8 @@ impl Client {
             value: value.to_vec(),
         };
         let call = self.settle(self.rest.calls.expected(), outcome)?;
-        self.commit(open, call.as_ref(), bytes_left, changes, handler);
+        let own = call.as_ref().filter(|call| call.outcome.is_some());
+        self.commit(open, own, bytes_left, changes, handler);
         if let Some(call) = &call {
             handler(self, Event::Finished(call));
         }

@@ -4,7 +4,9 @@ use super::drive::Phase;
 use super::frame::broken;
 use super::{Client, Handler};
 use crate::{Cause, Changes, Event, QueryRows, Reason, Update};
-use worldkeep_protocol::{Block, ClientMessage, FRAME_BYTES_MAX, ServerMessage, Welcome};
+use worldkeep_protocol::{
+    Block, ClientMessage, FRAME_BYTES_MAX, ServerMessage, Welcome, WelcomeExtension,
+};
 use worldkeep_schema::{Moment, Offset};
 
 impl Client {
@@ -19,8 +21,8 @@ impl Client {
         self.session.has_work |= !matches!(message, ServerMessage::Progress(_));
         match (message, self.session.phase) {
             (ServerMessage::Close(reason), _) => return Err(Reason::Node(reason)),
-            (ServerMessage::ExtendedWelcome(welcome, _extension), Phase::Greeting) => {
-                self.welcome(now, welcome, handler)?;
+            (ServerMessage::ExtendedWelcome(welcome, extension), Phase::Greeting) => {
+                self.welcome(now, welcome, &extension, handler)?;
             }
             (ServerMessage::Welcome(_) | ServerMessage::ExtendedWelcome(..), _)
             | (_, Phase::Opening | Phase::Opened | Phase::Greeting) => {
@@ -103,9 +105,10 @@ impl Client {
         &mut self,
         now: Moment,
         welcome: Welcome,
+        extension: &WelcomeExtension,
         handler: &mut impl Handler,
     ) -> Result<(), Reason> {
-        let lost = self.rest.calls.welcomed(&welcome)?;
+        let lost = self.rest.calls.welcomed(&welcome, extension)?;
         self.rest.identity = Some(welcome.identity);
         if let Some(token) = welcome.token {
             self.rest.token = token;

@@ -165,9 +165,14 @@ impl Client {
         &self.rest.token
     }
 
-    /// Renews the token for later connections. It must be the same identity's.
+    /// Renews the token for later connections. If it turns out to be another identity's, the calls
+    /// that were made before this are cancelled.
     pub fn set_token(&mut self, token: impl Into<String>) {
-        self.rest.token = token.into();
+        let token = token.into();
+        if token != self.rest.token {
+            self.rest.calls.token_changed();
+        }
+        self.rest.token = token;
     }
 
     /// Payload bytes from all connections.
@@ -266,7 +271,7 @@ impl Client {
     /// For administrators. It ends as a call does, with the report as its value.
     pub fn publish(&mut self, publish: Publish) -> Result<Ticket, Error> {
         Error::check_size("the module", publish.module.len(), MODULE_BYTES_MAX)?;
-        self.push_request(Work::Publish(Box::new(publish)), 0)
+        self.push_request(Work::Publish(Some(Box::new(publish))), 0)
     }
 
     fn push_call(
@@ -296,7 +301,12 @@ impl Client {
         self.rest.calls.len()
     }
 
-    /// A pending call's ID. Calls get theirs at once, or at the first welcome.
+    /// Whether this is a call that has no outcome yet.
+    pub fn is_pending(&self, ticket: Ticket) -> bool {
+        self.rest.calls.is_pending(ticket)
+    }
+
+    /// A pending call's ID. Calls get theirs at once, or when the client is welcomed on a stream.
     pub fn request_id(&self, ticket: Ticket) -> Option<RequestId> {
         self.rest.calls.request_id(ticket)
     }
@@ -308,10 +318,10 @@ impl Client {
         self.rest.calls.cancel(ticket)
     }
 
-    /// What [`Config::saved`] needs to settle the pending calls in another process. `None` until
-    /// the first welcome, before which nothing new can have been sent.
+    /// What [`Config::saved`] needs to settle the pending calls in another process. It is never
+    /// `None`. A call that has no [`Client::request_id`] yet finishes there as unknown.
     pub fn save(&self) -> Option<Saved> {
-        self.rest.calls.save()
+        Some(self.rest.calls.save())
     }
 
     /// With [`Config::manual_acknowledge`], lets the world forget the outcomes reported so far.

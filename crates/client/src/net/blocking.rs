@@ -2,16 +2,23 @@
 //!
 //! It has no thread of its own: the cache moves only inside its methods. A connection that is left
 //! alone is dropped by its node in time, and comes back by itself when it is next used.
+//!
+//! What happens while a request waits is kept for the next poll, so its handler sees every step.
 
+use super::held::HeldEvents;
 use super::{ClientId, Pool, SocketOptions, Waker};
 use crate::{
-    Cache, CallError, Cause, Client, Config, Error, Event, Finished, QueryRows, Status, Ticket,
+    Cache, CallError, Cause, Client, Config, Error, Event, Finished, Handler, QueryRows, Status,
+    Ticket,
 };
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use worldkeep_protocol::{Found, Publish, Query, QueryChange, QueryId};
 use worldkeep_schema::{Call, Offset, RequestId, Schema, Value};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How many finished calls can still be waited for.
+const FINISHED_MAX: usize = 4096;
 
 type Listener = Box<dyn FnMut(&mut Client, &Event<'_>) + Send>;
 
@@ -26,6 +33,9 @@ pub struct Connection {
     listener: Listener,
     /// Why the client is offline, if it is.
     last_failure: Option<String>,
+    held: HeldEvents,
+    /// The latest calls to have finished, unless [`Connection::wait`] has returned them.
+    finished: BTreeMap<Ticket, Finished>,
 }
 
 impl Connection {
@@ -45,8 +55,7 @@ impl Connection {
         Ok(connection)
     }
 
-    /// Does not wait, so that a listener can be set before the first event. That matters with
-    /// [`Config::saved`], whose calls may finish as soon as the client connects.
+    /// Does not wait, so that a listener can be set before the first event.
     pub fn start(client: Client, options: SocketOptions, timeout: Duration) -> Result<Self, Error> {
         let mut pool = Pool::new()?;
         Ok(Connection {
@@ -55,6 +64,8 @@ impl Connection {
             timeout,
             listener: Box::new(|_, _| {}),
             last_failure: None,
+            held: HeldEvents::default(),
+            finished: BTreeMap::new(),
         })
     }
 
@@ -62,7 +73,7 @@ impl Connection {
         self.timeout = timeout;
     }
 
-    /// Sees every event, including those that arrive while a request waits.
+    /// Sees every event as it happens, even while a request waits.
     pub fn on_event(&mut self, listener: impl FnMut(&mut Client, &Event<'_>) + Send + 'static) {
         self.listener = Box::new(listener);
     }
@@ -137,35 +148,51 @@ impl Connection {
     /// When it returns a value, the cache shows the call's changes.
     pub fn call<C: Call + 'static>(&mut self, call: &C) -> Result<C::Value, CallError<C::Error>> {
         let ticket = self.client_mut().call(call)?;
-        self.wait(ticket)?.result::<C>()
+        self.wait_or_cancel(ticket)?.result::<C>()
     }
 
     pub fn call_dynamic(&mut self, name: &str, arguments: Vec<Value>) -> Result<Finished, Error> {
         let ticket = self.client_mut().call_dynamic(name, arguments)?;
-        self.wait(ticket)
+        self.wait_or_cancel(ticket)
     }
 
     /// Returns the publish's report.
     pub fn publish(&mut self, publish: Publish) -> Result<String, CallError<String>> {
         let ticket = self.client_mut().publish(publish)?;
-        self.wait(ticket)?.decode()
+        self.wait_or_cancel(ticket)?.decode()
     }
 
-    /// Waits for a call that is still pending. After a timeout it stays pending, and can be waited
-    /// for again or cancelled.
+    /// A call that is reported as stopped must not run once the program has reconnected.
+    fn wait_or_cancel(&mut self, ticket: Ticket) -> Result<Finished, Error> {
+        self.wait(ticket).inspect_err(|error| {
+            if matches!(error, Error::Stopped(_)) {
+                self.client_mut().cancel(ticket);
+            }
+        })
+    }
+
+    /// Returns a call's outcome, whether it has come already or not. After a timeout the call
+    /// stays pending, and can be waited for again or cancelled.
     pub fn wait(&mut self, ticket: Ticket) -> Result<Finished, Error> {
-        self.wait_for(|event| match event {
+        if let Some(finished) = self.finished.remove(&ticket) {
+            return Ok(finished);
+        }
+        if !self.client().is_pending(ticket) {
+            return Err(Error::UnknownTicket);
+        }
+        let finished = self.wait_for(|event| match event {
             Event::Finished(finished) if finished.ticket == ticket => Some((*finished).clone()),
             _ => None,
-        })
+        });
+        self.finished.remove(&ticket);
+        finished
     }
 
     /// Follows the world until `done` holds, or the timeout passes.
     pub fn wait_until(&mut self, mut done: impl FnMut(&Client) -> bool) -> Result<(), Error> {
         let started = Instant::now();
         while !done(self.client()) {
-            let left = self.time_left(started)?;
-            self.poll(left, |_, _| {})?;
+            self.poll_and_hold(started, |_| false)?;
         }
         Ok(())
     }
@@ -174,9 +201,10 @@ impl Connection {
         let started = Instant::now();
         let mut picked = None;
         loop {
-            let left = self.time_left(started)?;
-            self.poll(left, |_, event| {
-                picked = picked.take().or_else(|| pick(&event))
+            self.poll_and_hold(started, |event| {
+                let answer = pick(event).map(|answer| picked = Some(answer));
+                // An update is more than the answer, so the next poll gets it too.
+                answer.is_some() && !matches!(event, Event::Update(_))
             })?;
             if let Some(picked) = picked {
                 return Ok(picked);
@@ -184,30 +212,80 @@ impl Connection {
         }
     }
 
+    /// One round of waiting. The events that `take` does not take are kept for the next poll.
+    fn poll_and_hold(
+        &mut self,
+        started: Instant,
+        mut take: impl FnMut(&Event<'_>) -> bool,
+    ) -> Result<(), Error> {
+        let left = self.time_left(started)?;
+        let mut held = std::mem::take(&mut self.held);
+        let polled = self.poll_pool(left, |_, event| {
+            if !take(&event) {
+                held.push(event);
+            }
+        });
+        self.held = held;
+        polled
+    }
+
     fn time_left(&self, started: Instant) -> Result<Duration, Error> {
         let left = self.timeout.checked_sub(started.elapsed());
         left.ok_or_else(|| Error::TimedOut(self.last_failure.clone()))
     }
 
-    /// Waits up to `timeout` for anything to happen, and handles one round of it. Fails if the
-    /// client had stopped already.
+    /// Waits up to `timeout` for anything to happen, and handles one round of it. Events that came
+    /// while a request waited go first. Fails if there are none, and the client had stopped.
     pub fn poll(
+        &mut self,
+        mut timeout: Duration,
+        mut handler: impl FnMut(&mut Client, Event<'_>),
+    ) -> Result<(), Error> {
+        if !self.held.is_empty() {
+            self.deliver_held(Duration::MAX, &mut handler);
+            if self.client().status() == Status::Stopped {
+                return Ok(());
+            }
+            timeout = Duration::ZERO;
+        }
+        self.poll_pool(timeout, handler)
+    }
+
+    /// For a game loop: see [`Pool::poll_within`].
+    pub fn poll_within(
+        &mut self,
+        mut budget: Duration,
+        mut handler: impl FnMut(&mut Client, Event<'_>),
+    ) -> Result<bool, Error> {
+        if !self.held.is_empty() {
+            budget = self.deliver_held(budget, &mut handler);
+            if !self.held.is_empty() || self.client().status() == Status::Stopped {
+                return Ok(!self.held.is_empty());
+            }
+        }
+        let (pool, handler) = self.prepare(handler)?;
+        Ok(pool.poll_within(budget, handler)?)
+    }
+
+    /// Delivers at least one event, and returns what is left of `budget`.
+    fn deliver_held(&mut self, budget: Duration, handler: &mut impl Handler) -> Duration {
+        let started = Instant::now();
+        loop {
+            self.held.deliver(self.pool.client_mut(self.id), handler);
+            let left = budget.saturating_sub(started.elapsed());
+            if self.held.is_empty() || left.is_zero() {
+                return left;
+            }
+        }
+    }
+
+    fn poll_pool(
         &mut self,
         timeout: Duration,
         handler: impl FnMut(&mut Client, Event<'_>),
     ) -> Result<(), Error> {
         let (pool, handler) = self.prepare(handler)?;
         Ok(pool.poll(timeout, handler)?)
-    }
-
-    /// For a game loop: see [`Pool::poll_within`].
-    pub fn poll_within(
-        &mut self,
-        budget: Duration,
-        handler: impl FnMut(&mut Client, Event<'_>),
-    ) -> Result<bool, Error> {
-        let (pool, handler) = self.prepare(handler)?;
-        Ok(pool.poll_within(budget, handler)?)
     }
 
     /// Puts the listener ahead of `handler`.
@@ -219,6 +297,7 @@ impl Connection {
             return Err(Error::Stopped(reason.clone()));
         }
         let (last_failure, listener) = (&mut self.last_failure, &mut self.listener);
+        let finished = &mut self.finished;
         Ok((
             &mut self.pool,
             move |_, client: &mut Client, event: Event<'_>| {
@@ -226,6 +305,12 @@ impl Connection {
                     Event::Connected { .. } => *last_failure = None,
                     Event::Disconnected { node, reason } => {
                         *last_failure = Some(format!("{}: {reason}", client.nodes()[*node]));
+                    }
+                    Event::Finished(call) => {
+                        finished.insert(call.ticket, Finished::clone(call));
+                        if finished.len() > FINISHED_MAX {
+                            finished.pop_first();
+                        }
                     }
                     _ => {}
                 }

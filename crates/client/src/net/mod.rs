@@ -2,6 +2,7 @@
 
 mod blocking;
 mod endpoint;
+mod held;
 mod link;
 mod pool;
 mod slot;

@@ -12,7 +12,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
+use worldkeep_protocol::CLIENT_SILENCE_MAX;
 use worldkeep_schema::Moment;
 
 const INPUT_BYTES: usize = 64 << 10;
@@ -47,6 +48,10 @@ pub struct Pool {
     /// fires early instead, and is then set again.
     timers: BinaryHeap<Reverse<(Moment, usize)>>,
     started: Instant,
+    /// The time for which the machine was suspended, which `Instant` leaves out on some systems.
+    slept: Duration,
+    /// The time of day when the clock was last read.
+    wall: SystemTime,
     shared: Shared,
 }
 
@@ -73,6 +78,8 @@ impl Pool {
             queue: Vec::new(),
             timers: BinaryHeap::new(),
             started,
+            slept: Duration::ZERO,
+            wall: SystemTime::now(),
             shared,
         })
     }
@@ -295,7 +302,7 @@ impl Pool {
             self.queue.push(at);
         }
         let arrival = socket.and_then(|socket| socket.next_arrival(slot.reading));
-        let arrival = arrival.map(|instant| Moment(1) + (instant - self.started));
+        let arrival = arrival.map(|instant| Moment(1) + (instant - self.started + self.slept));
         let wake = slot.client.next_wake().into_iter().chain(arrival).min();
         if let Some(wake) = wake.filter(|&wake| slot.timer.is_none_or(|timer| wake < timer)) {
             slot.timer = Some(wake);
@@ -304,7 +311,14 @@ impl Pool {
     }
 
     fn read_clock(&mut self) {
-        self.shared.instant = Instant::now();
-        self.shared.now = Moment(0) + (self.shared.instant - self.started);
+        let (instant, wall) = (Instant::now(), SystemTime::now());
+        let passed = wall.duration_since(self.wall).unwrap_or_default();
+        let uncounted = passed.saturating_sub(instant - self.shared.instant);
+        // A shorter step may be a correction of the clock, and has cost no client its connection.
+        if uncounted > CLIENT_SILENCE_MAX {
+            self.slept += uncounted;
+        }
+        (self.shared.instant, self.wall) = (instant, wall);
+        self.shared.now = Moment(0) + (instant - self.started + self.slept);
     }
 }

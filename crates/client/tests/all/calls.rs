@@ -137,7 +137,7 @@ fn a_new_call_never_takes_the_outcome_of_one_made_after_the_save() {
 
     let mut second = Harness::new(config);
     pay(&mut second, 1);
-    assert_eq!(second.client.save(), None);
+    assert_eq!(second.client.request_id(Ticket(3)), None);
     second.greet();
     let greeting = Frame::from(0)
         .message(welcome(1, 4, 1))

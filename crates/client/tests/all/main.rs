@@ -6,4 +6,5 @@ mod calls;
 mod connection;
 mod frames;
 mod harness;
+mod saves;
 mod sockets;

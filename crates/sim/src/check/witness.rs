@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use worldkeep_client::{
-    Cause, Client, CloseReason, DynamicRow, Event, Finished, Found, QueryRows, Reason, Ticket,
-    Update,
+    Cause, Client, CloseReason, DynamicRow, Event, Finished, Found, QueryRows, Reason, Saved,
+    Ticket, Update,
 };
 use worldkeep_protocol::Query;
 use worldkeep_schema::{Offset, Outcome, RequestId};
@@ -32,6 +32,8 @@ pub(crate) struct Witness {
     pub questions: BTreeMap<Ticket, Question>,
     /// The requests whose outcomes any process of this player was told.
     pub heard: BTreeSet<RequestId>,
+    /// The labels of calls that went into a save before they had an ID.
+    saved_without_id: BTreeSet<u64>,
     last_finished: Option<RequestId>,
     /// The label of the last call that committed.
     pub last_committed: u64,
@@ -46,10 +48,17 @@ impl Witness {
             cache: None,
             offset: Offset(0),
             questions: BTreeMap::new(),
+            saved_without_id: BTreeSet::new(),
             heard: BTreeSet::new(),
             last_finished: None,
             last_committed: 0,
         }
+    }
+
+    pub fn saved(&mut self, saved: &Saved) {
+        let without_id = saved.requests.iter().filter(|call| call.sequence == 0);
+        self.saved_without_id
+            .extend(without_id.map(|call| call.label));
     }
 
     /// The player's program has started afresh.
@@ -99,6 +108,7 @@ impl Witness {
                 "the client gave up: {reason}"
             ),
             Event::Connected { .. } | Event::Schema => {}
+            Event::Missed(_) => unreachable!("only a blocking connection misses events"),
         }
         Ok(())
     }
@@ -187,6 +197,15 @@ impl Witness {
 
     fn finished(&mut self, finished: &Finished, oracle: &Oracle, tally: &mut Tally) -> Verdict {
         let Finished { request, label, .. } = *finished;
+        if request.sequence == 0 {
+            tally.add("calls saved before they had an ID");
+            check!(
+                Once,
+                finished.outcome.is_none() && self.saved_without_id.contains(&label),
+                "call {label} finished without an ID"
+            );
+            return Ok(());
+        }
         let last = self.last_finished.replace(request);
         check!(
             Once,

@@ -193,6 +193,7 @@ impl Simulation {
         let client = self.client(number);
         if let Some(saved) = client.save() {
             client.acknowledge();
+            self.players[number].witness.saved(&saved);
             self.players[number].saved = Some(saved);
         }
     }

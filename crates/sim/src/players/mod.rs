@@ -227,7 +227,7 @@ impl Simulation {
         };
         let mut reader = Reader::new(message);
         while !reader.is_empty() {
-            let ClientMessage::Request(request) =
+            let (ClientMessage::Request(request) | ClientMessage::MarkedRequest(request, _)) =
                 Codec::decode(&mut reader).expect("a client's message")
             else {
                 continue;

@@ -3,16 +3,17 @@
 use std::time::Duration;
 use worldkeep_admin::{LocalCluster, LocalOptions};
 use worldkeep_client::schema::Outcome;
-use worldkeep_client::{CallError, Config, Connection, Error, Found, Publish, SocketOptions};
+use worldkeep_client::{
+    CallError, Config, Connection, Error, Event, Found, Publish, SocketOptions,
+};
 use worldkeep_conformance_module::{Account, Denial, Open, Transfer};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
-#[test]
-fn a_call_that_timed_out_can_be_waited_for_again() {
+fn published() -> (LocalCluster, Connection) {
     let module =
         worldkeep_devtools::build_module(concat!(env!("CARGO_MANIFEST_DIR"), "/../module"));
-    let mut cluster = LocalCluster::start(LocalOptions::for_tests()).unwrap();
+    let cluster = LocalCluster::start(LocalOptions::for_tests()).unwrap();
     let mut config = Config::new(cluster.urls())
         .token(cluster.admin_token())
         .table::<Account>();
@@ -24,7 +25,12 @@ fn a_call_that_timed_out_can_be_waited_for_again() {
         dry_run: false,
     };
     assert!(world.publish(publish).unwrap().contains("account"));
+    (cluster, world)
+}
 
+#[test]
+fn a_call_that_timed_out_can_be_waited_for_again() {
+    let (mut cluster, mut world) = published();
     assert!(matches!(
         world.subscribe("SELECT * FROM nowhere"),
         Err(Error::Query(_))
@@ -71,4 +77,38 @@ fn a_call_that_timed_out_can_be_waited_for_again() {
     let rows = world.query("SELECT * FROM account WHERE id = 2").unwrap();
     assert_eq!(rows.decode::<Account>().unwrap(), [payee]);
     world.close().unwrap();
+}
+
+#[test]
+fn what_comes_while_a_request_waits_is_kept() {
+    let (_cluster, mut world) = published();
+    world.subscribe("SELECT * FROM account").unwrap();
+    let open = |id| Open {
+        id,
+        gold: 0,
+        zone: 0,
+    };
+    let tickets = [1, 2].map(|id| world.client_mut().call(&open(id)).unwrap());
+    world.call(&open(3)).unwrap();
+
+    for ticket in tickets {
+        world.wait(ticket).unwrap().result::<Open>().unwrap();
+        assert!(matches!(world.wait(ticket), Err(Error::UnknownTicket)));
+    }
+    let (mut inserted, mut finished) = (Vec::new(), Vec::new());
+    let polled = world.poll(Duration::ZERO, |_, event| match event {
+        Event::Update(update) => {
+            inserted.extend(
+                update
+                    .changes
+                    .of::<Account>()
+                    .iter()
+                    .map(|change| change.row().id),
+            );
+        }
+        Event::Finished(call) => finished.push(call.ticket),
+        _ => {}
+    });
+    polled.unwrap();
+    assert_eq!((inserted, finished), (vec![1, 2, 3], tickets.to_vec()));
 }

@@ -103,6 +103,7 @@ fn obey(
         }
         "save" => report::saved(client),
         "report" => report::state(client),
+        "token" => client.set_token(text(&command["token"])?),
         "acknowledge" => client.acknowledge(),
         "reconnect" => client.reconnect(),
         "close" => client.close(),

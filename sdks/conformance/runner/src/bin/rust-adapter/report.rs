@@ -41,6 +41,9 @@ impl Reporter {
             }
             Event::Finished(finished) => {
                 let mut line = self.outcome(client, finished.ticket, finished.outcome.as_ref());
+                if finished.id_taken {
+                    line["outcome"] = json!("id_taken");
+                }
                 line["event"] = json!("finished");
                 line["request"] = json!(finished.request.to_string());
                 line["label"] = json!(finished.label);
@@ -68,7 +71,7 @@ impl Reporter {
             Event::Resumed => json!({"event": "resumed"}),
             Event::Disconnected { reason, .. } => ending("disconnected", reason),
             Event::Stopped(reason) => ending("stopped", reason),
-            Event::Progress(_) | Event::Schema => return,
+            Event::Progress(_) | Event::Schema | Event::Missed(_) => return,
         };
         println!("{line}");
     }

@@ -1,0 +1,135 @@
+//! Events that came while a blocking request waited, kept for the program's next poll.
+
+use crate::{Cause, Changes, Client, Event, Finished, QueryRows, Reason, Ticket, Update};
+use std::collections::VecDeque;
+use worldkeep_protocol::{Found, QueryError};
+use worldkeep_schema::Offset;
+
+/// A program may wait for requests and never poll, so what is kept for it must be bounded. The
+/// bytes are those on the wire, and leave room for the largest snapshot.
+const EVENTS_MAX: usize = 1 << 16;
+const BYTES_MAX: usize = worldkeep_protocol::FRAME_BYTES_MAX;
+
+#[derive(Default)]
+pub(super) struct HeldEvents {
+    /// Each with its size.
+    events: VecDeque<(Held, usize)>,
+    bytes: usize,
+    /// How many came after `events`, and found no room.
+    missed: u64,
+}
+
+/// An [`Event`] that owns its parts.
+enum Held {
+    Update {
+        cause: Cause,
+        offset: Offset,
+        tag: Vec<u8>,
+        changes: Changes,
+        call: Option<Finished>,
+    },
+    Finished(Finished),
+    QueryRefused(Option<Ticket>, QueryError),
+    Rows(Ticket, Result<QueryRows, QueryError>),
+    Found(Ticket, Found),
+    Disconnected(usize, Reason),
+    Stopped(Reason),
+    Connected(usize),
+    Resumed,
+    Progress(Offset),
+    Schema,
+}
+
+impl HeldEvents {
+    pub fn is_empty(&self) -> bool {
+        self.events.is_empty() && self.missed == 0
+    }
+
+    pub fn push(&mut self, event: Event<'_>) {
+        if self.missed > 0 || self.events.len() >= EVENTS_MAX || self.bytes >= BYTES_MAX {
+            self.missed += 1;
+            return;
+        }
+        let mut bytes = 0;
+        let held = match event {
+            Event::Update(update) => {
+                bytes = update.bytes;
+                Held::Update {
+                    cause: update.cause,
+                    offset: update.offset,
+                    tag: update.tag.to_vec(),
+                    changes: update.changes.clone(),
+                    call: update.call.cloned(),
+                }
+            }
+            Event::Finished(finished) => Held::Finished(finished.clone()),
+            Event::QueryRefused { ticket, error } => Held::QueryRefused(ticket, error.clone()),
+            Event::Rows { ticket, rows } => Held::Rows(ticket, rows.clone()),
+            Event::Found { ticket, found } => Held::Found(ticket, found.clone()),
+            Event::Disconnected { node, reason } => Held::Disconnected(node, reason.clone()),
+            Event::Stopped(reason) => Held::Stopped(reason.clone()),
+            Event::Connected { node } => Held::Connected(node),
+            Event::Resumed => Held::Resumed,
+            Event::Progress(offset) => Held::Progress(offset),
+            Event::Schema => Held::Schema,
+            Event::Missed(_) => unreachable!("only this type makes that event"),
+        };
+        self.bytes += bytes;
+        self.events.push_back((held, bytes));
+    }
+
+    /// Hands the oldest over. There must be one.
+    pub fn deliver(&mut self, client: &mut Client, handler: &mut impl crate::Handler) {
+        let Some((held, bytes)) = self.events.pop_front() else {
+            return handler(client, Event::Missed(std::mem::take(&mut self.missed)));
+        };
+        self.bytes -= bytes;
+        let event = match held {
+            Held::Update {
+                cause,
+                offset,
+                ref tag,
+                ref changes,
+                ref call,
+            } => Event::Update(Update {
+                cause,
+                offset,
+                tag,
+                changes,
+                call: call.as_ref(),
+                bytes,
+            }),
+            Held::Finished(ref finished) => Event::Finished(finished),
+            Held::QueryRefused(ticket, ref error) => Event::QueryRefused { ticket, error },
+            Held::Rows(ticket, ref rows) => Event::Rows { ticket, rows },
+            Held::Found(ticket, ref found) => Event::Found { ticket, found },
+            Held::Disconnected(node, ref reason) => Event::Disconnected { node, reason },
+            Held::Stopped(ref reason) => Event::Stopped(reason),
+            Held::Connected(node) => Event::Connected { node },
+            Held::Resumed => Event::Resumed,
+            Held::Progress(offset) => Event::Progress(offset),
+            Held::Schema => Event::Schema,
+        };
+        handler(client, event);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn events_beyond_the_limit_are_counted_in_their_place() {
+        let (mut held, mut client) = (HeldEvents::default(), Client::new(Config::new(["a"])));
+        (0..EVENTS_MAX as u64 + 3).for_each(|at| held.push(Event::Progress(Offset(at))));
+        let mut seen = Vec::new();
+        while !held.is_empty() {
+            held.deliver(&mut client, &mut |_: &mut Client, event: Event<'_>| {
+                seen.push(format!("{event:?}"));
+            });
+        }
+        let last = format!("{:?}", Event::Progress(Offset(EVENTS_MAX as u64 - 1)));
+        assert_eq!(seen[EVENTS_MAX - 1..], [last, "Missed(3)".into()]);
+    }
+}

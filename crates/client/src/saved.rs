@@ -1,0 +1,85 @@
+//! What a client stores to carry on in another process. The TypeScript SDK writes the same bytes.
+
+use worldkeep_schema::{Codec, DecodeError, Reader, StreamId, Type, WorldId};
+
+/// Stands where a save of release 0.1.0 has its world's ID.
+const SIGNATURE: &[u8; 16] = b"worldkeep save 2";
+
+/// A stream and its unsettled requests, to carry on with in another process. Store it with
+/// [`Codec::to_bytes`], beside the token of the identity that it belongs to.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Saved {
+    pub world: WorldId,
+    /// 0 if the client had no stream.
+    pub stream: StreamId,
+    /// The program has seen the outcomes of all requests up to this one.
+    pub settled: u64,
+    /// In sequence. A restored client gives them the tickets 1, 2, 3 and so on.
+    pub requests: Vec<SavedRequest>,
+}
+
+#[derive(Clone, Debug, Codec, PartialEq)]
+pub struct SavedRequest {
+    /// 0 if it had no number yet.
+    pub sequence: u64,
+    pub label: u64,
+    /// `None` for a publish, which is cancelled unless it has run.
+    pub call: Option<SavedCall>,
+    /// Tells its outcome from that of another request with the same number. 0 matches any.
+    pub mark: u64,
+    pub intent: Intent,
+}
+
+#[derive(Clone, Debug, Codec, PartialEq)]
+pub struct SavedCall {
+    pub name: String,
+    /// The types of the arguments, the value and the error.
+    pub signature: (Type, Type, Type),
+    pub arguments: Vec<u8>,
+}
+
+/// What is to become of a request that has no outcome yet.
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub enum Intent {
+    Run,
+    Cancel,
+    /// It was saved before it had a number, so it may have run under any. It is cancelled, which
+    /// keeps its place among the calls, and finishes as unknown.
+    ReportUnknown,
+}
+
+impl Codec for Saved {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(SIGNATURE);
+        (self.world, self.stream, self.settled).encode(out);
+        self.requests.encode(out);
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let has_signature = reader.rest().starts_with(SIGNATURE);
+        if has_signature {
+            reader.take(SIGNATURE.len())?;
+        }
+        let (world, stream, settled) = Codec::decode(reader)?;
+        let requests = match has_signature {
+            true => Vec::decode(reader)?,
+            false => Vec::from_iter(Vec::decode(reader)?.into_iter().map(from_first_release)),
+        };
+        Ok(Saved {
+            world,
+            stream,
+            settled,
+            requests,
+        })
+    }
+}
+
+fn from_first_release((sequence, label, call): (u64, u64, Option<SavedCall>)) -> SavedRequest {
+    SavedRequest {
+        sequence,
+        label,
+        call,
+        mark: 0,
+        intent: Intent::Run,
+    }
+}

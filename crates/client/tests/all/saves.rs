@@ -1,0 +1,247 @@
+//! Whatever happens to a pending call or a save, the call's outcome is its own, or is unknown.
+
+use crate::frames::{Frame, welcome};
+use crate::harness::{Harness, Pay, config, schema};
+use std::time::Duration;
+use worldkeep_client::protocol::{Action, ClientMessage, ServerMessage};
+use worldkeep_client::schema::{
+    Call, Codec, Identity, Offset, Outcome, Refusal, StreamId, Type, Typed, WorldId,
+};
+use worldkeep_client::{CallError, CloseReason, Effect, Saved};
+
+const CANCEL: Action = Action::Refuse(Refusal::Cancelled);
+
+/// What a node says at the start of a connection.
+struct Greeting {
+    stream: u64,
+    epoch: u64,
+    identity: u8,
+    /// The marks and outcomes of requests 1, 2 and so on.
+    kept: Vec<(u64, Outcome)>,
+}
+
+fn epoch(epoch: u64) -> Greeting {
+    Greeting {
+        stream: 1,
+        epoch,
+        identity: 2,
+        kept: Vec::new(),
+    }
+}
+
+impl Greeting {
+    fn keeping(mut self, mark: u64, value: &[u8]) -> Self {
+        let (offset, value) = (Offset(5), value.to_vec());
+        self.kept.push((mark, Outcome::Committed { offset, value }));
+        self
+    }
+
+    /// Returns the stream that the client asked for.
+    fn meet(self, harness: &mut Harness) -> Option<StreamId> {
+        let resume = harness.greet().resume;
+        let mut message = welcome(self.stream, self.kept.len() as u64 + 1, 0);
+        if let ServerMessage::ExtendedWelcome(welcome, extension) = &mut message {
+            welcome.identity = Identity([self.identity; 16]);
+            extension.epoch = self.epoch;
+            extension.marks = self.kept.iter().map(|kept| kept.0).collect();
+        }
+        let from = resume.as_ref().and_then(|resume| resume.offset);
+        let mut frame = (Frame::from(from.unwrap_or_default().0).message(message))
+            .message(schema(7, Type::U32))
+            .block(10, true, &[], Frame::default());
+        for ((_, outcome), sequence) in self.kept.into_iter().zip(1..) {
+            frame = frame.outcome(sequence, outcome);
+        }
+        harness.receive(frame);
+        resume.map(|resume| resume.stream)
+    }
+}
+
+/// Live at epoch 1, with one call that has not been sent.
+fn paying() -> Harness {
+    let mut harness = Harness::new(config());
+    epoch(1).meet(&mut harness);
+    harness.client.call(&Pay { amount: 1 }).unwrap();
+    harness
+}
+
+fn restored(bytes: &[u8]) -> Harness {
+    let mut config = config();
+    config.saved = Some(Saved::from_bytes(bytes).unwrap());
+    Harness::new(config)
+}
+
+fn restarted(harness: &Harness) -> Harness {
+    restored(&harness.client.save().unwrap().to_bytes())
+}
+
+fn only_result(harness: &Harness) -> Result<(), CallError<String>> {
+    assert_eq!(harness.seen.finished.len(), 1);
+    harness.seen.finished[0].result::<Pay>()
+}
+
+fn actions(harness: &mut Harness) -> Vec<Action> {
+    let action = |message| match message {
+        ClientMessage::Request(request) | ClientMessage::MarkedRequest(request, _) => {
+            request.action
+        }
+        other => panic!("unexpected {other:?}"),
+    };
+    harness.sent().into_iter().map(action).collect()
+}
+
+fn close_with(harness: &mut Harness, reason: CloseReason) {
+    harness.receive(Frame::from(10).message(ServerMessage::Close(reason)));
+}
+
+#[test]
+fn a_call_takes_only_the_outcome_that_has_its_mark() {
+    let mut same = restarted(&paying());
+    epoch(3).keeping(1, &[]).meet(&mut same);
+    only_result(&same).unwrap();
+
+    let mut other = restarted(&paying());
+    epoch(3).keeping(2, &[]).meet(&mut other);
+    assert!(matches!(only_result(&other), Err(CallError::IdTaken(_))));
+    assert_eq!(other.seen.finished[0].offset(), None);
+}
+
+#[test]
+fn a_call_keeps_its_mark_on_a_later_connection() {
+    let mut harness = restarted(&paying());
+    epoch(2).meet(&mut harness);
+    harness.client.call(&Pay { amount: 2 }).unwrap();
+    assert!(matches!(
+        harness.sent()[..],
+        [
+            ClientMessage::MarkedRequest(_, 1),
+            ClientMessage::Request(_)
+        ]
+    ));
+}
+
+#[test]
+fn a_client_that_is_evicted_twice_settles_its_calls_and_takes_a_new_stream() {
+    let mut harness = paying();
+    close_with(&mut harness, CloseReason::Superseded);
+    assert_eq!(epoch(3).meet(&mut harness), Some(StreamId(1)));
+    close_with(&mut harness, CloseReason::Superseded);
+    let later = harness.client.call(&Pay { amount: 2 }).unwrap();
+
+    assert_eq!(epoch(5).meet(&mut harness), Some(StreamId(1)));
+    assert_eq!(actions(&mut harness).len(), 1);
+    harness.receive(Frame::from(10).outcome(1, Outcome::Failed("no".into())));
+    assert_eq!(
+        Greeting {
+            stream: 2,
+            ..epoch(1)
+        }
+        .meet(&mut harness),
+        None
+    );
+    assert_eq!(harness.client.request_id(later).unwrap().to_string(), "2-1");
+    assert!(matches!(only_result(&harness), Err(CallError::Failed(_))));
+}
+
+#[test]
+fn a_result_is_not_read_by_types_that_it_was_not_made_with() {
+    #[derive(Codec, Typed)]
+    struct NextPay {}
+    impl Call for NextPay {
+        const NAME: &'static str = "pay";
+        type Value = ();
+        type Error = Vec<u8>;
+    }
+    let (mut harness, mut greeting) = (restarted(&paying()), epoch(2));
+    greeting
+        .kept
+        .push((1, Outcome::Rejected("poor".to_owned().to_bytes())));
+    greeting.meet(&mut harness);
+    assert!(matches!(only_result(&harness), Err(CallError::Rejected(why)) if why == "poor"));
+    let result = harness.seen.finished[0].result::<NextPay>();
+    assert!(matches!(result, Err(CallError::Undecodable(_))));
+}
+
+#[test]
+fn a_call_that_was_cancelled_too_late_has_its_value_after_a_restart() {
+    let mut first = paying();
+    first.sent();
+    assert!(first.client.cancel(worldkeep_client::Ticket(1)));
+    let (mut ran, mut lost) = (restarted(&first), restarted(&first));
+    epoch(2).keeping(1, &[]).meet(&mut ran);
+    only_result(&ran).unwrap();
+    epoch(2).meet(&mut lost);
+    assert_eq!(actions(&mut lost), [CANCEL]);
+}
+
+#[test]
+fn a_call_that_was_pending_at_the_close_never_runs() {
+    let mut harness = paying();
+    harness.cut();
+    harness.client.close();
+    harness.effects();
+    let next_process = restarted(&harness);
+    harness.client.reconnect();
+    for mut harness in [harness, next_process] {
+        epoch(2).meet(&mut harness);
+        assert_eq!(actions(&mut harness), [CANCEL]);
+    }
+}
+
+#[test]
+fn a_call_never_runs_under_another_identity() {
+    let mut harness = paying();
+    harness.cut();
+    harness.client.set_token("another's");
+    harness.client.call(&Pay { amount: 2 }).unwrap();
+    harness.greet();
+    close_with(&mut harness, CloseReason::StreamGone);
+    Greeting {
+        stream: 2,
+        identity: 3,
+        ..epoch(1)
+    }
+    .meet(&mut harness);
+    assert!(matches!(
+        actions(&mut harness)[..],
+        [CANCEL, Action::Call { .. }]
+    ));
+}
+
+#[test]
+fn a_save_before_the_welcome_keeps_the_old_calls_and_leaves_a_new_one_unknown() {
+    let mut second = restarted(&paying());
+    second.client.call_labelled(&Pay { amount: 2 }, 9).unwrap();
+    let mut third = restarted(&second);
+    epoch(3).keeping(1, &[]).meet(&mut third);
+    only_result(&third).unwrap();
+    assert_eq!(actions(&mut third), [CANCEL]);
+    third.receive(Frame::from(10).outcome(2, Outcome::Refused(Refusal::Cancelled)));
+    let last = &third.seen.finished[1];
+    assert_eq!(last.label, 9);
+    assert!(matches!(last.result::<Pay>(), Err(CallError::Unknown(_))));
+}
+
+#[test]
+fn a_save_of_the_first_release_still_settles_its_call() {
+    let signature = (Pay::ty(), Type::unit(), Type::String);
+    let call = Some((Pay::NAME.to_owned(), signature, vec![1_u8]));
+    let saved = (
+        WorldId([1; 16]),
+        StreamId(1),
+        0_u64,
+        vec![(1_u64, 9_u64, call)],
+    );
+    let mut harness = restored(&saved.to_bytes());
+    epoch(2).keeping(1, &[]).meet(&mut harness);
+    only_result(&harness).unwrap();
+    assert_eq!(harness.seen.finished[0].label, 9);
+}
+
+#[test]
+fn a_call_after_a_long_sleep_is_not_written_into_the_dead_connection() {
+    let mut harness = paying();
+    harness.now = harness.now + Duration::from_hours(2);
+    harness.receive(Frame::from(10).message(ServerMessage::Progress(Offset(10))));
+    assert_eq!(harness.effects()[0], Effect::Disconnect);
+}
