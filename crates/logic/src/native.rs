@@ -18,7 +18,8 @@ pub fn native_module(module: &Module) -> Vec<u8> {
 /// Finds modules by name instead of compiling them.
 #[derive(Clone, Default)]
 pub struct NativeCompiler {
-    modules: Vec<&'static Module>,
+    /// Each with the bytes that publish it.
+    modules: Vec<(Vec<u8>, &'static Module)>,
 }
 
 impl NativeCompiler {
@@ -28,8 +29,23 @@ impl NativeCompiler {
 
     #[must_use]
     pub fn with(mut self, module: &'static Module) -> Self {
-        self.modules.push(module);
+        self.add(module);
         self
+    }
+
+    /// Returns the bytes that publish `module`. Two versions of one crate have the same name, so
+    /// only the first gets those of [`native_module`].
+    pub fn add(&mut self, module: &'static Module) -> Vec<u8> {
+        let mut known = self.modules.iter();
+        if let Some((bytes, _)) = known.find(|(_, known)| std::ptr::eq(*known, module)) {
+            return bytes.clone();
+        }
+        let mut bytes = native_module(module);
+        while self.modules.iter().any(|(taken, _)| *taken == bytes) {
+            bytes.push(b'+');
+        }
+        self.modules.push((bytes.clone(), module));
+        bytes
     }
 }
 
@@ -38,8 +54,8 @@ impl Compiler for NativeCompiler {
         let found = self
             .modules
             .iter()
-            .find(|module| native_module(module) == bytes);
-        let &module = found.ok_or_else(|| {
+            .find(|(known, _)| known == bytes);
+        let &(_, module) = found.ok_or_else(|| {
             CompileError("this process runs only the modules that are linked into it".into())
         })?;
         capture_module_panics();

@@ -6,7 +6,7 @@ use crate::{LogLine, Refusal, TestPlayer};
 use std::cell::RefCell;
 use std::time::Duration;
 use worldkeep_client::{CloseReason, Publish, Reason};
-use worldkeep_logic::{Module, native_module};
+use worldkeep_logic::Module;
 use worldkeep_schema::{Codec, Outcome, Row, Timestamp};
 use worldkeep_state::{Status, World};
 
@@ -155,12 +155,8 @@ impl TestWorld {
         allow_data_loss: bool,
         dry_run: bool,
     ) -> Result<String, String> {
-        {
-            let node = &mut self.stage.borrow_mut().node;
-            node.compiler = std::mem::take(&mut node.compiler).with(module);
-        }
         let publish = Publish {
-            module: native_module(module),
+            module: self.stage.borrow_mut().node.compiler.add(module),
             allow_data_loss,
             dry_run,
         };

@@ -122,3 +122,16 @@ fn a_mistake_in_a_rule_is_named_at_publish() {
         "{refusal}"
     );
 }
+
+#[test]
+fn two_versions_of_one_crate_are_two_modules() {
+    let namesake = Box::leak(Box::new(worldkeep_module::Module {
+        name: old::MODULE.name,
+        ..grown::MODULE
+    }));
+    let world = TestWorld::new(&old::MODULE);
+    let report = world.publish(namesake).unwrap();
+    assert!(report.contains("add table `pet`"), "{report}");
+    let report = world.publish(&old::MODULE).unwrap();
+    assert!(report.contains("drop table `pet`"), "{report}");
+}
