@@ -11,6 +11,11 @@ use std::time::Duration;
     note = "for a struct or enum of your own, add #[derive(Codec, Typed)]"
 )]
 pub trait Typed {
+    /// Whether an index sorts the values as a derived `Ord` does. An index goes by the places of an
+    /// enum's variants, and Rust by their discriminants.
+    #[doc(hidden)]
+    const SORTS_AS_DERIVED: bool = true;
+
     fn ty() -> Type;
 
     /// Lets `Vec<u8>` be bytes rather than a list.
@@ -75,12 +80,16 @@ impl Typed for u8 {
 }
 
 impl<T: Typed> Typed for Vec<T> {
+    const SORTS_AS_DERIVED: bool = T::SORTS_AS_DERIVED;
+
     fn ty() -> Type {
         T::list_ty()
     }
 }
 
 impl<T: Typed> Typed for Option<T> {
+    const SORTS_AS_DERIVED: bool = T::SORTS_AS_DERIVED;
+
     fn ty() -> Type {
         Type::Option(Box::new(T::ty()))
     }
@@ -89,6 +98,8 @@ impl<T: Typed> Typed for Option<T> {
 macro_rules! tuple_typed {
     ($($element:ident $position:tt),+) => {
         impl<$($element: Typed),+> Typed for ($($element,)+) {
+            const SORTS_AS_DERIVED: bool = $($element::SORTS_AS_DERIVED)&&+;
+
             fn ty() -> Type {
                 Type::structure("", vec![$(Field::new(stringify!($position), $element::ty())),+])
             }
