@@ -23,6 +23,8 @@ const PROFILE_SETTINGS: [&str; 6] = [
     // Gold that wraps around is worse than a failed call, and tests already run with checks.
     "overflow-checks=true",
 ];
+/// As much as a Rust test has, where the linker would give half.
+const LOCALS_STACK_BYTES: usize = 2 << 20;
 
 /// Why there is no module.
 #[derive(Debug, thiserror::Error)]
@@ -92,7 +94,11 @@ impl Cargo<'_> {
         let mut build = self.for_module("rustc");
         build
             .args(["--lib", "--crate-type", "cdylib"])
-            .arg("--message-format=json-render-diagnostics");
+            .arg("--message-format=json-render-diagnostics")
+            .args([
+                "--",
+                &format!("-Clink-arg=-zstack-size={LOCALS_STACK_BYTES}"),
+            ]);
         let messages = self.run(&mut build)?;
         let artifacts = messages.lines().flat_map(serde_json::from_str);
         Ok(artifacts.collect())

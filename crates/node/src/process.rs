@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit};
 use rustix::time::ClockId;
+use worldkeep_logic::WasmCompiler;
 
 /// The exit status after a panic, as for a panic of the main thread.
 const PANICKED: i32 = 101;
@@ -27,6 +28,8 @@ pub(crate) fn spawn(
     work: impl FnOnce() + Send + 'static,
 ) -> io::Result<()> {
     let thread = std::thread::Builder::new().name(name.into());
+    // Any part may have a module to run. Only the pages that a thread touches cost memory.
+    let thread = thread.stack_size(WasmCompiler::THREAD_STACK_BYTES);
     thread.spawn(move || {
         set_priority(priority);
         work();

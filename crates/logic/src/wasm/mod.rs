@@ -19,6 +19,9 @@ use worldkeep_module::abi::names;
 
 /// Enough for the input of most calls.
 const INPUT_BYTES_FIRST: usize = 4 << 10;
+/// For the machine's frames. Locals that have an address are on a second stack, in the module's
+/// memory. Each has at least the 2 MiB of a Rust test, so that what passes there runs here.
+const FRAMES_BYTES_MAX: usize = 4 << 20;
 
 /// Compiles modules to machine code.
 pub struct WasmCompiler {
@@ -27,6 +30,9 @@ pub struct WasmCompiler {
 }
 
 impl WasmCompiler {
+    /// The stack that a thread needs to compile or run a module, which may recurse without end.
+    pub const THREAD_STACK_BYTES: usize = 2 * FRAMES_BYTES_MAX;
+
     pub fn new() -> Result<Self, CompileError> {
         Self::start().map_err(|error| CompileError(format!("cannot start wasmtime: {error:#}")))
     }
@@ -35,6 +41,9 @@ impl WasmCompiler {
         let mut config = Config::new();
         config
             .epoch_interruption(true)
+            .max_wasm_stack(FRAMES_BYTES_MAX)
+            // Unused, but it must not be the smaller.
+            .async_stack_size(Self::THREAD_STACK_BYTES)
             // A panic names its own file and line, and a backtrace would slow every failure.
             .wasm_backtrace_max_frames(None)
             .generate_address_map(false)
@@ -165,6 +174,11 @@ fn fault_from(error: wasmtime::Error) -> Fault {
     }
     Fault::Other(match error.downcast_ref::<Trap>() {
         Some(Trap::StackOverflow) => "the module overflowed its stack".into(),
+        // The stack of locals lies first in memory and grows down, so it ends at such an access.
+        Some(Trap::MemoryOutOfBounds) => {
+            "the module overflowed its stack with large local variables, or used a bad pointer"
+                .into()
+        }
         Some(Trap::UnreachableCodeReached) => "the module aborted".into(),
         _ => format!("the module stopped: {error:#}"),
     })

@@ -1,12 +1,27 @@
 //! Whatever a WebAssembly module does fails that call alone.
 
 use crate::rig::{Rig, assert_mentions, wasm_probe};
-use probe::{CountCalls, Misbehave, Misdeed};
+use probe::{CountCalls, Misbehave, Misdeed, UseStack};
 use std::thread;
 use std::time::Duration;
+use worldkeep_logic::WasmCompiler;
+
+fn on_a_writers_stack(test: fn()) {
+    let thread = thread::Builder::new().stack_size(WasmCompiler::THREAD_STACK_BYTES);
+    thread.spawn(test).unwrap().join().unwrap();
+}
+
+#[test]
+fn a_call_has_as_much_stack_as_a_test() {
+    on_a_writers_stack(|| Rig::new(wasm_probe()).call(UseStack {}).unwrap());
+}
 
 #[test]
 fn each_misdeed_fails_its_call_and_resets_the_instance() {
+    on_a_writers_stack(try_each_misdeed);
+}
+
+fn try_each_misdeed() {
     let mut rig = Rig::new(wasm_probe());
     rig.context.admin = true;
     for (misdeed, expected) in [
@@ -16,6 +31,7 @@ fn each_misdeed_fails_its_call_and_resets_the_instance() {
         (Misdeed::AllocateAtOnce, "more than 64 MiB"),
         (Misdeed::AllocateForever, "more than 64 MiB"),
         (Misdeed::Recurse, "overflowed its stack"),
+        (Misdeed::HugeLocal, "overflowed its stack"),
         (Misdeed::Abort, "aborted"),
         (Misdeed::Overflow, "subtract with overflow"),
     ] {

@@ -152,6 +152,7 @@ pub enum Misdeed {
     Recurse,
     Abort,
     Overflow,
+    HugeLocal,
 }
 
 /// Writes a row first, so that tests can see it taken back.
@@ -178,6 +179,7 @@ pub fn misbehave(cx: &Context, misdeed: Misdeed) -> Result<Vec<u8>> {
             black_box(Vec::<u8>::with_capacity(1 << 20)).leak();
         },
         Misdeed::Recurse => drop(recurse(0)),
+        Misdeed::HugeLocal => hold_local::<{ 3 << 20 }>(),
         Misdeed::Abort => std::process::abort(),
         Misdeed::Overflow => drop(black_box((black_box(0u64) - 1).to_string())),
     }
@@ -189,6 +191,25 @@ fn recurse(depth: u64) -> Box<u64> {
         true => Box::new(*recurse(depth + 1) + 1),
         false => Box::new(depth),
     }
+}
+
+#[inline(never)]
+fn hold_local<const BYTES: usize>() {
+    black_box(&mut [1u8; BYTES]);
+}
+
+/// Takes more of each stack than WebAssembly has by default.
+#[call]
+pub fn use_stack(_: &Context) {
+    #[inline(never)]
+    fn descend(depth: u32) -> u32 {
+        match depth {
+            0 => 0,
+            _ => descend(depth - 1).rotate_left(1) ^ depth,
+        }
+    }
+    hold_local::<{ 3 << 19 }>();
+    black_box(descend(black_box(40_000)));
 }
 
 /// Counts its calls in the instance's memory, which shows when that is reset.
@@ -218,7 +239,7 @@ module! {
     tables: [Account, Score, Paid],
     calls: [
         Open, Pay, LookUp, Disband, SetScores, Rank, Deal, PayInterest, StartInterest, Cancel,
-        Misbehave, CountCalls, Chatter,
+        Misbehave, CountCalls, Chatter, UseStack,
     ],
     init: init,
     connect: connect,
