@@ -215,7 +215,7 @@ impl Table {
     }
 
     /// Whether at most one row has any given values in `columns`.
-    pub(crate) fn is_identified_by(&self, columns: ColumnMask) -> bool {
+    pub fn is_identified_by(&self, columns: ColumnMask) -> bool {
         (self.paths.iter()).any(|path| path.unique && path.is_covered_by(columns))
     }
 }

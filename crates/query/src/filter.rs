@@ -215,6 +215,17 @@ impl Selection {
     }
 }
 
+impl Link {
+    /// The columns that it joins on: the selected table's, and the partner's.
+    pub fn columns(&self) -> (ColumnMask, ColumnMask) {
+        let add = |(near, far): (u128, u128), &(own, other): &(usize, usize)| {
+            (near | 1 << own, far | 1 << other)
+        };
+        let (near, far) = self.on.iter().fold((0, 0), add);
+        (ColumnMask(near), ColumnMask(far))
+    }
+}
+
 impl From<Filter> for Selection {
     fn from(filter: Filter) -> Self {
         Selection {

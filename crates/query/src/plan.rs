@@ -5,6 +5,10 @@
 //!   bound again when they change. This suits the few rows that a view follows.
 //! - A *link* is joined to the target by indexed equality and stays in the selection, so that all
 //!   who watch it share the work. This suits joins of many rows to many.
+//!
+//! The tables that a rule joins are placed first, as anchors before the table that has the rule or
+//! as its links. So a table's step yields only rows that the viewer may see, and nothing that the
+//! player wrote is ever tried on, or follows from, a hidden row.
 
 use crate::conjunction::{ATOMS_MAX, multiply_out, size};
 use crate::error::{Result, unsupported};
@@ -34,6 +38,7 @@ pub(crate) struct Branch {
     pub anchors: Vec<Anchor>,
     /// A subquery has none: all its tables are anchors.
     pub target: Option<Step>,
+    /// The target's. Those of its rule come first.
     pub links: Vec<LinkStep>,
 }
 
@@ -50,6 +55,8 @@ pub(crate) struct Step {
 pub(crate) struct Anchor {
     pub source: usize,
     pub step: Step,
+    /// Those of its rule.
+    pub links: Vec<LinkStep>,
     /// Conditions that no filter can hold, tried on each row.
     pub checks: Vec<Atom>,
     /// The columns whose values are needed.
@@ -65,19 +72,20 @@ pub(crate) struct LinkStep {
 impl Plan {
     pub(crate) fn new(catalog: &Catalog, statement: Statement) -> Result<Plan> {
         let mut atoms_left = ATOMS_MAX;
-        let mut plan = |body: &Body, target, output| {
+        let mut plan = |body: &Body, target: Option<usize>, output| {
             let conjunctions = multiply_out(&body.predicate, atoms_left)?;
             atoms_left -= size(&conjunctions);
             let tables: Vec<_> = body.sources.iter().map(|&id| catalog.table(id)).collect();
             let branches = conjunctions.into_iter().map(|conjunction| Planner {
                 tables: &tables,
                 atoms: conjunction.atoms,
-                joined: conjunction.joined,
+                undecided: conjunction.joined & !target.map_or(0, |target| 1 << target),
                 target,
                 known: 0,
+                with_links: 0,
             });
             branches
-                .map(|planner| planner.branch(output))
+                .map(|planner| planner.branch(&body.rules, output))
                 .collect::<Result<Vec<_>>>()
         };
         let branches = plan(&statement.body, Some(statement.target), None)?;
@@ -145,75 +153,130 @@ struct Planner<'a> {
     tables: &'a [&'a Table],
     atoms: Vec<&'a Atom>,
     target: Option<usize>,
-    /// The sources of this branch, one bit each.
-    joined: u32,
+    /// The sources of this branch that have no part yet, one bit each.
+    undecided: u32,
     /// The anchors so far.
     known: u32,
+    /// The sources whose rules link to others. A link has no links, so they cannot be one.
+    with_links: u32,
+}
+
+/// The parts of the tables that one source's rule joins.
+#[derive(Default)]
+struct Guard {
+    anchors: Vec<Anchor>,
+    links: Vec<LinkStep>,
+}
+
+impl Branch {
+    /// Tells each anchor which of its columns are needed.
+    fn note_uses(&mut self, output: Option<&Term>) {
+        let anchors = self.anchors.iter();
+        let links = (anchors.clone().flat_map(|anchor| &anchor.links)).chain(&self.links);
+        let steps = (anchors.clone().map(|anchor| &anchor.step))
+            .chain(&self.target)
+            .chain(links.map(|link| &link.step));
+        let operands = (steps.flat_map(|step| &step.conditions)).filter_map(|(_, c)| c.operand());
+        let checked = (anchors.flat_map(|anchor| &anchor.checks)).flat_map(Atom::terms);
+        let mut used = Vec::new();
+        for term in operands.chain(checked).chain(output) {
+            term.for_each_column(&mut |column| used.push(column));
+        }
+        for anchor in &mut self.anchors {
+            let own = used.iter().filter(|column| column.source == anchor.source);
+            anchor.used = ColumnMask(own.fold(0, |mask, column| mask | 1 << column.position));
+        }
+    }
 }
 
 impl<'a> Planner<'a> {
-    fn branch(mut self, output: Option<&Term>) -> Result<Branch> {
-        let mut used = vec![0; self.tables.len()];
-        let mut uses = |term: &Term| {
-            term.for_each_column(&mut |column| used[column.source] |= 1 << column.position);
-        };
-        output.into_iter().for_each(&mut uses);
+    fn branch(mut self, rules: &[(usize, u32)], output: Option<&Term>) -> Result<Branch> {
         let checks = self.take_atoms(0).into_iter().cloned().collect();
-        let mut anchors = Vec::new();
-        while let Some(source) = self.next_anchor() {
-            let (step, checks) = self.step(source);
-            self.known |= 1 << source;
-            (checks.iter().flat_map(Atom::terms)).for_each(&mut uses);
-            anchors.push((source, step, checks));
+        let mut guards = Vec::from_iter(self.tables.iter().map(|_| Guard::default()));
+        for &(source, joined) in rules {
+            guards[source] = self.guard(source, joined)?;
         }
-        let mut links = Vec::new();
-        for source in self.undecided() {
-            let on = self.link_columns(source).expect("all others are anchors");
-            let both = self
-                .target
-                .iter()
-                .fold(1 << source, |bits, t| bits | 1 << t);
-            self.atoms.retain(|atom| atom.sources() != both);
-            let step = self.filter_step(source)?;
-            links.push(LinkStep { on, step });
+        let mut followed = Vec::new();
+        while let Some(source) = self.next_anchor(u32::MAX, self.target) {
+            let guard = std::mem::take(&mut guards[source]);
+            followed.extend(guard.anchors);
+            followed.push(self.anchor(source, guard.links));
+        }
+        let (mut anchors, mut links) = (Vec::new(), Vec::new());
+        for guard in guards {
+            anchors.extend(guard.anchors);
+            links.extend(guard.links);
+        }
+        anchors.extend(followed);
+        if let Some(target) = self.target {
+            links.extend(self.links(u32::MAX, target)?);
         }
         let target = self.target.map(|t| self.filter_step(t)).transpose()?;
         assert!(self.atoms.is_empty(), "every condition has its place");
-        let steps = anchors.iter().map(|(_, step, _)| step).chain(&target);
-        for step in steps.chain(links.iter().map(|link| &link.step)) {
-            let operands = step.conditions.iter().filter_map(|(_, c)| c.operand());
-            operands.for_each(&mut uses);
-        }
-        let anchor = |(source, step, checks)| Anchor {
-            source,
-            step,
+        let mut branch = Branch {
             checks,
-            used: ColumnMask(used[source]),
-        };
-        Ok(Branch {
-            checks,
-            anchors: anchors.into_iter().map(anchor).collect(),
+            anchors,
             target,
             links,
-        })
+        };
+        branch.note_uses(output);
+        Ok(branch)
     }
 
-    fn undecided(&self) -> Vec<usize> {
-        let is_open = |&source: &usize| {
-            Some(source) != self.target && (self.joined & !self.known) >> source & 1 == 1
-        };
+    /// Places the sources that the rule of `guarded` joins, as if `guarded` were the target.
+    fn guard(&mut self, guarded: usize, joined: u32) -> Result<Guard> {
+        let mut anchors = Vec::new();
+        while let Some(source) = self.next_anchor(joined, Some(guarded)) {
+            anchors.push(self.anchor(source, Vec::new()));
+        }
+        let links = self.links(joined, guarded)?;
+        self.with_links |= u32::from(!links.is_empty()) << guarded;
+        Ok(Guard { anchors, links })
+    }
+
+    fn anchor(&mut self, source: usize, links: Vec<LinkStep>) -> Anchor {
+        let (step, checks) = self.step(source);
+        self.known |= 1 << source;
+        self.undecided &= !(1 << source);
+        Anchor {
+            source,
+            step,
+            links,
+            checks,
+            used: ColumnMask(0),
+        }
+    }
+
+    /// Links to `near` those of `among` that did not become anchors.
+    fn links(&mut self, among: u32, near: usize) -> Result<Vec<LinkStep>> {
+        let mut links = Vec::new();
+        for source in self.undecided(among) {
+            let on = (self.link_columns(near, source)).expect("all others are anchors");
+            let both = 1 << source | 1 << near;
+            self.atoms.retain(|atom| atom.sources() != both);
+            self.undecided &= !(1 << source);
+            let step = self.filter_step(source)?;
+            links.push(LinkStep { on, step });
+        }
+        Ok(links)
+    }
+
+    fn undecided(&self, among: u32) -> Vec<usize> {
+        let is_open = |source: &usize| (self.undecided & among) >> source & 1 == 1;
         (0..self.tables.len()).filter(is_open).collect()
     }
 
-    /// A table with one matching row at most, or only the viewer's own; else the most searchable of those that cannot be links.
-    fn next_anchor(&self) -> Option<usize> {
-        let sources = self.undecided();
+    /// A table with one matching row at most, or only the viewer's own; else the most searchable of
+    /// those that cannot be links of `near`.
+    fn next_anchor(&self, among: u32, near: Option<usize>) -> Option<usize> {
+        let sources = self.undecided(among);
         let few = |&&source: &&usize| {
             let table = self.tables[source];
             table.is_identified_by(self.fixed(source)) || table.is_indexed_by(self.viewers(source))
         };
         sources.iter().find(few).copied().or_else(|| {
-            let unlinked = sources.iter().filter(|&&s| self.link_columns(s).is_none());
+            let is_unlinked = |&&s: &&usize| near.and_then(|n| self.link_columns(n, s)).is_none();
+            let unlinked = sources.iter().filter(is_unlinked);
             unlinked.copied().min_by_key(|&source| {
                 let fixed = self.fixed(source);
                 (!self.tables[source].is_indexed_by(fixed), fixed.is_empty())
@@ -240,9 +303,11 @@ impl<'a> Planner<'a> {
         ColumnMask(own.fold(0, |mask, (column, _)| mask | 1 << column))
     }
 
-    /// How `source` joins the target, if it can be a link.
-    fn link_columns(&self, source: usize) -> Option<Box<[(usize, usize)]>> {
-        let target = self.target?;
+    /// How `source` joins `target`, if it can be its link.
+    fn link_columns(&self, target: usize, source: usize) -> Option<Box<[(usize, usize)]>> {
+        if self.with_links >> source & 1 == 1 {
+            return None;
+        }
         let (near, far) = (self.tables[target], self.tables[source]);
         let exact = |table: &Table, column| !is_float(present_type(table.column_type(column)));
         let mut on = Vec::new();

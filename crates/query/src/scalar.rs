@@ -193,27 +193,33 @@ impl Scalar {
         }
     }
 
-    /// NULL if either side is, or on dividing by zero, or if an integer leaves 128 bits.
-    pub(crate) fn apply(&self, operator: Operator, right: &Scalar) -> Scalar {
-        match (self, right) {
-            (Scalar::Null, _) | (_, Scalar::Null) => Scalar::Null,
-            (&Scalar::Integer(left), &Scalar::Integer(right)) => match operator {
+    /// NULL if either side is, or on dividing by zero. `None` if an integer leaves 128 bits, or
+    /// finite numbers make an infinite one.
+    pub(crate) fn apply(&self, operator: Operator, right: &Scalar) -> Option<Scalar> {
+        let divides = matches!(operator, Operator::Divide | Operator::Remainder);
+        if self.is_null() || right.is_null() || divides && right.as_float() == 0.0 {
+            return Some(Scalar::Null);
+        }
+        if let (&Scalar::Integer(left), &Scalar::Integer(right)) = (self, right) {
+            let result = match operator {
                 Operator::Add => left.checked_add(right),
                 Operator::Subtract => left.checked_sub(right),
                 Operator::Multiply => left.checked_mul(right),
                 Operator::Divide => left.checked_div(right),
                 Operator::Remainder => left.checked_rem(right),
-            }
-            .map_or(Scalar::Null, Scalar::Integer),
-            _ => match (self.as_float(), operator, right.as_float()) {
-                (_, Operator::Divide | Operator::Remainder, 0.0) => Scalar::Null,
-                (left, Operator::Add, right) => Scalar::Float(left + right),
-                (left, Operator::Subtract, right) => Scalar::Float(left - right),
-                (left, Operator::Multiply, right) => Scalar::Float(left * right),
-                (left, Operator::Divide, right) => Scalar::Float(left / right),
-                (left, Operator::Remainder, right) => Scalar::Float(left % right),
-            },
+            };
+            return result.map(Scalar::Integer);
         }
+        let (left, right) = (self.as_float(), right.as_float());
+        let result = match operator {
+            Operator::Add => left + right,
+            Operator::Subtract => left - right,
+            Operator::Multiply => left * right,
+            Operator::Divide => left / right,
+            Operator::Remainder => left % right,
+        };
+        let overflowed = result.is_infinite() && left.is_finite() && right.is_finite();
+        (!overflowed).then_some(Scalar::Float(result))
     }
 
     fn sort_key(&self) -> &[u8] {

@@ -21,6 +21,8 @@ pub(crate) struct Statement {
 #[derive(PartialEq)]
 pub(crate) struct Body {
     pub sources: Vec<TableId>,
+    /// Each source that has a rule, with the sources that its rule joins, one bit each.
+    pub rules: Vec<(usize, u32)>,
     pub predicate: Predicate,
 }
 
@@ -84,7 +86,15 @@ pub(crate) enum Term {
     Parameter(usize),
     Viewer,
     Column(Column),
-    Arithmetic(std::sync::Arc<(Term, Operator, Term)>),
+    Arithmetic(std::sync::Arc<(Term, Operator, Term)>, Overflow),
+}
+
+/// What arithmetic does with a result that no number can hold.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum Overflow {
+    Refuse,
+    /// For rules. They read hidden rows, of which a refusal would tell.
+    Null,
 }
 
 /// Unlike scalars, the constants `2` and `2.0` differ: they divide differently.
@@ -131,7 +141,7 @@ impl Term {
     pub fn for_each_column(&self, each: &mut impl FnMut(Column)) {
         match self {
             Term::Column(column) => each(*column),
-            Term::Arithmetic(parts) => {
+            Term::Arithmetic(parts, _) => {
                 parts.0.for_each_column(each);
                 parts.2.for_each_column(each);
             }

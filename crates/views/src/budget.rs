@@ -1,5 +1,6 @@
 //! Bounds on what one client can make a node read and hold, and what each kind of work counts for.
 
+use crate::read::HiddenWork;
 use std::cell::Cell;
 use std::time::Duration;
 use worldkeep_protocol::QueryError;
@@ -83,26 +84,28 @@ impl Default for Limits {
     }
 }
 
-/// Rows that a scan passes over may be hidden from the viewer. They are charged only in whole
-/// pages, so that running out of budget does not tell whether some one row exists.
-pub(crate) const PAGE_ROWS: usize = 256;
-
 /// Scans end early once it is spent, so whoever made it must [`Budget::check`] it before trusting
 /// what they found.
 pub(crate) struct Budget {
     limit: Cell<usize>,
     spent: Cell<usize>,
-    /// What scans passed over without filling a page. It takes time, but is no part of the limit.
-    unpaged: Cell<usize>,
+    /// The work on rows that may be hidden, which has a limit of its own. `None` if the reader may
+    /// see every row, or if this budget is for that work.
+    pub hidden: Option<HiddenWork>,
 }
 
 impl Budget {
     #[inline]
     pub fn new(limit: usize) -> Budget {
+        Budget::with(limit, Some(HiddenWork::new(0)))
+    }
+
+    #[inline]
+    pub fn with(limit: usize, hidden: Option<HiddenWork>) -> Budget {
         Budget {
             limit: Cell::new(limit),
             spent: Cell::new(0),
-            unpaged: Cell::new(0),
+            hidden,
         }
     }
 
@@ -113,17 +116,8 @@ impl Budget {
         !self.is_exhausted()
     }
 
-    /// Counts a row that may be hidden. `page` holds the rows and the work that a scan still owes.
-    #[inline]
-    pub fn pass_over(&self, work: usize, page: &mut (usize, usize)) -> bool {
-        *page = (page.0 + 1, page.1 + work);
-        self.unpaged.set(self.unpaged.get() + work);
-        if page.0 < PAGE_ROWS {
-            return true;
-        }
-        let (_, owed) = std::mem::take(page);
-        self.unpaged.set(self.unpaged.get() - owed);
-        self.spend(owed)
+    pub fn exhaust(&self) {
+        self.spend(self.left() + 1);
     }
 
     /// Once exhausted it stays so, since a scan may have ended early.
@@ -139,8 +133,21 @@ impl Budget {
     }
 
     #[inline]
+    pub fn limit(&self) -> usize {
+        self.limit.get()
+    }
+
+    /// The work that was really done.
+    #[inline]
     pub fn spent(&self) -> usize {
-        self.spent.get() + self.unpaged.get() / PAGE_ROWS * PAGE_ROWS
+        let hidden = self.hidden.as_ref();
+        self.spent.get() + hidden.map_or(0, HiddenWork::done)
+            - hidden.map_or(0, HiddenWork::prepaid)
+    }
+
+    /// What a request is charged, which tells nothing of any one hidden row.
+    pub fn charge(&self) -> usize {
+        self.spent.get() + self.hidden.as_ref().map_or(0, HiddenWork::rough_excess)
     }
 
     pub fn left(&self) -> usize {

@@ -6,13 +6,13 @@ use crate::encoder::Encoder;
 use crate::read::{Snapshot, Start};
 use hashbrown::HashSet;
 use worldkeep_protocol::{Query, QueryError, Rows};
-use worldkeep_query::{AnchorRows, Anchors, Filter, Plan};
+use worldkeep_query::{AnchorRows, Anchors, Plan, Selection};
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_schema::{ColumnMask, Identity};
 
 impl<'a> Anchors<'a> for Snapshot<'a, '_> {
-    fn read(&mut self, filter: Filter, _: ColumnMask) -> Result<AnchorRows<'a>, QueryError> {
-        self.anchor_rows(&filter)
+    fn read(&mut self, selection: Selection, _: ColumnMask) -> Result<AnchorRows<'a>, QueryError> {
+        self.anchor_rows(&selection)
     }
 
     fn charge(&mut self, steps: usize) {

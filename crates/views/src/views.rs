@@ -5,7 +5,7 @@ use crate::audience::{Audience, LINK_WORK_PER_ROW, Request, Rows, Subscription, 
 use crate::budget::Budget;
 use crate::history::History;
 use crate::plans::Plans;
-use crate::read::Snapshot;
+use crate::read::{HiddenWork, Snapshot};
 use crate::resume::{self, Allowance, Transaction};
 use crate::{Deltas, Limits, Steps, Viewer, once};
 use hashbrown::HashSet;
@@ -344,14 +344,16 @@ impl Views {
     /// Runs a client's request within its limit on work.
     fn request<T>(&mut self, principal: Principal, run: impl FnOnce(&mut Self, &Budget) -> T) -> T {
         let work_max = self.limits.request_work_max;
-        let budget = Budget::new(match (self.brief, principal.admin) {
+        let limit = match (self.brief, principal.admin) {
             (true, _) => work_max.min(BRIEF_WORK),
             (false, false) => work_max,
             (false, true) => work_max.saturating_mul(ADMIN_WORK_FACTOR),
-        });
+        };
+        let hidden = (!principal.admin).then(|| HiddenWork::new(self.work as u64));
+        let budget = Budget::with(limit, hidden);
         let result = run(self, &budget);
         self.cut_short = self.brief && budget.is_exhausted();
-        self.work += budget.spent();
+        self.work += budget.charge();
         result
     }
 

@@ -6,8 +6,8 @@ mod domain;
 pub(crate) use arguments::scalar_of;
 
 use crate::error::{Result, invalid, too_large};
-use crate::plan::{Anchor, Branch, Step};
-use crate::tree::{Atom, Condition, Set, Term};
+use crate::plan::{Anchor, Branch, LinkStep, Step};
+use crate::tree::{Atom, Condition, Overflow, Set, Term};
 use crate::{Catalog, Filter, Link, Order, Plan, Scalar, Selection, Table};
 use arguments::Arguments;
 use domain::{Domain, Domains};
@@ -28,9 +28,9 @@ pub type AnchorRows<'r> = SmallVec<[&'r [u8]; 2]>;
 
 /// Where a binding reads the rows that it follows.
 pub trait Anchors<'r> {
-    /// The rows that pass `filter`. The binding stands until a row enters or leaves them, or one of
+    /// The rows of `selection`. The binding stands until a row enters or leaves them, or one of
     /// them changes in a column of `used`.
-    fn read(&mut self, filter: Filter, used: ColumnMask) -> Result<AnchorRows<'r>>;
+    fn read(&mut self, selection: Selection, used: ColumnMask) -> Result<AnchorRows<'r>>;
 
     /// Hears of the work that binding took, in values handled, whether or not it succeeded.
     fn charge(&mut self, steps: usize);
@@ -91,7 +91,7 @@ impl Plan {
         for (branches, output) in &self.subqueries {
             let mut values = Vec::new();
             binder.branches(branches, &mut |binder, _| {
-                values.push(binder.value(output));
+                values.push(binder.value(output)?);
                 Ok(())
             })?;
             binder.subqueries.push(values);
@@ -158,10 +158,10 @@ impl<'a, 'r> Binder<'a, 'r> {
             return found(self, branch);
         };
         let table = self.catalog.table(anchor.step.table);
-        let mut filters = SmallVec::<[Filter; 1]>::new();
-        self.filters(&anchor.step, |filter| filters.push(filter))?;
-        for filter in filters {
-            let mut rows = self.anchors.read(filter, anchor.used)?;
+        let mut selections = SmallVec::<[Selection; 1]>::new();
+        self.selections(&anchor.step, &anchor.links, |found| selections.push(found))?;
+        for selection in selections {
+            let mut rows = self.anchors.read(selection, anchor.used)?;
             // Rows that agree in every column that is used would only repeat each other.
             rows.sort_by_cached_key(|row| table.key_of(row, anchor.used));
             rows.dedup_by_key(|row| table.key_of(row, anchor.used));
@@ -179,12 +179,28 @@ impl<'a, 'r> Binder<'a, 'r> {
 
     fn select(&mut self, branch: &Branch, selections: &mut Vec<Selection>) -> Result<()> {
         let target = branch.target.as_ref().expect("not a subquery");
-        let first = selections.len();
-        self.filters(target, |filter| selections.push(filter.into()))?;
-        for link in &branch.links {
+        self.selections(target, &branch.links, |found| selections.push(found))?;
+        match selections.len() <= SELECTIONS_MAX {
+            true => Ok(()),
+            false => Err(too_many_selections()),
+        }
+    }
+
+    fn selections(
+        &mut self,
+        step: &Step,
+        links: &[LinkStep],
+        mut give: impl FnMut(Selection),
+    ) -> Result<()> {
+        if links.is_empty() {
+            return self.filters(step, |filter| give(filter.into()));
+        }
+        let mut selections: Vec<Selection> = Vec::new();
+        self.filters(step, |filter| selections.push(filter.into()))?;
+        for link in links {
             let mut partners = Vec::new();
             self.filters(&link.step, |filter| partners.push(filter))?;
-            for selection in selections.split_off(first) {
+            for selection in std::mem::take(&mut selections) {
                 for filter in partners.iter().cloned() {
                     let on = link.on.clone();
                     let linked = Selection {
@@ -198,10 +214,8 @@ impl<'a, 'r> Binder<'a, 'r> {
                 }
             }
         }
-        match selections.len() <= SELECTIONS_MAX {
-            true => Ok(()),
-            false => Err(too_many_selections()),
-        }
+        selections.into_iter().for_each(give);
+        Ok(())
     }
 
     fn filters(&mut self, step: &Step, give: impl FnMut(Filter)) -> Result<()> {
@@ -231,7 +245,7 @@ impl<'a, 'r> Binder<'a, 'r> {
         for atom in atoms {
             let mut domain = Domain::everything();
             self.narrow(&mut domain, &atom.condition)?;
-            if !domain.admits(&self.value(&atom.subject)) {
+            if !domain.admits(&self.value(&atom.subject)?) {
                 return Ok(false);
             }
         }
@@ -241,7 +255,7 @@ impl<'a, 'r> Binder<'a, 'r> {
     fn narrow(&mut self, domain: &mut Domain, condition: &Condition) -> Result<()> {
         let mut handled = 1;
         match condition {
-            Condition::Compare(comparison, term) => domain.compare(*comparison, self.value(term)),
+            Condition::Compare(comparison, term) => domain.compare(*comparison, self.value(term)?),
             Condition::Null { negated: false } => domain.null(),
             Condition::Null { negated: true } => domain.not_null(),
             Condition::In { set, negated } => {
@@ -272,13 +286,13 @@ impl<'a, 'r> Binder<'a, 'r> {
                     self.spend(weight(given))?;
                     values.extend_from_slice(given);
                 }
-                term => values.push(self.value(term)),
+                term => values.push(self.value(term)?),
             }
         }
         Ok(values)
     }
 
-    fn value(&mut self, term: &Term) -> Scalar {
+    fn value(&mut self, term: &Term) -> Result<Scalar> {
         let value = match term {
             Term::Constant(constant) => constant.0.clone(),
             Term::Parameter(n) => self.arguments.0[*n].values()[0].clone(),
@@ -288,14 +302,19 @@ impl<'a, 'r> Binder<'a, 'r> {
                 let (_, table, row) = anchor.expect("anchors come before their uses");
                 table.value(row, column.position)
             }
-            Term::Arithmetic(parts) => self.value(&parts.0).apply(parts.1, &self.value(&parts.2)),
+            Term::Arithmetic(parts, overflow) => {
+                let (left, right) = (self.value(&parts.0)?, self.value(&parts.2)?);
+                (left.apply(parts.1, &right))
+                    .or((*overflow == Overflow::Null).then_some(Scalar::Null))
+                    .ok_or_else(|| invalid("the query's arithmetic overflows"))?
+            }
         };
         self.steps += value.bytes() / size_of::<Scalar>();
-        value
+        Ok(value)
     }
 
     fn limit(&mut self, term: &Term) -> Result<usize> {
-        let limit = self.value(term).as_integer();
+        let limit = self.value(term)?.as_integer();
         (limit.and_then(|limit| u32::try_from(limit).ok()))
             .map(|limit| limit as usize)
             .ok_or_else(|| invalid("LIMIT must be a whole number from 0 to 4294967295"))

@@ -22,6 +22,8 @@ struct Resolver<'c> {
     parameters: Vec<Parameter>,
     /// The sources of the body that is being resolved.
     joined: Vec<TableId>,
+    /// As in [`Body::rules`].
+    rules: Vec<(usize, u32)>,
     depth: usize,
 }
 
@@ -32,12 +34,13 @@ pub(crate) fn query(catalog: &Catalog, text: &str, admin: bool) -> Result<Statem
         subqueries: Vec::new(),
         parameters: Vec::new(),
         joined: Vec::new(),
+        rules: Vec::new(),
         depth: 0,
     };
     let select = select_of(&query)?;
     let (scope, body) =
         resolver.body(select, if admin { Author::Admin } else { Author::Player })?;
-    let (target, columns) = scope.projection(&select.projection)?;
+    let (target, columns) = scope.projection(select)?;
     let order = scope.order(query.order_by.as_ref(), target)?;
     let limit = resolver.limit(query.limit_clause.as_ref(), &scope)?;
     scope.check_events(Some(target))?;
@@ -88,9 +91,14 @@ fn join_condition(join: &ast::Join) -> Result<Option<&Expr>> {
 impl<'c> Resolver<'c> {
     fn body(&mut self, select: &ast::Select, author: Author) -> Result<(Scope<'c>, Body)> {
         let around = std::mem::take(&mut self.joined);
+        let rules_around = std::mem::take(&mut self.rules);
         let (scope, predicate) = self.join(select, author, None)?;
-        let sources = std::mem::replace(&mut self.joined, around);
-        Ok((scope, Body { sources, predicate }))
+        let body = Body {
+            sources: std::mem::replace(&mut self.joined, around),
+            rules: std::mem::replace(&mut self.rules, rules_around),
+            predicate,
+        };
+        Ok((scope, body))
     }
 
     /// Adds the tables of `select` to the current body, and returns what must hold of their rows.
@@ -144,7 +152,11 @@ impl<'c> Resolver<'c> {
             outer: None,
         };
         let rule = tokens::parse(text, |parser| parser.parse_expr())?;
-        self.predicate(&rule, false, &scope).map(Some)
+        let first = self.joined.len();
+        let predicate = self.predicate(&rule, false, &scope)?;
+        let added = (1 << self.joined.len()) - (1 << first);
+        self.rules.push((source.position, added));
+        Ok(Some(predicate))
     }
 
     /// Resolves a subquery in a scope of its own. `output` resolves what it returns.

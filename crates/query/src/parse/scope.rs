@@ -127,10 +127,10 @@ impl<'c> Scope<'c> {
         }
     }
 
-    /// The one source that `items` choose from, and their columns with its key.
-    pub fn projection(&self, items: &[SelectItem]) -> Result<(usize, ColumnMask)> {
+    /// The one source that `select` chooses from, and the chosen columns with its key.
+    pub fn projection(&self, select: &ast::Select) -> Result<(usize, ColumnMask)> {
         let (mut target, mut columns) = (None, 0);
-        for item in items {
+        for item in &select.projection {
             let (source, chosen) = self.chosen(item)?;
             if *target.get_or_insert(source) != source {
                 return Err(unsupported(ONE_TABLE));
@@ -139,6 +139,12 @@ impl<'c> Scope<'c> {
         }
         let target = target.ok_or_else(|| invalid("SELECT needs `*` or a list of columns"))?;
         let key = ColumnMask::of(&self.sources[target].table.definition().key);
+        // Only the key makes rows distinct.
+        if select.distinct.is_some() && (key.is_empty() || key.0 & !columns != 0) {
+            return Err(unsupported(
+                "DISTINCT is supported only if the chosen columns include the primary key",
+            ));
+        }
         Ok((target, ColumnMask(columns | key.0)))
     }
 

@@ -5,7 +5,7 @@ use crate::Scalar;
 use crate::bind::scalar_of;
 use crate::error::{Result, invalid, too_large, unsupported};
 use crate::scalar::{Operator, is_float};
-use crate::tree::{Kind, Parameter, Term};
+use crate::tree::{Kind, Overflow, Parameter, Term};
 use sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
 use std::sync::Arc;
 use worldkeep_schema::{Type, Value};
@@ -44,11 +44,18 @@ fn value_of(literal: &ast::Value) -> Result<Value> {
         ast::Value::Boolean(flag) => Some(Value::Bool(*flag)),
         ast::Value::SingleQuotedString(text) => Some(Value::String(text.clone())),
         ast::Value::HexStringLiteral(digits) => hex::decode(digits).ok().map(Value::Bytes),
-        ast::Value::Number(digits, _) => (digits.parse().ok().map(Value::Unsigned))
-            .or_else(|| digits.parse().ok().map(Value::Float)),
         _ => None,
     };
     value.ok_or_else(|| invalid(format!("`{literal}` is not a value")))
+}
+
+/// A whole number is never rounded.
+fn number_of(digits: &str) -> Result<Scalar> {
+    let number = match digits.bytes().all(|digit| digit.is_ascii_digit()) {
+        true => digits.parse().ok().map(Scalar::Integer),
+        false => (digits.parse().ok().filter(|float: &f64| float.is_finite())).map(Scalar::Float),
+    };
+    number.ok_or_else(|| invalid(format!("the number `{digits}` is out of range")))
 }
 
 impl Scope<'_> {
@@ -99,6 +106,10 @@ impl<'c> Resolver<'c> {
         match expression {
             Expr::Value(literal) => match &literal.value {
                 ast::Value::Placeholder(name) => self.parameter(name, kind, false, scope),
+                ast::Value::Number(digits, _) => match kind {
+                    Kind::Number => number_of(digits).map(Term::constant),
+                    _ => Err(invalid(format!("`{digits}` is not of type {kind}"))),
+                },
                 literal => (scalar_of(&value_of(literal)?, kind).map(Term::constant))
                     .ok_or_else(|| invalid(format!("`{literal}` is not of type {kind}"))),
             },
@@ -146,7 +157,14 @@ impl<'c> Resolver<'c> {
         };
         let right = self.term(right, &Kind::Number, scope)?;
         self.depth -= 1;
-        Ok(Term::Arithmetic(Arc::new((left, operator, right))))
+        let overflow = match scope.author {
+            Author::Rule => Overflow::Null,
+            Author::Player | Author::Admin => Overflow::Refuse,
+        };
+        Ok(Term::Arithmetic(
+            Arc::new((left, operator, right)),
+            overflow,
+        ))
     }
 
     fn parameter(&mut self, name: &str, kind: &Kind, spreads: bool, scope: &Scope) -> Result<Term> {

@@ -53,12 +53,14 @@ impl Audience {
     ) {
         let router = Router::new(after, accounts);
         // Binding comes first, so that the topics that it makes are matched with all the others.
-        let disturbed = self.disturbed_anchors(&router, changes.clone());
+        let mut broken_groups = SmallVec::new();
+        let disturbed = self.disturbed_anchors(&router, changes.clone(), &mut broken_groups);
         let mut shifts = Shifts::new();
         for anchors in disturbed.chunk_by(|left, right| left.0 == right.0) {
             shifts.extend(self.rebind(&router, anchors, deltas));
         }
         let mut matching = Matching::new(router, std::mem::take(&mut self.hits));
+        matching.broken_groups = broken_groups;
         matching.run(&mut self.topics, changes, self.limits.commit_work_max);
         let overgrown = self.count(after.catalog, &matching);
         if overgrown
@@ -94,6 +96,7 @@ impl Audience {
         &mut self,
         router: &Router<'a, '_>,
         changes: impl Iterator<Item = Change<'a>>,
+        broken_groups: &mut SmallVec<[GroupId; 2]>,
     ) -> Disturbed {
         let mut anchors = SmallVec::<[TopicId; 4]>::new();
         for change in changes {
@@ -107,6 +110,9 @@ impl Audience {
                         .drain(..)
                         .filter(|hit| used || hit.sides != Sides::BOTH);
                     anchors.extend(disturbing.map(|hit| hit.topic));
+                    if group.tested.len() > 1 && router.after.budget.is_exhausted() {
+                        broken_groups.push(id);
+                    }
                 }
             }
             router.unlist_stopped(&mut self.topics);

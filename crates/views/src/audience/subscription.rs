@@ -8,7 +8,7 @@ use crate::topics::{Contest, Role, Topics};
 use smallvec::{Array, SmallVec};
 use std::sync::Arc;
 use worldkeep_protocol::{Query, QueryError, QueryId};
-use worldkeep_query::{AnchorRows, Anchors, Filter, Selection};
+use worldkeep_query::{AnchorRows, Anchors, Selection};
 use worldkeep_schema::{Codec, ColumnMask, DecodeError, Identity, Reader, Value};
 
 /// The places of this many topics are fetched side by side, before any is looked up.
@@ -131,9 +131,19 @@ impl Follower<'_, '_, '_> {
 }
 
 impl<'a> Anchors<'a> for Follower<'a, '_, '_> {
-    fn read(&mut self, filter: Filter, used: ColumnMask) -> Result<AnchorRows<'a>, QueryError> {
-        let rows = self.snapshot.anchor_rows(&filter)?;
-        self.add(Role::Anchor(used), filter.into());
+    fn read(
+        &mut self,
+        selection: Selection,
+        mut used: ColumnMask,
+    ) -> Result<AnchorRows<'a>, QueryError> {
+        let rows = self.snapshot.anchor_rows(&selection)?;
+        // All the partners are followed, since following some would show which rows are hidden.
+        for link in &selection.links {
+            let (near, far) = link.columns();
+            used.0 |= near.0;
+            self.add(Role::Anchor(far), link.filter.clone().into());
+        }
+        self.add(Role::Anchor(used), selection);
         Ok(rows)
     }
 

@@ -1,8 +1,10 @@
 //! Reads the rows of a selection, at the latest offset or at any that the history reaches.
 
+mod hidden;
 mod ordered;
 mod path;
 
+pub(crate) use hidden::HiddenWork;
 pub(crate) use ordered::{Place, Start};
 
 use crate::budget::{Budget, work};
@@ -37,8 +39,6 @@ pub(crate) struct Scan<'a, 'f> {
     rewritten: BTreeMap<&'a [u8], bool>,
     /// The rows that pass and are no longer stored. They come first, in no useful order.
     restored: Vec<&'a [u8]>,
-    /// The rows passed over since the last whole page, and their work.
-    page: (usize, usize),
     budget: &'f Budget,
 }
 
@@ -66,9 +66,12 @@ impl<'a, 'b> Snapshot<'a, 'b> {
     }
 
     /// The rows that a binding follows. They are paid for here, with the sort that comes next.
-    pub fn anchor_rows(self, filter: &Filter) -> Result<AnchorRows<'a>, QueryError> {
-        let paid = |_: &&[u8]| self.budget.spend(work::SORTED_ROW);
-        let rows = self.scan(filter).take_while(paid).collect();
+    pub fn anchor_rows(self, selection: &Selection) -> Result<AnchorRows<'a>, QueryError> {
+        let mut rows = AnchorRows::new();
+        self.for_each(selection, |row| {
+            rows.push(row);
+            self.budget.spend(work::SORTED_ROW)
+        });
         self.budget.check().map(|()| rows)
     }
 
@@ -115,7 +118,6 @@ impl<'a, 'b> Snapshot<'a, 'b> {
             keyed,
             rewritten: BTreeMap::new(),
             restored: Vec::new(),
-            page: (0, 0),
             budget: self.budget,
         };
         if self.offset < self.world.offset() && !scan.table.holds_events() {
@@ -133,7 +135,32 @@ impl<'a, 'b> Snapshot<'a, 'b> {
     /// Visits each row of `selection` once, until `visit` returns false.
     #[inline]
     pub fn for_each(self, selection: &Selection, mut visit: impl FnMut(&'a [u8]) -> bool) {
-        let Some(link) = path::best_link(self.catalog, selection) else {
+        let link = path::best_link(self.catalog, selection);
+        let start = link.map_or(&selection.filter, |link| &link.filter);
+        let table = self.catalog.table(start.table);
+        if !self.may_hide(selection) || path::finds_only_its_rows(table, selection) {
+            return self.search(selection, link, visit);
+        }
+        self.prepay(selection, start, path::candidates(table, start));
+        self.read_apart(|apart| {
+            let mut found = 0;
+            apart.search(selection, link, |row| {
+                found += 1;
+                self.budget.spend(1) && visit(row)
+            });
+            found
+        });
+    }
+
+    /// Starts from the partners of `link`, if it is given.
+    #[inline]
+    fn search(
+        self,
+        selection: &Selection,
+        link: Option<&Link>,
+        mut visit: impl FnMut(&'a [u8]) -> bool,
+    ) {
+        let Some(link) = link else {
             let linked = |row: &&[u8]| self.is_linked(selection, row);
             self.scan(&selection.filter).filter(linked).all(visit);
             return;
@@ -142,11 +169,12 @@ impl<'a, 'b> Snapshot<'a, 'b> {
         let mut seen = HashSet::new();
         self.scan(&link.filter).all(|partner| {
             let on = link.on.iter().map(|&(near, far)| (far, near));
-            Filter::joining(table, (far, partner), on).is_none_or(|joined| {
+            let joined = Filter::joining(table, (far, partner), on);
+            // Partners with the same values lead to the same rows, and all others to other rows.
+            (joined.filter(|joined| seen.insert(joined.key.clone()))).is_none_or(|joined| {
                 let joined = joined.with_key_of(&selection.filter, table);
                 (self.scan_both(&joined, Some(&selection.filter)))
-                    .take_while(|_| self.budget.spend(work::REMEMBERED_ROW))
-                    .filter(|row| seen.insert(*row) && self.is_linked(selection, row))
+                    .filter(|row| self.is_linked(selection, row))
                     .all(&mut visit)
             })
         });
@@ -156,7 +184,19 @@ impl<'a, 'b> Snapshot<'a, 'b> {
     #[inline]
     pub fn selects(self, selection: &Selection, row: &[u8]) -> bool {
         let table = self.catalog.table(selection.filter.table);
-        selection.filter.matches(table, row) && self.is_linked(selection, row)
+        if !selection.filter.matches(table, row) {
+            return false;
+        }
+        if selection.links.is_empty() || !self.may_hide(selection) {
+            return self.is_linked(selection, row);
+        }
+        let mut is_linked = false;
+        self.prepay_links(selection);
+        self.read_apart(|apart| {
+            is_linked = apart.is_linked(selection, row);
+            0
+        });
+        is_linked
     }
 
     #[inline]
@@ -210,15 +250,11 @@ impl<'a> Iterator for Scan<'a, '_> {
         loop {
             let row = self.stored.next()?;
             let work = self.filters.0.work(row) + self.filters.1.map_or(0, |f| f.work(row) - 1);
-            if self.passes(row, self.keyed) && !self.rewritten.contains_key(row) {
-                return self.budget.spend(work).then_some(row);
-            }
-            let may_go_on = match self.table.is_public() {
-                true => self.budget.spend(work),
-                false => self.budget.pass_over(work, &mut self.page),
-            };
-            if !may_go_on {
+            if !self.budget.spend(work) {
                 return None;
+            }
+            if self.passes(row, self.keyed) && !self.rewritten.contains_key(row) {
+                return Some(row);
             }
         }
     }

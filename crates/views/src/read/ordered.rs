@@ -110,12 +110,13 @@ impl<'a> Snapshot<'a, '_> {
             Start::After(row) => (Some(row), false),
         };
         let start_key = start_row.map_or(Vec::new(), |row| order.sort_key(table, row));
-        let mut key = Vec::new();
+        let (mut key, may_hide) = (Vec::new(), self.may_hide(selection));
         let mut offer = |row: &'a [u8]| {
             key.clear();
             order.write_sort_key(table, row, &mut key);
             let wanted = key > start_key || inclusive && key == start_key;
-            let kept = wanted && leaders.offer(&key, row);
+            // Which rows are kept depends on the order of storage, which hidden rows affect.
+            let kept = wanted && leaders.offer(&key, row) || may_hide;
             let work = order.columns().len().div_ceil(2) + key.len() / work::BYTES_PER_ROW;
             (self.budget).spend(work + usize::from(kept) * work::SORTED_ROW);
             wanted
@@ -127,6 +128,26 @@ impl<'a> Snapshot<'a, '_> {
                 true
             });
         };
+        if !may_hide {
+            return self.walk(&walk, selection, (start_row, count), offer);
+        }
+        self.prepay(selection, filter, std::iter::once(Some(walk.path)));
+        self.read_apart(|apart| {
+            apart.walk(&walk, selection, (start_row, count), offer);
+            0
+        });
+    }
+
+    /// Offers rows in the index's order until `count` were wanted, and then those tied with the last.
+    fn walk(
+        self,
+        walk: &Walk,
+        selection: &Selection,
+        (start_row, count): (Option<&[u8]>, usize),
+        mut offer: impl FnMut(&'a [u8]) -> bool,
+    ) {
+        let filter = &selection.filter;
+        let table = self.catalog.table(filter.table);
         let stored = walk.open(self.stored(table), (table, filter), start_row);
         let mut scan = self.scan_stored((filter, None), (stored, false));
         let mut take = |row| self.is_linked(selection, row) && offer(row);

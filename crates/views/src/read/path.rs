@@ -118,6 +118,42 @@ pub(super) fn best_link<'s>(catalog: &Catalog, selection: &'s Selection) -> Opti
     (merit(&link.filter) > merit(&selection.filter)).then_some(link)
 }
 
+fn is_keyed(merit: Merit, filter: &Filter) -> bool {
+    merit.known_columns == filter.equal.0.count_ones() as usize
+}
+
+/// The hash indexes that may hold fewer rows under `filter`'s key than its best path does.
+fn rivals<'t>(
+    table: &'t Table,
+    filter: &Filter,
+    (merit, best): (Merit, &Path),
+) -> impl Iterator<Item = &'t Path> + use<'t> {
+    let is_unbeatable = merit.unique || is_keyed(merit, filter) && !merit.ranged;
+    let (index, equal) = (best.index, filter.equal);
+    table.paths().iter().filter(move |other| {
+        !is_unbeatable && !other.ordered && other.index != index && other.is_covered_by(equal)
+    })
+}
+
+/// [`open`] yields no more rows than one of these holds for `filter`. `None` is the whole table.
+pub(super) fn candidates<'t>(
+    table: &'t Table,
+    filter: &Filter,
+) -> impl Iterator<Item = Option<&'t Path>> + use<'t> {
+    let (merit, path) = best(table, filter);
+    // The size of a range is not known, so its rivals may turn out larger.
+    let others =
+        (path.filter(|path| path.ordered)).map(|path| rivals(table, filter, (merit, path)));
+    std::iter::once(path).chain(others.into_iter().flatten().map(Some))
+}
+
+/// Whether a search for `selection` of `table` meets no other row.
+#[inline]
+pub(super) fn finds_only_its_rows(table: &Table, selection: &Selection) -> bool {
+    let filter = &selection.filter;
+    selection.links.is_empty() && filter.tests.is_empty() && is_keyed(best(table, filter).0, filter)
+}
+
 /// Also returns whether all the rows have the filter's key.
 pub(super) fn open<'a>(
     stored: &'a StoredTable,
@@ -138,14 +174,8 @@ pub(super) fn open<'a>(
         true => KeyRange::new(table, path, filter).rows(stored, index),
         false => stored.lookup(index, &hash_key(table, path, filter)),
     };
-    let mut keyed = merit.known_columns == filter.equal.0.count_ones() as usize;
-    let rivals = table.paths().iter().filter(|other| {
-        !merit.unique
-            && !other.ordered
-            && other.index != path.index
-            && other.is_covered_by(filter.equal)
-    });
-    for (other, index) in rivals.filter_map(|other| Some((other, other.index?))) {
+    let mut keyed = is_keyed(merit, filter);
+    for (other, index) in rivals(table, filter, (merit, path)).filter_map(|p| Some((p, p.index?))) {
         let fewer = stored.lookup(index, &hash_key(table, other, filter));
         if fewer.size_hint().0 < rows.size_hint().1.unwrap_or(FEW_ROWS) {
             (rows, keyed) = (fewer, false);

@@ -391,7 +391,8 @@ impl Topics {
         let Some(search) = &form.search else { return };
         let own = self.interest_mut(form.table);
         match form.role {
-            Role::Anchor(_) => visit(&mut own.anchors),
+            // Its partners are anchors of their own.
+            Role::Anchor(_) => return visit(&mut own.anchors),
             Role::Rows(_) | Role::Feed => visit(&mut own.selecting),
         }
         for link in &search.links {

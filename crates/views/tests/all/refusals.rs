@@ -42,6 +42,23 @@ fn each_refusal_names_its_cause() {
         ("SELECT * FROM score WHERE id = :missing", Invalid, "`:missing` has no value"),
         ("SELECT * FROM score LIMIT -1", Invalid, "whole number"),
         ("SELECT * FROM score s WHERE NOT EXISTS (SELECT 1 FROM item WHERE owner = s.id)", Invalid, "only its own tables"),
+        ("SELECT * FROM score WHERE id < 18446744073709551615 * 18446744073709551615", Invalid, "overflows"),
+        ("SELECT * FROM score WHERE id < 1e308 * 10", Invalid, "overflows"),
+        ("SELECT * FROM score WHERE id < 1e999", Invalid, "out of range"),
+        ("SELECT * FROM score WHERE id < 1000000000000000000000000000000000000000", Invalid, "out of range"),
+        ("SELECT TOP 1 * FROM score", Invalid, "syntax error"),
+        ("SELECT * FROM score FETCH FIRST 1 ROWS ONLY", Invalid, "syntax error"),
+        ("SELECT * FROM score s FOR SHARE", Invalid, "syntax error"),
+        ("SELECT * INTO other FROM score", Invalid, "syntax error"),
+        ("SELECT * FROM score s QUALIFY id = 1", Invalid, "syntax error"),
+        ("SELECT DISTINCT points FROM score", Unsupported, "DISTINCT"),
+        ("SELECT DISTINCT * FROM chat", Unsupported, "DISTINCT"),
+        ("SELECT DISTINCT ON (points) * FROM score", Unsupported, "DISTINCT ON"),
+        ("SELECT * FROM score LIMIT 1, 2", Invalid, "syntax error"),
+        ("SELECT * FROM score AS s (a, b)", Unsupported, "not supported"),
+        ("SELECT * FROM score TABLESAMPLE SYSTEM (10)", Unsupported, "not supported"),
+        ("SELECT * FROM score WHERE id IS DISTINCT FROM 1", Unsupported, "expected a column"),
+        ("SELECT * FROM score ORDER BY id NULLS LAST", Unsupported, "NULLS"),
         ("DELETE FROM score", Unsupported, "DELETE"),
         ("SELECT count(*) FROM score", Unsupported, "functions"),
         ("SELECT points FROM score GROUP BY points", Unsupported, "GROUP"),
@@ -85,6 +102,22 @@ fn each_refusal_names_its_cause() {
 }
 
 #[test]
+fn distinct_is_honoured_with_the_key_and_whole_numbers_are_never_rounded() {
+    let mut stage = Stage::new(game());
+    stage.fill("score", 2, |n| row![n, 5]);
+    let mut count = |text: &str| stage.ask(1, text).unwrap().len();
+    assert_eq!(count("SELECT DISTINCT id, points FROM score"), 2);
+    assert_eq!(
+        count("SELECT * FROM score WHERE id IN (SELECT DISTINCT points - 5 FROM score)"),
+        1
+    );
+    assert_eq!(
+        count("SELECT * FROM score WHERE id < 18446744073709551617 - 18446744073709551616"),
+        1
+    );
+}
+
+#[test]
 fn queries_that_would_grow_without_bound_are_refused() {
     let mut stage = Stage::new(game());
     stage.put("avatar", row![1, 50, 50, 1]);
@@ -115,7 +148,7 @@ fn queries_that_would_grow_without_bound_are_refused() {
 fn spelling_does_not_matter() {
     let mut stage = guildmates();
     stage.put("score", row![1, 5]);
-    let text = "\u{feff}select DISTINCT S.Points -- the best\r\nfrom \"score\" AS s /* all */ where s.ID != :limit;";
+    let text = "\u{feff}select S.Points -- the best\r\nfrom \"score\" AS s /* all */ where s.ID != :limit;";
     assert_eq!(
         stage.ask(1, Query::new(text).bind("limit", 2)).unwrap(),
         ["score 1 5"]

@@ -4,6 +4,7 @@
 
 mod generate;
 mod sqlite;
+mod two_worlds;
 
 use crate::cache::{Cache, Rows};
 use crate::stage::{ADMIN, Stage, Writes, principal};
@@ -55,11 +56,17 @@ struct Run<'t> {
     tally: &'t mut Tally,
 }
 
+fn seeds(usual_count: u64) -> Range<u64> {
+    let Ok(seeds) = std::env::var("ORACLE_SEEDS") else {
+        return 0..usual_count;
+    };
+    let (first, end) = seeds.split_once("..").expect("a range of seeds");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
 #[test]
 fn caches_equal_sqlite_after_every_commit() {
-    let seeds = std::env::var("ORACLE_SEEDS").unwrap_or("0..300".into());
-    let (first, end) = seeds.split_once("..").expect("a range of seeds");
-    let seeds: Range<u64> = first.parse().unwrap()..end.parse().unwrap();
+    let seeds = seeds(300);
     let mut tally = Tally::new();
     seeds
         .clone()
