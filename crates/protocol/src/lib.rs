@@ -5,6 +5,7 @@
 //! specification.
 
 mod client;
+mod history;
 pub mod ops;
 mod query;
 mod server;
@@ -12,6 +13,7 @@ mod server;
 pub use client::{
     Action, ClientMessage, Hello, HelloExtension, Publish, Request, Resume, TimerCommand,
 };
+pub use history::HistoryMark;
 pub use query::{Query, QueryChange, QueryError, QueryErrorKind, QueryId, Rows, TableShape};
 pub use server::{Block, CloseReason, Found, Origin, ServerMessage, Welcome, WelcomeExtension};
 

@@ -14,6 +14,8 @@ pub struct Applied {
     pub call: Option<CallId>,
     pub receipt: Option<Receipt>,
     pub published: Option<Published>,
+    /// The term that this record begins.
+    pub term: Option<u64>,
     tag: Range<usize>,
     changes: Vec<StoredChange>,
     events: Vec<(TableId, Range<usize>)>,
@@ -89,6 +91,7 @@ impl Applied {
             *self = Applied::default();
         }
         (self.offset, self.call, self.receipt, self.tag) = (None, None, None, 0..0);
+        self.term = None;
         self.changes.clear();
         self.events.clear();
         self.bytes.clear();

@@ -3,6 +3,7 @@
 //! An image is exactly the world as it was at [`World::begin_image`], however many records are
 //! applied between its slices. Several may be open at once.
 
+use crate::terms::Terms;
 use crate::transaction::{check_row, load_row};
 use crate::world::Position;
 use crate::{Module, PIECE_BYTES_MAX, Stream, World};
@@ -26,6 +27,7 @@ const STAGED_MODULE: u8 = 4;
 const ROWS: u8 = 5;
 const STREAMS: u8 = 6;
 const END: u8 = 7;
+const TERMS: u8 = 16;
 
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct ImageId(u64);
@@ -81,6 +83,7 @@ impl World {
         let mut header = (FORMAT_VERSION, self.position).to_bytes();
         self.schema().encode(&mut header);
         let mut ready = VecDeque::from([(HEADER, header.into())]);
+        ready.extend(self.terms.to_bytes().map(|terms| (TERMS, terms.into())));
         for (kind, module) in [(MODULE, &self.module), (STAGED_MODULE, &self.staged.module)] {
             let Some(bytes) = module.as_ref().map(Module::bytes) else {
                 continue;
@@ -206,6 +209,7 @@ impl ImageLoader {
             (STAGED_MODULE, Some(world)) => {
                 world.staged.module = Some(Module::new(world.staged.take_pieces()));
             }
+            (TERMS, Some(world)) => world.terms = Terms::new(Codec::decode(&mut reader)?),
             (ROWS, Some(world)) => load_rows(world, &mut reader)?,
             (STREAMS, Some(world)) => load_streams(world, &mut reader)?,
             (END, Some(world)) if reader.varint()? == world.checksum() => self.complete = true,

@@ -19,6 +19,7 @@ mod runs;
 mod stream;
 mod streams;
 mod system;
+mod terms;
 mod timers;
 mod touched;
 mod transaction;

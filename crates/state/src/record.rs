@@ -56,6 +56,8 @@ pub enum Cause<'a> {
         acknowledged: u64,
         outcome: &'a [u8],
     },
+    /// A primary's first record. It also skips some stream IDs.
+    Term(u64),
 }
 
 const TIME: u8 = 1;
@@ -69,6 +71,7 @@ const PIECE: u8 = 8;
 const STAGE: u8 = 9;
 const UNSTAGE: u8 = 10;
 const PUBLISH: u8 = 11;
+const TERM: u8 = 16;
 const TAKES_OFFSET: u8 = 0x80;
 
 impl<'a> Cause<'a> {
@@ -98,6 +101,7 @@ impl<'a> Cause<'a> {
                 out.push(PIECE);
                 write_bytes(out, bytes);
             }
+            Cause::Term(term) => (TERM, *term).encode(out),
             Cause::Stage => out.push(STAGE),
             Cause::Unstage => out.push(UNSTAGE),
             &Cause::Publish {
@@ -136,6 +140,7 @@ impl<'a> Cause<'a> {
             ACKNOWLEDGE => Cause::Acknowledge(Codec::decode(reader)?, reader.varint()?),
             FORGET => Cause::Forget(Codec::decode(reader)?),
             PIECE => Cause::Piece(reader.bytes()?),
+            TERM => Cause::Term(reader.varint()?),
             STAGE => Cause::Stage,
             UNSTAGE => Cause::Unstage,
             PUBLISH => {

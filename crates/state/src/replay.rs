@@ -69,6 +69,7 @@ impl World {
                 }
                 applied.receipt = Some(Receipt::Outcome { request, outcome });
             }
+            Cause::Term(term) => applied.term = Some(term),
             Cause::Timer(call) => applied.call = Some(call),
             Cause::Session(session) => {
                 let (attachment, stream, epoch) =

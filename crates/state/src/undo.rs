@@ -1,6 +1,7 @@
 //! Takes back a failed transaction, or whole batches that a deposed primary could not commit.
 
 use crate::publish::{Replaced, Staged};
+use crate::terms::Terms;
 use crate::world::Position;
 use crate::{Module, Session, Stream, World};
 use std::ops::Range;
@@ -31,6 +32,7 @@ pub(crate) enum Step {
     Forgotten(Box<Stream>),
     Modules(Box<(Option<Module>, Staged)>),
     Migrated(Box<Replaced>),
+    TermBegun(Box<Terms>),
 }
 
 impl Undo {
@@ -94,6 +96,7 @@ impl World {
                 Step::SessionChanged(before) => drop(self.streams.set_session(*before)),
                 Step::Forgotten(stream) => self.streams.insert(*stream),
                 Step::Modules(before) => (self.module, self.staged) = *before,
+                Step::TermBegun(before) => self.terms = *before,
                 Step::Migrated(replaced) => self.undo_migration(*replaced),
             }
         }

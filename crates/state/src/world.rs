@@ -4,6 +4,7 @@ use crate::image::Images;
 use crate::publish::{Catalog, Staged};
 use crate::record::mismatch;
 use crate::streams::Streams;
+use crate::terms::Terms;
 use crate::touched::Pending;
 use crate::undo::Step;
 use crate::{Attachment, Cause, Module, RecordError, Stream, Undo, system};
@@ -24,6 +25,7 @@ pub struct World {
     pub(crate) staged: Staged,
     pub(crate) store: Store,
     pub(crate) streams: Streams,
+    pub(crate) terms: Terms,
     pub(crate) images: Images,
     pub(crate) pending: Pending,
     /// Room for a key that must be pieced together.
@@ -52,6 +54,7 @@ impl Default for World {
             staged: Staged::default(),
             store,
             streams: Streams::default(),
+            terms: Terms::default(),
             images: Images::default(),
             pending: Pending::default(),
             key: Vec::new(),
@@ -69,6 +72,7 @@ impl Clone for World {
             staged: self.staged.clone(),
             store: self.store.clone(),
             streams: self.streams.clone(),
+            terms: self.terms.clone(),
             images: Images::default(),
             pending: Pending::default(),
             key: Vec::new(),
@@ -102,7 +106,7 @@ impl World {
         self.position.offset
     }
 
-    /// When the latest record ran, by the primary's clock. It never goes back.
+    /// When the latest record ran, in world time. It never goes back.
     #[inline]
     pub fn time(&self) -> Timestamp {
         self.position.time
@@ -225,7 +229,8 @@ impl World {
             self.store.checksum(),
             self.streams.checksum(),
         );
-        xxh3_64(&(self.position, parts, module, self.staged.checksum()).to_bytes())
+        let all = (self.position, parts, module, self.staged.checksum());
+        xxh3_64(&all.to_bytes()) ^ self.terms.checksum().unwrap_or(0)
     }
 
     /// Lets transactions leave changes to indexes for later, which is quicker. Until
@@ -296,6 +301,7 @@ impl World {
                     .ok_or_else(|| no_stream(stream))?;
                 Step::Forgotten(Box::new(forgotten))
             }
+            Cause::Term(term) => self.begin_term(term)?,
             Cause::Piece(_) | Cause::Stage | Cause::Unstage => self.apply_staging(cause)?,
             Cause::Publish {
                 request,

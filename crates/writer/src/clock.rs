@@ -1,37 +1,10 @@
-//! The time that logic sees, and the stopwatch that measures it.
+//! The stopwatch that measures logic.
 
 use crate::WriterConfig;
 use std::time::Duration;
-use worldkeep_schema::{Clock, Moment, Timestamp};
 
-/// While it is ahead of the wall clock, world time loses one part in this many.
-const SLEW: u32 = 16;
 /// Reading the CPU clock is a system call, so slices that are closer than this share one reading.
 const CPU_MARK_LASTS: Duration = Duration::from_millis(1);
-
-/// Follows the primary's wall clock, but never goes back and never stands still: if the wall clock
-/// is behind, after a jump or a failover, it runs a little slow until the two meet.
-#[derive(Default)]
-pub(crate) struct WorldClock {
-    base: (Moment, Timestamp),
-}
-
-impl WorldClock {
-    pub(crate) fn new(now: Moment, at_least: Timestamp) -> Self {
-        WorldClock {
-            base: (now, at_least),
-        }
-    }
-
-    pub(crate) fn read(&mut self, clock: Clock) -> Timestamp {
-        let passed = clock.now.since(self.base.0);
-        let least = self.base.1 + (passed - passed / SLEW);
-        if clock.wall >= least {
-            self.base = (clock.now, clock.wall);
-        }
-        clock.wall.max(least)
-    }
-}
 
 pub(crate) struct Stopwatch {
     read: Option<fn() -> Duration>,

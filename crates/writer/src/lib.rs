@@ -33,7 +33,7 @@ pub use timer_errors::TimerErrors;
 use backlog::Backlog;
 use budget::Budgets;
 use bytes::Bytes;
-use clock::{Stopwatch, WorldClock};
+use clock::Stopwatch;
 use foresight::{Coming, Foresight};
 use intake::{Intake, Waiting};
 use ledger::Ledger;
@@ -48,7 +48,7 @@ use timer_errors::Tallies;
 use timers::Round;
 use worldkeep_logic::{LogLine, Logic};
 use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader};
-use worldkeep_state::{Applied, CallInput, Input, Module, RecordError, World};
+use worldkeep_state::{Applied, CallInput, Cause, Input, Module, RecordError, World};
 
 /// One poll works on inputs for about this long, or on this many, before it proposes what it has.
 const SLICE: Duration = Duration::from_micros(400);
@@ -86,7 +86,8 @@ pub struct Writer {
 /// What a primary knows beyond the world. None of it outlives the term.
 #[derive(Default)]
 struct Lead {
-    clock: WorldClock,
+    /// Whether the record that begins the term has been written.
+    has_begun: bool,
     intake: Intake,
     budgets: Budgets,
     foresight: Foresight,
@@ -147,7 +148,6 @@ impl Writer {
         self.term = Some(term);
         self.ledger.now = clock.now;
         self.lead = Lead {
-            clock: WorldClock::new(clock.now, self.world().time()),
             budgets: Budgets::new(&self.config),
             sessions: Sessions::new(clock.now),
             ..Lead::default()
@@ -199,16 +199,20 @@ impl Writer {
     }
 
     /// Does one slice of work. Returns when to poll again if nothing arrives, which may be now.
+    /// `clock.wall` is taken for the world's time.
     pub fn poll(&mut self, clock: Clock) -> Option<Moment> {
         self.track_modules();
-        self.term?;
+        let term = self.term?;
         self.retry_for_publish();
         self.advance(clock.now);
-        self.ledger.time = self.lead.clock.read(clock);
+        self.ledger.time = clock.wall.max(self.world().time());
         self.lead.stalled = self.is_too_far_ahead();
         self.lead.logging_publish &= self.lead.stalled;
         if self.lead.stalled || matches!(self.modules.active(), Some(Compiled::Pending)) {
             return None;
+        }
+        if !std::mem::replace(&mut self.lead.has_begun, true) {
+            self.ledger.record(&Cause::Term(term));
         }
         self.stopwatch.restart();
         self.advance_publish();

@@ -14,7 +14,7 @@ use worldkeep_state::{Cause, Run, Timer, Transaction, TransactionError, World};
 
 pub(crate) const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) const SLICE_TIMERS_MAX: usize = 128;
-/// The wall clock may jump while the writer sleeps.
+/// World time may jump while the writer sleeps.
 pub(crate) const SLEEP_MAX: Duration = Duration::from_millis(500);
 /// A timer that is catching up from further behind than this takes turns with the others. In the
 /// order of due times it would keep them all as late as it is.

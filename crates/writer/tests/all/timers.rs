@@ -85,12 +85,14 @@ fn each_tick_fires_once_across_a_failover() {
 }
 
 #[test]
-fn time_neither_goes_back_nor_stops_when_the_wall_clock_jumps_back() {
+fn the_logged_time_never_goes_back() {
     let mut rig = with_timer("t", Some(100), false);
     rig.run_seconds(1);
+    let before = rig.committed.time();
     rig.clock.wall = rig.clock.wall - millis(500);
-    rig.run_for(Duration::from_secs(1), millis(10));
-    assert_eq!(rig.notes().len(), 19);
+    rig.fail_over(0);
+    rig.settle();
+    assert_eq!(rig.committed.time(), before);
     rig.run_seconds(9);
     assert_eq!(rig.committed.time(), rig.clock.wall);
 }

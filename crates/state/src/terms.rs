@@ -1,0 +1,150 @@
+//! The latest terms of a world's history, by which a copy of it proves where it comes from.
+
+use crate::World;
+use crate::record::{RecordError, mismatch};
+use crate::undo::Step;
+use worldkeep_protocol::HistoryMark;
+use worldkeep_schema::{Codec, Offset, StreamId};
+use xxhash_rust::xxh3::xxh3_64;
+
+const TERMS_KEPT_MAX: usize = 1024;
+/// Each term skips up to this many stream IDs, by its random bits, so that two histories do not
+/// issue the same ones. A stream ID is in every request's record, where 7 more bits cost a byte.
+const SKIPPED_STREAMS_LIMIT: u64 = 1 << 36;
+/// Arithmetic on lower IDs cannot overflow.
+const STREAM_ID_LIMIT: u64 = u64::MAX / 4;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Terms {
+    /// Oldest first.
+    starts: Vec<TermStart>,
+    checksum: Option<u64>,
+}
+
+/// Where the world stood when a primary began to write.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) struct TermStart {
+    term: u64,
+    offset: Offset,
+    last_stream: StreamId,
+}
+
+impl Terms {
+    pub(crate) fn new(starts: Vec<TermStart>) -> Self {
+        Terms {
+            checksum: (!starts.is_empty()).then(|| xxh3_64(&starts.to_bytes())),
+            starts,
+        }
+    }
+
+    /// `None` if there are none, as in a world of format 1.
+    pub(crate) fn checksum(&self) -> Option<u64> {
+        self.checksum
+    }
+
+    pub(crate) fn to_bytes(&self) -> Option<Vec<u8>> {
+        (!self.starts.is_empty()).then(|| self.starts.to_bytes())
+    }
+}
+
+impl World {
+    /// Names this point of this history.
+    pub fn history_mark(&self) -> HistoryMark {
+        HistoryMark {
+            term: self.terms.starts.last().map_or(0, |start| start.term),
+            offset: self.offset(),
+        }
+    }
+
+    /// Whether this world came by way of `mark`. `None` if that is too long ago to tell.
+    pub fn has_passed(&self, mark: HistoryMark) -> Option<bool> {
+        let starts = &self.terms.starts;
+        let end_before = |next: usize| starts.get(next).map_or(self.offset(), |next| next.offset);
+        if let Some(found) = starts.iter().rposition(|start| start.term == mark.term) {
+            return Some(mark.offset <= end_before(found + 1));
+        }
+        let may_be_older = mark.term == 0 || starts.len() >= TERMS_KEPT_MAX;
+        (!may_be_older || mark.offset > end_before(0)).then_some(false)
+    }
+
+    /// If so, whoever holds this stream can have seen no other history through it.
+    pub fn is_from_latest_term(&self, stream: StreamId) -> bool {
+        (self.terms.starts.last()).is_none_or(|start| stream > start.last_stream)
+    }
+
+    pub(crate) fn begin_term(&mut self, term: u64) -> Result<Step, RecordError> {
+        let skipped = xxh3_64(&term.to_le_bytes()) % SKIPPED_STREAMS_LIMIT;
+        let last_stream = (self.position.last_stream.0.checked_add(skipped))
+            .filter(|last| *last < STREAM_ID_LIMIT)
+            .ok_or_else(|| mismatch("the stream IDs are used up"))?;
+        let mut starts = self.terms.starts.clone();
+        starts.drain(..starts.len().saturating_sub(TERMS_KEPT_MAX - 1));
+        starts.push(TermStart {
+            term,
+            offset: self.offset(),
+            last_stream: self.position.last_stream,
+        });
+        self.position.last_stream = StreamId(last_stream);
+        let before = std::mem::replace(&mut self.terms, Terms::new(starts));
+        Ok(Step::TermBegun(Box::new(before)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Cause, ImageLoader, Undo};
+
+    /// Each term makes this many commits.
+    fn world_of(terms: impl IntoIterator<Item = (u64, u64)>) -> World {
+        let (mut world, mut undo) = (World::new(), Undo::default());
+        for (term, commits) in terms {
+            world.record(&Cause::Term(term), &mut undo, &mut Vec::new());
+            world.position.offset.0 += commits;
+        }
+        ImageLoader::load(world.image()).unwrap()
+    }
+
+    fn mark(term: u64, offset: u64) -> HistoryMark {
+        let offset = Offset(offset);
+        HistoryMark { term, offset }
+    }
+
+    #[test]
+    fn a_world_has_passed_only_the_marks_of_its_own_history() {
+        let world = world_of([(10, 5), (20, 5)]);
+        assert_eq!(world.history_mark(), mark(20, 10));
+        for passed in [mark(10, 0), mark(10, 5), mark(20, 3), mark(20, 10)] {
+            assert_eq!(world.has_passed(passed), Some(true));
+        }
+        for erased in [mark(10, 6), mark(21, 6), mark(9, 0), mark(20, 11)] {
+            assert_eq!(world.has_passed(erased), Some(false));
+        }
+    }
+
+    #[test]
+    fn a_term_that_is_no_longer_kept_proves_nothing_either_way() {
+        let world = world_of((1..=TERMS_KEPT_MAX as u64 + 1).map(|term| (term, 1)));
+        assert_eq!(world.has_passed(mark(1, 1)), None);
+        assert_eq!(world.has_passed(mark(1, 2)), Some(false));
+        assert_eq!(world.has_passed(mark(2, 2)), Some(true));
+    }
+
+    #[test]
+    fn two_histories_issue_streams_far_apart() {
+        let [one, other] = [20, 21].map(|term| world_of([(10, 1), (term, 1)]).next_stream());
+        assert!(one.0.abs_diff(other.0) > 1 << 24);
+    }
+
+    #[test]
+    fn a_term_that_did_not_commit_is_undone() {
+        let (mut world, mut undo) = (world_of([(10, 1)]), Undo::default());
+        let before = world.checksum();
+        world.record(&Cause::Term(20), &mut undo, &mut Vec::new());
+        world.undo(&mut undo);
+        assert_eq!(
+            (world.checksum(), world.history_mark()),
+            (before, mark(10, 1))
+        );
+    }
+}
