@@ -22,10 +22,15 @@ pub enum Command {
     /// answer. Give it to either of them. A primary commits the change; any other voter makes it alone.
     /// **If one of their disks is old or empty, commits that only it and the removed voter held are lost.**
     Remove(VoterId),
+    /// Gives up the entries that this voter knows it has lost, and that no other voter has. Give it
+    /// to each voter that waits for this. **They may have been confirmed.**
+    AcceptLoss,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum CommandError {
+    #[error("this voter is not waiting for a loss to be accepted")]
+    NoLoss,
     #[error("this node is an edge; ask a voter")]
     NotVoter,
     #[error("this voter is not the primary{}", .0.map(|id| format!("; ask {id}")).unwrap_or_default())]
@@ -112,6 +117,11 @@ pub struct Counters {
     pub elections: u64,
     pub checkpoints: u64,
     pub restores: u64,
+    /// Findings of damaged or missing files, and those of them whose files have been replaced.
+    pub damage_found: u64,
+    pub damage_repaired: u64,
+    pub scrubbed_bytes: u64,
+    pub scrub_passes: u64,
 }
 
 impl Status {

@@ -6,11 +6,11 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 
-use worldkeep_log::{Entry, Job, Position, Recovered};
+use worldkeep_log::{Entry, Job, Position};
 use worldkeep_schema::Moment;
 
+use crate::Tuning;
 use crate::context::Context;
-use crate::{Fatal, Tuning};
 
 /// Bounds both the reads under way and the runs kept, so a run is used before it is displaced.
 const RUNS_MAX: usize = 8;
@@ -35,6 +35,8 @@ pub(crate) struct Log {
     missed: RefCell<Vec<u64>>,
     /// The token, first index and start of each read under way.
     reads: Vec<(u64, u64, Moment)>,
+    /// The last entry that the disk could not read. Readers wait until it has been pruned.
+    unreadable: u64,
 }
 
 pub(crate) enum Read {
@@ -54,9 +56,10 @@ impl Log {
         }
     }
 
-    pub fn recovered(disk: &Recovered) -> Self {
-        let mut log = Self::starting_after(disk.base);
-        disk.entries.iter().for_each(|entry| log.extend_to(*entry));
+    /// A log whose entries are all on disk.
+    pub fn of(base: Position, entries: &[Position]) -> Self {
+        let mut log = Self::starting_after(base);
+        entries.iter().for_each(|entry| log.extend_to(*entry));
         log
     }
 
@@ -103,6 +106,19 @@ impl Log {
         let limit = too_new.map_or(self.end.index, |start| start.index - 1);
         self.position(limit.min(other.index))
             .filter(|position| position.term <= other.term)
+    }
+
+    /// The last position that both logs hold.
+    pub fn last_shared(&self, other: &Log) -> Option<Position> {
+        let mut candidate = other.end;
+        while !self.holds(candidate) {
+            candidate = other.last_possible_match(self.last_possible_match(candidate)?)?;
+        }
+        Some(candidate)
+    }
+
+    pub fn unreadable(&self) -> Option<u64> {
+        Some(self.unreadable).filter(|index| *index > self.base.index)
     }
 
     /// Whether so much is stuck in the tail that no more should be accepted.
@@ -195,7 +211,7 @@ impl Log {
     pub fn fetch_missed(&mut self, cx: &mut Context) {
         let last = self.evicted_through();
         for first in self.missed.take() {
-            let on_disk = first > self.base.index && first <= last;
+            let on_disk = first > self.base.index.max(self.unreadable) && first <= last;
             let asked = self.reads.iter().any(|(_, asked, _)| *asked == first);
             if on_disk && !asked && self.reads.len() < RUNS_MAX {
                 let token = cx.token();
@@ -215,7 +231,7 @@ impl Log {
         self.reads.iter().map(|(.., since)| *since).min()
     }
 
-    pub fn fetched(&mut self, cx: &mut Context, token: u64, entries: Vec<Entry>) {
+    pub fn fetched(&mut self, token: u64, entries: Vec<Entry>) {
         let Some(read) = self.reads.iter().position(|(asked, ..)| *asked == token) else {
             return;
         };
@@ -223,8 +239,8 @@ impl Log {
         if !entries.is_empty() {
             self.runs.truncate(RUNS_MAX - 1);
             self.runs.push_front(entries);
-        } else if first > self.base.index {
-            cx.stop(Fatal::Unreadable(format!("log entry {first}")));
+        } else {
+            self.unreadable = self.unreadable.max(first);
         }
     }
 }

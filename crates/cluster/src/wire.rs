@@ -192,6 +192,8 @@ pub(crate) struct Answer {
     pub term: u64,
     /// Unsynced entries included.
     pub end: Place,
+    /// How far the log went before damage, if the voter has yet to recover from that.
+    pub lost_through: Place,
 }
 
 #[derive(Clone, Debug, Codec)]
@@ -216,7 +218,8 @@ pub(crate) enum Supply {
 /// Names a checkpoint on one run of one voter. Two voters may cut the same state differently.
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
 pub(crate) struct Manifest {
-    pub holder_boot: u64,
+    /// Differs for each run of the holder, and whenever it has found a checkpoint damaged.
+    pub edition: u64,
     pub position: Place,
     pub chunk_count: u64,
     pub data_bytes: u64,
@@ -322,9 +325,9 @@ impl Message {
 }
 
 impl Manifest {
-    pub fn new(holder_boot: u64, checkpoint: &Checkpoint) -> Self {
+    pub fn new(edition: u64, checkpoint: &Checkpoint) -> Self {
         Self {
-            holder_boot,
+            edition,
             position: Place(checkpoint.position),
             chunk_count: checkpoint.chunk_count,
             data_bytes: checkpoint.data_bytes,

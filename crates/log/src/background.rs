@@ -1,16 +1,22 @@
-//! The background lane: checkpoints, new segments, deletions and free space.
+//! The background lane: checkpoints, new segments, deletions, the scrub and free space.
 //!
 //! A full disk fails a checkpoint or postpones a segment, and harms nothing else.
+
+use bytes::Bytes;
 
 use crate::checkpoint::{self, Saved, Unfinished};
 use crate::disk::Directory;
 use crate::job::{BackgroundChore, Chore, LogChore};
-use crate::{Config, Disk, Done, Error, Job, Output, Position, Upkeep, segment};
+use crate::scrub::{Extent, Extents, Files, Scrub, Target};
+use crate::{Checks, Config, Disk, Done, Error, Job, Output, Position, Upkeep, segment};
 
 /// The worker for [`Lane::Background`](crate::Lane::Background).
 pub struct Background<D: Disk> {
     directory: Directory<D>,
     config: Config,
+    checks: Checks,
+    extents: Extents,
+    scrub: Scrub,
     saved: Vec<Saved>,
     unfinished: Option<(Position, Unfinished<D>)>,
     /// The number and size of a segment that the log is waiting for.
@@ -20,10 +26,19 @@ pub struct Background<D: Disk> {
 }
 
 impl<D: Disk> Background<D> {
-    pub(crate) fn new(directory: Directory<D>, config: Config, saved: Option<Saved>) -> Self {
+    pub(crate) fn new(
+        directory: Directory<D>,
+        config: Config,
+        checks: Checks,
+        extents: Extents,
+        saved: Option<Saved>,
+    ) -> Self {
         Background {
             directory,
             config,
+            checks,
+            extents,
+            scrub: Scrub::default(),
             saved: Vec::from_iter(saved),
             unfinished: None,
             wanted_segment: None,
@@ -62,21 +77,68 @@ impl<D: Disk> Background<D> {
                 position,
                 chunk,
             } => {
-                let data = match self
-                    .saved
-                    .iter()
-                    .find(|saved| saved.checkpoint.position == position)
-                {
-                    Some(saved) => saved.read_chunk(&self.directory, chunk)?,
-                    None => None,
-                };
+                let data = self.read_chunk(position, chunk, output)?;
                 output.done.push(Done::Chunk { token, chunk, data });
             }
+            Job::Inspect { scrub_bytes } => self.inspect(scrub_bytes, output)?,
             Job::CheckSpace => self.catch_up(output)?,
             Job::Upkeep(Upkeep(Chore::ForBackground(chore))) => self.do_chore(chore, output)?,
             other => panic!("the background lane was given {other:?}"),
         }
         Ok(())
+    }
+
+    fn read_chunk(
+        &mut self,
+        position: Position,
+        chunk: u64,
+        output: &mut Output,
+    ) -> Result<Option<Bytes>, Error> {
+        let Some(saved) = checkpoint::find(&self.saved, position) else {
+            return Ok(None);
+        };
+        match saved.read_chunk(&self.directory, chunk) {
+            Err(error) if error.is_damage() => {
+                self.report(Target::Checkpoint(position), error.finding(), output);
+                Ok(None)
+            }
+            result => result,
+        }
+    }
+
+    fn inspect(&mut self, scrub_bytes: u64, output: &mut Output) -> Result<(), Error> {
+        let segments = &self.extents.lock().clone();
+        let files = Files {
+            directory: &self.directory,
+            checkpoints: &self.saved,
+            segments,
+        };
+        let mut findings = files.missing()?;
+        if findings.is_empty() && scrub_bytes > 0 {
+            output.done.push(Done::Scrubbed {
+                bytes: self.scrub.step(&files, scrub_bytes, &mut findings)?,
+                is_pass_finished: self.scrub.is_finished(),
+            });
+        }
+        for (target, finding) in findings {
+            self.report(target, finding, output);
+        }
+        Ok(())
+    }
+
+    fn report(&mut self, damaged: Target, finding: String, output: &mut Output) {
+        match damaged {
+            Target::Checkpoint(position) => {
+                self.saved
+                    .retain(|saved| saved.checkpoint.position != position);
+                output
+                    .done
+                    .push(Done::CheckpointDamaged { position, finding });
+            }
+            Target::Segment(Extent { number, .. }) => {
+                output.tell_log(LogChore::SegmentDamaged { number, finding })
+            }
+        }
     }
 
     fn write_chunk(&mut self, data: &[u8], output: &mut Output) -> Result<(), Error> {
@@ -94,7 +156,7 @@ impl<D: Disk> Background<D> {
         let Some((position, mut unfinished)) = self.unfinished.take() else {
             return Ok(());
         };
-        match unfinished.finish(&self.directory) {
+        match unfinished.finish(&self.directory, self.checks) {
             Ok(saved) => {
                 output
                     .done
@@ -111,18 +173,19 @@ impl<D: Disk> Background<D> {
         }
     }
 
-    /// Only a full disk is survived. A disk that fails or returns other data is not to be trusted
-    /// with the log either.
+    /// A full disk is survived, and so is a file that does not read back. A disk that fails a write
+    /// is not to be trusted with the log either, nor is memory that gave a wrong image.
     fn give_up(
         &mut self,
         position: Position,
         error: Error,
         output: &mut Output,
     ) -> Result<(), Error> {
-        if !error.is_disk_full() {
-            return Err(error);
-        }
-        let reason = "the disk has no room for a checkpoint".to_string();
+        let reason = match error {
+            _ if error.is_disk_full() => "the disk has no room for a checkpoint".to_string(),
+            _ if error.is_damage() => error.finding(),
+            _ => return Err(error),
+        };
         output
             .done
             .push(Done::CheckpointFailed { position, reason });
@@ -150,6 +213,14 @@ impl<D: Disk> Background<D> {
                 for index in self.directory.numbered(checkpoint::PREFIX)? {
                     if index < checkpoints_before {
                         self.directory.remove(&checkpoint::name(index))?;
+                    }
+                }
+                // Format 1 set damaged files aside, and nothing deleted them.
+                for name in self.directory.list()? {
+                    let is_ours =
+                        name.starts_with(segment::PREFIX) || name.starts_with(checkpoint::PREFIX);
+                    if is_ours && name.ends_with(".damaged") {
+                        self.directory.remove(&name)?;
                     }
                 }
             }

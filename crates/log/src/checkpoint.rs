@@ -6,8 +6,8 @@
 use bytes::Bytes;
 
 use crate::disk::{BULK_SYNC_BYTES, Directory, File, numbered_name};
-use crate::record::{FORMAT_VERSION, HEADER_BYTES, Record};
-use crate::{Checkpoint, Disk, Error, Position};
+use crate::record::{CHUNK_DATA_OFFSET, HEADER_BYTES, Record};
+use crate::{Checkpoint, Checks, Disk, Error, Position};
 
 pub(crate) const PREFIX: &str = "checkpoint-";
 pub(crate) const UNFINISHED: &str = "checkpoint.unfinished";
@@ -56,13 +56,13 @@ impl<D: Disk> Unfinished<D> {
         Ok(())
     }
 
-    pub fn finish(&mut self, directory: &Directory<D>) -> Result<Saved, Error> {
+    pub fn finish(&mut self, directory: &Directory<D>, checks: Checks) -> Result<Saved, Error> {
         self.write(Record::CheckpointEnd {
             chunk_count: self.chunk_count,
         })?;
         self.file.sync()?;
         self.file.forget_cached();
-        let saved = Saved::verify(&self.file)?;
+        let saved = Saved::verify(&self.file, checks)?;
         directory.rename(UNFINISHED, &name(saved.checkpoint.position.index))?;
         Ok(saved)
     }
@@ -76,15 +76,21 @@ impl<D: Disk> Unfinished<D> {
     }
 }
 
-/// A verified checkpoint, and where its chunks lie.
+/// A verified checkpoint, and where its records lie.
 pub(crate) struct Saved {
     pub checkpoint: Checkpoint,
-    chunk_offsets: Vec<u64>,
+    /// The offset and checksum of the start record, each chunk and the end record.
+    records: Vec<(u64, u32)>,
+}
+
+pub(crate) fn find(all: &[Saved], position: Position) -> Option<&Saved> {
+    all.iter()
+        .find(|saved| saved.checkpoint.position == position)
 }
 
 impl Saved {
     /// Reads the whole file, one record at a time.
-    pub fn verify<D: Disk>(file: &File<D>) -> Result<Saved, Error> {
+    pub fn verify<D: Disk>(file: &File<D>, checks: Checks) -> Result<Saved, Error> {
         let start = read_record(file, 0)?;
         let mut checkpoint = match Record::decode(&mut &start[..]) {
             Some(Record::CheckpointStart { position, metadata }) => Checkpoint {
@@ -93,36 +99,57 @@ impl Saved {
                 chunk_count: 0,
                 data_bytes: 0,
             },
-            Some(Record::OtherVersion(found)) => {
-                return Err(Error::Version {
-                    path: file.path.clone(),
-                    found,
-                    supported: FORMAT_VERSION,
-                });
-            }
+            Some(Record::OtherVersion(found)) => return Err(file.other_version(found)),
             _ => return Err(file.damaged(0)),
         };
-        let mut chunk_offsets = Vec::new();
+        let mut check = (checks.image)();
+        let wrong = |reason| Error::WrongImage {
+            path: file.path.clone(),
+            reason,
+        };
+        let mut records = vec![(0, Record::checksum(&start))];
         let mut offset = start.len() as u64;
         loop {
             let record = read_record(file, offset)?;
+            records.push((offset, Record::checksum(&record)));
             match Record::decode(&mut &record[..]) {
                 Some(Record::Chunk { number, data }) if number == checkpoint.chunk_count => {
+                    check(Some(data)).map_err(wrong)?;
                     checkpoint.chunk_count += 1;
                     checkpoint.data_bytes += data.len() as u64;
-                    chunk_offsets.push(offset);
                     offset += record.len() as u64;
                 }
                 Some(Record::CheckpointEnd { chunk_count })
                     if chunk_count == checkpoint.chunk_count =>
                 {
+                    check(None).map_err(wrong)?;
                     return Ok(Saved {
                         checkpoint,
-                        chunk_offsets,
+                        records,
                     });
                 }
                 _ => return Err(file.damaged(offset)),
             }
+        }
+    }
+
+    pub fn open<D: Disk>(&self, directory: &Directory<D>) -> Result<File<D>, Error> {
+        directory.open(&name(self.checkpoint.position.index))
+    }
+
+    /// The very record that was verified, or `None` past the last.
+    pub fn read_record<D: Disk>(
+        &self,
+        file: &File<D>,
+        number: u64,
+    ) -> Result<Option<Bytes>, Error> {
+        let Some(&(offset, checksum)) = self.records.get(number as usize) else {
+            return Ok(None);
+        };
+        let record = read_record(file, offset)?;
+        match Record::decode(&mut &record[..]) {
+            Some(_) if Record::checksum(&record) == checksum => Ok(Some(record)),
+            _ => Err(file.damaged(offset)),
         }
     }
 
@@ -131,17 +158,11 @@ impl Saved {
         directory: &Directory<D>,
         chunk: u64,
     ) -> Result<Option<Bytes>, Error> {
-        let Some(&offset) = self.chunk_offsets.get(chunk as usize) else {
+        if chunk >= self.checkpoint.chunk_count {
             return Ok(None);
-        };
-        let file = directory.open(&name(self.checkpoint.position.index))?;
-        let record = read_record(&file, offset)?;
-        match Record::decode(&mut &record[..]) {
-            Some(Record::Chunk { number, data }) if number == chunk => {
-                Ok(Some(record.slice_ref(data)))
-            }
-            _ => Err(file.damaged(offset)),
         }
+        let record = self.read_record(&self.open(directory)?, chunk + 1)?;
+        Ok(record.map(|record| record.slice(CHUNK_DATA_OFFSET..)))
     }
 }
 

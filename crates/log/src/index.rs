@@ -12,30 +12,66 @@ use crate::segment::Located;
 #[derive(Clone, Copy)]
 pub(crate) struct Slot {
     pub position: Position,
-    pub data_bytes: u32,
     pub segment: u64,
     pub offset: u64,
     pub record_bytes: u32,
+    /// Tells this record from another that was put in its place, with a good checksum of its own.
+    pub checksum: u32,
 }
 
-#[derive(Default)]
+impl Slot {
+    /// `None` unless the record is an entry.
+    pub fn of(segment: u64, located: &Located) -> Option<Self> {
+        let Record::Entry { position, .. } = located.record else {
+            return None;
+        };
+        Some(Slot {
+            position,
+            segment,
+            offset: located.offset,
+            record_bytes: located.bytes,
+            checksum: located.checksum,
+        })
+    }
+}
+
+#[derive(Clone, Default)]
 pub(crate) struct Index {
     base: Position,
+    /// The entry before the first was lost, and may have been of an earlier term.
+    is_base_presumed: bool,
     slots: VecDeque<Slot>,
-    metadata: Option<Vec<u8>>,
 }
 
 impl Index {
+    pub fn starting_after(base: Position) -> Self {
+        Index {
+            base,
+            ..Index::default()
+        }
+    }
+
+    pub fn presumed_before(first: Position) -> Self {
+        Index {
+            is_base_presumed: true,
+            ..Index::starting_after(first.presumed_predecessor())
+        }
+    }
+
+    /// Gives up the first entry for a true base, unless the checkpoint shows that the base is true.
+    pub fn prove_base(&mut self, checkpoint: Position) {
+        if std::mem::take(&mut self.is_base_presumed) && self.base != checkpoint {
+            let first = self.slots.pop_front().expect("it holds the checkpoint");
+            self.base = first.position;
+        }
+    }
+
     pub fn base(&self) -> Position {
         self.base
     }
 
     pub fn last(&self) -> Position {
         self.slots.back().map_or(self.base, |slot| slot.position)
-    }
-
-    pub fn metadata(&self) -> Option<&[u8]> {
-        self.metadata.as_deref()
     }
 
     pub fn get(&self, index: u64) -> Option<&Slot> {
@@ -59,32 +95,31 @@ impl Index {
     #[must_use]
     pub fn apply(&mut self, segment: u64, located: &Located) -> bool {
         match located.record {
-            Record::Entry { position, data, .. } if position.index == self.last().index + 1 => {
-                self.slots.push_back(Slot {
-                    position,
-                    data_bytes: data.len() as u32,
-                    segment,
-                    offset: located.offset,
-                    record_bytes: located.bytes,
-                });
+            Record::Entry { position, .. } if position.index == self.last().index + 1 => {
+                self.slots.extend(Slot::of(segment, located));
             }
             Record::EndAt(last) | Record::SegmentStart { last, .. } => self.end_at(last),
-            Record::Metadata(data) => self.set_metadata(data),
+            Record::Metadata(_) | Record::LostThrough(_) => {}
             _ => return false,
         }
         true
     }
 
-    pub fn set_metadata(&mut self, data: &[u8]) {
-        data.clone_into(self.metadata.get_or_insert_default());
+    pub fn push(&mut self, slot: Slot) {
+        self.slots.push_back(slot);
     }
 
-    fn end_at(&mut self, last: Position) {
+    /// The first segment that holds an entry after this index.
+    pub fn first_segment_after(&self, index: u64) -> Option<u64> {
+        let first = self.get(index.max(self.base.index) + 1);
+        first.map(|slot| slot.segment)
+    }
+
+    pub fn end_at(&mut self, last: Position) {
         if self.holds(last) {
             self.slots.truncate((last.index - self.base.index) as usize);
         } else {
-            self.slots.clear();
-            self.base = last;
+            *self = Index::starting_after(last);
         }
     }
 

@@ -14,6 +14,26 @@ pub struct Position {
     pub index: u64,
 }
 
+impl Position {
+    /// Beyond the end of every log.
+    pub const UNKNOWN: Position = Position {
+        term: 1 << 61,
+        index: 1 << 61,
+    };
+
+    /// The position before this one, unless this one begins its term. In that case no log holds
+    /// the position that is returned. So a log that does hold it may always go on with this one.
+    pub fn presumed_predecessor(self) -> Position {
+        match self.index {
+            0 | 1 => Position::default(),
+            _ => Position {
+                index: self.index - 1,
+                ..self
+            },
+        }
+    }
+}
+
 /// One replicated entry. The log interprets neither `kind` nor `data`.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct Entry {
@@ -47,10 +67,16 @@ pub struct Recovered {
     pub base: Position,
     /// Without their data, which [`Job::Read`] fetches.
     pub entries: Vec<Position>,
+    /// How far the log once went, if that is known to be past its end. [`Position::UNKNOWN`] if the
+    /// directory was empty, or the end was lost too. It lasts until a [`Job::LostThrough`].
+    pub lost_through: Position,
+    /// Stretches of whole entries that damage has cut off from the log. Each ends past the log's
+    /// end, and is kept until the log gets there. [`Job::ReadStranded`] fetches them.
+    pub stranded: Vec<Vec<Position>>,
     /// Bytes of an interrupted write that were trimmed. Normal after a power cut.
     pub torn_bytes: u64,
-    /// Synced data that could not be read, one sentence a finding. If there is any, the log may end
-    /// earlier than it did (and than `metadata` suggests), and has to be refilled from a peer.
+    /// Synced data that could not be read, one sentence a finding. Pruning through the log's end
+    /// deletes the files.
     pub damage: Vec<String>,
 }
 
@@ -70,7 +96,7 @@ pub enum Lane {
 
 /// A request to the disk. Tokens mean nothing to it, and come back in the answer.
 ///
-/// Changes (`Append`, `EndAt`, `Metadata`) wait in memory for a `Sync`. Those that are performed
+/// Changes (`Append`, `EndAt`, `Metadata`, `LostThrough`) wait in memory for a `Sync`. Those that are performed
 /// together end up in one group, which is recovered whole or not at all.
 #[derive(Clone, Debug)]
 pub enum Job {
@@ -82,6 +108,8 @@ pub enum Job {
     EndAt(Position),
     /// Replaces the small value kept beside the log: term, vote, members and the like.
     Metadata(Bytes),
+    /// Replaces [`Recovered::lost_through`] for later starts.
+    LostThrough(Position),
     /// Answered by [`Done::Synced`] once all earlier changes are on disk.
     Sync {
         token: u64,
@@ -93,6 +121,20 @@ pub enum Job {
         last: u64,
         bytes_max: usize,
     },
+    /// The same for [`Recovered::stranded`], up to the end of a stretch that has `first`.
+    ReadStranded {
+        token: u64,
+        first: Position,
+        bytes_max: usize,
+    },
+    /// Looks for missing files, and reads about this much of the files again to find damage.
+    /// Answered by [`Done::Scrubbed`] unless that is zero. Send it about once a second.
+    Inspect {
+        scrub_bytes: u64,
+    },
+    /// Moves on to a new segment, so that the log so far can be deleted. Answered by
+    /// [`Done::SegmentEnded`].
+    EndSegment,
     /// Allows entries up to this index, and checkpoints before it, to be deleted. Nothing past the
     /// newest saved checkpoint is ever deleted, whatever is asked.
     Prune {
@@ -129,6 +171,9 @@ impl Job {
             Job::Append(_)
             | Job::EndAt(_)
             | Job::Metadata(_)
+            | Job::LostThrough(_)
+            | Job::ReadStranded { .. }
+            | Job::EndSegment
             | Job::Sync { .. }
             | Job::Read { .. }
             | Job::Prune { .. }
@@ -139,6 +184,7 @@ impl Job {
             | Job::AbandonCheckpoint
             | Job::ReadChunk { .. }
             | Job::CheckSpace
+            | Job::Inspect { .. }
             | Job::Upkeep(Upkeep(Chore::ForBackground(_))) => Lane::Background,
         }
     }
@@ -150,7 +196,7 @@ pub enum Done {
     Synced {
         token: u64,
     },
-    /// Starts at the index asked for. Empty if that entry was pruned or never appended.
+    /// Starts at the index asked for. Empty if that entry was pruned, never appended, or damaged.
     Read {
         token: u64,
         entries: Vec<Entry>,
@@ -164,11 +210,30 @@ pub enum Done {
         position: Position,
         reason: String,
     },
-    /// `data` is `None` if the checkpoint was pruned or has no such chunk.
+    /// `data` is `None` if the checkpoint was pruned, is damaged or has no such chunk.
     Chunk {
         token: u64,
         chunk: u64,
         data: Option<Bytes>,
+    },
+    /// A segment is damaged or missing. [`Done::SegmentEnded`] follows, and says how to be rid of it.
+    SegmentDamaged {
+        finding: String,
+    },
+    /// Pruning through this index deletes the segments that were found damaged, or were ended by
+    /// [`Job::EndSegment`].
+    SegmentEnded {
+        index: u64,
+    },
+    /// No more of it will be read.
+    CheckpointDamaged {
+        position: Position,
+        finding: String,
+    },
+    Scrubbed {
+        bytes: u64,
+        /// The next [`Job::Inspect`] begins with the first file again.
+        is_pass_finished: bool,
     },
     /// Sent when `low` changes. While it is set, new calls should be refused: the log still has
     /// room for a while, and if that runs out, syncs wait until there is more.
@@ -201,6 +266,7 @@ pub(crate) enum Chore {
 pub(crate) enum LogChore {
     SegmentReady { bytes: u64 },
     CheckpointSaved { index: u64 },
+    SegmentDamaged { number: u64, finding: String },
     RetryWrite,
 }
 

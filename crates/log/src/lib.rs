@@ -7,10 +7,12 @@
 //!
 //! What was reported synced survives a power cut at any later point. An [`Error`] from a worker is
 //! fatal: after a failed sync the kernel may have dropped the data, and only a fresh start learns
-//! what the disk really holds. `docs/log-format.md` has the formats and the crash cases.
+//! what the disk really holds. Data that cannot be read back is only reported.
+//! `docs/log-format.md` has the formats and the crash cases.
 
 mod background;
 mod checkpoint;
+mod checks;
 mod disk;
 mod error;
 mod index;
@@ -18,9 +20,12 @@ mod job;
 mod log;
 mod record;
 mod recovery;
+mod replay;
+mod scrub;
 mod segment;
 
 pub use background::Background;
+pub use checks::{Checks, ImageCheck};
 pub use disk::{Disk, DiskFile, MemoryDisk, MemoryFile, RealDisk};
 pub use error::Error;
 pub use job::{Checkpoint, Done, Entry, Job, Lane, Output, Position, Recovered, Upkeep};
@@ -54,8 +59,13 @@ pub struct Storage<D: Disk> {
 }
 
 impl<D: Disk> Storage<D> {
-    /// Reads and checks everything in the directory, trims a torn tail and sets damaged files aside.
+    /// Reads and checks everything in the directory, and trims a torn tail.
+    pub fn open_checked(disk: D, config: Config, checks: Checks) -> Result<Self, Error> {
+        recovery::recover(disk, config, checks)
+    }
+
+    /// For metadata and chunks that have no meaning to check.
     pub fn open(disk: D, config: Config) -> Result<Self, Error> {
-        recovery::recover(disk, config)
+        Self::open_checked(disk, config, Checks::default())
     }
 }

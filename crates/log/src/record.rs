@@ -10,9 +10,11 @@ use bytes::{Buf, BufMut};
 
 use crate::Position;
 
-/// Files of any other version are refused, not treated as damaged.
-pub(crate) const FORMAT_VERSION: u32 = 1;
+/// The version that is written. Files of a later one are refused, not treated as damaged.
+pub(crate) const FORMAT_VERSION: u32 = 2;
 pub(crate) const HEADER_BYTES: usize = 8;
+/// A chunk's data follows the header, the tag and its number.
+pub(crate) const CHUNK_DATA_OFFSET: usize = HEADER_BYTES + 1 + size_of::<u64>();
 
 const SEGMENT_START: u8 = 1;
 const ENTRY: u8 = 2;
@@ -21,6 +23,7 @@ const METADATA: u8 = 4;
 const CHECKPOINT_START: u8 = 5;
 const CHUNK: u8 = 6;
 const CHECKPOINT_END: u8 = 7;
+const LOST_THROUGH: u8 = 8;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum Record<'a> {
@@ -37,6 +40,8 @@ pub(crate) enum Record<'a> {
     },
     EndAt(Position),
     Metadata(&'a [u8]),
+    /// Holds until the next one, or the end of its segment.
+    LostThrough(Position),
     CheckpointStart {
         position: Position,
         metadata: &'a [u8],
@@ -89,6 +94,10 @@ impl<'a> Record<'a> {
                 out.put_u8(END_AT);
                 put_position(out, position);
             }
+            Record::LostThrough(position) => {
+                out.put_u8(LOST_THROUGH);
+                put_position(out, position);
+            }
             Record::Metadata(data) => {
                 out.put_u8(METADATA);
                 out.put_slice(data);
@@ -117,6 +126,11 @@ impl<'a> Record<'a> {
         Some(HEADER_BYTES + header.get(4..)?.try_get_u32_le().ok()? as usize)
     }
 
+    /// The checksum of an encoded record, by which it is known again.
+    pub fn checksum(mut encoded: &[u8]) -> u32 {
+        encoded.get_u32_le()
+    }
+
     /// Takes one record off the front of `input`. `None` if it is cut short or damaged.
     pub fn decode(input: &mut &'a [u8]) -> Option<Self> {
         let (mut record, rest) = input.split_at_checked(Self::size(input)?)?;
@@ -131,7 +145,7 @@ impl<'a> Record<'a> {
         let tag = body.try_get_u8().ok()?;
         if matches!(tag, SEGMENT_START | CHECKPOINT_START) {
             let version = body.try_get_u32_le().ok()?;
-            if version != FORMAT_VERSION {
+            if !(1..=FORMAT_VERSION).contains(&version) {
                 return Some(Record::OtherVersion(version));
             }
         }
@@ -147,6 +161,7 @@ impl<'a> Record<'a> {
                 data: body,
             },
             END_AT => Record::EndAt(position(body)?),
+            LOST_THROUGH => Record::LostThrough(position(body)?),
             METADATA => Record::Metadata(body),
             CHECKPOINT_START => Record::CheckpointStart {
                 position: position(body)?,
@@ -194,9 +209,9 @@ mod tests {
             let body: Vec<u8> = (0..random.usize(..40))
                 .map(|at| {
                     if at == 0 {
-                        random.u8(..9)
+                        random.u8(..10)
                     } else {
-                        [0, 0, 0, 1, 255][random.usize(..5)]
+                        [0, 0, 0, 2, 255][random.usize(..5)]
                     }
                 })
                 .collect();

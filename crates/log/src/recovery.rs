@@ -1,69 +1,168 @@
 //! Opens a directory after whatever happened to it.
 //!
-//! The log that comes back is always one that this disk held at some time, or an empty one that
-//! continues from a verified checkpoint. Nothing that was synced is erased: files that cannot be
-//! used are renamed. Recovery may itself be cut short at any point.
-
-use std::collections::VecDeque;
+//! The log that comes back is the readable stretch that continues from the best checkpoint. Nothing
+//! that was synced is erased or renamed: damaged files stay until they are pruned like any other,
+//! so what was a passing fault is read at the next start. Recovery may itself be cut short at any
+//! point.
 
 use bytes::Bytes;
 
 use crate::checkpoint::{self, Saved};
+use crate::checks::Worlds;
 use crate::disk::Directory;
 use crate::index::Index;
-use crate::log::{Active, SegmentStart};
-use crate::record::{FORMAT_VERSION, Record};
-use crate::segment::{self, Located, Scanner, Tail};
-use crate::{Background, Config, Disk, Error, Log, Position, Recovered, Storage};
+use crate::log::{Active, Content};
+use crate::replay::Replay;
+use crate::segment;
+use crate::{Background, Checks, Config, Disk, Error, Log, Position, Recovered, Storage};
 
-pub(crate) fn recover<D: Disk>(disk: D, config: Config) -> Result<Storage<D>, Error> {
+pub(crate) fn recover<D: Disk>(
+    disk: D,
+    config: Config,
+    checks: Checks,
+) -> Result<Storage<D>, Error> {
     let directory = Directory(disk);
     // If only the process died, some of what is about to be read is still in the kernel's cache.
     directory.sync()?;
-    let mut replay = Replay::default();
+    let (mut replay, mut worlds) = (Replay::default(), Worlds::new(checks));
     let numbers = directory.numbered(segment::PREFIX)?;
     // The last segment may only have been prepared, so either of two was being written.
     for &number in numbers.iter().rev().take(2) {
         forget_failed_writes(&directory, number)?;
     }
     for number in numbers {
-        replay.read_segment(&directory, number)?;
+        replay.read_segment(&directory, number, &mut worlds)?;
     }
-    let mut damage = Vec::from_iter(replay.damage.clone());
-    let torn_bytes = if damage.is_empty() {
-        replay.torn_bytes
-    } else {
-        0
-    };
-    let saved = newest_checkpoint(&directory, &mut damage)?;
+    replay.finish(&directory);
+    let mut damage = std::mem::take(&mut replay.damage);
+    let is_log_damaged = !damage.is_empty();
+    let saved = newest_checkpoint(&directory, checks, &mut worlds, &mut damage)?;
+    worlds.require_one()?;
     directory.remove(checkpoint::UNFINISHED)?;
 
     let checkpoint = saved.as_ref().map(|saved| saved.checkpoint.clone());
     let position = checkpoint
         .as_ref()
         .map_or(Position::default(), |checkpoint| checkpoint.position);
-    let base = replay.index.base().index;
-    if base > position.index {
+    let reached = reached(&replay, position);
+    let is_current = replay.current.holds(position);
+    let is_cut_off = !is_current && replay.current.base().index >= position.index;
+    if is_cut_off && !is_log_damaged {
         damage.push(format!(
-            "{}: the log continues from entry {base}, but no checkpoint reaches past entry {}",
+            "{}: the log continues from entry {}, but no checkpoint reaches past entry {}",
             directory.0.path(""),
+            replay.current.base().index,
             position.index,
         ));
     }
-    let mut log = replay.into_log(&directory, config)?;
-    let index = log.settle(position)?;
+    // Behind a checkpoint that a peer sent just before a crash, one record ends the old log.
+    let goes_on = !replay.tail.is_damaged && (is_current || damage.is_empty());
+    let active = active_segment(&directory, config, &replay, goes_on)?;
+    let (index, mut stranded) = split_off_log(replay.current, replay.earlier, position);
+    let lost_through = if reached > index.last() {
+        reached
+    } else {
+        Position::default()
+    };
+    stranded.retain(|piece| index.last() < piece.last().min(lost_through));
+
     let recovered = Recovered {
-        metadata: index.metadata().map(Bytes::copy_from_slice),
+        metadata: replay.metadata.as_deref().map(Bytes::copy_from_slice),
         checkpoint,
         base: index.base(),
         entries: index.positions(),
-        torn_bytes,
+        lost_through,
+        stranded: stranded.iter().map(Index::positions).collect(),
+        torn_bytes: if goes_on { replay.tail.torn_bytes } else { 0 },
         damage,
     };
+    let is_new = active.used_bytes == 0;
+    let content = Content {
+        index,
+        stranded,
+        metadata: replay.metadata,
+        lost_through,
+        segments: replay.segments,
+        checkpoint_index: position.index,
+    };
+    let mut log = Log::new(directory.clone(), config, content, active);
+    if is_new {
+        log.start_segment(replay.tail.used_bytes);
+    } else if !is_current {
+        log.restate_end();
+    }
+    log.settle(is_log_damaged)?;
     Ok(Storage {
+        background: Background::new(directory, config, checks, log.extents.clone(), saved),
         log,
-        background: Background::new(directory, config, saved),
         recovered,
+    })
+}
+
+/// How far the log is known to have gone.
+fn reached(replay: &Replay, checkpoint: Position) -> Position {
+    if replay.segments.is_empty() || replay.is_in_gap {
+        Position::UNKNOWN
+    } else if replay.current.base().index >= checkpoint.index {
+        replay.lost_through.max(replay.current.last())
+    } else {
+        // It holds the checkpoint, or was overtaken by it.
+        replay.lost_through
+    }
+}
+
+/// The piece that continues from the checkpoint, and the others that have entries.
+fn split_off_log(
+    current: Index,
+    mut earlier: Vec<Index>,
+    checkpoint: Position,
+) -> (Index, Vec<Index>) {
+    let mut index = if current.holds(checkpoint) {
+        current
+    } else {
+        earlier.push(current);
+        let holders = (0..earlier.len()).filter(|&piece| earlier[piece].holds(checkpoint));
+        match holders.max_by_key(|&piece| earlier[piece].last()) {
+            Some(piece) => earlier.remove(piece),
+            None => Index::starting_after(checkpoint),
+        }
+    };
+    index.prove_base(checkpoint);
+    earlier.retain(|piece| piece.last() != piece.base());
+    (index, earlier)
+}
+
+/// The last segment if the log `goes_on` in it, or else a new one.
+fn active_segment<D: Disk>(
+    directory: &Directory<D>,
+    config: Config,
+    replay: &Replay,
+    goes_on: bool,
+) -> Result<Active<D>, Error> {
+    for &number in replay.unused.iter().rev() {
+        directory.remove(&segment::name(number))?;
+    }
+    let last = replay.segments.back().map(|start| start.number);
+    if let Some(number) = last.filter(|_| goes_on) {
+        let (file, used_bytes) = (
+            directory.open(&segment::name(number))?,
+            replay.tail.used_bytes,
+        );
+        // What is left of a torn group must not mix with the next one.
+        file.fill_with_zeros(used_bytes..used_bytes + replay.tail.torn_bytes)?;
+        return Ok(Active {
+            number,
+            used_bytes,
+            prepared_bytes: file.size()?,
+            file,
+        });
+    }
+    let (number, prepared_bytes) = (last.unwrap_or(0) + 1, config.segment_bytes_min);
+    Ok(Active {
+        number,
+        file: segment::prepare(directory, number, prepared_bytes)?,
+        used_bytes: 0,
+        prepared_bytes,
     })
 }
 
@@ -78,183 +177,22 @@ fn forget_failed_writes<D: Disk>(directory: &Directory<D>, segment: u64) -> Resu
 
 fn newest_checkpoint<D: Disk>(
     directory: &Directory<D>,
+    checks: Checks,
+    worlds: &mut Worlds,
     damage: &mut Vec<String>,
 ) -> Result<Option<Saved>, Error> {
     for index in directory.numbered(checkpoint::PREFIX)?.into_iter().rev() {
-        let name = checkpoint::name(index);
-        let file = directory.open(&name)?;
-        let offset = match Saved::verify(&file) {
-            Ok(saved) if saved.checkpoint.position.index == index => return Ok(Some(saved)),
-            Ok(_) => 0,
-            Err(Error::Damaged { offset, .. }) => offset,
+        let file = directory.open(&checkpoint::name(index))?;
+        let error = match Saved::verify(&file, checks) {
+            Ok(saved) if saved.checkpoint.position.index == index => {
+                worlds.note_checkpoint(&file.path, &saved.checkpoint.metadata);
+                return Ok(Some(saved));
+            }
+            Ok(_) => file.damaged(0),
+            Err(error) if error.is_damage() || matches!(error, Error::WrongImage { .. }) => error,
             Err(error) => return Err(error),
         };
-        damage.push(damaged_at(&file.path, offset));
-        directory.set_aside(&name)?;
+        damage.push(error.finding());
     }
     Ok(None)
-}
-
-fn damaged_at(path: &str, offset: u64) -> String {
-    format!("{path} is damaged at byte {offset}")
-}
-
-/// The state of a pass over the segments, oldest first.
-#[derive(Default)]
-struct Replay {
-    index: Index,
-    segments: VecDeque<SegmentStart>,
-    /// The extent of the good groups in the last of `segments`, and of any garbage after them.
-    used_bytes: u64,
-    torn_bytes: u64,
-    /// The first damage. Nothing after it is replayed, except metadata.
-    damage: Option<String>,
-    /// Segments without a whole first group, which is normal for the last one.
-    unused: Vec<u64>,
-    unreachable: Vec<u64>,
-}
-
-impl Replay {
-    fn read_segment<D: Disk>(
-        &mut self,
-        directory: &Directory<D>,
-        number: u64,
-    ) -> Result<(), Error> {
-        let file = directory.open(&segment::name(number))?;
-        file.sync()?;
-        let content = file.read(0, file.size()?)?;
-        let mut scanner = Scanner::new(number, &content);
-        let first_group = scanner.next_group().unwrap_or_default();
-        match first_group.first().map(|located| located.record) {
-            Some(Record::SegmentStart {
-                previous_bytes,
-                last,
-            }) => {
-                self.check_continues(directory, number, previous_bytes);
-                if self.damage.is_none() {
-                    self.segments.push_back(SegmentStart {
-                        number,
-                        last_index: last.index,
-                    });
-                    self.replay(number, &file.path, first_group, scanner);
-                    return Ok(());
-                }
-            }
-            Some(Record::OtherVersion(found)) => {
-                return Err(Error::Version {
-                    path: file.path,
-                    found,
-                    supported: FORMAT_VERSION,
-                });
-            }
-            None if !matches!(scanner.tail(), Tail::Damaged) => {
-                self.unused.push(number);
-                return Ok(());
-            }
-            _ => drop(self.damage.get_or_insert_with(|| damaged_at(&file.path, 0))),
-        }
-        // Entries past a gap are of no use, but a later term, vote or membership is.
-        for located in first_group
-            .into_iter()
-            .chain(std::iter::from_fn(|| scanner.next_group()).flatten())
-        {
-            if let Record::Metadata(data) = located.record {
-                self.index.set_metadata(data);
-            }
-        }
-        self.unreachable.push(number);
-        Ok(())
-    }
-
-    /// A segment was started only after all of the one before it was synced.
-    fn check_continues<D: Disk>(
-        &mut self,
-        directory: &Directory<D>,
-        number: u64,
-        previous_bytes: u64,
-    ) {
-        let path = |number| directory.0.path(&segment::name(number));
-        let finding = match (self.unused.first(), self.segments.back()) {
-            (Some(&unused), _) => damaged_at(&path(unused), 0),
-            (_, Some(previous)) if previous.number + 1 != number => {
-                format!("{} is missing", path(previous.number + 1))
-            }
-            (_, Some(previous)) if self.used_bytes != previous_bytes => {
-                damaged_at(&path(previous.number), self.used_bytes)
-            }
-            _ => {
-                // If the previous segment is damaged past that point, an earlier start reported it
-                // and began this segment.
-                if self.unreachable.is_empty() {
-                    self.damage = None;
-                }
-                return;
-            }
-        };
-        self.damage.get_or_insert(finding);
-    }
-
-    fn replay<'a>(
-        &mut self,
-        number: u64,
-        path: &str,
-        first_group: Vec<Located<'a>>,
-        mut scanner: Scanner<'a>,
-    ) {
-        let mut group = Some(first_group);
-        let mut makes_sense = true;
-        while let Some(records) = group {
-            makes_sense = makes_sense
-                && records
-                    .iter()
-                    .all(|located| self.index.apply(number, located));
-            group = scanner.next_group();
-        }
-        self.used_bytes = scanner.offset();
-        self.torn_bytes = 0;
-        match scanner.tail() {
-            _ if !makes_sense => self.damage = Some(format!("{path} holds entries out of order")),
-            Tail::Zeros => {}
-            Tail::Torn(bytes) => self.torn_bytes = bytes,
-            Tail::Damaged => self.damage = Some(damaged_at(path, self.used_bytes)),
-        }
-    }
-
-    fn into_log<D: Disk>(self, directory: &Directory<D>, config: Config) -> Result<Log<D>, Error> {
-        for &number in self.unreachable.iter().rev() {
-            directory.set_aside(&segment::name(number))?;
-        }
-        for &number in self.unused.iter().rev() {
-            directory.remove(&segment::name(number))?;
-        }
-        let last = self.segments.back().map(|start| start.number);
-        let active = match last {
-            Some(number) if self.damage.is_none() => {
-                let file = directory.open(&segment::name(number))?;
-                // What is left of a torn group must not mix with the next one.
-                file.fill_with_zeros(self.used_bytes..self.used_bytes + self.torn_bytes)?;
-                Active {
-                    number,
-                    used_bytes: self.used_bytes,
-                    prepared_bytes: file.size()?,
-                    file,
-                }
-            }
-            _ => {
-                let (number, prepared_bytes) = (last.unwrap_or(0) + 1, config.segment_bytes_min);
-                Active {
-                    number,
-                    file: segment::prepare(directory, number, prepared_bytes)?,
-                    used_bytes: 0,
-                    prepared_bytes,
-                }
-            }
-        };
-        let is_new = active.used_bytes == 0;
-        let mut log = Log::new(directory.clone(), config, self.index, self.segments, active);
-        if is_new {
-            log.start_segment(self.used_bytes);
-        }
-        Ok(log)
-    }
 }

@@ -3,7 +3,10 @@
 //! A group is written only after the one before it was synced. So a bad group with a good header
 //! anywhere after it had been synced and is damaged, while one without may merely be torn.
 
+use std::ops::Range;
+
 use crate::disk::{Directory, File, numbered_name};
+use crate::index::Slot;
 use crate::record::Record;
 use crate::{Disk, Error};
 
@@ -46,76 +49,117 @@ pub(crate) fn group_header(
     header
 }
 
+/// Checks the groups at the start of `range`: at least one, and about `bytes_max` of them. Returns
+/// their size.
+pub(crate) fn verify<D: Disk>(
+    file: &File<D>,
+    number: u64,
+    range: Range<u64>,
+    bytes_max: u64,
+) -> Result<u64, Error> {
+    let (start, left) = (range.start, range.end - range.start);
+    let header = file.read(start, GROUP_HEADER_BYTES as u64)?;
+    let records_bytes = Scanner::new(number, start, &header).records_bytes_at(0);
+    let first_bytes = (GROUP_HEADER_BYTES + records_bytes.unwrap_or(0)) as u64;
+    let content = file.read(start, bytes_max.max(first_bytes).min(left))?;
+    let mut scanner = Scanner::new(number, start, &content);
+    while scanner.next_group().is_some() {}
+    match scanner.offset() - start {
+        0 => Err(file.damaged(start)),
+        bytes => Ok(bytes),
+    }
+}
+
 /// A record, and where it lies in its segment.
 pub(crate) struct Located<'a> {
     pub record: Record<'a>,
     pub offset: u64,
     pub bytes: u32,
-}
-
-/// What follows the last whole group of a segment.
-pub(crate) enum Tail {
-    Zeros,
-    /// This many bytes of a group that was never finished, as far as can be told.
-    Torn(u64),
-    Damaged,
+    pub checksum: u32,
 }
 
 /// Reads the groups of a segment in order.
 pub(crate) struct Scanner<'a> {
     number: u64,
+    /// Where `content` lies in the segment.
+    origin: u64,
     content: &'a [u8],
-    offset: usize,
+    at: usize,
 }
 
 impl<'a> Scanner<'a> {
-    pub fn new(number: u64, content: &'a [u8]) -> Self {
+    pub fn new(number: u64, origin: u64, content: &'a [u8]) -> Self {
         Scanner {
             number,
+            origin,
             content,
-            offset: 0,
+            at: 0,
         }
     }
 
-    /// The end of the last group that was read.
+    /// The end of what has been read.
     pub fn offset(&self) -> u64 {
-        self.offset as u64
+        self.origin + self.at as u64
     }
 
     /// The next group, if all of it is intact.
     pub fn next_group(&mut self) -> Option<Vec<Located<'a>>> {
-        let start = self.offset + GROUP_HEADER_BYTES;
-        let end = start + self.records_bytes_at(self.offset)?;
-        let mut rest = self.content.get(start..end)?;
+        let mut at = self.at + GROUP_HEADER_BYTES;
+        let end = at + self.records_bytes_at(self.at)?;
         let mut group = Vec::new();
-        while !rest.is_empty() {
-            let before = rest.len();
-            let record = Record::decode(&mut rest)?;
-            group.push(Located {
-                record,
-                offset: (end - before) as u64,
-                bytes: (before - rest.len()) as u32,
-            });
+        while at < end {
+            let located = self.record_in(at..end)?;
+            at += located.bytes as usize;
+            group.push(located);
         }
-        self.offset = end;
+        self.at = end;
         Some(group)
     }
 
-    pub fn tail(&self) -> Tail {
-        let rest = &self.content[self.offset..];
-        let Some(last_used) = rest.iter().rposition(|&byte| byte != 0) else {
-            return Tail::Zeros;
-        };
-        if (1..last_used).any(|skip| self.records_bytes_at(self.offset + skip).is_some()) {
-            Tail::Damaged
-        } else {
-            Tail::Torn(last_used as u64 + 1)
-        }
+    fn record_in(&self, range: Range<usize>) -> Option<Located<'a>> {
+        let encoded = self.content.get(range.clone())?;
+        let mut rest = encoded;
+        Some(Located {
+            record: Record::decode(&mut rest)?,
+            offset: self.origin + range.start as u64,
+            bytes: (encoded.len() - rest.len()) as u32,
+            checksum: Record::checksum(encoded),
+        })
     }
 
-    fn records_bytes_at(&self, offset: usize) -> Option<usize> {
-        let header: &[u8; GROUP_HEADER_BYTES] = self.content.get(offset..)?.first_chunk()?;
+    /// How far it is to the last byte that is not zero.
+    pub fn garbage_bytes(&self) -> u64 {
+        let last_used = self.content[self.at..].iter().rposition(|&byte| byte != 0);
+        last_used.map_or(0, |last| last as u64 + 1)
+    }
+
+    /// The offset of the first good header past this place.
+    pub fn next_header(&self) -> Option<u64> {
+        (1..self.garbage_bytes() as usize)
+            .find(|skip| self.records_bytes_at(self.at + skip).is_some())
+            .map(|skip| self.offset() + skip as u64)
+    }
+
+    /// Skips a bad group, up to `end`, and returns the entries in it that are whole. It goes by the
+    /// records' lengths, since a search would also find records that a player put into a row.
+    pub fn salvage(&mut self, end: u64) -> Vec<Slot> {
+        let mut at = self.at + GROUP_HEADER_BYTES;
+        self.at = (end - self.origin) as usize;
+        let mut entries = Vec::new();
+        while at < self.at
+            && let Some(bytes) = Record::size(&self.content[at..])
+        {
+            let located = self.record_in(at..at + bytes);
+            entries.extend(located.and_then(|located| Slot::of(self.number, &located)));
+            at += bytes;
+        }
+        entries
+    }
+
+    fn records_bytes_at(&self, at: usize) -> Option<usize> {
+        let header: &[u8; GROUP_HEADER_BYTES] = self.content.get(at..)?.first_chunk()?;
         let length = u32::from_le_bytes(*header.strip_prefix(GROUP_MAGIC)?.first_chunk()?);
-        (*header == group_header(self.number, offset as u64, length)).then_some(length as usize)
+        let expected = group_header(self.number, self.origin + at as u64, length);
+        (*header == expected).then_some(length as usize)
     }
 }

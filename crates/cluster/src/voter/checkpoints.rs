@@ -21,6 +21,9 @@ pub(super) const FOUNDING: Position = Position { term: 1, index: 1 };
 
 pub(super) struct Checkpoints {
     newest: Option<Checkpoint>,
+    is_newest_damaged: bool,
+    /// How often that has happened.
+    withdrawn: u64,
     writing: Option<Writing>,
     /// The gate's total of bytes when the last image was taken or loaded.
     taken_at_bytes: u64,
@@ -52,6 +55,8 @@ impl Checkpoints {
     pub fn new(newest: Option<Checkpoint>) -> Self {
         Self {
             newest,
+            is_newest_damaged: false,
+            withdrawn: 0,
             writing: None,
             taken_at_bytes: 0,
             not_before: Moment::default(),
@@ -62,10 +67,22 @@ impl Checkpoints {
         self.newest.as_ref().map(|checkpoint| checkpoint.position)
     }
 
+    /// The newest checkpoint, if it can be read.
     pub fn manifest(&self, cx: &Context) -> Option<Manifest> {
-        self.newest
-            .as_ref()
-            .map(|checkpoint| Manifest::new(cx.boot, checkpoint))
+        let readable = self.newest.as_ref().filter(|_| !self.is_newest_damaged);
+        readable.map(|checkpoint| Manifest::new(self.edition(cx), checkpoint))
+    }
+
+    /// A checkpoint that is written again may be cut differently, so it must not pass for the old.
+    pub fn edition(&self, cx: &Context) -> u64 {
+        cx.boot.wrapping_add(self.withdrawn)
+    }
+
+    pub fn damaged(&mut self, position: Position) {
+        if self.position() == Some(position) {
+            self.is_newest_damaged = true;
+            self.withdrawn += 1;
+        }
     }
 
     pub fn is_receiving(&self) -> bool {
@@ -187,6 +204,7 @@ impl Checkpoints {
     /// Returns the position of the checkpoint that this one succeeds.
     pub fn saved(&mut self, cx: &mut Context, checkpoint: Checkpoint) -> Option<Position> {
         cx.counters.checkpoints += 1;
+        self.is_newest_damaged = false;
         self.writing.take_if(|w| {
             w.position == checkpoint.position && matches!(w.source, Source::Finishing)
         });
@@ -195,24 +213,27 @@ impl Checkpoints {
             .map(|previous| previous.position)
     }
 
-    /// `in_demand`: peers are fetching the newest checkpoint, and will need the log behind it.
-    pub fn advance(&mut self, cx: &mut Context, store: &Store, release: &Release, in_demand: bool) {
+    /// Begins a checkpoint of the loaded state, unless one is under way or has just failed.
+    pub fn take_now(&mut self, cx: &mut Context, store: &Store, release: &Release) {
         if self.writing.is_none()
-            && self.is_due(cx, release, in_demand)
+            && cx.now >= self.not_before
             && let Some(lineage) = store.lineage()
         {
             let image = ImageId(cx.token());
             self.taken_at_bytes = release.emitted_bytes();
-            self.begin(
-                cx,
-                release.boundary(),
-                lineage,
-                Source::Image {
-                    image,
-                    pulling: false,
-                },
-            );
+            let source = Source::Image {
+                image,
+                pulling: false,
+            };
+            self.begin(cx, release.boundary(), lineage, source);
             cx.emit(Effect::TakeImage(image));
+        }
+    }
+
+    /// `in_demand`: peers are fetching the newest checkpoint, and will need the log behind it.
+    pub fn advance(&mut self, cx: &mut Context, store: &Store, release: &Release, in_demand: bool) {
+        if self.is_due(cx, release, in_demand) {
+            self.take_now(cx, store, release);
         }
         if self
             .writing
@@ -232,7 +253,6 @@ impl Checkpoints {
         release.released().is_some()
             && release.boundary().index > newest.position.index
             && release.emitted_bytes() - self.taken_at_bytes >= threshold
-            && cx.now >= self.not_before
     }
 }
 

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use worldkeep_log::Job;
 use worldkeep_schema::Moment;
 
+use super::checkpoints::Checkpoints;
 use crate::context::Context;
 use crate::download::chunks_in_window;
 use crate::release::Release;
@@ -112,8 +113,15 @@ impl Uploads {
         self.peers.remove(&peer);
     }
 
-    pub fn fetch(&mut self, cx: &mut Context, to: Peer, manifest: Manifest, chunk: u64) {
-        if manifest.holder_boot != cx.boot || !self.admits(to) {
+    pub fn fetch(
+        &mut self,
+        cx: &mut Context,
+        checkpoints: &Checkpoints,
+        to: Peer,
+        manifest: Manifest,
+        chunk: u64,
+    ) {
+        if manifest.edition != checkpoints.edition(cx) || !self.admits(to) {
             return cx.send(
                 to,
                 Message::Chunk {

@@ -209,14 +209,9 @@ impl Voter {
     }
 
     /// The voters whose word this run needs before it can follow the restart rule.
-    pub(super) fn claim_awaits(&self) -> Option<String> {
-        let names = Vec::from_iter(self.undecided().iter().map(VoterId::to_string));
-        (self.is_claiming() && successors(&self.store, &self.contacts).is_empty()).then(|| {
-            format!(
-                "an answer from {}; if a voter is gone for good, remove it",
-                names.join(" and ")
-            )
-        })
+    pub(super) fn claim_awaits(&self, cx: &Context) -> Option<String> {
+        (self.is_claiming() && successors(&self.store, &self.contacts).is_empty())
+            .then(|| self.describe_unanswered(cx, self.undecided()))
     }
 
     /// Ends this run, and every later one on this disk. A supervisor would start it again.

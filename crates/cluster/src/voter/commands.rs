@@ -4,7 +4,7 @@ use bytes::Bytes;
 use worldkeep_schema::{Moment, WorldId};
 
 use super::seat_change::SeatChange;
-use super::store::Lineage;
+use super::store::{Lineage, Ticket};
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::{Roster, Seat};
@@ -18,6 +18,7 @@ pub(super) struct Pending {
 }
 
 enum Awaited {
+    Synced(Ticket),
     /// Word from both other voters that they hold no world.
     NoWorld {
         world: WorldId,
@@ -44,6 +45,7 @@ impl Voter {
             Command::Found { world, image } => Ok(Awaited::NoWorld { world, image }),
             Command::HandOver { to } => self.hand_over(cx, to),
             Command::Replace { old, new } => self.replace(cx, old, new),
+            Command::AcceptLoss => self.accept_loss(cx),
             Command::Remove(gone) => self.remove(cx, gone),
         };
         match accepted {
@@ -63,6 +65,14 @@ impl Voter {
 
     fn roster(&self) -> Result<Roster, CommandError> {
         self.store.roster().cloned().ok_or(CommandError::NoWorld)
+    }
+
+    fn accept_loss(&mut self, cx: &mut Context) -> Result<Awaited, CommandError> {
+        let Phase::Recovering(recovery) = &mut self.phase else {
+            return Err(CommandError::NoLoss);
+        };
+        recovery.accept_loss(cx, &mut self.store)?;
+        Ok(Awaited::Synced(self.store.ticket()))
     }
 
     fn hand_over(
@@ -243,6 +253,7 @@ impl Voter {
         });
         let result = match &mut pending.awaited {
             Awaited::Roster { .. } if was_abandoned => Err(CommandError::NoStandby),
+            Awaited::Synced(ticket) if self.store.is_synced(*ticket) => Ok(()),
             Awaited::NoWorld { .. } if cx.world.is_some() => Err(CommandError::AlreadyFounded),
             Awaited::NoWorld { world, image } => {
                 if matches!(&self.phase, Phase::Recovering(recovery) if recovery.nobody_has_a_world())

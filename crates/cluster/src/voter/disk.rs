@@ -18,7 +18,17 @@ impl Voter {
                     consensus.synced(cx, &mut self.store);
                 }
             }
-            Done::Read { token, entries } => self.store.log.fetched(cx, token, entries),
+            Done::Read { token, entries } => self.store.fetched(cx, token, entries),
+            Done::SegmentDamaged { finding } => self.repairs.segment_damaged(cx, &finding),
+            Done::SegmentEnded { index } => self.repairs.segment_ended(index),
+            Done::CheckpointDamaged { position, finding } => {
+                self.checkpoints.damaged(position);
+                self.repairs.checkpoint_damaged(cx, position, &finding);
+            }
+            Done::Scrubbed {
+                bytes,
+                is_pass_finished,
+            } => self.repairs.scrubbed(cx, bytes, is_pass_finished),
             Done::ChunkWritten { position } => self.checkpoints.chunk_written(position),
             Done::CheckpointSaved(checkpoint) => self.checkpoint_saved(cx, checkpoint),
             Done::CheckpointFailed { position, reason } => {
@@ -70,7 +80,7 @@ impl Voter {
     /// would then have to start again. If space is short, it prunes up to the newest.
     fn prune(&mut self, cx: &mut Context, previous: Option<Position>) {
         let through = if self.store.disk_low {
-            self.checkpoints.position().map(|newest| newest.index)
+            (self.checkpoints.manifest(cx)).map(|newest| newest.position.0.index)
         } else {
             previous.map(|previous| {
                 previous

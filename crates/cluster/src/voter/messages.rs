@@ -121,7 +121,8 @@ impl Voter {
                 self.inputs.push(payload)
             }
             (Message::Fetch { manifest, chunk }, _) => {
-                self.uploads.fetch(cx, from.into(), manifest, chunk)
+                self.uploads
+                    .fetch(cx, &self.checkpoints, from.into(), manifest, chunk)
             }
             (
                 Message::Chunk {
@@ -205,6 +206,7 @@ impl Voter {
                     roster,
                     term: self.store.term(),
                     end,
+                    lost_through: Place(self.store.lost_through()),
                 }),
             );
         }
@@ -215,7 +217,8 @@ impl Voter {
             Message::Seek => self.offer(cx, edge),
             Message::AskChecksums(places) => self.release.checksums.answer(cx, edge.into(), places),
             Message::Fetch { manifest, chunk } => {
-                self.uploads.fetch(cx, edge.into(), manifest, chunk)
+                self.uploads
+                    .fetch(cx, &self.checkpoints, edge.into(), manifest, chunk)
             }
             Message::Follow {
                 after,

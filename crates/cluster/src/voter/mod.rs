@@ -9,13 +9,16 @@ mod consensus;
 mod disk;
 mod election;
 mod library;
+mod loss;
 mod messages;
 mod outbox;
 mod primary;
 mod recovery;
+mod repair;
 mod seat_change;
 mod shortcut;
 mod store;
+mod stranded;
 mod supply;
 mod translate;
 
@@ -40,7 +43,9 @@ use commands::Pending;
 use consensus::{Consensus, Contact};
 use primary::Primary;
 use recovery::Recovery;
+use repair::Repairs;
 use store::{Lineage, Store};
+pub use store::{world_of_checkpoint, world_of_log};
 use supply::CopyRequest;
 
 pub(crate) struct Voter {
@@ -50,6 +55,7 @@ pub(crate) struct Voter {
     checkpoints: Checkpoints,
     loader: Option<Loader>,
     uploads: Uploads,
+    repairs: Repairs,
     release: Release,
     feed: Feed,
     inputs: Inputs,
@@ -101,6 +107,7 @@ impl Voter {
             return Err(ConfigError::NotListed(id));
         }
         let store = Store::open(cx, id, &disk)?;
+        let repairs = Repairs::new(cx, &disk);
         let checkpoints = Checkpoints::new(disk.checkpoint);
         let mut release = Release::default();
         // A checkpoint holds only what committed, so it can load while the restart rule runs.
@@ -116,6 +123,7 @@ impl Voter {
             checkpoints,
             loader,
             uploads: Uploads::default(),
+            repairs,
             release,
             feed: Feed::default(),
             inputs: Inputs::default(),
@@ -222,6 +230,7 @@ impl Voter {
         self.pass_inputs(cx);
         self.feed_edges(cx);
         self.serve_voters(cx);
+        self.repair(cx);
         self.keep_disk(cx);
         self.store.flush(cx);
     }
@@ -388,8 +397,8 @@ impl Voter {
             waiting_for: match (self.checkpoints.download(), &self.phase) {
                 (Some(download), _) if !self.release.is_serving() => Some(download.describe()),
                 (_, Phase::Recovering(recovery)) => self
-                    .claim_awaits()
-                    .or_else(|| Some(recovery.waiting_for(&self.store, &self.contacts))),
+                    .claim_awaits(cx)
+                    .or_else(|| Some(recovery.waiting_for(cx, self))),
                 _ => self.release.waiting_for(cx),
             },
             log_end: self.store.log.end(),

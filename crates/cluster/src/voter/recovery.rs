@@ -1,9 +1,11 @@
 //! The restart rule. An old copy of a disk looks like a good one, so after every start a voter
 //! neither votes, stands, acknowledges nor serves until it has done this:
 //!
-//! 1. Ask the other voters, with a fresh nonce, for their term and log end.
+//! 1. Ask the other voters, with a fresh nonce, for their term, log end and losses.
 //! 2. Sync the highest term, its own included, with that term's vote spent.
 //! 3. If its log ends below the best answer, copy and sync a log that is at least that good.
+//! 4. Take back what damage had cut off from its log, and start over if there was any. Start over
+//!    too while two voters know that they had more than the best log.
 //!
 //! Anything that it acknowledged before, a voter that answered still has; any term that it voted
 //! in, one of them has reached. That needs one of them to be a voter still, so the configuration
@@ -13,12 +15,14 @@ use bytes::Bytes;
 use worldkeep_log::{Entry, Position};
 use worldkeep_schema::{DecodeError, Moment};
 
+use super::Voter;
 use super::checkpoints::Checkpoints;
+use super::loss::{Holding, Loss};
 use super::store::{Store, VOTE_SPENT};
-use crate::VoterId;
 use crate::context::Context;
 use crate::roster::{Contacts, Roster};
 use crate::wire::{self, Answer, Copied, Message, Place, Supply};
+use crate::{CommandError, VoterId};
 
 pub(super) struct Recovery {
     nonce: u64,
@@ -28,6 +32,10 @@ pub(super) struct Recovery {
     step: Step,
     /// Whether the last full set of answers showed that no voter holds a world.
     nobody_has_a_world: bool,
+    /// Whether it showed that there is a world, but that no voter can read a checkpoint of it.
+    nobody_has_a_checkpoint: bool,
+    /// The loss that it showed, and since when.
+    loss: Option<(Loss, Moment)>,
 }
 
 enum Step {
@@ -58,18 +66,51 @@ impl Recovery {
                 answers: Vec::new(),
             },
             nobody_has_a_world: false,
+            nobody_has_a_checkpoint: false,
+            loss: None,
         }
     }
 
     fn ask_again(&mut self, cx: &mut Context, store: &Store) {
         *self = Self {
             next_ask: self.next_ask,
+            loss: self.loss.take(),
             ..Self::new(cx, store)
         };
     }
 
     pub fn nobody_has_a_world(&self) -> bool {
         self.nobody_has_a_world
+    }
+
+    /// A loss that has lasted, so that no voter is still mending its log.
+    fn settled_loss(&self, cx: &Context) -> Option<&Loss> {
+        let (loss, since) = self.loss.as_ref()?;
+        (loss.is_final && cx.now.since(*since) >= cx.tuning.patience()).then_some(loss)
+    }
+
+    pub fn accept_loss(&mut self, cx: &mut Context, store: &mut Store) -> Result<(), CommandError> {
+        let kept = self.settled_loss(cx).map(|loss| loss.kept);
+        let kept = kept.filter(|kept| *kept < store.lost_through());
+        let kept = kept.ok_or(CommandError::NoLoss)?;
+        tracing::warn!(
+            after = kept.index,
+            "an operator has accepted the loss of entries"
+        );
+        store.miss_nothing_after(cx, kept);
+        Ok(())
+    }
+
+    fn note_loss(&mut self, cx: &Context, loss: Option<Loss>) {
+        if loss.as_ref() != self.loss.as_ref().map(|(known, _)| known) {
+            if let Some(loss) = loss.as_ref().filter(|loss| loss.is_final) {
+                tracing::warn!(
+                    "unless a voter can mend its log, this one waits for {}",
+                    loss.describe()
+                );
+            }
+            self.loss = loss.map(|loss| (loss, cx.now));
+        }
     }
 
     pub fn link_up(&mut self, cx: &Context) {
@@ -112,13 +153,27 @@ impl Recovery {
         if self.roster.as_ref() != store.roster() {
             *self = Self::new(cx, store);
         }
+        let committed = checkpoints.position().unwrap_or_default().index;
+        if !checkpoints.is_receiving() && store.mend(cx, committed) {
+            *self = Self::new(cx, store);
+            return false;
+        }
         if let Step::Asking { .. } = self.step {
             self.ask(cx, store, contacts);
         }
         if let Step::Copying(_) = self.step {
             self.copy(cx, store, checkpoints);
         }
-        matches!(self.step, Step::Syncing) && store.is_all_synced()
+        if !matches!(self.step, Step::Syncing) || !store.is_all_synced() {
+            return false;
+        }
+        if self.loss.is_some() {
+            self.ask_again(cx, store);
+            self.next_ask = cx.now + cx.tuning.heartbeat;
+            return false;
+        }
+        store.miss_nothing_after(cx, Position::default());
+        store.is_all_synced()
     }
 
     fn ask(&mut self, cx: &mut Context, store: &mut Store, contacts: &Contacts) {
@@ -155,12 +210,30 @@ impl Recovery {
         else {
             self.ask_again(cx, store);
             self.nobody_has_a_world = store.roster().is_none();
+            self.nobody_has_a_checkpoint = has_seat;
             return;
         };
         let term = answers
             .iter()
             .map(|(_, answer)| answer.term)
             .fold(store.term(), u64::max);
+        let theirs = answers.iter().map(|(voter, answer)| Holding {
+            voter: *voter,
+            term: answer.term,
+            end: answer.end.0,
+            lost_through: answer.lost_through.0,
+        });
+        let own = Holding {
+            voter: store.id(),
+            term: store.term(),
+            end: store.log.end(),
+            lost_through: store.lost_through(),
+        };
+        self.note_loss(cx, Loss::find(&Vec::from_iter(theirs.chain([own]))));
+        self.nobody_has_a_checkpoint = false;
+        if self.loss.is_none() {
+            store.miss_nothing_after(cx, best.max(own.end));
+        }
         store.set_vote(cx, term, VOTE_SPENT);
         self.next_ask = cx.now;
         let after = store.log.end();
@@ -235,9 +308,14 @@ impl Recovery {
         Ok(())
     }
 
-    pub fn waiting_for(&self, store: &Store, contacts: &Contacts) -> String {
+    pub fn waiting_for(&self, cx: &Context, voter: &Voter) -> String {
+        let (store, contacts) = (&voter.store, &voter.contacts);
         let names = |voters: Vec<VoterId>| Vec::from_iter(voters.iter().map(VoterId::to_string));
-        let unanswered = names(self.unanswered(store, contacts));
+        let unanswered = self.unanswered(store, contacts);
+        let is_heard = unanswered.iter().all(|id| !voter.is_silent(cx, *id));
+        if let Some(loss) = self.settled_loss(cx).filter(|_| is_heard) {
+            return loss.describe();
+        }
         let successors = names(successors(store, contacts));
         match &self.step {
             _ if self.nobody_has_a_world => crate::Status::FOUNDING.into(),
@@ -251,10 +329,11 @@ impl Recovery {
                 "word from {}: its configuration lists them, but its disk only earlier voters",
                 successors.join(" or ")
             ),
-            Step::Asking { .. } => format!(
-                "an answer from {}; if a voter is gone for good, remove it",
-                unanswered.join(" and ")
-            ),
+            _ if self.nobody_has_a_checkpoint && is_heard => {
+                "a checkpoint, since no voter can read one; put the files back, or restore a backup"
+                    .into()
+            }
+            Step::Asking { .. } => voter.describe_unanswered(cx, unanswered),
             Step::Copying(Copying {
                 source,
                 best,
@@ -268,6 +347,30 @@ impl Recovery {
             }
             Step::Syncing => "its disk".into(),
         }
+    }
+}
+
+impl Voter {
+    /// Whether `remove-voter` would take this voter to be gone.
+    fn is_silent(&self, cx: &Context, voter: VoterId) -> bool {
+        let heard_at = self.heard_at.get(&voter).unwrap_or(&self.started_at);
+        cx.now.since(*heard_at) >= 2 * cx.tuning.patience()
+    }
+
+    /// Removal is advised only of one silent voter, and not if this one needs what that one has.
+    pub(super) fn describe_unanswered(&self, cx: &Context, voters: Vec<VoterId>) -> String {
+        let advice = match voters[..] {
+            [voter] if self.is_silent(cx, voter) => {
+                if self.store.lost_through() > self.store.log.end() {
+                    "; start it, since it may hold the only copy of what this voter has lost"
+                } else {
+                    "; start it, or if it is gone for good, remove it"
+                }
+            }
+            _ => "",
+        };
+        let names = Vec::from_iter(voters.iter().map(VoterId::to_string));
+        format!("an answer from {}{advice}", names.join(" and "))
     }
 }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use worldkeep_log::{Entry, Job, Position, Recovered};
 use worldkeep_schema::{Codec, Moment, Reader, WorldId};
 
+use super::stranded::Stranded;
 use crate::context::Context;
 use crate::incarnation::Incarnations;
 use crate::log::Log;
@@ -88,6 +89,8 @@ pub(super) struct Store {
     pub log: Log,
     pub disk_low: bool,
     metadata: Metadata,
+    lost_through: Position,
+    stranded: Stranded,
     latest: Ticket,
     requested: Ticket,
     synced: Ticket,
@@ -117,6 +120,17 @@ pub(super) fn from_stored<T: Codec>(stored: &[u8]) -> Result<T, ConfigError> {
     }
 }
 
+/// For [`Checks`](worldkeep_log::Checks).
+pub fn world_of_log(metadata: &[u8]) -> Option<String> {
+    let lineage = Metadata::read(metadata).ok()?.lineage?;
+    Some(lineage.world.to_string())
+}
+
+/// For [`Checks`](worldkeep_log::Checks).
+pub fn world_of_checkpoint(metadata: &[u8]) -> Option<String> {
+    Some(from_stored::<Lineage>(metadata).ok()?.world.to_string())
+}
+
 impl Store {
     pub fn open(cx: &mut Context, id: VoterId, disk: &Recovered) -> Result<Self, ConfigError> {
         let metadata = match &disk.metadata {
@@ -132,7 +146,9 @@ impl Store {
         cx.world = metadata.lineage.as_ref().map(|lineage| lineage.world);
         cx.incarnations = Some(metadata.incarnations);
         let mut store = Self {
-            log: Log::recovered(disk),
+            log: Log::of(disk.base, &disk.entries),
+            lost_through: disk.lost_through,
+            stranded: Stranded::new(&disk.stranded),
             disk_low: false,
             metadata,
             latest: Ticket::default(),
@@ -248,6 +264,34 @@ impl Store {
             .iter()
             .for_each(|entry| self.log.append(entry.clone()));
         self.change(cx, Job::Append(entries));
+    }
+
+    /// How far the log once went, if it may have lost entries that this voter acknowledged.
+    pub fn lost_through(&self) -> Position {
+        self.lost_through
+    }
+
+    /// Gives up the claim to entries past `end`.
+    pub fn miss_nothing_after(&mut self, cx: &mut Context, end: Position) {
+        if end < self.lost_through {
+            self.lost_through = end;
+            self.change(cx, Job::LostThrough(end));
+        }
+    }
+
+    /// Takes back entries that damage had cut off. Returns whether it is at work on that.
+    pub fn mend(&mut self, cx: &mut Context, committed: u64) -> bool {
+        self.stranded.advance(cx, &self.log, committed)
+    }
+
+    pub fn fetched(&mut self, cx: &mut Context, token: u64, entries: Vec<Entry>) {
+        let Some(mended) = self.stranded.fetched(&self.log, token, &entries) else {
+            return self.log.fetched(token, entries);
+        };
+        if let Some(last) = mended.last() {
+            self.adopt_term(cx, last.position.term);
+            self.append(cx, mended);
+        }
     }
 
     /// Drops the whole log in favour of a saved checkpoint.

@@ -45,6 +45,7 @@ struct Content {
     unsynced: Vec<Range<usize>>,
     /// Whether `current` holds writes that were given up.
     has_phantoms: bool,
+    unreadable: Option<usize>,
 }
 
 /// One atomic change to the directory: a creation, a removal, or both for a rename.
@@ -135,6 +136,13 @@ impl MemoryDisk {
         change(&mut content.current);
         content.synced.clone_from(&content.current);
         content.unsynced.clear();
+    }
+
+    /// Makes every read of this byte fail, as a bad sector does.
+    pub fn make_unreadable(&self, name: &str, offset: usize) {
+        let mut state = self.state();
+        let inode = state.names[name];
+        state.inodes[inode].unreadable = Some(offset);
     }
 
     fn relink(&self, from: &str, to: Option<&str>) -> io::Result<()> {
@@ -291,7 +299,11 @@ impl DiskFile for MemoryFile {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let state = self.disk.state();
         let range = offset as usize..offset as usize + buffer.len();
-        let data = state.inodes[self.inode].current.get(range);
+        let content = &state.inodes[self.inode];
+        if content.unreadable.is_some_and(|bad| range.contains(&bad)) {
+            return Err(io::Error::other("simulated bad sector"));
+        }
+        let data = content.current.get(range);
         buffer.copy_from_slice(data.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }

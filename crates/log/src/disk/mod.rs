@@ -6,6 +6,7 @@
 
 mod memory;
 mod real;
+mod rot;
 
 use std::io;
 
@@ -13,6 +14,7 @@ pub use memory::{MemoryDisk, MemoryFile};
 pub use real::RealDisk;
 
 use crate::Error;
+use crate::record::FORMAT_VERSION;
 
 /// One flat directory. Clones share it.
 pub trait Disk: Clone + Send + 'static {
@@ -54,14 +56,17 @@ impl<D: Disk> Directory<D> {
         }
     }
 
+    pub fn list(&self) -> Result<Vec<String>, Error> {
+        self.0.list().map_err(self.failed("list", ""))
+    }
+
     /// The numbers of the files called `prefix` and a number, ascending.
     pub fn numbered(&self, prefix: &str) -> Result<Vec<u64>, Error> {
         let number_of = |name: &String| {
             let number = name.strip_prefix(prefix)?.parse().ok()?;
             (numbered_name(prefix, number) == *name).then_some(number)
         };
-        let names = self.0.list().map_err(self.failed("list", ""))?;
-        let mut numbers: Vec<u64> = names.iter().filter_map(number_of).collect();
+        let mut numbers: Vec<u64> = self.list()?.iter().filter_map(number_of).collect();
         numbers.sort_unstable();
         Ok(numbers)
     }
@@ -98,11 +103,6 @@ impl<D: Disk> Directory<D> {
                 .map_err(self.failed("remove", name))
                 .and_then(|()| self.sync()),
         }
-    }
-
-    /// Hides a file from recovery, but keeps it for an operator to look at.
-    pub fn set_aside(&self, name: &str) -> Result<(), Error> {
-        self.rename(name, &format!("{name}.damaged"))
     }
 
     pub fn sync(&self) -> Result<(), Error> {
@@ -146,6 +146,14 @@ impl<D: Disk> File<D> {
         }
     }
 
+    pub fn other_version(&self, found: u32) -> Error {
+        Error::Version {
+            path: self.path.clone(),
+            found,
+            supported: FORMAT_VERSION,
+        }
+    }
+
     pub fn size(&self) -> Result<u64, Error> {
         self.file.size().map_err(self.failed("measure"))
     }
@@ -156,6 +164,25 @@ impl<D: Disk> File<D> {
             .read(offset, &mut buffer)
             .map_err(self.failed("read"))?;
         Ok(buffer)
+    }
+
+    /// The whole file, with garbage for the pages that cannot be read, and the last such byte.
+    pub fn read_what_is_left(&self) -> Result<(Vec<u8>, Option<u64>), Error> {
+        const PAGE_BYTES: usize = 4096;
+        let mut content = vec![0; self.size()? as usize];
+        let mut last_unreadable = None;
+        if self.file.read(0, &mut content).is_err() {
+            for (offset, page) in (0..)
+                .step_by(PAGE_BYTES)
+                .zip(content.chunks_mut(PAGE_BYTES))
+            {
+                if self.file.read(offset, page).is_err() {
+                    page.fill(u8::MAX);
+                    last_unreadable = Some(offset + page.len() as u64 - 1);
+                }
+            }
+        }
+        Ok((content, last_unreadable))
     }
 
     pub fn write(&self, offset: u64, data: &[u8]) -> Result<(), Error> {

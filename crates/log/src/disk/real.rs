@@ -2,9 +2,9 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use super::{Disk, DiskFile};
 use crate::Error;
@@ -13,32 +13,49 @@ use crate::Error;
 #[derive(Clone, Debug)]
 pub struct RealDisk {
     path: PathBuf,
-    directory: Arc<File>,
+    directory: Arc<Mutex<Arc<File>>>,
 }
 
 impl RealDisk {
     /// Creates the directory if need be, readable by its owner alone, and locks it.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, Error> {
         let path = path.as_ref();
-        let shown = || path.display().to_string();
-        let failed = |action| {
-            move |source| Error::Io {
-                action,
-                path: shown(),
-                source,
-            }
-        };
-        let path = std::path::absolute(path).map_err(failed("find"))?;
-        create_durably(&path).map_err(failed("create the directory"))?;
-        let directory = File::open(&path).map_err(failed("open"))?;
-        match directory.try_lock() {
-            Ok(()) => Ok(RealDisk {
-                path,
-                directory: Arc::new(directory),
-            }),
-            Err(TryLockError::WouldBlock) => Err(Error::Locked { path: shown() }),
-            Err(TryLockError::Error(source)) => Err(failed("lock")(source)),
+        let directory = Arc::new(Mutex::new(Arc::new(lock(path)?)));
+        let path = std::path::absolute(path).map_err(failed("find", path))?;
+        Ok(RealDisk { path, directory })
+    }
+
+    /// The directory at the path. One that was deleted or moved away is made anew, so that a voter
+    /// can save the world that it still has in memory.
+    fn directory(&self) -> io::Result<Arc<File>> {
+        let mut directory = self.directory.lock().expect("a user of the disk panicked");
+        let identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        if fs::metadata(&self.path).ok().map(identity) != Some(identity(directory.metadata()?)) {
+            *directory = Arc::new(lock(&self.path).map_err(io::Error::other)?);
         }
+        Ok(Arc::clone(&directory))
+    }
+}
+
+fn failed(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Error {
+    move |source| Error::Io {
+        action,
+        path: path.display().to_string(),
+        source,
+    }
+}
+
+fn lock(path: &Path) -> Result<File, Error> {
+    std::path::absolute(path)
+        .and_then(|path| create_durably(&path))
+        .map_err(failed("create the directory", path))?;
+    let directory = File::open(path).map_err(failed("open", path))?;
+    match directory.try_lock() {
+        Ok(()) => Ok(directory),
+        Err(TryLockError::WouldBlock) => Err(Error::Locked {
+            path: path.display().to_string(),
+        }),
+        Err(TryLockError::Error(source)) => Err(failed("lock", path)(source)),
     }
 }
 
@@ -64,6 +81,7 @@ impl Disk for RealDisk {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
+        self.directory()?;
         let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
         fs::read_dir(&self.path)?
             .map(|entry| entry.map(name))
@@ -71,6 +89,7 @@ impl Disk for RealDisk {
     }
 
     fn create(&self, name: &str) -> io::Result<File> {
+        self.directory()?;
         OpenOptions::new()
             .read(true)
             .write(true)
@@ -91,15 +110,16 @@ impl Disk for RealDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
+        self.directory()?;
         fs::remove_file(self.path.join(name))
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.directory.sync_all()
+        self.directory()?.sync_all()
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        let usage = rustix::fs::fstatvfs(&*self.directory)?;
+        let usage = rustix::fs::fstatvfs(self.directory()?)?;
         Ok(usage.f_bavail.saturating_mul(usage.f_frsize))
     }
 }

@@ -1,114 +1,214 @@
 //! Disks that return something other than what was written.
 
-use worldkeep_log::{Disk, Error, Job, MemoryDisk, Position, Storage};
+use worldkeep_log::{Checks, Disk, Done, Error, Job, MemoryDisk, Position, Recovered, Storage};
 
-use crate::harness::{SMALL, Workload, append, check_readable, checkpoint_jobs, run};
+use crate::harness::{
+    SMALL, Workload, append, check_readable, checkpoint_jobs, disk_with_entries, entry, read, run,
+    size,
+};
 
-fn disk_with_entries(count: u64) -> (MemoryDisk, Storage<MemoryDisk>) {
-    let disk = MemoryDisk::default();
-    let mut storage = Storage::open(disk.clone(), SMALL).unwrap();
-    (1..=count).for_each(|index| drop(append(&mut storage, index)));
-    (disk, storage)
+fn at(index: u64) -> Position {
+    Position { term: 1, index }
 }
 
-fn size(disk: &MemoryDisk, name: &str) -> usize {
-    let mut size = 0;
-    disk.tamper(name, |content| size = content.len());
-    size
+fn open(disk: &MemoryDisk) -> Storage<MemoryDisk> {
+    let mut storage = Storage::open(disk.clone(), SMALL).unwrap();
+    check_readable(&mut storage).unwrap();
+    storage
+}
+
+/// Of entries 1 to 30.
+fn lost(recovered: &Recovered) -> Vec<u64> {
+    let is_kept = |entry| {
+        let mut pieces = recovered.stranded.iter().chain([&recovered.entries]);
+        pieces.any(|piece| piece.contains(&entry))
+    };
+    (1..=30).filter(|&index| !is_kept(at(index))).collect()
 }
 
 #[test]
-fn a_flipped_byte_is_reported_unless_it_looks_like_a_torn_last_group() {
+fn a_flipped_byte_costs_one_entry_and_is_reported_unless_it_looks_like_a_torn_last_group() {
     let (original, _) = disk_with_entries(30);
     let mut reported = 0;
     for name in original.list().unwrap() {
         for offset in 0..size(&original, &name) {
             let disk = original.copy();
             disk.tamper(&name, |content| content[offset] ^= 0x10);
-            let mut storage = Storage::open(disk.clone(), SMALL).unwrap();
-            check_readable(&mut storage).unwrap();
-            let last = storage.recovered.last().index;
+            let mut storage = open(&disk);
+            let (found, place) = (storage.recovered.clone(), format!("{name} at {offset}"));
+            let last = found.last().index;
+            assert!(lost(&found).len() <= 1, "{place}");
             assert!(
-                last >= 29 || !storage.recovered.damage.is_empty(),
-                "{name} at {offset}"
+                last >= 29 || !found.damage.is_empty() && found.lost_through >= at(30),
+                "{place}"
             );
-            reported += storage.recovered.damage.len();
+            reported += found.damage.len();
 
-            append(&mut storage, last + 1);
-            let again = Storage::open(disk, SMALL).unwrap().recovered;
+            let (files, again) = (disk.list().unwrap(), open(&disk).recovered);
+            assert_eq!(disk.list().unwrap(), files, "a second start adds no file");
             assert_eq!(
-                (again.last().index, again.damage),
-                (last + 1, vec![]),
-                "{name} at {offset}"
+                (again.last(), lost(&again), again.lost_through),
+                (found.last(), lost(&found), found.lost_through),
+                "{place}"
             );
+
+            (last + 1..=31).for_each(|index| drop(append(&mut storage, index)));
+            assert_eq!(open(&disk.copy()).recovered.last(), at(31), "{place}");
+            run(&mut storage, checkpoint_jobs(at(31))).unwrap();
+            run(&mut storage, vec![Job::Prune { through: 31 }]).unwrap();
+            let again = open(&disk).recovered;
+            assert_eq!((again.last(), again.damage), (at(31), vec![]), "{place}");
         }
     }
     assert!(reported > 1500);
 }
 
 #[test]
-fn a_missing_segment_is_named_and_later_ones_are_kept_aside() {
-    let (disk, mut storage) = disk_with_entries(30);
-    run(
-        &mut storage,
-        vec![Job::Metadata("vote".into()), Job::Sync { token: 0 }],
-    )
-    .unwrap();
-    disk.remove("log-000000000002").unwrap();
-    let recovered = Storage::open(disk.clone(), SMALL).unwrap().recovered;
-    assert_eq!(recovered.damage, ["memory/log-000000000002 is missing"]);
-    assert_eq!(recovered.metadata.unwrap(), "vote");
-    assert!(
-        disk.list()
-            .unwrap()
-            .contains(&"log-000000000003.damaged".to_string())
-    );
+fn the_other_entries_of_a_damaged_group_are_kept() {
+    let (disk, mut storage) = disk_with_entries(0);
+    let entries = (1..=29).map(|index| entry(1, index)).collect();
+    let jobs = vec![Job::Append(entries), Job::Sync { token: 0 }];
+    run(&mut storage, jobs).unwrap();
+    append(&mut storage, 30);
+    disk.tamper("log-000000000001", |content| {
+        let place = content.windows(5).position(|data| data == b"1/13;");
+        content[place.unwrap()] ^= 1;
+    });
+    assert_eq!(lost(&open(&disk).recovered), [13]);
 }
 
 #[test]
-fn a_damaged_checkpoint_falls_back_on_an_older_one_or_on_nothing() {
+fn a_missing_segment_is_named_and_later_ones_are_kept() {
+    let (disk, mut storage) = disk_with_entries(30);
+    let jobs = vec![Job::Metadata("vote".into()), Job::Sync { token: 0 }];
+    run(&mut storage, jobs).unwrap();
+    disk.remove("log-000000000002").unwrap();
+    let recovered = open(&disk).recovered;
+    assert_eq!(recovered.damage, ["memory/log-000000000002 is missing"]);
+    assert_eq!(recovered.metadata.unwrap(), "vote");
+    assert_eq!(recovered.stranded[0].last(), Some(&at(30)));
+    assert_eq!(recovered.lost_through, at(30));
+}
+
+#[test]
+fn damage_behind_the_checkpoint_costs_nothing() {
+    for is_unreadable in [false, true] {
+        let (disk, mut storage) = disk_with_entries(30);
+        run(&mut storage, checkpoint_jobs(at(27))).unwrap();
+        match is_unreadable {
+            true => disk.make_unreadable("log-000000000002", 100),
+            false => disk.tamper("log-000000000002", |content| content[100] ^= 1),
+        }
+        let recovered = open(&disk).recovered;
+        assert_eq!((recovered.last(), recovered.damage.len()), (at(30), 1));
+        assert_eq!(recovered.lost_through, Position::default());
+    }
+}
+
+#[test]
+fn a_log_whose_end_is_gone_says_so_until_it_is_told_otherwise() {
+    let (unreadable, _) = disk_with_entries(1);
+    unreadable.make_unreadable("log-000000000001", 0);
+    for disk in [MemoryDisk::default(), unreadable] {
+        let mut storage = open(&disk);
+        assert_eq!(storage.recovered.lost_through, Position::UNKNOWN);
+        (1..=30).for_each(|index| drop(append(&mut storage, index)));
+        let mut storage = open(&disk);
+        assert_eq!(storage.recovered.lost_through, Position::UNKNOWN);
+        run(&mut storage, vec![Job::LostThrough(Position::default())]).unwrap();
+        append(&mut storage, 31);
+        assert_eq!(open(&disk).recovered.lost_through, Position::default());
+    }
+}
+
+#[test]
+fn a_damaged_checkpoint_falls_back_on_an_older_one_or_strands_the_log() {
     let (original, mut storage) = disk_with_entries(30);
     for index in [15, 27] {
-        run(&mut storage, checkpoint_jobs(Position { term: 1, index })).unwrap();
+        run(&mut storage, checkpoint_jobs(at(index))).unwrap();
     }
     run(&mut storage, vec![Job::Prune { through: 15 }]).unwrap();
-    let newest = "checkpoint-000000000027";
+    let (older, newest) = ("checkpoint-000000000015", "checkpoint-000000000027");
     for offset in 0..size(&original, newest) {
         let disk = original.copy();
         disk.tamper(newest, |content| content[offset] ^= 1);
-        let recovered = Storage::open(disk.clone(), SMALL).unwrap().recovered;
+        let recovered = open(&disk).recovered;
         assert_eq!((recovered.last().index, recovered.damage.len()), (30, 1));
         assert_eq!(recovered.checkpoint.unwrap().position.index, 15);
 
-        disk.tamper("checkpoint-000000000015", |content| {
-            content.truncate(offset)
-        });
-        let recovered = Storage::open(disk, SMALL).unwrap().recovered;
+        disk.tamper(older, |content| content.truncate(offset));
+        let recovered = open(&disk).recovered;
+        assert_eq!((recovered.last().index, recovered.damage.len()), (0, 3));
         assert_eq!(
-            (
-                recovered.last().index,
-                recovered.damage.len(),
-                recovered.checkpoint
-            ),
-            (0, 2, None)
+            (recovered.checkpoint, recovered.lost_through),
+            (None, at(30))
         );
+
+        disk.tamper(newest, |content| content[offset] ^= 1);
+        for _ in 0..2 {
+            let recovered = open(&disk).recovered;
+            assert_eq!((recovered.last(), recovered.damage), (at(30), vec![]));
+        }
     }
 }
 
 #[test]
-fn damage_found_while_running_stops_the_node() {
+fn damage_found_by_a_read_is_reported_once_and_the_log_goes_on() {
     let (disk, mut storage) = disk_with_entries(30);
     disk.tamper("log-000000000002", |content| content.fill(1));
-    let result = run(
-        &mut storage,
-        vec![Job::Read {
-            token: 0,
-            first: 1,
-            last: 30,
-            bytes_max: usize::MAX,
-        }],
-    );
-    assert!(matches!(result, Err(Error::Damaged { .. })));
+    let job = Job::Read {
+        token: 0,
+        first: 1,
+        last: 30,
+        bytes_max: usize::MAX,
+    };
+    let done = run(&mut storage, vec![job]).unwrap();
+    let [
+        Done::SegmentDamaged { .. },
+        Done::Read { entries, .. },
+        Done::SegmentEnded { index },
+    ] = &done[..]
+    else {
+        panic!("{done:?}");
+    };
+    assert_eq!(read(&mut storage, *index, 1).unwrap(), []);
+    assert!(!entries.is_empty() && *index < 30);
+    assert!(append(&mut storage, 31).contains(&Done::Synced { token: 31 }));
+}
+
+#[test]
+fn files_of_two_worlds_are_refused_and_left_alone() {
+    let text: fn(&[u8]) -> _ = |metadata| String::from_utf8(metadata.into()).ok();
+    let checks = Checks {
+        world_of_log: text,
+        world_of_checkpoint: text,
+        ..Checks::default()
+    };
+    let (disk, mut storage) = disk_with_entries(1);
+    run(&mut storage, vec![Job::Metadata("staging".into())]).unwrap();
+    append(&mut storage, 2);
+    run(&mut storage, checkpoint_jobs(at(1))).unwrap();
+    let before = (disk.list().unwrap(), disk.used_bytes());
+    let error = Storage::open_checked(disk.clone(), SMALL, checks).err();
+    let error = error.unwrap().to_string();
+    assert!(error.contains("world staging has memory/log-000000000001"));
+    assert!(error.contains("world members has memory/checkpoint-000000000001"));
+    assert_eq!((disk.list().unwrap(), disk.used_bytes()), before);
+}
+
+#[test]
+fn an_image_that_fails_its_own_check_is_neither_saved_nor_loaded() {
+    let checks = Checks {
+        image: || Box::new(|chunk| chunk.map(drop).ok_or("its sum is wrong".into())),
+        ..Checks::default()
+    };
+    let (disk, mut storage) = disk_with_entries(30);
+    run(&mut storage, checkpoint_jobs(at(15))).unwrap();
+    let mut storage = Storage::open_checked(disk.clone(), SMALL, checks).unwrap();
+    assert_eq!(storage.recovered.checkpoint, None);
+    let result = run(&mut storage, checkpoint_jobs(at(27)));
+    assert!(matches!(result, Err(Error::WrongImage { .. })));
+    assert_eq!(open(&disk).recovered.checkpoint.unwrap().position, at(15));
 }
 
 #[test]
@@ -119,8 +219,8 @@ fn a_checkpoint_that_reads_back_wrong_is_never_saved() {
     run(&mut storage, jobs).unwrap();
     disk.tamper("checkpoint.unfinished", |content| content[70] ^= 1);
     assert!(matches!(
-        run(&mut storage, finish),
-        Err(Error::Damaged { .. })
+        run(&mut storage, finish).unwrap()[..],
+        [Done::CheckpointFailed { .. }]
     ));
     let recovered = Storage::open(disk, SMALL).unwrap().recovered;
     assert_eq!((recovered.entries.len(), recovered.checkpoint), (30, None));
@@ -131,20 +231,20 @@ fn another_format_version_is_refused_and_left_alone() {
     let (disk, _) = disk_with_entries(1);
     disk.tamper("log-000000000001", |content| {
         let record = &mut content[12..12 + 37];
-        record[9] = 2;
+        record[9] = 3;
         let checksum = crc32fast::hash(&record[4..]);
         record[..4].copy_from_slice(&checksum.to_le_bytes());
     });
     let before = disk.list().unwrap();
     assert!(matches!(
         Storage::open(disk.clone(), SMALL),
-        Err(Error::Version { found: 2, .. })
+        Err(Error::Version { found: 3, .. })
     ));
     assert_eq!(disk.list().unwrap(), before);
 }
 
 #[test]
-fn any_mangling_recovers_a_log_that_the_disk_once_held() {
+fn any_mangling_recovers_pieces_of_logs_that_the_disk_once_held() {
     for seed in 0..3000 {
         let mut random = fastrand::Rng::with_seed(seed);
         let (disk, mut workload) = (MemoryDisk::default(), Workload::new(seed));
@@ -162,12 +262,9 @@ fn any_mangling_recovers_a_log_that_the_disk_once_held() {
         let mut storage = Storage::open(disk, SMALL).unwrap();
         check_readable(&mut storage).unwrap();
         let recovered = &storage.recovered;
-        assert!(
-            recovered.entries.is_empty()
-                || history
-                    .iter()
-                    .any(|model| model.has_the_entries_of(recovered))
-        );
+        for piece in recovered.stranded.iter().chain([&recovered.entries]) {
+            assert!(history.iter().any(|model| model.holds(piece)), "{seed}");
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use worldkeep_log::{
-    Config, Disk, Done, Entry, Error, Job, Lane, Output, Position, Recovered, Storage,
+    Config, Disk, Done, Entry, Error, Job, Lane, MemoryDisk, Output, Position, Recovered, Storage,
 };
 
 pub const SMALL: Config = Config {
@@ -49,6 +49,20 @@ pub fn run<D: Disk>(storage: &mut Storage<D>, mut jobs: Vec<Job>) -> Result<Vec<
         jobs = std::mem::take(&mut output.jobs);
     }
     Ok(output.done)
+}
+
+pub fn disk_with_entries(count: u64) -> (MemoryDisk, Storage<MemoryDisk>) {
+    let disk = MemoryDisk::default();
+    let mut storage = Storage::open(disk.clone(), SMALL).unwrap();
+    run(&mut storage, vec![Job::LostThrough(Position::default())]).unwrap();
+    (1..=count).for_each(|index| drop(append(&mut storage, index)));
+    (disk, storage)
+}
+
+pub fn size(disk: &MemoryDisk, name: &str) -> usize {
+    let mut size = 0;
+    disk.tamper(name, |content| size = content.len());
+    size
 }
 
 /// Appends one entry in a group of its own.
@@ -101,6 +115,20 @@ pub fn check_readable<D: Disk>(storage: &mut Storage<D>) -> Result<(), Error> {
         read(storage, recovered.base.index + 1, usize::MAX)?,
         expected
     );
+    for piece in &recovered.stranded {
+        let job = Job::ReadStranded {
+            token: 0,
+            first: piece[0],
+            bytes_max: usize::MAX,
+        };
+        let Some(Done::Read { entries, .. }) = run(storage, vec![job])?.pop() else {
+            panic!("a read was not answered");
+        };
+        assert!(entries.last().unwrap().position >= *piece.last().unwrap());
+        for found in entries {
+            assert_eq!(found, entry(found.position.term, found.position.index));
+        }
+    }
     for (chunk, data) in (0..).zip(chunks(position)) {
         let done = run(
             storage,
@@ -142,12 +170,13 @@ impl Model {
         self.position(self.terms.len() as u64 - 1)
     }
 
-    pub fn has_the_entries_of(&self, recovered: &Recovered) -> bool {
-        recovered.last() == self.last()
-            && recovered
-                .entries
-                .iter()
-                .all(|entry| *entry == self.position(entry.index))
+    pub fn holds(&self, entries: &[Position]) -> bool {
+        let term = |entry: &Position| self.terms.get(entry.index as usize);
+        entries.iter().all(|entry| term(entry) == Some(&entry.term))
+    }
+
+    fn has_the_entries_of(&self, recovered: &Recovered) -> bool {
+        recovered.last() == self.last() && self.holds(&recovered.entries)
     }
 
     pub fn matches(&self, recovered: &Recovered) -> bool {

@@ -4,4 +4,5 @@ mod damage;
 mod harness;
 mod power;
 mod real;
+mod scrub;
 mod space;

@@ -1,8 +1,8 @@
 //! The same log on the operating system's files.
 
-use worldkeep_log::{Error, RealDisk, Storage};
+use worldkeep_log::{Done, Error, Job, Position, RealDisk, Storage};
 
-use crate::harness::{SMALL, Workload, check_readable};
+use crate::harness::{SMALL, Workload, append, check_readable, checkpoint_jobs, run};
 
 #[test]
 fn a_real_directory_survives_reopening() {
@@ -35,4 +35,26 @@ fn a_file_in_place_of_the_directory_is_named() {
     let file = tempfile::NamedTempFile::new().unwrap();
     let error = RealDisk::open(file.path()).unwrap_err().to_string();
     assert!(error.contains(file.path().to_str().unwrap()), "{error}");
+}
+
+#[test]
+fn a_deleted_directory_is_noticed_and_written_anew() {
+    let parent = tempfile::tempdir().unwrap();
+    let path = parent.path().join("voter");
+    let open = || Storage::open(RealDisk::open(&path).unwrap(), SMALL).unwrap();
+    let mut storage = open();
+    (1..=30).for_each(|index| drop(append(&mut storage, index)));
+    std::fs::remove_dir_all(&path).unwrap();
+    let done = run(&mut storage, vec![Job::Inspect { scrub_bytes: 0 }]).unwrap();
+    assert!(done.contains(&Done::SegmentEnded { index: 30 }), "{done:?}");
+    assert!(matches!(RealDisk::open(&path), Err(Error::Locked { .. })));
+    run(
+        &mut storage,
+        checkpoint_jobs(Position { term: 1, index: 30 }),
+    )
+    .unwrap();
+    append(&mut storage, 31);
+    drop(storage);
+    let recovered = open().recovered;
+    assert_eq!((recovered.last().index, recovered.damage), (31, vec![]));
 }

@@ -24,8 +24,7 @@ fn original(file: &str) -> Bytes {
 
 #[track_caller]
 fn assert_same(file: &str, directory: &Path) {
-    let name = Path::new(file).file_name().unwrap();
-    let (old, new) = (original(file), fs::read(directory.join(name)).unwrap());
+    let (old, new) = (original(file), written(file, directory));
     let difference = old.iter().zip(&new).position(|(old, new)| old != new);
     assert_eq!(difference, None, "the first byte that differs in {file}");
     assert_eq!(new.len(), old.len(), "the length of {file}");
@@ -68,28 +67,55 @@ fn jobs(mut records: Bytes) -> Vec<Job> {
     jobs
 }
 
-#[test]
-fn the_log_is_written_as_in_0_1_0() {
-    let directory = tempfile::tempdir().unwrap();
-    let (mut log, mut groups) = (open(directory.path()).log, original(LOG));
-    while groups.split_to(4) == b"WKLG"[..] {
-        let (length, _checksum) = (groups.get_u32_le(), groups.get_u32_le());
-        let mut group = jobs(groups.split_to(length as usize));
-        group.push(Job::Sync { token: 0 });
-        log.perform(group, &mut Output::default()).unwrap();
+/// The records of each group of a segment.
+fn groups(mut segment: Bytes) -> Vec<Bytes> {
+    let mut groups = Vec::new();
+    while segment.split_to(4) == b"WKLG"[..] {
+        let (length, _checksum) = (segment.get_u32_le(), segment.get_u32_le());
+        groups.push(segment.split_to(length as usize));
     }
-    assert_same(LOG, directory.path());
+    groups
+}
+
+fn written(file: &str, directory: &Path) -> Bytes {
+    let name = Path::new(file).file_name().unwrap();
+    fs::read(directory.join(name)).unwrap().into()
+}
+
+/// These records, with version 2 in the first.
+fn of_version_2(records: &[u8]) -> Vec<u8> {
+    let mut records = records.to_vec();
+    records[9] = 2;
+    let length = (&records[4..]).get_u32_le() as usize;
+    let checksum = crc32fast::hash(&records[4..8 + length]);
+    records[..4].copy_from_slice(&checksum.to_le_bytes());
+    records
 }
 
 #[test]
-fn a_checkpoint_is_written_as_in_0_1_0() {
+fn a_log_from_0_1_0_is_written_again_with_only_a_new_start() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut log, old) = (open(directory.path()).log, groups(original(LOG)));
+    for group in &old {
+        let mut group = jobs(group.clone());
+        group.push(Job::Sync { token: 0 });
+        log.perform(group, &mut Output::default()).unwrap();
+    }
+    let new = groups(written(LOG, directory.path()));
+    // A record follows it, which says that the directory was empty.
+    assert!(new[0].starts_with(&of_version_2(&old[0])));
+    assert!(new[1..] == old[1..]);
+}
+
+#[test]
+fn a_checkpoint_from_0_1_0_is_written_again_with_only_a_new_version() {
     let directory = tempfile::tempdir().unwrap();
     let (mut background, jobs) = (
         open(directory.path()).background,
         jobs(original(CHECKPOINT)),
     );
     background.perform(jobs, &mut Output::default()).unwrap();
-    assert_same(CHECKPOINT, directory.path());
+    assert!(written(CHECKPOINT, directory.path()) == of_version_2(&original(CHECKPOINT)));
 }
 
 #[test]

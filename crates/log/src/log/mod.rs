@@ -4,14 +4,15 @@
 //! `fdatasync`. Creating and deleting files is left to the background lane, and never waited for:
 //! while the next segment is not ready, the current one grows.
 
-use std::collections::VecDeque;
+mod read;
 
-use bytes::Bytes;
+use std::collections::{VecDeque, vec_deque};
 
 use crate::disk::{Directory, File};
-use crate::index::{Index, Slot};
+use crate::index::Index;
 use crate::job::{BackgroundChore, Chore, LogChore};
 use crate::record::Record;
+use crate::scrub::{Extent, Extents};
 use crate::segment::{self, GROUP_HEADER_BYTES, Located};
 use crate::{Config, Disk, Done, Entry, Error, Job, Output, Position, Upkeep};
 
@@ -22,9 +23,8 @@ const GROUP_BYTES_KEPT: usize = 4 << 20;
 pub struct Log<D: Disk> {
     directory: Directory<D>,
     config: Config,
-    index: Index,
-    /// Oldest first. The last is the active one.
-    segments: VecDeque<SegmentStart>,
+    content: Content,
+    pub(crate) extents: Extents,
     active: Active<D>,
     next: NextSegment,
     /// The group being gathered, with room for its header. Empty if nothing has changed.
@@ -33,8 +33,21 @@ pub struct Log<D: Disk> {
     /// The disk is too full to take `group`.
     stalled: bool,
     prune_allowed: u64,
-    checkpoint_index: u64,
     pruned: u64,
+    /// Segments up to this number are to be deleted as soon as a checkpoint allows.
+    unwanted: u64,
+    owes_segment_ended: bool,
+}
+
+/// What the files hold.
+pub(crate) struct Content {
+    pub index: Index,
+    pub stranded: Vec<Index>,
+    pub metadata: Option<Vec<u8>>,
+    pub lost_through: Position,
+    /// Oldest first. The last is the active one.
+    pub segments: VecDeque<SegmentStart>,
+    pub checkpoint_index: u64,
 }
 
 /// A segment, and the index at which the log ended when it was started.
@@ -42,6 +55,19 @@ pub struct Log<D: Disk> {
 pub(crate) struct SegmentStart {
     pub number: u64,
     pub last_index: u64,
+    /// The used size of the segment before it.
+    pub previous_bytes: u64,
+}
+
+impl SegmentStart {
+    /// Such a segment cannot stand in for those before it.
+    pub fn unreadable(number: u64) -> Self {
+        SegmentStart {
+            number,
+            last_index: u64::MAX,
+            previous_bytes: 0,
+        }
+    }
 }
 
 /// The segment that is being written.
@@ -63,23 +89,23 @@ impl<D: Disk> Log<D> {
     pub(crate) fn new(
         directory: Directory<D>,
         config: Config,
-        index: Index,
-        segments: VecDeque<SegmentStart>,
+        content: Content,
         active: Active<D>,
     ) -> Self {
         Log {
             directory,
             config,
-            index,
-            segments,
+            content,
+            extents: Extents::default(),
             active,
             next: NextSegment::NotAsked,
             group: Vec::new(),
             waiting_syncs: Vec::new(),
             stalled: false,
             prune_allowed: 0,
-            checkpoint_index: 0,
             pruned: 0,
+            unwanted: 0,
+            owes_segment_ended: false,
         }
     }
 
@@ -98,7 +124,14 @@ impl<D: Disk> Log<D> {
             match job {
                 Job::Append(entries) => self.append(&entries),
                 Job::EndAt(position) => self.stage(Record::EndAt(position)),
-                Job::Metadata(data) => self.stage(Record::Metadata(&data)),
+                Job::Metadata(data) => {
+                    self.stage(Record::Metadata(&data));
+                    self.content.metadata = Some(data.into());
+                }
+                Job::LostThrough(position) => {
+                    self.stage(Record::LostThrough(position));
+                    self.content.lost_through = position;
+                }
                 Job::Sync { token } => self.waiting_syncs.push(token),
                 Job::Read {
                     token,
@@ -106,46 +139,106 @@ impl<D: Disk> Log<D> {
                     last,
                     bytes_max,
                 } => {
-                    output.done.push(Done::Read {
-                        token,
-                        entries: self.read(first, last, bytes_max)?,
-                    });
+                    let entries = self.read(first..=last, bytes_max, output)?;
+                    output.done.push(Done::Read { token, entries });
                 }
+                Job::ReadStranded {
+                    token,
+                    first,
+                    bytes_max,
+                } => {
+                    let entries = self.read_stranded(first, bytes_max)?;
+                    output.done.push(Done::Read { token, entries });
+                }
+                Job::EndSegment => self.give_up_segments(self.active.number),
                 Job::Prune { through } => self.prune_allowed = self.prune_allowed.max(through),
-                Job::Upkeep(Upkeep(Chore::ForLog(chore))) => self.note(chore),
+                Job::Upkeep(Upkeep(Chore::ForLog(chore))) => self.note(chore, output),
                 other => panic!("the log lane was given {other:?}"),
             }
         }
-        if !self.waiting_syncs.is_empty() || self.group.len() > GROUP_BYTES_KEPT || self.stalled {
+        // No sync need come in an idle world, so the new segment must not wait for one.
+        if self.owes_segment_ended {
+            self.roll_if_due()?;
+        }
+        let is_awaited = !self.waiting_syncs.is_empty() || self.owes_segment_ended;
+        if is_awaited || self.group.len() > GROUP_BYTES_KEPT || self.stalled {
             self.flush(output)?;
         }
+        self.report_segment_ended(output);
         self.ask_for_next_segment(output);
         self.prune(output);
+        self.publish_extents();
         Ok(())
     }
 
-    fn note(&mut self, chore: LogChore) {
+    fn note(&mut self, chore: LogChore, output: &mut Output) {
         match chore {
             LogChore::SegmentReady { bytes } => self.next = NextSegment::Ready { bytes },
             LogChore::CheckpointSaved { index } => {
-                self.checkpoint_index = self.checkpoint_index.max(index)
+                self.content.checkpoint_index = self.content.checkpoint_index.max(index)
             }
+            LogChore::SegmentDamaged { number, finding } => self.damaged(number, finding, output),
             // A stalled group is tried again whenever the lane runs.
             LogChore::RetryWrite => {}
         }
+    }
+
+    fn damaged(&mut self, segment: u64, finding: String, output: &mut Output) {
+        if segment > self.unwanted && segment >= self.content.segments[0].number {
+            output.done.push(Done::SegmentDamaged { finding });
+            self.give_up_segments(segment);
+        }
+    }
+
+    fn give_up_segments(&mut self, through: u64) {
+        self.unwanted = through;
+        self.owes_segment_ended = true;
+    }
+
+    fn report_segment_ended(&mut self, output: &mut Output) {
+        if self.owes_segment_ended
+            && let Some(next) = self.started().find(|start| start.number > self.unwanted)
+        {
+            let index = next.last_index;
+            output.done.push(Done::SegmentEnded { index });
+            self.owes_segment_ended = false;
+        }
+    }
+
+    /// Until its first group is synced, a segment cannot stand in for those before it.
+    fn started(&self) -> vec_deque::Iter<'_, SegmentStart> {
+        let count = self.content.segments.len() - usize::from(self.active.used_bytes == 0);
+        self.content.segments.range(..count)
+    }
+
+    fn publish_extents(&self) {
+        let starts = self.content.segments.iter();
+        let sizes = starts.clone().skip(1).map(|next| next.previous_bytes);
+        let wanted = starts
+            .zip(sizes.chain([self.active.used_bytes]))
+            .filter(|(start, _)| start.number > self.unwanted)
+            .map(|(start, used_bytes)| Extent {
+                number: start.number,
+                used_bytes,
+            });
+        self.extents.lock().splice(.., wanted);
     }
 
     fn append(&mut self, entries: &[Entry]) {
         let Some(first) = entries.first().map(|entry| entry.position.index) else {
             return;
         };
-        if first <= self.index.last().index {
-            let base = self.index.base();
+        if first <= self.content.index.last().index {
+            let base = self.content.index.base();
             assert!(
                 first > base.index,
                 "entry {first} would replace one that was pruned"
             );
-            let kept = self.index.get(first - 1).map_or(base, |slot| slot.position);
+            let kept = self
+                .content
+                .index
+                .get(first - 1)
+                .map_or(base, |slot| slot.position);
             self.stage(Record::EndAt(kept));
         }
         for Entry {
@@ -173,42 +266,52 @@ impl<D: Disk> Log<D> {
             record,
             offset,
             bytes: (self.group.len() - start) as u32,
+            checksum: Record::checksum(&self.group[start..]),
         };
-        let follows = self.index.apply(self.active.number, &located);
+        let follows = self.content.index.apply(self.active.number, &located);
         assert!(
             follows,
             "an appended entry does not follow {:?}",
-            self.index.last()
+            self.content.index.last()
         );
     }
 
     /// Opens the active segment with all that recovery needs once earlier segments are gone.
     pub(crate) fn start_segment(&mut self, previous_bytes: u64) {
-        let last = self.index.last();
-        self.segments.push_back(SegmentStart {
+        let last = self.content.index.last();
+        self.content.segments.push_back(SegmentStart {
             number: self.active.number,
             last_index: last.index,
+            previous_bytes,
         });
         self.stage(Record::SegmentStart {
             previous_bytes,
             last,
         });
-        if let Some(metadata) = self.index.metadata().map(<[u8]>::to_vec) {
+        if let Some(metadata) = self.content.metadata.clone() {
             self.stage(Record::Metadata(&metadata));
+        }
+        if self.content.lost_through != Position::default() {
+            self.stage(Record::LostThrough(self.content.lost_through));
         }
     }
 
-    /// The last step of recovery: makes the log continue from the checkpoint, durably.
-    pub(crate) fn settle(&mut self, checkpoint: Position) -> Result<&Index, Error> {
-        if !self.index.holds(checkpoint) {
-            self.stage(Record::EndAt(checkpoint));
+    /// Says in the active segment that the log ends elsewhere than its records so far suggest.
+    pub(crate) fn restate_end(&mut self) {
+        self.stage(Record::EndAt(self.content.index.last()));
+    }
+
+    /// The last step of recovery. Damage that it `found` is not reported a second time.
+    pub(crate) fn settle(&mut self, found_damage: bool) -> Result<(), Error> {
+        if found_damage {
+            self.unwanted = self.active.number - 1;
         }
-        self.checkpoint_index = checkpoint.index;
         if !self.group.is_empty() {
             self.write_group()?;
             self.sync_group()?;
         }
-        Ok(&self.index)
+        self.publish_extents();
+        Ok(())
     }
 
     fn flush(&mut self, output: &mut Output) -> Result<(), Error> {
@@ -260,7 +363,8 @@ impl<D: Disk> Log<D> {
             prepared_bytes,
             ..
         } = self.active;
-        if matches!(self.next, NextSegment::NotAsked) && used_bytes >= prepared_bytes / 2 {
+        let is_needed = used_bytes >= prepared_bytes / 2 || number == self.unwanted;
+        if matches!(self.next, NextSegment::NotAsked) && is_needed {
             let bytes = (prepared_bytes * 2)
                 .min(self.config.segment_bytes_max)
                 .max(self.config.segment_bytes_min);
@@ -283,97 +387,53 @@ impl<D: Disk> Log<D> {
             prepared_bytes,
             ..
         } = self.active;
-        if !self.group.is_empty() || used_bytes < prepared_bytes - prepared_bytes / 16 {
+        let is_due = used_bytes >= prepared_bytes - prepared_bytes / 16 || number == self.unwanted;
+        if !self.group.is_empty() || !is_due {
             return Ok(());
         }
-        let file = self.directory.open(&segment::name(number + 1))?;
+        self.next = NextSegment::NotAsked;
+        let file = match self.directory.open(&segment::name(number + 1)) {
+            Err(error) if error.is_damage() => return Ok(()),
+            result => result?,
+        };
         self.active = Active {
             number: number + 1,
             file,
             used_bytes: 0,
             prepared_bytes: bytes,
         };
-        self.next = NextSegment::NotAsked;
         self.start_segment(used_bytes);
         Ok(())
     }
 
     fn prune(&mut self, output: &mut Output) {
-        let through = self.prune_allowed.min(self.checkpoint_index);
-        let oldest = self.segments[0].number;
-        // Until its first group is synced, a segment cannot stand in for those before it.
-        let started = self.segments.len() - usize::from(self.active.used_bytes == 0);
+        let through = self.prune_allowed.min(self.content.checkpoint_index);
+        let oldest = self.content.segments[0].number;
+        let (index, stranded) = (&self.content.index, &self.content.stranded);
+        let pieces = stranded.iter().filter(|piece| piece.last() > index.last());
+        let needed = (pieces.chain([index]))
+            .filter_map(|piece| piece.first_segment_after(through))
+            .fold(u64::MAX, u64::min);
         let needless = self
-            .segments
-            .range(..started)
-            .rposition(|start| start.last_index <= through)
+            .started()
+            .rposition(|start| start.last_index <= through && start.number <= needed)
             .unwrap_or(0);
         if needless == 0 && through == self.pruned {
             return;
         }
-        self.segments.drain(..needless);
-        let kept = self.segments[0].number;
-        self.index.forget_before(kept);
+        self.content.segments.drain(..needless);
+        let kept = self.content.segments[0].number;
+        self.content.index.forget_before(kept);
+        for piece in &mut self.content.stranded {
+            piece.forget_before(kept);
+        }
+        self.content
+            .stranded
+            .retain(|piece| piece.last() != piece.base());
         self.pruned = through;
         output.tell_background(BackgroundChore::Delete {
             segments: oldest..kept,
             checkpoints_before: through,
         });
-    }
-
-    /// Entries that lie side by side in one segment are fetched with a single read.
-    fn read(&self, first: u64, last: u64, bytes_max: usize) -> Result<Vec<Entry>, Error> {
-        let mut slots = Vec::new();
-        let mut data_bytes = 0;
-        for slot in (first..=last).map_while(|index| self.index.get(index)) {
-            slots.push(*slot);
-            data_bytes += slot.data_bytes as usize;
-            if data_bytes >= bytes_max {
-                break;
-            }
-        }
-        let mut entries = Vec::with_capacity(slots.len());
-        let together = |a: &Slot, b: &Slot| {
-            a.segment == b.segment
-                && self.is_staged(a) == self.is_staged(b)
-                && b.offset - a.offset <= u64::from(a.record_bytes) + 4096
-        };
-        for run in slots.chunk_by(together) {
-            self.read_run(run, &mut entries)?;
-        }
-        Ok(entries)
-    }
-
-    fn is_staged(&self, slot: &Slot) -> bool {
-        slot.segment == self.active.number && slot.offset >= self.active.used_bytes
-    }
-
-    fn read_run(&self, run: &[Slot], entries: &mut Vec<Entry>) -> Result<(), Error> {
-        let (first, last) = (&run[0], &run[run.len() - 1]);
-        let bytes = last.offset + u64::from(last.record_bytes) - first.offset;
-        let file = self.directory.open(&segment::name(first.segment))?;
-        let content = if self.is_staged(first) {
-            let start = (first.offset - self.active.used_bytes) as usize;
-            Bytes::copy_from_slice(&self.group[start..][..bytes as usize])
-        } else {
-            file.read(first.offset, bytes)?.into()
-        };
-        for slot in run {
-            match Record::decode(&mut &content[(slot.offset - first.offset) as usize..]) {
-                Some(Record::Entry {
-                    position,
-                    kind,
-                    data,
-                }) if position == slot.position => {
-                    entries.push(Entry {
-                        position,
-                        kind,
-                        data: content.slice_ref(data),
-                    });
-                }
-                _ => return Err(file.damaged(slot.offset)),
-            }
-        }
-        Ok(())
     }
 }

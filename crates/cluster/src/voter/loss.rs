@@ -1,0 +1,59 @@
+//! Whether commits may be gone from all three disks.
+//!
+//! A commit is on two disks. So one voter may have lost any part of its log, and the best log still
+//! has every commit. If two know of entries that they had beyond the best log, nobody can tell that
+//! those were not confirmed, and the voters wait for an operator.
+
+use worldkeep_log::Position;
+
+use super::checkpoints::FOUNDING;
+use crate::VoterId;
+
+/// What one voter says of its disk.
+#[derive(Clone, Copy)]
+pub(super) struct Holding {
+    pub voter: VoterId,
+    pub term: u64,
+    pub end: Position,
+    pub lost_through: Position,
+}
+
+#[derive(Clone, Eq, PartialEq)]
+pub(super) struct Loss {
+    /// The end of the best log.
+    pub kept: Position,
+    /// The two or three that had more, each with how much.
+    voters: Vec<(VoterId, Position)>,
+    /// Whether they all have the best log, so that copying it can mend nothing more.
+    pub is_final: bool,
+}
+
+impl Loss {
+    pub fn find(holdings: &[Holding]) -> Option<Loss> {
+        let kept = holdings.iter().map(|holding| holding.end).max()?;
+        // Two disks are empty when a world begins, and nothing commits before an election.
+        let is_new_world =
+            holdings.iter().all(|holding| holding.term <= FOUNDING.term) && kept == FOUNDING;
+        let short = || holdings.iter().filter(|it| it.lost_through > kept);
+        let mut voters = Vec::from_iter(short().map(|it| (it.voter, it.lost_through)));
+        voters.sort();
+        (voters.len() >= 2 && !is_new_world).then(|| Loss {
+            kept,
+            voters,
+            is_final: short().all(|holding| holding.end == kept),
+        })
+    }
+
+    pub fn describe(&self) -> String {
+        let one = |&(voter, through): &(VoterId, Position)| match through {
+            Position::UNKNOWN => format!("{voter} has lost its log or the end of it"),
+            _ => format!("{voter} had entries up to {}", through.index),
+        };
+        format!(
+            "an operator: confirmed calls may be lost, since the best log ends at entry {}, but {}; \
+             put a lost disk back, restore a backup, or run `worldkeep accept-loss`",
+            self.kept.index,
+            Vec::from_iter(self.voters.iter().map(one)).join(" and "),
+        )
+    }
+}

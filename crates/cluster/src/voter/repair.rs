@@ -1,0 +1,108 @@
+//! Replaces damaged files while the voter runs.
+//!
+//! The world in memory is a good copy of all that the files say. So every kind of damage has one
+//! cure: a fresh checkpoint, and pruning up to it. Peers that needed the pruned entries fetch that
+//! checkpoint.
+
+use std::collections::BTreeSet;
+
+use worldkeep_log::{Job, Position, Recovered};
+use worldkeep_schema::Moment;
+
+use super::Voter;
+use crate::Fatal;
+use crate::context::Context;
+
+/// Read in each second of a pass.
+const SCRUB_BYTES: u64 = 1 << 20;
+/// Seconds between passes, so that a small world's disk is mostly left alone.
+const SCRUB_REST: u32 = 10;
+
+pub(super) struct Repairs {
+    /// Indexes through which the log is to be pruned. A checkpoint is taken for any that has been
+    /// applied, since a later one may be unable to commit until a peer has got past the earlier.
+    prune_through: BTreeSet<u64>,
+    /// The disk has yet to say how far to prune to be rid of a segment.
+    awaits_segment_end: bool,
+    next_inspection: Moment,
+    next_scrub: Moment,
+}
+
+impl Repairs {
+    pub fn new(cx: &mut Context, disk: &Recovered) -> Self {
+        let mut repairs = Self {
+            prune_through: BTreeSet::new(),
+            awaits_segment_end: false,
+            next_inspection: cx.now,
+            next_scrub: cx.now,
+        };
+        for finding in &disk.damage {
+            found(cx, finding);
+            repairs.prune_through.insert(disk.last().index);
+        }
+        repairs
+    }
+
+    pub fn segment_damaged(&mut self, cx: &mut Context, finding: &str) {
+        found(cx, finding);
+        self.awaits_segment_end = true;
+    }
+
+    pub fn segment_ended(&mut self, index: u64) {
+        self.awaits_segment_end = false;
+        self.prune_through.insert(index);
+    }
+
+    pub fn checkpoint_damaged(&mut self, cx: &mut Context, position: Position, finding: &str) {
+        found(cx, finding);
+        self.prune_through.insert(position.index);
+    }
+
+    pub fn scrubbed(&mut self, cx: &mut Context, bytes: u64, is_pass_finished: bool) {
+        cx.counters.scrubbed_bytes += bytes;
+        if is_pass_finished {
+            cx.counters.scrub_passes += 1;
+            self.next_scrub = cx.now + SCRUB_REST * cx.tuning.patience();
+        }
+    }
+}
+
+fn found(cx: &mut Context, finding: &str) {
+    tracing::warn!("the disk is damaged, and will be repaired from a good copy: {finding}");
+    cx.counters.damage_found += 1;
+}
+
+impl Voter {
+    pub(super) fn repair(&mut self, cx: &mut Context) {
+        let repairs = &mut self.repairs;
+        if cx.tick(&mut repairs.next_inspection, cx.tuning.patience()) {
+            let is_resting = cx.now < repairs.next_scrub;
+            let scrub_bytes = if is_resting { 0 } else { SCRUB_BYTES };
+            cx.disk(Job::Inspect { scrub_bytes });
+        }
+        let applied = self.release.boundary().index;
+        match self.store.log.unreadable() {
+            Some(index) if index > applied => {
+                return cx.stop(Fatal::Unreadable(format!("log entry {index}")));
+            }
+            index => repairs.prune_through.extend(index),
+        }
+        if repairs.prune_through.is_empty() || self.release.released().is_none() {
+            return;
+        }
+        let saved = (self.checkpoints.manifest(cx)).map(|manifest| manifest.position.0.index);
+        let is_unsaved = |index: &u64| Some(*index) > saved;
+        if repairs.prune_through.range(..=applied).any(is_unsaved) {
+            self.checkpoints.take_now(cx, &self.store, &self.release);
+        }
+        if let Some(saved) = saved.filter(|&saved| saved <= applied.min(self.store.synced_index()))
+            && !repairs.prune_through.iter().all(is_unsaved)
+        {
+            self.store.prune(cx, saved);
+            repairs.prune_through.retain(is_unsaved);
+            if repairs.prune_through.is_empty() && !repairs.awaits_segment_end {
+                cx.counters.damage_repaired = cx.counters.damage_found;
+            }
+        }
+    }
+}

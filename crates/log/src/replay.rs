@@ -1,0 +1,198 @@
+//! One pass over the segments, which keeps every entry that can still be read.
+//!
+//! Damage cuts the log into pieces. Each is a stretch of a log that this disk held at some time.
+//! Two pieces are not assumed to belong together, since the records between them may have dropped
+//! entries. Only a term proves it: one primary wrote all entries of a term, in order.
+
+use std::collections::VecDeque;
+
+use crate::checks::Worlds;
+use crate::disk::Directory;
+use crate::error::damaged_at;
+use crate::index::{Index, Slot};
+use crate::log::SegmentStart;
+use crate::record::Record;
+use crate::segment::{self, Located, Scanner};
+use crate::{Disk, Error, Position};
+
+#[derive(Default)]
+pub(crate) struct Replay {
+    /// The piece that was written last.
+    pub current: Index,
+    pub earlier: Vec<Index>,
+    pub metadata: Option<Vec<u8>>,
+    pub lost_through: Position,
+    pub segments: VecDeque<SegmentStart>,
+    pub damage: Vec<String>,
+    /// Whether records were lost since the last one that showed where the log ended.
+    pub is_in_gap: bool,
+    /// Of the last of `segments`.
+    pub tail: Tail,
+    /// The last segments, if they have no whole group. They were only prepared.
+    pub unused: Vec<u64>,
+}
+
+/// How a segment ends.
+#[derive(Default)]
+pub(crate) struct Tail {
+    /// The extent of the groups, and of any garbage after them.
+    pub used_bytes: u64,
+    pub torn_bytes: u64,
+    /// Whether the segment has damage anywhere.
+    pub is_damaged: bool,
+    /// Whether part of the garbage could not be read.
+    is_unreadable: bool,
+    /// Whole entries in the garbage. They count only if it turns out to have been synced.
+    entries: Vec<Slot>,
+}
+
+impl Replay {
+    pub fn read_segment<D: Disk>(
+        &mut self,
+        directory: &Directory<D>,
+        number: u64,
+        worlds: &mut Worlds,
+    ) -> Result<(), Error> {
+        let file = directory.open(&segment::name(number))?;
+        file.sync()?;
+        let (content, last_unreadable) = file.read_what_is_left()?;
+        let mut scanner = Scanner::new(number, 0, &content);
+        let mut group = scanner.next_group();
+        let previous_bytes = match group.iter().flatten().next().map(|first| first.record) {
+            Some(Record::OtherVersion(found)) => return Err(file.other_version(found)),
+            Some(Record::SegmentStart { previous_bytes, .. }) => Some(previous_bytes),
+            None if last_unreadable.is_none() && scanner.next_header().is_none() => {
+                self.unused.push(number);
+                return Ok(());
+            }
+            _ => None,
+        };
+        self.begin_segment(directory, number, previous_bytes);
+        loop {
+            let offset = scanner.offset();
+            if let Some(records) = group {
+                for located in &records {
+                    if let Record::Metadata(data) = located.record {
+                        worlds.note_log(&file.path, data);
+                    }
+                    if !self.apply(number, located) {
+                        self.found(damaged_at(&file.path, located.offset));
+                    }
+                }
+            } else if let Some(next) = scanner.next_header() {
+                self.found(damaged_at(&file.path, offset));
+                self.salvage(scanner.salvage(next));
+            } else {
+                self.tail.used_bytes = offset;
+                self.tail.torn_bytes = scanner.garbage_bytes();
+                self.tail.is_unreadable = last_unreadable.is_some_and(|last| last >= offset);
+                self.tail.entries = scanner.salvage(offset + self.tail.torn_bytes);
+                return Ok(());
+            }
+            group = scanner.next_group();
+        }
+    }
+
+    /// A segment was started only after all of the one before it was synced.
+    fn begin_segment<D: Disk>(
+        &mut self,
+        directory: &Directory<D>,
+        number: u64,
+        previous_bytes: Option<u64>,
+    ) {
+        let path = |number| directory.0.path(&segment::name(number));
+        if let Some(previous) = self.segments.back().map(|start| start.number) {
+            let is_whole = match previous_bytes.filter(|_| previous + 1 == number) {
+                Some(bytes) => bytes == self.tail.used_bytes,
+                None => self.tail.torn_bytes == 0,
+            };
+            if !is_whole {
+                self.tail_is_damaged(&path(previous));
+            }
+            if previous + 1 != number && !self.unused.contains(&(previous + 1)) {
+                self.found(format!("{} is missing", path(previous + 1)));
+            }
+        }
+        for number in std::mem::take(&mut self.unused) {
+            self.found(damaged_at(&path(number), 0));
+            self.segments.push_back(SegmentStart::unreadable(number));
+        }
+        self.segments.push_back(SegmentStart::unreadable(number));
+        self.tail = Tail::default();
+    }
+
+    /// A torn write can be read back, so garbage that cannot may have been synced.
+    pub fn finish<D: Disk>(&mut self, directory: &Directory<D>) {
+        if let Some(last) = self.segments.back().filter(|_| self.tail.is_unreadable) {
+            self.tail_is_damaged(&directory.0.path(&segment::name(last.number)));
+        }
+    }
+
+    fn tail_is_damaged(&mut self, path: &str) {
+        self.found(damaged_at(path, self.tail.used_bytes));
+        let entries = std::mem::take(&mut self.tail.entries);
+        self.salvage(entries);
+    }
+
+    fn found(&mut self, finding: String) {
+        self.is_in_gap = true;
+        self.tail.is_damaged = true;
+        self.damage.push(finding);
+    }
+
+    fn salvage(&mut self, entries: Vec<Slot>) {
+        for slot in entries {
+            self.add_after_gap(slot);
+        }
+    }
+
+    fn add_after_gap(&mut self, slot: Slot) {
+        if self.current.last() != slot.position.presumed_predecessor() {
+            let next = Index::presumed_before(slot.position);
+            self.earlier
+                .push(std::mem::replace(&mut self.current, next));
+        }
+        self.current.push(slot);
+    }
+
+    /// Returns false for a record that cannot come next.
+    fn apply(&mut self, segment: u64, located: &Located) -> bool {
+        match located.record {
+            Record::Metadata(data) => data.clone_into(self.metadata.get_or_insert_default()),
+            Record::LostThrough(position) => self.lost_through = position,
+            Record::Entry { .. } if self.is_in_gap => {
+                self.add_after_gap(Slot::of(segment, located).expect("it is an entry"));
+                self.is_in_gap = false;
+            }
+            Record::SegmentStart {
+                previous_bytes,
+                last,
+            } => {
+                let start = self.segments.back_mut().expect("a segment is being read");
+                (start.last_index, start.previous_bytes) = (last.index, previous_bytes);
+                self.lost_through = Position::default();
+                self.go_on_from(last);
+            }
+            Record::EndAt(last) if self.is_in_gap || !self.current.holds(last) => {
+                self.go_on_from(last)
+            }
+            _ => return self.current.apply(segment, located),
+        }
+        true
+    }
+
+    /// Makes a piece that ends at `last` the current one, and drops nothing from the others.
+    fn go_on_from(&mut self, last: Position) {
+        self.is_in_gap = false;
+        let mut pieces = std::mem::take(&mut self.earlier);
+        pieces.push(std::mem::take(&mut self.current));
+        let holders = (0..pieces.len()).filter(|&piece| pieces[piece].holds(last));
+        self.current = match holders.min_by_key(|&piece| pieces[piece].base().index) {
+            Some(piece) if pieces[piece].last() == last => pieces.remove(piece),
+            Some(piece) => pieces[piece].clone(),
+            None => Index::default(),
+        };
+        self.current.end_at(last);
+        self.earlier = pieces;
+    }
+}

@@ -1,0 +1,68 @@
+//! Damage that no read has met yet.
+
+use worldkeep_log::{Disk, Done, Job, MemoryDisk, Position, Storage};
+
+use crate::harness::{SMALL, append, checkpoint_jobs, disk_with_entries, run};
+
+const END: Position = Position { term: 1, index: 31 };
+
+fn filled() -> (MemoryDisk, Storage<MemoryDisk>) {
+    let (disk, mut storage) = disk_with_entries(END.index);
+    run(&mut storage, checkpoint_jobs(END)).unwrap();
+    (disk, storage)
+}
+
+/// Returns all that one pass reports, but for its progress.
+fn scrub(storage: &mut Storage<MemoryDisk>) -> Vec<Done> {
+    let (mut reports, mut is_finished) = (Vec::new(), false);
+    while !is_finished {
+        for done in run(storage, vec![Job::Inspect { scrub_bytes: 100 }]).unwrap() {
+            match done {
+                Done::Scrubbed {
+                    is_pass_finished, ..
+                } => is_finished = is_pass_finished,
+                other => reports.push(other),
+            }
+        }
+    }
+    reports
+}
+
+#[test]
+fn any_flipped_byte_that_was_written_is_found_once_and_can_be_pruned_away() {
+    let (original, mut storage) = filled();
+    assert_eq!(scrub(&mut storage), []);
+    for name in original.list().unwrap() {
+        let mut used = None;
+        original.tamper(&name, |all| used = all.iter().rposition(|&byte| byte != 0));
+        for offset in 0..used.map_or(0, |last| last + 1) {
+            let (disk, mut storage) = filled();
+            disk.tamper(&name, |content| content[offset] ^= 4);
+            let through = match scrub(&mut storage)[..] {
+                [Done::SegmentDamaged { .. }, Done::SegmentEnded { index }] => index,
+                [Done::CheckpointDamaged { position, .. }] => {
+                    run(&mut storage, checkpoint_jobs(position)).unwrap();
+                    0
+                }
+                ref other => panic!("{name} at {offset}: {other:?}"),
+            };
+            assert_eq!(scrub(&mut storage), []);
+            run(&mut storage, vec![Job::Prune { through }]).unwrap();
+            let recovered = Storage::open(disk, SMALL).unwrap().recovered;
+            assert_eq!((recovered.last(), recovered.damage), (END, vec![]));
+        }
+    }
+}
+
+#[test]
+fn an_ended_segment_is_deleted_by_a_checkpoint_at_its_end() {
+    let (disk, mut storage) = filled();
+    let done = run(&mut storage, vec![Job::EndSegment]).unwrap();
+    assert_eq!(done, [Done::SegmentEnded { index: END.index }]);
+    disk.create("log-000000000001.damaged").unwrap();
+    run(&mut storage, vec![Job::Prune { through: END.index }]).unwrap();
+    assert_eq!(disk.list().unwrap().len(), 2, "{:?}", disk.list());
+    append(&mut storage, END.index + 1);
+    let recovered = Storage::open(disk, SMALL).unwrap().recovered;
+    assert_eq!((recovered.base, recovered.entries.len()), (END, 1));
+}
