@@ -103,6 +103,11 @@ impl Part for CommittedPart {
                     self.drop_image();
                 }
             }
+            ToCommitted::TakeChecksum(position) => {
+                if let Some(checksum) = self.world().map(World::checksum) {
+                    post.push(Event::Checksum { position, checksum }.into());
+                }
+            }
             ToCommitted::RouteChanged => self.committed.route_changed(),
             ToCommitted::Serving(serving) => {
                 self.is_serving = serving;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use worldkeep_cluster::{
     CommandError, DurableBatch, Event, ImageId, Lane, Mark, Peer, Restore, TimeBounds,
 };
-use worldkeep_log::Job;
+use worldkeep_log::{Job, Position};
 use worldkeep_logic::{LogLine, Logic};
 use worldkeep_sessions::{Ask, Release};
 use worldkeep_state::Module;
@@ -79,6 +79,7 @@ pub enum ToCommitted {
     TakeImage(ImageId),
     PullImage(ImageId),
     DropImage(ImageId),
+    TakeChecksum(Position),
     RouteChanged,
     Serving(bool),
     Asks(Vec<Ask>),

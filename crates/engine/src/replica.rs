@@ -64,7 +64,7 @@ impl ReplicaPart {
             Effect::TakeImage(image) => Mail::Committed(ToCommitted::TakeImage(image)),
             Effect::PullImage(image) => Mail::Committed(ToCommitted::PullImage(image)),
             Effect::DropImage(image) => Mail::Committed(ToCommitted::DropImage(image)),
-            Effect::TakeChecksum(_) => return,
+            Effect::TakeChecksum(position) => Mail::Committed(ToCommitted::TakeChecksum(position)),
             Effect::Serving(serving) => Mail::Committed(ToCommitted::Serving(serving)),
             Effect::Lead { term } => Mail::Writer(ToWriter::Lead { term }),
             Effect::Follow => Mail::Writer(ToWriter::Follow),
