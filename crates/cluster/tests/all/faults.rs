@@ -2,10 +2,10 @@
 
 use std::sync::Mutex;
 
-use worldkeep_cluster::{Command, Event, Role, Tuning};
+use worldkeep_cluster::{Command, Event, Fatal, Role, Tuning, VoterId};
 use worldkeep_log::{Disk, MemoryDisk};
 
-use crate::harness::{Cluster, FIRST_EDGE, Name, ms, tiny};
+use crate::harness::{Cluster, FIRST_EDGE, Name, TWIN, member, ms, tiny};
 use crate::operations::replace;
 
 const EDGES: u32 = 6;
@@ -200,6 +200,121 @@ impl Storm {
         self.blow(30);
         self.cluster.cut_power(old);
     }
+
+    /// Asks for a replacement just as the primary loses touch, so that it may take effect late or
+    /// never. The voter that was to leave goes on running, and any one disk may be lost meanwhile.
+    fn replace_a_voter_in_doubt(&mut self) {
+        let cluster = &mut self.cluster;
+        cluster.run_loaded(ms(1_000));
+        let [primary, old, witness] = cluster.roles();
+        for other in [old, witness] {
+            for cut in [(primary, other), (other, primary)] {
+                if cluster.rng.u8(..4) > 0 {
+                    cluster.network.cuts.insert(cut);
+                }
+            }
+        }
+        let command = Command::Replace {
+            old: VoterId(old),
+            new: member(4),
+        };
+        cluster.inject(primary, Event::Command { token: 0, command });
+        cluster.machine(old).may_stop = true;
+        let voters = std::mem::replace(&mut cluster.voters, vec![primary, witness, 4]);
+        cluster.isolate(4);
+        cluster.start(4);
+        cluster.voters = voters;
+        cluster.run_loaded(ms(1_000));
+        let forgetful = self.voter();
+        self.lose_data(forgetful);
+        self.blow(20);
+        self.calm_for_long();
+
+        let cluster = &mut self.cluster;
+        let listed = cluster.status(primary).voters;
+        if listed.iter().any(|voter| voter.member == member(4)) {
+            cluster.voters = vec![primary, witness, 4];
+            cluster.cut_power(old);
+        } else {
+            cluster.cut_power(4);
+        }
+    }
+
+    /// Runs a second machine as one of the voters, from an empty disk or a copy.
+    fn run_twins(&mut self) {
+        let voter = self.voter();
+        let twins = [voter, voter + TWIN];
+        if self.cluster.rng.bool() {
+            self.cluster.machine(voter + TWIN).disk = self.cluster.machine(voter).disk.copy();
+        }
+        twins
+            .iter()
+            .for_each(|twin| self.cluster.machine(*twin).may_stop = true);
+        for _ in 0..30 {
+            // Each time that the seat changes hands, it is as if its disk were put back.
+            self.forgetful = Some(voter);
+            let cluster = &mut self.cluster;
+            let (twin, other) = (twins[cluster.rng.usize(..2)], cluster.rng.u32(1..=3));
+            let until = cluster.now + ms(cluster.rng.u64(..3_000));
+            match cluster.rng.u8(..8) {
+                0 => cluster.pause(twin, until),
+                1 | 2 => cluster.isolate(twin),
+                3 => cluster.network.cuts.extend([(twin, other), (other, twin)]),
+                4 => cluster.cut_power(twin),
+                _ => {}
+            }
+            // An operator who keeps emptying the loser's directory.
+            if !cluster.is_up(twin) && cluster.machine(twin).fatal.take().is_some() {
+                cluster.machine(twin).disk = MemoryDisk::default();
+            }
+            self.start(voter + TWIN);
+            self.blow(1);
+        }
+        self.start(voter + TWIN);
+        self.calm_for_long();
+
+        let cluster = &mut self.cluster;
+        let (kept, lost): (Vec<_>, Vec<_>) = twins.iter().partition(|twin| cluster.is_up(**twin));
+        assert_eq!(kept.len(), 1, "{kept:?} are running");
+        assert_eq!(
+            cluster.machine(lost[0]).fatal,
+            Some(Fatal::Twin(VoterId(voter)))
+        );
+        cluster.settle();
+    }
+
+    /// Spoils one node's state, and restarts or wipes it as its last words say.
+    fn diverge(&mut self) {
+        let node = self.node();
+        let cluster = &mut self.cluster;
+        cluster.machine(node).may_stop = true;
+        cluster.process(node).app.flipped_bits = 1;
+        cluster.network.loss = cluster.rng.f64() * 0.05;
+        for _ in 0..300 {
+            cluster.run_loaded(ms(100));
+            if !cluster.is_up(node) || cluster.process(node).app.flipped_bits == 0 {
+                break;
+            }
+        }
+        match cluster.machine(node).fatal.take() {
+            Some(Fatal::DivergedOnDisk) => cluster.machine(node).disk = MemoryDisk::default(),
+            Some(fatal) => assert!(matches!(fatal, Fatal::Diverged(_)), "{fatal}"),
+            // It fell so far behind that it loaded an image.
+            None => assert_eq!(cluster.process(node).app.flipped_bits, 0),
+        }
+        cluster.machine(node).may_stop = false;
+    }
+
+    /// Long enough for whatever is in doubt to be decided.
+    fn calm_for_long(&mut self) {
+        for _ in 0..3 {
+            self.calm();
+            for voter in self.cluster.voters.clone() {
+                self.cluster.machine(voter).disk.stop_failing();
+            }
+            self.cluster.run(ms(4_100));
+        }
+    }
 }
 
 /// Returns a summary that differs if the run does.
@@ -207,10 +322,13 @@ fn run(seed: u64) -> (u64, usize, u64) {
     let mut storm = Storm::new(seed);
     storm.blow(80);
     storm.end();
-    if seed.is_multiple_of(4) {
-        storm.replace_a_voter();
-        storm.end();
+    match seed % 4 {
+        0 => storm.replace_a_voter(),
+        1 => storm.run_twins(),
+        2 => storm.replace_a_voter_in_doubt(),
+        _ => storm.diverge(),
     }
+    storm.end();
     (
         storm.cluster.referee.records(),
         storm.cluster.referee.terms_led(),

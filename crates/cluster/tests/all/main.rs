@@ -1,5 +1,6 @@
 //! Replicas on simulated networks and disks. Every run checks the rules in `harness::referee`.
 
+mod checksums;
 mod disks;
 mod edges;
 mod faults;
@@ -8,4 +9,6 @@ mod measurements;
 mod operations;
 mod restarts;
 mod rollbacks;
+mod seats;
+mod twins;
 mod voters;

@@ -23,10 +23,11 @@ use network::Network;
 use process::Process;
 use referee::Referee;
 
-/// A voter's id, or an edge's number from [`FIRST_EDGE`].
+/// A voter's id, that plus [`TWIN`] for a second machine with the same id, or an edge's number from [`FIRST_EDGE`].
 pub type Name = u32;
 /// The sender, the receiver and the message.
 pub type Sent = (Peer, Name, Bytes);
+pub const TWIN: Name = 100;
 pub const FIRST_EDGE: Name = 1000;
 pub const WORLD: WorldId = WorldId([1; 16]);
 
@@ -233,11 +234,11 @@ impl Cluster {
             } = Storage::open(self.machine(name).disk.clone(), sizes).unwrap();
             // Opening syncs whatever survived, even if the last run never heard that it had.
             for entry in &recovered.entries {
-                self.referee.synced(name, *entry);
+                self.referee.synced(name % TWIN, *entry);
             }
             Process::new(
                 boot,
-                Replica::voter(VoterId(name), config, recovered).unwrap(),
+                Replica::voter(VoterId(name % TWIN), config, recovered).unwrap(),
                 Some((log, background)),
             )
         };
@@ -253,19 +254,27 @@ impl Cluster {
         }
     }
 
-    /// The name of `peer`, if it is up and one of the two has dialled the other.
-    fn linked(&self, name: Name, peer: Peer) -> Option<Name> {
-        let other = *self.names.get(&peer)?;
-        let (here, there) = (self.running(name)?, self.running(other)?);
-        let dialled = here.dials.contains(&peer) || there.dials.contains(&here.replica.id());
-        (there.replica.id() == peer && dialled).then_some(other)
+    /// The machines that run as `peer`, where one of the two has dialled the other.
+    fn linked(&self, name: Name, peer: Peer) -> Vec<Name> {
+        let is_linked = |other: &Name| {
+            let both = self.running(name).zip(self.running(*other));
+            both.is_some_and(|(here, there)| {
+                there.replica.id() == peer
+                    && (here.dials.contains(&peer) || there.dials.contains(&here.replica.id()))
+            })
+        };
+        let candidates = match peer {
+            Peer::Voter(VoterId(id)) => [Some(id), Some(id + TWIN)],
+            Peer::Edge(_) => [self.names.get(&peer).copied(), None],
+        };
+        candidates.into_iter().flatten().filter(is_linked).collect()
     }
 
     fn hint_link(&mut self, name: Name, peer: Peer, hint: fn(Peer) -> Event) {
-        if let Some(other) = self
-            .linked(name, peer)
-            .filter(|other| !self.network.cuts.contains(&(name, *other)))
-        {
+        for other in self.linked(name, peer) {
+            if self.network.cuts.contains(&(name, other)) {
+                continue;
+            }
             let (id, at) = (self.process(name).replica.id(), self.now + ms(1));
             self.schedule(at, name, Happening::Event(hint(peer)));
             self.schedule(at, other, Happening::Event(hint(id)));
@@ -273,9 +282,12 @@ impl Cluster {
     }
 
     fn send(&mut self, name: Name, to: Peer, lane: Lane, message: Bytes) {
-        let Some(other) = self.linked(name, to) else {
-            return;
-        };
+        for other in self.linked(name, to) {
+            self.send_to_machine(name, other, lane, message.clone());
+        }
+    }
+
+    fn send_to_machine(&mut self, name: Name, other: Name, lane: Lane, message: Bytes) {
         let from = self.process(name).replica.id();
         if let Some(tap) = &mut self.tap {
             tap.push((from, other, message.clone()));

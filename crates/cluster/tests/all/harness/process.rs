@@ -101,7 +101,7 @@ impl Cluster {
         if name < super::FIRST_EDGE {
             let status = self.status(name);
             if status.role == Role::Primary {
-                self.referee.is_primary(name, status.term);
+                self.referee.is_primary(name % super::TWIN, status.term);
             }
         }
         while let Some(effect) = self
@@ -274,7 +274,7 @@ impl Cluster {
                     .unsynced
                     .pop_front_if(|(_, sync)| *sync == Some(token))
             {
-                self.referee.synced(name, entry);
+                self.referee.synced(name % super::TWIN, entry);
             }
             process.replica.handle(self.now, Event::Disk(done));
         }

@@ -1,0 +1,152 @@
+//! Two processes with one voter's number.
+
+use worldkeep_cluster::{Fatal, Role, VoterId};
+use worldkeep_log::MemoryDisk;
+
+use crate::harness::{Cluster, Name, TWIN, ms, tiny};
+
+fn start_twin(cluster: &mut Cluster, voter: Name, disk: MemoryDisk) -> Name {
+    let twin = cluster.machine(voter + TWIN);
+    (twin.disk, twin.may_stop) = (disk, true);
+    cluster.start(voter + TWIN);
+    voter + TWIN
+}
+
+#[track_caller]
+fn assert_lost(cluster: &mut Cluster, name: Name) {
+    let twin = Fatal::Twin(VoterId(name % TWIN));
+    assert_eq!(cluster.machine(name).fatal.take(), Some(twin));
+}
+
+#[test]
+fn a_twin_of_a_working_voter_stops_and_disturbs_nobody() {
+    for (role, is_copy) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut cluster = Cluster::new(1, tiny(), 1);
+        let (voter, terms) = (cluster.roles()[role], cluster.referee.terms_led());
+        let disk = match is_copy {
+            true => cluster.machine(voter).disk.copy(),
+            false => MemoryDisk::default(),
+        };
+        let twin = start_twin(&mut cluster, voter, disk);
+        cluster.run_until(ms(3_000), "the twin to stop", |cluster| {
+            assert!(cluster.is_serving(voter) && !cluster.is_serving(twin));
+            !cluster.is_up(twin)
+        });
+        assert_lost(&mut cluster, twin);
+        assert_eq!(cluster.referee.terms_led(), terms);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn the_loser_stays_out_while_the_holder_restarts() {
+    let mut cluster = Cluster::new(2, tiny(), 0);
+    let twin = start_twin(&mut cluster, 3, MemoryDisk::default());
+    cluster.run_loaded(ms(1_000));
+    assert_lost(&mut cluster, twin);
+    cluster.cut_power(twin);
+    cluster.kill(3);
+    cluster.start(twin);
+    cluster.run_loaded(ms(3_000));
+    assert_lost(&mut cluster, twin);
+    cluster.start(3);
+    cluster.settle();
+}
+
+#[test]
+fn a_holder_that_was_displaced_while_cut_off_commits_nothing_more() {
+    let mut cluster = Cluster::new(3, tiny(), 0);
+    let [old, standby, other] = cluster.roles();
+    cluster.machine(old).may_stop = true;
+    cluster.isolate(old);
+    let twin = start_twin(&mut cluster, old, MemoryDisk::default());
+    cluster.run_until(ms(3_000), "the twin to serve", |cluster| {
+        cluster.is_serving(twin)
+    });
+
+    // Each of the two now reaches one other voter.
+    cluster.network.cuts.clear();
+    for (one, two) in [(old, other), (twin, standby), (standby, other)] {
+        cluster.network.cuts.extend([(one, two), (two, one)]);
+    }
+    cluster.run_loaded(ms(4_000));
+    assert!(!cluster.is_serving(old) && !cluster.is_serving(standby));
+    cluster.round_trip(twin);
+    cluster.network.cuts.clear();
+    cluster.run_loaded(ms(2_000));
+    assert_lost(&mut cluster, old);
+    cluster.settle();
+}
+
+#[test]
+fn twins_that_reach_the_voters_in_opposite_orders_do_not_both_pass() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        let [primary, standby, voter] = cluster.roles();
+        cluster.kill(voter);
+        cluster.run_loaded(ms(100));
+        cluster.network.cuts = [(voter, primary), (voter + TWIN, standby)].into();
+        cluster.machine(voter).may_stop = true;
+        cluster.start(voter);
+        let twin = start_twin(&mut cluster, voter, MemoryDisk::default());
+        cluster.run_loaded(ms(100));
+        cluster.network.cuts.clear();
+        cluster.run_loaded(ms(2_000));
+        assert_ne!(cluster.is_up(voter), cluster.is_up(twin));
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_holder_takes_its_seat_back_from_a_twin_that_has_died() {
+    let mut cluster = Cluster::new(5, tiny(), 0);
+    cluster.isolate(3);
+    let twin = start_twin(&mut cluster, 3, MemoryDisk::default());
+    cluster.run_loaded(ms(3_000));
+    assert!(cluster.is_serving(twin));
+    cluster.cut_power(twin);
+    cluster.network.cuts.clear();
+    cluster.run_until(ms(1_000), "the restart rule", |cluster| {
+        cluster.status(3).role == Role::Recovering
+    });
+    cluster.settle();
+}
+
+#[test]
+fn a_twin_does_not_answer_for_the_voter_that_holds_a_commit() {
+    let mut cluster = Cluster::new(6, tiny(), 0);
+    let [primary, forgetful, behind] = cluster.roles();
+    let old = [primary, forgetful].map(|voter| cluster.machine(voter).disk.copy());
+    cluster.isolate(behind);
+    cluster.round_trip(primary);
+    cluster.network.cuts.clear();
+    cluster.isolate(primary);
+    cluster.cut_power(forgetful);
+    cluster.machine(forgetful).disk = old[1].copy();
+    // Both twins are running, so only the one that holds the seat may speak for it.
+    cluster.network.cuts.insert((primary + TWIN, behind));
+    start_twin(&mut cluster, primary, old[0].copy());
+    cluster.start(forgetful);
+    cluster.run(ms(3_000));
+    assert_eq!(cluster.status(forgetful).role, Role::Recovering);
+    cluster.cut_power(primary + TWIN);
+    cluster.network.cuts.clear();
+    cluster.settle();
+}
+
+#[test]
+fn a_restart_waits_for_no_silence() {
+    let mut cluster = Cluster::new(7, tiny(), 0);
+    let standby = cluster.roles()[1];
+    for (stop, limit) in [
+        (Cluster::kill as fn(&mut _, _), 15),
+        (Cluster::cut_power, 40),
+    ] {
+        stop(&mut cluster, standby);
+        cluster.start(standby);
+        cluster.run_until(ms(limit), "recovery", |cluster| {
+            cluster.status(standby).role == Role::Standby
+        });
+        cluster.settle();
+    }
+}
