@@ -76,13 +76,14 @@ export class Game {
     return this.rows(tables.character).get(character)?.name ?? `Hero ${character}`;
   }
 
-  stackOf(good: Good) {
-    return [...this.rows(tables.item)].find((item) => goodOf(item.kind) === good);
+  /** Calls that cross in flight can leave several stacks of one good. The largest is first. */
+  stacksOf(good: Good) {
+    const stacks = [...this.rows(tables.item)].filter((item) => goodOf(item.kind) === good);
+    return stacks.sort((a, b) => b.quantity - a.quantity);
   }
 
-  /** Whether some of a stack can go. One is kept back, since an emptied stack loses its kind. */
-  canSpare(good: Good, quantity: number): boolean {
-    return (this.stackOf(good)?.quantity ?? 0) > quantity;
+  stackOf(good: Good) {
+    return this.stacksOf(good).at(0);
   }
 
   walk(east: number, south: number) {
@@ -115,14 +116,15 @@ export class Game {
   }
 
   async propose(good: Good, quantity: number, price: number) {
-    const [buyer, item] = [this.partner, this.stackOf(good)?.id];
+    const [buyer, stack] = [this.partner, this.stackOf(good)];
     if (buyer === undefined) return this.tell("Nobody is near enough to trade with.");
-    if (item === undefined || !this.canSpare(good, quantity))
+    if (!stack || stack.quantity < quantity)
       return this.tell(`You cannot spare that much ${good.name}.`);
-    await this.call(calls.propose, { stamp: stamp(), buyer, item, quantity, price });
+    await this.call(calls.propose, { stamp: stamp(), buyer, item: stack.id, quantity, price });
   }
 
-  accept(offer: Offer, good: Good) {
+  accept(offer: Offer) {
+    const good = goodOf(offer.kind);
     const accept = { stamp: stamp(), offer: offer.id, into: this.stackOf(good)?.id ?? null };
     const news = `Bought ${offer.quantity} ${good.name} from ${this.nameOf(offer.seller)}.`;
     return this.call(calls.accept, accept, news);

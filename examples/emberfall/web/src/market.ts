@@ -31,7 +31,7 @@ class Stall {
     const good = goodOf(market.id);
     const buy = button("Buy", () => game.deal(market, 1));
     const sell = button("Sell", () =>
-      game.canSpare(good, 1) ? game.deal(market, -1) : game.tell(`That is your last ${good.name}.`),
+      game.stackOf(good) ? game.deal(market, -1) : game.tell(`You have no ${good.name}.`),
     );
     this.element = make(
       "li",

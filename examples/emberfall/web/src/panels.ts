@@ -1,11 +1,12 @@
 /** The panels for the hero, their offers and their guild. Each is redrawn when its rows change. */
 
 import type { TableDef, Update } from "worldkeep";
-import { type Offer, tables } from "./bindings.js";
-import { button, byId, make, onSubmit, setText } from "./dom.js";
+import { tables } from "./bindings.js";
+import { byId, make, onSubmit, setText } from "./dom.js";
 import type { Game } from "./game.js";
 import { STEPS_PER_CELL } from "./geometry.js";
 import { GOODS, goodOf } from "./goods.js";
+import { offerList } from "./offers.js";
 
 const NEWS_KEPT = 6;
 const MEMBERS_SHOWN = 30;
@@ -25,7 +26,7 @@ export function showPanels(game: Game): void {
     });
   };
   follow(showHero, tables.character, tables.item);
-  follow(showOffers, tables.offer);
+  follow(offerList(), tables.offer);
   follow(showGuild, tables.guild, tables.character);
   game.client.on("update", (update) => tellOfSales(game, update));
   setInterval(() => showSurroundings(game), REFRESH_MS);
@@ -45,34 +46,12 @@ function showHero(game: Game): void {
   setText(byId("name"), game.nameOf(game.me));
   setText(byId("gold"), gold.toLocaleString("en"));
   const stacks = GOODS.map((good) => {
-    const stack = make(
-      "li",
-      make("b", `${game.stackOf(good)?.quantity ?? 0}`),
-      make("small", good.name),
-    );
+    const quantity = game.stacksOf(good).reduce((sum, stack) => sum + stack.quantity, 0);
+    const stack = make("li", make("b", `${quantity}`), make("small", good.name));
     stack.style.color = good.colour;
     return stack;
   });
   byId("pack").replaceChildren(...stacks);
-}
-
-function showOffers(game: Game): void {
-  const describe = (offer: Offer) => {
-    if (offer.seller === game.me) {
-      const { name } = goodOf(game.rows(tables.item).get(offer.item)?.kind ?? 0);
-      const buyer = game.nameOf(offer.buyer);
-      return make("li", `Offering ${offer.quantity} ${name} to ${buyer} for ${offer.price} gold…`);
-    }
-    // An offer does not say what its goods are, and they join whichever stack the buyer names.
-    const good = goodOf(offer.item);
-    const terms = `${game.nameOf(offer.seller)}: ${offer.quantity} ${good.name} for ${offer.price} gold`;
-    return make(
-      "li",
-      terms,
-      button("Accept", () => game.accept(offer, good)),
-    );
-  };
-  byId("offers").replaceChildren(...[...game.rows(tables.offer)].map(describe));
 }
 
 /** A sale is one transaction, so the offer's end and the gold arrive in the same update. */

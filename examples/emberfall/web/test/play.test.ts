@@ -103,6 +103,18 @@ test("a visitor sells to a bot and buys from one", async () => {
     .waitFor();
 });
 
+test("a purchase shows after its stack was emptied", async () => {
+  const page = await visit("Flo");
+  const ore = () => figure(page, "#pack li:nth-child(2) b");
+  const stall = page.locator("#market li").nth(1);
+  for (let left = await ore(); left > 0; left--) {
+    await stall.getByRole("button", { name: "Sell" }).click();
+    await eventually(async () => assert.equal(await ore(), left - 1));
+  }
+  await stall.getByRole("button", { name: "Buy" }).click();
+  await eventually(async () => assert.equal(await ore(), 1));
+});
+
 test("a player's name stays text on everyone's page, and through a reload", async () => {
   const name = "<img src=x onerror=alert(1)>";
   const [witness, prankster] = [await visit("Cy"), await visit(name)];
