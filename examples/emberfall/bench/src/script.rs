@@ -44,7 +44,6 @@ pub fn rehearse(plan: &Plan, stage: &mut Stage, seconds: u32) -> Result<Script> 
         until: from + duration,
         per_second: TIMERS_PER_SECOND,
         monsters: 1,
-        skew_micros: 0,
     };
     stage.write_call(ADMIN, 0, &StartRoaming { patrol }, &mut inputs);
     let mut rounds = Vec::new();

@@ -1,6 +1,8 @@
 //! The calls that move gold and goods. Each takes from one row exactly what it gives to another.
 
-use crate::{Avatar, Character, Guild, Item, Market, Node, Offer, Stamp, begin, realm};
+use crate::{
+    Avatar, Character, Guild, Item, Market, Node, Offer, Stamp, begin, begin_timer, realm,
+};
 use std::time::Duration;
 use worldkeep_module::prelude::*;
 
@@ -23,8 +25,8 @@ fn make_item(cx: &Context, owner: u32, kind: u8, quantity: u32) -> Result<()> {
     Ok(())
 }
 
-/// Adds goods to the item that the owner chose, or to a new one if they no longer have it.
-fn give_goods(cx: &Context, owner: u32, item: Option<u32>, quantity: u32) -> Result<()> {
+/// Adds goods to the item that the owner chose, or to a new one of their `kind` if there is none.
+fn give_goods(cx: &Context, owner: u32, item: Option<u32>, kind: u8, quantity: u32) -> Result<()> {
     match item.and_then(|id| own_item(cx, owner, id).ok()) {
         Some(mut item) => {
             item.quantity = item
@@ -34,11 +36,12 @@ fn give_goods(cx: &Context, owner: u32, item: Option<u32>, quantity: u32) -> Res
             cx.update(&item);
             Ok(())
         }
-        None => make_item(cx, owner, 0, quantity),
+        None => make_item(cx, owner, kind, quantity),
     }
 }
 
-fn take_goods(cx: &Context, owner: u32, item: Option<u32>, quantity: u32) -> Result<()> {
+/// Returns their kind.
+fn take_goods(cx: &Context, owner: u32, item: Option<u32>, quantity: u32) -> Result<u8> {
     let mut item = own_item(cx, owner, item.ok_or("name an item to take from")?)?;
     item.quantity = item
         .quantity
@@ -49,17 +52,27 @@ fn take_goods(cx: &Context, owner: u32, item: Option<u32>, quantity: u32) -> Res
     } else {
         cx.update(&item);
     }
-    Ok(())
+    Ok(item.kind)
 }
 
 /// Moves goods from `store` to the player, or back if `amount` is negative.
-fn draw_goods(cx: &Context, me: u32, item: Option<u32>, store: &mut u32, amount: i8) -> Result<()> {
+fn draw_goods(
+    cx: &Context,
+    me: u32,
+    item: Option<u32>,
+    kind: u8,
+    store: &mut u32,
+    amount: i8,
+) -> Result<()> {
     ensure!(amount != 0, "the amount must not be 0");
     *store = store
         .checked_add_signed(-i32::from(amount))
         .ok_or("not that much is left")?;
-    let exchange = if amount > 0 { give_goods } else { take_goods };
-    exchange(cx, me, item, amount.unsigned_abs().into())
+    let quantity = amount.unsigned_abs().into();
+    match amount > 0 {
+        true => give_goods(cx, me, item, kind, quantity),
+        false => take_goods(cx, me, item, quantity).map(drop),
+    }
 }
 
 /// Moves gold from the character to `purse`, or back if `amount` is negative.
@@ -85,7 +98,7 @@ pub fn gather(cx: &Context, stamp: Stamp, node: u32, item: Option<u32>, amount: 
         realm(cx)?.in_view(here, (node.cell_x, node.cell_y)),
         "that node is out of view"
     );
-    draw_goods(cx, me, item, &mut node.amount, amount)?;
+    draw_goods(cx, me, item, node.kind, &mut node.amount, amount)?;
     cx.update(&node);
     Ok(())
 }
@@ -129,20 +142,15 @@ pub fn propose(
     ensure!(quantity.min(price) > 0, "an offer needs goods and a price");
     ensure!(buyer != seller, "you cannot trade with yourself");
     ensure!(cx.contains::<Character>(&buyer), "there is no such buyer");
-    take_goods(cx, seller, Some(item), quantity)?;
+    let kind = take_goods(cx, seller, Some(item), quantity)?;
     let id = cx.next_id::<Offer>();
-    let expiry = cx.after(
-        OFFER_LIFETIME,
-        &Expire {
-            offer: id,
-            proposed: stamp,
-        },
-    );
+    let expiry = cx.after(OFFER_LIFETIME, &Expire { offer: id });
     cx.insert(&Offer {
         id,
         seller,
         buyer,
         item,
+        kind,
         quantity,
         price,
         expiry,
@@ -165,17 +173,21 @@ pub fn accept(cx: &Context, stamp: Stamp, offer: u64, into: Option<u32>) -> Resu
     cx.update(&seller);
     cx.cancel(offer.expiry);
     cx.delete::<Offer>(&offer.id);
-    give_goods(cx, me, into, offer.quantity)
+    give_goods(cx, me, into, offer.kind, offer.quantity)
 }
 
 #[call(timer)]
-pub fn expire(cx: &Context, offer: u64, proposed: Stamp) -> Result<()> {
-    // Counted from the offer's due time, so an expiry is at least as late as its offer was.
-    let due = proposed.due(cx.now()) + OFFER_LIFETIME;
-    cx.set_tag(Stamp::new(due, proposed.healthy()).to_tag());
+pub fn expire(cx: &Context, offer: u64) -> Result<()> {
+    begin_timer(cx)?;
     let offer = cx.require::<Offer>(&offer)?;
     cx.delete::<Offer>(&offer.id);
-    give_goods(cx, offer.seller, Some(offer.item), offer.quantity)
+    give_goods(
+        cx,
+        offer.seller,
+        Some(offer.item),
+        offer.kind,
+        offer.quantity,
+    )
 }
 
 /// Buys at a market, which raises its price, or sells if `amount` is negative, which lowers it.
@@ -184,7 +196,8 @@ pub fn deal(cx: &Context, stamp: Stamp, market: u32, item: Option<u32>, amount: 
     let me = begin(cx, stamp)?;
     let mut market = cx.require::<Market>(&market)?;
     let cost = i64::from(market.price) * i64::from(amount);
-    draw_goods(cx, me, item, &mut market.stock, amount)?;
+    let kind = market.id as u8;
+    draw_goods(cx, me, item, kind, &mut market.stock, amount)?;
     pay(cx, cx.require::<Character>(&me)?, &mut market.till, cost)?;
     market.price = market
         .price

@@ -61,6 +61,8 @@ pub fn attack(cx: &Context, stamp: Stamp, targets: Vec<Target>) -> Result<()> {
     Ok(())
 }
 
+pub const PATROL_MONSTERS_MAX: u32 = 5000;
+
 /// Evenly spaced transactions that each move some monsters.
 #[data]
 #[derive(Copy)]
@@ -69,8 +71,6 @@ pub struct Patrol {
     pub until: Timestamp,
     pub per_second: f64,
     pub monsters: u32,
-    /// How far the players' clock is ahead of this one, for the stamps.
-    pub skew_micros: i64,
 }
 
 impl Patrol {
@@ -94,7 +94,7 @@ impl Patrol {
 #[call(admin)]
 pub fn start_roaming(cx: &Context, patrol: Patrol) -> Result<()> {
     ensure!(
-        patrol.monsters <= BODIES_MAX,
+        patrol.monsters <= PATROL_MONSTERS_MAX,
         "too many monsters for one transaction"
     );
     (0..patrol.chains()).for_each(|turn| patrol.schedule(cx, turn));
@@ -103,10 +103,8 @@ pub fn start_roaming(cx: &Context, patrol: Patrol) -> Result<()> {
 
 #[call(timer)]
 pub fn roam(cx: &Context, patrol: Patrol, turn: u64) -> Result<()> {
-    let due = Timestamp(patrol.due(turn).0 + patrol.skew_micros);
-    cx.set_tag(Stamp::new(due, true).to_tag());
+    let realm = crate::begin_timer(cx)?;
     patrol.schedule(cx, turn + patrol.chains());
-    let realm = realm(cx)?;
     let first = cx.random_below(realm.monsters.max(1).into()) as u32;
     for index in 0..patrol.monsters.min(realm.monsters) {
         let monster = cx.require::<Monster>(&((first + index) % realm.monsters))?;

@@ -24,7 +24,7 @@ module! {
     tables: [Avatar, Monster, Node, Market, Character, Item, Guild, Offer, Player, Realm],
     calls: [
         Walk, Attack, Gather, Combine, Split, Propose, Accept, Deal, Bank, Failing, Teleport,
-        Expire, Roam, StartRoaming, ReadClock,
+        Expire, Roam, StartRoaming, ReadClock, SetSkew,
         SeedRealm, SeedPlayers, SeedCharacters, SeedItems, SeedNodes, SeedMonsters, SeedGuilds,
         SeedMarkets,
     ],
@@ -36,6 +36,17 @@ module! {
 fn begin(cx: &Context, stamp: Stamp) -> Result<u32> {
     cx.set_tag(stamp.to_tag());
     Ok(cx.require::<Player>(&cx.caller())?.character)
+}
+
+/// Tags a timer's transaction with the time at which the timer was due.
+fn begin_timer(cx: &Context) -> Result<Realm> {
+    let (realm, timer) = (
+        realm(cx)?,
+        cx.timer().ok_or("only a timer makes this call")?,
+    );
+    let due = Timestamp(timer.due.0 + realm.skew_micros);
+    cx.set_tag(Stamp::new(due, true).to_tag());
+    Ok(realm)
 }
 
 fn realm(cx: &Context) -> Result<Realm> {

@@ -37,3 +37,12 @@ seeding_calls! {
 pub fn read_clock(cx: &Context) -> Result<Timestamp> {
     Ok(cx.now())
 }
+
+#[call(admin)]
+pub fn set_skew(cx: &Context, skew_micros: i64) -> Result<()> {
+    cx.update(&Realm {
+        skew_micros,
+        ..crate::realm(cx)?
+    });
+    Ok(())
+}

@@ -16,6 +16,8 @@ pub struct Realm {
     pub monsters: u32,
     /// Items that are made in play have ids above this.
     pub seeded_items: u32,
+    /// How far the players' clock is ahead of the world's, for the stamps of timers.
+    pub skew_micros: i64,
 }
 
 /// Who plays which character.
@@ -150,6 +152,7 @@ pub struct Offer {
     pub buyer: u32,
     /// The seller's item that the goods came out of.
     pub item: u32,
+    pub kind: u8,
     pub quantity: u32,
     pub price: u32,
     pub expiry: TimerId,

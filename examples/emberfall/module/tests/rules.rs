@@ -14,6 +14,7 @@ const CORNER: Place = Place {
 fn seed(world: &TestWorld) -> [TestPlayer<'_>; 3] {
     let admin = world.admin();
     let realm = Realm {
+        skew_micros: 0,
         id: 0,
         map_cells: 10,
         view_radius: 1,
@@ -222,4 +223,42 @@ fn an_offer_holds_its_goods_until_its_buyer_accepts_or_it_expires() {
         [130, 70]
     );
     assert_eq!((world.rows::<Offer>().len(), world.timers()), (0, 0));
+}
+
+#[test]
+fn goods_keep_their_kind_through_a_trade_and_an_expiry() {
+    let world = TestWorld::new(&MODULE);
+    let ([ann, bob, _], stamp) = (seed(&world), stamp(&world));
+    let (id, owner, kind) = (900, 0, 3);
+    let rows = vec![Item {
+        id,
+        owner,
+        kind,
+        quantity: 10,
+    }];
+    world.admin().call(SeedItems { rows }).unwrap();
+    for quantity in [4, 6] {
+        ann.call(Propose {
+            stamp,
+            buyer: 1,
+            item: id,
+            quantity,
+            price: 1,
+        })
+        .unwrap();
+    }
+    bob.call(Accept {
+        stamp,
+        offer: 1,
+        into: None,
+    })
+    .unwrap();
+    world.advance(OFFER_LIFETIME);
+    let items = world
+        .rows::<Item>()
+        .into_iter()
+        .filter(|item| item.kind == kind);
+    let mut held = Vec::from_iter(items.map(|item| (item.owner, item.quantity)));
+    held.sort_unstable();
+    assert_eq!(held, [(0, 6), (1, 4)]);
 }

@@ -59,6 +59,8 @@ pub struct Evidence {
     pub confirmed: Vec<Confirmed>,
     /// Calls whose outcome never came. Each may have committed once.
     pub unsettled: Vec<Stamp>,
+    /// Players whose caches had not caught up soon after the last phase.
+    pub left_behind: Vec<u32>,
     /// Broken promises that a bot could see by itself.
     pub complaints: Vec<String>,
 }
@@ -68,6 +70,7 @@ impl Evidence {
         self.spans.extend(other.spans);
         self.confirmed.extend(other.confirmed);
         self.unsettled.extend(other.unsettled);
+        self.left_behind.extend(other.left_behind);
         self.complaints.extend(other.complaints);
     }
 }

@@ -88,6 +88,7 @@ impl Plan {
             scaled(MARKET_ROWS_PER_PLAYER / districts).max(MARKET_ROWS_WATCHED as u32 + 1);
         let mut plan = Self {
             realm: Realm {
+                skew_micros: 0,
                 id: 0,
                 map_cells: workload.map_cells() as u16,
                 view_radius: workload.world.view_radius as u16,
@@ -107,6 +108,11 @@ impl Plan {
 
     pub fn random(&self, purpose: &str, index: usize) -> Rng {
         random::stream(self.workload.seed, purpose, index as u64)
+    }
+
+    /// Whether a player keeps their usual rate in a phase.
+    pub fn is_calm(&self, phase: usize, player: u32) -> bool {
+        self.random("calm", player as usize).f64() < self.workload.phases[phase].calm_share
     }
 
     /// All players, in an order that is random and particular to `purpose` and `index`.

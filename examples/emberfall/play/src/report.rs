@@ -62,6 +62,11 @@ pub struct PhaseReport {
     pub seconds: f64,
     /// The worst class's p99.
     pub score_ms: f64,
+    pub score_of_everyone_ms: f64,
+    pub p99_by_second: Vec<f64>,
+    pub outcome_ms: Summary,
+    pub calm_calls_refused_share: f64,
+    pub players_stalled_share: f64,
     #[serde(flatten)]
     pub counts: Counts,
     pub elections: u64,
@@ -178,7 +183,7 @@ impl PhaseReport {
         let player_seconds =
             f64::from(workload.players) * online_at_start.midpoint(online_at_end) * phase.seconds;
         let mut tally: Tally = played.results.phases[index].clone();
-        tally.merge(&findings.missing[index]);
+        tally.merge(&findings.phases[index]);
         let [unhealthy_latency_ms, latency_ms] = [false, true].map(|healthy| {
             BTreeMap::from(
                 Class::ALL.map(|class| (class.name(), tally.latencies(class, healthy).summary())),
@@ -196,10 +201,21 @@ impl PhaseReport {
             }
         };
         let counts = tally.counts;
+        let mut p99_by_second = tally.scores_by_second_ms();
+        p99_by_second.resize(phase.seconds.ceil() as usize, 0.0);
+        let could_stall = played.plan.players.iter().filter(|player| {
+            player.link.is_none() && player.presence < online_at_start.max(online_at_end)
+        });
+        let share = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
         Self {
             name: phase.name.clone(),
             seconds: phase.seconds,
             score_ms: tally.score_ms(),
+            score_of_everyone_ms: tally.score_of_everyone_ms(),
+            p99_by_second,
+            outcome_ms: tally.outcomes.summary(),
+            calm_calls_refused_share: share(counts.calm_calls_refused, counts.calm_calls_due),
+            players_stalled_share: share(counts.players_stalled, could_stall.count() as u64),
             counts,
             elections: usage().map(|node| node.elections).max().unwrap_or(0),
             frames: usage().map(|node| node.frames).sum(),
@@ -278,6 +294,14 @@ impl fmt::Display for PhaseReport {
         writeln!(
             f,
             "  {healthy_disconnects} healthy disconnects, {resumes} resumes, {snapshots} snapshots, {elections} elections"
+        )?;
+        writeln!(
+            f,
+            "  {:.0} commits/s; p99 {} ms to an outcome, {} ms with nobody left out; {:.2}% of players stalled",
+            self.counts.commits_made as f64 / self.seconds,
+            shown(self.outcome_ms.p99),
+            shown(self.score_of_everyone_ms),
+            100.0 * self.players_stalled_share
         )?;
         writeln!(
             f,

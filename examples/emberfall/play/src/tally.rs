@@ -2,6 +2,7 @@
 
 use crate::latency::Latencies;
 use serde::Serialize;
+use std::time::Duration;
 use worldkeep_schema::Codec;
 
 /// What a delivery is to the player who gets it. One delivery may be in several classes.
@@ -50,11 +51,15 @@ impl Classes {
 
 /// Calls and deliveries belong to the phase in which they were due; all else to the phase in which
 /// it happened.
-#[derive(Clone, Debug, Codec)]
+#[derive(Clone, Debug, Default, Codec)]
 pub struct Tally {
     pub counts: Counts,
-    /// Those scored apart, then the healthy, each in the order of [`Class::ALL`].
-    latencies: Vec<Latencies>,
+    /// Those scored apart, in the order of [`Class::ALL`].
+    unhealthy: Vec<Latencies>,
+    /// For each second of the phase, one for each class.
+    healthy: Vec<Latencies>,
+    /// From when a healthy player's call was due until the cluster's answer, whatever that was.
+    pub outcomes: Latencies,
     /// From when a call was due until the bots sent it.
     pub send_lag: Latencies,
     /// How long the bots went without looking at their sockets.
@@ -69,6 +74,11 @@ pub struct Counts {
     /// The part of `calls_rejected` that was meant to fail.
     pub calls_failing: u64,
     pub calls_refused: u64,
+    pub calm_calls_due: u64,
+    pub calm_calls_refused: u64,
+    /// Timers and hooks included, and whenever they were due.
+    pub commits_made: u64,
+    pub players_stalled: u64,
     pub deliveries: u64,
     pub healthy_disconnects: u64,
     pub resumes: u64,
@@ -77,12 +87,21 @@ pub struct Counts {
 }
 
 impl Counts {
+    pub fn count_refusal(&mut self, calm: bool) {
+        self.calls_refused += 1;
+        self.calm_calls_refused += u64::from(calm);
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.calls_due += other.calls_due;
         self.calls_committed += other.calls_committed;
         self.calls_rejected += other.calls_rejected;
         self.calls_failing += other.calls_failing;
         self.calls_refused += other.calls_refused;
+        self.calm_calls_due += other.calm_calls_due;
+        self.calm_calls_refused += other.calm_calls_refused;
+        self.commits_made += other.commits_made;
+        self.players_stalled += other.players_stalled;
         self.deliveries += other.deliveries;
         self.healthy_disconnects += other.healthy_disconnects;
         self.resumes += other.resumes;
@@ -91,35 +110,101 @@ impl Counts {
     }
 }
 
-impl Default for Tally {
-    fn default() -> Self {
-        Self {
-            counts: Counts::default(),
-            latencies: vec![Latencies::default(); 2 * Class::ALL.len()],
-            send_lag: Latencies::default(),
-            read_lag: Latencies::default(),
-        }
-    }
-}
-
 impl Tally {
     #[inline]
-    pub fn latencies(&mut self, class: Class, healthy: bool) -> &mut Latencies {
-        &mut self.latencies[usize::from(healthy) * Class::ALL.len() + class as usize]
+    pub fn record(&mut self, class: Class, healthy: bool, second: usize, latency: Duration) {
+        self.histogram(class, healthy, second).record(latency);
+    }
+
+    pub fn record_never(&mut self, class: Class, healthy: bool, second: usize, count: u64) {
+        self.histogram(class, healthy, second).record_never(count);
+    }
+
+    #[inline]
+    fn histogram(&mut self, class: Class, healthy: bool, second: usize) -> &mut Latencies {
+        let (histograms, first) = match healthy {
+            true => (&mut self.healthy, second * Class::ALL.len()),
+            false => (&mut self.unhealthy, 0),
+        };
+        if histograms.len() <= first {
+            histograms.resize_with(first + Class::ALL.len(), Latencies::default);
+        }
+        &mut histograms[first + class as usize]
+    }
+
+    /// Over the whole phase.
+    pub fn latencies(&self, class: Class, healthy: bool) -> Latencies {
+        let histograms = if healthy {
+            &self.healthy
+        } else {
+            &self.unhealthy
+        };
+        let mut total = Latencies::default();
+        let of_class = histograms
+            .iter()
+            .skip(class as usize)
+            .step_by(Class::ALL.len());
+        of_class.for_each(|second| total.merge(second));
+        total
     }
 
     /// The worst class's p99 among the healthy.
     pub fn score_ms(&self) -> f64 {
-        let healthy = self.latencies[Class::ALL.len()..].iter();
-        healthy.map(|class| class.summary().p99).fold(0.0, f64::max)
+        worst_p99(&Class::ALL.map(|class| self.latencies(class, true)))
+    }
+
+    /// The same with nobody left out.
+    pub fn score_of_everyone_ms(&self) -> f64 {
+        worst_p99(&Class::ALL.map(|class| {
+            let mut everyone = self.latencies(class, true);
+            everyone.merge(&self.latencies(class, false));
+            everyone
+        }))
+    }
+
+    /// The score of each second, up to the last in which anything was due.
+    pub fn scores_by_second_ms(&self) -> Vec<f64> {
+        self.healthy
+            .chunks(Class::ALL.len())
+            .map(worst_p99)
+            .collect()
     }
 
     pub fn merge(&mut self, other: &Self) {
         self.counts.merge(&other.counts);
-        for (ours, theirs) in self.latencies.iter_mut().zip(&other.latencies) {
-            ours.merge(theirs);
-        }
+        merge_each(&mut self.healthy, &other.healthy);
+        merge_each(&mut self.unhealthy, &other.unhealthy);
+        self.outcomes.merge(&other.outcomes);
         self.send_lag.merge(&other.send_lag);
         self.read_lag.merge(&other.read_lag);
     }
+}
+
+fn worst_p99(classes: &[Latencies]) -> f64 {
+    classes
+        .iter()
+        .map(|class| class.summary().p99)
+        .fold(0.0, f64::max)
+}
+
+fn merge_each(ours: &mut Vec<Latencies>, theirs: &[Latencies]) {
+    ours.resize_with(ours.len().max(theirs.len()), Latencies::default);
+    for (ours, theirs) in ours.iter_mut().zip(theirs) {
+        ours.merge(theirs);
+    }
+}
+
+#[test]
+fn a_bad_second_shows_by_itself_and_the_unhealthy_only_with_everyone() {
+    let mut tally = Tally::default();
+    (0..1000).for_each(|_| tally.record(Class::Nearby, true, 0, Duration::from_micros(100)));
+    tally.record_never(Class::Nearby, true, 2, 1);
+    tally.record_never(Class::Market, false, 1, 1);
+    let mut merged = Tally::default();
+    merged.merge(&tally);
+    assert_eq!(merged.scores_by_second_ms(), [0.1, 0.0, 1e9]);
+    assert_eq!(
+        (merged.score_ms(), merged.score_of_everyone_ms()),
+        (0.1, 1e9)
+    );
 }

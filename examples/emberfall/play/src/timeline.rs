@@ -31,6 +31,16 @@ impl Timeline {
         (self.boundaries[phase], self.boundaries[phase + 1])
     }
 
+    /// The phase that `time` is in, and how many whole seconds of it have passed by then.
+    #[inline]
+    pub fn second_at(&self, time: Timestamp) -> Option<(usize, usize)> {
+        let phase = self.phase_at(time)?;
+        Some((
+            phase,
+            ((time.0 - self.boundaries[phase].0) / 1_000_000) as usize,
+        ))
+    }
+
     /// `None` before the first phase and after the last.
     pub fn phase_at(&self, time: Timestamp) -> Option<usize> {
         let next = self

@@ -11,8 +11,8 @@ use std::time::Duration;
 const STANDARD_PLAYERS: f64 = 40_000.0;
 const STANDARD_MAP_CELLS: f64 = 100.0;
 const MAP_CELLS_MAX: u32 = 4096;
-/// The module takes this many victims in one attack, and moves this many monsters in one timer.
-const ROWS_PER_TRANSACTION_MAX: u32 = 2000;
+/// The module takes this many victims in one attack.
+const ATTACK_TARGETS_MAX: u32 = 2000;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -131,6 +131,9 @@ pub struct Phase {
     pub seconds: f64,
     #[serde(default = "one")]
     pub rate: f64,
+    /// This share of players keeps its usual rate, whatever `rate` is.
+    #[serde(default)]
+    pub calm_share: f64,
     /// Stands in for the workload's mix during this phase.
     pub mix: Option<Mix>,
     pub online: Option<f64>,
@@ -280,6 +283,7 @@ impl Phase {
     fn check(&self, players: u32) -> Result<()> {
         within("phase.seconds", self.seconds, 0.001, 604_800.0)?;
         within("phase.rate", self.rate, 0.0, 1e4)?;
+        within("phase.calm_share", self.calm_share, 0.0, 1.0)?;
         within("phase.online", self.online.unwrap_or(1.0), 0.0, 1.0)?;
         let hot = self.hot_market_changes_per_s;
         within("phase.hot_market_changes_per_s", hot, 0.0, 1e7)?;
@@ -294,7 +298,7 @@ impl Phase {
         within("phase.reconnects_per_s", self.reconnects_per_s, 0.0, 1e7)?;
         within("phase.flash_crowd", self.flash_crowd, 0, players)?;
         let targets = self.attack_targets;
-        within("phase.attack_targets", targets, 1, ROWS_PER_TRANSACTION_MAX)?;
+        within("phase.attack_targets", targets, 1, ATTACK_TARGETS_MAX)?;
         within("phase.align_ms", self.align_ms, 0.0, 60_000.0)?;
         for timers in &self.timers {
             within("phase.timers.per_s", timers.per_s, 0.0, 1e6)?;
@@ -302,7 +306,7 @@ impl Phase {
                 "phase.timers.rows",
                 timers.rows,
                 1,
-                ROWS_PER_TRANSACTION_MAX,
+                emberfall_module::PATROL_MONSTERS_MAX,
             )?;
         }
         self.mix.as_ref().map_or(Ok(()), Mix::check)

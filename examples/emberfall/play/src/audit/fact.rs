@@ -6,6 +6,8 @@ use worldkeep_schema::{Codec, DecodeError, Offset, RequestId};
 
 #[derive(Clone, Debug, Default)]
 pub struct Commit {
+    /// By the players' clock.
+    pub made_at: worldkeep_schema::Timestamp,
     pub offset: Offset,
     /// `None` for timers and hooks.
     pub request: Option<RequestId>,

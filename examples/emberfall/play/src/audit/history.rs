@@ -1,6 +1,7 @@
 //! Reads what committed from the file that `worldkeep backup --follow` is writing.
 
 use super::{Change, Commit, Fact};
+use crate::clock::Skew;
 use crate::evidence::Table;
 use anyhow::{Result, ensure};
 use emberfall_module::Stamp;
@@ -8,7 +9,7 @@ use std::fs::File;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use worldkeep_backup::Reader;
-use worldkeep_schema::Offset;
+use worldkeep_schema::{Offset, Timestamp};
 use worldkeep_state::Receipt;
 
 /// How long the file may stop growing before it is taken to have ended.
@@ -34,6 +35,7 @@ pub fn read_history(
     file: &Path,
     seeded: Offset,
     until: Position,
+    world_skew: Skew,
     mut visit: impl FnMut(Entry),
 ) -> Result<Position> {
     let mut backup = Reader::new(File::open(file)?)?;
@@ -82,6 +84,7 @@ pub fn read_history(
             _ => None,
         };
         visit(Entry::Commit(Commit {
+            made_at: Timestamp(backup.world().time().0 - world_skew.micros),
             offset,
             request,
             stamp: Stamp::from_tag(applied.tag()),

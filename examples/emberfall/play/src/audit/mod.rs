@@ -66,6 +66,16 @@ pub enum Violation {
     Gap { after: Offset, next: Offset },
     #[error("the replicas disagree: {0}")]
     ReplicasDisagree(String),
+    #[error("{calls} calls never got an outcome")]
+    NoOutcome { calls: usize },
+    #[error(
+        "{clients} clients, player {first}'s among them, had not caught up after the last phase"
+    )]
+    LeftBehind { clients: usize, first: u32 },
+    #[error(
+        "the audit's own record ends at offset {recorded}, so the commits up to {committed} could not be checked"
+    )]
+    ShortRecord { recorded: Offset, committed: Offset },
     #[error("{0}")]
     Complaint(String),
 }
@@ -79,8 +89,8 @@ pub struct Findings {
     /// Deliveries whose rows were checked one by one. Of all others, the offsets were.
     pub deliveries_checked: u64,
     pub trades_checked: u64,
-    /// For each phase, the deliveries that never came.
-    pub missing: Vec<Tally>,
+    /// For each phase, the commits made in it and the deliveries that never came.
+    pub phases: Vec<Tally>,
     timeline: Timeline,
     /// The due time of the latest call replayed, which is needed to read the next one's.
     replayed_until: worldkeep_schema::Timestamp,
@@ -96,24 +106,18 @@ impl Findings {
 
     fn missing(&mut self, stamp: Option<Stamp>, classes: Classes, count: u64) {
         let Some(stamp) = stamp else { return };
-        if let Some(phase) = self.timeline.phase_at(stamp.due(self.replayed_until)) {
+        if let Some((phase, second)) = self.timeline.second_at(stamp.due(self.replayed_until)) {
             for class in classes.iter() {
-                self.missing[phase]
-                    .latencies(class, stamp.healthy())
-                    .record_never(count);
+                self.phases[phase].record_never(class, stamp.healthy(), second, count);
             }
         }
     }
 
     /// For deliveries of which only the number is known.
     fn missing_somewhere(&mut self, count: u64) {
-        let phase = self
-            .timeline
-            .phase_at(self.replayed_until)
-            .unwrap_or(self.missing.len() - 1);
-        self.missing[phase]
-            .latencies(Class::Nearby, true)
-            .record_never(count);
+        let at = self.timeline.second_at(self.replayed_until);
+        let (phase, second) = at.unwrap_or((self.phases.len() - 1, 0));
+        self.phases[phase].record_never(Class::Nearby, true, second, count);
     }
 }
 
@@ -137,12 +141,19 @@ impl<'a> Audit<'a> {
             transactions_checked: 0,
             deliveries_checked: 0,
             trades_checked: 0,
-            missing: vec![Tally::default(); plan.workload.phases.len()],
+            phases: vec![Tally::default(); plan.workload.phases.len()],
             timeline: timeline.clone(),
             replayed_until: timeline.start(),
         };
         for complaint in &evidence.complaints {
             findings.report(Violation::Complaint(complaint.clone()));
+        }
+        if let calls @ 1.. = evidence.unsettled.len() {
+            findings.report(Violation::NoOutcome { calls });
+        }
+        if let Some(&first) = evidence.left_behind.first() {
+            let clients = evidence.left_behind.len();
+            findings.report(Violation::LeftBehind { clients, first });
         }
         Self {
             model: model::Model::new(plan),
@@ -189,6 +200,9 @@ impl<'a> Audit<'a> {
         }
         self.offset = commit.offset;
         findings.transactions_checked += 1;
+        if let Some(phase) = findings.timeline.phase_at(commit.made_at) {
+            findings.phases[phase].counts.commits_made += 1;
+        }
         if let Some(stamp) = commit.stamp {
             findings.replayed_until = stamp.due(findings.replayed_until);
         }
@@ -201,7 +215,16 @@ impl<'a> Audit<'a> {
         self.caches.check_commit(commit, &self.model, findings);
     }
 
-    pub fn finish(mut self) -> Findings {
+    /// `committed` is as far as the world got. What the record lacks of that is not lost.
+    pub fn finish(mut self, committed: Offset) -> Findings {
+        if self.offset < committed {
+            let recorded = self.offset;
+            self.findings.report(Violation::ShortRecord {
+                recorded,
+                committed,
+            });
+            return self.findings;
+        }
         self.calls.finish(&mut self.findings);
         self.caches.finish(&mut self.findings);
         self.findings

@@ -22,7 +22,7 @@ pub enum Task {
 
 /// A squad's part of the whole.
 pub struct Share {
-    /// The sum of its players' rates.
+    /// The sum of its players' rates in this phase, where 1 is the usual mean.
     pub rate: f64,
     /// Its fraction of all players.
     pub fraction: f64,
@@ -54,7 +54,7 @@ impl Agenda {
     ) -> Self {
         let phase = &workload.phases[index];
         let mix = phase.mix.as_ref().unwrap_or(&workload.mix).weights();
-        let calls = share.rate * workload.calls_per_player * phase.rate;
+        let calls = share.rate * workload.calls_per_player;
         let per_weight = calls / mix.iter().map(|(_, weight)| weight).sum::<f64>();
         let hot = phase.hot_market_changes_per_s * f64::from(workload.world.districts);
         let others = [(Task::HotMarket, hot), (Task::Drop, phase.reconnects_per_s)];
@@ -107,13 +107,12 @@ impl Agenda {
 
 #[test]
 fn a_phase_has_its_own_rate_mix_and_alignment() {
-    let changed =
-        "rate = 0.1\nalign_ms = 50\nmix = { move = 3, craft = 1 }\nhot_market_changes_per_s";
+    let changed = "align_ms = 50\nmix = { move = 3, craft = 1 }\nhot_market_changes_per_s";
     let text = crate::workload::tests::PEAK.replace("hot_market_changes_per_s", changed);
     let workload = Workload::parse(&text, None, None).unwrap();
     let timeline = Timeline::new(&workload, Timestamp(7));
     let share = Share {
-        rate: 20_000.0,
+        rate: 2_000.0,
         fraction: 0.5,
         teleports: vec![(0.0, 4), (0.5, 9)],
     };

@@ -9,6 +9,7 @@ use crate::tally::Class;
 use anyhow::Result;
 use emberfall_module::{Avatar, Item, Place, Stamp, Stride};
 use std::collections::VecDeque;
+use std::fmt::Display;
 use std::time::Duration;
 use worldkeep_client::{
     Cause, Client, ClientId, Conditions, Event, Finished, Query, Reason, Update,
@@ -45,6 +46,10 @@ pub struct Bot {
     pub trouble: Option<Trouble>,
     pub link: Conditions,
     pub shaped: bool,
+    /// Keeps its usual rate in this phase.
+    pub calm: bool,
+    /// The phases in which it has seen a stall while healthy.
+    stalled_in: Vec<usize>,
     pub client: Option<ClientId>,
     /// The node that it was last welcomed by.
     pub node: usize,
@@ -65,6 +70,7 @@ pub struct Bot {
 pub struct Pending {
     pub stamp: Stamp,
     pub meant_to_fail: bool,
+    pub calm: bool,
 }
 
 impl Bot {
@@ -80,6 +86,8 @@ impl Bot {
             trouble: None,
             link: link.unwrap_or_default(),
             shaped: link.is_some(),
+            calm: false,
+            stalled_in: Vec::new(),
             client: None,
             node: 0,
             following: false,
@@ -186,7 +194,21 @@ impl Bot {
             let stamp = Stamp::from_tag(update.tag);
             diary::note_delivery(span, update, stamp);
             let classes = scorer::classify(update.changes, update.call.is_some());
-            scorer.delivery(update.offset, stamp, classes, healthy, self.node);
+            if let Some(due) = scorer.delivery(update.offset, stamp, classes, healthy, self.node) {
+                self.note_stall(due, scorer);
+            }
+        }
+    }
+
+    #[cold]
+    fn note_stall(&mut self, at: Timestamp, scorer: &mut Scorer) {
+        let phase = scorer
+            .timeline
+            .as_ref()
+            .and_then(|timeline| timeline.phase_at(at));
+        if let Some(phase) = phase.filter(|phase| !self.stalled_in.contains(phase)) {
+            self.stalled_in.push(phase);
+            scorer.results.phases[phase].counts.players_stalled += 1;
         }
     }
 
@@ -227,11 +249,23 @@ impl Bot {
         self.settle(call, finished.outcome.as_ref(), scorer);
     }
 
+    /// The client itself has refused a call.
+    pub fn refuse(&self, call: Pending, why: &impl Display, scorer: &mut Scorer) {
+        (scorer.results).count_reason(format!("refused by the client: {why}"), 1);
+        let due = call.stamp.due(scorer.now);
+        let healthy = self.is_healthy() && scorer.is_fair(call.stamp, due);
+        if let Some((tally, second)) = scorer.second_at(due) {
+            tally.counts.count_refusal(call.calm);
+            tally.record_never(Class::Own, healthy, second, 1);
+        }
+    }
+
     /// With no `outcome`, the call may or may not have run.
-    pub fn settle(&self, call: Pending, outcome: Option<&Outcome>, scorer: &mut Scorer) {
+    fn settle(&mut self, call: Pending, outcome: Option<&Outcome>, scorer: &mut Scorer) {
         let Pending {
             stamp,
             meant_to_fail,
+            calm,
         } = call;
         let results = &mut scorer.results;
         match outcome {
@@ -256,7 +290,7 @@ impl Bot {
         }
         let (now, due) = (scorer.now, stamp.due(scorer.now));
         let healthy = self.is_healthy() && scorer.is_fair(stamp, due);
-        let Some(tally) = scorer.tally_at(due) else {
+        let Some((tally, second)) = scorer.second_at(due) else {
             return;
         };
         match outcome {
@@ -265,14 +299,22 @@ impl Bot {
                 tally.counts.calls_rejected += 1;
                 tally.counts.calls_failing += u64::from(meant_to_fail);
             }
-            Some(Outcome::Refused(_)) => tally.counts.calls_refused += 1,
+            Some(Outcome::Refused(_)) => tally.counts.count_refusal(calm),
             None => {}
         }
+        let wait = now.since(due);
         match outcome {
-            Some(Outcome::Committed { .. } | Outcome::Rejected(_)) => {
-                tally.latencies(Class::Own, healthy).record(now.since(due))
+            _ if !healthy => {}
+            Some(_) => tally.outcomes.record(wait),
+            None => tally.outcomes.record_never(1),
+        }
+        if let Some(Outcome::Committed { .. } | Outcome::Rejected(_)) = outcome {
+            tally.record(Class::Own, healthy, second, wait);
+            if healthy && wait > scorer::STALL {
+                self.note_stall(due, scorer);
             }
-            _ => tally.latencies(Class::Own, healthy).record_never(1),
+        } else {
+            tally.record_never(Class::Own, healthy, second, 1);
         }
     }
 
@@ -291,9 +333,10 @@ impl Bot {
                 .results
                 .count_reason(format!("{who} client was disconnected: {reason}"), 1);
         }
-        if let Some(tally) = scorer.tally_at(scorer.now).filter(|_| unasked) {
+        if let Some((tally, second)) = scorer.second_at(scorer.now).filter(|_| unasked) {
             tally.counts.healthy_disconnects += 1;
-            tally.latencies(Class::Own, true).record_never(1);
+            tally.record_never(Class::Own, true, second, 1);
+            self.note_stall(scorer.now, scorer);
         }
     }
 

@@ -10,7 +10,7 @@ use crate::random::Weighted;
 use crate::workload::CallKind;
 use emberfall_module::{Avatar, OFFER_LIFETIME, Stamp};
 use fastrand::Rng;
-use worldkeep_schema::{Outcome, Refusal, Timestamp};
+use worldkeep_schema::Timestamp;
 
 /// How many other bots are asked to make a call that the first one cannot.
 const VOLUNTEERS: usize = 16;
@@ -26,13 +26,18 @@ pub struct Caller<'a> {
     pub rng: &'a mut Rng,
     pub attack_targets: usize,
     pub due: Timestamp,
+    /// Whether the call comes out of a calm player's rate. Calm players stand in for no others.
+    pub calm: bool,
 }
 
 impl Caller<'_> {
     pub fn perform(mut self, task: Task) {
         match task {
             Task::Call(kind) => _ = self.call(kind),
-            Task::Teleport { bot } => _ = self.by(bot, false, |turn| turn.teleport()),
+            Task::Teleport { bot } => {
+                self.calm = self.roster.bots[bot].calm;
+                self.by(bot, false, |turn| turn.teleport());
+            }
             Task::HotMarket => {
                 _ = self.by_anyone(|turn| turn.deal(turn.plan.hot_market(turn.bot.id)))
             }
@@ -46,6 +51,7 @@ impl Caller<'_> {
         if self.roster.bots[bot].presence != Presence::Playing {
             return false;
         }
+        self.calm = self.roster.bots[bot].calm;
         (kind == CallKind::Trade && self.accept_an_offer())
             || self.by(bot, kind == CallKind::Failing, |turn| turn.make(kind))
             || self.by_anyone(|turn| turn.make(kind))
@@ -81,7 +87,8 @@ impl Caller<'_> {
             pool, bots, scorer, ..
         } = self.roster;
         let bot = &mut bots[index];
-        let Some(id) = bot.client.filter(|_| bot.presence == Presence::Playing) else {
+        let may_call = bot.presence == Presence::Playing && (self.calm || !bot.calm);
+        let Some(id) = bot.client.filter(|_| may_call) else {
             return false;
         };
         let client = pool.client_mut(id);
@@ -111,17 +118,18 @@ impl Caller<'_> {
             Pending {
                 stamp,
                 meant_to_fail,
+                calm: bot.calm,
             },
             scorer.now.since(self.due),
         );
         if let Some(tally) = scorer.tally_at(stamp.due(self.due)) {
             tally.counts.calls_due += 1;
+            tally.counts.calm_calls_due += u64::from(call.calm);
             tally.send_lag.record(lag);
         }
         match taken {
             Ok(()) => bot.calls.push_back(call),
-            // The client has as many calls waiting as it will hold.
-            Err(_) => bot.settle(call, Some(&Outcome::Refused(Refusal::Cancelled)), scorer),
+            Err(why) => bot.refuse(call, &why, scorer),
         }
         if to_be_dropped {
             self.troubles.drop_after_sending(index, self.roster);

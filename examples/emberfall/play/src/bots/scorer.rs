@@ -11,6 +11,8 @@ use worldkeep_schema::{Offset, Timestamp};
 
 /// A cache is live when it is within this of the newest commit.
 const LIVE_WITHIN: Duration = Duration::from_millis(50);
+/// A later delivery is one that a player notices.
+pub const STALL: Duration = Duration::from_millis(250);
 /// Longer than any link's round trip.
 const MARKS_KEPT: Duration = Duration::from_secs(61);
 const NEVER: Timestamp = Timestamp(i64::MAX);
@@ -66,6 +68,18 @@ impl Scorer {
         Some(&mut self.results.phases[phase])
     }
 
+    /// The tally of the phase that `time` is in, and which of its seconds that is.
+    #[inline]
+    pub fn second_at(&mut self, time: Timestamp) -> Option<(&mut Tally, usize)> {
+        let (phase, second) = self.timeline.as_ref()?.second_at(time)?;
+        Some((&mut self.results.phases[phase], second))
+    }
+
+    /// The latest that any of the squad's bots has seen.
+    pub fn newest_offset(&self) -> Offset {
+        self.newest.offset
+    }
+
     /// Counts something that has just happened.
     pub fn count(&mut self, counter: fn(&mut Counts) -> &mut u64) {
         if let Some(tally) = self.tally_at(self.now) {
@@ -81,6 +95,7 @@ impl Scorer {
         stamp.healthy() && latest.is_none_or(|(_, end)| due > *end)
     }
 
+    /// Returns its due time if it counts in the score and came so late as to be a stall.
     #[inline]
     pub fn delivery(
         &mut self,
@@ -89,11 +104,12 @@ impl Scorer {
         classes: Classes,
         healthy: bool,
         node: usize,
-    ) {
+    ) -> Option<Timestamp> {
         self.newest.offset = self.newest.offset.max(offset);
         self.last_heard[node] = self.now;
         let Some(stamp) = stamp else {
-            return self.count(|counts| &mut counts.deliveries);
+            self.count(|counts| &mut counts.deliveries);
+            return None;
         };
         let (now, due) = (self.now, stamp.due(self.now));
         self.newest.due = self.newest.due.max(due);
@@ -101,13 +117,13 @@ impl Scorer {
             self.note_resumed(node);
         }
         let healthy = healthy && self.is_fair(stamp, due);
-        if let Some(tally) = self.tally_at(due) {
-            tally.counts.deliveries += 1;
-            classes
-                .iter()
-                .for_each(|class| tally.latencies(class, healthy).record(now.since(due)));
-            self.last_scored = now;
+        let (tally, second) = self.second_at(due)?;
+        tally.counts.deliveries += 1;
+        for class in classes.iter() {
+            tally.record(class, healthy, second, now.since(due));
         }
+        self.last_scored = now;
+        (healthy && now.since(due) > STALL).then_some(due)
     }
 
     #[cold]

@@ -16,8 +16,8 @@ use fastrand::Rng;
 use std::ops::Range;
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
-use worldkeep_client::Status;
-use worldkeep_schema::Timestamp;
+use worldkeep_client::{Pool, Status};
+use worldkeep_schema::{Offset, Timestamp};
 
 const CHORES_PERIOD: Duration = Duration::from_millis(4);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
@@ -59,7 +59,7 @@ impl<'a> Squad<'a> {
             news,
             roster: Roster::new(plan, players.clone(), briefing.config.nodes.len())?,
             troubles: Troubles::default(),
-            rates: Weighted::new(cast.iter().map(|player| player.rate)),
+            rates: Weighted::new([]),
             rng: plan.random("choices", players.start as usize),
             attendance: Attendance::new(cast),
             next_chores: Timestamp(0),
@@ -81,16 +81,15 @@ impl<'a> Squad<'a> {
         for phase in 0..self.briefing.plan.workload.phases.len() {
             self.play_phase(phase, &timeline)?;
         }
-        self.drain(&timeline)?;
+        let played_until = self.roster.scorer.newest_offset();
+        self.drain(&timeline, played_until)?;
         let Roster {
             pool, bots, scorer, ..
         } = &mut self.roster;
         self.troubles.finish(scorer);
         for bot in bots {
-            if bot.trouble.is_some() {
-                scorer
-                    .results
-                    .count_reason("an unhealthy client never caught up".into(), 1);
+            if !has_caught_up(bot, pool, played_until) {
+                scorer.results.evidence.left_behind.push(bot.id);
             }
             bot.client
                 .into_iter()
@@ -132,6 +131,12 @@ impl<'a> Squad<'a> {
         while self.now() < start {
             self.listen(Some(start))?;
         }
+        for bot in &mut self.roster.bots {
+            bot.calm = plan.is_calm(index, bot.id);
+        }
+        self.rates = Weighted::new(self.roster.bots.iter().map(|bot| {
+            plan.players[bot.id as usize].rate * if bot.calm { 1.0 } else { phase.rate }
+        }));
         let bytes_before = self.roster.bytes_received();
         let rng = plan.random(&format!("agenda {index}"), self.players.start as usize);
         let mut agenda = Agenda::new(&plan.workload, index, timeline, self.share(index), rng);
@@ -162,6 +167,7 @@ impl<'a> Squad<'a> {
                     rng: &mut self.rng,
                     attack_targets: phase.attack_targets as usize,
                     due,
+                    calm: false,
                 };
                 caller.perform(task);
             }
@@ -192,18 +198,13 @@ impl<'a> Squad<'a> {
         }
     }
 
-    fn drain(&mut self, timeline: &Timeline) -> Result<()> {
+    fn drain(&mut self, timeline: &Timeline, played_until: Offset) -> Result<()> {
         while self.now() < timeline.end() + DRAIN_PATIENCE {
             self.listen(None)?;
             let Roster {
                 pool, bots, scorer, ..
             } = &self.roster;
-            let busy = |bot: &Bot| {
-                !bot.calls.is_empty()
-                    || bot
-                        .client
-                        .is_some_and(|id| pool.client(id).status() != Status::Live)
-            };
+            let busy = |bot: &Bot| !bot.calls.is_empty() || !has_caught_up(bot, pool, played_until);
             if self.now() > scorer.last_scored.max(timeline.end()) + QUIET && !bots.iter().any(busy)
             {
                 break;
@@ -276,4 +277,9 @@ impl<'a> Squad<'a> {
         }
         Ok(())
     }
+}
+
+fn has_caught_up(bot: &Bot, pool: &Pool, offset: Offset) -> bool {
+    let client = bot.client.map(|id| pool.client(id));
+    client.is_none_or(|client| client.status() == Status::Live && client.offset() >= offset)
 }

@@ -271,14 +271,19 @@ fn show_progress(seconds: u64, phase: &str, recent: &[Progress]) {
 }
 
 impl Played {
-    /// Hands `visit` what committed, as far as any replica or client has seen.
-    pub fn read_history(&self, visit: impl FnMut(audit::Entry)) -> Result<Position> {
+    /// Where the replicas agree, or else as far as any client has seen.
+    pub fn end(&self) -> Position {
         let seen = self.results.evidence.spans.iter().map(|span| span.to);
-        let until = self.agreement.clone().unwrap_or_else(|_| Position {
+        self.agreement.clone().unwrap_or_else(|_| Position {
             offset: seen.max().unwrap_or_default(),
             checksum: None,
-        });
-        audit::read_history(&self.recorder.file, self.seeded, until, visit)
+        })
+    }
+
+    /// Hands `visit` what committed.
+    pub fn read_history(&self, visit: impl FnMut(audit::Entry)) -> Result<Position> {
+        let file = &self.recorder.file;
+        audit::read_history(file, self.seeded, self.end(), self.primary_skew, visit)
             .context("cannot read the record of what committed")
     }
 
@@ -304,9 +309,9 @@ impl Played {
                 .for_each(|entry| audit.replay(&entry));
             reader.join().expect("the history's reader panicked")
         })?;
-        let mut findings = audit.finish();
+        let mut findings = audit.finish(self.end().offset);
         match &self.agreement {
-            Ok(agreed) if *agreed == replayed => {}
+            Ok(agreed) if *agreed == replayed || replayed.offset < agreed.offset => {}
             Ok(agreed) => findings.report(Violation::ReplicasDisagree(format!(
                 "the nodes are at {agreed:?}, but what committed leads to {replayed:?}"
             ))),

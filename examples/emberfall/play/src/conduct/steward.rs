@@ -114,6 +114,9 @@ impl Steward {
 
     /// `skew` is that of the primary's clock.
     pub fn start_timers(&mut self, plan: &Plan, timeline: &Timeline, skew: Skew) -> Result<()> {
+        self.call(&SetSkew {
+            skew_micros: -skew.micros,
+        })?;
         for (index, phase) in plan.workload.phases.iter().enumerate() {
             let (from, until) = timeline.span(index);
             let [from, until] = [from, until].map(|time| Timestamp(time.0 + skew.micros));
@@ -123,7 +126,6 @@ impl Steward {
                     until,
                     per_second: timers.per_s,
                     monsters: timers.rows,
-                    skew_micros: -skew.micros,
                 };
                 self.call(&StartRoaming { patrol })?;
             }

@@ -42,7 +42,8 @@ fn violations_after(falsify: impl FnOnce(&mut Evidence, &mut Vec<Entry>)) -> Vec
     falsify(&mut evidence, &mut history);
     let mut audit = Audit::new(plan, timeline, &evidence);
     history.iter().for_each(|entry| audit.replay(entry));
-    audit.finish().first_violations
+    let end = commits(&mut history).map(|commit| commit.offset).max();
+    audit.finish(end.unwrap()).first_violations
 }
 
 macro_rules! assert_found {
@@ -307,6 +308,47 @@ fn deliveries_that_never_came_are_infinitely_late() {
     evidence.spans.push(first);
     let mut audit = Audit::new(plan, timeline, &evidence);
     RUN.history.iter().for_each(|entry| audit.replay(entry));
-    let report = Report::new(&RUN.played, &audit.finish(), false);
+    let report = Report::new(&RUN.played, &audit.finish(RUN.played.end().offset), false);
     assert_eq!(report.phases[3].latency_ms["nearby"].max, 1e9);
+}
+
+#[test]
+fn a_call_without_an_outcome_and_a_client_left_behind_are_found() {
+    let violations = violations_after(|evidence, _| {
+        let forgotten = evidence.confirmed.pop().unwrap();
+        evidence.unsettled.push(forgotten.stamp);
+        evidence.left_behind.push(7);
+    });
+    let left_behind = Violation::LeftBehind {
+        clients: 1,
+        first: 7,
+    };
+    assert_eq!(violations, [Violation::NoOutcome { calls: 1 }, left_behind]);
+}
+
+#[test]
+fn a_short_record_fails_the_run_without_blaming_the_world() {
+    let played = &RUN.played;
+    let mut audit = Audit::new(&played.plan, &played.timeline, &played.results.evidence);
+    let recorded = &RUN.history[..RUN.history.len() - 200];
+    recorded.iter().for_each(|entry| audit.replay(entry));
+    let violations = audit.finish(played.end().offset).first_violations;
+    assert!(
+        matches!(violations[..], [Violation::ShortRecord { .. }]),
+        "{violations:#?}"
+    );
+}
+
+#[test]
+fn each_phase_reports_its_commits_outcomes_and_calm_players() {
+    for phase in &RUN.report.phases {
+        assert!(
+            phase.counts.commits_made > 0 && phase.outcome_ms.count > 0,
+            "{phase}"
+        );
+        assert_eq!(phase.p99_by_second.len(), phase.seconds.ceil() as usize);
+    }
+    let counts = RUN.report.phases.iter().map(|phase| phase.counts);
+    let with_calm: Vec<_> = counts.filter(|counts| counts.calm_calls_due > 0).collect();
+    assert!(matches!(with_calm[..], [phase] if phase.calm_calls_due < phase.calls_due));
 }
