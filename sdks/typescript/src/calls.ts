@@ -4,24 +4,33 @@
  * A request keeps its sequence number from the moment that it may have been sent, and is sent again
  * under that number until its outcome arrives, so it runs at most once. Numbers are given out only
  * after a node has said where the stream stands: a save may be older than the stream.
+ *
+ * Two clients that share a save can give one number to two requests. So a request also has a mark,
+ * the epoch of the connection that numbered it, and takes only an outcome with that mark.
  */
 
-import { DecodeError, fromHex, toHex } from "./binary.js";
+import { DecodeError } from "./binary.js";
 import * as c from "./codec.js";
 import { Deferred } from "./deferred.js";
 import { CallDef } from "./definitions.js";
-import { broken, type Outcome } from "./errors.js";
+import { broken, type ConnectionError, type Outcome } from "./errors.js";
 import type * as wire from "./protocol.js";
 import { REQUESTS_IN_FLIGHT_MAX } from "./protocol.js";
-import { typeCodec, typesAgree } from "./types.js";
+import { type Intent, readSave, type Saved, writeSave } from "./saved.js";
+import { typesAgree } from "./types.js";
 
 /** No module has this call, so the world refuses it, and that refusal is the request's fence. */
 const NO_SUCH_CALL = 0xffff_ffff;
+/** Stream IDs start at 1. */
+const NO_STREAM = { world: "00".repeat(16), stream: 0n };
+/** One eviction may be by a late copy of this client's own Hello. Two mean another client. */
+const EVICTIONS_MAX = 2;
 const TEMPORARY: readonly wire.Refusal["tag"][] = ["Overloaded", "OverBudget", "DiskFull"];
 /** Gives a publish its types. */
 export const PUBLISH = new CallDef<undefined, string, string>("", [], "string", "string");
 
 export interface Finished<V = unknown, E = unknown> {
+  /** `0-0` for a call that was saved before it had an ID. */
   readonly request: wire.RequestId;
   /** The program's own number for the call, or 0. */
   readonly label: number;
@@ -29,64 +38,63 @@ export interface Finished<V = unknown, E = unknown> {
 }
 
 export interface PendingCall<V = unknown, E = unknown> {
-  /** Known at once, or from the first welcome on. */
+  /** Known at once, or when the client is welcomed on a stream. */
   readonly request: wire.RequestId | null;
-  /** Rejects only if the client stops first, and the call may then have run. */
+  /** Rejects only if the client stops first. The call is then cancelled, but may have run. */
   readonly finished: Promise<Finished<V, E>>;
   /** Stops it from being sent, or sent again. It finishes as refused unless a copy got through. */
   cancel(): void;
 }
 
-export type Work = { readonly arguments: Uint8Array } | wire.Publish | "cancelled";
+/** `null` for a publish that has been through a save, which does not hold the module. */
+export type Work = { readonly arguments: Uint8Array } | wire.Publish | null;
 
 class Pending implements PendingCall {
   sequence: number | null = null;
   request: wire.RequestId | null = null;
+  /** 0 matches any. */
+  mark = 0n;
+  /** The only identity that it may run under, once that is known. */
+  owner: string | null = null;
   mayHaveRun = false;
+  /** It comes from a save, so nobody holds its promise. */
+  restored = false;
+  /** The outcome under its number is another request's. */
+  idTaken = false;
+  intent: Intent = "Run";
   readonly done = new Deferred<Finished>();
   readonly finished = this.done.promise;
 
   constructor(
     readonly definition: CallDef,
-    public work: Work,
+    readonly work: Work,
     readonly label: number,
   ) {}
 
   cancel(): void {
-    this.work = "cancelled";
+    if (this.intent === "Run") this.intent = "Cancel";
   }
 
-  assign(stream: bigint, sequence: number): void {
+  assign(stream: bigint, sequence: number, mark: bigint): void {
     this.sequence = sequence;
+    this.mark = mark;
     this.request = `${stream}-${sequence}`;
   }
 
   finish(outcome: Outcome): Finished {
-    const finished = { request: this.request ?? "", label: this.label, outcome };
+    const { label } = this;
+    let finished: Finished = { request: this.request ?? "", label, outcome };
+    // A cancellation is of the ID, whoever sent it.
+    const isCancelled = outcome.kind === "refused" && outcome.refusal.tag === "Cancelled";
+    if (this.intent === "ReportUnknown") {
+      finished = { request: "0-0", label, outcome: { kind: "unknown" } };
+    } else if (this.idTaken && !isCancelled) {
+      finished = { ...finished, outcome: { kind: "id_taken" } };
+    }
     this.done.resolve(finished);
     return finished;
   }
 }
-
-/** The same bytes as the Rust client's. */
-const savedCodec = c.struct({
-  world: c.opaqueId,
-  stream: c.u64,
-  settled: c.counter,
-  requests: c.list(
-    c.struct({
-      sequence: c.counter,
-      label: c.counter,
-      call: c.option(
-        c.struct({
-          name: c.string,
-          signature: c.tuple(typeCodec, typeCodec, typeCodec),
-          arguments: c.bytes,
-        }),
-      ),
-    }),
-  ),
-});
 
 export class Calls {
   /** What the world may forget. It follows `settled`, unless the program moves it by hand. */
@@ -94,6 +102,13 @@ export class Calls {
   /** The outcome that this connection brings next. */
   expected = 1;
   stream: { readonly world: string; readonly stream: bigint } | null = null;
+  /** How often another connection has taken the stream over. */
+  evictions = 0;
+  /** Whose the token is, if a node has said so. */
+  identity: string | null = null;
+  /** That of the latest Welcome. */
+  private epoch = 0n;
+  /** Those that have a number come first. */
   private pending: Pending[] = [];
   /** Known once a node has welcomed this process on the stream. */
   private nextSequence: number | null = null;
@@ -108,11 +123,21 @@ export class Calls {
     saved: string | undefined,
     private readonly manualAcknowledge: boolean,
   ) {
-    if (saved !== undefined) this.restore(saved);
+    if (saved !== undefined) this.restore(readSave(saved));
   }
 
   get length(): number {
     return this.pending.length;
+  }
+
+  /** Whether the stream is to be left to another client, so that new calls wait for a new one. */
+  private get isLeaving(): boolean {
+    return this.evictions >= EVICTIONS_MAX;
+  }
+
+  /** Whether it is leaving, and no call depends on the stream any more. */
+  get mustLeaveNow(): boolean {
+    return this.isLeaving && !this.pending[0]?.sequence;
   }
 
   useSchema(schema: wire.Schema): void {
@@ -126,35 +151,38 @@ export class Calls {
 
   push(definition: CallDef, work: Work, label: number): PendingCall {
     const call = new Pending(definition, work, label);
-    if (this.stream && this.nextSequence) call.assign(this.stream.stream, this.nextSequence++);
+    call.owner = this.identity;
+    if (this.stream && this.nextSequence && !this.isLeaving) {
+      call.assign(this.stream.stream, this.nextSequence++, this.epoch);
+    }
     this.pending.push(call);
     return call;
   }
 
-  save(): string | null {
-    if (!this.stream || !this.nextSequence) return null;
-    const requests = this.pending.map(({ sequence, label, work, definition }) => {
+  save(): string {
+    const requests = this.pending.map(({ sequence, label, work, definition, mark, intent }) => {
       const { name, signature } = definition;
-      const isCall = work !== "cancelled" && "arguments" in work;
-      return { sequence: sequence ?? 0, label, call: isCall ? { name, signature, ...work } : null };
+      const call = work && "arguments" in work ? { name, signature, ...work } : null;
+      return { sequence: sequence ?? 0, label, call, mark, intent: { tag: intent } };
     });
-    return toHex(c.encode(savedCodec, { ...this.stream, settled: this.settled, requests }));
+    return writeSave({ ...(this.stream ?? NO_STREAM), settled: this.settled, requests });
   }
 
-  private restore(text: string): void {
-    const { world, stream, settled, requests } = c.decode(savedCodec, fromHex(text));
-    this.stream = { world, stream };
+  private restore({ world, stream, settled, requests }: Saved): void {
+    this.stream = stream === NO_STREAM.stream ? null : { world, stream };
     this.settled = this.acknowledged = settled;
-    this.pending = requests.map(({ sequence, label, call }) => {
-      let pending = new Pending(PUBLISH, "cancelled", label);
+    this.pending = requests.map(({ sequence, label, call, mark, intent }) => {
+      let pending = new Pending(PUBLISH, null, label);
       if (call) {
         const [takes, value, error] = call.signature;
         const parameters = typeof takes === "object" && "struct" in takes ? takes.struct : [];
         const definition = new CallDef(call.name, parameters, value, error);
         pending = new Pending(definition, { arguments: call.arguments }, label);
       }
-      pending.assign(stream, sequence);
-      pending.mayHaveRun = true;
+      if (sequence) pending.assign(stream, sequence, mark);
+      pending.mayHaveRun = sequence > 0;
+      pending.restored = true;
+      pending.intent = !sequence && intent.tag === "Run" ? "ReportUnknown" : intent.tag;
       return pending;
     });
   }
@@ -164,7 +192,8 @@ export class Calls {
   }
 
   /** Returns the requests whose outcomes were acknowledged after the save that they came from. */
-  welcomed({ world, stream, nextSequence, acknowledged }: wire.Welcome): Finished[] {
+  welcomed(welcome: wire.Welcome): Finished[] {
+    const { world, stream, nextSequence, acknowledged, identity, epoch, marks } = welcome;
     this.stream ??= { world, stream };
     const settled = Math.max(this.settled, acknowledged);
     if (this.stream.world !== world || this.stream.stream !== stream || nextSequence <= settled) {
@@ -177,9 +206,20 @@ export class Calls {
 
     const highest = this.pending.findLast((call) => call.sequence)?.sequence ?? 0;
     let next = Math.max(nextSequence, highest + 1);
-    for (const call of this.pending) if (!call.sequence) call.assign(stream, next++);
+    this.epoch = epoch;
+    this.identity = identity;
+    for (const call of this.pending) {
+      call.owner ??= identity;
+      if (call.owner !== identity) call.cancel();
+      if (call.sequence) {
+        const kept = marks[call.sequence - this.expected] ?? call.mark;
+        call.idTaken = call.mark !== 0n && kept !== call.mark;
+      } else if (!this.isLeaving) {
+        call.assign(stream, next++, epoch);
+      }
+    }
     this.nextSequence = next;
-    this.sent = this.pending.filter((call) => (call.sequence ?? 0) < nextSequence).length;
+    this.sent = this.pending.filter((call) => call.sequence && call.sequence < nextSequence).length;
     return lost;
   }
 
@@ -190,12 +230,14 @@ export class Calls {
     if (!call?.sequence || call.sequence > acknowledged + REQUESTS_IN_FLIGHT_MAX) return undefined;
     this.sent++;
     call.mayHaveRun = true;
-    const action = this.action(call);
-    return { tag: "Request", value: { sequence: call.sequence, acknowledged, action } };
+    const { sequence, mark } = call;
+    const value = { sequence, acknowledged, action: this.action(call) };
+    if (mark === 0n || mark === this.epoch) return { tag: "Request", value };
+    return { tag: "MarkedRequest", value: { ...value, mark } };
   }
 
-  private action({ work, definition }: Pending): wire.Action {
-    if (work === "cancelled") return { tag: "Refuse", value: { tag: "Cancelled" } };
+  private action({ work, definition, intent }: Pending): wire.Action {
+    if (!work || intent !== "Run") return { tag: "Refuse", value: { tag: "Cancelled" } };
     if ("module" in work) return { tag: "Publish", value: work };
     return { tag: "Call", value: { call: this.resolve(definition), arguments: work.arguments } };
   }
@@ -238,7 +280,7 @@ export class Calls {
     const lost = this.loseWhile((call) => call.mayHaveRun);
     for (const call of this.pending) call.sequence = call.request = null;
     this.stream = this.nextSequence = null;
-    this.sent = this.settled = this.acknowledged = 0;
+    this.sent = this.settled = this.acknowledged = this.evictions = 0;
     return lost;
   }
 
@@ -248,9 +290,15 @@ export class Calls {
     return lost.map((call) => call.finish({ kind: "unknown" }));
   }
 
-  /** Lets go of those who wait. The calls stay pending, to be saved or to carry on. */
-  stop(error: Error): void {
-    for (const call of this.pending) call.done.reject(error);
+  /**
+   * Lets go of those who wait. A call that was rejected must not run later, so it is cancelled. It
+   * stays pending, for a save or a reconnect to tell whether a copy had got through.
+   */
+  stop(error: ConnectionError): void {
+    for (const call of this.pending) {
+      if (!call.restored || error.kind === "closed") call.cancel();
+      call.done.reject(error);
+    }
   }
 }
 

@@ -121,6 +121,7 @@ export class Client {
   }
 
   set token(token: string) {
+    if (token !== this.state.token) this.state.calls.identity = null;
     this.state.token = token;
   }
 
@@ -241,10 +242,10 @@ export class Client {
   }
 
   /**
-   * What the `saved` option needs to settle the pending calls in another process. `null` until the
-   * first welcome, before which nothing new can have been sent.
+   * What the `saved` option needs to settle the pending calls in another process. A call that has no
+   * `request` yet finishes there as unknown.
    */
-  save(): string | null {
+  save(): string {
     return this.state.calls.save();
   }
 
@@ -259,7 +260,7 @@ export class Client {
     this.session.reconnect();
   }
 
-  /** Logs out. Calls that are pending afterwards reject, and can be saved. */
+  /** Logs out. Calls that are pending afterwards reject, and are cancelled unless they have run. */
   async close(): Promise<void> {
     this.session.close();
     if (this.status !== "stopped") await this.nextOf("stopped");

@@ -52,7 +52,7 @@ export class QueryError extends Error {
   }
 }
 
-/** How a request ended. Only `committed` changed anything, and only `unknown` leaves doubt. */
+/** How a request ended. It changed something if it has an `offset`, and may have if `unknown`. */
 export type Outcome<V = unknown, E = unknown> =
   { readonly kind: "committed"; readonly offset: number; readonly value: V } | Failure<E>;
 
@@ -63,8 +63,13 @@ export type Failure<E = unknown> =
   | { readonly kind: "failed"; readonly message: string }
   /** It never ran. If `temporary`, the same call may succeed later. */
   | { readonly kind: "refused"; readonly refusal: Refusal; readonly temporary: boolean }
-  /** The world no longer knows: the client was away too long, or the world was restored. */
+  /** It may have run. That cannot be known any more, as when the client was away too long. */
   | { readonly kind: "unknown" }
+  /**
+   * Another client with the same save used its ID for another request, so it never ran. That
+   * request may have had the same purpose: look at the world before calling again.
+   */
+  | { readonly kind: "id_taken" }
   /** It ended with a result that the bindings cannot hold. `offset` is set if it committed. */
   | { readonly kind: "undecodable"; readonly offset: number | null; readonly message: string };
 
@@ -82,6 +87,7 @@ export class CallError<E = unknown> extends Error {
 function explain(failure: Failure): string {
   if (failure.kind === "rejected") return describe(failure.error);
   if (failure.kind === "refused") return describe(failure.refusal);
+  if (failure.kind === "id_taken") return "its ID was another client's, so it did not run";
   return failure.kind === "unknown" ? "its outcome is gone; it may have run" : failure.message;
 }
 

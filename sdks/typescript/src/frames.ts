@@ -126,7 +126,7 @@ export class FrameReader {
       value && calls.settle(calls.expected, { tag: "Committed", value: { offset, value } });
     this.open = null;
     cache.offset = this.announced = offset;
-    update.call = call;
+    update.call = call && "offset" in call.outcome ? call : null;
     events.emit("update", update);
     if (call) events.emit("finished", call);
   }

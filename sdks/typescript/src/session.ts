@@ -2,7 +2,7 @@
 
 import { DecodeError, Writer } from "./binary.js";
 import type { Dialer } from "./dialer.js";
-import { broken, ConnectionError, QueryError } from "./errors.js";
+import { broken, ConnectionError, closedBy, QueryError } from "./errors.js";
 import { FrameReader, type State } from "./frames.js";
 import { Pacer } from "./pacer.js";
 import * as wire from "./protocol.js";
@@ -31,6 +31,8 @@ export interface SessionOptions {
 
 /** If this thread was busy, frames may be queued behind the timer. They get this long to show. */
 const SECOND_LOOK_MS = 50;
+/** A node drops a client that has sent nothing for this long. */
+const CLIENT_SILENCE_MAX_MS = 90_000;
 
 export class Session {
   stopReason: ConnectionError | null = null;
@@ -42,6 +44,8 @@ export class Session {
   private flushQueued = false;
   private heardAt = 0;
   private sentAt = 0;
+  /** The same by the time of day, which goes on while the machine sleeps. */
+  private sentOn = 0;
   private timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
@@ -85,11 +89,13 @@ export class Session {
 
   close(): void {
     if (this.stopReason || this.closing) return;
+    this.flush();
+    // A listener may have closed the client meanwhile.
+    if (this.stopReason) return;
     if (this.status !== "live") {
       this.lose(closed());
       return;
     }
-    this.flush();
     this.send([{ tag: "Acknowledge", value: this.state.calls.acknowledged }, { tag: "Goodbye" }]);
     this.closing = true;
     this.after(this.options.silenceMaxMs, () => this.lose(closed()));
@@ -140,6 +146,10 @@ export class Session {
   }
 
   private hello(): void {
+    if (this.state.calls.mustLeaveNow) {
+      this.state.calls.loseStream();
+      this.state.resumable = false;
+    }
     const { cache, calls, subscriptions, questions, resumable, token, schema } = this.state;
     const offset = resumable ? cache.offset : null;
     const hello = {
@@ -203,6 +213,7 @@ export class Session {
       return;
     }
     if (phase === "live" && now - this.sentAt >= wire.CLIENT_HEARTBEAT_MS) {
+      if (this.dropIfOfNoUse()) return;
       this.send([{ tag: "Acknowledge", value: this.state.calls.acknowledged }]);
     }
     const delay =
@@ -212,13 +223,25 @@ export class Session {
 
   /** Changes of queries go first, so that a call's rows reach a query that was made before it. */
   private flush(): void {
-    if (this.status !== "live") return;
+    if (this.status !== "live" || this.dropIfOfNoUse()) return;
     const { subscriptions, calls, questions } = this.state;
     const messages = [];
     for (const source of [subscriptions, calls, questions]) {
       for (let message = source.next(); message; message = source.next()) messages.push(message);
     }
     if (messages.length > 0) this.send(messages);
+  }
+
+  /**
+   * After a long pause the node has dropped the connection, whatever frames are still to be read.
+   * A call that was written into it would be in doubt for nothing.
+   */
+  private dropIfOfNoUse(): boolean {
+    const pauseMs = Math.max(performance.now() - this.sentAt, Date.now() - this.sentOn);
+    if (pauseMs > CLIENT_SILENCE_MAX_MS) this.lose(closedBy({ tag: "Silent" }));
+    else if (this.state.calls.mustLeaveNow) this.lose(closedBy({ tag: "Superseded" }));
+    else return false;
+    return true;
   }
 
   private send(messages: readonly wire.ClientMessage[]): void {
@@ -235,6 +258,7 @@ export class Session {
     }
     this.socket?.send(writer.finish());
     this.sentAt = performance.now();
+    this.sentOn = Date.now();
   }
 
   /** Ends the connection, and decides whether and where to try again. */
@@ -274,9 +298,11 @@ export class Session {
       case "protocol":
         state.resumable = false;
         return "elsewhere";
+      case "Superseded":
+        state.calls.evictions++;
+        return "elsewhere";
       case "network":
       case "silent":
-      case "Superseded":
       case "OverLimit":
       case "Unavailable":
         return "elsewhere";

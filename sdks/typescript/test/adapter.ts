@@ -33,6 +33,7 @@ type Command =
   | { do: "query"; query: JsonQuery }
   | { do: "call"; name: string; arguments: unknown; label?: number; cancel?: true; save?: true }
   | { do: "lookup"; request: RequestId; name: string }
+  | { do: "token"; token: string }
   | { do: "publish"; module: string }
   | { do: "save" | "report" | "acknowledge" | "reconnect" | "close" };
 
@@ -118,6 +119,9 @@ class Adapter {
       case "publish":
         this.pending.push(null);
         await client.publish(Buffer.from(command.module, "hex"));
+        return;
+      case "token":
+        client.token = command.token;
         return;
       case "save":
         return print("saved", { saved: client.save(), token: client.token });

@@ -67,7 +67,13 @@ export class Frame {
     return this;
   }
 
-  welcome(stream = 1n): this {
+  outcome(sequence: number, outcome: wire.WireOutcome): this {
+    this.writer.number(8 * sequence + Item.Outcome);
+    wire.outcome.write(this.writer, outcome);
+    return this;
+  }
+
+  welcome(stream = 1n, fields: Partial<wire.Welcome> = {}): this {
     const [world, identity] = ["01".repeat(16), "02".repeat(16)];
     const value = {
       world,
@@ -79,7 +85,7 @@ export class Frame {
       epoch: 1n,
       marks: [],
     };
-    return this.message({ tag: "ExtendedWelcome", value });
+    return this.message({ tag: "ExtendedWelcome", value: { ...value, ...fields } });
   }
 
   snapshot(offset: number, rows: readonly Row[]): this {

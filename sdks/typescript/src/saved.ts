@@ -1,0 +1,53 @@
+/** What a client stores to carry on in another process. The Rust client writes the same bytes. */
+
+import { fromHex, toHex } from "./binary.js";
+import * as c from "./codec.js";
+import { typeCodec } from "./types.js";
+
+/** Stands where a save of release 0.1.0 has its world's ID. */
+const SIGNATURE = toHex(new TextEncoder().encode("worldkeep save 2"));
+
+/** `stream` is 0 if the client had none. */
+const place = { world: c.opaqueId, stream: c.u64, settled: c.counter };
+const request = {
+  /** 0 if it had no number yet. */
+  sequence: c.counter,
+  label: c.counter,
+  /** `null` for a publish, which is cancelled unless it has run. */
+  call: c.option(
+    c.struct({
+      name: c.string,
+      signature: c.tuple(typeCodec, typeCodec, typeCodec),
+      arguments: c.bytes,
+    }),
+  ),
+};
+/**
+ * What is to become of a request that has no outcome yet. `ReportUnknown`: it was saved before it
+ * had a number, so it may have run under any. It is cancelled, which keeps its place among the
+ * calls, and finishes as unknown.
+ */
+const intent = c.variants({ Run: c.unit, Cancel: c.unit, ReportUnknown: c.unit });
+const saved = c.struct({
+  ...place,
+  requests: c.list(c.struct({ ...request, mark: c.u64, intent })),
+});
+const firstRelease = c.struct({ ...place, requests: c.list(c.struct(request)) });
+
+export type Saved = c.ValueOf<typeof saved>;
+export type Intent = c.ValueOf<typeof intent>["tag"];
+
+export function writeSave(save: Saved): string {
+  return SIGNATURE + toHex(c.encode(saved, save));
+}
+
+export function readSave(text: string): Saved {
+  try {
+    if (text.startsWith(SIGNATURE)) return c.decode(saved, fromHex(text.slice(SIGNATURE.length)));
+    const old = c.decode(firstRelease, fromHex(text));
+    const added = { mark: 0n, intent: { tag: "Run" } } as const;
+    return { ...old, requests: old.requests.map((request) => ({ ...request, ...added })) };
+  } catch (cause) {
+    throw new TypeError(`\`saved\` is not what \`save()\` returned: ${cause}`, { cause });
+  }
+}

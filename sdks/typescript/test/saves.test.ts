@@ -1,0 +1,89 @@
+/** Whatever happens to a pending call or a save, the call's outcome is its own, or is unknown. */
+
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { CallDef, type Finished } from "worldkeep";
+import { type FakeSocket, Frame, Scripted } from "./frames.js";
+
+const pay = new CallDef<{ amount: number }, undefined, string>(
+  "pay",
+  [["amount", "u8"]],
+  { struct: [] },
+  "string",
+);
+/** What release 0.1.0 saved for `pay` with the label 9, as request 1-1. */
+const FIRST_RELEASE_SAVE =
+  "010101010101010101010101010101010100010109010370617912000106616d6f756e74011200000b0101";
+
+/** `marks` are those of the requests that have committed. */
+async function connect(node: Scripted, epoch: bigint, marks: bigint[] = []) {
+  const socket = await node.accept();
+  const frame = new Frame(0).welcome(1n, { epoch, marks, nextSequence: marks.length + 1 });
+  frame.snapshot(10, []);
+  const value = { offset: 5, value: new Uint8Array() };
+  for (const at of marks.keys()) frame.outcome(at + 1, { tag: "Committed", value });
+  socket.receive(frame);
+  return socket;
+}
+
+function start(context: TestContext, saved?: string) {
+  const node = new Scripted({ saved });
+  context.after(() => node.stop());
+  const finished: Finished[] = [];
+  node.client.on("finished", (call) => finished.push(call));
+  const results = () => finished.map(({ label, outcome }) => [label, outcome.kind]);
+  return { node, client: node.client, results };
+}
+
+async function actions(socket: FakeSocket): Promise<string[]> {
+  await new Promise(setImmediate);
+  return socket.sent
+    .splice(0)
+    .flatMap((sent) => (sent.tag === "Request" ? sent.value.action.tag : []));
+}
+
+test("a save of the first release still settles its call", async (context) => {
+  const { node, results } = start(context, FIRST_RELEASE_SAVE);
+  await connect(node, 2n, [1n]);
+  assert.deepEqual(results(), [[9, "committed"]]);
+});
+
+test("a save before the welcome keeps the old calls, and leaves a new one unknown", async (context) => {
+  const second = start(context, FIRST_RELEASE_SAVE).client;
+  second.send(pay, { amount: 2 }, 10);
+  const { node, results } = start(context, second.save());
+  const socket = await connect(node, 2n, [1n]);
+  assert.deepEqual(await actions(socket), ["Refuse"]);
+  socket.receive(new Frame(10).outcome(2, { tag: "Refused", value: { tag: "Cancelled" } }));
+  assert.deepEqual(results(), [
+    [9, "committed"],
+    [10, "unknown"],
+  ]);
+});
+
+test("a call that a stop rejected does not run after a reconnect", async (context) => {
+  const { node, client } = start(context);
+  const call = client.call(pay, { amount: 1 });
+  const refusal = new Frame(0).message({
+    tag: "Close",
+    value: { tag: "Denied", value: "not yet" },
+  });
+  (await node.accept()).receive(refusal);
+  await assert.rejects(call, /not yet/);
+  client.reconnect();
+  assert.deepEqual(await actions(await connect(node, 1n)), ["Refuse"]);
+});
+
+test("a call after a long sleep is not written into the dead connection", async (context) => {
+  const { node, client } = start(context);
+  const socket = await connect(node, 1n);
+  const later = Date.now() + 7_200_000;
+  context.mock.method(Date, "now", () => later);
+  socket.receive(new Frame(10).message({ tag: "Progress", value: 10 }));
+  client.send(pay, { amount: 1 });
+  assert.deepEqual([await actions(socket), client.status === "live"], [[], false]);
+});
+
+test("a damaged save is named as the cause", () => {
+  assert.throws(() => new Scripted({ saved: FIRST_RELEASE_SAVE.slice(0, -2) }), /`saved` is not/);
+});
