@@ -1,6 +1,6 @@
 //! `#[call]` and `#[job]`. Each leaves its function as it is, and adds a struct of its arguments.
 
-use crate::table::parse::{default_value, take};
+use crate::table::parse::{default_value, take_one};
 use heck::ToUpperCamelCase;
 use proc_macro2::TokenStream as Tokens;
 use quote::{format_ident, quote, quote_spanned};
@@ -121,11 +121,11 @@ impl Hints {
         for input in function.sig.inputs.iter_mut().skip(leading) {
             let name = parameter(input)?.0.unraw().to_string();
             let FnArg::Typed(typed) = input else { continue };
-            if let Some(was) = take(&mut typed.attrs, &["was"]).pop() {
+            if let Some(was) = take_one(&mut typed.attrs, "was")? {
                 let was: LitStr = was.parse_args()?;
                 self.renamed.push(quote!((#name.into(), #was.into())));
             }
-            if let Some(default) = take(&mut typed.attrs, &["default"]).pop() {
+            if let Some(default) = take_one(&mut typed.attrs, "default")? {
                 let (ty, value) = (&typed.ty, default_value(&default)?);
                 let bytes = quote!(<#ty as ::worldkeep_module::schema::Codec>::to_bytes(&(#value)));
                 self.defaults.push(quote!((#name.into(), #bytes)));

@@ -103,7 +103,8 @@ pub enum Audience {
 
 pub struct IndexDeclaration {
     pub name: &'static str,
-    pub columns: &'static [u16],
+    /// By name, since `#[cfg]` may have removed columns after `#[table]` saw them.
+    pub columns: &'static [&'static str],
     pub kind: IndexKind,
     pub unique: bool,
 }
@@ -143,9 +144,14 @@ impl Module {
 
 impl TableDeclaration {
     fn define(&self, id: TableId) -> TableDef {
+        let columns = (self.columns)();
+        let position = |name: &&str| {
+            let position = columns.iter().position(|column| column.name == *name);
+            position.expect("the index's constant uses the column") as u16
+        };
         let indexes = self.indexes.iter().map(|index| IndexDef {
             name: index.name.into(),
-            columns: index.columns.into(),
+            columns: index.columns.iter().map(position).collect(),
             kind: index.kind,
             unique: index.unique,
         });
@@ -153,9 +159,9 @@ impl TableDeclaration {
             id,
             name: self.name.into(),
             kind: self.kind,
-            columns: (self.columns)(),
             key: self.key.into(),
             indexes: indexes.collect(),
+            columns,
             visibility: match self.audience {
                 Audience::Private => Visibility::Private,
                 Audience::Public => Visibility::Public,

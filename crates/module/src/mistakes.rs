@@ -60,3 +60,22 @@ example!(
     "Act",
     "cx.insert(&Sold { price: 1 })"
 );
+
+macro_rules! enum_example {
+    ($name:ident, $attributes:literal, $variants:literal) => {
+        #[doc = concat!(
+            "```", $attributes, "\n",
+            "use worldkeep_module::prelude::*;\n",
+            "#[data] #[repr(u8)] enum Rarity { ", $variants, " }\n",
+            "#[data] enum Unordered { Second = 2, First = 1 }\n",
+            "#[table] struct Item { #[key] id: u8, other: Unordered, #[index(ordered)] rarity: Option<Rarity> }\n",
+            "module! { tables: [Item] }\n",
+            "fn main() {}\n",
+            "```"
+        )]
+        struct $name;
+    };
+}
+
+enum_example!(AscendingDiscriminants, "", "Common = 10, Rare(u8), Epic = 30");
+enum_example!(OtherDiscriminants, "compile_fail", "Common = 10, Rare(u8), Epic = 5");

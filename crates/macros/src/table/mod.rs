@@ -3,7 +3,7 @@
 pub(crate) mod parse;
 
 use heck::ToShoutySnakeCase;
-use parse::{Audience, Index, Table};
+use parse::{Audience, Column, Index, Table};
 use proc_macro2::TokenStream as Tokens;
 use quote::{format_ident, quote, quote_spanned};
 use syn::ItemStruct;
@@ -24,6 +24,7 @@ pub fn expand(kind: Kind, options: Tokens, item: Tokens) -> syn::Result<Tokens> 
     let constants = (0..)
         .zip(&table.indexes)
         .map(|(position, index)| index_constant(&table, position, index));
+    let order_checks = order_checks(&table);
     let marker = match kind {
         Kind::Rows => quote!(Table),
         Kind::Events => quote!(Event),
@@ -41,6 +42,7 @@ pub fn expand(kind: Kind, options: Tokens, item: Tokens) -> syn::Result<Tokens> 
         #item
 
         #implementations
+        #(#order_checks)*
 
         #[allow(dead_code, unused_parens, clippy::double_parens, clippy::type_complexity)]
         impl #ident { #(#constants)* }
@@ -61,10 +63,7 @@ fn declaration(table: &Table, kind: Kind) -> Tokens {
         Audience::Public => quote!(Public),
         Audience::Rule(predicate) => quote!(Rule(#predicate)),
     };
-    let key = (0u16..)
-        .zip(&table.columns)
-        .filter_map(|(position, c)| c.is_key.then_some(position));
-    let indexes = table.indexes.iter().map(index_declaration);
+    let indexes = (table.indexes.iter()).map(|index| index_declaration(table, index));
     let renamed = table.columns.iter().filter_map(|column| {
         let (name, was) = (column.ident.unraw().to_string(), column.was.as_ref()?);
         Some(quote!((#name, #was)))
@@ -84,7 +83,7 @@ fn declaration(table: &Table, kind: Kind) -> Tokens {
             kind: ::worldkeep_module::schema::TableKind::#kind,
             audience: ::worldkeep_module::declare::Audience::#audience,
             columns: <Self as ::worldkeep_module::schema::Row>::columns,
-            key: &[#(#key),*],
+            key: <Self as ::worldkeep_module::schema::Row>::KEY,
             indexes: &[#(#indexes),*],
             renamed_columns: &[#(#renamed),*],
             defaults: &[#(#defaults),*],
@@ -92,8 +91,26 @@ fn declaration(table: &Table, kind: Kind) -> Tokens {
     }
 }
 
-fn index_declaration(index: &Index) -> Tokens {
-    let (name, columns, unique) = (index.name.unraw().to_string(), &index.columns, index.unique);
+/// Refuses an ordered index in which a range would not hold what the same range holds in Rust.
+fn order_checks(table: &Table) -> impl Iterator<Item = Tokens> {
+    let ordered = table.indexes.iter().filter(|index| index.ordered);
+    ordered.flat_map(|index| table.columns_of(index)).map(|Column { ident, ty, .. }| {
+        let problem = format!(
+            "an ordered index sorts an enum by the order of its variants, so those in `{ident}` \
+             must be written in the order of their discriminants"
+        );
+        quote_spanned! {ident.span()=>
+            const _: () = ::core::assert!(
+                <#ty as ::worldkeep_module::schema::Typed>::SORTS_AS_DERIVED,
+                #problem
+            );
+        }
+    })
+}
+
+fn index_declaration(table: &Table, index: &Index) -> Tokens {
+    let (name, unique) = (index.name.unraw().to_string(), index.unique);
+    let columns = (table.columns_of(index)).map(|column| column.ident.unraw().to_string());
     let kind = if index.ordered {
         quote!(Ordered)
     } else {
@@ -110,10 +127,7 @@ fn index_declaration(index: &Index) -> Tokens {
 }
 
 fn index_constant(table: &Table, position: u32, index: &Index) -> Tokens {
-    let columns = index
-        .columns
-        .iter()
-        .map(|&column| &table.columns[usize::from(column)]);
+    let columns = table.columns_of(index);
     let (idents, types): (Vec<_>, Vec<_>) = columns.map(|c| (&c.ident, &c.ty)).unzip();
     let nested = types
         .iter()

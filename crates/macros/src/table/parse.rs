@@ -61,11 +61,16 @@ impl Table {
         Ok(table)
     }
 
+    pub fn columns_of<'a>(&'a self, index: &'a Index) -> impl Iterator<Item = &'a Column> {
+        (index.columns.iter()).map(|&column| &self.columns[usize::from(column)])
+    }
+
     fn read_options(&mut self, options: Tokens) -> syn::Result<()> {
         let parser = syn::meta::parser(|meta| {
             let option = meta.path.require_ident()?.to_string();
             match (option.as_str(), &self.audience) {
                 ("name", _) => self.name = meta.value()?.parse::<LitStr>()?.value(),
+                ("was", _) if self.was.is_some() => return Err(meta.error("`was` is given twice")),
                 ("was", _) => self.was = Some(meta.value()?.parse()?),
                 ("public", Audience::Private) => self.audience = Audience::Public,
                 ("rule", Audience::Private) => {
@@ -83,8 +88,12 @@ impl Table {
 
     fn add_column(&mut self, field: &mut syn::Field) -> syn::Result<()> {
         let ident = field.ident.clone().expect("the fields are named");
-        let was = take(&mut field.attrs, &["was"]).pop();
-        let default = take(&mut field.attrs, &["default"]).pop();
+        if self.columns.iter().any(|column| column.ident == ident) {
+            let message = "a column is declared once; put #[cfg] on an alias of its type instead";
+            return Err(Error::new_spanned(ident, message));
+        }
+        let was = take_one(&mut field.attrs, "was")?;
+        let default = take_one(&mut field.attrs, "default")?;
         self.columns.push(Column {
             ident: ident.clone(),
             ty: field.ty.clone(),
@@ -183,7 +192,15 @@ pub(crate) fn default_value(attribute: &Attribute) -> syn::Result<Expr> {
     }
 }
 
-pub(crate) fn take(attributes: &mut Vec<Attribute>, names: &[&str]) -> Vec<Attribute> {
+pub(crate) fn take_one(attributes: &mut Vec<Attribute>, name: &str) -> syn::Result<Option<Attribute>> {
+    let mut taken = take(attributes, &[name]);
+    match taken.get(1) {
+        Some(second) => Err(Error::new_spanned(second, format!("`{name}` is given twice"))),
+        None => Ok(taken.pop()),
+    }
+}
+
+fn take(attributes: &mut Vec<Attribute>, names: &[&str]) -> Vec<Attribute> {
     let is_wanted = |a: &mut Attribute| names.iter().any(|name| a.path().is_ident(name));
     attributes.extract_if(.., is_wanted).collect()
 }
