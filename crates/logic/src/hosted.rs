@@ -14,6 +14,9 @@ use worldkeep_state::Transaction;
 pub(crate) trait Runtime: Send + 'static {
     /// Returns the module's reply, unchecked. After a fault, the next entry finds a new instance.
     fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault>;
+
+    /// As [`Logic::reset`].
+    fn reset(&mut self);
 }
 
 pub(crate) struct Hosted<R> {
@@ -65,6 +68,10 @@ impl<R: Runtime> Logic for Hosted<R> {
 
     fn is_job(&self, call: CallId) -> bool {
         self.jobs.binary_search(&call).is_ok()
+    }
+
+    fn reset(&mut self) {
+        self.runtime.reset();
     }
 
     fn invoke(

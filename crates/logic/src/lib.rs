@@ -42,6 +42,9 @@ pub trait Logic: Send {
     /// module. Needed before the first [`invoke`](Logic::invoke), and after each publish.
     fn bind(&mut self, schema: &Schema);
 
+    /// Makes the next entry find the module's statics as they start. The native host cannot.
+    fn reset(&mut self);
+
     /// Runs a call or a hook, and replaces `reply` with its value or error.
     ///
     /// The caller has checked the access and the arguments, and undoes the transaction on any

@@ -19,7 +19,11 @@ fn mistakes_in_a_table() {
         &[
             ("", "struct T { a: u8 }", "needs a primary key"),
             ("", r#"struct T { #[was("b")] #[was("c")] a: u8 }"#, "twice"),
-            ("", "struct T { #[cfg(x)] a: u8, #[cfg(not(x))] a: u16 }", "declared once"),
+            (
+                "",
+                "struct T { #[cfg(x)] a: u8, #[cfg(not(x))] a: u16 }",
+                "declared once",
+            ),
             ("", "struct T(u8);", "named fields"),
             ("pubic", "struct T { #[key] a: u8 }", "expected `public`"),
             (

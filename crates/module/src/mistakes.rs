@@ -77,5 +77,13 @@ macro_rules! enum_example {
     };
 }
 
-enum_example!(AscendingDiscriminants, "", "Common = 10, Rare(u8), Epic = 30");
-enum_example!(OtherDiscriminants, "compile_fail", "Common = 10, Rare(u8), Epic = 5");
+enum_example!(
+    AscendingDiscriminants,
+    "",
+    "Common = 10, Rare(u8), Epic = 30"
+);
+enum_example!(
+    OtherDiscriminants,
+    "compile_fail",
+    "Common = 10, Rare(u8), Epic = 5"
+);

@@ -145,6 +145,7 @@ impl Writer {
     /// Becomes the primary. Every batch of earlier terms must have gone to [`Writer::durable`].
     pub fn lead(&mut self, clock: Clock, term: u64) {
         self.follow();
+        self.modules.reset();
         self.term = Some(term);
         self.ledger.now = clock.now;
         self.lead = Lead {

@@ -187,13 +187,14 @@ impl Writer {
         let bad = |problem: String| Refusal::BadModule(shortened(problem));
         let context = self.context(publishing.publisher);
         self.modules.forget_binding();
+        let running = self.modules.description();
         let logic = match self.modules.get(publishing.module.digest()) {
             Some(Compiled::Ready(logic)) => &mut **logic,
             Some(Compiled::Failed(problem)) => return Err(bad(problem.clone())),
             Some(Compiled::Pending) | None => unreachable!("the publish is due"),
         };
         let world = &mut self.ledger.world;
-        let plan = migration::plan(world, logic.description()).map_err(bad)?;
+        let plan = migration::plan(world, &running, logic.description()).map_err(bad)?;
         worldkeep_query::check_rules(&plan.schema).map_err(|error| bad(error.0))?;
         if publishing.dry_run {
             return Err(Refusal::DryRun(shortened(plan.to_string())));

@@ -1,23 +1,35 @@
 //! Gives calls their ids, and works out what becomes of their arguments. A call keeps its id while
 //! requests, outcomes and timers that were made for the old one still mean the same.
 
+use super::Plan;
+use super::names::{Name, match_names};
 use super::recode::{Recode, Source};
 use super::timers::{self, Successor};
-use super::{Plan, match_names};
 use crate::Description;
 use std::collections::BTreeMap;
 use worldkeep_module::abi::CallHints;
 use worldkeep_schema::{CallDef, CallId, Field};
 use worldkeep_state::World;
 
-pub(super) fn plan(world: &World, module: &Description, plan: &mut Plan) -> Result<(), String> {
+pub(super) fn plan(
+    world: &World,
+    running: &Description,
+    module: &Description,
+    plan: &mut Plan,
+) -> Result<(), String> {
     let (old_calls, no_hints) = (&world.schema().calls, CallHints::default());
     let hints = BTreeMap::from_iter(module.call_hints().map(|hints| (&hints.call, hints)));
     let hints_of = |call: &CallDef| *hints.get(&call.name).unwrap_or(&&no_hints);
+    let running = BTreeMap::from_iter(running.call_hints().map(|hints| (&hints.call, hints)));
+    let running_hints_of = |call: &CallDef| *running.get(&call.name).unwrap_or(&&no_hints);
     let old_names = Vec::from_iter(old_calls.iter().map(|call| &*call.name));
-    let new_names =
-        (module.schema.calls.iter()).map(|call| (&*call.name, hints_of(call).was.as_deref()));
-    let matches = match_names(&old_names, &Vec::from_iter(new_names));
+    let new_names = (module.schema.calls.iter()).map(|call| Name {
+        current: &call.name,
+        was: hints_of(call).was.as_deref(),
+        was_already: running_hints_of(call).was.as_deref(),
+    });
+    let matches = match_names(&old_names, &Vec::from_iter(new_names))
+        .map_err(|problem| format!("the call {problem}"))?;
 
     let mut successors = BTreeMap::new();
     for (position, (new, found)) in module.schema.calls.iter().zip(matches).enumerate() {
@@ -37,7 +49,8 @@ pub(super) fn plan(world: &World, module: &Description, plan: &mut Plan) -> Resu
             ));
         }
         let parameters = timers::own_parameters(old, hints);
-        let sources = match_parameters(parameters, &new.parameters, hints);
+        let sources = match_parameters(parameters, &new.parameters, running_hints_of(old), hints)
+            .map_err(|problem| format!("call `{name}`: the parameter {problem}"))?;
         let id = match is_compatible(old, new, &sources) {
             true => old.id,
             false => new_id(plan)?,
@@ -62,11 +75,21 @@ fn new_id(plan: &mut Plan) -> Result<CallId, String> {
 }
 
 /// For each new parameter, the position of its old self.
-fn match_parameters(old: &[Field], new: &[Field], hints: &CallHints) -> Vec<Option<usize>> {
+fn match_parameters(
+    old: &[Field],
+    new: &[Field],
+    running: &CallHints,
+    hints: &CallHints,
+) -> Result<Vec<Option<usize>>, String> {
+    fn was<'a>(hints: &'a CallHints, name: &str) -> Option<&'a str> {
+        let renamed = hints.renamed.iter().find(|(each, _)| each == name);
+        renamed.map(|(_, was)| &**was)
+    }
     let old = Vec::from_iter(old.iter().map(|parameter| &*parameter.name));
-    let new = new.iter().map(|Field { name, .. }| {
-        let was = hints.renamed.iter().find(|(each, _)| each == name);
-        (&**name, was.map(|(_, was)| &**was))
+    let new = new.iter().map(|Field { name, .. }| Name {
+        current: name,
+        was: was(hints, name),
+        was_already: was(running, name),
     });
     match_names(&old, &Vec::from_iter(new))
 }

@@ -7,13 +7,17 @@
 //! conversion rounds or truncates: a value that does not fit fails the migration.
 
 mod calls;
+mod conversions;
+mod names;
 mod recode;
+mod report;
 mod tables;
 mod timers;
 
+pub use report::Step;
+
 use crate::{Context, Description, Entry, Failure, Hook, Logic};
-use std::collections::BTreeMap;
-use std::fmt;
+use std::collections::{BTreeMap, BTreeSet};
 use tables::Rewrite;
 use worldkeep_schema::{Codec, Schema, TableId};
 use worldkeep_state::{Migration, Run, Transaction, Undo, World};
@@ -33,46 +37,55 @@ pub struct Plan {
     rewrites: BTreeMap<TableId, Rewrite>,
     calls_numbered: u64,
     tables_numbered: u64,
+    /// The counters that record conversions, from the running module at first, and then the new.
+    conversions_published: BTreeSet<Vec<u8>>,
+    added_tables: Vec<TableId>,
     /// The timers, runs and failures that change, as they are to be.
     timers: Vec<(timers::State, Run)>,
 }
 
-#[derive(Clone, Debug, Eq, PartialEq)]
-pub struct Step {
-    pub text: String,
-    pub destroys_data: bool,
-}
-
 /// Leaves the world as it is. The error says what the module must add for a plan to exist.
-pub fn plan(world: &mut World, module: &Description) -> Result<Plan, String> {
+///
+/// `running` describes the world's module, and is empty if there is none or it did not compile.
+pub fn plan(world: &World, running: &Description, module: &Description) -> Result<Plan, String> {
+    // A world of 0.1.0 has no record of its conversions.
+    let tables = world.schema().tables.iter();
+    let published = tables.flat_map(|table| conversions::counters(running, table));
     let mut plan = Plan {
         schema: module.schema.clone(),
         steps: Vec::new(),
         rewrites: BTreeMap::new(),
-        calls_numbered: read_counter(world, CALLS_NUMBERED)?,
-        tables_numbered: read_counter(world, TABLES_NUMBERED)?,
+        calls_numbered: world.counter(CALLS_NUMBERED),
+        tables_numbered: world.counter(TABLES_NUMBERED),
+        conversions_published: published.collect(),
+        added_tables: Vec::new(),
         timers: Vec::new(),
     };
-    tables::plan(world, module, &mut plan)?;
-    calls::plan(world, module, &mut plan)?;
+    tables::plan(world, running, module, &mut plan)?;
+    let tables = plan.schema.tables.iter();
+    (plan.conversions_published)
+        .extend(tables.flat_map(|table| conversions::counters(module, table)));
+    calls::plan(world, running, module, &mut plan)?;
     Ok(plan)
 }
 
-/// Draws a value in a transaction that is then dropped.
-fn read_counter(world: &mut World, name: &[u8]) -> Result<u64, String> {
-    let next = world.begin(&mut Undo::default()).next_value(name);
-    Ok(next.map_err(|error| error.to_string())? - 1)
-}
-
 impl Plan {
-    /// Whether the publisher must consent first.
-    pub fn destroys_data(&self) -> bool {
-        self.steps.iter().any(|step| step.destroys_data)
-    }
-
     /// Migrates the world, which must not have changed since the plan was made, then binds the
     /// module's `logic` and runs its init or migrate hook. Returns as [`World::migrate`] does.
     pub fn apply(
+        &self,
+        world: &mut World,
+        undo: &mut Undo,
+        logic: &mut dyn Logic,
+        context: &Context,
+    ) -> Result<Vec<u8>, String> {
+        // The module may have run before, and if this fails it may be the one that carries on.
+        logic.reset();
+        self.migrate(world, undo, logic, context)
+            .inspect_err(|_| logic.reset())
+    }
+
+    fn migrate(
         &self,
         world: &mut World,
         undo: &mut Undo,
@@ -118,47 +131,15 @@ impl Plan {
         &self,
         transaction: &mut Transaction<'_>,
     ) -> Result<(), worldkeep_state::TransactionError> {
+        for &table in &self.added_tables {
+            // A dropped table may have had this id.
+            transaction.remove_counter(&table.0.to_le_bytes())?;
+        }
+        for conversion in &self.conversions_published {
+            transaction.raise_counter(conversion, 1)?;
+        }
         timers::apply(&self.timers, transaction)?;
         transaction.raise_counter(CALLS_NUMBERED, self.calls_numbered)?;
         transaction.raise_counter(TABLES_NUMBERED, self.tables_numbered)
     }
-
-    fn note(&mut self, text: String) {
-        self.add_step(text, false);
-    }
-
-    fn add_step(&mut self, text: String, destroys_data: bool) {
-        self.steps.push(Step {
-            text,
-            destroys_data,
-        });
-    }
-}
-
-impl fmt::Display for Plan {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let lines = self.steps.iter().map(|step| match step.destroys_data {
-            true => format!("! {} (destroys data)", step.text),
-            false => format!("- {}", step.text),
-        });
-        match self.steps.is_empty() {
-            true => f.write_str("- replace the code; the schema stays the same"),
-            false => f.write_str(&lines.collect::<Vec<_>>().join("\n")),
-        }
-    }
-}
-
-/// For each `new` name and the name that it says it had, the position of its `old` self.
-///
-/// A former name counts only while the current one is unknown, so a module can be published twice,
-/// and another item can take over the name that was freed.
-fn match_names(old: &[&str], new: &[(&str, Option<&str>)]) -> Vec<Option<usize>> {
-    let mut unclaimed: BTreeMap<&str, usize> = old.iter().copied().zip(0..).collect();
-    let renamed: Vec<_> = (new.iter())
-        .map(|&(name, was)| unclaimed.remove(was.filter(|_| !old.contains(&name))?))
-        .collect();
-    let pairs = renamed.into_iter().zip(new);
-    pairs
-        .map(|(renamed, (name, _))| renamed.or_else(|| unclaimed.remove(name)))
-        .collect()
 }

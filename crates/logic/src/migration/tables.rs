@@ -1,24 +1,31 @@
 //! Matches new tables with old ones, and works out what becomes of their rows.
 
+use super::names::{Name, match_names};
 use super::recode::{Recode, Source};
-use super::{Plan, match_names};
+use super::{Plan, conversions};
 use crate::{Description, Logic};
 use worldkeep_module::abi::Hint;
 use worldkeep_schema::limits::{ROW_BYTES_MAX, TABLE_IDS_MAX};
 use worldkeep_schema::{
-    Field, IndexDef, Reader, RowLayout, TableDef, TableId, TableKind, Type, Value, Visibility,
+    Field, IndexDef, Reader, RowLayout, TableDef, TableId, TableKind, Value, Visibility,
 };
 use worldkeep_state::World;
 
-pub(super) fn plan(world: &World, module: &Description, plan: &mut Plan) -> Result<(), String> {
+pub(super) fn plan(
+    world: &World,
+    running: &Description,
+    module: &Description,
+    plan: &mut Plan,
+) -> Result<(), String> {
     let old_tables = &world.schema().tables;
     let old_names: Vec<_> = old_tables.iter().map(|table| &*table.name).collect();
-    let new_names = module
-        .schema
-        .tables
-        .iter()
-        .map(|table| (&*table.name, table_was(module, table)));
-    let matches = match_names(&old_names, &new_names.collect::<Vec<_>>());
+    let new_names = module.schema.tables.iter().map(|table| Name {
+        current: &table.name,
+        was: table_was(module, table),
+        was_already: table_was(running, table),
+    });
+    let matches = match_names(&old_names, &Vec::from_iter(new_names))
+        .map_err(|problem| format!("the table {problem}"))?;
     let rows_of = |table: &TableDef| world.table(table.id).map_or(0, |table| table.len());
 
     for (position, (new, found)) in module.schema.tables.iter().zip(matches).enumerate() {
@@ -32,26 +39,29 @@ pub(super) fn plan(world: &World, module: &Description, plan: &mut Plan) -> Resu
                     old,
                     new,
                     rows,
+                    running,
                     module,
                 };
                 change
-                    .plan(plan)
+                    .plan(world, plan)
                     .map_err(|problem| format!("table `{}`: {problem}", new.name))?;
                 old.id
             }
             None => {
-                plan.note(format!("add table `{}`", new.name));
-                new_id(world, plan)?
+                let unknown =
+                    table_was(module, new).filter(|_| world.module().is_some() && found.is_none());
+                plan.note(format!("add table `{}`{}", new.name, not_from(unknown)));
+                let id = new_id(world, plan)?;
+                plan.added_tables.push(id);
+                id
             }
         };
     }
     for old in old_tables {
         if plan.schema.table(old.id).is_none() {
             let rows = rows_of(old);
-            plan.add_step(
-                format!("drop table `{}` with its {rows} rows", old.name),
-                rows > 0,
-            );
+            let text = format!("drop table `{}` with its {rows} rows", old.name);
+            plan.add_drop(rows, old.name.clone(), text);
         }
     }
     Ok(())
@@ -80,29 +90,53 @@ fn table_was<'a>(module: &'a Description, new: &TableDef) -> Option<&'a str> {
     })
 }
 
+fn column_was<'a>(module: &'a Description, of: &TableDef, field: &Field) -> Option<&'a str> {
+    module.hints.iter().find_map(|hint| match hint {
+        Hint::ColumnWas {
+            table,
+            column,
+            name,
+        } if *table == of.name && *column == field.name => Some(&**name),
+        _ => None,
+    })
+}
+
+/// For something that is added although it has a `was`, which may be misspelt.
+fn not_from(was: Option<&str>) -> String {
+    was.map_or(String::new(), |was| {
+        format!(", since there is no `{was}` to rename")
+    })
+}
+
 /// A table that is on both sides.
 struct Change<'a> {
     old: &'a TableDef,
     new: &'a TableDef,
     rows: usize,
+    running: &'a Description,
     module: &'a Description,
 }
 
 impl Change<'_> {
-    fn plan(&self, plan: &mut Plan) -> Result<(), String> {
+    fn plan(&self, world: &World, plan: &mut Plan) -> Result<(), String> {
         let Change { old, new, rows, .. } = *self;
         let name = &new.name;
         if old.name != new.name {
             plan.note(format!("rename table `{}` to `{name}`", old.name));
         }
-        let matches = self.match_columns();
-        let method = match self.conversion() {
+        let matches = self.match_columns()?;
+        let conversion = match rows {
+            0 => None,
+            _ => conversions::choose(world, self.module, (old, new), plan)?,
+        };
+        let method = match conversion {
             Some(conversion) => Method::Code(conversion),
             None => Method::Recode(self.plan_columns(&matches, plan)?),
         };
         for (position, column) in old.columns.iter().enumerate() {
             if !matches.contains(&Some(position)) {
-                plan.add_step(format!("drop column `{name}.{}`", column.name), rows > 0);
+                let column = format!("{name}.{}", column.name);
+                plan.add_drop(rows, column.clone(), format!("drop column `{column}`"));
             }
         }
         let same_columns = |old: &[u16], new: &[u16]| {
@@ -117,9 +151,7 @@ impl Change<'_> {
             (old.kind, old.unique) == (new.kind, new.unique)
                 && same_columns(&old.columns, &new.columns)
         });
-        if old.visibility != new.visibility {
-            plan.note(format!("make `{name}` {}", audience(&new.visibility)));
-        }
+        self.plan_visibility(plan);
         let rows_stay = same_key && method.keeps_bytes(&new.columns);
         if !rows_stay && old.kind == TableKind::Rows {
             plan.note(match method {
@@ -139,42 +171,26 @@ impl Change<'_> {
         Ok(())
     }
 
-    fn match_columns(&self) -> Vec<Option<usize>> {
-        let was = |new: &Field| {
-            self.module.hints.iter().find_map(|hint| match hint {
-                Hint::ColumnWas {
-                    table,
-                    column,
-                    name,
-                } if *table == self.new.name && *column == new.name => Some(&**name),
-                _ => None,
-            })
-        };
-        let old: Vec<_> = self
-            .old
-            .columns
-            .iter()
-            .map(|column| &*column.name)
-            .collect();
-        let new: Vec<_> = self
-            .new
-            .columns
-            .iter()
-            .map(|column| (&*column.name, was(column)))
-            .collect();
-        match_names(&old, &new)
+    fn match_columns(&self) -> Result<Vec<Option<usize>>, String> {
+        let old = Vec::from_iter(self.old.columns.iter().map(|column| &*column.name));
+        let new = self.new.columns.iter().map(|column| Name {
+            current: &column.name,
+            was: column_was(self.module, self.new, column),
+            was_already: column_was(self.running, self.old, column),
+        });
+        match_names(&old, &Vec::from_iter(new)).map_err(|problem| format!("the column {problem}"))
     }
 
-    /// A conversion runs only on exactly the columns that it was written for, and only if they
-    /// change, so that publishing the module again does not run it again.
-    fn conversion(&self) -> Option<u32> {
-        let stored = self.old.row_type();
-        let is_stored = |ty: Type| ty.reads(&stored) && stored.reads(&ty);
-        let position = self.module.conversions.iter().position(|conversion| {
-            conversion.table == self.new.name
-                && is_stored(Type::structure("", conversion.from.clone()))
-        })?;
-        (!is_stored(self.new.row_type())).then_some(position as u32)
+    /// Even an empty table needs consent to be shown, since it will have rows.
+    fn plan_visibility(&self, plan: &mut Plan) {
+        let name = &self.new.name;
+        let text = format!("make `{name}` {}", audience(&self.new.visibility));
+        match (&self.old.visibility, &self.new.visibility) {
+            (old, new) if old == new => {}
+            (_, Visibility::Public) => plan.add_disclosure(format!("public:{name}"), text),
+            (Visibility::Private, _) => plan.add_disclosure(format!("rule:{name}"), text),
+            _ => plan.note(text),
+        }
     }
 
     fn plan_columns(&self, matches: &[Option<usize>], plan: &mut Plan) -> Result<Recode, String> {
@@ -220,16 +236,18 @@ impl Change<'_> {
             )
         })?;
         for field in dropped {
-            plan.add_step(
-                format!("drop the field `{field}` inside `{name}`"),
-                self.rows > 0,
-            );
+            let text = format!("drop the field `{field}` inside `{name}`");
+            plan.add_drop(self.rows, format!("{name}.{field}"), text);
         }
         Ok(Source::Old(position, recode))
     }
 
     fn add_column(&self, new: &Field, plan: &mut Plan) -> Result<Source, String> {
-        plan.note(format!("add column `{}.{}`", self.new.name, new.name));
+        let not_from = not_from(column_was(self.module, self.new, new));
+        plan.note(format!(
+            "add column `{}.{}`{not_from}",
+            self.new.name, new.name
+        ));
         let default = self.module.hints.iter().find_map(|hint| match hint {
             Hint::Default {
                 table,

@@ -100,9 +100,9 @@ fn describe(old: &CallDef, new: Option<&Successor<'_>>, counts: &Counts, plan: &
     let Some(new) = new else {
         return match (&old.name, all) {
             (name, 0) => plan.note(format!("drop call `{name}`")),
-            (name, _) => plan.add_step(
+            (name, _) => plan.add_loss(
+                format!("timers:{name}"),
                 format!("drop call `{name}`, and cancel its {all} timers"),
-                true,
             ),
         };
     };
@@ -115,13 +115,13 @@ fn describe(old: &CallDef, new: Option<&Successor<'_>>, counts: &Counts, plan: &
             plan.note(format!("{change}, and convert its {all} timers"));
             for part in dropped {
                 let step = format!("drop `{part}` from the arguments of {all} timers of `{name}`");
-                plan.add_step(step, true);
+                plan.add_loss(format!("timers:{name}.{part}"), step);
             }
         }
         Some(Err(problem)) => {
-            plan.add_step(
+            plan.add_loss(
+                format!("timers:{name}"),
                 format!("{change}, and cancel its {all} timers: {problem}"),
-                true,
             );
         }
     }
@@ -130,7 +130,7 @@ fn describe(old: &CallDef, new: Option<&Successor<'_>>, counts: &Counts, plan: &
             "end {without_place} unfinished passes of `{name}`, \
              whose rows may not be in the same order"
         );
-        plan.add_step(step, true);
+        plan.add_loss(format!("passes:{name}"), step);
     }
 }
 

@@ -92,6 +92,10 @@ struct Wasm {
 }
 
 impl Runtime for Wasm {
+    fn reset(&mut self) {
+        self.instance = None;
+    }
+
     fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault> {
         let reply = self.run(input, bridge).map_err(|error| {
             self.instance = None;

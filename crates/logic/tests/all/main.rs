@@ -1,3 +1,4 @@
+mod conversions;
 mod hostile;
 mod migrations;
 mod rig;

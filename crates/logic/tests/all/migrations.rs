@@ -332,3 +332,78 @@ fn bytes_are_a_list_of_numbers_at_any_depth() {
     rig.publish(native(&narrow_tiles::MODULE)).unwrap();
     assert_eq!(rig.rows::<narrow_tiles::Map>(), [narrow]);
 }
+
+version!(with_cfg {
+    #[table]
+    pub struct Item {
+        #[cfg(any())] pub note: String,
+        #[key] pub id: u32,
+        #[index] pub owner: u32,
+        pub count: u32,
+    }
+    module! { tables: [Item] }
+});
+
+#[test]
+fn a_column_that_is_compiled_out_moves_no_key_or_index() {
+    let table = &with_cfg::MODULE.describe().schema.tables[0];
+    assert_eq!(
+        (&table.key, &table.indexes[0].columns),
+        (&vec![0], &vec![1])
+    );
+}
+
+#[test]
+fn a_table_that_gets_a_dropped_tables_id_does_not_get_its_counter() {
+    let mut rig = world();
+    let id = rig.world.schema().tables[0].id;
+    loop {
+        assert_eq!(rig.call(first::Draw {}), Ok(1));
+        rig.publish(native(&emptied::MODULE)).unwrap();
+        rig.publish(native(&first::MODULE)).unwrap();
+        if rig.world.schema().tables[0].id == id {
+            return assert_eq!(rig.call(first::Draw {}), Ok(1));
+        }
+    }
+}
+
+#[test]
+fn a_was_that_would_be_ignored_is_refused() {
+    let refusal = refusal!(world(), #[key] #[was("gold")] id: u32);
+    assert_mentions(
+        &refusal,
+        "`id` says that it was `gold`, but the world has both",
+    );
+}
+
+#[test]
+fn showing_a_table_to_more_players_needs_consent() {
+    version!(ruled {
+        #[table(rule = "id = 1")] pub struct Map { #[key] pub id: u8 }
+        module! { tables: [Map] }
+    });
+    version!(public {
+        #[table(public)] pub struct Map { #[key] pub id: u8 }
+        module! { tables: [Map] }
+    });
+    let mut rig = Rig::new(native(&narrow_tiles::MODULE));
+    for (module, expected) in [
+        (&ruled::MODULE, "rule:map"),
+        (&public::MODULE, "public:map"),
+        (&ruled::MODULE, ""),
+        (&narrow_tiles::MODULE, ""),
+        (&public::MODULE, "public:map"),
+    ] {
+        let plan = rig.publish(native(module)).unwrap();
+        assert_eq!(plan.consent_needed().concat(), expected);
+    }
+}
+
+#[test]
+fn a_plan_that_is_shortened_keeps_every_loss() {
+    let plan = world().plan(&*native(&reshaped::MODULE)).unwrap();
+    let report = plan.report(100).unwrap();
+    assert_mentions(&report, "! drop column `hero.name`");
+    assert_mentions(&report, "more steps that need no consent");
+    assert_eq!(plan.report(20), None);
+}

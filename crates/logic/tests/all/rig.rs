@@ -66,7 +66,7 @@ impl Rig {
     }
 
     pub fn plan(&mut self, logic: &dyn Logic) -> Result<Plan, String> {
-        migration::plan(&mut self.world, logic.description())
+        migration::plan(&self.world, self.logic.description(), logic.description())
     }
 
     /// A publish that fails must leave the world as it was.

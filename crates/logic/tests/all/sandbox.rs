@@ -60,3 +60,12 @@ fn time_does_not_add_up_over_calls() {
         assert_eq!(rig.call(CountCalls {}), Ok(calls));
     }
 }
+
+#[test]
+fn a_module_that_is_published_again_has_new_statics() {
+    let mut rig = Rig::new(wasm_probe());
+    assert_eq!(rig.call(CountCalls {}), Ok(1));
+    let used = std::mem::replace(&mut rig.logic, wasm_probe());
+    rig.publish(used).unwrap();
+    assert_eq!(rig.call(CountCalls {}), Ok(1));
+}

@@ -192,10 +192,16 @@ pub(crate) fn default_value(attribute: &Attribute) -> syn::Result<Expr> {
     }
 }
 
-pub(crate) fn take_one(attributes: &mut Vec<Attribute>, name: &str) -> syn::Result<Option<Attribute>> {
+pub(crate) fn take_one(
+    attributes: &mut Vec<Attribute>,
+    name: &str,
+) -> syn::Result<Option<Attribute>> {
     let mut taken = take(attributes, &[name]);
     match taken.get(1) {
-        Some(second) => Err(Error::new_spanned(second, format!("`{name}` is given twice"))),
+        Some(second) => Err(Error::new_spanned(
+            second,
+            format!("`{name}` is given twice"),
+        )),
         None => Ok(taken.pop()),
     }
 }

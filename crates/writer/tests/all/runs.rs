@@ -77,10 +77,16 @@ mod game {
     module! { tables: [Note, Hero], calls: [Say, Remind, Muster, Begin], disconnect: disconnect }
 }
 
+thread_local!(static RESETS: std::cell::Cell<u32> = const { std::cell::Cell::new(0) });
+
 /// Native logic has no deadline, so this misses it for the next few timers.
 struct Slow(Box<dyn Logic>, &'static AtomicU32);
 
 impl Logic for Slow {
+    fn reset(&mut self) {
+        RESETS.set(RESETS.get() + 1);
+    }
+
     fn description(&self) -> &Description {
         self.0.description()
     }
@@ -371,4 +377,12 @@ fn a_writer_that_players_keep_busy_takes_ten_steps_a_second() {
     }
     let rows = game.rig.committed.runs().next().unwrap().rows;
     assert!((16..=24).contains(&rows), "{rows}");
+}
+
+#[test]
+fn a_voter_that_takes_over_resets_the_modules_statics() {
+    let mut game = Game::new();
+    RESETS.set(0);
+    game.rig.fail_over(0);
+    assert_eq!(RESETS.get(), 1);
 }

@@ -1,0 +1,93 @@
+//! Matches the names of a new module's tables, columns, calls or parameters with the world's.
+//!
+//! A `was` stays in the source after it has done its work, and the name that it freed may come
+//! into use again. It is never ignored for that reason alone: it is followed, or known to have been
+//! followed, or the publish is refused.
+
+use std::collections::BTreeMap;
+
+#[derive(Clone, Copy)]
+pub(super) struct Name<'a> {
+    pub current: &'a str,
+    pub was: Option<&'a str>,
+    /// What the running module says that this name was.
+    pub was_already: Option<&'a str>,
+}
+
+/// For each `new` name, the position of its `old` self.
+pub(super) fn match_names(old: &[&str], new: &[Name<'_>]) -> Result<Vec<Option<usize>>, String> {
+    let mut unclaimed: BTreeMap<&str, usize> = old.iter().copied().zip(0..).collect();
+    let is_known = |name: &str| old.contains(&name);
+    let is_followed = |name: &Name<'_>| name.was == name.was_already && is_known(name.current);
+    let former = |name: &Name<'_>| {
+        let was = name.was.filter(|&was| was != name.current)?;
+        old.iter().find(|&&known| known == was)
+    };
+    let mut matches = vec![None; new.len()];
+    // A rename needs its new name to be free, which another rename may bring about.
+    while let Some((position, was)) = (new.iter().enumerate()).find_map(|(position, name)| {
+        let was = former(name).filter(|&was| unclaimed.contains_key(was))?;
+        let is_due = !is_followed(name) && !unclaimed.contains_key(name.current);
+        (is_due && matches[position].is_none()).then_some((position, was))
+    }) {
+        matches[position] = unclaimed.remove(was);
+    }
+    for (name, found) in new.iter().zip(&mut matches) {
+        if found.is_some() {
+            continue;
+        }
+        if let Some(&was) = former(name) {
+            let stays = new
+                .iter()
+                .any(|other| other.current == was || other.was == Some(was) && !is_followed(other));
+            if !is_followed(name) || !stays {
+                return Err(ambiguous(name.current, was, is_known(name.current)));
+            }
+        }
+        *found = unclaimed.remove(name.current);
+    }
+    Ok(matches)
+}
+
+fn ambiguous(name: &str, was: &str, is_known: bool) -> String {
+    match is_known {
+        true => format!(
+            "`{name}` says that it was `{was}`, but the world has both. To keep `{name}` as it is, \
+             remove the `was`. To give it the place of `{was}`, first publish a release that drops \
+             or renames the present `{name}`"
+        ),
+        false => format!("`{name}` says that it was `{was}`, and so does another name"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `b<a` is `#[was("a")] b`, and `b<<a` is the same when the running module says so too.
+    fn matched(old: &str, new: &str) -> Option<Vec<Option<usize>>> {
+        let names = new.split(' ').map(|name| Name {
+            current: &name[..1],
+            was: name.contains('<').then(|| &name[name.len() - 1..]),
+            was_already: name.split_once("<<").map(|(_, was)| was),
+        });
+        match_names(&Vec::from_iter(old.split(' ')), &Vec::from_iter(names)).ok()
+    }
+
+    #[test]
+    fn a_rename_is_followed_once() {
+        assert_eq!(matched("a", "b<a a"), Some(vec![Some(0), None]));
+        assert_eq!(matched("b a", "b<<a a"), Some(vec![Some(0), Some(1)]));
+        assert_eq!(matched("b a", "b<<a c<a"), Some(vec![Some(0), Some(1)]));
+        assert_eq!(matched("b", "b<a"), Some(vec![Some(0)]));
+        assert_eq!(matched("a b", "b<a c<b"), Some(vec![Some(0), Some(1)]));
+        assert_eq!(matched("b c", "b<<a c<<b"), Some(vec![Some(0), Some(1)]));
+    }
+
+    #[test]
+    fn a_was_that_cannot_be_followed_is_refused() {
+        for new in ["a<b b<a", "a<b", "a<b b", "a<<b", "c<a d<a"] {
+            assert_eq!(matched("a b", new), None, "{new}");
+        }
+    }
+}
