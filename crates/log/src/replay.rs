@@ -42,8 +42,8 @@ pub(crate) struct Tail {
     pub is_damaged: bool,
     /// Whether part of the garbage could not be read.
     is_unreadable: bool,
-    /// Whole entries in the garbage. They count only if it turns out to have been synced.
-    entries: Vec<Slot>,
+    /// The file. Records in its garbage count only if that turns out to have been synced.
+    content: Vec<u8>,
 }
 
 impl Replay {
@@ -67,26 +67,19 @@ impl Replay {
             }
             _ => None,
         };
-        self.begin_segment(directory, number, previous_bytes);
+        self.begin_segment(directory, number, previous_bytes, worlds);
         loop {
             let offset = scanner.offset();
             if let Some(records) = group {
-                for located in &records {
-                    if let Record::Metadata(data) = located.record {
-                        worlds.note_log(&file.path, data);
-                    }
-                    if !self.apply(number, located) {
-                        self.found(damaged_at(&file.path, located.offset));
-                    }
-                }
+                self.replay(number, &file.path, records.into_iter().map(Some), worlds);
             } else if let Some(next) = scanner.next_header() {
                 self.found(damaged_at(&file.path, offset));
-                self.salvage(scanner.salvage(next));
+                self.replay(number, &file.path, scanner.salvage(next), worlds);
             } else {
                 self.tail.used_bytes = offset;
                 self.tail.torn_bytes = scanner.garbage_bytes();
                 self.tail.is_unreadable = last_unreadable.is_some_and(|last| last >= offset);
-                self.tail.entries = scanner.salvage(offset + self.tail.torn_bytes);
+                self.tail.content = content;
                 return Ok(());
             }
             group = scanner.next_group();
@@ -99,6 +92,7 @@ impl Replay {
         directory: &Directory<D>,
         number: u64,
         previous_bytes: Option<u64>,
+        worlds: &mut Worlds,
     ) {
         let path = |number| directory.0.path(&segment::name(number));
         if let Some(previous) = self.segments.back().map(|start| start.number) {
@@ -107,14 +101,16 @@ impl Replay {
                 None => self.tail.torn_bytes == 0,
             };
             if !is_whole {
-                self.tail_is_damaged(&path(previous));
+                self.tail_is_damaged(previous, &path(previous), worlds);
             }
             if previous + 1 != number && !self.unused.contains(&(previous + 1)) {
                 self.found(format!("{} is missing", path(previous + 1)));
+                self.is_in_gap = true;
             }
         }
         for number in std::mem::take(&mut self.unused) {
             self.found(damaged_at(&path(number), 0));
+            self.is_in_gap = true;
             self.segments.push_back(SegmentStart::unreadable(number));
         }
         self.segments.push_back(SegmentStart::unreadable(number));
@@ -122,27 +118,46 @@ impl Replay {
     }
 
     /// A torn write can be read back, so garbage that cannot may have been synced.
-    pub fn finish<D: Disk>(&mut self, directory: &Directory<D>) {
+    pub fn finish<D: Disk>(&mut self, directory: &Directory<D>, worlds: &mut Worlds) {
         if let Some(last) = self.segments.back().filter(|_| self.tail.is_unreadable) {
-            self.tail_is_damaged(&directory.0.path(&segment::name(last.number)));
+            let path = directory.0.path(&segment::name(last.number));
+            self.tail_is_damaged(last.number, &path, worlds);
         }
     }
 
-    fn tail_is_damaged(&mut self, path: &str) {
-        self.found(damaged_at(path, self.tail.used_bytes));
-        let entries = std::mem::take(&mut self.tail.entries);
-        self.salvage(entries);
+    fn tail_is_damaged(&mut self, number: u64, path: &str, worlds: &mut Worlds) {
+        let (start, content) = (self.tail.used_bytes, std::mem::take(&mut self.tail.content));
+        self.found(damaged_at(path, start));
+        let mut scanner = Scanner::new(number, start, &content[start as usize..]);
+        let records = scanner.salvage(start + self.tail.torn_bytes);
+        self.replay(number, path, records.into_iter().chain([None]), worlds);
     }
 
     fn found(&mut self, finding: String) {
-        self.is_in_gap = true;
         self.tail.is_damaged = true;
         self.damage.push(finding);
     }
 
-    fn salvage(&mut self, entries: Vec<Slot>) {
-        for slot in entries {
-            self.add_after_gap(slot);
+    /// `None` stands for records that were lost.
+    fn replay<'a>(
+        &mut self,
+        number: u64,
+        path: &str,
+        records: impl IntoIterator<Item = Option<Located<'a>>>,
+        worlds: &mut Worlds,
+    ) {
+        for located in records {
+            let Some(located) = located else {
+                self.is_in_gap = true;
+                continue;
+            };
+            if let Record::Metadata(data) = located.record {
+                worlds.note_log(path, data);
+            }
+            if !self.apply(number, &located) {
+                self.found(damaged_at(path, located.offset));
+                self.is_in_gap = true;
+            }
         }
     }
 

@@ -6,7 +6,6 @@
 use std::ops::Range;
 
 use crate::disk::{Directory, File, numbered_name};
-use crate::index::Slot;
 use crate::record::Record;
 use crate::{Disk, Error};
 
@@ -140,20 +139,31 @@ impl<'a> Scanner<'a> {
             .map(|skip| self.offset() + skip as u64)
     }
 
-    /// Skips a bad group, up to `end`, and returns the entries in it that are whole. It goes by the
-    /// records' lengths, since a search would also find records that a player put into a row.
-    pub fn salvage(&mut self, end: u64) -> Vec<Slot> {
+    /// Skips a bad group, up to `end`. Returns its whole records, with `None` wherever others may
+    /// be missing. It goes by the records' lengths, since a search would also find records that a
+    /// player put into a row.
+    pub fn salvage(&mut self, end: u64) -> Vec<Option<Located<'a>>> {
         let mut at = self.at + GROUP_HEADER_BYTES;
+        let group_end = self.records_bytes_at(self.at).map(|bytes| at + bytes);
         self.at = (end - self.origin) as usize;
-        let mut entries = Vec::new();
+        let mut records = Vec::new();
         while at < self.at
             && let Some(bytes) = Record::size(&self.content[at..])
         {
             let located = self.record_in(at..at + bytes);
-            entries.extend(located.and_then(|located| Slot::of(self.number, &located)));
+            if group_end.is_some_and(|end| at < end) {
+                records.push(located);
+            } else {
+                // It may have been meant for another place. Only an entry says where it belongs.
+                let entry = located.filter(|it| matches!(it.record, Record::Entry { .. }));
+                records.extend([None, entry]);
+            }
             at += bytes;
         }
-        entries
+        if group_end != Some(at) || at < self.at {
+            records.push(None);
+        }
+        records
     }
 
     fn records_bytes_at(&self, at: usize) -> Option<usize> {

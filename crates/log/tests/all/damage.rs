@@ -65,16 +65,21 @@ fn a_flipped_byte_costs_one_entry_and_is_reported_unless_it_looks_like_a_torn_la
 
 #[test]
 fn the_other_entries_of_a_damaged_group_are_kept() {
-    let (disk, mut storage) = disk_with_entries(0);
-    let entries = (1..=29).map(|index| entry(1, index)).collect();
+    let disk = MemoryDisk::default();
+    let mut storage = Storage::open(disk.clone(), Default::default()).unwrap();
+    let jobs = vec![Job::LostThrough(Position::default()), Job::Sync { token: 0 }];
+    run(&mut storage, jobs).unwrap();
+    let entries = (1..=30).map(|index| entry(1, index)).collect();
     let jobs = vec![Job::Append(entries), Job::Sync { token: 0 }];
     run(&mut storage, jobs).unwrap();
-    append(&mut storage, 30);
+    let jobs = vec![Job::Metadata("vote".into()), Job::Sync { token: 1 }];
+    run(&mut storage, jobs).unwrap();
     disk.tamper("log-000000000001", |content| {
         let place = content.windows(5).position(|data| data == b"1/13;");
         content[place.unwrap()] ^= 1;
     });
-    assert_eq!(lost(&open(&disk).recovered), [13]);
+    let recovered = open(&disk).recovered;
+    assert_eq!((lost(&recovered), recovered.lost_through), (vec![13], at(30)));
 }
 
 #[test]
