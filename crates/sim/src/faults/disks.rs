@@ -53,6 +53,10 @@ impl Simulation {
 
     /// Whether the promises still hold if this voter loses its data now.
     pub(super) fn may_lose_data(&mut self, machine: usize) -> bool {
+        self.are_others_whole(machine) && !self.faults.has_rotted
+    }
+
+    fn are_others_whole(&mut self, machine: usize) -> bool {
         let status = self.faults.untrusted.and_then(|voter| self.status(voter));
         if status.is_some_and(|status| status.role != Role::Recovering) {
             self.faults.untrusted = None;
@@ -91,6 +95,20 @@ impl Simulation {
             _ => machine.disk = MemoryDisk::default(),
         }
         machine.disk.set_capacity(None);
+        Some(())
+    }
+
+    pub(super) fn rot_disks(&mut self, machine: usize) -> Option<()> {
+        if !self.are_others_whole(machine) || self.faults.untrusted.is_some() {
+            return None;
+        }
+        self.faults.has_rotted = true;
+        self.black_out();
+        for (seat, number) in (0..).zip(self.operator.voters) {
+            self.faults.damaged |= 1 << number;
+            let (disk, seed) = (&self.machines[number].disk, self.agenda.random.u64(..));
+            disk.flip_bit_in_entry(seed, |index| index % 3 == seat);
+        }
         Some(())
     }
 

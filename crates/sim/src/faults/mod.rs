@@ -49,6 +49,8 @@ faults! {
     OldDisk => "old disk",
     EmptyDisk => "empty disk",
     DamagedDisk => "damaged disk",
+    /// All voters lose power, and each disk loses an entry that the others keep.
+    Rot => "damage on all disks",
     /// The worst case for the restart rule: the only standby with the latest commits loses them,
     /// just as the primary is cut off.
     Amnesia => "lone standby loses its disk",
@@ -109,6 +111,8 @@ pub(crate) struct Faults {
     pub untrusted: Option<usize>,
     /// One bit for each machine whose disk was ever tampered with.
     damaged: u32,
+    /// Some commit may be down to one copy, so no disk may be lost.
+    has_rotted: bool,
     ambush: Option<ambush::Cue>,
     /// When the last of the faults so far ends.
     pub end: Moment,
@@ -172,6 +176,7 @@ impl Simulation {
             Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk => {
                 self.spoil_disk(machine, fault, length)?
             }
+            Fault::Rot => self.rot_disks(machine)?,
             Fault::Amnesia => self.begin_amnesia()?,
             Fault::FullDisk => self.fill_disks(machine, length),
             Fault::Pause | Fault::Stall => self.pause(machine, fault == Fault::Pause, until)?,
