@@ -2,9 +2,32 @@
 //! what makes group commit need no timer.
 
 use crate::{Mail, Part, Post};
-use worldkeep_cluster::Event;
-use worldkeep_log::{Background, Disk, Job, Log, Output};
+use worldkeep_cluster::{Event, world_of_checkpoint, world_of_log};
+use worldkeep_log::{Background, Checks, Config, Disk, Error, ImageCheck, Job, Log, Output, Storage};
 use worldkeep_schema::{Clock, Moment};
+use worldkeep_state::ImageChecker;
+
+/// Opens a voter's directory. Its files must be of one world, and an image counts as a checkpoint
+/// only if it matches its own checksum.
+pub fn open_storage<D: Disk>(disk: D, config: Config) -> Result<Storage<D>, Error> {
+    let checks = Checks {
+        world_of_log,
+        world_of_checkpoint,
+        image: check_image,
+    };
+    Storage::open_checked(disk, config, checks)
+}
+
+fn check_image() -> ImageCheck {
+    let mut checker = ImageChecker::default();
+    Box::new(move |chunk| {
+        let checked = match chunk {
+            Some(chunk) => checker.push(chunk),
+            None => checker.finish(),
+        };
+        checked.map_err(|error| error.to_string())
+    })
+}
 
 /// Appends and syncs.
 pub type LogPart<D> = DiskPart<Log<D>>;

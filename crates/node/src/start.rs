@@ -9,7 +9,7 @@ use worldkeep_auth::{WorldKeys, random_bytes};
 use worldkeep_cluster::{Member, VoterId};
 use worldkeep_config::{NodeConfig, NodeKind, Peers};
 use worldkeep_engine::{Authenticator, Parts, VoterParts};
-use worldkeep_log::{RealDisk, Storage};
+use worldkeep_log::RealDisk;
 use worldkeep_logic::WasmCompiler;
 use worldkeep_net::{LinkSettings, Mailbox};
 
@@ -162,10 +162,7 @@ fn start_engine(
         .transpose()?;
     let (parts, voter) = match (config.id, &config.data) {
         (Some(id), Some(data)) => {
-            let storage = Storage::open(RealDisk::open(data)?, Default::default())?;
-            for finding in &storage.recovered.damage {
-                tracing::warn!("the disk is damaged, and will be repaired from a peer: {finding}");
-            }
+            let storage = worldkeep_engine::open_storage(RealDisk::open(data)?, Default::default())?;
             let compiler = Arc::new(WasmCompiler::new()?);
             let (parts, voter) =
                 Parts::voter(VoterId(id), &engine, storage, compiler, &doorkeeper)?;

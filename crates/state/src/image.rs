@@ -4,6 +4,7 @@
 //! applied between its slices. Several may be open at once.
 
 use crate::terms::Terms;
+use crate::streams::whole_checksum;
 use crate::transaction::{check_row, load_row};
 use crate::world::Position;
 use crate::{Module, PIECE_BYTES_MAX, Stream, World};
@@ -236,6 +237,50 @@ impl ImageLoader {
             .into_iter()
             .try_for_each(|chunk| loader.push(chunk.as_ref()))?;
         loader.finish()
+    }
+}
+
+/// Compares an image with its checksum, as [`ImageLoader`] does, but keeps no row or stream.
+#[derive(Debug, Default)]
+pub struct ImageChecker {
+    loader: ImageLoader,
+    rows: u64,
+    streams: u64,
+}
+
+impl ImageChecker {
+    pub fn push(&mut self, chunk: &[u8]) -> Result<(), ImageError> {
+        let mut reader = Reader::new(chunk);
+        let world = self.loader.world.as_ref().filter(|_| !self.loader.complete);
+        match (reader.byte()?, world) {
+            (ROWS, Some(world)) => {
+                let id = TableId::decode(&mut reader)?;
+                let table = (world.store.table(id)).ok_or_else(|| inconsistent(format!("no table {id}")))?;
+                let mut rows = Vec::new();
+                while !reader.is_empty() {
+                    rows.push(reader.bytes()?);
+                }
+                self.rows = self.rows.wrapping_add(table.checksum_of(rows));
+            }
+            (STREAMS, Some(_)) => {
+                while !reader.is_empty() {
+                    let stream = Stream::read_captured(&mut reader)?;
+                    self.streams = self.streams.wrapping_add(whole_checksum(&stream));
+                }
+            }
+            (END, Some(world)) => {
+                if reader.varint()? != world.checksum_with(self.rows, self.streams) {
+                    return Err(ImageError::Checksum);
+                }
+                self.loader.complete = true;
+            }
+            _ => return self.loader.push(chunk),
+        }
+        Ok(reader.finish()?)
+    }
+
+    pub fn finish(&self) -> Result<(), ImageError> {
+        (self.loader.complete.then_some(())).ok_or(ImageError::Incomplete)
     }
 }
 

@@ -28,7 +28,7 @@ mod world;
 
 pub use applied::{Applied, Change, Published};
 pub use found::{Found, Hints, RowPlace};
-pub use image::{ImageError, ImageId, ImageLoader, image_offset};
+pub use image::{ImageChecker, ImageError, ImageId, ImageLoader, image_offset};
 pub use input::{Attachment, CallInput, Input, Receipt};
 pub use kept::write_kept;
 pub use prefetch::Prefetcher;

@@ -149,7 +149,7 @@ impl Streams {
     }
 }
 
-fn whole_checksum(stream: &Stream) -> u64 {
+pub(crate) fn whole_checksum(stream: &Stream) -> u64 {
     xxh3_64(&stream.session.to_bytes()).wrapping_add(stream.requests_checksum())
 }
 

@@ -223,12 +223,15 @@ impl World {
 
     /// Equal for worlds that have applied the same records. It takes no pass over the rows.
     pub fn checksum(&self) -> u64 {
+        self.checksum_with(self.store.checksum(), self.streams.checksum())
+    }
+
+    /// The checksum that it would have with other rows and streams.
+    pub(crate) fn checksum_with(&self, rows: u64, streams: u64) -> u64 {
         let module = self.module.as_ref().map(Module::digest);
         let parts = (
             self.catalog.checksum,
-            self.store.checksum(),
-            self.streams.checksum(),
-        );
+rows, streams        );
         let all = (self.position, parts, module, self.staged.checksum());
         xxh3_64(&all.to_bytes()) ^ self.terms.checksum().unwrap_or(0)
     }

@@ -91,8 +91,16 @@ impl Table {
 
     /// Depends on the table's id and rows, and not on their order.
     pub fn checksum(&self) -> u64 {
-        self.row_sum
-            .wrapping_mul(xxh3_64(&self.def.id.0.to_le_bytes()) | 1)
+        self.weigh(self.row_sum)
+    }
+
+    /// What these rows would add to the checksum.
+    pub fn checksum_of<'a>(&self, rows: impl IntoIterator<Item = &'a [u8]>) -> u64 {
+        self.weigh(rows.into_iter().map(xxh3_64).fold(0, u64::wrapping_add))
+    }
+
+    fn weigh(&self, row_sum: u64) -> u64 {
+        row_sum.wrapping_mul(xxh3_64(&self.def.id.0.to_le_bytes()) | 1)
     }
 
     /// The row whose primary key's columns, encoded and joined, are `key`.

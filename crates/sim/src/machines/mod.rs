@@ -209,7 +209,7 @@ impl Simulation {
     /// `None` if the disk failed as it was told to, and another start is planned.
     fn open_disk(&mut self, number: usize) -> Verdict<Option<Storage<MemoryDisk>>> {
         let machine = &mut self.machines[number];
-        match Storage::open(machine.disk.clone(), self.scenario.log) {
+        match worldkeep_engine::open_storage(machine.disk.clone(), self.scenario.log) {
             Ok(storage) => {
                 let found = &storage.recovered;
                 let checkpoint = found

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::mem;
 use worldkeep_schema::{Codec, Reader};
-use worldkeep_state::{Applied, ImageError, ImageLoader, World};
+use worldkeep_state::{Applied, ImageChecker, ImageError, ImageLoader, World};
 
 fn assert_same(left: &World, right: &World) {
     assert_eq!(describe(left), describe(right));
@@ -148,7 +148,11 @@ fn a_damaged_image_is_refused_or_gives_the_same_world() {
                 2 => chunks[which].truncate(at),
                 _ => chunks[which][at] ^= 1 << rng.u8(..8),
             }
-            if let Ok(loaded) = ImageLoader::load(chunks) {
+            let mut checker = ImageChecker::default();
+            let checked = chunks.iter().try_for_each(|chunk| checker.push(chunk));
+            let loaded = ImageLoader::load(chunks);
+            assert_eq!(checked.and(checker.finish()).is_ok(), loaded.is_ok());
+            if let Ok(loaded) = loaded {
                 assert_same(&loaded, &world);
             }
         }
