@@ -49,6 +49,12 @@ pub struct Status {
     pub log_durable: u64,
     pub log_released: u64,
     pub disk_low: bool,
+    /// Findings of damaged or missing files, and those of them whose files are not replaced yet.
+    pub damage_found: u64,
+    pub damage_unrepaired: u64,
+    /// What has been read again in search of damage, and in how many full passes.
+    pub scrubbed_bytes: u64,
+    pub scrub_passes: u64,
     /// How far a voter's wall clock is ahead of the nearest other voter's. Negative if behind.
     pub clock_error_seconds: f64,
     pub elections: u64,

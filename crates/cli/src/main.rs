@@ -7,6 +7,7 @@ macro_rules! show {
     };
 }
 
+mod accept_loss;
 mod backup;
 mod develop;
 mod init;
@@ -84,6 +85,8 @@ enum Command {
     ReplaceVoter(operate::ReplaceVoter),
     /// Let two voters go on without the third, at a risk
     RemoveVoter(operate::RemoveVoter),
+    /// Go on from the best log that is left, after two voters have lost data
+    AcceptLoss(accept_loss::AcceptLoss),
 }
 
 fn main() -> ExitCode {
@@ -109,6 +112,7 @@ fn main() -> ExitCode {
         Command::HandOver(command) => command.run(),
         Command::RollingRestart(target) => operate::rolling_restart(&target),
         Command::ReplaceVoter(command) => command.run(),
+        Command::AcceptLoss(command) => command.run(),
         Command::RemoveVoter(command) => command.run(),
     };
     match result {

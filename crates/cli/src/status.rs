@@ -93,6 +93,11 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
     if status.disk_low {
         notes.push("its disk is nearly full".into());
     }
+    match (status.damage_found, status.damage_unrepaired) {
+        (0, _) => {}
+        (found, 0) => notes.push(format!("damage to its disk was repaired ({found} found)")),
+        (found, _) => notes.push(format!("its disk is damaged ({found} found)")),
+    }
     let error = status.clock_error_seconds;
     if error.abs() > worldkeep_cluster::CLOCK_ERROR_MAX.as_secs_f64() {
         notes.push(format!(

@@ -3,7 +3,9 @@
 
 use crate::{Mail, Part, Post};
 use worldkeep_cluster::{Event, world_of_checkpoint, world_of_log};
-use worldkeep_log::{Background, Checks, Config, Disk, Error, ImageCheck, Job, Log, Output, Storage};
+use worldkeep_log::{
+    Background, Checks, Config, Disk, Error, ImageCheck, Job, Log, Output, Storage,
+};
 use worldkeep_schema::{Clock, Moment};
 use worldkeep_state::ImageChecker;
 

@@ -17,7 +17,7 @@ mod writer;
 
 pub use committed::CommittedPart;
 pub use compiler::CompilerPart;
-pub use disk::{open_storage, BackgroundPart, LogPart};
+pub use disk::{BackgroundPart, LogPart, open_storage};
 pub use mail::{Link, Mail, Post, ToCommitted, ToReplica, ToShard, ToWriter};
 pub use replica::ReplicaPart;
 pub use restore::empty_image;

@@ -162,7 +162,8 @@ fn start_engine(
         .transpose()?;
     let (parts, voter) = match (config.id, &config.data) {
         (Some(id), Some(data)) => {
-            let storage = worldkeep_engine::open_storage(RealDisk::open(data)?, Default::default())?;
+            let storage =
+                worldkeep_engine::open_storage(RealDisk::open(data)?, Default::default())?;
             let compiler = Arc::new(WasmCompiler::new()?);
             let (parts, voter) =
                 Parts::voter(VoterId(id), &engine, storage, compiler, &doorkeeper)?;

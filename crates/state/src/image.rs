@@ -3,8 +3,8 @@
 //! An image is exactly the world as it was at [`World::begin_image`], however many records are
 //! applied between its slices. Several may be open at once.
 
-use crate::terms::Terms;
 use crate::streams::whole_checksum;
+use crate::terms::Terms;
 use crate::transaction::{check_row, load_row};
 use crate::world::Position;
 use crate::{Module, PIECE_BYTES_MAX, Stream, World};
@@ -255,7 +255,8 @@ impl ImageChecker {
         match (reader.byte()?, world) {
             (ROWS, Some(world)) => {
                 let id = TableId::decode(&mut reader)?;
-                let table = (world.store.table(id)).ok_or_else(|| inconsistent(format!("no table {id}")))?;
+                let table = (world.store.table(id))
+                    .ok_or_else(|| inconsistent(format!("no table {id}")))?;
                 let mut rows = Vec::new();
                 while !reader.is_empty() {
                     rows.push(reader.bytes()?);

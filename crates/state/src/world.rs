@@ -229,9 +229,7 @@ impl World {
     /// The checksum that it would have with other rows and streams.
     pub(crate) fn checksum_with(&self, rows: u64, streams: u64) -> u64 {
         let module = self.module.as_ref().map(Module::digest);
-        let parts = (
-            self.catalog.checksum,
-rows, streams        );
+        let parts = (self.catalog.checksum, rows, streams);
         let all = (self.position, parts, module, self.staged.checksum());
         xxh3_64(&all.to_bytes()) ^ self.terms.checksum().unwrap_or(0)
     }

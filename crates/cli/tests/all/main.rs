@@ -3,6 +3,7 @@
 mod backups;
 mod commands;
 mod console;
+mod damage;
 mod http;
 mod load;
 mod operations;

@@ -67,7 +67,10 @@ fn a_flipped_byte_costs_one_entry_and_is_reported_unless_it_looks_like_a_torn_la
 fn the_other_entries_of_a_damaged_group_are_kept() {
     let disk = MemoryDisk::default();
     let mut storage = Storage::open(disk.clone(), Default::default()).unwrap();
-    let jobs = vec![Job::LostThrough(Position::default()), Job::Sync { token: 0 }];
+    let jobs = vec![
+        Job::LostThrough(Position::default()),
+        Job::Sync { token: 0 },
+    ];
     run(&mut storage, jobs).unwrap();
     let entries = (1..=30).map(|index| entry(1, index)).collect();
     let jobs = vec![Job::Append(entries), Job::Sync { token: 0 }];
@@ -79,7 +82,10 @@ fn the_other_entries_of_a_damaged_group_are_kept() {
         content[place.unwrap()] ^= 1;
     });
     let recovered = open(&disk).recovered;
-    assert_eq!((lost(&recovered), recovered.lost_through), (vec![13], at(30)));
+    assert_eq!(
+        (lost(&recovered), recovered.lost_through),
+        (vec![13], at(30))
+    );
 }
 
 #[test]

@@ -239,6 +239,10 @@ pub(super) async fn remove_voter(
     gateway.command(Command::Remove(VoterId(body.id))).await
 }
 
+pub(super) async fn accept_loss(State(gateway): Shared, _: Admin) -> Answer {
+    gateway.command(Command::AcceptLoss).await
+}
+
 impl Gateway {
     async fn command(&self, command: Command) -> Answer {
         let result = self.node.router.command(command.clone()).await;

@@ -99,6 +99,7 @@ impl From<CommandError> for HttpError {
     fn from(error: CommandError) -> Self {
         let (status, code) = match error {
             CommandError::AlreadyFounded => (StatusCode::CONFLICT, "already_founded"),
+            CommandError::NoLoss => (StatusCode::CONFLICT, "no_loss"),
             CommandError::NotVoter | CommandError::NotPrimary(_) => {
                 (StatusCode::MISDIRECTED_REQUEST, "wrong_node")
             }

@@ -107,6 +107,7 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/admin/cancel-timer", post(timers::cancel))
         .route("/v1/admin/drain", post(admin::drain))
         .route("/v1/admin/restart", post(admin::restart))
+        .route("/v1/admin/accept-loss", post(admin::accept_loss))
         .route("/v1/admin/hand-over", post(admin::hand_over))
         .route("/v1/admin/replace-voter", post(admin::replace_voter))
         .route("/v1/admin/remove-voter", post(admin::remove_voter))
