@@ -2,6 +2,7 @@
 //!
 //! 1. It asks the other voters whether the seat is free. One that still hears the holder first has
 //!    that echo the question. An echo proves that two processes are running, and the asker stops.
+//!    Only a holder that has passed the restart rule echoes, so the asker's disk is not needed.
 //! 2. Once all have said yes, it claims the next incarnation, which shuts the earlier run out of
 //!    every voter that hears of it.
 //! 3. It waits until one of them has synced the claim. The restart rule then counts only answers
@@ -34,6 +35,8 @@ pub(super) struct Claims {
     heirs: BTreeMap<VoterId, (u64, Moment)>,
     /// Holders that wait to hear that their claim is synced.
     unconfirmed: BTreeSet<VoterId>,
+    /// When a voter last showed that it hears another process in this one's seat.
+    rival_heard_at: Option<Moment>,
     banned_at: Option<Moment>,
 }
 
@@ -61,6 +64,7 @@ impl Claims {
             holders_heard_at: BTreeMap::new(),
             heirs: BTreeMap::new(),
             unconfirmed: BTreeSet::new(),
+            rival_heard_at: None,
             banned_at: None,
         }
     }
@@ -136,8 +140,11 @@ impl Voter {
                     claims.heirs.insert(from, (nonce, until));
                 }
             }
-            (Claim::Probe { nonce }, _) if is_for_this_run => {
+            (Claim::Probe { nonce }, _) if is_for_this_run && self.phase.consensus().is_some() => {
                 reply(cx, Claim::Echo { nonce });
+            }
+            (Claim::Probe { nonce }, Step::Asking { nonce: asked, .. }) if nonce == *asked => {
+                claims.rival_heard_at = Some(cx.now);
             }
             (Claim::Echo { nonce }, _) if is_from_holder => {
                 claims.heirs.remove(&from);
@@ -210,6 +217,10 @@ impl Voter {
 
     /// The voters whose word this run needs before it can follow the restart rule.
     pub(super) fn claim_awaits(&self, cx: &Context) -> Option<String> {
+        if self.is_claiming() && cx.is_recent(self.claims.rival_heard_at, cx.tuning.overdue()) {
+            let id = self.store.id();
+            return Some(format!("another process that runs as {id} to fall silent"));
+        }
         (self.is_claiming() && successors(&self.store, &self.contacts).is_empty())
             .then(|| self.describe_unanswered(cx, self.undecided()))
     }

@@ -229,6 +229,10 @@ impl Storm {
         self.lose_data(forgetful);
         self.blow(20);
         self.calm_for_long();
+        // With the newcomer's, two disks may be empty. The referee shows that nothing is lost.
+        for voter in [primary, witness, 4] {
+            _ = self.cluster.command(voter, Command::AcceptLoss);
+        }
 
         let cluster = &mut self.cluster;
         let listed = cluster.status(primary).voters;

@@ -113,6 +113,20 @@ fn a_holder_takes_its_seat_back_from_a_twin_that_has_died() {
 }
 
 #[test]
+fn a_disk_is_not_shut_out_for_a_twin_that_has_yet_to_copy_the_log() {
+    let mut cluster = Cluster::new(8, tiny(), 0);
+    cluster.isolate(3);
+    cluster.machine(3 + TWIN).disk_stalled_until = cluster.now + ms(60_000);
+    let twin = start_twin(&mut cluster, 3, MemoryDisk::default());
+    cluster.run_loaded(ms(2_000));
+    cluster.network.cuts.clear();
+    cluster.run_loaded(ms(3_000));
+    cluster.cut_power(twin);
+    cluster.settle();
+    assert!(cluster.is_serving(3));
+}
+
+#[test]
 fn a_twin_does_not_answer_for_the_voter_that_holds_a_commit() {
     let mut cluster = Cluster::new(6, tiny(), 0);
     let [primary, forgetful, behind] = cluster.roles();
