@@ -25,6 +25,9 @@ pub enum Command {
     /// Gives up the entries that this voter knows it has lost, and that no other voter has. Give it
     /// to each voter that waits for this. **They may have been confirmed.**
     AcceptLoss,
+    /// Replaces this voter's files with a fresh checkpoint, so that they hold nothing that was
+    /// erased before what it has applied. The reply comes once the old files are gone.
+    Purge,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]

@@ -93,6 +93,23 @@ impl Replica {
         self.cx.wall_clock = clock;
     }
 
+    /// Makes a new edge load the oldest checkpoint that a voter holds, and all the log since.
+    pub fn start_from_oldest_checkpoint(&mut self) {
+        let Node::Edge(edge) = &mut self.node else {
+            panic!("a voter starts from its own disk");
+        };
+        edge.start_from_oldest_checkpoint(&mut self.cx);
+    }
+
+    /// Makes an edge emit an [`Effect::Reply`] with this token once it has released every entry
+    /// that is durable now. It replaces an earlier such request.
+    pub fn catch_up(&mut self, token: u64) {
+        let Node::Edge(edge) = &mut self.node else {
+            panic!("only an edge can be asked to catch up");
+        };
+        edge.catch_up(&mut self.cx, token);
+    }
+
     pub fn handle(&mut self, now: Moment, event: Event) {
         self.cx.set_time(now);
         match (event, &mut self.node) {

@@ -78,6 +78,11 @@ pub(crate) enum Message {
     /// The source no longer has the entries that the edge needs.
     TooOld,
     Leave,
+    /// A backup asks a voter how far its disk reaches.
+    AskExtent {
+        nonce: u64,
+    },
+    Extent(Extent),
 
     Claim(Claim),
     /// Asks a voter for the checksums of its state at these places.
@@ -239,6 +244,16 @@ pub(crate) struct Offer {
     pub durable: Place,
     /// `None` while it is busy sending it to others.
     pub checkpoint: Option<Manifest>,
+}
+
+/// Only a voter that has passed the restart rule gives it.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) struct Extent {
+    pub nonce: u64,
+    /// The oldest that its log goes on from.
+    pub oldest_checkpoint: Manifest,
+    /// Unsynced entries included.
+    pub end: Place,
 }
 
 /// What a source knows of the way up to the primary.

@@ -223,6 +223,9 @@ impl<D: Disk> Background<D> {
                         self.directory.remove(&name)?;
                     }
                 }
+                output.done.push(Done::Deleted {
+                    through: checkpoints_before,
+                });
             }
         }
         self.catch_up(output)

@@ -225,6 +225,10 @@ pub enum Done {
     SegmentEnded {
         index: u64,
     },
+    /// The files that pruning through this index allowed to go are gone.
+    Deleted {
+        through: u64,
+    },
     /// No more of it will be read.
     CheckpointDamaged {
         position: Position,

@@ -2,6 +2,7 @@
 //! index from whichever node feeds it, and feeds other edges in turn.
 
 mod history;
+mod survey;
 mod upstream;
 
 use std::time::Duration;
@@ -22,6 +23,7 @@ use crate::{
     CommandError, Config, EdgeId, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus,
 };
 use history::{Match, compare};
+use survey::Survey;
 use upstream::Upstream;
 
 pub(crate) struct Edge {
@@ -32,6 +34,10 @@ pub(crate) struct Edge {
     voter_heard_at: Moment,
     upstream: Upstream,
     bootstrap: Option<Bootstrap>,
+    /// Set until the first image is loaded, if that is to be the oldest.
+    seeking_oldest: Option<Survey>,
+    /// The token to reply with.
+    catching_up: Option<(u64, Survey)>,
     log: Log,
     release: Release,
     feed: Feed,
@@ -61,6 +67,8 @@ impl Edge {
             voter_heard_at: cx.now,
             upstream: Upstream::new(id, relay_address),
             bootstrap: None,
+            seeking_oldest: None,
+            catching_up: None,
             log: Log::default(),
             release: Release::default(),
             feed: Feed::default(),
@@ -73,6 +81,14 @@ impl Edge {
 
     pub fn id(&self) -> EdgeId {
         self.id
+    }
+
+    pub fn start_from_oldest_checkpoint(&mut self, cx: &mut Context) {
+        self.seeking_oldest = Some(Survey::new(cx));
+    }
+
+    pub fn catch_up(&mut self, cx: &mut Context, token: u64) {
+        self.catching_up = Some((token, Survey::new(cx)));
     }
 
     pub fn handle(&mut self, cx: &mut Context, event: Event) {
@@ -152,6 +168,12 @@ impl Edge {
                     cx.stop(Fatal::Diverged(index));
                 }
             }
+            (Peer::Voter(voter), Message::Extent(extent)) => {
+                let catching_up = self.catching_up.as_mut().map(|(_, survey)| survey);
+                for survey in self.seeking_oldest.iter_mut().chain(catching_up) {
+                    survey.answered(cx, voter, extent);
+                }
+            }
             (_, Message::TooOld) => self.upstream.abandon(cx, from),
             (
                 Peer::Edge(edge),
@@ -180,7 +202,10 @@ impl Edge {
         cx.world = world;
         self.contacts.update(cx, Some(&roster), |_| true);
         self.roster = Some(roster);
-        if self.bootstrap.is_some() || !self.upstream.would_take(cx, voter, &offer) {
+        if self.bootstrap.is_some()
+            || self.seeking_oldest.is_some()
+            || !self.upstream.would_take(cx, voter, &offer)
+        {
             return;
         }
         let has_state = self.release.released().is_some();
@@ -280,7 +305,40 @@ impl Edge {
             self.log.evict(released, cx.tuning.tail_bytes);
             self.log.prune(self.log.evicted_through());
         }
+        self.advance_surveys(cx);
         self.report(cx, beacon.route.is_some() && !beacon.lagging);
+    }
+
+    fn advance_surveys(&mut self, cx: &mut Context) {
+        let Some(roster) = &self.roster else { return };
+        if let Some(survey) = &mut self.seeking_oldest
+            && self.bootstrap.is_none()
+        {
+            survey.ask(cx, roster);
+            if let Some((voter, manifest)) = survey.oldest_checkpoint(cx) {
+                // If the download fails, the checkpoint may be gone.
+                *survey = Survey::new(cx);
+                self.bootstrap = Some(Bootstrap {
+                    download: Download::new(cx, voter, manifest),
+                    begun: false,
+                });
+            }
+        }
+        if let Some((token, survey)) = &mut self.catching_up {
+            let reached = self.release.released().map(|_| self.release.boundary());
+            if survey
+                .confirmed_bound()
+                .is_some_and(|bound| reached >= Some(bound))
+            {
+                cx.emit(Effect::Reply {
+                    token: *token,
+                    result: Ok(()),
+                });
+                self.catching_up = None;
+            } else {
+                survey.ask(cx, roster);
+            }
+        }
     }
 
     fn load_image(&mut self, cx: &mut Context) {
@@ -302,6 +360,7 @@ impl Edge {
             // The voter that had room to send its checkpoint may be the primary.
             cx.send(download.source(), Message::Leave);
             self.upstream.search_afresh();
+            self.seeking_oldest = None;
             self.bootstrap = None;
         } else if download.has_failed(cx) {
             self.bootstrap = None;

@@ -21,6 +21,8 @@ pub(super) const FOUNDING: Position = Position { term: 1, index: 1 };
 
 pub(super) struct Checkpoints {
     newest: Option<Checkpoint>,
+    /// The one before, unless that is damaged or was superseded in an earlier run. It may be pruned.
+    previous: Option<Checkpoint>,
     is_newest_damaged: bool,
     /// How often that has happened.
     withdrawn: u64,
@@ -55,6 +57,7 @@ impl Checkpoints {
     pub fn new(newest: Option<Checkpoint>) -> Self {
         Self {
             newest,
+            previous: None,
             is_newest_damaged: false,
             withdrawn: 0,
             writing: None,
@@ -73,12 +76,21 @@ impl Checkpoints {
         readable.map(|checkpoint| Manifest::new(self.edition(cx), checkpoint))
     }
 
+    /// The oldest readable checkpoint that a log which starts after `base` goes on from.
+    pub fn oldest_manifest(&self, cx: &Context, base: Position) -> Option<Manifest> {
+        let previous = (self.previous.as_ref()).filter(|previous| previous.position >= base);
+        let previous = previous.map(|checkpoint| Manifest::new(self.edition(cx), checkpoint));
+        previous.or_else(|| self.manifest(cx))
+    }
+
     /// A checkpoint that is written again may be cut differently, so it must not pass for the old.
     pub fn edition(&self, cx: &Context) -> u64 {
         cx.boot.wrapping_add(self.withdrawn)
     }
 
     pub fn damaged(&mut self, position: Position) {
+        self.previous
+            .take_if(|previous| previous.position == position);
         if self.position() == Some(position) {
             self.is_newest_damaged = true;
             self.withdrawn += 1;
@@ -204,7 +216,10 @@ impl Checkpoints {
     /// Returns the position of the checkpoint that this one succeeds.
     pub fn saved(&mut self, cx: &mut Context, checkpoint: Checkpoint) -> Option<Position> {
         cx.counters.checkpoints += 1;
-        self.is_newest_damaged = false;
+        let was_damaged = std::mem::take(&mut self.is_newest_damaged);
+        // One at the same position has just been overwritten.
+        self.previous =
+            (self.newest.clone()).filter(|old| !was_damaged && old.position < checkpoint.position);
         self.writing.take_if(|w| {
             w.position == checkpoint.position && matches!(w.source, Source::Finishing)
         });

@@ -41,6 +41,11 @@ enum Awaited {
 impl Voter {
     pub(super) fn command(&mut self, cx: &mut Context, token: u64, command: Command) {
         let accepted = match command {
+            // It may take long, and must not keep the others waiting.
+            Command::Purge if self.release.released().is_some() => {
+                return self.purges.begin(cx, token, self.release.boundary().index);
+            }
+            Command::Purge => Err(CommandError::NoWorld),
             _ if self.pending.is_some() => Err(CommandError::Busy),
             Command::Found { world, image } => Ok(Awaited::NoWorld { world, image }),
             Command::HandOver { to } => self.hand_over(cx, to),

@@ -20,7 +20,11 @@ impl Voter {
             }
             Done::Read { token, entries } => self.store.fetched(cx, token, entries),
             Done::SegmentDamaged { finding } => self.repairs.segment_damaged(cx, &finding),
-            Done::SegmentEnded { index } => self.repairs.segment_ended(index),
+            Done::SegmentEnded { index } => {
+                self.repairs.segment_ended(index);
+                self.purges.segment_ended(cx, index);
+            }
+            Done::Deleted { through } => self.purges.deleted(cx, through),
             Done::CheckpointDamaged { position, finding } => {
                 self.checkpoints.damaged(position);
                 self.repairs.checkpoint_damaged(cx, position, &finding);
@@ -33,6 +37,7 @@ impl Voter {
             Done::CheckpointSaved(checkpoint) => self.checkpoint_saved(cx, checkpoint),
             Done::CheckpointFailed { position, reason } => {
                 self.checkpoints.failed(cx, position, &reason);
+                self.purges.checkpoint_failed(cx, &reason);
                 self.founding_failed(cx, reason);
             }
             Done::Chunk { token, data, .. } => {

@@ -9,7 +9,7 @@ use super::supply::CopyRequest;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::Roster;
-use crate::wire::{Answer, Message, Offer, Place, Raft, Received};
+use crate::wire::{Answer, Extent, Message, Offer, Place, Raft, Received};
 use crate::{EdgeId, Fatal, Peer, VoterId};
 
 impl Voter {
@@ -215,6 +215,7 @@ impl Voter {
     fn hear_edge(&mut self, cx: &mut Context, edge: EdgeId, received: Received) {
         match received.message {
             Message::Seek => self.offer(cx, edge),
+            Message::AskExtent { nonce } => self.tell_extent(cx, edge, nonce),
             Message::AskChecksums(places) => self.release.checksums.answer(cx, edge.into(), places),
             Message::Fetch { manifest, chunk } => {
                 self.uploads
@@ -235,6 +236,23 @@ impl Voter {
                 self.feed.forget(edge);
             }
             _ => cx.counters.messages_refused += 1,
+        }
+    }
+
+    fn tell_extent(&self, cx: &mut Context, edge: EdgeId, nonce: u64) {
+        if let Phase::Running(_) = self.phase
+            && let Some(oldest_checkpoint) =
+                self.checkpoints.oldest_manifest(cx, self.store.log.base())
+        {
+            let end = Place(self.store.log.end());
+            cx.send(
+                edge,
+                Message::Extent(Extent {
+                    nonce,
+                    oldest_checkpoint,
+                    end,
+                }),
+            );
         }
     }
 

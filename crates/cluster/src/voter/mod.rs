@@ -13,6 +13,7 @@ mod loss;
 mod messages;
 mod outbox;
 mod primary;
+mod purge;
 mod recovery;
 mod repair;
 mod seat_change;
@@ -42,6 +43,7 @@ use clocks::Clocks;
 use commands::Pending;
 use consensus::{Consensus, Contact};
 use primary::Primary;
+use purge::Purges;
 use recovery::Recovery;
 use repair::Repairs;
 use store::{Lineage, Store};
@@ -56,6 +58,7 @@ pub(crate) struct Voter {
     loader: Option<Loader>,
     uploads: Uploads,
     repairs: Repairs,
+    purges: Purges,
     release: Release,
     feed: Feed,
     inputs: Inputs,
@@ -124,6 +127,7 @@ impl Voter {
             loader,
             uploads: Uploads::default(),
             repairs,
+            purges: Purges::default(),
             release,
             feed: Feed::default(),
             inputs: Inputs::default(),

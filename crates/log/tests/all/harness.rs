@@ -91,7 +91,8 @@ pub fn read<D: Disk>(
             bytes_max,
         }],
     )?
-    .pop()
+    .into_iter()
+    .rfind(|done| !matches!(done, Done::Deleted { .. }))
     {
         Some(Done::Read { entries, .. }) => Ok(entries),
         other => panic!("a read was answered with {other:?}"),

@@ -70,7 +70,7 @@ pub struct Cluster {
     names: BTreeMap<Peer, Name>,
     agenda: BTreeMap<(Moment, u64), (Name, Option<u64>, Happening)>,
     serial: u64,
-    replies: BTreeMap<u64, Result<(), CommandError>>,
+    pub replies: BTreeMap<u64, Result<(), CommandError>>,
 }
 
 #[derive(Default)]

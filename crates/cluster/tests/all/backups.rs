@@ -1,0 +1,115 @@
+//! What a backup asks of an edge, and purging the voters' disks. All times are simulated.
+
+use worldkeep_cluster::{Command, Tuning};
+use worldkeep_log::Disk;
+
+use crate::harness::{Cluster, FIRST_EDGE, ms, tiny};
+
+const TOKEN: u64 = u64::MAX;
+
+/// Returns the index that was durable when the edge was asked.
+fn ask_to_catch_up(cluster: &mut Cluster) -> u64 {
+    cluster.replies.remove(&TOKEN);
+    cluster.process(FIRST_EDGE).replica.catch_up(TOKEN);
+    let voters = cluster.up().into_iter().filter(|name| *name < FIRST_EDGE);
+    voters
+        .map(|voter| cluster.status(voter).durable)
+        .max()
+        .unwrap()
+}
+
+#[test]
+fn an_edge_has_caught_up_only_once_it_has_all_that_was_durable() {
+    for seed in 0..30 {
+        let mut cluster = Cluster::new(seed, Tuning::default(), 1);
+        let [primary, standby, _] = cluster.roles();
+        // One voter's log is short, and the edge's news is old.
+        cluster.isolate(standby);
+        cluster.isolate(FIRST_EDGE);
+        cluster.run_loaded(ms(300));
+        let durable = ask_to_catch_up(&mut cluster);
+        assert!(cluster.status(FIRST_EDGE).released < durable);
+        if seed % 2 == 0 {
+            cluster.pause(primary, cluster.now + ms(2_000));
+        }
+        cluster.network.cuts.clear();
+        cluster.network.loss = 0.1;
+        cluster.run_until(ms(20_000), "the reply", |cluster| {
+            cluster.replies.contains_key(&TOKEN)
+        });
+        assert!(
+            cluster.status(FIRST_EDGE).released >= durable,
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn one_voter_alone_cannot_tell_an_edge_that_it_has_caught_up() {
+    let mut cluster = Cluster::new(1, Tuning::default(), 1);
+    let [primary, standby, other] = cluster.roles();
+    for voter in [primary, standby] {
+        cluster
+            .network
+            .cuts
+            .extend([(voter, FIRST_EDGE), (voter, other), (other, voter)]);
+    }
+    cluster.run_loaded(ms(100));
+    ask_to_catch_up(&mut cluster);
+    cluster.run(ms(5_000));
+    assert!(!cluster.replies.contains_key(&TOKEN));
+}
+
+#[test]
+fn an_edge_can_start_from_the_oldest_checkpoint() {
+    let mut cluster = Cluster::new(1, tiny(), 0);
+    cluster.run_loaded(ms(3_000));
+    cluster.settle();
+    let newest = cluster
+        .roles()
+        .map(|voter| cluster.status(voter).checkpoint.unwrap().index);
+    cluster.start(FIRST_EDGE);
+    cluster
+        .process(FIRST_EDGE)
+        .replica
+        .start_from_oldest_checkpoint();
+    cluster.run_until(ms(5_000), "an image", |cluster| {
+        cluster.status(FIRST_EDGE).released > 0
+    });
+    let start = cluster.status(FIRST_EDGE).released;
+    assert!(
+        newest.iter().all(|&index| start < index),
+        "{start} in {newest:?}"
+    );
+    cluster.settle();
+    assert_eq!(cluster.status(FIRST_EDGE).counters.restores, 1);
+}
+
+#[test]
+fn a_purge_leaves_one_checkpoint_and_none_of_the_earlier_files() {
+    let mut cluster = Cluster::new(1, Tuning::default(), 1);
+    for voter in cluster.roles() {
+        cluster.run_loaded(ms(200));
+        let disk = cluster.machine(voter).disk.clone();
+        let before = disk.list().unwrap();
+        let written = |name: &&String| {
+            let mut is_written = false;
+            disk.tamper(name, |bytes| {
+                is_written = bytes.iter().any(|&byte| byte != 0)
+            });
+            is_written
+        };
+        let before: Vec<_> = before.iter().filter(written).collect();
+        cluster.command(voter, Command::Purge).unwrap();
+        let after = disk.list().unwrap();
+        assert!(
+            !after.iter().any(|name| before.contains(&name)),
+            "{before:?} {after:?}"
+        );
+        // With nothing left to delete, it must still be answered.
+        cluster.command(voter, Command::Purge).unwrap();
+        cluster.cut_power(voter);
+        cluster.start(voter);
+        cluster.settle();
+    }
+}
