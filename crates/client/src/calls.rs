@@ -11,7 +11,7 @@ use crate::catalog::{Catalog, Target};
 use crate::{Finished, Intent, Reason, Saved, SavedCall, SavedRequest, Ticket};
 use std::collections::VecDeque;
 use worldkeep_protocol::{
-    Action, ClientMessage, Publish, Request, Resume, Welcome, WelcomeExtension,
+    Action, ClientMessage, HistoryMark, Publish, Request, Resume, Welcome, WelcomeExtension,
 };
 use worldkeep_schema::limits::REQUESTS_IN_FLIGHT_MAX;
 use worldkeep_schema::{CallId, Identity, Offset, Outcome, Refusal, RequestId, StreamId, WorldId};
@@ -93,6 +93,10 @@ impl Calls {
         self.stream
     }
 
+    pub fn settled(&self) -> u64 {
+        self.settled
+    }
+
     pub fn acknowledged(&self) -> u64 {
         self.acknowledged
     }
@@ -162,12 +166,13 @@ impl Calls {
         self.pending.iter_mut().for_each(Pending::cancel);
     }
 
-    pub fn save(&self) -> Saved {
+    pub fn save(&self, history: Option<HistoryMark>) -> Saved {
         let (world, stream) = self.stream.unwrap_or((WorldId([0; 16]), NO_STREAM));
         Saved {
             world,
             stream,
             settled: self.settled,
+            history,
             requests: self.pending.iter().map(Pending::save).collect(),
         }
     }

@@ -1,5 +1,6 @@
 //! What a client stores to carry on in another process. The TypeScript SDK writes the same bytes.
 
+use worldkeep_protocol::HistoryMark;
 use worldkeep_schema::{Codec, DecodeError, Reader, StreamId, Type, WorldId};
 
 /// Stands where a save of release 0.1.0 has its world's ID.
@@ -14,6 +15,8 @@ pub struct Saved {
     pub stream: StreamId,
     /// The program has seen the outcomes of all requests up to this one.
     pub settled: u64,
+    /// The latest that the client had seen.
+    pub history: Option<HistoryMark>,
     /// In sequence. A restored client gives them the tickets 1, 2, 3 and so on.
     pub requests: Vec<SavedRequest>,
 }
@@ -52,6 +55,7 @@ impl Codec for Saved {
     fn encode(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(SIGNATURE);
         (self.world, self.stream, self.settled).encode(out);
+        self.history.encode(out);
         self.requests.encode(out);
     }
 
@@ -61,14 +65,18 @@ impl Codec for Saved {
             reader.take(SIGNATURE.len())?;
         }
         let (world, stream, settled) = Codec::decode(reader)?;
-        let requests = match has_signature {
-            true => Vec::decode(reader)?,
-            false => Vec::from_iter(Vec::decode(reader)?.into_iter().map(from_first_release)),
+        let (history, requests) = match has_signature {
+            true => Codec::decode(reader)?,
+            false => {
+                let requests = Vec::decode(reader)?.into_iter().map(from_first_release);
+                (None, requests.collect())
+            }
         };
         Ok(Saved {
             world,
             stream,
             settled,
+            history,
             requests,
         })
     }

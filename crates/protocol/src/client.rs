@@ -1,6 +1,6 @@
 //! Messages from a client.
 
-use crate::{Query, QueryChange, QueryId};
+use crate::{HistoryMark, Query, QueryChange, QueryId};
 use worldkeep_schema::{CallId, Codec, Offset, Refusal, RequestId, StreamId, WorldId};
 
 #[derive(Clone, Debug, Codec, PartialEq)]
@@ -31,7 +31,13 @@ pub enum ClientMessage {
 
 /// What a client says at the start, beyond its [`Hello`].
 #[derive(Clone, Debug, Default, Codec, PartialEq)]
-pub struct HelloExtension {}
+pub struct HelloExtension {
+    /// The latest that the client has seen, on any stream. A world that has not come by way of it
+    /// answers `OtherWorld`.
+    pub history: Option<HistoryMark>,
+    /// The client has seen the outcomes up to this one, whether or not it has acknowledged them.
+    pub settled: u64,
+}
 
 #[derive(Clone, Debug, Codec, PartialEq)]
 pub struct Hello {

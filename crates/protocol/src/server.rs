@@ -47,6 +47,8 @@ pub enum ServerMessage {
         found: Found,
         origin: Origin,
     },
+    /// What follows belongs to this term.
+    Term(u64),
 }
 
 /// What a node says at the start, beyond its [`Welcome`].
@@ -56,6 +58,8 @@ pub struct WelcomeExtension {
     pub epoch: u64,
     /// The marks of the outcomes that are about to be sent again, in order.
     pub marks: Vec<u64>,
+    /// The latest term so far. See [`HistoryMark`](crate::HistoryMark).
+    pub term: u64,
 }
 
 #[derive(Clone, Debug, Codec, PartialEq)]
@@ -120,7 +124,7 @@ pub enum CloseReason {
     /// One of the Hello's queries, or a standing one after a publish.
     #[error("bad query: {0}")]
     BadQuery(QueryError),
-    #[error("this is another world, or it was restored from a backup")]
+    #[error("this is another world, or it has gone back to a backup or a snapshot")]
     OtherWorld,
     #[error("the stream has expired or is not this identity's; its requests will never run")]
     StreamGone,

@@ -80,6 +80,8 @@ pub(crate) enum Notice {
         players: Bytes,
         admins: Bytes,
     },
+    /// A new primary has begun to write.
+    Term(u64),
     For(Viewer, Box<News>),
 }
 

@@ -16,7 +16,7 @@ import { CallDef } from "./definitions.js";
 import { broken, type ConnectionError, type Outcome } from "./errors.js";
 import type * as wire from "./protocol.js";
 import { REQUESTS_IN_FLIGHT_MAX } from "./protocol.js";
-import { type Intent, readSave, type Saved, writeSave } from "./saved.js";
+import { type Intent, type Saved, writeSave } from "./saved.js";
 import { typesAgree } from "./types.js";
 
 /** No module has this call, so the world refuses it, and that refusal is the request's fence. */
@@ -99,6 +99,8 @@ class Pending implements PendingCall {
 export class Calls {
   /** What the world may forget. It follows `settled`, unless the program moves it by hand. */
   acknowledged = 0;
+  /** Every outcome up to here has been reported. */
+  settled = 0;
   /** The outcome that this connection brings next. */
   expected = 1;
   stream: { readonly world: string; readonly stream: bigint } | null = null;
@@ -114,16 +116,14 @@ export class Calls {
   private nextSequence: number | null = null;
   /** How many of `pending` need no sending on this connection. */
   private sent = 0;
-  /** Every outcome up to here has been reported. */
-  private settled = 0;
   private schema: wire.Schema | null = null;
   private ids = new WeakMap<CallDef, number>();
 
   constructor(
-    saved: string | undefined,
+    saved: Saved | null,
     private readonly manualAcknowledge: boolean,
   ) {
-    if (saved !== undefined) this.restore(readSave(saved));
+    if (saved) this.restore(saved);
   }
 
   get length(): number {
@@ -159,13 +159,13 @@ export class Calls {
     return call;
   }
 
-  save(): string {
+  save(history: wire.HistoryMark | null): string {
     const requests = this.pending.map(({ sequence, label, work, definition, mark, intent }) => {
       const { name, signature } = definition;
       const call = work && "arguments" in work ? { name, signature, ...work } : null;
       return { sequence: sequence ?? 0, label, call, mark, intent: { tag: intent } };
     });
-    return writeSave({ ...(this.stream ?? NO_STREAM), settled: this.settled, requests });
+    return writeSave({ ...(this.stream ?? NO_STREAM), settled: this.settled, history, requests });
   }
 
   private restore({ world, stream, settled, requests }: Saved): void {

@@ -17,8 +17,10 @@ import { Dialer } from "./dialer.js";
 import { CallError, type Outcome, QueryError } from "./errors.js";
 import { Emitter, type Events, type Listener } from "./events.js";
 import type { State } from "./frames.js";
+import { History } from "./history.js";
 import * as wire from "./protocol.js";
 import { type Query, toWire } from "./query.js";
+import { readSave } from "./saved.js";
 import { Session, type Socket, type Status } from "./session.js";
 import { type Answer, checkSize, Questions, Subscriptions } from "./subscriptions.js";
 import type { Identity } from "./types.js";
@@ -71,9 +73,11 @@ export class Client {
 
   /** Starts to connect, and keeps at it until `close()`. */
   constructor(options: ClientOptions) {
+    const saved = options.saved ? readSave(options.saved) : null;
     this.state = {
       cache: new RowCache(Object.values(options.tables ?? [])),
-      calls: new Calls(options.saved || undefined, options.manualAcknowledge ?? false),
+      calls: new Calls(saved, options.manualAcknowledge ?? false),
+      history: new History(saved?.history ?? null),
       subscriptions: new Subscriptions(),
       questions: new Questions(),
       events: new Emitter(),
@@ -246,7 +250,8 @@ export class Client {
    * `request` yet finishes there as unknown.
    */
   save(): string {
-    return this.state.calls.save();
+    const { cache, calls, history } = this.state;
+    return calls.save(history.mark(cache.offset));
   }
 
   /** With `manualAcknowledge`, lets the world forget the outcomes reported so far. */

@@ -10,6 +10,7 @@ import { Changes, isRowOperation, type RowCache } from "./cache.js";
 import type { Calls } from "./calls.js";
 import { broken, closedBy, QueryError } from "./errors.js";
 import { type Emitter, Update } from "./events.js";
+import type { History } from "./history.js";
 import * as wire from "./protocol.js";
 import { Item } from "./protocol.js";
 import type { Questions, Subscriptions } from "./subscriptions.js";
@@ -18,6 +19,7 @@ import type { Questions, Subscriptions } from "./subscriptions.js";
 export interface State {
   readonly cache: RowCache;
   readonly calls: Calls;
+  readonly history: History;
   readonly subscriptions: Subscriptions;
   readonly questions: Questions;
   readonly events: Emitter;
@@ -173,6 +175,9 @@ export class FrameReader {
       case "ChangeRefused":
         state.subscriptions.answer(new QueryError(message.value));
         break;
+      case "Term":
+        state.history.enterTerm(message.value);
+        break;
       case "Progress":
         this.progress(message.value);
         break;
@@ -184,6 +189,7 @@ export class FrameReader {
   private welcome(welcome: wire.Welcome): void {
     const { state } = this;
     const lost = state.calls.welcomed(welcome);
+    state.history.enterTerm(welcome.term);
     state.identity = welcome.identity;
     state.token = welcome.token ?? state.token;
     this.phase = "syncing";

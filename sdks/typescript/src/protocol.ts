@@ -114,7 +114,8 @@ const hello = {
   schemaHash: c.u64,
   queries,
 };
-const helloExtension = {};
+export const historyMark = c.struct({ term: c.u64, offset: c.counter });
+const helloExtension = { history: c.option(historyMark), settled: c.counter };
 
 const request = { sequence: c.counter, acknowledged: c.counter, action };
 
@@ -189,7 +190,7 @@ const plainWelcome = {
   acknowledged: c.counter,
   token: c.option(c.string),
 };
-const welcomeExtension = { epoch: c.u64, marks: c.list(c.u64) };
+const welcomeExtension = { epoch: c.u64, marks: c.list(c.u64), term: c.u64 };
 const welcome = c.struct({ ...plainWelcome, ...welcomeExtension });
 const block = c.struct({ offset: c.counter, reset: c.bool, shapes: c.list(shape) });
 const rows = c.struct({ offset: c.counter, shape, count: c.counter, rows: c.bytes });
@@ -212,12 +213,14 @@ export const serverMessage = c.variants({
   Progress: c.counter,
   ExtendedWelcome: welcome,
   ExtendedFound: c.struct({ ...found, call: c.option(c.u32), mark: c.u64 }),
+  Term: c.u64,
 });
 
 export type Action = c.ValueOf<typeof action>;
 export type Block = c.ValueOf<typeof block>;
 export type ClientMessage = c.ValueOf<typeof clientMessage>;
 export type CloseReason = c.ValueOf<typeof closeReason>;
+export type HistoryMark = c.ValueOf<typeof historyMark>;
 export type Publish = c.ValueOf<typeof publish>;
 export type Refusal = c.ValueOf<typeof refusal>;
 export type Resume = c.ValueOf<typeof resume>;

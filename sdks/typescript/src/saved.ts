@@ -2,6 +2,7 @@
 
 import { fromHex, toHex } from "./binary.js";
 import * as c from "./codec.js";
+import { historyMark } from "./protocol.js";
 import { typeCodec } from "./types.js";
 
 /** Stands where a save of release 0.1.0 has its world's ID. */
@@ -30,6 +31,7 @@ const request = {
 const intent = c.variants({ Run: c.unit, Cancel: c.unit, ReportUnknown: c.unit });
 const saved = c.struct({
   ...place,
+  history: c.option(historyMark),
   requests: c.list(c.struct({ ...request, mark: c.u64, intent })),
 });
 const firstRelease = c.struct({ ...place, requests: c.list(c.struct(request)) });
@@ -46,7 +48,8 @@ export function readSave(text: string): Saved {
     if (text.startsWith(SIGNATURE)) return c.decode(saved, fromHex(text.slice(SIGNATURE.length)));
     const old = c.decode(firstRelease, fromHex(text));
     const added = { mark: 0n, intent: { tag: "Run" } } as const;
-    return { ...old, requests: old.requests.map((request) => ({ ...request, ...added })) };
+    const requests = old.requests.map((request) => ({ ...request, ...added }));
+    return { ...old, history: null, requests };
   } catch (cause) {
     throw new TypeError(`\`saved\` is not what \`save()\` returned: ${cause}`, { cause });
   }

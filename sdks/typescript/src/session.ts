@@ -159,6 +159,8 @@ export class Session {
       resume: calls.resume(offset),
       schemaHash: schema?.hash ?? 0n,
       queries: subscriptions.forHello(resumable),
+      history: this.state.history.mark(cache.offset),
+      settled: calls.settled,
     };
     questions.askAgain();
     this.frames = new FrameReader(this.state, offset ?? 0, this.dialer.node);
@@ -312,7 +314,10 @@ export class Session {
         return "here";
       case "OtherWorld":
       case "StreamGone":
-        if (close?.tag === "OtherWorld") state.cache.offset = 0;
+        if (close?.tag === "OtherWorld") {
+          state.cache.offset = 0;
+          state.history.forget();
+        }
         state.resumable = false;
         for (const call of state.calls.loseStream()) state.events.emit("finished", call);
         return "here";

@@ -51,6 +51,28 @@ test("a frame that overtakes another is not applied", async (context) => {
   assert.equal(resumeOf(await node.accept())?.offset, null);
 });
 
+function historyOf(socket: FakeSocket) {
+  const [hello] = socket.sent;
+  assert(hello?.tag === "ExtendedHello");
+  return hello.value.history;
+}
+
+test("a Hello and a save name the history seen, until the world is another", async (context) => {
+  const { node, socket, client } = await live(context);
+  socket.receive(
+    new Frame(10).message({ tag: "Term", value: 8n }).transaction().update(hero(1, 0)),
+  );
+  const restored = new Scripted({ saved: client.save() });
+  context.after(() => restored.stop());
+  assert.deepEqual(historyOf(await restored.accept()), { term: 8n, offset: 11 });
+
+  client.reconnect();
+  const next = await node.accept();
+  assert.deepEqual(historyOf(next), { term: 8n, offset: 11 });
+  next.receive(new Frame(11).message({ tag: "Close", value: { tag: "OtherWorld" } }));
+  assert.equal(historyOf(await node.accept()), null);
+});
+
 test("half a transaction is undone", async (context) => {
   const { socket, client, updates, rows } = await live(context);
   const frame = new Frame(10).transaction().update(hero(1, 5));

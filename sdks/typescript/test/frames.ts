@@ -84,6 +84,7 @@ export class Frame {
       token: null,
       epoch: 1n,
       marks: [],
+      term: 7n,
     };
     return this.message({ tag: "ExtendedWelcome", value: { ...value, ...fields } });
   }

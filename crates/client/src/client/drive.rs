@@ -264,7 +264,10 @@ impl Client {
         self.session.phase = Phase::Greeting;
         self.session.announced = offset.unwrap_or_default();
         self.session.due = now + CLIENT_HEARTBEAT_PERIOD;
-        let extension = HelloExtension {};
+        let extension = HelloExtension {
+            history: self.history_mark(),
+            settled: self.rest.calls.settled(),
+        };
         Effect::Send(ClientMessage::ExtendedHello(hello, extension).to_bytes())
     }
 
@@ -344,7 +347,7 @@ impl Client {
             }
             Reason::Node(close @ (CloseReason::StreamGone | CloseReason::OtherWorld)) => {
                 if *close == CloseReason::OtherWorld {
-                    self.cache.offset = Offset(0);
+                    (self.cache.offset, self.rest.history) = (Offset(0), None);
                 }
                 self.rest.resumable = false;
                 for lost in self.rest.calls.lose_stream() {

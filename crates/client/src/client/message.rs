@@ -96,6 +96,7 @@ impl Client {
                     },
                 );
             }
+            (ServerMessage::Term(term), _) => self.enter_term(term),
             (ServerMessage::Progress(offset), _) => self.progress(offset, handler)?,
         }
         Ok(())
@@ -109,6 +110,7 @@ impl Client {
         handler: &mut impl Handler,
     ) -> Result<(), Reason> {
         let lost = self.rest.calls.welcomed(&welcome, extension)?;
+        self.enter_term(extension.term);
         self.rest.identity = Some(welcome.identity);
         if let Some(token) = welcome.token {
             self.rest.token = token;

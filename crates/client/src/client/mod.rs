@@ -18,7 +18,7 @@ use crate::{Cache, Changes, Config, Error, Event, Reason, Saved, Ticket};
 use drive::{Phase, Session};
 use std::sync::Arc;
 use std::time::Duration;
-use worldkeep_protocol::{Block, ClientMessage, Publish, Query, QueryChange, QueryId};
+use worldkeep_protocol::{Block, ClientMessage, HistoryMark, Publish, Query, QueryChange, QueryId};
 use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX};
 use worldkeep_schema::{
     Call, Codec, Identity, Offset, RequestId, Schema, StreamId, Value, WorldId,
@@ -46,6 +46,8 @@ struct Rest {
     block: Option<(Block, Vec<u8>)>,
     /// Whether the cache holds exactly the results of the standing queries.
     resumable: bool,
+    /// The latest term that a node has named, and a save's offset. See [`Client::history_mark`].
+    history: Option<HistoryMark>,
     identity: Option<Identity>,
     catalog: Option<Arc<Catalog>>,
     /// Why the client last stopped.
@@ -76,6 +78,7 @@ pub enum Status {
 impl Client {
     pub fn new(config: Config) -> Self {
         let dialer = Dialer::new(&config);
+        let history = config.saved.as_ref().and_then(|saved| saved.history);
         let calls = Calls::new(config.saved, config.manual_acknowledge);
         let rest = Rest {
             last_ticket: calls.len() as u64,
@@ -85,6 +88,7 @@ impl Client {
             dialer,
             block: None,
             resumable: false,
+            history,
             identity: None,
             catalog: None,
             reason: Reason::Closed,
@@ -321,7 +325,19 @@ impl Client {
     /// What [`Config::saved`] needs to settle the pending calls in another process. It is never
     /// `None`. A call that has no [`Client::request_id`] yet finishes there as unknown.
     pub fn save(&self) -> Option<Saved> {
-        Some(self.rest.calls.save())
+        Some(self.rest.calls.save(self.history_mark()))
+    }
+
+    fn history_mark(&self) -> Option<HistoryMark> {
+        self.rest.history.map(|mark| HistoryMark {
+            offset: mark.offset.max(self.cache.offset),
+            ..mark
+        })
+    }
+
+    fn enter_term(&mut self, term: u64) {
+        let offset = self.rest.history.map_or(Offset(0), |mark| mark.offset);
+        self.rest.history = Some(HistoryMark { term, offset });
     }
 
     /// With [`Config::manual_acknowledge`], lets the world forget the outcomes reported so far.

@@ -1,6 +1,7 @@
 //! Applies durable records one at a time, and writes what each means for clients into the release.
 
 use super::Committed;
+use super::history::proved_offset;
 use super::members::Stage;
 use super::reads::Work;
 use super::schemas::Schemas;
@@ -22,6 +23,9 @@ impl Committed {
             loaded.world.apply_next(&mut reader, &mut self.applied)?;
             if let Some(offset) = self.applied.offset {
                 self.publish_transaction(offset);
+            }
+            if let Some(term) = self.applied.term.take() {
+                self.releases.open.notices.push(Notice::Term(term));
             }
             if let Some(receipt) = self.applied.receipt.take() {
                 self.act_on(receipt);
@@ -107,7 +111,10 @@ impl Committed {
                 }
             }
             Receipt::OpenRefused { attachment, reason } => {
-                if let Some(viewer) = self.members.opener(attachment) {
+                if let Some((viewer, greeting)) = self.members.opener(attachment) {
+                    // A stream of another history is gone too, but that is the lesser news.
+                    let world = self.world().expect("a record was applied");
+                    let reason = proved_offset(world, greeting).err().unwrap_or(reason);
                     self.close(viewer, reason);
                 }
             }

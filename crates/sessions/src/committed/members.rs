@@ -140,11 +140,11 @@ impl Members {
     }
 
     /// Who is waiting for the answer to this `Open`.
-    pub fn opener(&self, attachment: Attachment) -> Option<Viewer> {
+    pub fn opener(&self, attachment: Attachment) -> Option<(Viewer, &Greeting)> {
         let opening = self.opening.get(&attachment.connection);
         opening
             .filter(|_| attachment.node_boot == self.node_boot)
-            .map(|opening| opening.viewer)
+            .map(|opening| (opening.viewer, &*opening.greeting))
     }
 
     /// An `Open` has committed. Returns the connection that asked, if it is still here.

@@ -1,6 +1,7 @@
 //! The one copy of the world that clients learn from, and the views on it.
 
 mod apply;
+mod history;
 mod members;
 mod players;
 mod reads;

@@ -1,5 +1,6 @@
 //! Brings a client's whole cache up to date: at its Welcome, or when a commit could not.
 
+use super::history::proved_offset;
 use super::members::Stage;
 use super::reads::{item, send_block};
 use super::{Committed, Loaded};
@@ -20,6 +21,7 @@ impl Committed {
         viewer: Viewer,
         greeting: Greeting,
     ) -> Result<(), CloseReason> {
+        let from = proved_offset(self.world().expect("members need a world"), &greeting)?;
         let has_queries = !greeting.hello.queries.is_empty();
         if has_queries {
             (self.check_may_watch(viewer)).map_err(CloseReason::OverLimit)?;
@@ -51,12 +53,6 @@ impl Committed {
             .map_or(0, |resume| resume.acknowledged);
         if acknowledged >= stream.next_sequence() {
             return Err(CloseReason::StreamGone);
-        }
-        let from = hello.resume.and_then(|resume| resume.offset);
-        if from > Some(world.offset()) {
-            return Err(CloseReason::Malformed(
-                "the offset to resume from has not been reached".into(),
-            ));
         }
 
         let release = &mut self.releases.open;
@@ -106,6 +102,7 @@ impl Committed {
                 extension: extension.map(|_| WelcomeExtension {
                     epoch,
                     marks: stream.marks_after(acknowledged),
+                    term: world.history_mark().term,
                 }),
                 epoch,
                 window,

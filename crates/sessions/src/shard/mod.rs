@@ -145,6 +145,8 @@ struct Session {
     requests: Requests,
     reads: Reads,
     said_goodbye: bool,
+    /// Whether the client sent an `ExtendedHello`.
+    is_extended: bool,
 }
 
 impl Shard {

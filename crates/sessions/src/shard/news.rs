@@ -39,6 +39,7 @@ impl Shard {
                 Notice::Watching(steps) => self.fanout.run(&release.deltas, *steps, |_, _| {
                     unreachable!("rows travel in transactions and blocks")
                 }),
+                Notice::Term(term) => self.announce_term(now, *term),
                 Notice::Schema { players, admins } => {
                     for slot in 0..self.connections.len() {
                         let items = if self.connections[slot].admin {
@@ -52,6 +53,17 @@ impl Shard {
             }
         }
         self.offset = release.offset;
+    }
+
+    /// It goes to everyone at once, so it waits for the packet budget.
+    fn announce_term(&mut self, now: Moment, term: u64) {
+        let connections = self.connections.iter().zip(&mut self.frames);
+        for (slot, (connection, frame)) in (0..).zip(connections) {
+            if matches!(&connection.phase, Phase::Live(session) if session.is_extended) {
+                frame.message(&ServerMessage::Term(term));
+                self.pacer.schedule(now, slot, frame);
+            }
+        }
     }
 
     /// The kernel's work on sockets pushes the outboxes out of the cache between two releases, so
@@ -133,6 +145,7 @@ impl Shard {
                     requests: Requests::new(welcome, *epoch, window.clone()),
                     reads: Reads::default(),
                     said_goodbye: false,
+                    is_extended: extension.is_some(),
                 });
                 frame.message(&match extension.clone() {
                     Some(extension) => ServerMessage::ExtendedWelcome(welcome.clone(), extension),

@@ -3,6 +3,7 @@
 
 mod bad_input;
 mod game;
+mod history;
 mod outboxes;
 mod players;
 mod requests;

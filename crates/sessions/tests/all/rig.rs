@@ -62,7 +62,7 @@ impl Heard {
 
     pub fn welcome(&self) -> &Welcome {
         match &self.messages[0] {
-            ServerMessage::Welcome(welcome) => welcome,
+            ServerMessage::Welcome(welcome) | ServerMessage::ExtendedWelcome(welcome, _) => welcome,
             other => panic!("{other:?} came first"),
         }
     }
@@ -154,6 +154,11 @@ impl Rig {
         ));
         rig.hang_up(admin);
         rig
+    }
+
+    pub fn begin_term(&mut self, term: u64) {
+        self.writer.lead(self.clock, term);
+        self.run_ms(3);
     }
 
     pub fn connect(&mut self) -> Peer {

@@ -1,0 +1,32 @@
+//! Whether what a returning client holds comes from this history.
+//!
+//! Only a node that has applied the answer to the client's `Open` may judge: any other could be
+//! behind the node that the client last used.
+
+use crate::messages::Greeting;
+use worldkeep_protocol::CloseReason;
+use worldkeep_schema::Offset;
+use worldkeep_state::World;
+
+/// Returns the offset that the client's cache is proved to stand at. Without one, a snapshot is due.
+pub(super) fn proved_offset(
+    world: &World,
+    greeting: &Greeting,
+) -> Result<Option<Offset>, CloseReason> {
+    let resume = greeting.hello.resume.as_ref();
+    let offset = resume.and_then(|resume| resume.offset);
+    let extension = greeting.extension.as_ref();
+    let mark = extension.and_then(|extension| extension.history);
+    let has_passed = mark.and_then(|mark| world.has_passed(mark));
+    // An outcome that takes no offset does not show in a mark.
+    let stream = resume.and_then(|resume| world.stream(resume.stream));
+    let own_stream = stream.filter(|stream| stream.owner() == greeting.principal.identity);
+    let has_lost_outcomes = (own_stream.zip(extension))
+        .is_some_and(|(stream, extension)| extension.settled >= stream.next_sequence());
+    if has_passed == Some(false) || has_lost_outcomes || offset > Some(world.offset()) {
+        return Err(CloseReason::OtherWorld);
+    }
+    let is_proved = (has_passed == Some(true) && offset <= mark.map(|mark| mark.offset))
+        || resume.is_some_and(|resume| world.is_from_latest_term(resume.stream));
+    Ok(offset.filter(|_| is_proved))
+}

@@ -1,0 +1,113 @@
+//! Two rigs do the same until their terms differ, like a world and the snapshot that it goes back to.
+
+use crate::rig::{Heard, NOTES, Peer, Rig, WORLD, hello};
+use worldkeep_protocol::*;
+use worldkeep_schema::{Offset, StreamId};
+use worldkeep_sessions::Config;
+
+/// Player 1 joins in term 1, and another player then makes commits in `term`.
+fn history(term: u64, commits: u32) -> (Rig, StreamId) {
+    let mut rig = Rig::new(Config::default());
+    let player = rig.join(hello(1, &[NOTES]));
+    let stream = rig.heard(player).welcome().stream;
+    rig.begin_term(term);
+    let writer = rig.join(hello(2, &[]));
+    (0..commits).for_each(|note| rig.write(writer, note, 1));
+    (rig, stream)
+}
+
+fn resuming(stream: StreamId, offset: Offset) -> Hello {
+    let resume = Resume {
+        world: WORLD,
+        stream,
+        acknowledged: 0,
+        offset: Some(offset),
+    };
+    Hello {
+        resume: Some(resume),
+        ..hello(1, &[NOTES])
+    }
+}
+
+fn join_with(rig: &mut Rig, hello: Hello, history: Option<HistoryMark>, settled: u64) -> Peer {
+    let peer = rig.connect();
+    let extension = HelloExtension { history, settled };
+    rig.send(peer, &ClientMessage::ExtendedHello(hello, extension));
+    rig.run_ms(3);
+    peer
+}
+
+fn resume_from(rig: &mut Rig, stream: StreamId, mark: HistoryMark) -> Heard {
+    let peer = join_with(rig, resuming(stream, mark.offset), Some(mark), 0);
+    rig.heard(peer)
+}
+
+fn was_resumed(heard: &Heard) -> bool {
+    (heard.messages.iter()).any(|message| matches!(message, ServerMessage::Resumed { .. }))
+}
+
+#[test]
+fn a_client_resumes_only_into_the_history_that_it_has_seen() {
+    let (mut erased, stream) = history(20, 2);
+    let mark = erased.world().history_mark();
+    erased.begin_term(30);
+    assert!(was_resumed(&resume_from(&mut erased, stream, mark)));
+    for commits in [0, 2, 5] {
+        let heard = resume_from(&mut history(21, commits).0, stream, mark);
+        assert_eq!(heard.close_reason(), Some(&CloseReason::OtherWorld));
+    }
+}
+
+#[test]
+fn a_stream_of_the_erased_history_is_told_of_the_history() {
+    let (mut erased, _) = history(20, 2);
+    let late = erased.join(hello(1, &[]));
+    let (stream, mark) = (
+        erased.heard(late).welcome().stream,
+        erased.world().history_mark(),
+    );
+    let (mut rig, _) = history(21, 5);
+    let new = rig.join(hello(1, &[]));
+    assert_ne!(rig.heard(new).welcome().stream, stream);
+    let heard = resume_from(&mut rig, stream, mark);
+    assert_eq!(heard.close_reason(), Some(&CloseReason::OtherWorld));
+}
+
+#[test]
+fn an_erased_outcome_counts_though_it_took_no_offset() {
+    let (mut rig, stream) = history(21, 0);
+    let mark = rig.world().history_mark();
+    let peer = join_with(&mut rig, resuming(stream, mark.offset), Some(mark), 1);
+    assert_eq!(
+        rig.heard(peer).close_reason(),
+        Some(&CloseReason::OtherWorld)
+    );
+}
+
+#[test]
+fn a_client_that_names_no_history_is_never_replayed_into_another() {
+    let (erased, stream) = history(20, 2);
+    let hello = resuming(stream, erased.world().offset());
+
+    let (mut ahead, _) = history(21, 5);
+    let peer = ahead.join(hello.clone());
+    let heard = ahead.heard(peer);
+    assert!(!was_resumed(&heard) && heard.messages.contains(&ServerMessage::BlockEnd));
+
+    let (mut behind, _) = history(21, 1);
+    let peer = behind.join(hello);
+    assert_eq!(
+        behind.heard(peer).close_reason(),
+        Some(&CloseReason::OtherWorld)
+    );
+}
+
+#[test]
+fn a_new_term_is_named_only_to_clients_that_know_the_message() {
+    let mut rig = Rig::new(Config::default());
+    let plain = rig.join(hello(1, &[]));
+    let extended = join_with(&mut rig, hello(2, &[]), None, 0);
+    rig.begin_term(20);
+    let was_told = |peer| rig.heard(peer).messages.contains(&ServerMessage::Term(20));
+    assert_eq!([plain, extended].map(was_told), [false, true]);
+}
