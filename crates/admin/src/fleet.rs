@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::{Api, ApiError, Role, Status};
@@ -24,6 +25,12 @@ pub enum FleetError {
     NoSuchNode(&'static str),
     #[error("nothing was restarted: {0}")]
     Unsafe(String),
+    #[error("the remaining nodes were not restarted: {0}")]
+    Interrupted(String),
+    #[error(
+        "the drain of {0} does not last: the node restarted or is about to, or the drain was undone"
+    )]
+    DrainEnded(String),
     #[error("gave up waiting: {0}")]
     TimedOut(String),
 }
@@ -78,9 +85,12 @@ impl Fleet {
     pub fn drain(&self, progress: Progress<'_>) -> Result<(), FleetError> {
         for node in &self.nodes {
             node.post::<Value>("/v1/admin/drain", &json!({}))?;
-            wait_for(node, progress, |status| {
-                (status.clients > 0).then(|| format!("{} clients left", status.clients))
+            let status = wait_for(node, progress, |status| {
+                (status.draining && status.clients > 0).then(|| clients_left(status))
             })?;
+            if !status.draining || status.leaving {
+                return Err(FleetError::DrainEnded(node.url().to_owned()));
+            }
             progress(&format!("{} is drained", node.url()));
         }
         Ok(())
@@ -91,25 +101,42 @@ impl Fleet {
         let statuses = self.statuses().into_iter().collect::<Result<Vec<_>, _>>()?;
         self.check_restartable(&statuses)
             .map_err(FleetError::Unsafe)?;
-        let mut order: Vec<_> = self.nodes.iter().zip(&statuses).collect();
-        order.sort_by_key(|(_, status)| (status.id.is_some(), status.role == Role::Primary));
-        for (number, (node, before)) in order.into_iter().enumerate() {
-            for other in &self.nodes {
-                wait_for(other, progress, not_serving)?;
-            }
+        let mut waiting = Vec::from_iter(0..self.nodes.len());
+        loop {
+            // Nodes crash and roles move while this runs, so each turn goes by a fresh look at all.
+            let statuses = self.wait_until_steady(progress)?;
+            let turn = |node: &usize| {
+                (
+                    statuses[*node].id.is_some(),
+                    statuses[*node].role == Role::Primary,
+                )
+            };
+            let Some(next) = waiting.iter().copied().min_by_key(turn) else {
+                return Ok(());
+            };
+            self.check_restartable(&statuses)
+                .map_err(FleetError::Interrupted)?;
+            waiting.retain(|node| *node != next);
+            let (node, count) = (&self.nodes[next], self.nodes.len());
+            let leaving: Restarting = node.post("/v1/admin/restart", &json!({}))?;
             progress(&format!(
-                "restarting {} ({} of {})",
+                "restarting {} ({} of {count})",
                 node.url(),
-                number + 1,
-                self.nodes.len()
+                count - waiting.len()
             ));
-            node.post::<Value>("/v1/admin/restart", &json!({}))?;
-            wait_for(node, progress, |status| match status.boot == before.boot {
-                true => Some(format!("{} clients left", status.clients)),
-                false => not_serving(status),
+            wait_for(node, progress, |status| {
+                (status.boot == leaving.boot).then(|| clients_left(status))
             })?;
         }
-        Ok(())
+    }
+
+    /// Waits until one look at all the nodes finds each of them serving, and none about to stop.
+    fn wait_until_steady(&self, progress: Progress<'_>) -> Result<Vec<Status>, FleetError> {
+        keep_trying(progress, || {
+            let looks = self.nodes.iter().zip(self.statuses());
+            let judged = looks.map(|(node, status)| judge(node, status, unsteady));
+            judged.collect()
+        })
     }
 
     /// A voter that restarts needs answers from both others, so all three must be seen to serve.
@@ -117,6 +144,10 @@ impl Fleet {
         for (node, status) in self.nodes.iter().zip(statuses) {
             if let Some(reason) = not_serving(status) {
                 return Err(format!("{} is {reason}", node.url()));
+            }
+            if status.world != statuses[0].world {
+                let first = self.nodes[0].url();
+                return Err(format!("{} and {first} hold different worlds", node.url()));
             }
             let is_given = |id| statuses.iter().any(|other| other.id == Some(id));
             if let Some(missing) = status
@@ -145,19 +176,63 @@ fn not_serving(status: &Status) -> Option<String> {
     })
 }
 
+fn unsteady(status: &Status) -> Option<String> {
+    not_serving(status).or_else(|| {
+        status
+            .leaving
+            .then(|| "about to stop or restart".to_owned())
+    })
+}
+
+fn clients_left(status: &Status) -> String {
+    format!("{} clients left", status.clients)
+}
+
+/// The answer to a request for a restart.
+#[derive(Deserialize)]
+struct Restarting {
+    /// Of the run that is ending.
+    boot: u32,
+}
+
+/// Why an attempt did not succeed.
+enum Setback {
+    NotYet(String),
+    Failed(ApiError),
+}
+
+fn judge(
+    node: &Api,
+    status: Result<Status, ApiError>,
+    obstacle: impl Fn(&Status) -> Option<String>,
+) -> Result<Status, Setback> {
+    match status.map(|status| (obstacle(&status), status)) {
+        Ok((None, status)) => Ok(status),
+        Ok((Some(obstacle), _)) => Err(Setback::NotYet(format!("{}: {obstacle}", node.url()))),
+        Err(error @ ApiError::NoAnswer { .. }) => Err(Setback::NotYet(error.to_string())),
+        Err(error) => Err(Setback::Failed(error)),
+    }
+}
+
 /// Waits until `obstacle` finds none.
 fn wait_for(
     node: &Api,
     progress: Progress<'_>,
     obstacle: impl Fn(&Status) -> Option<String>,
 ) -> Result<Status, FleetError> {
+    keep_trying(progress, || judge(node, node.status(), &obstacle))
+}
+
+fn keep_trying<T>(
+    progress: Progress<'_>,
+    attempt: impl Fn() -> Result<T, Setback>,
+) -> Result<T, FleetError> {
     let (start, mut reported) = (Instant::now(), Instant::now());
     loop {
-        let state = match node.status().map(|status| (obstacle(&status), status)) {
-            Ok((None, status)) => return Ok(status),
-            Ok((Some(obstacle), _)) => format!("{}: {obstacle}", node.url()),
-            Err(error @ ApiError::NoAnswer { .. }) => error.to_string(),
-            Err(error) => return Err(error.into()),
+        let state = match attempt() {
+            Ok(result) => return Ok(result),
+            Err(Setback::NotYet(state)) => state,
+            Err(Setback::Failed(error)) => return Err(error.into()),
         };
         if start.elapsed() > PATIENCE {
             return Err(FleetError::TimedOut(state));

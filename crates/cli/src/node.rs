@@ -58,8 +58,7 @@ impl Node {
                 })?;
         }
         keep_returning_memory()?;
-        // Taken now, since an upgrade replaces the file, after which the system no longer names it.
-        let program = std::env::current_exe()?;
+        let program = worldkeep_node::program_path()?;
         let successor = program.clone();
         let exit = worldkeep_node::run(config, Box::new(move || check_successor(&successor)));
         match exit.with_context(|| self.file.display().to_string())? {

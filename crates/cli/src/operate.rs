@@ -42,7 +42,11 @@ impl Drain {
             return Ok(fleet.drain(&mut progress)?);
         }
         fleet.nodes[0].post::<Value>("/v1/admin/drain", &json!({ "undo": true }))?;
-        progress(&format!("{} takes clients again", fleet.nodes[0].url()));
+        let (url, status) = (fleet.nodes[0].url(), fleet.nodes[0].status()?);
+        progress(&match status.serving {
+            true => format!("{url} takes clients again"),
+            false => format!("{url} is no longer drained, and will take clients once it serves"),
+        });
         Ok(())
     }
 }

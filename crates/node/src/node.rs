@@ -40,6 +40,7 @@ pub(crate) struct Node {
     pub boot: u32,
     pub restart: Notify,
     draining: AtomicBool,
+    leaving: AtomicBool,
 }
 
 impl Node {
@@ -50,7 +51,7 @@ impl Node {
         admission: Arc<Admission>,
     ) -> Arc<Self> {
         let seats = router.shards.iter().map(|_| Seat::default()).collect();
-        let (restart, draining) = Default::default();
+        let (restart, draining, leaving) = Default::default();
         Arc::new(Self {
             config,
             router,
@@ -61,6 +62,7 @@ impl Node {
             boot: u32::from_le_bytes(worldkeep_auth::random_bytes()),
             restart,
             draining,
+            leaving,
         })
     }
 
@@ -79,6 +81,7 @@ impl Node {
             () = self.restart.notified() => Exit::Restart,
         };
         tracing::info!(?exit, "leaving");
+        self.set_leaving();
         Ok(tokio::select! {
             _ = timeout(FAREWELL_MAX, self.step_aside()) => exit,
             () = stop_signal() => Exit::Stop,
@@ -102,6 +105,14 @@ impl Node {
         for shard in &self.router.shards {
             visit(shard, move |shard| shard.sessions.set_draining(draining)).await;
         }
+    }
+
+    pub fn set_leaving(&self) {
+        self.leaving.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.leaving.load(Ordering::Relaxed)
     }
 
     pub fn is_draining(&self) -> bool {

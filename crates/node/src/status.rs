@@ -41,6 +41,7 @@ impl Node {
             pid: std::process::id(),
             uptime_seconds: self.started.elapsed().as_secs_f64(),
             draining: self.is_draining(),
+            leaving: self.is_leaving(),
             offset: committed.offset.0,
             checksum: format!("{:016x}", committed.checksum),
             rows: committed.rows,

@@ -1,10 +1,14 @@
 //! What operators do, and what machines do to them, under load. No call may fail.
 
-use serde_json::json;
-use worldkeep_admin::Role;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+use std::os::unix::fs::symlink;
+
+use serde_json::{Value, json};
+use worldkeep_admin::{Api, Fleet, FleetError, LocalOptions, Role};
 
 use crate::load::Load;
-use crate::world::{World, eventually, fails, options};
+use crate::world::{PROGRAM, World, eventually, fails, options};
 
 fn id_of(world: &World, node: usize) -> String {
     world.cluster.config(node).id.unwrap().to_string()
@@ -44,6 +48,89 @@ fn a_rolling_restart_restarts_every_node() {
             .all(|(after, before)| *after != before)
     );
     load.finish(&mut world, 4);
+}
+
+#[test]
+fn a_rolling_restart_waits_for_a_voter_that_had_crashed_before_its_turn() {
+    let mut world = World::without_module(options().edges(1));
+    let nodes = Vec::from_iter((0..4).map(|node| world.cluster.admin(node)));
+    let fleet = Fleet { nodes };
+    let mut turns = 0;
+    let mut progress = |line: &str| {
+        if !line.starts_with("restarting") {
+            return;
+        }
+        turns += 1;
+        let is_steady = |status: &&worldkeep_admin::Status| status.serving && !status.leaving;
+        let steady = fleet.statuses().iter().flatten().filter(is_steady).count();
+        assert!(steady >= 3, "{line}, with {steady} nodes steady");
+        if turns == 1 {
+            let standby = (0..3).find(|node| *node != world.cluster.primary().unwrap());
+            world.cluster.kill(standby.unwrap());
+            world.cluster.restart(standby.unwrap()).unwrap();
+        }
+    };
+    fleet.restart_in_turn(&mut progress).unwrap();
+    assert_eq!(turns, 4);
+}
+
+#[test]
+fn a_restart_runs_the_program_that_a_link_points_at_by_then() {
+    let directory = tempfile::tempdir().unwrap();
+    let [link, successor, witness] =
+        ["current", "next", "ran"].map(|name| directory.path().join(name));
+    symlink(PROGRAM, &link).unwrap();
+    let world = World::without_module(LocalOptions::new(&link).threads(2));
+    let script = format!("#!/bin/sh\necho \"$@\" >>{witness:?}\nexec {PROGRAM:?} \"$@\"\n");
+    std::fs::write(&successor, script).unwrap();
+    let executable = std::os::unix::fs::PermissionsExt::from_mode(0o755);
+    std::fs::set_permissions(&successor, executable).unwrap();
+    std::fs::remove_file(&link).unwrap();
+    symlink(&successor, &link).unwrap();
+
+    world.run(&["rolling-restart"]);
+    let runs = std::fs::read_to_string(witness).unwrap();
+    assert_eq!(
+        runs.lines().filter(|run| !run.contains("--check")).count(),
+        3
+    );
+}
+
+/// Stands in for a node, and gives these answers in turn.
+fn scripted_node(answers: Vec<Value>) -> Api {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let node = Api::new(&listener.local_addr().unwrap().to_string(), None).unwrap();
+    std::thread::spawn(move || {
+        for (answer, socket) in answers.iter().zip(listener.incoming().flatten()) {
+            let mut request = BufReader::new(&socket);
+            (&mut request)
+                .lines()
+                .find(|line| line.as_ref().unwrap().is_empty());
+            let (body, head) = (answer.to_string(), "HTTP/1.1 200 OK\r\nconnection: close");
+            write!(
+                &socket,
+                "{head}\r\ncontent-length: {}\r\n\r\n{body}",
+                body.len()
+            )
+            .unwrap();
+            _ = request.read_to_end(&mut Vec::new());
+        }
+    });
+    node
+}
+
+#[test]
+fn a_drain_fails_if_the_node_restarts_meanwhile() {
+    let nodes = vec![scripted_node(vec![
+        json!({ "clients": 9 }),
+        json!({ "boot": 1, "draining": true, "clients": 5 }),
+        json!({ "boot": 2, "draining": false, "clients": 0 }),
+    ])];
+    let result = Fleet { nodes }.drain(&mut |_| {});
+    assert!(
+        matches!(result, Err(FleetError::DrainEnded(_))),
+        "{result:?}"
+    );
 }
 
 #[test]

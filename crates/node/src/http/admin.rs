@@ -155,6 +155,10 @@ pub(super) async fn drain(
     _: Admin,
     JsonBody(drain): JsonBody<Drain>,
 ) -> Answer {
+    if drain.undo && gateway.node.is_leaving() {
+        let message = "the node is about to stop or restart, so it takes no clients";
+        return Err(HttpError::new(StatusCode::CONFLICT, "refused", message));
+    }
     tracing::info!(draining = !drain.undo, "told to drain");
     gateway.node.set_draining(!drain.undo).await;
     Json::ok(json!({ "clients": gateway.node.client_count() }))
@@ -170,11 +174,13 @@ pub(super) async fn restart(State(gateway): Shared, _: Admin) -> Answer {
             let message = format!("the node would not start again, so it stays up: {problem}");
             HttpError::new(StatusCode::CONFLICT, "refused", message)
         })?;
+    gateway.node.set_leaving();
+    let boot = gateway.node.boot;
     tokio::spawn(async move {
         tokio::time::sleep(RESTART_DELAY).await;
         gateway.node.restart.notify_one();
     });
-    Json::ok(json!({}))
+    Json::ok(json!({ "boot": boot }))
 }
 
 #[derive(Deserialize)]
