@@ -20,6 +20,7 @@ mod once;
 mod plans;
 mod read;
 mod resume;
+mod timer_tables;
 mod topics;
 mod views;
 

@@ -7,7 +7,7 @@ use crate::history::History;
 use crate::plans::Plans;
 use crate::read::{HiddenWork, Snapshot};
 use crate::resume::{self, Allowance, Transaction};
-use crate::{Deltas, Limits, Steps, Viewer, once};
+use crate::{Deltas, Limits, Steps, Viewer, once, timer_tables};
 use hashbrown::HashSet;
 use std::fmt;
 use std::time::Duration;
@@ -296,9 +296,12 @@ impl Views {
         query: &Query,
     ) -> Result<protocol::Rows, QueryError> {
         self.request(principal, |views, budget| {
+            let snapshot = views.past.latest(world, budget);
+            if timer_tables::may_be_named(query, principal) {
+                return timer_tables::answer(snapshot, query, principal);
+            }
             let text = (query.text.as_str(), principal.admin);
             let prepared = views.plans.get(&views.past.catalog, text, budget)?;
-            let snapshot = views.past.latest(world, budget);
             once::answer(snapshot, (&prepared.plan, query), principal.identity)
         })
     }

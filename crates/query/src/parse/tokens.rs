@@ -33,8 +33,7 @@ struct Plain;
 
 impl Dialect for Plain {
     fn is_identifier_start(&self, ch: char) -> bool {
-        // The names of the engine's own tables start with `$`.
-        ch.is_ascii_alphabetic() || ch == '_' || ch == '$'
+        ch.is_ascii_alphabetic() || ch == '_'
     }
 
     fn is_identifier_part(&self, ch: char) -> bool {
@@ -92,6 +91,12 @@ fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
             }
             (Some(Token::Colon), _) => return Err(invalid("`:` must be followed by a name")),
             (Some(Token::Period), Token::Word(word)) => word.keyword = Keyword::NoKeyword,
+            // The names of the engine's own tables start with `$`.
+            (Some(Token::Word(before)), Token::Placeholder(name))
+                if matches!(before.keyword, Keyword::FROM | Keyword::JOIN) =>
+            {
+                next.token = Token::make_word(name, None);
+            }
             (_, Token::Word(word)) => screen_word(word)?,
             (Some(Token::Word(name)), Token::LParen) if name.keyword == Keyword::NoKeyword => {
                 return Err(unsupported(format!(

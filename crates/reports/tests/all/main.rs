@@ -9,4 +9,5 @@ mod operations;
 mod storage;
 #[cfg(target_os = "linux")]
 mod stuck;
+mod timers;
 mod world;

@@ -127,7 +127,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
     }
 
     fn stored(self, table: &Table) -> &'a worldkeep_state::Table {
-        self.world
+        (self.world.store())
             .table(table.id())
             .expect("a table of this schema")
     }
