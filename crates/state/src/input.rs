@@ -52,6 +52,8 @@ pub enum Input {
     Alive { node_boot: u64 },
     /// How long a node took to apply some records that held a job's step. It is not logged.
     StepCost(Duration),
+    /// Ends the hold on a restored world. A node sends it until its committed state shows that.
+    OpenWorld,
 }
 
 #[derive(Clone, Debug, PartialEq)]

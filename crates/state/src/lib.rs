@@ -7,6 +7,7 @@
 
 mod applied;
 mod found;
+mod hold;
 mod image;
 mod input;
 mod kept;

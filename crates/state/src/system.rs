@@ -67,7 +67,7 @@ impl World {
         self.counter_with_key(&counter_key(counter))
     }
 
-    fn counter_with_key(&self, key: &[u8]) -> u64 {
+    pub(crate) fn counter_with_key(&self, key: &[u8]) -> u64 {
         let row = self.known_table(COUNTERS).get(key);
         row.map_or(0, |row| timers::stored(&row[key.len()..]))
     }
@@ -98,7 +98,7 @@ impl Transaction<'_> {
         self.change_counter(true, b"timers", |last| last.checked_add(1))
     }
 
-    fn change_counter(
+    pub(crate) fn change_counter(
         &mut self,
         engine: bool,
         name: &[u8],

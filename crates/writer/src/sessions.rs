@@ -193,6 +193,12 @@ impl Writer {
                         .record(&Cause::Acknowledge(stream, acknowledged));
                 }
             }
+            Input::OpenWorld => {
+                if self.world().is_held() {
+                    let (transaction, batch) = self.ledger.begin();
+                    transaction.open_world(batch);
+                }
+            }
             Input::Alive { .. } | Input::Request { .. } | Input::StepCost(_) => {}
         }
         Ok(())
@@ -210,6 +216,10 @@ impl Writer {
         stream: Option<StreamId>,
     ) -> Result<Session, CloseReason> {
         let world = self.world();
+        if !principal.admin && world.is_held() {
+            let reason = "the world is held after a restore, until an administrator opens it";
+            return Err(CloseReason::Unavailable(reason.into()));
+        }
         if let Some(repeated) = world.stream_attached_as(attachment) {
             // Recording it again changes nothing, and repeats a receipt that may have been missed.
             return Ok(*repeated.session());
@@ -267,7 +277,9 @@ impl Writer {
             else {
                 continue;
             };
-            let expired = self.has_expired(&session);
+            // The disconnect hook may be what a held world is being mended for.
+            let expired =
+                self.has_expired(&session) && !(session.keeps_online() && self.world().is_held());
             if expired && (self.expire(session).is_err() || self.hooks_had_their_share()) {
                 // A stream that must wait for its hook is looked at again.
                 let sessions = &mut self.lead.sessions;

@@ -41,7 +41,7 @@ impl Round {
 
 impl Writer {
     pub(crate) fn can_fire_timers(&mut self) -> bool {
-        !self.disk_full && self.modules.logic().is_some()
+        !self.disk_full && self.modules.logic().is_some() && !self.world().is_held()
     }
 
     /// Takes at most half a slice, plus one firing.

@@ -1,6 +1,7 @@
 mod admission;
 mod failover;
 mod games;
+mod hold;
 mod load;
 mod publishing;
 mod requests;
