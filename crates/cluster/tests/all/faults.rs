@@ -17,6 +17,8 @@ struct Storm {
     old_disks: Vec<(Name, MemoryDisk)>,
     /// The one voter that has lost data and has not caught up since.
     forgetful: Option<Name>,
+    /// Whether entries rot on all disks, in place of one disk's losing data.
+    rots: bool,
 }
 
 impl Storm {
@@ -32,6 +34,7 @@ impl Storm {
             cluster: Cluster::new(seed, tuning, EDGES),
             old_disks: Vec::new(),
             forgetful: None,
+            rots: false,
         }
     }
 
@@ -98,9 +101,46 @@ impl Storm {
             14 | 15 => self
                 .old_disks
                 .push((voter, cluster.machine(voter).disk.copy())),
+            16..=18 if self.rots => self.rot(),
             16..=18 => self.lose_data(voter),
             _ => self.calm(),
         }
+    }
+
+    /// Each voter loses other entries than the rest, whether it is running or not.
+    fn rot(&mut self) {
+        for voter in 1..=3 {
+            let seed = self.cluster.rng.u64(..);
+            let machine = self.cluster.machine(voter);
+            // One that has yet to apply the entry must start again.
+            machine.may_stop = true;
+            (machine.disk).flip_bit_in_entry(seed, |index| index % 3 == u64::from(voter % 3));
+        }
+    }
+
+    /// Nothing may commit until one of the two disks is back.
+    fn lose_two_disks(&mut self) {
+        let cluster = &mut self.cluster;
+        let mut voters = cluster.voters.clone();
+        cluster.rng.shuffle(&mut voters);
+        cluster.isolate(voters[2]);
+        cluster.run_loaded(ms(500));
+        let kept = cluster.machine(voters[0]).disk.clone();
+        for &voter in &voters[..2] {
+            cluster.cut_power(voter);
+            cluster.machine(voter).disk = MemoryDisk::default();
+        }
+        for _ in 0..4 {
+            self.calm();
+            let pause = self.cluster.rng.u64(..1_500);
+            self.cluster.run_loaded(ms(pause));
+            let is_recovering = |voter| self.cluster.status(voter).role == Role::Recovering;
+            assert!(is_recovering(voters[0]) && is_recovering(voters[1]));
+            let voter = self.voter();
+            self.cluster.cut_power(voter);
+        }
+        self.cluster.cut_power(voters[0]);
+        self.cluster.machine(voters[0]).disk = kept;
     }
 
     fn lose_data(&mut self, voter: Name) {
@@ -188,6 +228,17 @@ impl Storm {
         self.calm();
         self.cluster.settle();
         self.forgetful = None;
+    }
+
+    /// Gives a voter that stops at a damaged entry the time to do so, and to start again.
+    fn end_despite_restarts(&mut self) {
+        self.calm();
+        self.cluster.run(ms(4_100));
+        self.end();
+        for voter in 1..=3 {
+            let fatal = self.cluster.machine(voter).fatal.take();
+            assert!(matches!(fatal, None | Some(Fatal::Unreadable(_))));
+        }
     }
 
     /// Replaces a standby that is still running, and leaves it running.
@@ -342,6 +393,24 @@ fn run(seed: u64) -> (u64, usize, u64) {
 
 #[test]
 fn no_durable_batch_is_lost_and_progress_resumes() {
+    run_seeds(|seed| _ = run(seed));
+}
+
+#[test]
+fn no_durable_batch_is_lost_to_damage_on_all_disks_or_in_silence_with_two_disks() {
+    run_seeds(|seed| {
+        let mut storm = Storm::new(seed);
+        storm.rots = seed % 4 != 0;
+        storm.blow(if storm.rots { 60 } else { 10 });
+        storm.end_despite_restarts();
+        if !storm.rots {
+            storm.lose_two_disks();
+            storm.end();
+        }
+    });
+}
+
+fn run_seeds(run: fn(u64)) {
     let seeds = std::env::var("WORLDKEEP_CLUSTER_SEEDS").unwrap_or("0..150".into());
     let (first, end) = seeds.split_once("..").expect("seeds are given as A..B");
     let seeds = Mutex::new(first.parse().unwrap()..end.parse().unwrap());

@@ -2,6 +2,7 @@
 
 mod backups;
 mod checksums;
+mod damage;
 mod disks;
 mod edges;
 mod faults;

@@ -23,6 +23,11 @@ impl Referee {
         self.history.len() as u64
     }
 
+    /// An operator has given up the later records.
+    pub fn accept_loss_after(&mut self, records: u64) {
+        self.history.truncate(records as usize);
+    }
+
     pub fn terms_led(&self) -> usize {
         self.leads.len()
     }

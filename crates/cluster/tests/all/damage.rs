@@ -1,0 +1,224 @@
+//! Damage on several disks at once, and more loss than the promises allow for.
+
+use worldkeep_cluster::{Command, CommandError, Role, Tuning};
+use worldkeep_log::{Disk, MemoryDisk};
+
+use crate::harness::{Cluster, FIRST_EDGE, Name, ms, tiny};
+
+/// A few segments on each disk, and no checkpoint but the first.
+fn long_log(seed: u64) -> Cluster {
+    let tuning = Tuning {
+        checkpoint_log_bytes: 1 << 20,
+        ..tiny()
+    };
+    with_calls(Cluster::new(seed, tuning, 0))
+}
+
+fn with_calls(mut cluster: Cluster) -> Cluster {
+    for _ in 0..250 {
+        cluster.submit(1, 400);
+        cluster.run(ms(4));
+    }
+    cluster.settle();
+    cluster
+}
+
+fn files(cluster: &mut Cluster, voter: Name, prefix: &str) -> Vec<String> {
+    let mut names = cluster.machine(voter).disk.list().unwrap();
+    names.retain(|name| name.starts_with(prefix));
+    names
+}
+
+fn flip_a_bit(cluster: &mut Cluster, voter: Name, prefix: &str, file: usize) {
+    let name = &files(cluster, voter, prefix)[file];
+    cluster.machine(voter).disk.tamper(name, |content| {
+        let used = content.iter().rposition(|&byte| byte != 0).unwrap();
+        content[used / 2] ^= 4;
+    });
+}
+
+fn restart_all(cluster: &mut Cluster, meanwhile: impl FnOnce(&mut Cluster)) {
+    (1..=3).for_each(|voter| cluster.cut_power(voter));
+    meanwhile(cluster);
+    (1..=3).for_each(|voter| cluster.start(voter));
+}
+
+/// The referee sees to it that no record is lost.
+fn assert_repairs_itself(cluster: &mut Cluster) {
+    cluster.settle();
+    cluster.run_until(ms(15_000), "repairs", |cluster| {
+        let mut counters = (1..=3).map(|voter| cluster.status(voter).counters);
+        counters.all(|it| it.scrub_passes >= 2 && it.damage_repaired == it.damage_found)
+    });
+    cluster.run(ms(100));
+    restart_all(cluster, |_| {});
+    assert!((1..=3).all(|voter| cluster.status(voter).counters.damage_found == 0));
+    cluster.settle();
+}
+
+fn waiting_for(cluster: &Cluster, voter: Name) -> String {
+    cluster.status(voter).waiting_for.unwrap()
+}
+
+#[test]
+fn three_voters_with_damage_in_different_places_mend_each_other() {
+    for seed in 0..6 {
+        let mut cluster = long_log(seed);
+        restart_all(&mut cluster, |cluster| {
+            for voter in 1..=3 {
+                flip_a_bit(
+                    cluster,
+                    voter,
+                    "log-",
+                    1 + (voter as usize + seed as usize) % 3,
+                );
+            }
+        });
+        assert_repairs_itself(&mut cluster);
+    }
+}
+
+#[test]
+fn voters_that_restart_in_turn_get_past_the_damage_of_those_that_run() {
+    let mut cluster = long_log(1);
+    (1..=3).for_each(|voter| flip_a_bit(&mut cluster, voter, "log-", voter as usize));
+    for voter in 1..=3 {
+        cluster.kill(voter);
+        cluster.start(voter);
+        cluster.settle();
+    }
+    assert_repairs_itself(&mut cluster);
+}
+
+#[test]
+fn the_scrub_finds_damage_that_nothing_reads_and_it_is_repaired_from_memory() {
+    for prefix in ["log-", "checkpoint-"] {
+        let mut cluster = long_log(2);
+        (1..=3).for_each(|voter| flip_a_bit(&mut cluster, voter, prefix, 0));
+        cluster.run(ms(12_000));
+        assert!((1..=3).all(|voter| cluster.status(voter).counters.damage_repaired == 1));
+        assert_repairs_itself(&mut cluster);
+    }
+}
+
+#[test]
+fn an_edge_loads_the_world_though_every_checkpoint_is_damaged() {
+    let mut cluster = long_log(3);
+    (1..=3).for_each(|voter| flip_a_bit(&mut cluster, voter, "checkpoint-", 0));
+    cluster.start(FIRST_EDGE);
+    assert!(cluster.round_trip(FIRST_EDGE) < ms(2_000));
+}
+
+#[test]
+fn deleted_files_are_written_again_from_memory() {
+    let mut cluster = long_log(4);
+    for voter in 1..=3 {
+        for name in files(&mut cluster, voter, "") {
+            cluster.machine(voter).disk.remove(&name).unwrap();
+        }
+    }
+    cluster.run_loaded(ms(1_500));
+    restart_all(&mut cluster, |_| {});
+    cluster.settle();
+}
+
+#[test]
+fn a_log_without_a_checkpoint_is_kept_until_one_is_put_back() {
+    let mut cluster = with_calls(Cluster::new(5, tiny(), 0));
+    let rename = |cluster: &mut Cluster, from: &str, to: &str| {
+        for voter in 1..=3 {
+            for name in files(cluster, voter, from) {
+                let disk = &cluster.machine(voter).disk;
+                disk.rename(&name, &name.replace(from, to)).unwrap();
+            }
+        }
+    };
+    restart_all(&mut cluster, |it| rename(it, "checkpoint-", "away-"));
+    cluster.run(ms(3_000));
+    assert!(waiting_for(&cluster, 1).starts_with("a checkpoint, since no voter"));
+    restart_all(&mut cluster, |it| rename(it, "away-", "checkpoint-"));
+    assert_repairs_itself(&mut cluster);
+}
+
+/// Returns the two voters whose disks were lost, with those disks. The third missed the last call.
+fn lose_two_disks(cluster: &mut Cluster) -> [(Name, MemoryDisk); 2] {
+    let [primary, standby, behind] = cluster.roles();
+    cluster.isolate(behind);
+    cluster.round_trip(primary);
+    cluster.network.cuts.clear();
+    let lost = [primary, standby].map(|voter| (voter, cluster.machine(voter).disk.clone()));
+    restart_all(cluster, |cluster| {
+        for (voter, _) in &lost {
+            cluster.machine(*voter).disk = MemoryDisk::default();
+        }
+    });
+    // They know of their loss even after they have copied the survivor's log.
+    for _ in 0..2 {
+        cluster.run(ms(3_000));
+        assert!((1..=3).all(|voter| cluster.status(voter).role == Role::Recovering));
+        restart_all(cluster, |_| {});
+    }
+    cluster.run(ms(3_000));
+    assert!((1..=3).all(|voter| waiting_for(cluster, voter).contains("accept-loss")));
+    lost
+}
+
+#[test]
+fn after_two_lost_disks_the_voters_wait_and_one_that_turns_up_saves_everything() {
+    let mut cluster = long_log(6);
+    let [(voter, disk), _] = lose_two_disks(&mut cluster);
+    cluster.kill(voter);
+    cluster.machine(voter).disk = disk;
+    cluster.start(voter);
+    cluster.settle();
+}
+
+#[test]
+fn after_two_lost_disks_an_operator_can_go_on_from_the_survivor() {
+    let mut cluster = long_log(7);
+    let records = cluster.referee.records();
+    assert_eq!(
+        cluster.command(1, Command::AcceptLoss),
+        Err(CommandError::NoLoss)
+    );
+    let [(voter, _), _] = lose_two_disks(&mut cluster);
+    cluster.referee.accept_loss_after(records);
+    (1..=3).for_each(|voter| cluster.process(voter).records_at_start = records);
+    assert_eq!(cluster.command(voter, Command::AcceptLoss), Ok(()));
+    cluster.settle();
+}
+
+#[test]
+fn an_entry_that_is_damaged_on_all_disks_is_not_skipped_in_silence() {
+    let mut cluster = long_log(8);
+    cluster.submit(1, 300);
+    cluster.run(ms(100));
+    let mut cluster = with_calls(cluster);
+    restart_all(&mut cluster, |cluster| {
+        for voter in 1..=3 {
+            let segment = &files(cluster, voter, "log-")[3];
+            cluster.machine(voter).disk.remove(segment).unwrap();
+        }
+    });
+    cluster.run(ms(5_000));
+    assert_eq!(cluster.leader(), None);
+    assert!(waiting_for(&cluster, 1).contains("voter 3 had entries up to"));
+}
+
+#[test]
+fn removal_is_advised_only_of_a_silent_voter_that_holds_no_only_copy() {
+    let mut cluster = long_log(9);
+    cluster.kill(3);
+    for (is_damaged, is_advised) in [(false, true), (true, false)] {
+        cluster.kill(2);
+        if is_damaged {
+            flip_a_bit(&mut cluster, 2, "log-", 1);
+        }
+        cluster.start(2);
+        assert!(!waiting_for(&cluster, 2).contains("remove"));
+        cluster.run(ms(2_500));
+        let words = waiting_for(&cluster, 2);
+        assert!(words.starts_with("an answer from voter 3;"), "{words}");
+        assert_eq!(words.contains("remove"), is_advised, "{words}");
+    }
+}
