@@ -87,6 +87,8 @@ pub enum Action {
     Publish(Publish),
     /// For administrators. It commits with no value, or is refused if nothing has the id.
     Timer(TimerCommand),
+    /// With the names of the losses that are agreed to.
+    PublishWithConsent(Publish, Vec<String>),
 }
 
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
@@ -100,7 +102,7 @@ pub enum TimerCommand {
 #[derive(Clone, Debug, Codec, PartialEq)]
 pub struct Publish {
     pub module: Vec<u8>,
-    /// Consent to migration steps that destroy data.
+    /// Counts for nothing, since it names no loss. It keeps its place for clients of 0.1.0.
     pub allow_data_loss: bool,
     /// Only plans the migration; the outcome is `Refusal::DryRun`.
     pub dry_run: bool,

@@ -13,6 +13,8 @@ pub const TRANSACTION_BYTES_MAX: usize = 256 << 10;
 pub const ARGUMENT_BYTES_MAX: usize = 64 << 10;
 /// A call's value or error.
 pub const RESULT_BYTES_MAX: usize = 16 << 10;
+/// The steps of a publish's plan, in words.
+pub const PLAN_BYTES_MAX: usize = 128 << 10;
 pub const TAG_BYTES_MAX: usize = 15;
 pub const MODULE_BYTES_MAX: usize = 32 << 20;
 /// Requests of one stream whose outcome the client has not acknowledged.

@@ -115,7 +115,12 @@ impl Writer {
             Action::Call { .. } => unreachable!("calls are parsed apart"),
             Action::Refuse(refusal) => self.refuse(ticket, None, refusal),
             Action::Timer(command) => self.command_timer(ticket, sender, command),
-            Action::Publish(publish) => self.begin_publish(ticket, sender.principal, publish),
+            Action::Publish(publish) => {
+                self.begin_publish(ticket, sender.principal, publish, Vec::new())
+            }
+            Action::PublishWithConsent(publish, consent) => {
+                self.begin_publish(ticket, sender.principal, publish, consent)
+            }
         }
         self.stopwatch.lap();
     }

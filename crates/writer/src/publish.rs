@@ -22,6 +22,7 @@ pub(crate) struct Publishing {
     publisher: Principal,
     module: Module,
     allow_data_loss: bool,
+    consent: Vec<String>,
     dry_run: bool,
     /// Whether a failure to compile would date from before this publish.
     is_new: bool,
@@ -36,7 +37,13 @@ impl Publishing {
 }
 
 impl Writer {
-    pub(crate) fn begin_publish(&mut self, ticket: Ticket, publisher: Principal, publish: Publish) {
+    pub(crate) fn begin_publish(
+        &mut self,
+        ticket: Ticket,
+        publisher: Principal,
+        publish: Publish,
+        consent: Vec<String>,
+    ) {
         match self.lead.publishing.as_ref().map(|current| current.ticket) {
             Some(current) if (current.request, current.epoch) == (ticket.request, ticket.epoch) => {
                 return;
@@ -62,6 +69,7 @@ impl Writer {
             publisher,
             module,
             allow_data_loss,
+            consent,
             dry_run,
             is_new: true,
             parked,
@@ -199,7 +207,11 @@ impl Writer {
         if publishing.dry_run {
             return Err(Refusal::DryRun(shortened(plan.to_string())));
         }
-        if plan.destroys_data() && !publishing.allow_data_loss {
+        if plan.destroys_data()
+            && !publishing.allow_data_loss
+            && !(plan.consent_needed().iter())
+                .all(|name| publishing.consent.iter().any(|it| it == name))
+        {
             return Err(bad(format!(
                 "it destroys data, which needs consent:\n{plan}"
             )));

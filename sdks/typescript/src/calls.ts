@@ -238,7 +238,7 @@ export class Calls {
 
   private action({ work, definition, intent }: Pending): wire.Action {
     if (!work || intent !== "Run") return { tag: "Refuse", value: { tag: "Cancelled" } };
-    if ("module" in work) return { tag: "Publish", value: work };
+    if ("module" in work) return { tag: "PublishWithConsent", value: work };
     return { tag: "Call", value: { call: this.resolve(definition), arguments: work.arguments } };
   }
 

@@ -236,13 +236,16 @@ export class Client {
     return new CallDef(name, call.parameters, call.value, call.error);
   }
 
-  /** For administrators. Resolves to the report. */
+  /** For administrators. Resolves to the report. `allowDataLoss` has names from the plan. */
   async publish(
     module: Uint8Array,
-    { allowDataLoss = false, dryRun = false } = {},
+    options: { allowDataLoss?: readonly string[] | false; dryRun?: boolean } = {},
   ): Promise<string> {
     checkSize("the module", module.length, wire.MODULE_BYTES_MAX);
-    return resultOf(this.request(PUBLISH, { module, allowDataLoss, dryRun }, 0));
+    // A bare `true` names nothing, so the world answers with the names that it needs.
+    const consent = Array.isArray(options.allowDataLoss) ? [...options.allowDataLoss] : [];
+    const publish = { module, allowDataLoss: false, dryRun: options.dryRun ?? false, consent };
+    return resultOf(this.request(PUBLISH, publish, 0));
   }
 
   /**

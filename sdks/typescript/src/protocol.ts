@@ -93,11 +93,14 @@ export const outcome = c.variants({
   Refused: refusal,
 });
 
-const publish = c.struct({ module: c.bytes, allowDataLoss: c.bool, dryRun: c.bool });
+const unconsented = { module: c.bytes, allowDataLoss: c.bool, dryRun: c.bool };
+const publish = c.struct({ ...unconsented, consent: c.list(c.string) });
 const action = c.variants({
   Call: c.struct({ call: c.u32, arguments: c.bytes }),
   Refuse: refusal,
-  Publish: publish,
+  Publish: c.struct(unconsented),
+  Timer: c.variants({ Retry: c.u64, Cancel: c.u64 }),
+  PublishWithConsent: publish,
 });
 const resume = c.struct({
   world: c.opaqueId,

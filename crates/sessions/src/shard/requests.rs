@@ -259,11 +259,13 @@ pub(super) fn screen(action: Action, admin: bool, has_room: bool) -> Result<Acti
             let problem = "the only refusal that a client may ask for is Cancelled";
             return Err(CloseReason::Malformed(problem.into()));
         }
-        Action::Publish(_) | Action::Timer(_) if !admin => {
+        Action::Publish(_) | Action::PublishWithConsent(..) | Action::Timer(_) if !admin => {
             return Ok(Action::Refuse(Refusal::Forbidden));
         }
         Action::Timer(_) => return Ok(action),
-        Action::Publish(publish) => (publish.module.len(), MODULE_BYTES_MAX),
+        Action::Publish(publish) | Action::PublishWithConsent(publish, _) => {
+            (publish.module.len(), MODULE_BYTES_MAX)
+        }
         Action::Call { arguments, .. } => (arguments.len(), ARGUMENT_BYTES_MAX),
     };
     Ok(if bytes > limit {

@@ -243,7 +243,7 @@ impl Simulation {
                         step,
                     }
                 }
-                Action::Publish(publish) => {
+                Action::Publish(publish) | Action::PublishWithConsent(publish, _) => {
                     let is_it =
                         |edition: &Edition| native_module(edition.module()) == publish.module;
                     Ask::Publish(Edition::ALL.into_iter().find(is_it).expect("an edition"))
