@@ -7,11 +7,16 @@
 use crate::calls::Ticket;
 use crate::intake::Waiting;
 use crate::sessions::Sessions;
-use crate::timers::SLICE_TIMERS_MAX;
+use crate::timers::{SLEEP_MAX, SLICE_TIMERS_MAX};
 use crate::{SLICE, Writer};
+use std::time::Duration;
 use worldkeep_protocol::Action;
 use worldkeep_schema::{Codec, Reader};
 use worldkeep_state::Input;
+
+/// While there are timers, the writer looks at them more often than this. A longer gap is an outage
+/// without a takeover: a pause, a wait for the log, a migration, or a jump of world time.
+const OUTAGE_MIN: Duration = SLEEP_MAX.saturating_mul(2);
 
 #[derive(Default)]
 pub(crate) enum Backlog {
@@ -32,9 +37,10 @@ impl Writer {
             self.end_backlog(Backlog::Uncounted);
             return false;
         }
+        let checked_at = std::mem::replace(&mut self.lead.timers_checked_at, self.ledger.time);
         match self.lead.backlog {
-            Backlog::Cleared => return false,
-            Backlog::Uncounted => self.begin_round(),
+            Backlog::Cleared if self.ledger.time.since(checked_at) <= OUTAGE_MIN => return false,
+            Backlog::Cleared | Backlog::Uncounted => self.begin_round(),
             Backlog::Firing(_) => {}
         }
         for _ in 0..SLICE_TIMERS_MAX {

@@ -47,7 +47,7 @@ use std::time::Duration;
 use timer_errors::Tallies;
 use timers::Round;
 use worldkeep_logic::{LogLine, Logic};
-use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader};
+use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader, Timestamp};
 use worldkeep_state::{Applied, CallInput, Cause, Input, Module, RecordError, World};
 
 /// One poll works on inputs for about this long, or on this many, before it proposes what it has.
@@ -93,6 +93,8 @@ struct Lead {
     foresight: Foresight,
     sessions: Sessions,
     backlog: Backlog,
+    /// World time when timers last had the chance to fire.
+    timers_checked_at: Timestamp,
     round: Round,
     runs: Runs,
     publishing: Option<Publishing>,

@@ -224,6 +224,15 @@ fn calls_wait_for_the_timers_that_waited_for_room_on_the_disks() {
 }
 
 #[test]
+fn calls_wait_for_the_timers_that_fell_due_while_the_primary_was_paused() {
+    let mut game = Game::new();
+    (0..20).for_each(|_| game.remind("due", 1000, None));
+    game.rig.pass(Duration::from_secs(2));
+    game.mend();
+    assert_eq!(game.rig.notes()[20], "mended");
+}
+
+#[test]
 fn an_administrator_can_cancel_a_timer_of_the_backlog() {
     let mut game = Game::new();
     game.come_back_from_an_outage();
