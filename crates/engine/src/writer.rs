@@ -4,7 +4,7 @@ use crate::restore::Restorer;
 use crate::world_clock::WorldClock;
 use crate::{Config, Mail, Part, Post, ToReplica, ToWriter};
 use worldkeep_cluster::Event;
-use worldkeep_schema::{Clock, Moment};
+use worldkeep_schema::{Clock, Moment, Timestamp};
 use worldkeep_writer::{CallCost, Effect, Stats, TimerErrors, Writer};
 
 pub struct WriterPart {
@@ -27,6 +27,11 @@ impl WriterPart {
         self.world_clock.reach(now, self.writer.world().time());
         let wall = self.world_clock.read(now);
         Clock { now, wall }
+    }
+
+    /// When the writer's latest record ran.
+    pub fn time(&self) -> Timestamp {
+        self.writer.world().time()
     }
 
     pub fn status(&self) -> Stats {

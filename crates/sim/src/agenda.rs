@@ -98,10 +98,20 @@ impl Agenda {
     }
 
     pub fn next(&mut self) -> Option<Event> {
-        let Reverse(due) = self.queue.pop()?;
-        self.now = due.at;
-        self.free.push(due.slot);
-        self.events[due.slot].take()
+        loop {
+            let Reverse(due) = self.queue.pop()?;
+            self.now = due.at;
+            self.free.push(due.slot);
+            if let Some(event) = self.events[due.slot].take() {
+                return Some(event);
+            }
+        }
+    }
+
+    pub fn cancel(&mut self, is_cancelled: impl Fn(&Event) -> bool) {
+        for event in &mut self.events {
+            event.take_if(|event| is_cancelled(event));
+        }
     }
 
     pub fn one_in(&mut self, odds: u32) -> bool {

@@ -46,9 +46,13 @@ impl Simulation {
                 .as_ref()
                 .map(|process| process.parts.committed.status());
             let CommittedStatus {
-                serving, offset, ..
+                serving,
+                offset,
+                checksum,
+                ..
             } = status.unwrap_or_default();
-            !self.operator.has_given_up_on(node) && (!serving || offset < goal)
+            !self.operator.has_given_up_on(node)
+                && (!serving || offset < goal || self.oracle.is_erased(checksum))
         };
         let behind: Vec<usize> = (0..self.machines.len()).filter(is_behind).collect();
         let excused = usize::from(self.phase == Phase::Outage);

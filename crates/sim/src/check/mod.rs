@@ -7,15 +7,17 @@
 pub(crate) mod model;
 mod oracle;
 mod syncs;
+mod time;
 mod watch;
 mod witness;
 
 pub(crate) use oracle::{Ask, Oracle};
 pub(crate) use syncs::{Syncs, Unsynced};
+pub(crate) use time::TimeCheck;
 pub(crate) use watch::Watch;
 pub(crate) use witness::{Question, Witness};
 
-/// The six promises, and two things that every run needs besides.
+/// The six promises, and three things that every run needs besides.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub enum Promise {
     Durable,
@@ -24,6 +26,8 @@ pub enum Promise {
     InSync,
     Once,
     OnlyTimeIsLost,
+    /// No single machine's clock moves world time.
+    Time,
     /// Once faults stop, everything comes back by itself.
     Progress,
     /// Nothing panics, spins, or stops without a cause.

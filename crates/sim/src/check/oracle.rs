@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use worldkeep_cluster::DurableBatch;
+use worldkeep_log::Position;
 use worldkeep_schema::{
     Codec, Offset, Outcome, Reader, Refusal, RequestId, StreamId, TableId, WorldId,
 };
@@ -40,6 +41,8 @@ pub(crate) struct Oracle {
     world_id: Option<WorldId>,
     /// By log index, with the checksum of the world after it.
     batches: BTreeMap<u64, (DurableBatch, u64)>,
+    /// The batches that a rollback took away, each with the checksum after it. Edges may hold them.
+    erased: Option<BTreeMap<Position, u64>>,
     commits: Vec<Commit>,
     asks: BTreeMap<RequestId, Ask>,
     outcomes: BTreeMap<RequestId, Outcome>,
@@ -58,6 +61,7 @@ impl Oracle {
             replica: World::new(),
             world_id: None,
             batches: BTreeMap::new(),
+            erased: None,
             commits: vec![Commit::default()],
             asks: BTreeMap::new(),
             outcomes: BTreeMap::new(),
@@ -66,6 +70,35 @@ impl Oracle {
             primaries: BTreeMap::new(),
             leaders: BTreeSet::new(),
         }
+    }
+
+    /// Starts again from the batches that the disks still hold.
+    pub fn roll_back(&mut self, is_kept: impl Fn(Position) -> bool) {
+        let old = std::mem::replace(self, Oracle::new());
+        (self.syncs, self.asks) = (old.syncs, old.asks);
+        (self.primaries, self.leaders) = (old.primaries, old.leaders);
+        let (world_id, mut erased) = (old.world_id.expect("a world"), BTreeMap::new());
+        for (batch, checksum) in old.batches.into_values() {
+            if is_kept(batch.position()) {
+                (self.released(world_id, &batch, &mut Tally::default())).expect("it passed before");
+            } else {
+                erased.insert(batch.position(), checksum);
+            }
+        }
+        self.erased = Some(erased);
+    }
+
+    pub fn has_rolled_back(&self) -> bool {
+        self.erased.is_some()
+    }
+
+    fn erased_checksum(&self, batch: Position) -> Option<u64> {
+        self.erased.as_ref()?.get(&batch).copied()
+    }
+
+    /// Whether this is the checksum of a world that a rollback took away.
+    pub fn is_erased(&self, checksum: u64) -> bool {
+        (self.erased.iter().flatten()).any(|(_, erased)| *erased == checksum)
     }
 
     pub fn offset(&self) -> Offset {
@@ -129,19 +162,23 @@ impl Oracle {
     }
 
     /// Checks a node's copy of the world after it applied this batch, or else after a restore.
-    pub fn check_copy(&self, index: Option<u64>, copy: &World) -> Verdict {
+    pub fn check_copy(&self, position: Option<Position>, copy: &World) -> Verdict {
         let checksum = copy.checksum();
-        let is_right = match index {
-            Some(index) => self.batches[&index].1 == checksum,
+        let is_right = match position {
+            Some(position) => {
+                let erased = self.erased_checksum(position);
+                erased.unwrap_or_else(|| self.batches[&position.index].1) == checksum
+            }
             None => {
                 self.batches.values().any(|batch| batch.1 == checksum)
+                    || self.is_erased(checksum)
                     || checksum == World::new().checksum()
             }
         };
         check!(
             Ordered,
             is_right,
-            "the world at offset {} (log index {index:?}) differs from the history",
+            "the world at offset {} ({position:?}) differs from the history",
             copy.offset()
         );
         Ok(())
@@ -159,6 +196,9 @@ impl Oracle {
             "a second world was founded"
         );
         let position = batch.position();
+        if self.erased_checksum(position).is_some() {
+            return Ok(());
+        }
         if let Some((_, (known, _))) = self.batches.range(position.index..).next() {
             check!(
                 Durable,

@@ -17,8 +17,16 @@ use crate::Tally;
 /// Something that a player has asked, and what it knew at the time.
 #[derive(Debug)]
 pub(crate) enum Question {
-    Rows { watch: Watch, offset: Offset },
-    Lookup { request: RequestId, is_own: bool },
+    Rows {
+        watch: Watch,
+        offset: Offset,
+    },
+    Lookup {
+        request: RequestId,
+        is_own: bool,
+    },
+    /// A look-up of what a rollback may have erased.
+    Outdated,
 }
 
 pub(crate) struct Witness {
@@ -35,6 +43,8 @@ pub(crate) struct Witness {
     /// The labels of calls that went into a save before they had an ID.
     saved_without_id: BTreeSet<u64>,
     last_finished: Option<RequestId>,
+    /// This process has seen commits that a rollback erased, and has not been told.
+    must_be_told: bool,
     /// The label of the last call that committed.
     pub last_committed: u64,
 }
@@ -51,6 +61,7 @@ impl Witness {
             saved_without_id: BTreeSet::new(),
             heard: BTreeSet::new(),
             last_finished: None,
+            must_be_told: false,
             last_committed: 0,
         }
     }
@@ -61,8 +72,23 @@ impl Witness {
             .extend(without_id.map(|call| call.label));
     }
 
+    /// `oracle` has gone back already.
+    pub fn rolled_back(&mut self, oracle: &Oracle) {
+        let shown = self.cache.as_ref().map(|cache| cache.0);
+        self.must_be_told = shown > Some(oracle.offset());
+        self.offset = self.offset.min(oracle.offset());
+        (self.heard).retain(|request| oracle.outcome(*request).is_some());
+        for question in self.questions.values_mut() {
+            match question {
+                Question::Rows { offset, .. } => *offset = oracle.offset().min(*offset),
+                _ => *question = Question::Outdated,
+            }
+        }
+    }
+
     /// The player's program has started afresh.
     pub fn restart(&mut self) {
+        self.must_be_told = false;
         self.cache = None;
         self.last_finished = None;
         self.questions.clear();
@@ -101,13 +127,26 @@ impl Witness {
                 broken!(InSync, "a good query was refused: {error}")
             }
             Event::Resumed => tally.add("resumes"),
+            Event::Disconnected {
+                reason: Reason::Node(CloseReason::OtherWorld),
+                ..
+            } if oracle.has_rolled_back() => {
+                tally.add("clients told of a rollback");
+                (self.must_be_told, self.last_finished) = (false, None);
+                (self.offset, self.cache) = (Offset(0), None);
+            }
             Event::Disconnected { reason, .. } => disconnected(reason, tally)?,
             Event::Stopped(reason) => check!(
                 OnlyTimeIsLost,
                 *reason == Reason::Closed,
                 "the client gave up: {reason}"
             ),
-            Event::Connected { .. } | Event::Schema => {}
+            Event::Connected { .. } => check!(
+                InSync,
+                !self.must_be_told,
+                "it was welcomed into another history than it has seen"
+            ),
+            Event::Schema => {}
             Event::Missed(_) => unreachable!("only a blocking connection misses events"),
         }
         Ok(())
@@ -217,7 +256,7 @@ impl Witness {
             let has_expired = oracle.replica.stream(request.stream).is_none();
             check!(
                 Once,
-                has_expired || self.heard.contains(&request),
+                has_expired || self.heard.contains(&request) || oracle.has_rolled_back(),
                 "the outcome of {request} was lost"
             );
             return Ok(());
@@ -270,8 +309,10 @@ impl Witness {
 
     /// Players look up only requests whose outcomes they, or another identity, have been told.
     fn found(&mut self, ticket: Ticket, found: &Found, oracle: &Oracle) -> Verdict {
-        let Some(Question::Lookup { request, is_own }) = self.questions.remove(&ticket) else {
-            broken!(Once, "an outcome was found that was not asked for");
+        let (request, is_own) = match self.questions.remove(&ticket) {
+            Some(Question::Lookup { request, is_own }) => (request, is_own),
+            Some(Question::Outdated) => return Ok(()),
+            _ => broken!(Once, "an outcome was found that was not asked for"),
         };
         match found {
             Found::Outcome(outcome) => {

@@ -8,6 +8,7 @@ mod disks;
 mod links;
 mod operator;
 mod outage;
+mod rollback;
 
 use std::time::Duration;
 
@@ -54,6 +55,7 @@ faults! {
     /// The worst case for the restart rule: the only standby with the latest commits loses them,
     /// just as the primary is cut off.
     Amnesia => "lone standby loses its disk",
+    Rollback => "all disks go back to a snapshot",
     FullDisk => "full disk",
     Pause => "process paused",
     /// One thread alone. For the log's thread, this is a sync that hangs.
@@ -68,6 +70,8 @@ faults! {
     Echo => "old messages arrive again",
     Ambush => "fault at a delicate moment",
     WallClockJump => "wall clock jump",
+    /// By up to a year, and on one machine alone in each run.
+    WrongClock => "one wrong clock",
     MonotonicJump => "monotonic clock jump",
     HandOver => "hand-over",
     Drain => "drain",
@@ -101,6 +105,8 @@ pub(crate) enum FaultEvent {
         fault: Fault,
         machine: usize,
     },
+    /// The second half of [`Fault::Rollback`].
+    RollBack(Box<rollback::Snapshot>),
     FreeDisk(usize),
     StopDraining(usize),
 }
@@ -113,6 +119,9 @@ pub(crate) struct Faults {
     damaged: u32,
     /// Some commit may be down to one copy, so no disk may be lost.
     has_rotted: bool,
+    wrong_clock: Option<usize>,
+    /// Whether clocks have gone wrong in more ways than world time is proof against.
+    pub has_upset_time: bool,
     ambush: Option<ambush::Cue>,
     /// When the last of the faults so far ends.
     pub end: Moment,
@@ -147,6 +156,7 @@ impl Simulation {
                 let length = self.agenda.span(millis(300));
                 self.inject(fault, machine, length);
             }
+            FaultEvent::RollBack(snapshot) if storms => self.roll_back(*snapshot),
             FaultEvent::CopyDisk if storms => self.copy_disk(),
             FaultEvent::Operate => self.operate(),
             FaultEvent::FreeDisk(machine) => self.free_disk(machine),
@@ -155,6 +165,7 @@ impl Simulation {
             | FaultEvent::Gust
             | FaultEvent::Forget { .. }
             | FaultEvent::Strike { .. }
+            | FaultEvent::RollBack(_)
             | FaultEvent::CopyDisk => {}
         }
     }
@@ -176,8 +187,10 @@ impl Simulation {
             Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk => {
                 self.spoil_disk(machine, fault, length)?
             }
+            Fault::Rot if self.oracle.has_rolled_back() => return None,
             Fault::Rot => self.rot_disks(machine)?,
             Fault::Amnesia => self.begin_amnesia()?,
+            Fault::Rollback => self.take_snapshot(length)?,
             Fault::FullDisk => self.fill_disks(machine, length),
             Fault::Pause | Fault::Stall => self.pause(machine, fault == Fault::Pause, until)?,
             Fault::Isolate => self.isolate(machine, until),
@@ -188,11 +201,19 @@ impl Simulation {
             Fault::Scatter => self.scatter(),
             Fault::Echo => self.echo(machine),
             Fault::Ambush => self.lay_ambush(),
+            Fault::WrongClock => {
+                let machine = *self.faults.wrong_clock.get_or_insert(machine);
+                let seconds = self.agenda.pick(&[0, 2, 600, 365 * 86_400]);
+                self.machines[machine].wall_skew_micros =
+                    self.agenda.pick(&[-1_000_000, 1_000_000]) * seconds;
+            }
             Fault::WallClockJump => {
+                self.faults.has_upset_time = true;
                 let reach = self.agenda.pick(&[100_000, 5_000_000, 600_000_000]);
                 self.machines[machine].wall_skew_micros = self.agenda.random.i64(-reach..reach);
             }
             Fault::MonotonicJump => {
+                self.faults.has_upset_time = true;
                 let process = self.machines[machine].process.as_mut()?;
                 let jump = self.agenda.span(millis(60_000)).as_micros() as u64;
                 process.clock_lead_micros = process.clock_lead_micros.wrapping_add(jump);

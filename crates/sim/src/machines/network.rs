@@ -56,6 +56,10 @@ impl Network {
         );
     }
 
+    pub fn forget_past(&mut self) {
+        self.past.clear();
+    }
+
     pub fn last_cut_end(&self) -> Moment {
         self.cuts
             .values()

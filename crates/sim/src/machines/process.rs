@@ -10,7 +10,7 @@ use worldkeep_schema::{Moment, Offset, WorldId};
 
 use super::{MachineEvent, Upward};
 use crate::agenda::{Agenda, Event};
-use crate::check::Unsynced;
+use crate::check::{TimeCheck, Unsynced};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum Thread {
@@ -79,6 +79,8 @@ pub(crate) struct Process {
     pub world_id: Option<WorldId>,
     /// What was durable when it started. A voter must have all that before it serves.
     pub offset_at_start: Offset,
+    pub predates_rollback: bool,
+    pub time_check: TimeCheck,
 }
 
 impl Process {
@@ -109,6 +111,8 @@ impl Process {
             term_appended: 0,
             world_id: None,
             offset_at_start,
+            predates_rollback: false,
+            time_check: TimeCheck::default(),
         };
         for thread in process.threads() {
             process.wake(thread, agenda.now, agenda);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use worldkeep_cluster::{Event as ReplicaEvent, Peer, Restore, Role};
+use worldkeep_cluster::{Event as ReplicaEvent, Fatal, Peer, Restore, Role};
 use worldkeep_engine::{Link, Mail, Part, Post, ToCommitted, ToReplica, ToWriter};
 use worldkeep_log::{Done, Job};
 use worldkeep_schema::{Clock, Moment, Timestamp};
@@ -109,7 +109,17 @@ impl Simulation {
             .as_mut()
             .expect("it has posted mail");
         let tally = &mut self.agenda.tally;
+        let true_time = Timestamp(EPOCH_MICROS + self.agenda.now.0 as i64);
         match mail {
+            Mail::Writer(ToWriter::Time(Some(bounds))) => {
+                process.time_check.vouched_for(bounds.earliest, true_time)
+            }
+            Mail::Replica(ToReplica::Event(ReplicaEvent::Propose { .. }))
+                if !self.faults.has_upset_time =>
+            {
+                let writer = &process.voter.as_ref().expect("a voter proposes").writer;
+                process.time_check.proposed(writer.time(), true_time)?;
+            }
             Mail::Disk(job) => {
                 if let Job::Append(entries) = job
                     && let Some(last) = entries.last()
@@ -170,9 +180,15 @@ impl Simulation {
         Ok(())
     }
 
-    /// A node may stop only because its disk failed, or because it was replaced.
+    /// A node may stop only because its disk failed, it was replaced, or its history was erased.
     fn exit(&mut self, machine: usize, message: &str) -> Verdict {
-        if self.machines[machine].disk.is_failing() {
+        let process = self.machines[machine].process.as_ref();
+        if process.is_some_and(|process| process.predates_rollback)
+            && message == Fatal::HistoryChanged.to_string()
+        {
+            self.agenda.tally.add("edges stopped by a rollback");
+            self.stop(machine, Death::Killed, millis(100));
+        } else if self.machines[machine].disk.is_failing() {
             self.agenda.tally.add("processes stopped in mid-write");
             self.meet_doom(machine);
         } else {
@@ -217,8 +233,8 @@ impl Process {
             message,
             ToCommitted::Durable(_) | ToCommitted::Restore(Restore::End)
         );
-        let index = if let ToCommitted::Durable(batch) = &message {
-            Some(batch.position().index)
+        let position = if let ToCommitted::Durable(batch) = &message {
+            Some(batch.position())
         } else {
             None
         };
@@ -228,7 +244,7 @@ impl Process {
             return Ok(());
         };
         if changes_world {
-            oracle.check_copy(index, world)?;
+            oracle.check_copy(position, world)?;
         }
         if starts_serving && self.voter.is_some() {
             let (offset, needed) = (world.offset(), self.offset_at_start);
