@@ -3,6 +3,7 @@
 use crate::Saved;
 use crate::cache::RowTypes;
 use crate::catalog::SharedCatalog;
+use crate::token::{TokenRequest, TokenSource};
 use std::sync::Arc;
 use std::time::Duration;
 use worldkeep_schema::Row;
@@ -32,6 +33,7 @@ pub struct Config {
     pub retry_delay_max: Duration,
     /// Makes the choice of nodes and the jitter repeatable. Give each client its own.
     pub seed: Option<u64>,
+    pub(crate) token_source: Option<TokenSource>,
     pub(crate) row_types: RowTypes,
     pub(crate) catalog: SharedCatalog,
 }
@@ -49,6 +51,7 @@ impl Config {
             silence_max: 3 * worldkeep_protocol::HEARTBEAT_PERIOD,
             retry_delay_max: Duration::from_secs(2),
             seed: None,
+            token_source: None,
             row_types: RowTypes::default(),
             catalog: SharedCatalog::default(),
         }
@@ -57,6 +60,15 @@ impl Config {
     #[must_use]
     pub fn token(mut self, token: impl Into<String>) -> Self {
         self.token = token.into();
+        self
+    }
+
+    /// `ask` is called when a node refuses the client's token, as when it has expired since the
+    /// last connection. It runs inside a poll, so it should hand slow work to another thread. The
+    /// client waits for the answer with its cache and its calls, and stops if that is refused too.
+    #[must_use]
+    pub fn fresh_token(mut self, ask: impl Fn(TokenRequest) + Send + Sync + 'static) -> Self {
+        self.token_source = Some(Arc::new(ask));
         self
     }
 

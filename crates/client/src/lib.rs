@@ -19,6 +19,7 @@ mod event;
 mod net;
 mod queries;
 mod saved;
+mod token;
 
 pub use cache::{Cache, Change, Changes, DynamicRow, Table};
 pub use client::{Client, Effect, Handler, Status};
@@ -28,6 +29,7 @@ pub use event::{Cause, Event, Finished, QueryRows, Ticket, Update};
 #[cfg(feature = "net")]
 pub use net::{ClientId, Conditions, Connection, Pool, SocketOptions, Trust, Waker};
 pub use saved::{Intent, Saved, SavedCall, SavedRequest};
+pub use token::TokenRequest;
 pub use worldkeep_protocol as protocol;
 pub use worldkeep_protocol::{
     CloseReason, Found, Publish, Query, QueryChange, QueryError, QueryId,

@@ -5,6 +5,7 @@
 //! time. Once it has asked to disconnect, the driver must tell it nothing more of that one.
 
 use super::{Client, Handler};
+use crate::token::Answer;
 use crate::{Event, Reason};
 use std::time::Duration;
 use worldkeep_protocol::{
@@ -12,6 +13,9 @@ use worldkeep_protocol::{
     MESSAGE_BYTES_MAX, QueryError, VERSION,
 };
 use worldkeep_schema::{Codec, Moment, Offset};
+
+/// How often to look whether the game has answered a request for a token.
+const TOKEN_RECHECK: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Effect {
@@ -104,6 +108,7 @@ impl Client {
     /// again, with its cache, queries and pending calls.
     pub fn reconnect(&mut self) {
         self.session.wish = Some(Wish::Reconnect);
+        self.rest.renewal.start_afresh();
         if self.session.phase == Phase::Stopped {
             self.session.phase = Phase::Offline;
         }
@@ -200,6 +205,23 @@ impl Client {
         }
         match self.session.phase {
             Phase::Offline if self.session.due <= now => {
+                match self.rest.renewal.answer() {
+                    None => {}
+                    Some(Answer::Token(token)) => self.set_token(token),
+                    Some(Answer::NotYet) => {
+                        self.session.due = now + TOKEN_RECHECK;
+                        return None;
+                    }
+                    Some(Answer::Never) => {
+                        let why = "its token was refused, and the game gave it no other";
+                        self.lose(
+                            now,
+                            Reason::Node(CloseReason::Unauthenticated(why.into())),
+                            handler,
+                        );
+                        return None;
+                    }
+                }
                 self.enter(Phase::Opening, now, self.rest.dialer.patience());
                 Some(Effect::Connect { node: self.node() })
             }
@@ -359,6 +381,9 @@ impl Client {
             Reason::Node(CloseReason::Superseded) => {
                 self.rest.calls.evicted();
                 Recovery::Elsewhere
+            }
+            Reason::Node(CloseReason::Unauthenticated(_)) if self.rest.renewal.ask() => {
+                Recovery::Here
             }
             Reason::Node(close) if close.is_temporary() => Recovery::Elsewhere,
             Reason::Closed => {

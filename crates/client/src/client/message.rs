@@ -112,6 +112,7 @@ impl Client {
         let lost = self.rest.calls.welcomed(&welcome, extension)?;
         self.enter_term(extension.term);
         self.rest.identity = Some(welcome.identity);
+        self.rest.renewal.start_afresh();
         if let Some(token) = welcome.token {
             self.rest.token = token;
         }

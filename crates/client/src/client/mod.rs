@@ -14,6 +14,7 @@ use crate::calls::{Calls, Work};
 use crate::catalog::{Catalog, SharedCatalog, Target};
 use crate::dialer::Dialer;
 use crate::queries::{QUERY_BYTES_MAX, Queries, Questions};
+use crate::token::Renewal;
 use crate::{Cache, Changes, Config, Error, Event, Reason, Saved, Ticket};
 use drive::{Phase, Session};
 use std::sync::Arc;
@@ -56,6 +57,7 @@ struct Rest {
     changes: Changes,
     nodes: Arc<[String]>,
     token: String,
+    renewal: Renewal,
     presence: bool,
     pending_calls_max: usize,
     silence_max: Duration,
@@ -95,6 +97,7 @@ impl Client {
             changes: Changes::default(),
             nodes: config.nodes,
             token: config.token,
+            renewal: Renewal::new(config.token_source),
             presence: config.presence,
             pending_calls_max: config.pending_calls_max,
             silence_max: config.silence_max,
@@ -164,7 +167,7 @@ impl Client {
         Some(&self.rest.catalog.as_ref()?.schema)
     }
 
-    /// After a guest's first welcome this is the token to come back with.
+    /// The token to come back with. A guest gets a fresh one with each [`Event::Connected`].
     pub fn token(&self) -> &str {
         &self.rest.token
     }

@@ -167,3 +167,29 @@ fn closing_says_goodbye_and_does_not_wait_for_ever() {
     assert_eq!(harness.effects(), [Effect::Disconnect]);
     assert_eq!(harness.client.stop_reason(), Some(&Reason::Closed));
 }
+
+#[test]
+fn a_refused_token_is_replaced_once_by_the_game_while_the_client_waits() {
+    let (asked, requests) = std::sync::mpsc::channel();
+    let ask = move |request| asked.send(request).unwrap();
+    let mut harness = Harness::live(config().token("old").fresh_token(ask));
+    let refuse = |harness: &mut Harness| {
+        let expired = CloseReason::Unauthenticated("the token has expired".into());
+        harness.receive(Frame::from(10).message(ServerMessage::Close(expired)));
+    };
+    harness.cut();
+    assert_eq!(harness.greet().token, "old");
+    refuse(&mut harness);
+    let request = requests.try_recv().unwrap();
+    for _ in 0..10 {
+        harness.now = harness.now + Duration::from_secs(1);
+        let effects = harness.effects();
+        assert!(effects.iter().all(|effect| *effect == Effect::Disconnect));
+    }
+    request.answer("new");
+    let hello = harness.greet();
+    assert_eq!(hello.token, "new");
+    assert!(hello.resume.is_some_and(|resume| resume.offset.is_some()));
+    refuse(&mut harness);
+    assert!(harness.client.stop_reason().is_some() && requests.try_recv().is_err());
+}
