@@ -25,6 +25,8 @@ pub const VERSION: u32 = 1;
 pub const PATH: &str = "/v1/connect";
 /// The largest WebSocket message from a player.
 pub const MESSAGE_BYTES_MAX: usize = 256 << 10;
+/// What the lists in one [`ClientMessage`] may take of a node's memory.
+pub const DECODED_BYTES_MAX: u32 = 1 << 20;
 /// The largest WebSocket message from an administrator after the Welcome, which fits a module.
 pub const ADMIN_MESSAGE_BYTES_MAX: usize = limits::MODULE_BYTES_MAX + MESSAGE_BYTES_MAX;
 /// The largest frame that a client must accept.

@@ -44,11 +44,13 @@ pub(crate) fn read_list<'a, T>(
     mut read_element: impl FnMut(&mut Reader<'a>) -> Result<T, DecodeError>,
 ) -> Result<Vec<T>, DecodeError> {
     let length = reader.length()?;
+    reader.take_room(length.saturating_mul(size_of::<T>()))?;
     reader.nested(|reader| {
         let mut list = Vec::with_capacity(length.min(LIST_RESERVE_MAX));
         for _ in 0..length {
             list.push(read_element(reader)?);
         }
+        list.shrink_to_fit();
         Ok(list)
     })
 }
@@ -202,6 +204,7 @@ impl<T: Codec> Codec for Box<T> {
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        reader.take_room(size_of::<T>())?;
         reader.nested(T::decode).map(Box::new)
     }
 }

@@ -2,6 +2,7 @@
 
 /// Bounds the stack that a recursive message can use. Each level of a type takes one.
 const NESTING_MAX: u8 = 64;
+const UNLIMITED: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum DecodeError {
@@ -19,6 +20,8 @@ pub enum DecodeError {
     UnknownColumn,
     #[error("values are nested too deeply")]
     TooDeep,
+    #[error("it would take too much memory")]
+    TooLarge,
     #[error("it was written in another type")]
     OtherType,
 }
@@ -27,6 +30,8 @@ pub enum DecodeError {
 pub struct Reader<'a> {
     rest: &'a [u8],
     nesting: u8,
+    /// How many more bytes of memory lists and boxes may take.
+    room: u32,
 }
 
 impl<'a> Reader<'a> {
@@ -35,7 +40,31 @@ impl<'a> Reader<'a> {
         Reader {
             rest: bytes,
             nesting: 0,
+            room: UNLIMITED,
         }
+    }
+
+    /// Runs `read`, and also returns about how much memory its value takes. One byte of input can
+    /// become dozens, so lists and boxes may take no more than `room` bytes.
+    pub fn within<T>(
+        &mut self,
+        room: u32,
+        read: impl FnOnce(&mut Self) -> Result<T, DecodeError>,
+    ) -> Result<(T, usize), DecodeError> {
+        let (start, outer_room) = (self.rest, std::mem::replace(&mut self.room, room));
+        let value = read(self);
+        let taken = room - std::mem::replace(&mut self.room, outer_room);
+        Ok((value?, self.read_since(start).len() + taken as usize))
+    }
+
+    /// Comes before memory is allocated for a value.
+    #[inline]
+    pub(crate) fn take_room(&mut self, bytes: usize) -> Result<(), DecodeError> {
+        if self.room != UNLIMITED {
+            let left = (self.room as usize).checked_sub(bytes);
+            self.room = left.ok_or(DecodeError::TooLarge)? as u32;
+        }
+        Ok(())
     }
 
     /// The bytes not read yet.

@@ -3,7 +3,9 @@
 use super::requests::{Worth, screen};
 use super::{ConnectionId, Phase, Shard};
 use crate::messages::{Greeting, Question, Read};
-use worldkeep_protocol::{ClientMessage, CloseReason, Hello, HelloExtension, VERSION};
+use worldkeep_protocol::{
+    ClientMessage, CloseReason, DECODED_BYTES_MAX, Hello, HelloExtension, VERSION,
+};
 use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader};
 
 /// Messages that change nothing, in one sweep's time. A reconnect repeats a window of requests.
@@ -38,13 +40,21 @@ impl Shard {
             match self.connections[id.0 as usize].phase {
                 Phase::Ended => return Ok(()),
                 Phase::Greeting => {
-                    let (hello, extension) = read_hello(&mut reader)?;
+                    check_version(reader.clone())?;
+                    let (message, held) = decode(&mut reader)?;
+                    let (hello, extension) = match message {
+                        ClientMessage::Hello(hello) => (hello, None),
+                        ClientMessage::ExtendedHello(hello, extension) => (hello, Some(extension)),
+                        _ => unreachable!("its variant was checked"),
+                    };
+                    self.connections[id.0 as usize].hello_bytes = held;
                     self.greet(clock, id.0, hello, extension)?;
+                    self.count_held(held);
                 }
                 Phase::Opening => return Err(malformed("a message came before the Welcome")),
                 Phase::Live(_) => {
-                    let message = ClientMessage::decode(&mut reader).map_err(undecodable)?;
-                    self.obey(clock.now, id.0, message, before - reader.rest().len())?;
+                    let (message, held) = decode(&mut reader)?;
+                    self.obey(clock.now, id.0, message, before - reader.rest().len(), held)?;
                 }
             }
             if reader.is_empty() {
@@ -86,13 +96,21 @@ impl Shard {
         slot: u32,
         message: ClientMessage,
         bytes: usize,
+        held: usize,
     ) -> Result<(), CloseReason> {
         let connection = &mut self.connections[slot as usize];
         let Phase::Live(session) = &mut connection.phase else {
             unreachable!("the caller checked the phase");
         };
         connection.heard_at = now;
-        let mut read = |read| session.reads.push(read, bytes).map(|()| Worth::Something);
+        let mut held_for_reads = 0;
+        let mut read = |read| {
+            held_for_reads = held;
+            session
+                .reads
+                .push(read, bytes, held)
+                .map(|()| Worth::Something)
+        };
         let mark = match message {
             ClientMessage::MarkedRequest(_, mark) => Some(mark),
             _ => None,
@@ -131,6 +149,7 @@ impl Shard {
             ));
         }
         self.advance_session(slot);
+        self.count_held(held_for_reads);
         Ok(())
     }
 
@@ -154,17 +173,19 @@ impl Shard {
 }
 
 /// Reads the version before the rest, which another version may lay out differently.
-fn read_hello(reader: &mut Reader<'_>) -> Result<(Hello, Option<HelloExtension>), CloseReason> {
-    let variant = reader.byte().map_err(undecodable)?;
-    if variant != HELLO && variant != EXTENDED_HELLO {
+fn check_version(mut reader: Reader<'_>) -> Result<(), CloseReason> {
+    if ![HELLO, EXTENDED_HELLO].contains(&reader.byte().map_err(undecodable)?) {
         return Err(malformed("the first message must be a Hello"));
     }
-    if u32::decode(&mut reader.clone()).map_err(undecodable)? != VERSION {
-        return Err(CloseReason::UnsupportedVersion { supported: VERSION });
+    match u32::decode(&mut reader).map_err(undecodable)? {
+        VERSION => Ok(()),
+        _ => Err(CloseReason::UnsupportedVersion { supported: VERSION }),
     }
-    let hello = Hello::decode(reader).map_err(undecodable)?;
-    let extension = (variant == EXTENDED_HELLO).then(|| HelloExtension::decode(reader));
-    Ok((hello, extension.transpose().map_err(undecodable)?))
+}
+
+/// Also returns the memory that the message takes.
+fn decode(reader: &mut Reader<'_>) -> Result<(ClientMessage, usize), CloseReason> {
+    (reader.within(DECODED_BYTES_MAX, ClientMessage::decode)).map_err(undecodable)
 }
 
 fn malformed(problem: &str) -> CloseReason {
@@ -172,5 +193,10 @@ fn malformed(problem: &str) -> CloseReason {
 }
 
 fn undecodable(error: DecodeError) -> CloseReason {
-    CloseReason::Malformed(error.to_string())
+    match error {
+        DecodeError::TooLarge => CloseReason::TooLarge {
+            limit: DECODED_BYTES_MAX.into(),
+        },
+        _ => CloseReason::Malformed(error.to_string()),
+    }
 }

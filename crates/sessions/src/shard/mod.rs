@@ -115,6 +115,8 @@ struct Connection {
     /// Whether committed state knows this slot. It is not reused until it has been forgotten.
     is_viewer: bool,
     admin: bool,
+    /// The memory that its Hello takes until the Welcome.
+    hello_bytes: usize,
     sealed: SealedFrames,
     blocked: Option<Blocked>,
     heard_at: Moment,
@@ -133,6 +135,7 @@ struct Blocked {
 }
 
 #[derive(Default)]
+#[expect(clippy::large_enum_variant, reason = "nearly all connections are live")]
 enum Phase {
     Greeting,
     Opening,

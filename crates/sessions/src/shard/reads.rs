@@ -11,14 +11,25 @@ const WAITING_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct Reads {
-    waiting: VecDeque<(Read, usize)>,
+    waiting: VecDeque<Waiting>,
+    /// As they were sent, which is what a client can keep count of.
     waiting_bytes: usize,
-    under_way: bool,
+    /// The memory that they take, the one under way included.
+    held_bytes: usize,
+    /// Its part of `held_bytes`.
+    under_way: Option<usize>,
+}
+
+struct Waiting {
+    read: Read,
+    bytes: usize,
+    held: usize,
 }
 
 impl Reads {
-    pub fn push(&mut self, read: Read, bytes: usize) -> Result<(), CloseReason> {
-        self.waiting.push_back((read, bytes));
+    pub fn push(&mut self, read: Read, bytes: usize, held: usize) -> Result<(), CloseReason> {
+        self.waiting.push_back(Waiting { read, bytes, held });
+        self.held_bytes += held;
         self.waiting_bytes += bytes;
         if self.waiting.len() > WAITING_MAX || self.waiting_bytes > WAITING_BYTES_MAX {
             return Err(CloseReason::OverLimit(format!(
@@ -28,22 +39,22 @@ impl Reads {
         Ok(())
     }
 
-    pub fn waiting_bytes(&self) -> usize {
-        self.waiting_bytes
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
     }
 
     /// The next read, if it may start.
     pub fn start(&mut self) -> Option<Read> {
-        if self.under_way {
+        if self.under_way.is_some() {
             return None;
         }
-        let (read, bytes) = self.waiting.pop_front()?;
+        let Waiting { read, bytes, held } = self.waiting.pop_front()?;
         self.waiting_bytes -= bytes;
-        self.under_way = true;
+        self.under_way = Some(held);
         Some(read)
     }
 
     pub fn finish(&mut self) {
-        self.under_way = false;
+        self.held_bytes -= self.under_way.take().unwrap_or(0);
     }
 }

@@ -13,6 +13,7 @@ const QUIET_MAX: Duration = HEARTBEAT_PERIOD.saturating_sub(Duration::from_milli
 const HIGH_WATER_PERIOD: Duration = Duration::from_secs(5);
 /// Connections that a draining shard sends away in each slice.
 const DRAINED_PER_SLICE: usize = 25;
+const COUNTED_AT_ONCE_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct Sweep {
@@ -66,6 +67,16 @@ impl Shard {
         Some(self.sweep.due)
     }
 
+    /// Large messages can arrive faster than the sweep would find them, so they count at once.
+    pub(super) fn count_held(&mut self, bytes: usize) {
+        if bytes >= COUNTED_AT_ONCE_BYTES {
+            self.sweep.queued_bytes[self.sweep.slice] += bytes;
+            if self.sweep.queued_bytes() > self.config.queued_bytes_max {
+                self.drop_largest_holders();
+            }
+        }
+    }
+
     fn visit(&mut self, now: Moment, slot: usize, to_drain: &mut usize) -> Result<(), CloseReason> {
         let (connection, frame) = (&mut self.connections[slot], &mut self.frames[slot]);
         let silence = now.since(connection.heard_at);
@@ -113,12 +124,14 @@ impl Shard {
 
     fn queued_bytes(&self, slot: usize) -> usize {
         let connection = &self.connections[slot];
-        let Phase::Live(session) = &connection.phase else {
-            return 0;
+        let session = match &connection.phase {
+            Phase::Live(session) => session,
+            Phase::Opening => return connection.hello_bytes,
+            Phase::Greeting | Phase::Ended => return 0,
         };
         let blocked_bytes = connection.blocked.map_or(0, |blocked| blocked.bytes);
         let outgoing = self.frames[slot].bytes().len() + connection.sealed.bytes() + blocked_bytes;
-        outgoing + session.reads.waiting_bytes()
+        outgoing + session.reads.held_bytes()
     }
 
     /// Stalled connections go first, so that a healthy client keeps its snapshot.

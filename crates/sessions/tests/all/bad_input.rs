@@ -176,3 +176,27 @@ fn damaged_messages_never_harm_another_client() {
     }
     assert_eq!(rig.heard(bystander).transactions.len(), 3_000);
 }
+
+#[test]
+fn messages_count_for_the_memory_that_they_take_once_decoded() {
+    let mut rig = Rig::new(Config {
+        queued_bytes_max: 2 << 20,
+        ..Config::default()
+    });
+    let mut greet = |player, parameters| {
+        let mut hello = hello(player, &[NOTES]);
+        hello.queries[0].1.parameters = vec![(String::new(), false.into()); parameters];
+        let peer = rig.connect();
+        rig.send(peer, &ClientMessage::Hello(hello));
+        peer
+    };
+    let huge = greet(1, 86_000);
+    let large: Vec<_> = (2..12).map(|player| greet(player, 16_000)).collect();
+    rig.run_ms(3);
+    let too_large = CloseReason::TooLarge {
+        limit: DECODED_BYTES_MAX.into(),
+    };
+    assert_eq!(rig.heard(huge).close_reason(), Some(&too_large));
+    let dropped = |peer: &&_| rig.heard(**peer).close_reason() == Some(&CloseReason::Lagging);
+    assert_eq!(large.iter().filter(dropped).count(), 8, "two of 0.9 MB fit");
+}
