@@ -1,0 +1,19 @@
+# Stale builds
+
+**Problem.** Cargo compares file times. Source that was unpacked from an archive to roll back counted as built, so
+`worldkeep publish DIR` sent the release that it was meant to undo. The same can happen to a path dependency, and to two
+crates of one name that share a target directory.
+
+**Chosen.** Beside each artifact of a local package lies a record of the hashes of its source files. If Cargo finds an
+artifact built, and a file that is no newer than it has other contents, that package is cleaned and built again. A lock
+covers the build and the reading of its result.
+
+These were only reasoned about:
+
+- Cargo's `checksum-freshness` does exactly this, but is unstable.
+- Cleaning the local packages before every build rebuilds the SDK at each save, when that is a path dependency.
+- Touching the files changes the user's tree, and fails on one that is read-only.
+- One record for the whole module misses a dependency that another game has rebuilt in between.
+
+The list of files is Cargo's own, so a file that a build script reads counts only if the script names it with
+`rerun-if-changed`.
