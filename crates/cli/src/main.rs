@@ -9,6 +9,7 @@ macro_rules! show {
 
 mod accept_loss;
 mod backup;
+mod call;
 mod develop;
 mod init;
 mod local;

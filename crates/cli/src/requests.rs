@@ -6,9 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use serde_json::Value;
-use worldkeep_admin::{Api, PublishOptions};
+use worldkeep_admin::{Api, ApiError, Fleet, PublishOptions};
 use worldkeep_auth::Signer;
 
+use crate::call;
 use crate::target::{DEFAULT_KEYS, Target, ready_node};
 use crate::terminal::{print_table, printable, printable_line, progress};
 
@@ -48,7 +49,14 @@ impl Publish {
             allow_data_loss: self.allow_data_loss,
             dry_run: self.dry_run,
         };
-        show!("{}", printable(node.publish(&module, options)?.trim_end()));
+        let report = node.publish(&module, options).inspect_err(|error| {
+            let is_unknown =
+                matches!(error, ApiError::Refused { code, .. } if code == "outcome_unknown");
+            if !self.dry_run && (is_unknown || matches!(error, ApiError::NoAnswer { .. })) {
+                progress("the module may have been published; a dry run shows what is left to do");
+            }
+        })?;
+        show!("{}", printable(report.trim_end()));
         Ok(())
     }
 }
@@ -67,11 +75,15 @@ struct Asker {
 
 impl Asker {
     fn node(&self) -> Result<Api> {
+        ready_node(self.fleet()?)
+    }
+
+    fn fleet(&self) -> Result<Fleet> {
         let Some(player) = &self.player else {
-            return ready_node(self.target.fleet()?);
+            return self.target.fleet();
         };
         let token = Signer::for_players(&self.target.keys)?.sign(player, Duration::from_secs(300));
-        ready_node(self.target.fleet_as(Some(&token))?)
+        self.target.fleet_as(Some(&token))
     }
 }
 
@@ -95,21 +107,23 @@ pub struct Call {
 impl Call {
     pub fn run(self) -> Result<()> {
         let arguments = parse_json(&self.arguments)?;
-        let answer =
-            self.asker
-                .node()?
-                .call_as(self.request_id.as_deref(), &self.name, arguments)?;
+        let answer = call::settle(self.asker.fleet()?, self.request_id, &self.name, &arguments)?;
         let committed = answer["outcome"] == "committed";
         if self.asker.json {
             show!("{}", printable_line(&answer.to_string()));
         } else if committed {
             progress(&format!("committed at offset {}", answer["offset"]));
-            show!("{}", printable_line(&answer["value"].to_string()));
+            match answer.get("value") {
+                Some(value) => show!("{}", printable_line(&value.to_string())),
+                None => progress("its value cannot be shown, since the call's types have changed"),
+            }
+        }
+        let message = answer["message"].as_str().unwrap_or_default();
+        if answer["outcome"] == "gone" {
+            call::exit_in_doubt(message);
         }
         if !committed {
-            bail!(printable_line(
-                answer["message"].as_str().unwrap_or_default()
-            ));
+            bail!(printable_line(message));
         }
         Ok(())
     }

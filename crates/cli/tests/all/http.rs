@@ -8,7 +8,7 @@ use worldkeep_schema::limits::RESULT_BYTES_MAX;
 
 use crate::world::{World, eventually, options, refusal};
 
-fn open_stream(api: &Api) -> impl Fn(u64) -> String + use<> {
+pub fn open_stream(api: &Api) -> impl Fn(u64) -> String + use<> {
     let opened: Value = api.post("/v1/streams", &json!({})).unwrap();
     move |sequence| format!("{}-{sequence}", opened["stream"].as_str().unwrap())
 }
@@ -85,10 +85,12 @@ fn outcomes_are_for_their_owner_and_a_cancel_is_final() {
     let bought = buy(&owner, &id(1));
     assert_eq!(look_up(&owner, id(1)), bought);
     assert_eq!(look_up(&other, id(1))["outcome"], "gone");
+    let body = json!({ "arguments": ["stall"], "request_id": id(2) });
     assert_eq!(
-        refusal(other.call_as(Some(&id(2)), "buy", json!(["stall"]))),
+        refusal(other.post("/v1/call/buy", &body)),
         (410, "stream_gone".into())
     );
+    assert_eq!(buy(&other, &id(2))["outcome"], "gone");
 
     let cancel = |id: String| {
         owner

@@ -8,6 +8,7 @@ mod http;
 mod load;
 mod operations;
 mod other_worlds;
+mod outcomes;
 mod output;
 mod security;
 mod sign_in;

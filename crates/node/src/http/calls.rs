@@ -2,21 +2,28 @@
 //!
 //! Repeating a call under its request ID, on any node, gives the first outcome and runs nothing.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
 use worldkeep_engine::SignedIn;
-use worldkeep_protocol::{Action, Found};
+use worldkeep_protocol::{Action, Found, Origin};
 use worldkeep_schema::limits::ARGUMENT_BYTES_MAX;
 use worldkeep_schema::{
-    CallDef, Outcome, Reader, Refusal, RequestId, Schema, StreamId, Type, Value,
+    CallDef, Codec, Outcome, Reader, Refusal, RequestId, Schema, StreamId, Type, Value,
 };
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::error::{Answer, Json};
 use super::extract::{Caller, JsonBody, Options};
 use super::session::{PATIENCE, Session};
 use super::{Gateway, HttpError, Shared};
+
+/// For a look-up in place of a request that could not be made, which has had its own wait.
+const LOOK_UP_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -25,7 +32,7 @@ pub(super) struct CallBody {
     request_id: Option<String>,
 }
 
-/// An outcome does not record its call, so decoding its value takes the call's name.
+/// Names the call that the outcome is expected to be of. Otherwise its result stays encoded.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct DecodeAs {
@@ -64,10 +71,13 @@ pub(super) async fn call(
         .as_deref()
         .map(parse_request_id)
         .transpose()?;
-    let arguments = body.arguments.unwrap_or(json!({}));
-    let encode = |schema: &Schema| encode_call(schema, &name, &arguments);
-    let (status, answer) = gateway.settle(&caller, id, Some(&name), encode).await?;
-    Ok(Json(status, answer))
+    let mut arguments = body.arguments.unwrap_or(json!({}));
+    arguments.sort_all_objects();
+    let asked = Asked {
+        name: Some(&name),
+        arguments: Some(&arguments),
+    };
+    gateway.settle(&caller, id, asked).await
 }
 
 /// Makes sure that a request never runs, unless it already has. The answer says which.
@@ -77,18 +87,8 @@ pub(super) async fn cancel(
     caller: Caller,
     Options(decode): Options<DecodeAs>,
 ) -> Answer {
-    let fence = |_: &Schema| Ok(Action::Refuse(Refusal::Cancelled));
-    Json::ok(
-        gateway
-            .settle(
-                &caller,
-                Some(parse_request_id(&id)?),
-                decode.call.as_deref(),
-                fence,
-            )
-            .await?
-            .1,
-    )
+    let id = Some(parse_request_id(&id)?);
+    Json::ok(gateway.settle(&caller, id, decode.asked()).await?.1)
 }
 
 pub(super) async fn look_up(
@@ -98,52 +98,137 @@ pub(super) async fn look_up(
     Options(decode): Options<DecodeAs>,
 ) -> Answer {
     let id = parse_request_id(&id)?;
-    let mut session = gateway.pool.take(&caller, None).await?;
-    let found = session.look_up(id).await?;
-    let (_, answer) = describe(
-        id,
-        found,
-        decode
-            .call
-            .and_then(|name| session.schema.call_named(&name)),
-    );
-    gateway.pool.put(&caller, None, session);
-    Json::ok(answer)
+    Json::ok(gateway.look_up(&caller, id, decode.asked()).await?.1)
+}
+
+/// A call, or without arguments a cancellation or a look-up.
+#[derive(Clone, Copy)]
+struct Asked<'a> {
+    name: Option<&'a str>,
+    arguments: Option<&'a JsonValue>,
+}
+
+impl DecodeAs {
+    fn asked(&self) -> Asked<'_> {
+        Asked {
+            name: self.call.as_deref(),
+            arguments: None,
+        }
+    }
+}
+
+impl Asked<'_> {
+    fn action(self, schema: &Schema) -> Result<Action, HttpError> {
+        match self.name.zip(self.arguments) {
+            Some((name, arguments)) => encode_call(schema, name, arguments),
+            None => Ok(Action::Refuse(Refusal::Cancelled)),
+        }
+    }
+
+    /// A call's mark has two halves, and a repeat must match one. The hash of its JSON outlives a
+    /// publish, and the hash of its encoding allows another spelling of the same arguments. Neither
+    /// is 0, which is the upper half of an SDK's mark.
+    fn mark(self, action: Option<&Action>) -> Option<u64> {
+        let half = |bytes: &[u8]| xxh3_64(bytes) >> 32 | 1 << 31;
+        let text = format!("{} {}", self.name?, self.arguments?);
+        let encoded = action.map(Action::to_bytes).unwrap_or_default();
+        Some(half(text.as_bytes()) << 32 | half(&encoded))
+    }
+
+    /// The answer for an ID that an earlier request may have used.
+    fn judge(self, id: RequestId, (found, origin): (Found, Origin), schema: &Schema) -> Json {
+        // A cancellation is of the ID, whatever call it was meant for. The mark is 0 if the request
+        // is from release 0.1.0, or has no outcome.
+        let is_of_any_call =
+            origin.mark == 0 || found == Found::Outcome(Outcome::Refused(Refusal::Cancelled));
+        let differences = self
+            .mark(self.action(schema).ok().as_ref())
+            .map(|mark| mark ^ origin.mark);
+        if !is_of_any_call && differences.is_some_and(|bits| bits >> 32 != 0 && bits << 32 != 0) {
+            let message = format!(
+                "request {id} was another call, or had other arguments; look it up to see how it ended"
+            );
+            let error = HttpError::new(StatusCode::CONFLICT, "id_taken", message);
+            return as_outcome(id, "id_taken", error);
+        }
+        let call = self.name.and_then(|name| schema.call_named(name));
+        let ran = call.filter(|call| origin.mark == 0 || origin.call == Some(call.id));
+        describe(id, found, ran)
+    }
 }
 
 impl Gateway {
-    /// Runs an action under `id`, or under a new ID, unless that ID has been used.
-    async fn settle(
-        &self,
-        caller: &Caller,
-        id: Option<RequestId>,
-        call: Option<&str>,
-        action: impl Fn(&Schema) -> Result<Action, HttpError>,
-    ) -> Result<(StatusCode, JsonValue), HttpError> {
+    /// Does what is asked under `id`, or under a new ID, unless that ID has been used.
+    async fn settle(&self, caller: &Caller, id: Option<RequestId>, asked: Asked<'_>) -> Answer {
         let stream = id.map(|id| id.stream);
-        let mut session = self.pool.take(caller, stream).await?;
-        // Another node may have served the stream since, and this one not have heard yet.
-        if id.is_some_and(|id| id.sequence > session.next_sequence) {
-            session = Session::open(&self.node, &caller.token, stream).await?;
-        }
+        let mut session = match (self.session_for(caller, id, asked).await, id) {
+            (Ok(session), _) => session,
+            (Err(error), Some(id)) => return self.without_stream(caller, id, asked, error).await,
+            (Err(error), None) => return Err(error),
+        };
         let id = id.unwrap_or(session.next_request());
-        let mut found = attempt(&mut session, id, &action).await;
+        let mut answer = attempt(&mut session, id, asked).await;
         if session.was_superseded && stream.is_some() {
             session = Session::open(&self.node, &caller.token, stream)
                 .await
                 .map_err(|error| unknown(id, &error))?;
-            found = attempt(&mut session, id, &action).await;
+            answer = attempt(&mut session, id, asked).await;
         }
-        let found = found?;
-        let answer = found.map(|found| {
-            describe(
-                id,
-                found,
-                call.and_then(|name| session.schema.call_named(name)),
-            )
-        });
+        let answer = answer?;
         self.pool.put(caller, stream, session);
         answer
+    }
+
+    async fn session_for(
+        &self,
+        caller: &Caller,
+        id: Option<RequestId>,
+        asked: Asked<'_>,
+    ) -> Result<Session, HttpError> {
+        let session = self.pool.take(caller, id.map(|id| id.stream)).await?;
+        let Some(id) = id else { return Ok(session) };
+        // Another node may have served the stream since, and this one not have heard yet. So the
+        // caller is told that the ID is unused only after asking the primary.
+        let is_next = id.sequence == session.next_sequence;
+        if id.sequence > session.next_sequence || is_next && asked.action(&session.schema).is_err()
+        {
+            return Session::open(&self.node, &caller.token, Some(id.stream)).await;
+        }
+        Ok(session)
+    }
+
+    /// The answer when the ID's stream could not be taken over.
+    async fn without_stream(
+        &self,
+        caller: &Caller,
+        id: RequestId,
+        asked: Asked<'_>,
+        error: HttpError,
+    ) -> Answer {
+        match error.body["code"].as_str() {
+            Some("stream_gone") => {
+                let message = format!(
+                    "the stream has expired or is not this caller's; request {id} will not run now, but may have if it was sent before"
+                );
+                Ok(as_outcome(id, "gone", error.with("message", message)))
+            }
+            // As when a client that is online holds it. Its outcome may be known all the same.
+            Some("unavailable") => {
+                match tokio::time::timeout(LOOK_UP_PATIENCE, self.look_up(caller, id, asked)).await
+                {
+                    Ok(Ok(answer)) if answer.1["outcome"] != "pending" => Ok(answer),
+                    _ => Err(error),
+                }
+            }
+            _ => Err(error),
+        }
+    }
+
+    async fn look_up(&self, caller: &Caller, id: RequestId, asked: Asked<'_>) -> Answer {
+        let mut session = self.pool.take(caller, None).await?;
+        let answer = asked.judge(id, session.look_up(id).await?, &session.schema);
+        self.pool.put(caller, None, session);
+        Ok(answer)
     }
 }
 
@@ -151,20 +236,28 @@ impl Gateway {
 async fn attempt(
     session: &mut Session,
     id: RequestId,
-    action: &impl Fn(&Schema) -> Result<Action, HttpError>,
-) -> Result<Result<Found, HttpError>, HttpError> {
-    let next = session.next_request();
-    Ok(match action(&session.schema) {
-        _ if id.sequence < next.sequence => Ok(session.look_up(id).await?),
-        _ if id.sequence > next.sequence => Err(out_of_order(id, next)),
-        Ok(action) => {
-            let outcome = session.request(action, PATIENCE).await;
-            Ok(Found::Outcome(
-                outcome.map_err(|error| unknown(id, &error))?,
-            ))
+    asked: Asked<'_>,
+) -> Result<Answer, HttpError> {
+    let (next, schema) = (session.next_request(), Arc::clone(&session.schema));
+    let action = match asked.action(&schema) {
+        _ if id.sequence < next.sequence => {
+            return Ok(Ok(asked.judge(
+                id,
+                session.look_up(id).await?,
+                &session.schema,
+            )));
         }
-        Err(error) => Err(error),
-    })
+        _ if id.sequence > next.sequence => return Ok(Err(out_of_order(id, next))),
+        Ok(action) => action,
+        Err(error) => return Ok(Err(error)),
+    };
+    let mark = asked.mark(Some(&action));
+    let outcome = session.marked_request(action, mark, PATIENCE).await;
+    let outcome = outcome.map_err(|error| unknown(id, &error))?;
+    // A publish may have widened the call before it ran, or replaced it since.
+    let sent = asked.name.and_then(|name| schema.call_named(name));
+    let ran = sent.map(|sent| session.schema.call(sent.id).unwrap_or(sent));
+    Ok(Ok(describe(id, Found::Outcome(outcome), ran)))
 }
 
 fn parse_request_id(text: &str) -> Result<RequestId, HttpError> {
@@ -225,7 +318,7 @@ pub(super) fn unknown(id: RequestId, cause: &HttpError) -> HttpError {
 }
 
 /// The status is the one for the answer to a call.
-fn describe(id: RequestId, found: Found, call: Option<&CallDef>) -> (StatusCode, JsonValue) {
+fn describe(id: RequestId, found: Found, call: Option<&CallDef>) -> Json {
     let error = |status, code, message: &str| (code, HttpError::new(status, code, message));
     let (outcome, error) = match found {
         Found::Outcome(Outcome::Committed { offset, value }) => {
@@ -235,7 +328,7 @@ fn describe(id: RequestId, found: Found, call: Option<&CallDef>) -> (StatusCode,
                 call.map(|call| &call.value),
             );
             let body = json!({ "request_id": id.to_string(), "outcome": "committed", "offset": offset.0, key: value });
-            return (StatusCode::OK, body);
+            return Json(StatusCode::OK, body);
         }
         Found::Outcome(Outcome::Rejected(reason)) => {
             let (key, reason) = decode(
@@ -262,13 +355,17 @@ fn describe(id: RequestId, found: Found, call: Option<&CallDef>) -> (StatusCode,
         Found::Gone => error(
             StatusCode::GONE,
             "gone",
-            "its outcome is not kept, or is not this caller's; it will not run now",
+            "its outcome is not kept, or is not this caller's; it will not run now, but may have run",
         ),
     };
+    as_outcome(id, outcome, error)
+}
+
+fn as_outcome(id: RequestId, outcome: &str, error: HttpError) -> Json {
     let HttpError { status, body } = error
         .with("request_id", id.to_string())
         .with("outcome", outcome);
-    (status, body)
+    Json(status, body)
 }
 
 /// The value under the first key if it is of the type `ty`, or else its bytes under the second.
@@ -294,4 +391,49 @@ pub(super) fn refusal_error(refusal: &Refusal) -> HttpError {
         Refusal::DryRun(_) => (StatusCode::CONFLICT, "dry_run"),
     };
     HttpError::new(status, code, refusal)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use worldkeep_schema::{Access, CallId, Field, Offset};
+
+    fn schema(id: u32, value: Type) -> Schema {
+        let call = CallDef {
+            id: CallId(id),
+            name: "buy".into(),
+            parameters: vec![Field::new("item", Type::U32)],
+            value,
+            error: Type::String,
+            access: Access::Anyone,
+        };
+        Schema {
+            tables: Vec::new(),
+            calls: vec![call],
+        }
+    }
+
+    #[test]
+    fn a_repeat_after_a_publish_is_not_read_by_the_new_types() {
+        let (before, after) = (schema(1, Type::U32), schema(2, Type::I64));
+        let arguments = json!({ "item": 7 });
+        let asked = Asked {
+            name: Some("buy"),
+            arguments: Some(&arguments),
+        };
+        let origin = Origin {
+            call: Some(CallId(1)),
+            mark: asked.mark(asked.action(&before).ok().as_ref()).unwrap(),
+        };
+        let found = Found::Outcome(Outcome::Committed {
+            offset: Offset(3),
+            value: vec![101],
+        });
+        let id = parse_request_id("1-1").unwrap();
+        let repeat = |schema| asked.judge(id, (found.clone(), origin), schema).1;
+
+        assert_eq!(repeat(&before)["value"], 101);
+        let expected = json!({ "request_id": "1-1", "outcome": "committed", "offset": 3, "encoded_value": "65" });
+        assert_eq!(repeat(&after), expected);
+    }
 }

@@ -10,8 +10,8 @@ use tokio::sync::mpsc::{self, UnboundedReceiver};
 use worldkeep_engine::ShardPart;
 use worldkeep_protocol::ops::{self, Item};
 use worldkeep_protocol::{
-    Action, ClientMessage, CloseReason, Found, Hello, HelloExtension, Query, Request, Resume, Rows,
-    ServerMessage, VERSION,
+    Action, ClientMessage, CloseReason, Found, Hello, HelloExtension, Origin, Query, Request,
+    Resume, Rows, ServerMessage, VERSION,
 };
 use worldkeep_schema::limits::{KEPT_OUTCOME_BYTES_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{Codec, DecodeError, Offset, Outcome, Reader, RequestId, Schema, StreamId};
@@ -110,6 +110,11 @@ impl Session {
         session
             .wait_for_message(|message| matches!(message, ServerMessage::BlockEnd).then_some(()))
             .await?;
+        // The kept outcomes follow, perhaps in later frames. A request must know of them all, to
+        // acknowledge enough of them.
+        while session.acknowledged + (session.kept.len() as u64) + 1 < session.next_sequence {
+            session.wait_for(PATIENCE, Some).await?;
+        }
         Ok(session)
     }
 
@@ -127,6 +132,15 @@ impl Session {
         action: Action,
         patience: Duration,
     ) -> Result<Outcome, HttpError> {
+        self.marked_request(action, None, patience).await
+    }
+
+    pub async fn marked_request(
+        &mut self,
+        action: Action,
+        mark: Option<u64>,
+        patience: Duration,
+    ) -> Result<Outcome, HttpError> {
         let sequence = self.next_sequence;
         self.next_sequence += 1;
         while self.kept.len() >= OUTCOMES_KEPT || self.kept.iter().sum::<usize>() > KEPT_BYTES_MAX {
@@ -134,11 +148,15 @@ impl Session {
             self.acknowledged += 1;
         }
         let acknowledged = self.acknowledged;
-        self.send(ClientMessage::Request(Request {
+        let request = Request {
             sequence,
             acknowledged,
             action,
-        }));
+        };
+        self.send(match mark {
+            Some(mark) => ClientMessage::MarkedRequest(request, mark),
+            None => ClientMessage::Request(request),
+        });
         let ours = |heard| match heard {
             Heard::Outcome(of, outcome) if of.is_none_or(|of| of == sequence) => Some(outcome),
             _ => None,
@@ -146,10 +164,10 @@ impl Session {
         self.wait_for(patience, ours).await
     }
 
-    pub async fn look_up(&mut self, request: RequestId) -> Result<Found, HttpError> {
-        self.send(ClientMessage::Lookup(request));
+    pub async fn look_up(&mut self, request: RequestId) -> Result<(Found, Origin), HttpError> {
+        self.send(ClientMessage::ExtendedLookup(request));
         self.wait_for_message(|message| match message {
-            ServerMessage::Found { found, .. } => Some(found),
+            ServerMessage::ExtendedFound { found, origin, .. } => Some((found, origin)),
             _ => None,
         })
         .await

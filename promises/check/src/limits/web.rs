@@ -107,10 +107,8 @@ pub fn request_ids(target: &Target) -> Result<()> {
     };
     expect(call(2, 0)?, 409, "code", "out_of_order")?;
     let first = expect(call(1, 1)?, 200, "outcome", "committed")?;
-    ensure!(
-        call(1, 2)?.1 == first,
-        "another body under a used ID got another outcome"
-    );
+    expect(call(1, 2)?, 409, "outcome", "id_taken")?;
+    ensure!(call(1, 1)?.1 == first, "a repeat got another outcome");
     expect(
         admin.post(&nodes[0], &format!("/v1/requests/{stream}-2/cancel"), "")?,
         200,
