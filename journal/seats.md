@@ -34,7 +34,7 @@ both reach the third, since an unclaimed run may be a twin, and its answer does 
 - **Refusing the leaver from the moment that the entry is held.** A voter with an uncommitted entry would refuse the only
   primary that could remove that entry, and a start would have to read the log for such entries.
 - **A barrier**, which was chosen. Proposals wait while the other voter that stays gets level and the entry commits. That
-  takes under 30 ms in the simulated cluster under load. The entry holds a whole roster, so the same path empties a seat.
+  takes under 30 ms in the simulated cluster. The entry holds a whole roster, so the same path empties a seat.
 
 Voters still pass rosters on outside the log, but only those that are in force. That is how a replaced machine, an edge and
 a voter that starts from a checkpoint learn of them.
@@ -47,6 +47,6 @@ all differ would otherwise end the world with nothing to repair it from.
 
 ## What the tests found
 
-The random runs of a late replacement stopped in 17 of about 420 seeds, each time waiting for an operator's consent: the
+The random runs of a late replacement stopped in 17 of about 460 seeds, each time waiting for an operator's consent: the
 newcomer's empty disk and a wiped one are two lost disks. The runs now give that consent, and still check that no record was
 lost. All 1,850 seeds from 150 then passed.

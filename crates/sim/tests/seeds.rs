@@ -8,6 +8,7 @@ use worldkeep_sim::{Tally, run_seed, run_seeds};
 const MUST_HAPPEN: &[&str] = &[
     "checkpoints saved",
     "checkpoints without room",
+    "checksums taken",
     "clients dropped for lagging",
     "clients told of a rollback",
     "damaged disks noticed",
@@ -29,6 +30,8 @@ const MUST_HAPPEN: &[&str] = &[
     "streams expired",
     "timers and hooks",
     "torn tails trimmed",
+    "twins turned away",
+    "voters displaced by a twin",
     "writes given up by a failed sync",
 ];
 

@@ -9,6 +9,7 @@ mod links;
 mod operator;
 mod outage;
 mod rollback;
+mod twins;
 
 use std::time::Duration;
 
@@ -76,6 +77,7 @@ faults! {
     HandOver => "hand-over",
     Drain => "drain",
     Replace => "voter replaced",
+    Twin => "second machine with a voter's number",
     FoundAgain => "second founding tried",
     ClientKilled => "client restarted",
     ClientLeaves => "client logs out",
@@ -107,6 +109,7 @@ pub(crate) enum FaultEvent {
     },
     /// The second half of [`Fault::Rollback`].
     RollBack(Box<rollback::Snapshot>),
+    EndTwin,
     FreeDisk(usize),
     StopDraining(usize),
 }
@@ -122,6 +125,8 @@ pub(crate) struct Faults {
     wrong_clock: Option<usize>,
     /// Whether clocks have gone wrong in more ways than world time is proof against.
     pub has_upset_time: bool,
+    /// One bit for each machine that has been one of two with the same number.
+    twinned: u32,
     ambush: Option<ambush::Cue>,
     /// When the last of the faults so far ends.
     pub end: Moment,
@@ -159,6 +164,7 @@ impl Simulation {
             FaultEvent::RollBack(snapshot) if storms => self.roll_back(*snapshot),
             FaultEvent::CopyDisk if storms => self.copy_disk(),
             FaultEvent::Operate => self.operate(),
+            FaultEvent::EndTwin => self.end_twin(),
             FaultEvent::FreeDisk(machine) => self.free_disk(machine),
             FaultEvent::StopDraining(machine) => self.set_draining(machine, false),
             FaultEvent::Next
@@ -228,6 +234,7 @@ impl Simulation {
                     .after(length, Event::Fault(FaultEvent::StopDraining(machine)));
             }
             Fault::Replace => self.begin_replacement(machine)?,
+            Fault::Twin => self.begin_twin(machine, length)?,
             Fault::FoundAgain => self.found(0),
             Fault::ClientKilled => {
                 let keeps_save = !self.agenda.one_in(5);

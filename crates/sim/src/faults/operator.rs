@@ -17,7 +17,9 @@ pub(crate) struct Operator {
     /// Whether all three voters have been seen serving.
     has_founded: bool,
     replacement: Option<Replacement>,
-    next_spare: usize,
+    /// The voter that a second machine runs as.
+    pub(super) twin_of: Option<usize>,
+    pub(super) next_spare: usize,
     commands_given: u64,
 }
 
@@ -33,13 +35,14 @@ impl Operator {
             voters: [0, 1, 2],
             has_founded: false,
             replacement: None,
+            twin_of: None,
             next_spare: 3,
             commands_given: 0,
         }
     }
 
     pub fn is_free(&self) -> bool {
-        self.has_founded && self.replacement.is_none()
+        self.has_founded && self.replacement.is_none() && self.twin_of.is_none()
     }
 
     pub fn has_given_up_on(&self, machine: usize) -> bool {

@@ -87,10 +87,12 @@ impl Simulation {
         Some(self.machines[machine].process.as_ref()?.id)
     }
 
-    fn linked_machine(&self, machine: usize, peer: Peer) -> Option<usize> {
-        self.network
-            .neighbours(machine)
-            .find(|&other| self.peer(other) == Some(peer))
+    /// More than one if a voter has a twin.
+    fn linked_machines(&self, machine: usize, peer: Peer) -> Vec<usize> {
+        let neighbours = self.network.neighbours(machine);
+        neighbours
+            .filter(|&other| self.peer(other) == Some(peer))
+            .collect()
     }
 
     pub(super) fn use_link(&mut self, machine: usize, link: Link) {
@@ -100,7 +102,10 @@ impl Simulation {
         match link {
             Link::Send { to, lane, message } => {
                 let from = process.id;
-                self.send(machine, from, to, lane, message);
+                self.agenda.absorb(&message);
+                for target in self.linked_machines(machine, to) {
+                    self.send((machine, target), (from, to), lane, message.clone());
+                }
             }
             Link::Dial { peer, address } => {
                 process.dials.insert(
@@ -110,8 +115,9 @@ impl Simulation {
                 self.plan_dial(machine, self.scenario.network_delay_max);
             }
             Link::HangUp(peer) => {
-                let (id, was_dialled) = (process.id, process.dials.remove(&peer).is_some());
-                let Some(other) = self.linked_machine(machine, peer).filter(|_| was_dialled) else {
+                let (id, dialled) = (process.id, process.dials.remove(&peer));
+                let linked = self.linked_machines(machine, peer);
+                let Some(other) = dialled.filter(|other| linked.contains(other)) else {
                     return;
                 };
                 if self.machines[other]
@@ -125,11 +131,13 @@ impl Simulation {
         }
     }
 
-    fn send(&mut self, machine: usize, from: Peer, to: Peer, lane: Lane, message: Bytes) {
-        self.agenda.absorb(&message);
-        let Some(target) = self.linked_machine(machine, to) else {
-            return;
-        };
+    fn send(
+        &mut self,
+        (machine, target): (usize, usize),
+        (from, to): (Peer, Peer),
+        lane: Lane,
+        message: Bytes,
+    ) {
         if let (Peer::Voter(_), Peer::Voter(_)) = (from, to) {
             let past = self.network.past.entry(target).or_default();
             if past.len() == ECHOES_MAX {
@@ -250,10 +258,10 @@ impl Simulation {
 
     pub(super) fn link_lost(&mut self, machine: usize, peer: Peer) {
         // A link that was made anew meanwhile has replaced the broken one.
-        if self.linked_machine(machine, peer).is_none() {
+        if self.linked_machines(machine, peer).is_empty() {
             self.post_to(machine, ReplicaEvent::LinkDown(peer));
-            self.plan_dial(machine, REDIAL);
         }
+        self.plan_dial(machine, REDIAL);
     }
 
     pub(super) fn drop_links(&mut self, machine: usize, death: Death) {

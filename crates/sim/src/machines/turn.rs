@@ -155,6 +155,9 @@ impl Simulation {
                 };
                 self.oracle.released(world_id, batch, tally)?;
             }
+            Mail::Replica(ToReplica::Event(ReplicaEvent::Checksum { .. })) => {
+                tally.add("checksums taken")
+            }
             Mail::Link(Link::Dial {
                 peer: Peer::Edge(_),
                 ..
@@ -180,7 +183,7 @@ impl Simulation {
         Ok(())
     }
 
-    /// A node may stop only because its disk failed, it was replaced, or its history was erased.
+    /// A node may stop only because its disk failed, it was replaced, it had a twin, or its history was erased.
     fn exit(&mut self, machine: usize, message: &str) -> Verdict {
         let process = self.machines[machine].process.as_ref();
         if process.is_some_and(|process| process.predates_rollback)
@@ -191,7 +194,7 @@ impl Simulation {
         } else if self.machines[machine].disk.is_failing() {
             self.agenda.tally.add("processes stopped in mid-write");
             self.meet_doom(machine);
-        } else {
+        } else if !self.lost_to_twin(machine, message) {
             check!(
                 NoCrash,
                 self.operator.has_given_up_on(machine),
