@@ -1,0 +1,40 @@
+# Whose outcome is it?
+
+**Problem.** An outcome was only bytes under a request ID. A duplicated browser tab shared a save with the original, both
+gave one number to different purchases, and one was told that its shield had committed when the other's sword had. Over
+HTTP, a different call under a used ID got the first one's outcome. After a publish, kept bytes were read by the new
+types, and a stick and 101 gold became a crown and -51. Scripts against a real cluster showed the first and the last;
+the second was in the manual.
+
+The options were weighed by reasoning, and only the chosen ones were built. The sizes follow from the encoding.
+
+| To tell two requests apart | Adds to a call's record | Trouble |
+| --- | --- | --- |
+| A hash of the name and arguments | 4 bytes | two tabs that each buy a sword are both told of the one that ran |
+| A random number for each call | 4 to 8 bytes, and as many from the client | none but the size |
+| Refuse a save once its stream has moved on | nothing | every crash after the last save moves it on |
+| The epoch of the connection that numbered the call | 1 byte, and nothing from the client | chosen |
+
+No two connections to a stream share an epoch, so it is exact, and small. The node knows it already, so only a call that
+outlives its connection has to send it. An HTTP caller has no connection, and its repeats must match, so there the mark
+is a hash after all. One hash was not enough: that of the JSON changes with the spelling of the arguments, and that of
+their encoding changes with a publish. The mark holds both, and a repeat must match one.
+
+The mark and the call's id follow the outcome inside the bytes that a stream keeps. So images, undo and checksums did
+not change, and an outcome from format 1 is one with nothing after it. The id moved there from the record's own field,
+which is why the record grew by one byte. The frame that tells a caller did not change: marks matter only for outcomes
+that are sent again, and the Welcome lists those.
+
+Keeping the types of retired calls would let a repeat after such a publish show its value. It gets the bytes instead.
+
+**Evictions.** Stopping at the first `Superseded` would also stop a lone client whose own earlier Hello came late. Taking
+a new stream at once would leave its pending calls in doubt. So a client resumes once. The second time it numbers no more
+calls, settles those that have numbers, and leaves.
+
+**After a sleep.** A call written into a dead socket was in doubt once its stream had expired. One idea was that a call
+sent only minutes before `StreamGone` cannot have run, since a stream is kept for an hour. A restore, or a jump of the
+servers' clocks, would make that run it twice. Another was to hold calls until the node is heard, but frames from before
+the sleep may still be waiting in the socket. The client now goes by its own silence, which the node is known to punish.
+
+**Blocking requests.** Events that come while a request waits are copied for the next poll. Not applying them until then
+would break the promise that the cache shows a call when it returns.
