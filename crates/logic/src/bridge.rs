@@ -172,6 +172,13 @@ impl<'a, 'w> Bridge<'a, 'w> {
             Op::EndStep => end_step(tx, (id()?, index), input),
             Op::SetTag => answer(tx.set_tag(input)?, output),
             Op::IsOnline => Ok(tx.is_online(Identity::from_bytes(input)?).into()),
+            Op::EndSessions => {
+                let mut input = Reader::new(input);
+                answer(
+                    tx.end_sessions(Identity::decode(&mut input)?, input.str()?)?,
+                    output,
+                )
+            }
             Op::Log => {
                 let mut line = Reader::new(input);
                 self.log.write(Level::decode(&mut line)?, line.rest());

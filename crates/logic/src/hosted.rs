@@ -17,6 +17,9 @@ pub(crate) trait Runtime: Send + 'static {
 
     /// As [`Logic::reset`].
     fn reset(&mut self);
+
+    /// As [`Logic::set_apart`].
+    fn set_apart(&mut self, apart: bool);
 }
 
 pub(crate) struct Hosted<R> {
@@ -125,6 +128,10 @@ impl<R: Runtime> Logic for Hosted<R> {
         let answer = answer.map_err(|fault| fault.to_string())?;
         out.extend_from_slice(answer.get(1..).unwrap_or_default());
         Ok(())
+    }
+
+    fn set_apart(&mut self, apart: bool) {
+        self.runtime.set_apart(apart);
     }
 
     fn take_log(&mut self) -> Vec<LogLine> {

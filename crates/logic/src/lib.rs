@@ -61,6 +61,10 @@ pub trait Logic: Send {
     /// Runs one of the description's conversions, and appends the new row unchecked.
     fn convert(&mut self, conversion: u32, row: &[u8], out: &mut Vec<u8>) -> Result<(), String>;
 
+    /// Entries run on a new instance until this is called with `false`, which brings back the one
+    /// that was in use. So they leave nothing in the module's statics.
+    fn set_apart(&mut self, apart: bool);
+
     /// The lines that were logged since the last time, failures included. Free if there are none.
     fn take_log(&mut self) -> Vec<LogLine>;
 

@@ -84,6 +84,8 @@ impl Runtime for Native {
     /// A native module's statics are the process's own.
     fn reset(&mut self) {}
 
+    fn set_apart(&mut self, _: bool) {}
+
     fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault> {
         IN_MODULE.set(true);
         let instance = &mut self.0;

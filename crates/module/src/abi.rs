@@ -145,6 +145,8 @@ ops! {
     StartStep,
     /// A [`StepEnd`], about the job's index. 1 unless the pass has been cancelled.
     EndStep,
+    /// An identity, then a reason as text.
+    EndSessions,
 }
 
 /// The table and index that a request is about, where it has one.

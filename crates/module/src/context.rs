@@ -118,6 +118,16 @@ impl<'a> Context<'a> {
         self.ask(Op::IsOnline, Subject::default(), &identity)
     }
 
+    /// Disconnects all of a player's clients with this reason, as soon as this call has committed.
+    /// They do not reconnect by themselves. To keep the player out, refuse them in the connect hook.
+    pub fn end_sessions(&self, player: Identity, reason: &str) {
+        let write = |out: &mut Vec<u8>| {
+            player.encode(out);
+            worldkeep_schema::write_bytes(out, reason.as_bytes());
+        };
+        self.request(Op::EndSessions, Subject::default(), write, |_, _| ());
+    }
+
     /// Sets up to 15 bytes that every subscriber receives with this transaction.
     #[inline]
     pub fn set_tag(&self, tag: impl AsRef<[u8]>) {

@@ -3,10 +3,12 @@
 //! Inputs travel encoded, back to back. Any of them may be lost, repeated or late, so a node sends
 //! each again until its receipt has committed.
 
+use crate::{Stream, World};
 use std::time::Duration;
 use worldkeep_protocol::{Action, CloseReason};
 use worldkeep_schema::{
-    CallId, Codec, DecodeError, Identity, Outcome, Reader, RequestId, StreamId, write_bytes,
+    CallId, Codec, DecodeError, Identity, Outcome, Reader, RequestId, StreamId, Timestamp,
+    write_bytes,
 };
 
 /// One connection to one run of one node. Never reused.
@@ -14,6 +16,50 @@ use worldkeep_schema::{
 pub struct Attachment {
     pub node_boot: u64,
     pub connection: u64,
+}
+
+/// What a node knew when it sent an `Open`. A world remembers only each stream's latest attachment,
+/// so this is what tells a late copy from a new connection.
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub struct Seen {
+    time: Timestamp,
+    next_stream: StreamId,
+    /// Of the stream to attach, or 0.
+    epoch: u64,
+}
+
+/// Far less than a stream is kept for, so the stream that an earlier copy opened is still there.
+const OPEN_AGE_MAX: Duration = Duration::from_secs(60);
+
+impl Seen {
+    pub fn of(world: &World, stream: Option<StreamId>) -> Self {
+        Seen {
+            time: world.time(),
+            next_stream: world.next_stream(),
+            epoch: (stream.and_then(|id| world.stream(id))).map_or(0, Stream::epoch),
+        }
+    }
+
+    /// A world's time stands still while nothing is logged. Without this, logins after a quiet
+    /// minute would be taken for late copies, and need a second try.
+    #[must_use]
+    pub fn after_idling(self, idle: Duration) -> Self {
+        Seen {
+            time: self.time + idle,
+            ..self
+        }
+    }
+
+    /// Whether a connection that came after this one may have attached since.
+    pub fn is_outdated(&self, world: &World, owner: Identity, stream: Option<&Stream>) -> bool {
+        world.time().since(self.time) > OPEN_AGE_MAX
+            || match stream {
+                Some(stream) => stream.epoch() != self.epoch,
+                None => {
+                    (world.streams_of(owner, self.next_stream)).any(|stream| stream.epoch() > 1)
+                }
+            }
+    }
 }
 
 #[derive(Clone, Debug, Codec, PartialEq)]
@@ -28,13 +74,15 @@ pub enum Input {
         mark: u64,
         action: Action,
     },
-    /// Issues a stream, or attaches the owner's under a new epoch. A repeat changes nothing.
+    /// Issues a stream, or attaches the owner's under a new epoch. A repeat changes nothing. A copy
+    /// that may be a late one is refused as `Superseded`, and a node that still wants it asks again.
     Open {
         attachment: Attachment,
         identity: Identity,
         admin: bool,
         presence: bool,
         stream: Option<StreamId>,
+        seen: Seen,
     },
     /// Frees the outcomes up to this sequence number. It has no receipt.
     Acknowledge {
@@ -62,14 +110,14 @@ pub enum Receipt {
         request: RequestId,
         outcome: Outcome,
     },
-    /// May repeat. A late copy of an `Open` can attach a connection that is gone; its node must
-    /// then detach it.
+    /// May repeat. The connection may have gone in the meantime; its node must then detach it.
     Opened {
         attachment: Attachment,
         stream: StreamId,
         epoch: u64,
         next_sequence: u64,
     },
+    /// Also comes for a connection that is open, when game logic ends its session.
     OpenRefused {
         attachment: Attachment,
         reason: CloseReason,

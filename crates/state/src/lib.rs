@@ -6,6 +6,7 @@
 //! `docs/records.md` specifies both formats.
 
 mod applied;
+mod ending;
 mod found;
 mod hold;
 mod image;
@@ -28,9 +29,10 @@ mod undo;
 mod world;
 
 pub use applied::{Applied, Change, Published};
+pub use ending::Ending;
 pub use found::{Found, Hints, RowPlace};
 pub use image::{ImageChecker, ImageError, ImageId, ImageLoader, image_offset};
-pub use input::{Attachment, CallInput, Input, Receipt};
+pub use input::{Attachment, CallInput, Input, Receipt, Seen};
 pub use kept::write_kept;
 pub use prefetch::Prefetcher;
 pub use publish::{Migration, Module, PIECE_BYTES_MAX};

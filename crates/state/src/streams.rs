@@ -1,6 +1,7 @@
 //! All streams, found by id or by attachment, and how many each identity has.
 
-use crate::{Attachment, Session, Stream};
+use crate::{Attachment, Session, Stream, World};
+use std::collections::BTreeSet;
 use worldkeep_schema::{Codec, Identity, StreamId};
 use worldkeep_store::{CacheLine, KeyHash, Slab, SlotId, SlotIndex};
 use xxhash_rust::xxh3::xxh3_64;
@@ -10,6 +11,7 @@ pub(crate) struct Streams {
     pub(crate) slab: Slab<Stream>,
     by_id: SlotIndex,
     by_attachment: SlotIndex,
+    by_owner: BTreeSet<(Identity, StreamId)>,
     holders: Slab<Holder>,
     holder_by_identity: SlotIndex,
     online_count: usize,
@@ -95,6 +97,7 @@ impl Streams {
         self.by_id.insert(&session.stream.0.to_le_bytes(), slot);
         self.by_attachment
             .insert(&attachment_key(session.attachment), slot);
+        self.by_owner.insert((session.owner, session.stream));
         self.count(&session, 1);
     }
 
@@ -106,6 +109,7 @@ impl Streams {
         self.by_id.remove(&id.0.to_le_bytes(), slot);
         self.by_attachment
             .remove(&attachment_key(stream.session.attachment), slot);
+        self.by_owner.remove(&(stream.owner(), id));
         self.count(&stream.session, -1);
         Some(stream)
     }
@@ -146,6 +150,14 @@ impl Streams {
             self.holders.remove(slot);
             self.holder_by_identity.remove(&identity.0, slot);
         }
+    }
+}
+
+impl World {
+    /// An identity's streams, in use or retained, from the id `first` on.
+    pub fn streams_of(&self, owner: Identity, first: StreamId) -> impl Iterator<Item = &Stream> {
+        let ids = (self.streams.by_owner).range((owner, first)..=(owner, StreamId(u64::MAX)));
+        ids.map(|&(_, id)| self.stream(id).expect("an indexed stream"))
     }
 }
 

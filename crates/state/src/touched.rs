@@ -1,7 +1,7 @@
 //! The keys that the open transaction has written, from which its net changes are worked out.
 
 use crate::record::{op, write_op};
-use crate::{Found, TransactionError, Undo};
+use crate::{Ending, Found, TransactionError, Undo};
 use hashbrown::HashTable;
 use std::ops::Range;
 use worldkeep_schema::short::{append, same};
@@ -33,6 +33,9 @@ pub(crate) struct Pending {
     events: Vec<u8>,
     pub(crate) tag: Vec<u8>,
     pub(crate) found: Found,
+    pub(crate) endings: Vec<Ending>,
+    /// Those of earlier transactions.
+    pub(crate) committed_endings: Vec<Ending>,
     size_bytes: usize,
     pub(crate) size_bytes_max: usize,
     pub(crate) index_key: Vec<u8>,
@@ -55,7 +58,10 @@ impl Pending {
     #[inline]
     pub(crate) fn reset(&mut self, size_bytes_max: usize) {
         if self.touched.capacity() > KEPT_KEYS_MAX {
-            *self = Pending::default();
+            *self = Pending {
+                committed_endings: std::mem::take(&mut self.committed_endings),
+                ..Pending::default()
+            };
         }
         self.touched.clear();
         self.by_key.clear();
@@ -65,6 +71,7 @@ impl Pending {
         self.events.clear();
         self.tag.clear();
         self.found.clear();
+        self.endings.clear();
         (self.size_bytes, self.size_bytes_max) = (0, size_bytes_max);
     }
 

@@ -4,6 +4,7 @@
 //! Every argument may come from game logic and is checked; a write that fails changes nothing and
 //! leaves the transaction usable.
 
+use crate::ending::ENDINGS_MAX;
 use crate::system::is_system;
 use crate::{Cause, Found, Hints, PERIOD_MIN, Undo, World};
 use std::mem;
@@ -35,6 +36,10 @@ pub enum TransactionError {
     TooLarge { limit: usize },
     #[error("a tag has at most {TAG_BYTES_MAX} bytes")]
     TagTooLong,
+    #[error("one call may end the sessions of at most {ENDINGS_MAX} players")]
+    TooManyEndings,
+    #[error("the init and migrate hooks cannot end sessions; set a timer that does")]
+    EndingInPublish,
     #[error("a counter has run out of values")]
     CounterExhausted,
     #[error("the timer cannot make its call: {0}")]
@@ -202,6 +207,10 @@ impl Transaction<'_> {
             .pending
             .write_operations(&self.world.store, self.undo, out);
         self.rollback = None;
+        let pending = &mut self.world.pending;
+        if !pending.endings.is_empty() {
+            pending.committed_endings.append(&mut pending.endings);
+        }
     }
 
     /// `exists` is whether a row must have this key already, or must not.

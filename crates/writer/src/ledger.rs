@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use worldkeep_schema::{Moment, Timestamp};
 use worldkeep_state::{Cause, RecordError, Transaction, Undo, World};
 
-/// A batch is closed once it has this size, so it is at most one record larger.
+/// A batch is closed once it has this size, so it is seldom more than one record larger.
 const BATCH_BYTES: usize = 128 << 10;
 const SPARE_UNDOS_MAX: usize = 32;
 const SPARE_UNDO_BYTES_MAX: usize = 256 << 10;
@@ -18,6 +18,8 @@ pub(crate) struct Ledger {
     pub(crate) now: Moment,
     /// Closed batches that the driver has not taken yet.
     pub(crate) proposals: VecDeque<Bytes>,
+    /// Set while records are written that must commit together with those before them.
+    pub(crate) keeps_batch_open: bool,
     batch: Vec<u8>,
     undo: Undo,
     ahead: VecDeque<Proposed>,
@@ -41,7 +43,7 @@ impl Ledger {
     /// A transaction, and the batch that its record belongs in.
     #[inline]
     pub(crate) fn begin(&mut self) -> (Transaction<'_>, &mut Vec<u8>) {
-        if self.batch.len() >= BATCH_BYTES {
+        if self.batch.len() >= BATCH_BYTES && !self.keeps_batch_open && !self.world.has_endings() {
             self.close();
         }
         if self.world.time() != self.time {

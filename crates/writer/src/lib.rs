@@ -224,6 +224,7 @@ impl Writer {
             self.take_turns();
             self.take_steps();
         }
+        self.carry_out_endings();
         self.ledger.world.catch_up_indexes();
         self.ledger.close();
         self.collect_log();
@@ -354,6 +355,7 @@ impl Writer {
 
     #[inline]
     fn run_input(&mut self, reader: &mut Reader<'_>, since: Duration) -> Result<(), DecodeError> {
+        self.carry_out_endings();
         let start = reader.rest();
         if let Some(call) = CallInput::read(reader)? {
             self.request_call(&call, reader.read_since(start), since);

@@ -4,6 +4,7 @@
 //! time, and works out from their replicated state which are over. So a new primary has nothing to
 //! rebuild, and gives every session a whole grace period from its own start.
 
+mod endings;
 mod hooks;
 
 use crate::admission::{admit_stream, is_newcomer};
@@ -12,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Moment, Principal, StreamId};
-use worldkeep_state::{Attachment, Cause, Input, Session, Status, Stream};
+use worldkeep_state::{Attachment, Cause, Input, Seen, Session, Status, Stream};
 
 const SWEEP_PERIOD: Duration = Duration::from_millis(500);
 /// A sweep takes at least a microsecond for each stream, which keeps its cost near 1%.
@@ -150,12 +151,14 @@ impl Writer {
                 admin,
                 presence,
                 stream,
+                seen,
             } => {
                 match self.session_to_open(
                     attachment,
                     Principal { identity, admin },
                     presence,
                     stream,
+                    seen,
                 ) {
                     Ok(session) => return self.change_session(session, may_hook),
                     Err(reason) => self.ledger.record(&Cause::OpenRefused(attachment, reason)),
@@ -214,6 +217,7 @@ impl Writer {
         principal: Principal,
         presence: bool,
         stream: Option<StreamId>,
+        seen: Seen,
     ) -> Result<Session, CloseReason> {
         let world = self.world();
         if !principal.admin && world.is_held() {
@@ -224,18 +228,23 @@ impl Writer {
             // Recording it again changes nothing, and repeats a receipt that may have been missed.
             return Ok(*repeated.session());
         }
-        let (stream, epoch) = match stream {
-            Some(id) => {
-                let owned = world
-                    .stream(id)
-                    .filter(|stream| stream.owner() == principal.identity);
-                let before = owned.ok_or(CloseReason::StreamGone)?.session();
+        let owned = |id| {
+            let stream = world.stream(id);
+            (stream.filter(|stream| stream.owner() == principal.identity))
+                .ok_or(CloseReason::StreamGone)
+        };
+        let stream = stream.map(owned).transpose()?;
+        if seen.is_outdated(world, principal.identity, stream) {
+            return Err(CloseReason::Superseded);
+        }
+        let (stream, epoch) = match stream.map(Stream::session) {
+            Some(before) => {
                 // Taking it over would log its player out.
                 if before.keeps_online() && !presence {
                     let reason = "a client that is online holds this stream";
                     return Err(CloseReason::Unavailable(reason.into()));
                 }
-                (id, before.epoch + 1)
+                (before.stream, before.epoch + 1)
             }
             None if principal.admin => (world.next_stream(), 1),
             None => {

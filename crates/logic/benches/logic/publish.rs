@@ -141,6 +141,7 @@ pub fn run() {
         admin: true,
         presence: false,
         stream: None,
+        seen: worldkeep_state::Seen::of(writer.world(), None),
     };
     drive(&mut writer, &compiler, open);
 

@@ -81,6 +81,7 @@ impl Compiler for WasmCompiler {
             linked,
             ticker: self.ticker.clone(),
             instance: None,
+            set_aside: None,
         })
     }
 }
@@ -89,11 +90,19 @@ struct Wasm {
     linked: InstancePre<Guest>,
     ticker: Ticker,
     instance: Option<Instance>,
+    set_aside: Option<Instance>,
 }
 
 impl Runtime for Wasm {
     fn reset(&mut self) {
         self.instance = None;
+    }
+
+    fn set_apart(&mut self, apart: bool) {
+        match apart {
+            true => self.set_aside = self.instance.take(),
+            false => self.instance = self.set_aside.take(),
+        }
     }
 
     fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault> {

@@ -111,10 +111,17 @@ impl Committed {
                 }
             }
             Receipt::OpenRefused { attachment, reason } => {
-                if let Some((viewer, greeting)) = self.members.opener(attachment) {
+                let world = &self.loaded.as_ref().expect("a record was applied").world;
+                if reason == CloseReason::Superseded {
+                    self.members.open_again(attachment, world);
+                } else if let Some((viewer, greeting)) = self.members.opener(attachment) {
                     // A stream of another history is gone too, but that is the lesser news.
-                    let world = self.world().expect("a record was applied");
                     let reason = proved_offset(world, greeting).err().unwrap_or(reason);
+                    self.close(viewer, reason);
+                } else if let CloseReason::Denied(_) = reason
+                    && let Some(stream) = world.stream_attached_as(attachment)
+                    && let Some(viewer) = self.members.attached_to(stream.session().stream)
+                {
                     self.close(viewer, reason);
                 }
             }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_schema::{Codec, Moment, Principal, StreamId};
-use worldkeep_state::{Attachment, Input, Status, World};
+use worldkeep_state::{Attachment, Input, Seen, Status, World};
 use worldkeep_views::{FlatMap, Viewer};
 
 const LEASE_RENEWAL: Duration = Duration::from_secs(1);
@@ -49,10 +49,11 @@ struct Opening {
 }
 
 impl Opening {
-    fn input(&self, node_boot: u64, connection: u64) -> Input {
+    fn input(&self, node_boot: u64, connection: u64, world: &World, idle: Duration) -> Input {
         let Greeting {
             hello, principal, ..
         } = &*self.greeting;
+        let stream = hello.resume.as_ref().map(|resume| resume.stream);
         Input::Open {
             attachment: Attachment {
                 node_boot,
@@ -61,7 +62,8 @@ impl Opening {
             identity: principal.identity,
             admin: principal.admin,
             presence: hello.presence,
-            stream: hello.resume.as_ref().map(|resume| resume.stream),
+            stream,
+            seen: Seen::of(world, stream).after_idling(idle),
         }
     }
 }
@@ -114,7 +116,14 @@ impl Members {
         self.node_boot = xxhash_rust::xxh3::xxh3_64(&self.node_boot.to_le_bytes());
     }
 
-    pub fn open(&mut self, now: Moment, viewer: Viewer, greeting: Box<Greeting>) {
+    pub fn open(
+        &mut self,
+        now: Moment,
+        viewer: Viewer,
+        greeting: Box<Greeting>,
+        world: &World,
+        idle: Duration,
+    ) {
         self.connections += 1;
         let connection = self.connections;
         let stage = Stage::Opening { connection };
@@ -134,7 +143,7 @@ impl Members {
             since: now,
         };
         opening
-            .input(self.node_boot, connection)
+            .input(self.node_boot, connection, world, idle)
             .encode(&mut self.inputs);
         self.opening.insert(connection, opening);
     }
@@ -145,6 +154,19 @@ impl Members {
         opening
             .filter(|_| attachment.node_boot == self.node_boot)
             .map(|opening| (opening.viewer, &*opening.greeting))
+    }
+
+    /// The writer took this `Open` for a late copy. If its connection still waits, it was none.
+    pub fn open_again(&mut self, attachment: Attachment, world: &World) {
+        if self.opener(attachment).is_some() {
+            let Attachment {
+                node_boot,
+                connection,
+            } = attachment;
+            let input =
+                self.opening[&connection].input(node_boot, connection, world, Duration::ZERO);
+            input.encode(&mut self.inputs);
+        }
     }
 
     /// An `Open` has committed. Returns the connection that asked, if it is still here.
@@ -214,7 +236,7 @@ impl Members {
         for (&connection, opening) in &self.opening {
             if self.route_changed || now.since(opening.since) >= self.resend_after {
                 opening
-                    .input(self.node_boot, connection)
+                    .input(self.node_boot, connection, world, Duration::ZERO)
                     .encode(&mut self.inputs);
             }
         }

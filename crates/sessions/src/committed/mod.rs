@@ -141,7 +141,12 @@ impl Committed {
         self.now = now;
         match question {
             Question::Open(greeting) => match self.admit(&greeting) {
-                Ok(()) => self.members.open(now, viewer, greeting),
+                Ok(()) => {
+                    let loaded = self.loaded.as_ref().expect("only a world admits");
+                    let idle = self.idle_for(&loaded.world);
+                    self.members
+                        .open(now, viewer, greeting, &loaded.world, idle);
+                }
                 Err(reason) => self.releases.open.tell(viewer, News::Close(reason)),
             },
             Question::Read(read) => {
@@ -197,6 +202,14 @@ impl Committed {
                 .map_or(0, |loaded| loaded.views.statistics().history_bytes),
             resumes: self.resumes,
             snapshots: self.snapshots,
+        }
+    }
+
+    /// For how long the world's time has stood still.
+    fn idle_for(&self, world: &World) -> Duration {
+        match self.world_time {
+            (time, since) if time == world.time() => self.now.since(since),
+            _ => Duration::ZERO,
         }
     }
 

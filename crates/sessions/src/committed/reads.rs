@@ -67,11 +67,8 @@ impl Committed {
     /// Checks that a connection may add queries. The error is a limit on its player.
     pub(super) fn check_may_watch(&mut self, viewer: Viewer) -> Result<(), String> {
         let Loaded { world, views, .. } = self.loaded.as_ref().expect("members need a world");
+        let still_for = self.idle_for(world);
         let member = self.members.get(viewer).expect("work ends with its member");
-        let still_for = match self.world_time {
-            (time, since) if time == world.time() => self.now.since(since),
-            _ => Duration::ZERO,
-        };
         let barred_for = views.barred_for(world, member.principal);
         if let Some(wait) = barred_for.and_then(|wait| wait.checked_sub(still_for)) {
             let (cause, seconds) = (Eviction::Overdrawn, wait.as_secs() + 1);

@@ -120,6 +120,7 @@ impl Writer {
         let is_online = self.world().presences(session.owner) > 0;
         let context = self.context(owner_of(&session));
         let logic = self.modules.logic().expect("logic that has the hook");
+        logic.set_apart(true);
         let (mut transaction, _) = self.ledger.begin();
         // A connect hook may count on its player being offline, as when it inserts an avatar. So
         // the check asks whether the player could log out and in again.
@@ -135,6 +136,7 @@ impl Writer {
         let entry = Entry::Hook(Hook::Connect);
         let verdict = logic.invoke(entry, &context, &[], &mut transaction, &mut self.reply);
         drop(transaction);
+        logic.set_apart(false);
         match verdict {
             Ok(()) => {
                 // Its lines would tell of a login that did not happen.

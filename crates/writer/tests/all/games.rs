@@ -28,6 +28,13 @@ pub mod first {
     }
 
     #[call]
+    pub fn kick(cx: &Context, player: Identity, reason: String) -> Result<()> {
+        cx.end_sessions(player, &reason);
+        ensure!(reason != "reject", "as asked");
+        Ok(())
+    }
+
+    #[call]
     pub fn work(_cx: &Context, micros: u64) {
         spend(Duration::from_micros(micros));
     }
@@ -95,7 +102,7 @@ pub mod first {
 
     module! {
         tables: [Note],
-        calls: [Say, Work, WorkForever, Remind, Tick, BeStarved],
+        calls: [Say, Work, WorkForever, Remind, Tick, BeStarved, Kick],
         connect: connect,
         disconnect: disconnect,
     }

@@ -10,7 +10,7 @@ use worldkeep_protocol::{Action, CloseReason, Publish};
 use worldkeep_schema::{
     Clock, Codec, Identity, Moment, Outcome, Reader, RequestId, StreamId, Timestamp,
 };
-use worldkeep_state::{Applied, Attachment, Input, Module, Receipt, World};
+use worldkeep_state::{Applied, Attachment, Input, Module, Receipt, Seen, World};
 use worldkeep_writer::{Effect, Writer, WriterConfig};
 
 pub const NODE: u64 = 1;
@@ -271,6 +271,8 @@ impl Rig {
             admin: player == ADMIN,
             presence,
             stream,
+            seen: Seen::of(&self.committed, stream)
+                .after_idling(self.clock.wall.since(self.committed.time())),
         }
     }
 

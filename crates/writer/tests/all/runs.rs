@@ -83,6 +83,10 @@ thread_local!(static RESETS: std::cell::Cell<u32> = const { std::cell::Cell::new
 struct Slow(Box<dyn Logic>, &'static AtomicU32);
 
 impl Logic for Slow {
+    fn set_apart(&mut self, apart: bool) {
+        self.0.set_apart(apart);
+    }
+
     fn reset(&mut self) {
         RESETS.set(RESETS.get() + 1);
     }

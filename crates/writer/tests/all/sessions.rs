@@ -1,4 +1,4 @@
-use crate::rig::{Rig, millis};
+use crate::rig::{Rig, identity, millis};
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
 use worldkeep_state::Receipt;
@@ -159,4 +159,46 @@ fn a_session_without_presence_cannot_take_the_stream_of_one_with() {
     let refusal = rig.reopen(1, false, &client).unwrap_err();
     assert!(refusal.is_temporary(), "{refusal}");
     assert_eq!(rig.notes(), ["hello 1 true"]);
+}
+
+#[test]
+fn a_late_copy_of_an_open_neither_logs_in_nor_displaces() {
+    let (mut rig, _) = Rig::new();
+    let login = rig.open_input(1, true, None);
+    let first = rig.try_open(&login).unwrap();
+    let abandoned = rig.open_input(1, true, Some(first.stream));
+    let latest = rig.reopen(1, true, &first).unwrap();
+    assert_eq!(
+        rig.try_open(&abandoned).err(),
+        Some(CloseReason::Superseded)
+    );
+    rig.send_and_settle(&latest.detach(true));
+    assert_eq!(rig.try_open(&login).err(), Some(CloseReason::Superseded));
+    rig.run_for(Duration::from_secs(3700), millis(1000));
+    assert!(rig.committed.stream(first.stream).is_none());
+    assert_eq!(rig.try_open(&login).err(), Some(CloseReason::Superseded));
+    assert_eq!(rig.notes(), ["hello 1 true", "bye 1 false"]);
+}
+
+#[test]
+fn a_call_that_commits_ends_all_of_a_players_sessions_before_their_next_call() {
+    let (mut rig, mut admin) = Rig::new();
+    let [mut game, away, _tool] = [true, true, false].map(|presence| rig.open(1, presence));
+    rig.send_and_settle(&away.detach(false));
+    let kick = |rig: &Rig, reason: &str| rig.call("kick", (identity(1), reason.to_owned()));
+    let (rejected, kick) = (kick(&rig, "reject"), kick(&rig, "cheating"));
+    rig.ask(&mut admin, rejected);
+    assert_eq!(rig.committed.online_count(), 1);
+
+    rig.log_runs = false;
+    rig.start(&mut admin, kick);
+    rig.start(&mut game, rig.say("too late"));
+    rig.settle();
+    rig.receipts.clear();
+    rig.fail_over(1);
+    assert_eq!(rig.notes(), ["hello 1 true", "bye 1 false"]);
+    let denial = CloseReason::Denied("cheating".into());
+    let is_denial =
+        |receipt: &&_| matches!(receipt, Receipt::OpenRefused { reason, .. } if *reason == denial);
+    assert_eq!(rig.receipts.iter().filter(is_denial).count(), 3);
 }

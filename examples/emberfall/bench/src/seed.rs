@@ -9,7 +9,7 @@ use emberfall_module::*;
 use std::time::Duration;
 use worldkeep_protocol::{Action, Publish};
 use worldkeep_schema::{Call, Codec, Identity, StreamId};
-use worldkeep_state::{Attachment, Input, World};
+use worldkeep_state::{Attachment, Input, Seen, World};
 
 pub const ADMIN: StreamId = StreamId(1);
 const ROWS_PER_CALL: usize = 1000;
@@ -23,7 +23,7 @@ fn identity(stream: StreamId) -> Identity {
     Identity(fastrand::Rng::with_seed(stream.0).u128(..).to_le_bytes())
 }
 
-fn open(stream: StreamId) -> Bytes {
+fn open(stream: StreamId, world: &World) -> Bytes {
     let (attachment, admin) = (
         Attachment {
             node_boot: NODE_BOOT,
@@ -37,6 +37,7 @@ fn open(stream: StreamId) -> Bytes {
         admin,
         presence: !admin,
         stream: None,
+        seen: Seen::of(world, None),
     }
     .to_bytes()
     .into()
@@ -50,7 +51,7 @@ pub fn seed(plan: &Plan) -> Result<(Stage, Duration)> {
         allow_data_loss: false,
         dry_run: false,
     });
-    stage.play(&[open(ADMIN)])?;
+    stage.play(&[open(ADMIN, stage.world())])?;
     stage.play(&[Input::Request {
         stream: ADMIN,
         epoch: 1,
@@ -83,7 +84,8 @@ pub fn seed(plan: &Plan) -> Result<(Stage, Duration)> {
         insert(&mut stage, plan.nodes(), |rows| SeedNodes { rows })?,
         insert(&mut stage, plan.items(), |rows| SeedItems { rows })?,
     ];
-    (0..plan.workload.players).try_for_each(|player| stage.play(&[open(stream_of(player))]))?;
+    (0..plan.workload.players)
+        .try_for_each(|player| stage.play(&[open(stream_of(player), stage.world())]))?;
     ensure!(
         stage.world().online_count() == plan.players.len(),
         "some logins failed"

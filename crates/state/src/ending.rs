@@ -1,0 +1,45 @@
+//! Game logic's orders to end a player's sessions. They change nothing by themselves: once their
+//! transaction has committed, the writer carries them out in records of their own.
+
+use crate::{Transaction, TransactionError, World};
+use worldkeep_schema::Identity;
+use worldkeep_schema::limits::TRANSACTION_BYTES_MAX;
+
+/// Each may run a disconnect hook before any other call has its turn.
+pub const ENDINGS_MAX: usize = 256;
+/// A longer reason is cut, since it is logged for each session.
+const REASON_BYTES_MAX: usize = 256;
+
+#[derive(Debug)]
+pub struct Ending {
+    pub player: Identity,
+    pub reason: String,
+}
+
+impl Transaction<'_> {
+    pub fn end_sessions(&mut self, player: Identity, reason: &str) -> Result<(), TransactionError> {
+        let pending = &mut self.world.pending;
+        // Only a publish may write more. Its record ends a batch, so nothing can follow it there.
+        if pending.size_bytes_max > TRANSACTION_BYTES_MAX {
+            return Err(TransactionError::EndingInPublish);
+        }
+        if pending.endings.len() == ENDINGS_MAX {
+            return Err(TransactionError::TooManyEndings);
+        }
+        let reason = reason[..reason.floor_char_boundary(REASON_BYTES_MAX)].into();
+        pending.endings.push(Ending { player, reason });
+        Ok(())
+    }
+}
+
+impl World {
+    /// Whether a committed transaction has left orders that have not been taken.
+    #[inline]
+    pub fn has_endings(&self) -> bool {
+        !self.pending.committed_endings.is_empty()
+    }
+
+    pub fn take_endings(&mut self) -> Vec<Ending> {
+        std::mem::take(&mut self.pending.committed_endings)
+    }
+}
