@@ -1,6 +1,6 @@
 //! Queries and their answers.
 
-use worldkeep_schema::{Codec, Field, Offset, RowLayout, TableId, TableKind, Value};
+use worldkeep_schema::{Codec, Field, Offset, Reader, RowLayout, TableId, TableKind, Typed, Value};
 
 /// Chosen by the client.
 #[derive(Clone, Copy, Debug, Codec, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -26,6 +26,14 @@ impl Query {
     pub fn bind(mut self, name: impl Into<String>, value: impl Into<Value>) -> Self {
         self.parameters.push((name.into(), value.into()));
         self
+    }
+
+    /// Gives `:name` an enum, a struct, or a list of them. Their variants and fields go by name.
+    #[must_use]
+    pub fn bind_typed<T: Codec + Typed>(self, name: impl Into<String>, value: &T) -> Self {
+        let (ty, bytes) = (T::ty(), value.to_bytes());
+        let value = Value::read(&ty, &mut Reader::new(&bytes)).expect("a value of its own type");
+        self.bind(name, value.with_names(&ty))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Values whose type is known only at run time: query parameters, and rows in tools.
 
 use crate::codec::read_list;
-use crate::{Codec, DecodeError, Identity, Reader, Timestamp, Type, write_bytes, write_varint};
+use crate::{Codec, DecodeError, Field, Identity, Reader, Timestamp, Type, write_bytes, write_varint};
 use std::time::Duration;
 
 /// Its own [`Codec`] describes itself, which is how query parameters travel.
@@ -24,6 +24,9 @@ pub enum Value {
     Struct(Vec<Value>),
     /// A variant's number and its payload.
     Enum(u32, Box<Value>),
+    /// Only for a query's parameter: a struct's fields, or an enum's one variant with its payload.
+    /// Unlike positions, names keep their meaning when a publish reorders the type.
+    Named(Vec<(String, Value)>),
 }
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -120,6 +123,41 @@ impl Value {
                 .ok_or_else(mismatch)?,
         }
         Ok(())
+    }
+
+    /// This value with its structs and enums [`Value::Named`] as in `ty`. A list may stand for
+    /// several values of `ty`. What does not fit `ty` is left as it is.
+    #[must_use]
+    pub fn with_names(&self, ty: &Type) -> Value {
+        let named = |(field, value): (&Field, &Value)| (field.name.clone(), value.with_names(&field.ty));
+        let each = |values: &[Value], ty| values.iter().map(|value| value.with_names(ty)).collect();
+        match (self, ty) {
+            (Value::Option(Some(value)), _) => Some(value.with_names(ty)).into(),
+            (_, Type::Option(inner)) => self.with_names(inner),
+            (Value::List(values), Type::List(element)) => Value::List(each(values, element)),
+            (Value::List(values), _) => Value::List(each(values, ty)),
+            (Value::Struct(values), Type::Struct(inner)) if inner.fields.len() == values.len() => {
+                Value::Named(inner.fields.iter().zip(values).map(named).collect())
+            }
+            (Value::Enum(index, payload), Type::Enum(inner))
+                if let Some(variant) = inner.fields.get(*index as usize) =>
+            {
+                Value::Named(vec![named((variant, payload))])
+            }
+            _ => self.clone(),
+        }
+    }
+
+    /// Whether its meaning depends on the order of some type's fields or variants.
+    pub fn is_positional(&self) -> bool {
+        match self {
+            Value::Struct(values) => !values.is_empty(),
+            Value::Enum(..) => true,
+            Value::Option(value) => value.as_ref().is_some_and(|value| value.is_positional()),
+            Value::List(values) => values.iter().any(Value::is_positional),
+            Value::Named(parts) => parts.iter().any(|(_, value)| value.is_positional()),
+            _ => false,
+        }
     }
 
     pub fn as_integer(&self) -> Option<i128> {

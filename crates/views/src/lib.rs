@@ -25,6 +25,7 @@ mod topics;
 mod views;
 
 pub use accounts::{BRIEF_HOLD, LONG_HOLD_SHARE, TIME_SHARE};
+pub use audience::check_ids;
 pub use budget::{Limits, TIME_PER_ROW};
 pub use deltas::{Deltas, Steps, Viewer};
 pub use fanout::Fanout;

@@ -90,7 +90,8 @@ impl LargeAnswers {
     }
 }
 
-/// JSON has too few types, so the others are named: `{"identity": "..."}`.
+/// JSON has too few types, so the others are named: `{"identity": "..."}`. Any other object is a
+/// struct or a variant.
 fn parameter(json: &JsonValue) -> Result<Value, String> {
     let (ty, json) = match json {
         JsonValue::Null => return Ok(Value::NONE),
@@ -99,14 +100,16 @@ fn parameter(json: &JsonValue) -> Result<Value, String> {
         JsonValue::Number(number) if number.is_u64() => (Type::U64, json),
         JsonValue::Number(number) if number.is_i64() => (Type::I64, json),
         JsonValue::Number(_) => (Type::F64, json),
-        _ => {
-            let only_entry = json
-                .as_object()
-                .filter(|object| object.len() == 1)
-                .and_then(|object| object.iter().next());
-            let typed = only_entry.and_then(|(name, json)| Some((type_named(name)?, json)));
-            typed.ok_or("expected a scalar, or an object with one key: u64, i64, bytes, identity, timestamp or duration")?
+        JsonValue::Array(items) => {
+            return (items.iter().map(parameter).collect::<Result<_, _>>()).map(Value::List);
         }
+        JsonValue::Object(object) => match Vec::from_iter(object)[..] {
+            [(name, json)] if let Some(ty) = type_named(name) => (ty, json),
+            _ => {
+                let named = |(name, json): (&String, _)| Ok((name.clone(), parameter(json)?));
+                return (object.iter().map(named).collect::<Result<_, _>>()).map(Value::Named);
+            }
+        },
     };
     Value::from_json(json, &ty).map_err(|error| error.0)
 }

@@ -6,7 +6,7 @@ use crate::parse::VIEWER;
 use crate::tree::{Kind, Parameter};
 use crate::{Plan, Scalar};
 use smallvec::SmallVec;
-use worldkeep_schema::{Identity, Type, Value};
+use worldkeep_schema::{Composite, Identity, Type, Value};
 
 /// A plan's parameters, as the kinds that it uses them as.
 #[derive(Clone, Debug)]
@@ -43,6 +43,26 @@ impl Plan {
             arguments.push(argument(parameter, &by_name)?);
         }
         Ok(Arguments(arguments))
+    }
+
+    /// Refuses values that are given by position, if they meant something else to `earlier`, a plan
+    /// of the same text.
+    pub fn check_meaning(&self, earlier: &Plan, given: &[(String, Value)]) -> Result<()> {
+        for (name, value) in given.iter().filter(|(_, value)| value.is_positional()) {
+            let meanings = |plan: &Plan| {
+                let uses = plan.parameters.iter().filter(|p| p.name == *name);
+                Vec::from_iter(uses.filter_map(|parameter| match &parameter.kind {
+                    Kind::Typed(ty) => Some(value.with_names(ty)),
+                    Kind::Number | Kind::Any => None,
+                }))
+            };
+            if meanings(self) != meanings(earlier) {
+                return Err(invalid(format!(
+                    "a publish has changed the type of `:{name}`, whose value is given by position"
+                )));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -89,25 +109,37 @@ pub(crate) fn scalar_of(value: &Value, kind: &Kind) -> Option<Scalar> {
 }
 
 fn typed(value: &Value, ty: &Type) -> Option<Scalar> {
-    let spelled = match (value, ty) {
-        (Value::String(text), Type::Identity) => Some(Value::Identity(text.parse().ok()?)),
-        (Value::Bytes(bytes), Type::Identity) => {
-            Some(Value::Identity(Identity(bytes[..].try_into().ok()?)))
-        }
-        (Value::String(text), Type::Enum(variants)) => {
-            let variant = variants.fields.iter().position(|f| f.name == *text)?;
-            Some(Value::Enum(
-                variant as u32,
-                Box::new(Value::Struct(Vec::new())),
-            ))
-        }
-        _ => None,
-    };
     let mut bytes = Vec::new();
-    spelled
-        .as_ref()
-        .unwrap_or(value)
-        .write(ty, &mut bytes)
-        .ok()?;
+    resolved(value, ty)?.write(ty, &mut bytes).ok()?;
     Some(Scalar::read_present(ty, &bytes))
+}
+
+/// `value` with its names and strings replaced by what they stand for in `ty`.
+fn resolved(value: &Value, ty: &Type) -> Option<Value> {
+    let variant = |variants: &Composite, name: &str, payload: &Value| {
+        let index = variants.fields.iter().position(|f| f.name == name)?;
+        let payload = resolved(payload, &variants.fields[index].ty)?;
+        Some(Value::Enum(index as u32, Box::new(payload)))
+    };
+    Some(match (value, ty) {
+        (Value::Option(Some(value)), Type::Option(inner)) => Some(resolved(value, inner)?).into(),
+        (_, Type::Option(inner)) => resolved(value, inner)?,
+        (Value::String(text), Type::Identity) => Value::Identity(text.parse().ok()?),
+        (Value::Bytes(bytes), Type::Identity) => Value::Identity(Identity(bytes[..].try_into().ok()?)),
+        (Value::String(name), Type::Enum(variants)) => variant(variants, name, &Value::Struct(Vec::new()))?,
+        (Value::Named(parts), Type::Enum(variants)) if let [(name, payload)] = &parts[..] => {
+            variant(variants, name, payload)?
+        }
+        (Value::Named(parts), Type::Struct(inner)) if parts.len() == inner.fields.len() => {
+            let fields = inner.fields.iter().map(|field| {
+                let (_, part) = parts.iter().find(|(name, _)| *name == field.name)?;
+                resolved(part, &field.ty)
+            });
+            Value::Struct(fields.collect::<Option<_>>()?)
+        }
+        (Value::List(items), Type::List(element)) => {
+            Value::List(items.iter().map(|item| resolved(item, element)).collect::<Option<_>>()?)
+        }
+        _ => value.clone(),
+    })
 }

@@ -23,9 +23,9 @@ use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use subscription::distinct;
 use worldkeep_protocol::{Query, QueryError, QueryErrorKind, QueryId, TableShape};
-use worldkeep_query::{Catalog, too_large};
+use worldkeep_query::{Catalog, Plan, too_large};
 use worldkeep_schema::limits::{QUERIES_MAX, SNAPSHOT_BYTES_MAX};
-use worldkeep_schema::{ColumnMask, Principal, TableId};
+use worldkeep_schema::{Codec, ColumnMask, Principal, TableId};
 use worldkeep_store::{Slab, SlotId};
 
 pub(crate) struct Audience {
@@ -49,6 +49,8 @@ struct Watcher {
     principal: Principal,
     payer: Option<Payer>,
     subscriptions: Box<[Subscription]>,
+    /// The queries that could not be served, each encoded. They count toward its limits.
+    suspended: Box<[(QueryId, Box<[u8]>)]>,
     /// It holds no topics, and its cache is stale.
     evicted: bool,
 }
@@ -98,6 +100,26 @@ impl Audience {
         Some((watcher.principal, queries.collect()))
     }
 
+    /// Each of a viewer's plans as it was last bound.
+    pub fn plans_of(&self, viewer: Viewer) -> impl Iterator<Item = &Plan> {
+        let subscriptions = self.watcher(viewer).into_iter().flat_map(|w| &w.subscriptions);
+        subscriptions.map(|subscription| &subscription.prepared.plan)
+    }
+
+    /// Keeps queries for a viewer that has none of their rows, until a change names them.
+    pub fn suspend(&mut self, viewer: Viewer, queries: &[(QueryId, Query)]) {
+        let watcher = &mut self.watchers[SlotId(self.by_viewer[&viewer])];
+        let encoded = (queries.iter()).map(|(id, query)| (*id, query.to_bytes().into()));
+        let earlier = std::mem::take(&mut watcher.suspended);
+        watcher.suspended = earlier.into_iter().chain(encoded).collect();
+    }
+
+    pub fn suspended(&self, viewer: Viewer, wanted: impl Fn(QueryId) -> bool) -> Vec<(QueryId, Query)> {
+        let all = self.watcher(viewer).into_iter().flat_map(|w| &w.suspended);
+        let decoded = |(id, bytes): &(_, Box<[u8]>)| (*id, Query::from_bytes(bytes).expect("its own encoding"));
+        all.filter(|(id, _)| wanted(*id)).map(decoded).collect()
+    }
+
     /// Returns the operations and the shapes. On an error nothing has changed.
     pub fn change(
         &mut self,
@@ -119,10 +141,16 @@ impl Audience {
         let current = self.watcher(request.viewer);
         let old = current.map_or(TopicIds::new(), |watcher| held(&watcher.subscriptions));
         let (kept, mut subscriptions) = merge(current, &request)?;
+        let is_named = |id| request.drop.contains(id) || request.set.iter().any(|s| s.id == *id);
+        let suspended = current.iter().flat_map(|watcher| &watcher.suspended);
+        let suspended = Box::from_iter(suspended.filter(|(id, _)| !is_named(id)).cloned());
+        let suspended_bytes: usize = suspended.iter().map(|(_, query)| query.len()).sum();
+        at_most(subscriptions.len() + suspended.len(), QUERIES_MAX, "subscriptions")?;
+        (snapshot.budget).spend(suspended.len() + suspended_bytes / work::BYTES_PER_ROW);
         let shapes = shapes_of(snapshot.catalog, &subscriptions)?;
         for next in kept..subscriptions.len() {
             subscriptions[next].bind(snapshot, &mut self.topics, request.principal.identity)?;
-            self.check_held_bytes(&subscriptions[..=next])?;
+            self.check_bytes(held_bytes(&subscriptions[..=next]) + suspended_bytes)?;
         }
         let new = held(&subscriptions);
         (snapshot.budget).spend((old.len() + new.len()) * work::HELD_TOPIC + subscriptions.len());
@@ -144,11 +172,15 @@ impl Audience {
             };
             let out = (&mut ops, snapshot.budget.bytes_max());
             match request.rows {
+                // Queries were admitted a change at a time, so together they may cost more than a
+                // request may. The rest then stay uncounted, which is no reason to refuse them.
                 Rows::Count => shift.count_rows(snapshot, &mut self.topics),
-                _ => shift.write_moved_rows(snapshot, &mut self.topics, &[], out),
+                _ => {
+                    shift.write_moved_rows(snapshot, &mut self.topics, &[], out);
+                    snapshot.budget.spend(ops.len() / work::BYTES_PER_ROW);
+                    snapshot.budget.check()?;
+                }
             }
-            snapshot.budget.spend(ops.len() / work::BYTES_PER_ROW);
-            snapshot.budget.check()?;
             self.check_size(request.principal, &shift.new, ops.len())?;
         }
         let watcher = Watcher {
@@ -156,6 +188,7 @@ impl Audience {
             principal: request.principal,
             payer: request.payer,
             subscriptions: subscriptions.into(),
+            suspended,
             evicted: false,
         };
         let id = self.put(watcher);
@@ -246,7 +279,7 @@ impl Audience {
     }
 
     fn check_held_bytes(&self, subscriptions: &[Subscription]) -> Result<(), QueryError> {
-        self.check_bytes(subscriptions.iter().map(Subscription::held_bytes).sum())
+        self.check_bytes(held_bytes(subscriptions))
     }
 
     pub fn check_bytes(&self, bytes: usize) -> Result<(), QueryError> {
@@ -292,25 +325,34 @@ pub(crate) fn at_most(count: usize, limit: usize, unit: &str) -> Result<(), Quer
     }
 }
 
+/// Checks that one client could have queries with all these ids.
+pub fn check_ids(mut ids: impl ExactSizeIterator<Item = QueryId>) -> Result<(), QueryError> {
+    at_most(ids.len(), QUERIES_MAX, "subscriptions")?;
+    let mut seen = HashSet::new();
+    let twice = ids.find(|id| !seen.insert(*id));
+    twice.map_or(Ok(()), |id| Err(invalid(Some(id), "two queries have the same id")))
+}
+
+fn invalid(query: Option<QueryId>, reason: &str) -> QueryError {
+    QueryError {
+        query,
+        kind: QueryErrorKind::Invalid,
+        reason: reason.to_owned(),
+    }
+}
+
 /// The subscriptions after a request, and how many at their front are already bound.
 fn merge(
     current: Option<&Watcher>,
     request: &Request,
 ) -> Result<(usize, Vec<Subscription>), QueryError> {
-    let invalid = |query, reason: &str| QueryError {
-        query,
-        kind: QueryErrorKind::Invalid,
-        reason: reason.to_owned(),
-    };
     let is_stale = |watcher: &Watcher| watcher.evicted || watcher.principal != request.principal;
     if request.rows != Rows::SendAll && current.is_some_and(is_stale) {
         return Err(invalid(None, "the cache needs a fresh snapshot first"));
     }
-    let mut replaced = HashSet::new();
-    if let Some(twice) = request.set.iter().find(|s| !replaced.insert(s.id)) {
-        return Err(invalid(Some(twice.id), "two queries have the same id"));
-    }
-    replaced.extend(request.drop);
+    let set = request.set.iter().map(|s| s.id);
+    check_ids(set.clone())?;
+    let replaced: HashSet<_> = set.chain(request.drop.iter().copied()).collect();
     let current = current.iter().flat_map(|watcher| &watcher.subscriptions);
     let mut subscriptions: Vec<_> = current
         .filter(|s| !replaced.contains(&s.id))
@@ -318,7 +360,6 @@ fn merge(
         .collect();
     let kept = subscriptions.len();
     subscriptions.extend_from_slice(&request.set);
-    at_most(subscriptions.len(), QUERIES_MAX, "subscriptions")?;
     Ok((kept, subscriptions))
 }
 
@@ -338,6 +379,10 @@ fn shapes_of(catalog: &Catalog, subscriptions: &[Subscription]) -> Result<Shapes
         }
     }
     Ok(shapes)
+}
+
+fn held_bytes(subscriptions: &[Subscription]) -> usize {
+    subscriptions.iter().map(Subscription::held_bytes).sum()
 }
 
 /// Sorted and distinct.

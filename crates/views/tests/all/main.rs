@@ -8,4 +8,5 @@ mod publishing;
 mod refusals;
 mod stage;
 mod stories;
+mod suspension;
 mod tables;

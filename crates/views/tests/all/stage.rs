@@ -214,6 +214,15 @@ impl Stage {
         Ok(())
     }
 
+    /// Returns the ids of the queries that were left out.
+    pub fn resnapshot_what_fits(&mut self, client: u32) -> Vec<u32> {
+        let (subscribed, left_out) =
+            (self.views).resnapshot_what_fits(&self.world, viewer(client), &[], &mut self.deltas);
+        self.caches.remove(&client);
+        self.accept(client, subscribed);
+        left_out.iter().map(|error| error.query.unwrap().0).collect()
+    }
+
     fn accept(&mut self, client: u32, subscribed: Subscribed) {
         assert!(self.run(subscribed.steps).is_empty());
         let cache = self.caches.entry(client).or_default();

@@ -1,5 +1,7 @@
 //! The subscriptions of one node. Every call takes the world at the latest offset that it was given.
 
+mod suspension;
+
 use crate::accounts::{Accounts, BRIEF_WORK};
 use crate::audience::{Audience, LINK_WORK_PER_ROW, Request, Rows, Subscription, at_most, blame};
 use crate::budget::Budget;
@@ -270,12 +272,18 @@ impl Views {
             .queries_of(viewer)
             .expect("a viewer that was added");
         self.request(principal, |views, budget| {
+            let set = views.prepare(principal, &queries, budget)?;
+            let plans = set.iter().zip(views.audience.plans_of(viewer));
+            for ((new, earlier), (id, query)) in plans.zip(&queries) {
+                let checked = new.prepared.plan.check_meaning(earlier, &query.parameters);
+                checked.map_err(|error| blame(*id, error))?;
+            }
             let request = Request {
                 viewer,
                 principal,
                 payer: views.accounts.payer(principal),
                 drop: &[],
-                set: views.prepare(principal, &queries, budget)?,
+                set,
                 rows: Rows::SendAll,
             };
             views.change(world, request, budget, deltas)
