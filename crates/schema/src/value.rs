@@ -1,7 +1,9 @@
 //! Values whose type is known only at run time: query parameters, and rows in tools.
 
 use crate::codec::read_list;
-use crate::{Codec, DecodeError, Field, Identity, Reader, Timestamp, Type, write_bytes, write_varint};
+use crate::{
+    Codec, DecodeError, Field, Identity, Reader, Timestamp, Type, write_bytes, write_varint,
+};
 use std::time::Duration;
 
 /// Its own [`Codec`] describes itself, which is how query parameters travel.
@@ -129,7 +131,8 @@ impl Value {
     /// several values of `ty`. What does not fit `ty` is left as it is.
     #[must_use]
     pub fn with_names(&self, ty: &Type) -> Value {
-        let named = |(field, value): (&Field, &Value)| (field.name.clone(), value.with_names(&field.ty));
+        let named =
+            |(field, value): (&Field, &Value)| (field.name.clone(), value.with_names(&field.ty));
         let each = |values: &[Value], ty| values.iter().map(|value| value.with_names(ty)).collect();
         match (self, ty) {
             (Value::Option(Some(value)), _) => Some(value.with_names(ty)).into(),

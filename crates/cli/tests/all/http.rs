@@ -184,7 +184,7 @@ fn every_bad_request_gets_a_reason() {
         ),
         (
             "/v1/query",
-            r#"{"query": "SELECT * FROM till", "parameters": {"a": [1]}}"#,
+            r#"{"query": "SELECT * FROM till", "parameters": {"a": [{"u64": -1}]}}"#,
             400,
             "bad_request",
         ),
@@ -283,6 +283,19 @@ fn queries_and_the_schema_show_only_what_the_caller_may_see() {
             && !schema(&ann).contains("secret")
             && schema(&admin).contains("secret")
     );
+}
+
+#[test]
+fn a_list_can_be_a_parameter() {
+    let world = World::start(options());
+    let ann = world.player(0, "ann");
+    for till in ["a", "b", "c"] {
+        ann.call("buy", json!([till])).unwrap();
+    }
+    let text = "SELECT name FROM till WHERE name IN (:names) AND sales IN (:sales) ORDER BY name";
+    let parameters = json!({"names": ["c", "a"], "sales": [0.5, {"u64": "1"}]});
+    let rows = ann.query(text, parameters).unwrap()["rows"].take();
+    assert_eq!(rows, json!([{"name": "a"}, {"name": "c"}]));
 }
 
 #[test]

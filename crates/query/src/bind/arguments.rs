@@ -125,8 +125,12 @@ fn resolved(value: &Value, ty: &Type) -> Option<Value> {
         (Value::Option(Some(value)), Type::Option(inner)) => Some(resolved(value, inner)?).into(),
         (_, Type::Option(inner)) => resolved(value, inner)?,
         (Value::String(text), Type::Identity) => Value::Identity(text.parse().ok()?),
-        (Value::Bytes(bytes), Type::Identity) => Value::Identity(Identity(bytes[..].try_into().ok()?)),
-        (Value::String(name), Type::Enum(variants)) => variant(variants, name, &Value::Struct(Vec::new()))?,
+        (Value::Bytes(bytes), Type::Identity) => {
+            Value::Identity(Identity(bytes[..].try_into().ok()?))
+        }
+        (Value::String(name), Type::Enum(variants)) => {
+            variant(variants, name, &Value::Struct(Vec::new()))?
+        }
         (Value::Named(parts), Type::Enum(variants)) if let [(name, payload)] = &parts[..] => {
             variant(variants, name, payload)?
         }
@@ -137,9 +141,12 @@ fn resolved(value: &Value, ty: &Type) -> Option<Value> {
             });
             Value::Struct(fields.collect::<Option<_>>()?)
         }
-        (Value::List(items), Type::List(element)) => {
-            Value::List(items.iter().map(|item| resolved(item, element)).collect::<Option<_>>()?)
-        }
+        (Value::List(items), Type::List(element)) => Value::List(
+            items
+                .iter()
+                .map(|item| resolved(item, element))
+                .collect::<Option<_>>()?,
+        ),
         _ => value.clone(),
     })
 }

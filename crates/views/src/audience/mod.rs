@@ -102,7 +102,10 @@ impl Audience {
 
     /// Each of a viewer's plans as it was last bound.
     pub fn plans_of(&self, viewer: Viewer) -> impl Iterator<Item = &Plan> {
-        let subscriptions = self.watcher(viewer).into_iter().flat_map(|w| &w.subscriptions);
+        let subscriptions = self
+            .watcher(viewer)
+            .into_iter()
+            .flat_map(|w| &w.subscriptions);
         subscriptions.map(|subscription| &subscription.prepared.plan)
     }
 
@@ -114,9 +117,15 @@ impl Audience {
         watcher.suspended = earlier.into_iter().chain(encoded).collect();
     }
 
-    pub fn suspended(&self, viewer: Viewer, wanted: impl Fn(QueryId) -> bool) -> Vec<(QueryId, Query)> {
+    pub fn suspended(
+        &self,
+        viewer: Viewer,
+        wanted: impl Fn(QueryId) -> bool,
+    ) -> Vec<(QueryId, Query)> {
         let all = self.watcher(viewer).into_iter().flat_map(|w| &w.suspended);
-        let decoded = |(id, bytes): &(_, Box<[u8]>)| (*id, Query::from_bytes(bytes).expect("its own encoding"));
+        let decoded = |(id, bytes): &(_, Box<[u8]>)| {
+            (*id, Query::from_bytes(bytes).expect("its own encoding"))
+        };
         all.filter(|(id, _)| wanted(*id)).map(decoded).collect()
     }
 
@@ -145,7 +154,11 @@ impl Audience {
         let suspended = current.iter().flat_map(|watcher| &watcher.suspended);
         let suspended = Box::from_iter(suspended.filter(|(id, _)| !is_named(id)).cloned());
         let suspended_bytes: usize = suspended.iter().map(|(_, query)| query.len()).sum();
-        at_most(subscriptions.len() + suspended.len(), QUERIES_MAX, "subscriptions")?;
+        at_most(
+            subscriptions.len() + suspended.len(),
+            QUERIES_MAX,
+            "subscriptions",
+        )?;
         (snapshot.budget).spend(suspended.len() + suspended_bytes / work::BYTES_PER_ROW);
         let shapes = shapes_of(snapshot.catalog, &subscriptions)?;
         for next in kept..subscriptions.len() {
@@ -330,7 +343,9 @@ pub fn check_ids(mut ids: impl ExactSizeIterator<Item = QueryId>) -> Result<(), 
     at_most(ids.len(), QUERIES_MAX, "subscriptions")?;
     let mut seen = HashSet::new();
     let twice = ids.find(|id| !seen.insert(*id));
-    twice.map_or(Ok(()), |id| Err(invalid(Some(id), "two queries have the same id")))
+    twice.map_or(Ok(()), |id| {
+        Err(invalid(Some(id), "two queries have the same id"))
+    })
 }
 
 fn invalid(query: Option<QueryId>, reason: &str) -> QueryError {

@@ -55,7 +55,12 @@ impl Views {
                 self.gather_in_turn(&mut gathering, queries, &error, deltas);
             }
         });
-        let Gathering { ops, shapes, left_out, .. } = gathering;
+        let Gathering {
+            ops,
+            shapes,
+            left_out,
+            ..
+        } = gathering;
         let ids = ids_of(&left_out);
         let suspended = queries.iter().filter(|(id, _)| ids.contains(id));
         self.suspend(viewer, &Vec::from_iter(suspended.cloned()));
@@ -70,10 +75,14 @@ impl Views {
         unwanted: &[QueryId],
         deltas: &mut Deltas,
     ) -> (Subscribed, Vec<QueryError>) {
-        let (principal, mut queries) = self.audience.queries_of(viewer).expect("a viewer that was added");
+        let (principal, mut queries) = self
+            .audience
+            .queries_of(viewer)
+            .expect("a viewer that was added");
         let earlier = self.audience.suspended(viewer, |_| true);
         let untried = Vec::from_iter(queries.extract_if(.., |(id, _)| unwanted.contains(id)));
-        let (snapshot, mut left_out) = self.snapshot_what_fits(world, viewer, principal, &queries, deltas);
+        let (snapshot, mut left_out) =
+            self.snapshot_what_fits(world, viewer, principal, &queries, deltas);
         let outgrown = too_large("the query has grown too large to be dropped row by row");
         left_out.extend(untried.iter().map(|(id, _)| blame(*id, outgrown.clone())));
         self.suspend(viewer, &[earlier, untried].concat());
@@ -122,7 +131,8 @@ impl Views {
         let added = self.gather(gathering, Vec::new(), &Budget::new(0), deltas);
         added.expect("a viewer without queries costs nothing");
         let unplanned = ids_of(&gathering.left_out);
-        let mut waiting = VecDeque::from_iter(queries.iter().filter(|(id, _)| !unplanned.contains(id)));
+        let mut waiting =
+            VecDeque::from_iter(queries.iter().filter(|(id, _)| !unplanned.contains(id)));
         for _ in 0..if waiting.len() > 1 { ROUNDS } else { 0 } {
             self.request(gathering.principal, |views, budget| {
                 // Each query may add the most that one request may send.
@@ -131,11 +141,14 @@ impl Views {
                     && let Some(query) = waiting.pop_front()
                 {
                     let had_little_room = budget.left() < budget.limit() / 2;
-                    let added = (views.prepare(gathering.principal, std::slice::from_ref(query), budget))
-                        .and_then(|set| views.gather(gathering, set, budget, deltas));
+                    let added =
+                        (views.prepare(gathering.principal, std::slice::from_ref(query), budget))
+                            .and_then(|set| views.gather(gathering, set, budget, deltas));
                     match added {
                         Ok(()) => {}
-                        Err(_) if had_little_room && budget.is_exhausted() => waiting.push_back(query),
+                        Err(_) if had_little_room && budget.is_exhausted() => {
+                            waiting.push_back(query)
+                        }
                         Err(error) => gathering.left_out.push(blame(query.0, error)),
                     }
                 }
@@ -165,7 +178,8 @@ impl Views {
             set,
             rows: Rows::Send,
         };
-        let Subscribed { ops, shapes, .. } = self.change(gathering.world, request, budget, deltas)?;
+        let Subscribed { ops, shapes, .. } =
+            self.change(gathering.world, request, budget, deltas)?;
         match gathering.ops.is_empty() {
             true => gathering.ops = ops,
             false => gathering.ops.extend(ops),

@@ -220,7 +220,10 @@ impl Stage {
             (self.views).resnapshot_what_fits(&self.world, viewer(client), &[], &mut self.deltas);
         self.caches.remove(&client);
         self.accept(client, subscribed);
-        left_out.iter().map(|error| error.query.unwrap().0).collect()
+        left_out
+            .iter()
+            .map(|error| error.query.unwrap().0)
+            .collect()
     }
 
     fn accept(&mut self, client: u32, subscribed: Subscribed) {

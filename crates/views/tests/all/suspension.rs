@@ -27,7 +27,11 @@ fn a_query_that_outgrows_a_limit_is_left_out_wherever_it_stands() {
         let mut stage = with_work_max(10_000);
         stage.fill("avatar", 3000, |n| row![n, 1, 1, n]);
         for id in 0..3 {
-            let query = if id == large { "SELECT * FROM score".into() } else { with_hp(id) };
+            let query = if id == large {
+                "SELECT * FROM score".into()
+            } else {
+                with_hp(id)
+            };
             stage.set(1, id, query).unwrap();
         }
         stage.fill("score", 11_000, |n| row![n, n]);
@@ -47,11 +51,16 @@ fn queries_that_were_accepted_one_by_one_can_be_resumed_and_sent_afresh() {
         stage.set(1, id.0, query.clone()).unwrap();
     }
     let cache = stage.disconnect(1);
-    assert!(stage.resume(1, &queries, stage.world.offset()).unwrap().is_some());
+    assert!(
+        stage
+            .resume(1, &queries, stage.world.offset())
+            .unwrap()
+            .is_some()
+    );
     stage.caches.insert(1, cache);
     stage.put("avatar", row![9, 1, 1, 4]);
     assert_eq!(stage.told(1), "+avatar 9 1 1 4");
-    assert_eq!(stage.resnapshot_what_fits(1), []);
+    assert!(stage.resnapshot_what_fits(1).is_empty());
     assert_eq!(stage.caches[&1].rows().len(), 6);
 }
 
@@ -59,7 +68,10 @@ fn queries_that_were_accepted_one_by_one_can_be_resumed_and_sent_afresh() {
 fn suspended_queries_count_toward_the_limit_until_they_are_replaced() {
     let tables = |is_public| {
         let prop = numbers("prop", "id");
-        schema([if is_public { prop } else { prop.private() }, numbers("score", "id")])
+        schema([
+            if is_public { prop } else { prop.private() },
+            numbers("score", "id"),
+        ])
     };
     let mut stage = Stage::new(tables(true));
     let count = QUERIES_MAX as u32;
@@ -72,9 +84,18 @@ fn suspended_queries_count_toward_the_limit_until_they_are_replaced() {
 }
 
 fn offers(variants: [&str; 2], fields: [&str; 2]) -> Schema {
-    let kind = Type::enumeration("Kind", variants.map(|name| Field::new(name, Type::unit())).into());
-    let cell = Type::structure("Cell", fields.map(|name| Field::new(name, Type::U32)).into());
-    schema([table("offer", &[("id", Type::U32), ("kind", kind), ("cell", cell)])])
+    let kind = Type::enumeration(
+        "Kind",
+        variants.map(|name| Field::new(name, Type::unit())).into(),
+    );
+    let cell = Type::structure(
+        "Cell",
+        fields.map(|name| Field::new(name, Type::U32)).into(),
+    );
+    schema([table(
+        "offer",
+        &[("id", Type::U32), ("kind", kind), ("cell", cell)],
+    )])
 }
 
 #[test]
@@ -85,16 +106,28 @@ fn a_parameter_keeps_its_meaning_when_its_type_is_reordered_or_its_query_is_refu
         let Field { name, ty } = &before.tables[0].columns[column];
         let query = || Query::new(format!("SELECT id FROM offer WHERE {name} = :wanted"));
         let mut stage = Stage::new(before.clone());
-        stage.set(1, 0, query().bind("wanted", value.with_names(ty))).unwrap();
+        stage
+            .set(1, 0, query().bind("wanted", value.with_names(ty)))
+            .unwrap();
         stage.set(2, 0, query().bind("wanted", value)).unwrap();
         let mut migration = Migration::new(&offers(["Shield", "Sword"], ["y", "x"]));
         migration.rewrite(before.tables[0].id, 0);
         stage.publish(migration, |writes| {
             let sword = Value::Enum(1, Box::new(Value::Struct(Vec::new())));
-            writes.put("offer", vec![1u32.into(), sword, Value::Struct(row![2u32, 1u32])]);
-            writes.put("offer", vec![2u32.into(), first_variant(), Value::Struct(row![1u32, 2u32])]);
+            writes.put(
+                "offer",
+                vec![1u32.into(), sword, Value::Struct(row![2u32, 1u32])],
+            );
+            writes.put(
+                "offer",
+                vec![
+                    2u32.into(),
+                    first_variant(),
+                    Value::Struct(row![1u32, 2u32]),
+                ],
+            );
         });
-        assert_eq!(stage.resnapshot_what_fits(1), []);
+        assert!(stage.resnapshot_what_fits(1).is_empty());
         assert_eq!(stage.told(1), "+offer 1");
         let error = stage.resnapshot(2).unwrap_err();
         assert!(error.reason.contains("by position"), "{error}");
