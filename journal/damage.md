@@ -42,10 +42,21 @@ entries' segments out of order, on which pruning relies.
 - **An image is checked against its own checksum** before it gets a checkpoint's name, and at start-up. The checksum is a
   sum over rows, so the check keeps no row.
 
+## What went wrong on the way
+
+The last three of these faults made the voters wait for consent although every entry was whole somewhere. None lost a commit.
+
+- The scrub first asked the log's thread for its list of segments. With disks that take 3 s for each turn, commits fell to
+  36 of 600 periods, where the test demands over 120. The list is shared now.
+- The simulator (1 seed of 500) found that a damaged group at the log's end made the loss "unknown", though its last entry
+  was whole.
+- It then found (1 of 2,000) that treating a damaged group's whole records as unrelated cut the log at a change of term.
+- The cluster's random runs (4 of 1,500) found that new damage to a stranded piece made the voter drop all the rest of it.
+
 ## What remains
 
-- A flipped bit in the last group is still taken for a torn write, and a disk that lacks its last segments for an old one.
-  Such a voter knows of no loss.
+- A flipped bit in the last group is still taken for a torn write, and so is a last segment that was cut short. Such a
+  voter knows of no loss.
 - A bad length in a record costs the rest of its group on that disk. Searching for the next good checksum would also find
   records that a player had put into a row.
 - A world's founding has two empty disks too. So a survivor that has never seen an election goes on with two empty

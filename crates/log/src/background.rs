@@ -202,6 +202,10 @@ impl<D: Disk> Background<D> {
             BackgroundChore::PrepareSegment { number, bytes } => {
                 self.wanted_segment = Some((number, bytes))
             }
+            BackgroundChore::Seal(extent) => match segment::seal(&self.directory, extent) {
+                Err(error) if error.is_damage() => {}
+                result => result?,
+            },
             BackgroundChore::LogStalled(stalled) => self.log_stalled = stalled,
             BackgroundChore::Delete {
                 mut segments,

@@ -5,6 +5,8 @@
 
 use bytes::Bytes;
 
+use crate::scrub::Extent;
+
 /// A place in the log. Positions compare by term, then index, as Raft compares log ends.
 ///
 /// The default, (0, 0), is the end of an empty log. The first entry has index 1.
@@ -284,6 +286,7 @@ pub(crate) enum BackgroundChore {
         segments: std::ops::Range<u64>,
         checkpoints_before: u64,
     },
+    Seal(Extent),
     LogStalled(bool),
 }
 

@@ -12,7 +12,7 @@ use crate::error::damaged_at;
 use crate::index::{Index, Slot};
 use crate::log::SegmentStart;
 use crate::record::Record;
-use crate::segment::{self, Located, Scanner};
+use crate::segment::{self, GROUP_HEADER_BYTES, Located, Scanner};
 use crate::{Disk, Error, Position};
 
 #[derive(Default)]
@@ -40,6 +40,7 @@ pub(crate) struct Tail {
     pub torn_bytes: u64,
     /// Whether the segment has damage anywhere.
     pub is_damaged: bool,
+    is_sealed: bool,
     /// Whether part of the garbage could not be read.
     is_unreadable: bool,
     /// The file. Records in its garbage count only if that turns out to have been synced.
@@ -70,7 +71,11 @@ impl Replay {
         self.begin_segment(directory, number, previous_bytes, worlds);
         loop {
             let offset = scanner.offset();
-            if let Some(records) = group {
+            if group.as_ref().is_some_and(Vec::is_empty) {
+                self.tail.used_bytes = offset - GROUP_HEADER_BYTES as u64;
+                (self.tail.is_sealed, self.tail.content) = (true, content);
+                return Ok(());
+            } else if let Some(records) = group {
                 self.replay(number, &file.path, records.into_iter().map(Some), worlds);
             } else if let Some(next) = scanner.next_header() {
                 self.found(damaged_at(&file.path, offset));
@@ -117,11 +122,18 @@ impl Replay {
         self.tail = Tail::default();
     }
 
-    /// A torn write can be read back, so garbage that cannot may have been synced.
+    /// Looks for signs that the log went on after the last whole group.
     pub fn finish<D: Disk>(&mut self, directory: &Directory<D>, worlds: &mut Worlds) {
-        if let Some(last) = self.segments.back().filter(|_| self.tail.is_unreadable) {
-            let path = directory.0.path(&segment::name(last.number));
-            self.tail_is_damaged(last.number, &path, worlds);
+        let Some(last) = self.segments.back().map(|start| start.number) else {
+            return;
+        };
+        let path = |number| directory.0.path(&segment::name(number));
+        // A torn write can be read back, so garbage that cannot may have been synced.
+        if self.tail.is_unreadable {
+            self.tail_is_damaged(last, &path(last), worlds);
+        } else if self.tail.is_sealed {
+            self.found(format!("{} is missing or blank", path(last + 1)));
+            self.is_in_gap = true;
         }
     }
 

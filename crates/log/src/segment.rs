@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use crate::disk::{Directory, File, numbered_name};
 use crate::record::Record;
+use crate::scrub::Extent;
 use crate::{Disk, Error};
 
 pub(crate) const PREFIX: &str = "log-";
@@ -28,6 +29,16 @@ pub(crate) fn prepare<D: Disk>(
     file.fill_with_zeros(0..bytes)?;
     directory.sync()?;
     Ok(file)
+}
+
+/// Ends a segment with an empty group, which shows that a later segment had been begun.
+pub(crate) fn seal<D: Disk>(directory: &Directory<D>, extent: Extent) -> Result<(), Error> {
+    let Extent { number, used_bytes } = extent;
+    let file = directory.open(&name(number))?;
+    match file.write(used_bytes, &group_header(number, used_bytes, 0)) {
+        Err(error) if error.is_disk_full() => Ok(()),
+        result => result.and_then(|()| file.sync()),
+    }
 }
 
 /// A header is valid only in the place that it was written for, so neither a misplaced write nor

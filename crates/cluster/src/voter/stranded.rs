@@ -53,7 +53,8 @@ impl Stranded {
     pub fn fetched(&mut self, log: &Log, token: u64, entries: &[Entry]) -> Option<Vec<Entry>> {
         let (_, piece, after) = self.reading.take_if(|(asked, ..)| *asked == token)?;
         if entries.is_empty() {
-            self.pieces.remove(piece);
+            // That entry has been damaged since the start. The rest may follow once a peer supplies it.
+            self.pieces[piece].prune(after.index + 1);
         }
         let is_new = |entry: &&Entry| !log.holds(entry.position);
         log.holds(after)

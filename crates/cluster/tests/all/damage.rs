@@ -79,6 +79,19 @@ fn three_voters_with_damage_in_different_places_mend_each_other() {
 }
 
 #[test]
+fn damage_that_comes_during_the_mending_costs_only_its_own_entry() {
+    let mut cluster = long_log(10);
+    restart_all(&mut cluster, |cluster| {
+        for (voter, segment) in [(1, 1), (2, 2), (2, 4)] {
+            flip_a_bit(cluster, voter, "log-", segment);
+        }
+        cluster.machine(3).disk = MemoryDisk::default();
+    });
+    flip_a_bit(&mut cluster, 1, "log-", 3);
+    cluster.settle();
+}
+
+#[test]
 fn voters_that_restart_in_turn_get_past_the_damage_of_those_that_run() {
     let mut cluster = long_log(1);
     (1..=3).for_each(|voter| flip_a_bit(&mut cluster, voter, "log-", voter as usize));
@@ -189,11 +202,8 @@ fn after_two_lost_disks_an_operator_can_go_on_from_the_survivor() {
 }
 
 #[test]
-fn an_entry_that_is_damaged_on_all_disks_is_not_skipped_in_silence() {
+fn entries_that_are_gone_from_all_disks_are_not_skipped_in_silence() {
     let mut cluster = long_log(8);
-    cluster.submit(1, 300);
-    cluster.run(ms(100));
-    let mut cluster = with_calls(cluster);
     restart_all(&mut cluster, |cluster| {
         for voter in 1..=3 {
             let segment = &files(cluster, voter, "log-")[3];

@@ -327,7 +327,14 @@ impl<D: Disk> Log<D> {
             if stalled {
                 return Ok(());
             }
+            let begins_segment = self.active.used_bytes == 0;
             self.sync_group()?;
+            if let Some(start) = self.content.segments.back().filter(|_| begins_segment) {
+                output.tell_background(BackgroundChore::Seal(Extent {
+                    number: start.number - 1,
+                    used_bytes: start.previous_bytes,
+                }));
+            }
         }
         output.done.extend(
             self.waiting_syncs

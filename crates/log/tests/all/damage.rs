@@ -102,6 +102,18 @@ fn a_missing_segment_is_named_and_later_ones_are_kept() {
 }
 
 #[test]
+fn missing_last_segments_are_noticed() {
+    let (disk, _) = disk_with_entries(30);
+    for name in &disk.list().unwrap()[2..] {
+        disk.remove(name).unwrap();
+    }
+    let recovered = open(&disk).recovered;
+    assert_eq!(recovered.damage, ["memory/log-000000000003 is missing or blank"]);
+    assert_eq!(recovered.lost_through, Position::UNKNOWN);
+    assert_eq!(open(&disk).recovered.lost_through, Position::UNKNOWN);
+}
+
+#[test]
 fn damage_behind_the_checkpoint_costs_nothing() {
     for is_unreadable in [false, true] {
         let (disk, mut storage) = disk_with_entries(30);

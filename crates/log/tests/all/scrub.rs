@@ -29,12 +29,15 @@ fn scrub(storage: &mut Storage<MemoryDisk>) -> Vec<Done> {
 }
 
 #[test]
-fn any_flipped_byte_that_was_written_is_found_once_and_can_be_pruned_away() {
+fn any_flipped_byte_of_a_record_is_found_once_and_can_be_pruned_away() {
     let (original, mut storage) = filled();
     assert_eq!(scrub(&mut storage), []);
     for name in original.list().unwrap() {
         let mut used = None;
-        original.tamper(&name, |all| used = all.iter().rposition(|&byte| byte != 0));
+        original.tamper(&name, |all| {
+            let seal = all.windows(8).position(|header| header == b"WKLG\0\0\0\0");
+            used = all[..seal.unwrap_or(all.len())].iter().rposition(|&byte| byte != 0);
+        });
         for offset in 0..used.map_or(0, |last| last + 1) {
             let (disk, mut storage) = filled();
             disk.tamper(&name, |content| content[offset] ^= 4);
