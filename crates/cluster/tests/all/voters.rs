@@ -188,11 +188,14 @@ fn a_standby_far_behind_catches_up_without_the_third_voter() {
 #[test]
 fn checkpoints_keep_the_disk_flat() {
     let mut cluster = Cluster::new(12, tiny(), 0);
-    for _ in 0..20 {
+    let mut seconds = 0;
+    // The inputs' sizes are random, so their sum may need a little longer.
+    while seconds < 20 || cluster.process(1).released_bytes <= 900_000 {
         cluster.run_loaded(ms(1_000));
+        seconds += 1;
         assert!((1..=3).all(|voter| cluster.machine(voter).disk.used_bytes() < 300_000));
+        assert!(cluster.referee.records() + 32 > 500 * seconds);
     }
-    assert!(cluster.process(1).released_bytes > 900_000);
     assert!((1..=3).all(|voter| cluster.status(voter).counters.restores == 1));
 }
 

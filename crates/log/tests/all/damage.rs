@@ -108,7 +108,10 @@ fn missing_last_segments_are_noticed() {
         disk.remove(name).unwrap();
     }
     let recovered = open(&disk).recovered;
-    assert_eq!(recovered.damage, ["memory/log-000000000003 is missing or blank"]);
+    assert_eq!(
+        recovered.damage,
+        ["memory/log-000000000003 is missing or blank"]
+    );
     assert_eq!(recovered.lost_through, Position::UNKNOWN);
     assert_eq!(open(&disk).recovered.lost_through, Position::UNKNOWN);
 }

@@ -36,7 +36,9 @@ fn any_flipped_byte_of_a_record_is_found_once_and_can_be_pruned_away() {
         let mut used = None;
         original.tamper(&name, |all| {
             let seal = all.windows(8).position(|header| header == b"WKLG\0\0\0\0");
-            used = all[..seal.unwrap_or(all.len())].iter().rposition(|&byte| byte != 0);
+            used = all[..seal.unwrap_or(all.len())]
+                .iter()
+                .rposition(|&byte| byte != 0);
         });
         for offset in 0..used.map_or(0, |last| last + 1) {
             let (disk, mut storage) = filled();
