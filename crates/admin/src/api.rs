@@ -57,9 +57,10 @@ pub enum ApiError {
 }
 
 /// How to publish a module.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct PublishOptions {
-    pub allow_data_loss: bool,
+    /// The names of the losses that are agreed to.
+    pub consent: Vec<String>,
     pub dry_run: bool,
 }
 
@@ -180,11 +181,8 @@ impl Api {
 
     /// Publishes a module, and returns the report of its migration.
     pub fn publish(&self, module: &[u8], options: PublishOptions) -> Result<String, ApiError> {
-        let PublishOptions {
-            allow_data_loss,
-            dry_run,
-        } = options;
-        let path = format!("/v1/admin/publish?allow_data_loss={allow_data_loss}&dry_run={dry_run}");
+        let (consent, dry_run) = (options.consent.join(","), options.dry_run);
+        let path = format!("/v1/admin/publish?allow_data_loss={consent}&dry_run={dry_run}");
         let answer: Value = self.post_bytes(&path, module)?;
         Ok(answer["report"].as_str().unwrap_or_default().to_owned())
     }

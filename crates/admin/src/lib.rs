@@ -25,3 +25,4 @@ pub use fleet::{Fleet, FleetError, Progress};
 pub use local::{LocalCluster, LocalError, LocalOptions};
 pub use process::ReservedPort;
 pub use status::{CallCost, ModuleLine, Role, Status, TimerErrors, VoterStatus};
+pub use worldkeep_protocol::consent;

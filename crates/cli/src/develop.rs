@@ -4,11 +4,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
-use worldkeep_admin::{Fleet, LocalCluster, PublishOptions};
+use worldkeep_admin::{Fleet, LocalCluster, consent};
 use worldkeep_devtools::{DevWorld, Sdk};
 use worldkeep_logic::{Compiler, WasmCompiler};
 use worldkeep_schema::{Codec, Schema};
 
+use crate::consent::Consent;
 use crate::local::{Layout, restart_ended_node};
 use crate::requests::read_module;
 use crate::status::LogTail;
@@ -48,16 +49,15 @@ pub struct Dev {
     /// Throw the kept world away first
     #[arg(long)]
     fresh: bool,
-    /// Consent to dropping tables and columns that hold data
-    #[arg(long)]
-    allow_data_loss: bool,
+    #[command(flatten)]
+    consent: Consent,
     #[command(flatten)]
     layout: Layout,
 }
 
 struct DevCluster {
     cluster: LocalCluster,
-    options: PublishOptions,
+    consent: Consent,
     logs: LogTail,
 }
 
@@ -78,13 +78,9 @@ impl Dev {
         let logs = LogTail::new(Fleet {
             nodes: (0..3).map(|voter| cluster.admin(voter)).collect(),
         });
-        let options = PublishOptions {
-            allow_data_loss: self.allow_data_loss,
-            dry_run: false,
-        };
         let mut world = DevCluster {
             cluster,
-            options,
+            consent: self.consent,
             logs,
         };
         Ok(worldkeep_devtools::dev(
@@ -100,9 +96,12 @@ impl DevWorld for DevCluster {
     fn publish(&mut self, module: &[u8]) -> Result<String, String> {
         // A node may have ended during the build, and another cluster's may have its port.
         (self.cluster.check_port(0)).map_err(|error| error.to_string())?;
-        self.cluster
-            .admin(0)
-            .publish(module, self.options)
+        // This world is the developer's own, and has nobody to hide a table from.
+        let agree = |_: &str, names: &[String]| {
+            self.consent.is_bare() || names.iter().all(|name| consent::only_reveals(name))
+        };
+        (self.consent)
+            .publish(&self.cluster.admin(0), module, false, agree)
             .map_err(|error| error.to_string())
     }
 

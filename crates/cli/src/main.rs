@@ -10,6 +10,7 @@ macro_rules! show {
 mod accept_loss;
 mod backup;
 mod call;
+mod consent;
 mod develop;
 mod init;
 mod local;

@@ -6,10 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use serde_json::Value;
-use worldkeep_admin::{Api, ApiError, Fleet, PublishOptions};
+use worldkeep_admin::{Api, ApiError, Fleet};
 use worldkeep_auth::Signer;
 
 use crate::call;
+use crate::consent::{Consent, ask_at_terminal};
 use crate::target::{DEFAULT_KEYS, Target, ready_node};
 use crate::terminal::{print_table, printable, printable_line, progress};
 
@@ -29,9 +30,8 @@ pub struct Publish {
     /// Only show what the migration would do
     #[arg(long)]
     dry_run: bool,
-    /// Consent to dropping tables and columns that hold data
-    #[arg(long)]
-    allow_data_loss: bool,
+    #[command(flatten)]
+    consent: Consent,
     #[command(flatten)]
     target: Target,
 }
@@ -45,11 +45,9 @@ impl Publish {
             module.len(),
             node.url()
         ));
-        let options = PublishOptions {
-            allow_data_loss: self.allow_data_loss,
-            dry_run: self.dry_run,
-        };
-        let report = node.publish(&module, options).inspect_err(|error| {
+        let agree = |plan: &str, _: &[String]| self.consent.is_bare() && ask_at_terminal(plan);
+        let answer = (self.consent).publish(&node, &module, self.dry_run, agree);
+        let report = answer.inspect_err(|error| {
             let is_unknown =
                 matches!(error, ApiError::Refused { code, .. } if code == "outcome_unknown");
             if !self.dry_run && (is_unknown || matches!(error, ApiError::NoAnswer { .. })) {

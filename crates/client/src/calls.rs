@@ -11,7 +11,7 @@ use crate::catalog::{Catalog, Target};
 use crate::{Finished, Intent, Reason, Saved, SavedCall, SavedRequest, Ticket};
 use std::collections::VecDeque;
 use worldkeep_protocol::{
-    Action, ClientMessage, HistoryMark, Publish, Request, Resume, Welcome, WelcomeExtension,
+    Action, ClientMessage, HistoryMark, Request, Resume, Welcome, WelcomeExtension,
 };
 use worldkeep_schema::limits::REQUESTS_IN_FLIGHT_MAX;
 use worldkeep_schema::{CallId, Identity, Offset, Outcome, Refusal, RequestId, StreamId, WorldId};
@@ -29,7 +29,7 @@ pub(crate) enum Work {
         arguments: Vec<u8>,
     },
     /// `None` once it has been through a save, which does not hold the module.
-    Publish(Option<Box<Publish>>),
+    Publish(Option<Box<Action>>),
 }
 
 struct Pending {
@@ -248,7 +248,7 @@ impl Calls {
                 call: (catalog.and_then(|catalog| catalog.resolve(target))).unwrap_or(NO_SUCH_CALL),
                 arguments: arguments.clone(),
             },
-            (Intent::Run, Work::Publish(Some(publish))) => Action::Publish(Publish::clone(publish)),
+            (Intent::Run, Work::Publish(Some(publish))) => Action::clone(publish),
             _ => Action::Refuse(Refusal::Cancelled),
         };
         let request = Request {

@@ -5,6 +5,7 @@
 //! specification.
 
 mod client;
+pub mod consent;
 mod history;
 pub mod ops;
 mod query;

@@ -5,6 +5,7 @@ use crate::stage::Stage;
 use crate::{LogLine, Refusal, TestPlayer};
 use std::cell::RefCell;
 use std::time::Duration;
+use worldkeep_client::protocol::consent;
 use worldkeep_client::{CloseReason, Publish, Reason};
 use worldkeep_logic::Module;
 use worldkeep_schema::{Codec, Outcome, Row, Timestamp};
@@ -137,32 +138,34 @@ impl TestWorld {
 
     /// Replaces the module and migrates the data. Returns the report, or why it was refused.
     pub fn publish(&self, module: &'static Module) -> Result<String, String> {
-        self.request_publish(module, false, false)
+        self.request_publish(module, Vec::new(), false)
     }
 
+    /// Consents to whatever the plan destroys or reveals.
     pub fn publish_allowing_data_loss(&self, module: &'static Module) -> Result<String, String> {
-        self.request_publish(module, true, false)
+        let consent = consent::requested_in(&self.plan(module)?);
+        self.request_publish(module, consent.unwrap_or_default(), false)
     }
 
     /// The steps that publishing `module` would take. Nothing changes.
     pub fn plan(&self, module: &'static Module) -> Result<String, String> {
-        self.request_publish(module, false, true)
+        self.request_publish(module, Vec::new(), true)
     }
 
     fn request_publish(
         &self,
         module: &'static Module,
-        allow_data_loss: bool,
+        consent: Vec<String>,
         dry_run: bool,
     ) -> Result<String, String> {
         let publish = Publish {
             module: self.stage.borrow_mut().node.compiler.add(module),
-            allow_data_loss,
+            allow_data_loss: false,
             dry_run,
         };
         match self
             .admin()
-            .request(|client| client.publish(publish))
+            .request(|client| client.publish_with_consent(publish, consent))
             .outcome
         {
             Some(Outcome::Committed { value, .. }) => Ok(decode(&value)),

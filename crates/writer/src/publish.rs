@@ -9,9 +9,10 @@ use crate::Writer;
 use crate::calls::{Ticket, check_size, shortened};
 use crate::intake::Waiting;
 use crate::modules::Compiled;
-use worldkeep_logic::migration;
-use worldkeep_protocol::{Origin, Publish};
-use worldkeep_schema::limits::MODULE_BYTES_MAX;
+use std::collections::BTreeSet;
+use worldkeep_logic::migration::{self, Plan};
+use worldkeep_protocol::{Origin, Publish, consent};
+use worldkeep_schema::limits::{MODULE_BYTES_MAX, PLAN_BYTES_MAX};
 use worldkeep_schema::{Codec, Outcome, Principal, Refusal};
 use worldkeep_state::{Cause, Module, PIECE_BYTES_MAX, Undo, write_kept};
 
@@ -21,8 +22,8 @@ pub(crate) struct Publishing {
     ticket: Ticket,
     publisher: Principal,
     module: Module,
-    allow_data_loss: bool,
-    consent: Vec<String>,
+    /// The names of the losses that the publisher has agreed to.
+    consent: BTreeSet<String>,
     dry_run: bool,
     /// Whether a failure to compile would date from before this publish.
     is_new: bool,
@@ -33,6 +34,28 @@ pub(crate) struct Publishing {
 impl Publishing {
     pub(crate) fn module(&self) -> &Module {
         &self.module
+    }
+
+    /// Returns the plan in words, if it is to be carried out.
+    fn approve(&self, plan: &Plan) -> Result<String, Refusal> {
+        let needed = plan.consent_needed();
+        let report = plan.report(PLAN_BYTES_MAX).ok_or_else(|| {
+            Refusal::BadModule(format!(
+                "its {} losses do not fit in a plan of {PLAN_BYTES_MAX} bytes; \
+                 spread them over several publishes",
+                needed.len()
+            ))
+        })?;
+        let request = consent::request(&needed);
+        let is_agreed = needed.iter().all(|&name| self.consent.contains(name));
+        match (self.dry_run, is_agreed) {
+            (false, true) => Ok(report),
+            (true, true) => Err(Refusal::DryRun(report)),
+            (true, false) => Err(Refusal::DryRun(format!("{report}\n{request}"))),
+            (false, false) => Err(Refusal::BadModule(format!(
+                "it needs consent to each step that is marked \"!\", by name:\n{report}\n{request}"
+            ))),
+        }
     }
 }
 
@@ -55,9 +78,7 @@ impl Writer {
             return self.refuse(ticket, None, refusal);
         }
         let Publish {
-            module,
-            allow_data_loss,
-            dry_run,
+            module, dry_run, ..
         } = publish;
         if !dry_run {
             self.record_pieces(&module);
@@ -68,8 +89,7 @@ impl Writer {
             ticket,
             publisher,
             module,
-            allow_data_loss,
-            consent,
+            consent: BTreeSet::from_iter(consent),
             dry_run,
             is_new: true,
             parked,
@@ -159,7 +179,7 @@ impl Writer {
         self.record_pieces(&migration);
         self.stopwatch.lap();
         let held = self.stopwatch.elapsed().as_secs_f64() * 1e3;
-        let report = shortened(format!("Calls were held for {held:.1} ms.\n{plan}"));
+        let report = format!("Calls were held for {held:.1} ms.\n{plan}");
         let offset = self.world().offset().next();
         let committed = Outcome::Committed {
             offset,
@@ -204,21 +224,10 @@ impl Writer {
         let world = &mut self.ledger.world;
         let plan = migration::plan(world, &running, logic.description()).map_err(bad)?;
         worldkeep_query::check_rules(&plan.schema).map_err(|error| bad(error.0))?;
-        if publishing.dry_run {
-            return Err(Refusal::DryRun(shortened(plan.to_string())));
-        }
-        if plan.destroys_data()
-            && !publishing.allow_data_loss
-            && !(plan.consent_needed().iter())
-                .all(|name| publishing.consent.iter().any(|it| it == name))
-        {
-            return Err(bad(format!(
-                "it destroys data, which needs consent:\n{plan}"
-            )));
-        }
+        let report = publishing.approve(&plan)?;
         let migrated = plan.apply(world, undo, logic, &context);
         self.log.extend(logic.take_log());
-        Ok((migrated.map_err(bad)?, plan.to_string()))
+        Ok((migrated.map_err(bad)?, report))
     }
 
     fn record_pieces(&mut self, bytes: &[u8]) {

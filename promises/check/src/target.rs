@@ -106,7 +106,7 @@ impl Target {
 
     pub fn publish(&self, module: &str) -> Result<String> {
         run(self
-            .command(&["publish", "--allow-data-loss"])
+            .command(&["publish", "--allow-data-loss=account.level"])
             .arg(bundled(module)))
     }
 

@@ -2,6 +2,7 @@
 
 mod backups;
 mod commands;
+mod consent;
 mod console;
 mod damage;
 mod http;

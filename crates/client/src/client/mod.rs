@@ -19,7 +19,9 @@ use crate::{Cache, Changes, Config, Error, Event, Reason, Saved, Ticket};
 use drive::{Phase, Session};
 use std::sync::Arc;
 use std::time::Duration;
-use worldkeep_protocol::{Block, ClientMessage, HistoryMark, Publish, Query, QueryChange, QueryId};
+use worldkeep_protocol::{
+    Action, Block, ClientMessage, HistoryMark, Publish, Query, QueryChange, QueryId,
+};
 use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX};
 use worldkeep_schema::{
     Call, Codec, Identity, Offset, RequestId, Schema, StreamId, Value, WorldId,
@@ -277,8 +279,18 @@ impl Client {
 
     /// For administrators. It ends as a call does, with the report as its value.
     pub fn publish(&mut self, publish: Publish) -> Result<Ticket, Error> {
+        self.publish_with_consent(publish, Vec::new())
+    }
+
+    /// `consent` has the names of the losses that are agreed to, which a plan gives in its last line.
+    pub fn publish_with_consent(
+        &mut self,
+        publish: Publish,
+        consent: Vec<String>,
+    ) -> Result<Ticket, Error> {
         Error::check_size("the module", publish.module.len(), MODULE_BYTES_MAX)?;
-        self.push_request(Work::Publish(Some(Box::new(publish))), 0)
+        let action = Action::PublishWithConsent(publish, consent);
+        self.push_request(Work::Publish(Some(Box::new(action))), 0)
     }
 
     fn push_call(

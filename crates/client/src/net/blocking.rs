@@ -158,7 +158,16 @@ impl Connection {
 
     /// Returns the publish's report.
     pub fn publish(&mut self, publish: Publish) -> Result<String, CallError<String>> {
-        let ticket = self.client_mut().publish(publish)?;
+        self.publish_with_consent(publish, Vec::new())
+    }
+
+    /// As [`Client::publish_with_consent`].
+    pub fn publish_with_consent(
+        &mut self,
+        publish: Publish,
+        consent: Vec<String>,
+    ) -> Result<String, CallError<String>> {
+        let ticket = self.client_mut().publish_with_consent(publish, consent)?;
         self.wait_or_cancel(ticket)?.decode()
     }
 

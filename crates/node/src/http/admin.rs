@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde_json::json;
 use worldkeep_cluster::{Command, CommandError, Member, Role, VoterId};
 use worldkeep_protocol::{Action, Publish};
-use worldkeep_schema::limits::MODULE_BYTES_MAX;
+use worldkeep_schema::limits::{MODULE_BYTES_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{Codec, Outcome, Reader, Refusal, WorldId};
 use worldkeep_state::ImageLoader;
 
@@ -47,7 +47,8 @@ pub(super) async fn logs(
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct PublishOptions {
-    allow_data_loss: bool,
+    /// Names, with commas between them.
+    allow_data_loss: String,
     dry_run: bool,
 }
 
@@ -58,24 +59,21 @@ pub(super) async fn publish(
     body: Body,
 ) -> Answer {
     let module = read_body(body, MODULE_BYTES_MAX).await?.into();
-    let PublishOptions {
-        allow_data_loss,
-        dry_run,
-    } = options;
+    let consent = options.allow_data_loss.split_terminator(',');
+    let publish = Publish {
+        module,
+        allow_data_loss: false,
+        dry_run: options.dry_run,
+    };
+    let action = Action::PublishWithConsent(publish, consent.map(String::from).collect());
     let mut session = gateway.pool.take(&caller, None).await?;
     let id = session.next_request();
-    let outcome = session
-        .request(
-            Action::Publish(Publish {
-                module,
-                allow_data_loss,
-                dry_run,
-            }),
-            PUBLISH_PATIENCE,
-        )
-        .await;
+    let outcome = session.request(action, PUBLISH_PATIENCE).await;
     let outcome = outcome.map_err(|error| unknown(id, &error))?;
-    gateway.pool.put(&caller, None, session);
+    // A long plan would leave the stream no room for the outcomes of later calls.
+    if outcome.to_bytes().len() <= RESULT_BYTES_MAX {
+        gateway.pool.put(&caller, None, session);
+    }
     match outcome {
         Outcome::Committed { offset, value } => {
             tracing::info!(offset = offset.0, by = %caller.principal.identity, "published a module");

@@ -70,11 +70,8 @@ fn old_clients_play_on_under_load_while_a_column_and_its_index_are_added() {
     // A dry run, the migration, and then the same code again.
     let (mut balances, module) = (Vec::new(), &*SECOND);
     for dry_run in [true, false, false] {
-        let (admin, allow_data_loss) = (cluster.admin(3), false);
-        let options = PublishOptions {
-            allow_data_loss,
-            dry_run,
-        };
+        let (admin, consent) = (cluster.admin(3), Vec::new());
+        let options = PublishOptions { consent, dry_run };
         let publisher = std::thread::spawn(move || admin.publish(module, options));
         let (started, mut goal) = (Instant::now(), usize::MAX);
         while balances.len() < goal {

@@ -122,11 +122,12 @@ impl Simulation {
         let module = native_module(self.agenda.pick(&Edition::ALL).module());
         let publish = Publish {
             module,
-            allow_data_loss: !self.agenda.one_in(4),
+            allow_data_loss: false,
             dry_run: false,
         };
+        let consent = (!self.agenda.one_in(4)).then(|| "account.rank".into());
         self.client(number)
-            .publish(publish)
+            .publish_with_consent(publish, Vec::from_iter(consent))
             .expect("a running client takes modules");
     }
 

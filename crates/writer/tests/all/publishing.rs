@@ -83,10 +83,7 @@ fn a_publish_that_is_refused_changes_nothing() {
     }
     rig.ask(
         &mut admin,
-        Action::Publish(Publish {
-            allow_data_loss: true,
-            ..publish(&third::MODULE)
-        }),
+        Action::PublishWithConsent(publish(&third::MODULE), vec!["note".into()]),
     );
     assert!(rig.committed.schema().table_named("note").is_none());
 }
@@ -222,13 +219,33 @@ fn a_primary_that_cannot_compile_the_module_skips_no_hook_or_timer_and_takes_a_n
         "{outcome:?}"
     );
     assert_eq!(rig.committed.timer_count(), 1);
-    let replacement = Publish {
-        allow_data_loss: true,
-        ..publish(&second::MODULE)
-    };
-    let outcome = rig.ask(&mut admin, Action::Publish(replacement));
+    let consent = vec!["timers:tick".into()];
+    let replacement = Action::PublishWithConsent(publish(&second::MODULE), consent);
+    let outcome = rig.ask(&mut admin, replacement);
     assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
     assert_eq!(reply(&mut rig, &mut admin), "second");
     rig.run_seconds(1);
     assert_eq!(rig.committed.online_count(), 0);
+}
+
+#[test]
+fn consent_covers_only_what_it_names() {
+    let (mut rig, mut admin) = Rig::new();
+    rig.ask(&mut admin, rig.say("precious"));
+    let unnamed = Publish {
+        allow_data_loss: true,
+        ..publish(&third::MODULE)
+    };
+    let other = vec!["note.text".into(), "timers:tick".into()];
+    for action in [
+        Action::Publish(unnamed.clone()),
+        Action::PublishWithConsent(unnamed, other),
+    ] {
+        let Outcome::Refused(Refusal::BadModule(why)) = rig.ask(&mut admin, action) else {
+            panic!("it was published")
+        };
+        let requested = worldkeep_protocol::consent::requested_in(&why);
+        assert_eq!(requested, Some(vec!["note".into()]), "{why}");
+    }
+    assert_eq!(rig.notes(), ["precious"]);
 }

@@ -1,0 +1,1 @@
+worldkeep_module::module! {}
