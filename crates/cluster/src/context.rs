@@ -20,6 +20,8 @@ pub(crate) struct Context {
     pub world: Option<WorldId>,
     /// On a voter: the processes that hold the seats.
     pub incarnations: Option<Incarnations>,
+    /// For the stamps on messages to voters.
+    pub unchecked_term: u64,
     pub counters: Counters,
     pub rng: fastrand::Rng,
     /// The last reading of it.
@@ -39,6 +41,7 @@ impl Context {
             boot: config.boot,
             world: None,
             incarnations: None,
+            unchecked_term: 0,
             counters: Counters::default(),
             rng: fastrand::Rng::with_seed(config.boot),
             wall_clock: Clock::default(),
@@ -127,7 +130,7 @@ impl Context {
     pub fn send_with(&mut self, to: impl Into<Peer>, message: Message, payload: Payload<'_>) {
         let to = to.into();
         let known = self.incarnations.filter(|_| matches!(to, Peer::Voter(_)));
-        let stamp = known.map(|known| known.stamp(self.boot));
+        let stamp = known.map(|known| known.stamp(self.boot, self.unchecked_term));
         let encoded = wire::encode(self.world, stamp, &message, payload);
         self.send_encoded(to, message.lane(), encoded);
     }

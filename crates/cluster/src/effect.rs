@@ -209,6 +209,11 @@ pub enum Fatal {
     )]
     HistoryChanged,
     #[error(
+        "this disk holds a history that the other two voters have left, as when all disks go back \
+         to a snapshot; move the data directory aside, and this voter will copy theirs"
+    )]
+    DiskOfOtherHistory,
+    #[error(
         "{0} can no longer be read; restart this voter, and it will repair itself from its peers"
     )]
     Unreadable(String),

@@ -34,6 +34,8 @@ pub(crate) struct Stamp {
     pub known: Incarnations,
     /// Whether the sender is one of them.
     is_from_holder: bool,
+    /// The last term in the log of a sender that is recovering, and otherwise 0.
+    pub unchecked_term: u64,
 }
 
 impl Incarnations {
@@ -68,9 +70,10 @@ impl Incarnations {
         self.merged(Self(seats.into()))
     }
 
-    pub fn stamp(self, boot: u64) -> Stamp {
+    pub fn stamp(self, boot: u64, unchecked_term: u64) -> Stamp {
         Stamp {
             known: self,
+            unchecked_term,
             is_from_holder: self.include(boot),
         }
     }

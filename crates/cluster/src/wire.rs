@@ -39,6 +39,8 @@ pub(crate) enum Message {
     },
     /// Payload: inputs, from a standby to the primary.
     Inputs,
+    /// The sender is running, and has not reached the term in the receiver's stamp.
+    UnknownTerm(u64),
     AskTime(TimeQuestion),
     /// The sender's wall clock.
     Time(TimeQuestion, Timestamp),

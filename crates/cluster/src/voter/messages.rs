@@ -49,6 +49,10 @@ impl Voter {
             message,
             payload,
         } = received;
+        cx.unchecked_term = self.unchecked_term();
+        if self.screen_history(cx, from, stamp, &message) {
+            return Ok(());
+        }
         if let Message::Query { roster, .. } | Message::Answer(Answer { roster, .. }) = &message {
             self.hear_roster(cx, from, world, roster.as_ref());
         }

@@ -11,6 +11,7 @@ mod election;
 mod library;
 mod loss;
 mod messages;
+mod other_history;
 mod outbox;
 mod primary;
 mod purge;
@@ -69,6 +70,7 @@ pub(crate) struct Voter {
 
     contacts: Contacts,
     clocks: Clocks,
+    denials: other_history::Denials,
     started_at: Moment,
     heard_at: BTreeMap<VoterId, Moment>,
     next_query: Moment,
@@ -136,6 +138,7 @@ impl Voter {
             next_space_check: cx.now,
             contacts,
             clocks: Clocks::default(),
+            denials: BTreeMap::new(),
             started_at: cx.now,
             heard_at: BTreeMap::new(),
             next_query: cx.now,
@@ -222,6 +225,7 @@ impl Voter {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
+        cx.unchecked_term = self.unchecked_term();
         self.clocks.advance(cx);
         if self.enforce_ban(cx) {
             return;

@@ -1,4 +1,4 @@
-//! All three disks go back to a snapshot while an edge keeps running.
+//! All three disks go back to a snapshot and a copy of the erased history turns up.
 
 use worldkeep_cluster::{Fatal, Tuning};
 
@@ -6,30 +6,35 @@ use crate::harness::{Cluster, FIRST_EDGE, ms, tiny};
 
 const VOTERS: [u32; 3] = [1, 2, 3];
 
-fn restart_voters(cluster: &mut Cluster, meanwhile: impl FnOnce(&mut Cluster)) {
+fn restart_voters<T>(cluster: &mut Cluster, meanwhile: impl FnOnce(&mut Cluster) -> T) -> T {
     VOTERS.into_iter().for_each(|voter| cluster.kill(voter));
-    meanwhile(cluster);
+    let result = meanwhile(cluster);
     VOTERS.into_iter().for_each(|voter| cluster.start(voter));
+    result
+}
+
+/// Restarts the voters, and returns what takes them back to that moment.
+fn snapshot_all(cluster: &mut Cluster) -> impl FnOnce(&mut Cluster) + use<> {
+    let (disks, referee) = restart_voters(cluster, |cluster| {
+        let disks = VOTERS.map(|voter| cluster.machine(voter).disk.copy());
+        (disks, cluster.referee.clone())
+    });
+    move |cluster| {
+        cluster.referee = referee;
+        for (voter, disk) in VOTERS.into_iter().zip(disks) {
+            cluster.machine(voter).disk = disk;
+        }
+    }
 }
 
 /// The edge is cut off from the rollback until the voters have made `later` commits.
 fn roll_back(seed: u64, tuning: Tuning, erased: u32, later: u32) -> Cluster {
     let mut cluster = Cluster::new(seed, tuning, 1);
-    let mut snapshot = None;
-    restart_voters(&mut cluster, |cluster| {
-        let disks = VOTERS.map(|voter| cluster.machine(voter).disk.copy());
-        snapshot = Some((disks, cluster.referee.clone()));
-    });
+    let put_back = snapshot_all(&mut cluster);
     cluster.settle();
     (0..erased).for_each(|_| _ = cluster.round_trip(FIRST_EDGE));
 
-    restart_voters(&mut cluster, |cluster| {
-        let (disks, referee) = snapshot.unwrap();
-        cluster.referee = referee;
-        for (voter, disk) in VOTERS.into_iter().zip(disks) {
-            cluster.machine(voter).disk = disk;
-        }
-    });
+    restart_voters(&mut cluster, put_back);
     cluster.isolate(FIRST_EDGE);
     cluster.machine(FIRST_EDGE).may_stop = true;
     (0..later).for_each(|_| _ = cluster.round_trip(1));
@@ -65,4 +70,27 @@ fn an_edge_that_has_no_log_to_compare_leaves_the_erased_history_too() {
         }
     }
     assert!(reloaded > 0);
+}
+
+#[test]
+fn a_disk_of_the_erased_history_does_not_erase_the_new_one() {
+    let mut cluster = Cluster::new(1, tiny(), 0);
+    let put_back = snapshot_all(&mut cluster);
+    for _ in 0..2 {
+        cluster.settle();
+        restart_voters(&mut cluster, |_| {});
+    }
+    cluster.settle();
+    let erased = cluster.machine(3).disk.copy();
+    restart_voters(&mut cluster, put_back);
+    cluster.settle();
+
+    cluster.kill(3);
+    cluster.round_trip(1);
+    cluster.machine(3).disk = erased;
+    cluster.machine(3).may_stop = true;
+    cluster.start(3);
+    cluster.run(ms(5_000));
+    assert_eq!(cluster.machine(3).fatal, Some(Fatal::DiskOfOtherHistory));
+    cluster.settle();
 }

@@ -1,0 +1,53 @@
+//! Keeps out a disk from a history that the other two voters have left.
+//!
+//! After all disks have gone back to a snapshot, a copy from before that may end in a later term
+//! than the others have reached. Raft would take it for the best log. But that term's primary would
+//! have needed the vote of one of them, so two running voters that know nothing of it prove it foreign.
+
+use std::collections::BTreeMap;
+
+use super::Voter;
+use crate::context::Context;
+use crate::incarnation::Stamp;
+use crate::wire::Message;
+use crate::{Fatal, VOTERS, VoterId};
+
+/// The term in this voter's log that each other voter has said it never reached.
+pub(super) type Denials = BTreeMap<VoterId, u64>;
+
+impl Voter {
+    /// The term that this voter's log ends in, until the restart rule has checked it.
+    pub(super) fn unchecked_term(&self) -> u64 {
+        match self.phase.consensus() {
+            Some(_) => 0,
+            None => self.store.log.end().term,
+        }
+    }
+
+    /// Returns whether nothing else is to be learned from this message.
+    pub(super) fn screen_history(
+        &mut self,
+        cx: &mut Context,
+        from: VoterId,
+        stamp: Option<Stamp>,
+        message: &Message,
+    ) -> bool {
+        if let Message::UnknownTerm(term) = *message {
+            self.denials.insert(from, term);
+            let own = self.unchecked_term();
+            let members = self.contacts.members().iter();
+            let deniers = members.filter(|member| self.denials.get(&member.id) == Some(&own));
+            if deniers.count() == VOTERS - 1 {
+                cx.stop(Fatal::DiskOfOtherHistory);
+            }
+            return true;
+        }
+        // A voter that only lags loses its primary soon, and then listens again.
+        let term = stamp.map_or(0, |stamp| stamp.unchecked_term);
+        let is_unknown = term > self.store.term() && self.primary_id(cx).is_some();
+        if is_unknown {
+            cx.send(from, Message::UnknownTerm(term));
+        }
+        is_unknown
+    }
+}
