@@ -50,3 +50,13 @@ all differ would otherwise end the world with nothing to repair it from.
 The random runs of a late replacement stopped in 17 of about 460 seeds, each time waiting for an operator's consent: the
 newcomer's empty disk and a wiped one are two lost disks. The runs now give that consent, and still check that no record was
 lost. All 1,850 seeds from 150 then passed.
+
+Each mend was then taken out again:
+
+| Taken out | Of 150 random runs of `cluster` | Of 2,000 simulator seeds | Scenarios of `cluster` |
+| --- | --- | --- | --- |
+| Claims altogether | all 38 with a twin fail | 2 fail | 8 fail |
+| Only the refusal of messages from or for an earlier incarnation | none | none | 2 fail |
+| The barrier and the entry: the primary adopts a roster alone | 6 of the 37 with a late replacement fail | not run | 4 fail |
+
+Random faults miss the second, because a displaced holder nearly always hears of it with the next message, and steps back.

@@ -5,10 +5,10 @@ use std::net::TcpListener;
 use std::os::unix::fs::symlink;
 
 use serde_json::{Value, json};
-use worldkeep_admin::{Api, Fleet, FleetError, LocalOptions, Role};
+use worldkeep_admin::{Api, Fleet, FleetError, LocalOptions, ReservedPort, Role};
 
 use crate::load::Load;
-use crate::world::{PROGRAM, World, eventually, fails, options};
+use crate::world::{PROGRAM, World, eventually, fails, options, program};
 
 fn id_of(world: &World, node: usize) -> String {
     world.cluster.config(node).id.unwrap().to_string()
@@ -242,6 +242,32 @@ fn a_lost_voter_is_replaced_and_cannot_come_back() {
     // Commits now need the newcomer, and the edge has to find it without a change to its file.
     world.cluster.kill(0);
     load.finish(&mut world, 3);
+}
+
+#[test]
+fn a_second_process_with_a_voters_number_stops_and_stays_out() {
+    let mut world = World::start(options());
+    let load = Load::start(&world);
+    let directory = tempfile::tempdir().unwrap();
+    let ports = [(); 2].map(|()| ReservedPort::any().unwrap());
+    // Nobody dials a twin, and the lowest voter is the last to dial for itself.
+    for node in [2, 0] {
+        let mut config = world.cluster.config(node).clone();
+        config.data = Some(directory.path().join(format!("data{node}")));
+        config.clients.listen = ports[0].address;
+        config.peers.listen = Some(ports[1].address);
+        let file = directory.path().join("twin.toml");
+        config.save(&file).unwrap();
+        let mut twin = program(&["node", file.to_str().unwrap()]);
+        fails(&mut twin, "another process was running as voter");
+        load.goes_on();
+
+        world.cluster.kill(node);
+        fails(&mut twin, "another process was running as voter");
+        world.cluster.restart(node).unwrap();
+        world.cluster.wait_until_serving().unwrap();
+    }
+    load.finish(&mut world, 1);
 }
 
 #[test]
