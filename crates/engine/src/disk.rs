@@ -76,3 +76,32 @@ macro_rules! disk_part {
 
 disk_part!(LogPart);
 disk_part!(BackgroundPart);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use worldkeep_log::{MemoryDisk, Position};
+
+    #[test]
+    fn an_image_that_differs_from_its_checksum_never_becomes_a_checkpoint() {
+        let save = |flipped_bits: u8| {
+            let mut image = crate::empty_image();
+            let mut checksum = image.pop().unwrap().to_vec();
+            checksum[1] ^= flipped_bits;
+            image.push(checksum.into());
+            let begin = Job::BeginCheckpoint {
+                position: Position { term: 1, index: 1 },
+                metadata: Default::default(),
+            };
+            let chunks = image.into_iter().map(Job::WriteChunk);
+            let jobs = [begin]
+                .into_iter()
+                .chain(chunks)
+                .chain([Job::FinishCheckpoint]);
+            let mut storage = open_storage(MemoryDisk::default(), Config::default()).unwrap();
+            storage.background.perform(jobs, &mut Output::default())
+        };
+        save(0).unwrap();
+        assert!(matches!(save(4), Err(Error::WrongImage { .. })));
+    }
+}
