@@ -3,7 +3,7 @@
 use crate::cache::{DynamicTable, decode_rows};
 use crate::catalog::Target;
 use crate::{CallError, Changes, DynamicRow, Reason};
-use worldkeep_protocol::{Found, QueryError, Rows, TableShape};
+use worldkeep_protocol::{Found, QueryError, QueryId, Rows, TableShape};
 use worldkeep_schema::{Call, Codec, DecodeError, Offset, Outcome, RequestId, Row};
 
 /// Matches an answer to what was asked. It means nothing outside its client.
@@ -24,8 +24,8 @@ pub enum Event<'a> {
     Progress(Offset),
     /// The world's schema has arrived or changed.
     Schema,
-    /// A change of queries was refused. With no ticket, a standing query has stopped being valid
-    /// and was dropped.
+    /// A change of queries was refused. With no ticket, a standing query cannot be served for now,
+    /// and the cache has lost its rows. They come back with [`Cause::Restored`].
     QueryRefused {
         ticket: Option<Ticket>,
         error: &'a QueryError,
@@ -70,6 +70,8 @@ pub enum Cause {
     /// A change of queries took effect. If it was asked for before a snapshot, its rows may have
     /// come with the snapshot.
     Queries(Ticket),
+    /// A suspended query can be served again, and these are its rows.
+    Restored(QueryId),
 }
 
 /// How a call or a publish ended.

@@ -1,9 +1,12 @@
 //! The client's subscriptions, and its other questions. Whatever a connection leaves unanswered
 //! is asked again on the next one.
 
-use crate::{Error, Reason, Ticket};
-use std::collections::{BTreeMap, VecDeque};
-use worldkeep_protocol::{ClientMessage, MESSAGE_BYTES_MAX, Query, QueryChange, QueryId};
+use crate::{Cause, Error, Reason, Ticket};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use worldkeep_protocol::{
+    ClientMessage, HelloExtension, MESSAGE_BYTES_MAX, Query, QueryChange, QueryError,
+    QueryErrorKind, QueryId,
+};
 use worldkeep_schema::Codec;
 
 /// All queries must fit in one Hello, beside a token.
@@ -14,9 +17,11 @@ const UNANSWERED_MAX: usize = 512;
 
 #[derive(Default)]
 pub(crate) struct Queries {
-    /// Those whose rows are in the cache.
+    /// Those that a node has accepted.
     standing: BTreeMap<QueryId, Query>,
-    changes: VecDeque<(Ticket, QueryChange)>,
+    /// Those of them whose rows the cache lacks, and why.
+    suspended: BTreeMap<QueryId, QueryError>,
+    changes: VecDeque<Pending>,
     /// How many of `changes` this connection has been told of.
     sent: usize,
     /// How many of them went in its Hello, to be answered by its first snapshot.
@@ -24,7 +29,20 @@ pub(crate) struct Queries {
     /// A bad query in a Hello closes the connection, so the next Hello leaves changes out and
     /// they get an ordinary refusal.
     hello_refused: bool,
+    /// What the node has said of the next block. It takes effect with that block.
+    left_out: Vec<QueryError>,
+    restored: Option<QueryId>,
     next_id: u32,
+}
+
+struct Pending {
+    /// Those of the changes that it took the place of, then its own.
+    tickets: Vec<Ticket>,
+    change: QueryChange,
+}
+
+fn named_by(change: &QueryChange) -> impl Iterator<Item = QueryId> + Clone {
+    (change.drop.iter().copied()).chain(change.set.iter().map(|(id, _)| *id))
 }
 
 impl Queries {
@@ -32,36 +50,86 @@ impl Queries {
         QueryId(self.next_id)
     }
 
-    pub fn standing(&self) -> impl Iterator<Item = (QueryId, &Query)> {
+    /// Those whose rows are in the cache.
+    pub fn served(&self) -> impl Iterator<Item = (QueryId, &Query)> {
+        self.standing()
+            .filter(|(id, _)| !self.suspended.contains_key(id))
+    }
+
+    pub fn suspended(&self) -> impl Iterator<Item = (QueryId, &QueryError)> {
+        self.suspended.iter().map(|(id, error)| (*id, error))
+    }
+
+    fn standing(&self) -> impl Iterator<Item = (QueryId, &Query)> {
         self.standing.iter().map(|(id, query)| (*id, query))
     }
 
-    pub fn is_settled(&self) -> bool {
-        self.changes.is_empty()
+    pub fn pending_changes(&self) -> usize {
+        self.changes.len()
     }
 
-    pub fn push(&mut self, ticket: Ticket, change: QueryChange) -> Result<(), Error> {
+    /// A change that has to wait for a connection takes the place of one that it makes pointless.
+    pub fn push(
+        &mut self,
+        ticket: Ticket,
+        change: QueryChange,
+        must_wait: bool,
+    ) -> Result<(), Error> {
+        change.set.iter().try_for_each(check_named)?;
         let own_bytes = change.to_bytes().len();
         let ids = change.set.iter().map(|(id, _)| id.0.wrapping_add(1));
         self.next_id = ids.fold(self.next_id, u32::max);
-        self.changes.push_back((ticket, change));
+        let tickets = vec![ticket];
+        self.changes.push_back(Pending { tickets, change });
         let mut all = Vec::new();
         (self.after(self.changes.len()).values()).for_each(|query| query.encode(&mut all));
-        Error::check_size("the queries", all.len().max(own_bytes), QUERY_BYTES_MAX).inspect_err(
-            |_| {
-                self.changes.pop_back();
-            },
-        )
+        if let Err(error) =
+            Error::check_size("the queries", all.len().max(own_bytes), QUERY_BYTES_MAX)
+        {
+            self.changes.pop_back();
+            return Err(error);
+        }
+        if must_wait {
+            self.collapse_last();
+        }
+        Ok(())
+    }
+
+    /// Removes the unsent change that sets the same queries as the last one, unless a change in
+    /// between drops any query or names one of these.
+    fn collapse_last(&mut self) {
+        let last = self.changes.len() - 1;
+        let ids = |at: usize| BTreeSet::from_iter(named_by(&self.changes[at].change));
+        let own = ids(last);
+        let nearest = (self.sent..=last)
+            .rev()
+            .take_while(|&at| self.changes[at].change.drop.is_empty())
+            .find(|&at| at < last && !ids(at).is_disjoint(&own));
+        if let Some(at) = nearest.filter(|&at| ids(at) == own) {
+            let mut earlier = self.changes.remove(at).expect("just found").tickets;
+            earlier.append(&mut self.changes[last - 1].tickets);
+            self.changes[last - 1].tickets = earlier;
+        }
     }
 
     /// The queries as they will be once this many changes have taken effect.
     fn after(&self, changes: usize) -> BTreeMap<QueryId, &Query> {
         let mut queries: BTreeMap<_, _> = self.standing().collect();
-        for (_, change) in self.changes.iter().take(changes) {
+        for Pending { change, .. } in self.changes.iter().take(changes) {
             change.drop.iter().for_each(|id| _ = queries.remove(id));
             queries.extend(change.set.iter().map(|(id, query)| (*id, query)));
         }
         queries
+    }
+
+    /// The connection has ended, and all that it was told or had announced with it.
+    pub fn disconnected(&mut self) {
+        (self.sent, self.restored) = (0, None);
+        self.left_out.clear();
+        for pending in std::mem::take(&mut self.changes) {
+            self.changes.push_back(pending);
+            self.collapse_last();
+        }
     }
 
     /// A client that needs a snapshot anyway asks for all its queries in one.
@@ -73,25 +141,78 @@ impl Queries {
         queries.map(|(id, query)| (id, query.clone())).collect()
     }
 
+    /// Follows [`Queries::for_hello`].
+    pub fn describe_hello(&self, extension: &mut HelloExtension) {
+        let changed = (self.changes.iter().take(self.in_hello)).flat_map(|p| named_by(&p.change));
+        let changed = BTreeSet::from_iter(changed);
+        let suspended = self.suspended.keys().filter(|id| !changed.contains(id));
+        extension.suspended = suspended.copied().collect();
+        extension.has_new_queries = self.in_hello > 0;
+    }
+
     pub fn next_change(&mut self) -> Option<QueryChange> {
-        let (_, change) = self
+        let pending = self
             .changes
             .get(self.sent)
             .filter(|_| self.sent < UNANSWERED_MAX)?;
         self.sent += 1;
-        Some(change.clone())
+        Some(pending.change.clone())
     }
 
-    /// Returns the tickets of the changes that came into effect with a snapshot.
-    pub fn snapshot_applied(&mut self) -> Vec<Ticket> {
-        self.hello_refused = false;
-        let in_hello = std::mem::take(&mut self.in_hello);
-        (0..in_hello)
-            .filter_map(|_| self.answer(true).ok())
-            .collect()
+    pub fn expect_snapshot_without(&mut self, left_out: Vec<QueryError>) -> Result<(), Reason> {
+        let is_standing = |error: &QueryError| {
+            error
+                .query
+                .is_some_and(|id| self.standing.contains_key(&id))
+        };
+        if !left_out.iter().all(is_standing) {
+            return Err(Reason::Protocol("an unknown query is suspended".into()));
+        }
+        self.left_out = left_out;
+        Ok(())
     }
 
-    pub fn expect_answer(&self) -> Result<(), Reason> {
+    pub fn expect_rows_of(&mut self, id: QueryId) -> Result<(), Reason> {
+        if !self.suspended.contains_key(&id) {
+            return Err(Reason::Protocol(
+                "a query is restored that was not suspended".into(),
+            ));
+        }
+        self.restored = Some(id);
+        Ok(())
+    }
+
+    /// Checks that a block that is no snapshot has a cause.
+    pub fn expect_block(&self) -> Result<(), Reason> {
+        self.restored
+            .map_or_else(|| self.expect_answer(), |_| Ok(()))
+    }
+
+    /// Returns what came into effect with a block, and the queries that it left out.
+    pub fn block_applied(&mut self, reset: bool) -> Result<(Vec<Cause>, Vec<QueryError>), Reason> {
+        if let Some(id) = self.restored.take() {
+            self.suspended.remove(&id);
+            return Ok((vec![Cause::Restored(id)], Vec::new()));
+        }
+        let mut causes = Vec::from_iter(reset.then_some(Cause::Snapshot));
+        self.hello_refused &= !reset;
+        for _ in 0..if reset {
+            std::mem::take(&mut self.in_hello)
+        } else {
+            1
+        } {
+            causes.extend(self.answer(true)?.into_iter().map(Cause::Queries));
+        }
+        let left_out = std::mem::take(&mut self.left_out);
+        (self.suspended).extend(
+            left_out
+                .iter()
+                .filter_map(|error| Some((error.query?, error.clone()))),
+        );
+        Ok((causes, left_out))
+    }
+
+    fn expect_answer(&self) -> Result<(), Reason> {
         match self.sent > self.in_hello {
             true => Ok(()),
             false => Err(Reason::Protocol("an answer to no change of queries".into())),
@@ -99,18 +220,18 @@ impl Queries {
     }
 
     /// Settles the oldest change.
-    pub fn answer(&mut self, applied: bool) -> Result<Ticket, Reason> {
+    pub fn answer(&mut self, applied: bool) -> Result<Vec<Ticket>, Reason> {
         self.expect_answer()?;
         self.sent -= 1;
-        let (ticket, change) = self.changes.pop_front().expect("a change was sent");
+        let Pending { tickets, change } = self.changes.pop_front().expect("a change was sent");
         if applied {
-            change
-                .drop
-                .iter()
-                .for_each(|id| _ = self.standing.remove(id));
+            for id in named_by(&change) {
+                self.standing.remove(&id);
+                self.suspended.remove(&id);
+            }
             self.standing.extend(change.set);
         }
-        Ok(ticket)
+        Ok(tickets)
     }
 
     /// After a bad query has closed the connection: whether leaving changes out of the Hello may
@@ -119,10 +240,24 @@ impl Queries {
         self.hello_refused |= self.in_hello > 0;
         self.in_hello > 0
     }
+}
 
-    pub fn drop_standing(&mut self, id: QueryId) -> bool {
-        self.standing.remove(&id).is_some()
-    }
+/// A standing query outlives publishes, which may reorder a type's fields or variants.
+fn check_named((id, query): &(QueryId, Query)) -> Result<(), QueryError> {
+    let Some((name, _)) = query
+        .parameters
+        .iter()
+        .find(|(_, value)| value.is_positional())
+    else {
+        return Ok(());
+    };
+    Err(QueryError {
+        query: Some(*id),
+        kind: QueryErrorKind::Invalid,
+        reason: format!(
+            "`:{name}` gives fields or a variant by position; use `Query::bind_typed` or `Value::with_names`"
+        ),
+    })
 }
 
 /// One-off queries and look-ups that have no answer yet.

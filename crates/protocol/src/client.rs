@@ -37,6 +37,12 @@ pub struct HelloExtension {
     pub history: Option<HistoryMark>,
     /// The client has seen the outcomes up to this one, whether or not it has acknowledged them.
     pub settled: u64,
+    /// Those of the Hello's queries whose rows the cache lacks. They stay suspended until each is
+    /// announced by `QueryRestored`.
+    pub suspended: Vec<QueryId>,
+    /// Whether some of the Hello's queries have never been accepted. One that cannot be served then
+    /// closes the connection, and is not suspended.
+    pub has_new_queries: bool,
 }
 
 #[derive(Clone, Debug, Codec, PartialEq)]

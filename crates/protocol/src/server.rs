@@ -1,6 +1,6 @@
 //! Messages from a node, other than rows and outcomes.
 
-use crate::{QueryError, Rows, TableShape};
+use crate::{QueryError, QueryId, Rows, TableShape};
 use worldkeep_schema::{
     CallId, Codec, Identity, Offset, Outcome, RequestId, Schema, StreamId, WorldId,
 };
@@ -49,6 +49,11 @@ pub enum ServerMessage {
     },
     /// What follows belongs to this term.
     Term(u64),
+    /// The snapshot that follows leaves out these standing queries. The node keeps trying each,
+    /// until it can be served or a `Change` names it.
+    QueriesSuspended(Vec<QueryError>),
+    /// The block that follows answers no `Change`: it has the rows of this suspended query.
+    QueryRestored(QueryId),
 }
 
 /// What a node says at the start, beyond its [`Welcome`].
@@ -82,7 +87,7 @@ pub struct Block {
     /// The cache's offset once the block is applied.
     pub offset: Offset,
     /// True for a snapshot, which replaces the whole cache and is never the answer to a `Change`.
-    /// False for the answer to the oldest unanswered `Change`.
+    /// False for the answer to the oldest unanswered `Change`, or after `QueryRestored`.
     pub reset: bool,
     /// The shapes in force from here on, this block included. The cache drops every table that is
     /// not listed or whose shape has changed before it applies the block.
@@ -121,7 +126,7 @@ pub enum CloseReason {
     Unauthenticated(String),
     #[error("the game refused the connection: {0}")]
     Denied(String),
-    /// One of the Hello's queries, or a standing one after a publish.
+    /// One of the Hello's queries, or after a plain `Hello` a standing one that cannot be served.
     #[error("bad query: {0}")]
     BadQuery(QueryError),
     #[error("this is another world, or it has gone back to a backup or a snapshot")]

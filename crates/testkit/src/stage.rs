@@ -115,7 +115,8 @@ impl Stage {
 impl Seat {
     fn is_at_rest(&self) -> bool {
         let is_away = self.is_cut_off || self.client.status() == Status::Stopped;
-        is_away || (self.client.is_synced() && self.client.pending_calls() == 0)
+        let pending = self.client.pending_query_changes() + self.client.pending_calls();
+        is_away || (self.client.status() == Status::Live && pending == 0)
     }
 
     /// Returns whether the client did anything.

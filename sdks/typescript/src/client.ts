@@ -134,6 +134,14 @@ export class Client {
     return this.session.bytesReceived;
   }
 
+  /**
+   * The queries that cannot be served for now, by id, and why. Each is tried again until it can be,
+   * or until it is dropped or replaced.
+   */
+  get suspendedQueries(): ReadonlyMap<number, QueryError> {
+    return this.state.subscriptions.suspended;
+  }
+
   /** Calls that have no outcome yet. */
   get pendingCalls(): number {
     return this.state.calls.length;
@@ -159,7 +167,10 @@ export class Client {
     return id;
   }
 
-  /** Only the rows that enter or leave are sent. */
+  /**
+   * Only the rows that enter or leave are sent. While the client is not live, the last replacement
+   * of a query takes the place of earlier ones, and its answer is theirs too.
+   */
   replaceQuery(id: number, query: Query): Promise<number> {
     return this.changeQueries({ set: [[id, query]] });
   }
@@ -176,10 +187,10 @@ export class Client {
   async changeQueries({ drop = [], set = [] }: QueryChange): Promise<number> {
     this.checkRunning();
     this.session.flushSoon();
-    return this.state.subscriptions.push({
-      drop,
-      set: set.map(([id, query]) => [id, toWire(query)]),
-    });
+    return this.state.subscriptions.push(
+      { drop, set: set.map(([id, query]) => [id, toWire(query)]) },
+      this.status !== "live",
+    );
   }
 
   /** Runs a query once, and leaves the cache alone. Rows are in the query's order. */

@@ -44,8 +44,10 @@ export interface Events {
   /** The cache's offset moved on, with no change to its rows. */
   progress: number;
   schema: Schema;
-  /** A standing query has stopped being valid, and was dropped. */
+  /** A standing query cannot be served for now, and the cache has dropped its rows. */
   queryDropped: QueryError;
+  /** The id of a query that can be served again. The cache has its rows. */
+  queryRestored: number;
   /** A connection, or an attempt at one, has ended. The client tries again by itself. */
   disconnected: { readonly node: number; readonly reason: ConnectionError };
   /** The client has stopped for good, unless it is told to reconnect. */

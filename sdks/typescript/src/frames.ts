@@ -178,6 +178,12 @@ export class FrameReader {
       case "Term":
         state.history.enterTerm(message.value);
         break;
+      case "QueriesSuspended":
+        state.subscriptions.expectSnapshotWithout(message.value);
+        break;
+      case "QueryRestored":
+        state.subscriptions.expectRowsOf(message.value);
+        break;
       case "Progress":
         this.progress(message.value);
         break;
@@ -217,7 +223,7 @@ export class FrameReader {
   private startBlock(start: wire.Block): void {
     if (this.block || start.offset < this.state.cache.offset)
       throw broken("a block is out of order");
-    if (!start.reset) this.state.subscriptions.expectAnswer();
+    if (!start.reset) this.state.subscriptions.expectBlock();
     this.block = { start, operations: new Writer() };
   }
 
@@ -232,11 +238,11 @@ export class FrameReader {
     if (reset) {
       this.phase = "live";
       this.state.resumable = true;
-      subscriptions.snapshotApplied(offset);
-    } else {
-      subscriptions.answer(offset);
     }
+    const { leftOut, restored } = subscriptions.blockApplied(start);
     const cause = reset ? "snapshot" : "queries";
     events.emit("update", new Update(cause, offset, changes, NO_TAG, 0));
+    for (const error of leftOut) events.emit("queryDropped", error);
+    if (restored !== null) events.emit("queryRestored", restored);
   }
 }

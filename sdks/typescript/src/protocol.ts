@@ -33,7 +33,8 @@ export type WireValue =
   | { readonly tag: "Bytes"; readonly value: Uint8Array }
   | { readonly tag: "Option"; readonly value: WireValue | null }
   | { readonly tag: "List" | "Struct"; readonly value: readonly WireValue[] }
-  | { readonly tag: "Enum"; readonly value: readonly [number, WireValue] };
+  | { readonly tag: "Enum"; readonly value: readonly [number, WireValue] }
+  | { readonly tag: "Named"; readonly value: readonly (readonly [string, WireValue])[] };
 
 const value: c.Codec<WireValue> = c.lazy(() => anyValue);
 const anyValue: c.Codec<WireValue> = c.variants({
@@ -50,6 +51,7 @@ const anyValue: c.Codec<WireValue> = c.variants({
   List: c.list(value),
   Struct: c.list(value),
   Enum: c.tuple(c.u32, value),
+  Named: c.list(c.tuple(c.string, value)),
 });
 
 export const query = c.struct({ text: c.string, parameters: c.list(c.tuple(c.string, value)) });
@@ -118,7 +120,12 @@ const hello = {
   queries,
 };
 export const historyMark = c.struct({ term: c.u64, offset: c.counter });
-const helloExtension = { history: c.option(historyMark), settled: c.counter };
+const helloExtension = {
+  history: c.option(historyMark),
+  settled: c.counter,
+  suspended: c.list(c.u32),
+  hasNewQueries: c.bool,
+};
 
 const request = { sequence: c.counter, acknowledged: c.counter, action };
 
@@ -217,6 +224,8 @@ export const serverMessage = c.variants({
   ExtendedWelcome: welcome,
   ExtendedFound: c.struct({ ...found, call: c.option(c.u32), mark: c.u64 }),
   Term: c.u64,
+  QueriesSuspended: c.list(queryError),
+  QueryRestored: c.u32,
 });
 
 export type Action = c.ValueOf<typeof action>;

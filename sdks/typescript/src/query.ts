@@ -66,9 +66,11 @@ function convert(type: Type, value: unknown): WireValue {
     return { tag: "List", value: (value as unknown[]).map((item) => convert(type.list, item)) };
   }
   const parts = value as Record<string, unknown>;
+  // By name, since a publish may reorder the fields or the variants under a standing query.
+  const named = (name: string, ty: Type, part: unknown) => [name, convert(ty, part)] as const;
   if ("struct" in type) {
-    return { tag: "Struct", value: type.struct.map(([name, ty]) => convert(ty, parts[name])) };
+    return { tag: "Named", value: type.struct.map(([name, ty]) => named(name, ty, parts[name])) };
   }
-  const index = type.enum.findIndex(([tag]) => tag === parts.tag);
-  return { tag: "Enum", value: [index, convert(type.enum[index]?.[1] as Type, parts.value)] };
+  const chosen = type.enum.filter(([tag]) => tag === parts.tag);
+  return { tag: "Named", value: chosen.map(([tag, ty]) => named(tag, ty, parts.value)) };
 }

@@ -2,7 +2,7 @@
 
 import { DecodeError, Writer } from "./binary.js";
 import type { Dialer } from "./dialer.js";
-import { broken, ConnectionError, closedBy, QueryError } from "./errors.js";
+import { broken, ConnectionError, closedBy } from "./errors.js";
 import { FrameReader, type State } from "./frames.js";
 import { Pacer } from "./pacer.js";
 import * as wire from "./protocol.js";
@@ -152,15 +152,18 @@ export class Session {
     }
     const { cache, calls, subscriptions, questions, resumable, token, schema } = this.state;
     const offset = resumable ? cache.offset : null;
+    const { queries, suspended, hasNewQueries } = subscriptions.forHello(resumable);
     const hello = {
       version: wire.VERSION,
       token,
       presence: this.options.presence,
       resume: calls.resume(offset),
       schemaHash: schema?.hash ?? 0n,
-      queries: subscriptions.forHello(resumable),
+      queries,
       history: this.state.history.mark(cache.offset),
       settled: calls.settled,
+      suspended,
+      hasNewQueries,
     };
     questions.askAgain();
     this.frames = new FrameReader(this.state, offset ?? 0, this.dialer.node);
@@ -271,6 +274,7 @@ export class Session {
     this.closing = false;
     if (frames) frames.abandoned = true;
     this.pacer?.clear();
+    this.state.subscriptions.disconnected();
     if (socket?.terminate) socket.terminate();
     else socket?.close();
 
@@ -322,17 +326,8 @@ export class Session {
         for (const call of state.calls.loseStream()) state.events.emit("finished", call);
         return "here";
       default:
-        return close?.tag === "BadQuery" && this.dropBadQuery(close.value) ? "here" : "stop";
+        return close?.tag === "BadQuery" && state.subscriptions.blameHello() ? "here" : "stop";
     }
-  }
-
-  private dropBadQuery(error: wire.WireQueryError): boolean {
-    const { state } = this;
-    if (state.subscriptions.blameHello()) return true;
-    if (!state.subscriptions.dropStanding(error.query)) return false;
-    state.resumable = false;
-    state.events.emit("queryDropped", new QueryError(error));
-    return true;
   }
 }
 

@@ -5,7 +5,7 @@
 
 import { encode } from "./codec.js";
 import { Deferred } from "./deferred.js";
-import { broken } from "./errors.js";
+import { broken, QueryError } from "./errors.js";
 import * as wire from "./protocol.js";
 
 /** All queries must fit in one Hello, beside a token. */
@@ -21,11 +21,26 @@ export function checkSize(what: string, bytes: number, limit = QUERY_BYTES_MAX):
   }
 }
 
+interface Pending {
+  readonly change: wire.WireChange;
+  readonly done: Deferred<number>;
+}
+
+/** What a block did besides changing rows. */
+export interface BlockNews {
+  readonly leftOut: readonly QueryError[];
+  readonly restored: number | null;
+}
+
+const NO_NEWS: BlockNews = { leftOut: [], restored: null };
+
 export class Subscriptions {
+  /** Those of the standing queries whose rows the cache lacks, and why. */
+  readonly suspended = new Map<number, QueryError>();
   private nextId = 0;
-  /** Those whose rows are in the cache. */
+  /** Those that a node has accepted. */
   private readonly standing: QuerySet = new Map();
-  private readonly changes: { change: wire.WireChange; done: Deferred<number> }[] = [];
+  private readonly changes: Pending[] = [];
   /** How many of `changes` this connection has been told of. */
   private sent = 0;
   /** How many of them went in its Hello, to be answered by its first snapshot. */
@@ -35,19 +50,46 @@ export class Subscriptions {
    * get an ordinary refusal.
    */
   private helloRefused = false;
+  /** What the node has said of the next block. It takes effect with that block. */
+  private announced = NO_NEWS;
 
   newId(): number {
     return this.nextId++;
   }
 
-  push(change: wire.WireChange): Promise<number> {
+  /** A change that has to wait for a connection takes the place of one that it makes pointless. */
+  push(change: wire.WireChange, mustWait: boolean): Promise<number> {
     checkSize("the change", encode(wire.queryChange, change).length);
     const after = apply(this.after(this.changes.length), change);
     checkSize("the queries", encode(wire.queries, [...after]).length);
     for (const [id] of change.set) this.nextId = Math.max(this.nextId, id + 1);
-    const done = new Deferred<number>();
-    this.changes.push({ change, done });
-    return done.promise;
+    const pending = { change, done: new Deferred<number>() };
+    if (mustWait) this.collapseInto(pending);
+    this.changes.push(pending);
+    return pending.done.promise;
+  }
+
+  /**
+   * Removes the unsent change that sets the same queries as `next`, unless a change in between
+   * drops any query or names one of these.
+   */
+  private collapseInto(next: Pending): void {
+    const own = new Set(namedBy(next.change));
+    for (let at = this.changes.length - 1; at >= this.sent; at--) {
+      const { change, done } = this.changes[at] as Pending;
+      if (change.drop.length > 0 || next.change.drop.length > 0) return;
+      const ids = new Set(namedBy(change));
+      const shared = [...ids].filter((id) => own.has(id)).length;
+      if (shared === 0) continue;
+      if (shared === ids.size && shared === own.size) {
+        this.changes.splice(at, 1);
+        next.done.promise.then(
+          (offset) => done.resolve(offset),
+          (error) => done.reject(error),
+        );
+      }
+      return;
+    }
   }
 
   /** The queries as they will be once this many changes have taken effect. */
@@ -56,10 +98,26 @@ export class Subscriptions {
     return changes.reduce((queries, { change }) => apply(queries, change), new Map(this.standing));
   }
 
+  /** The connection has ended, and all that it was told or had announced with it. */
+  disconnected(): void {
+    this.sent = 0;
+    this.announced = NO_NEWS;
+    for (const pending of this.changes.splice(0)) {
+      this.collapseInto(pending);
+      this.changes.push(pending);
+    }
+  }
+
   /** A client that needs a snapshot anyway asks for all its queries in one. */
-  forHello(resuming: boolean): [number, wire.WireQuery][] {
+  forHello(resuming: boolean) {
     this.sent = this.inHello = resuming || this.helloRefused ? 0 : this.changes.length;
-    return [...this.after(this.inHello)];
+    const included = this.changes.slice(0, this.inHello);
+    const changed = new Set(included.flatMap(({ change }) => namedBy(change)));
+    return {
+      queries: [...this.after(this.inHello)],
+      suspended: [...this.suspended.keys()].filter((id) => !changed.has(id)),
+      hasNewQueries: this.inHello > 0,
+    };
   }
 
   next(): wire.ClientMessage | undefined {
@@ -69,14 +127,38 @@ export class Subscriptions {
     return { tag: "Change", value: waiting.change };
   }
 
-  snapshotApplied(offset: number): void {
-    const count = this.inHello;
-    this.helloRefused = false;
-    this.inHello = 0;
-    for (let left = count; left > 0; left--) this.answer(offset);
+  expectSnapshotWithout(leftOut: readonly wire.WireQueryError[]): void {
+    if (leftOut.some(({ query }) => query === null || !this.standing.has(query))) {
+      throw broken("an unknown query is suspended");
+    }
+    this.announced = { leftOut: leftOut.map((error) => new QueryError(error)), restored: null };
   }
 
-  expectAnswer(): void {
+  expectRowsOf(id: number): void {
+    if (!this.suspended.has(id)) throw broken("a query is restored that was not suspended");
+    this.announced = { leftOut: [], restored: id };
+  }
+
+  /** Checks that a block that is no snapshot has a cause. */
+  expectBlock(): void {
+    if (this.announced.restored === null) this.expectAnswer();
+  }
+
+  blockApplied({ offset, reset }: wire.Block): BlockNews {
+    const news = this.announced;
+    this.announced = NO_NEWS;
+    if (reset) {
+      const count = this.inHello;
+      this.helloRefused = false;
+      this.inHello = 0;
+      for (let left = count; left > 0; left--) this.answer(offset);
+      for (const error of news.leftOut) this.suspended.set(error.query as number, error);
+    } else if (news.restored === null) this.answer(offset);
+    else this.suspended.delete(news.restored);
+    return news;
+  }
+
+  private expectAnswer(): void {
     if (this.sent <= this.inHello) throw broken("an answer to no change of queries");
   }
 
@@ -87,6 +169,7 @@ export class Subscriptions {
     const oldest = this.changes.shift();
     if (typeof result !== "number") oldest?.done.reject(result);
     else if (oldest) {
+      for (const id of namedBy(oldest.change)) this.suspended.delete(id);
       apply(this.standing, oldest.change);
       oldest.done.resolve(result);
     }
@@ -98,13 +181,13 @@ export class Subscriptions {
     return this.inHello > 0;
   }
 
-  dropStanding(id: number | null): boolean {
-    return id !== null && this.standing.delete(id);
-  }
-
   stop(error: Error): void {
     for (const { done } of this.changes.splice(0)) done.reject(error);
   }
+}
+
+function namedBy(change: wire.WireChange): number[] {
+  return [...change.drop, ...change.set.map(([id]) => id)];
 }
 
 function apply(queries: QuerySet, change: wire.WireChange): QuerySet {

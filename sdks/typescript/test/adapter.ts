@@ -78,6 +78,8 @@ class Adapter {
       print("finished", { request, label, cache_offset: client.cache.offset, ...fields });
     });
     client.on("connected", (event) => print("connected", event));
+    client.on("queryDropped", (error) => print("suspended", refusal(error)));
+    client.on("queryRestored", (query) => print("restored", { query }));
     client.on("resumed", () => print("resumed", {}));
     client.on("disconnected", ({ reason }) => print("disconnected", ending(reason)));
     client.on("stopped", (reason) => print("stopped", ending(reason)));

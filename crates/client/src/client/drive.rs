@@ -10,7 +10,7 @@ use crate::{Event, Reason};
 use std::time::Duration;
 use worldkeep_protocol::{
     CLIENT_HEARTBEAT_PERIOD, CLIENT_SILENCE_MAX, ClientMessage, CloseReason, Hello, HelloExtension,
-    MESSAGE_BYTES_MAX, QueryError, VERSION,
+    MESSAGE_BYTES_MAX, VERSION,
 };
 use worldkeep_schema::{Codec, Moment, Offset};
 
@@ -286,10 +286,12 @@ impl Client {
         self.session.phase = Phase::Greeting;
         self.session.announced = offset.unwrap_or_default();
         self.session.due = now + CLIENT_HEARTBEAT_PERIOD;
-        let extension = HelloExtension {
+        let mut extension = HelloExtension {
             history: self.history_mark(),
             settled: self.rest.calls.settled(),
+            ..HelloExtension::default()
         };
+        self.rest.queries.describe_hello(&mut extension);
         Effect::Send(ClientMessage::ExtendedHello(hello, extension).to_bytes())
     }
 
@@ -336,6 +338,7 @@ impl Client {
         self.session.phase = Phase::Offline;
         (self.session.may_send, self.session.in_block) = (false, false);
         (self.session.held_over, self.rest.block) = (None, None);
+        self.rest.queries.disconnected();
 
         let node = self.node();
         match self.recover(&reason, handler) {
@@ -377,7 +380,9 @@ impl Client {
                 }
                 Recovery::Here
             }
-            Reason::Node(CloseReason::BadQuery(error)) => self.drop_bad_query(error, handler),
+            Reason::Node(CloseReason::BadQuery(_)) if self.rest.queries.blame_hello() => {
+                Recovery::Here
+            }
             Reason::Node(CloseReason::Superseded) => {
                 self.rest.calls.evicted();
                 Recovery::Elsewhere
@@ -392,27 +397,6 @@ impl Client {
             }
             Reason::Node(_) | Reason::Incompatible(_) => Recovery::Stop,
         }
-    }
-
-    fn drop_bad_query(&mut self, error: &QueryError, handler: &mut impl Handler) -> Recovery {
-        if self.rest.queries.blame_hello() {
-            return Recovery::Here;
-        }
-        if !error
-            .query
-            .is_some_and(|id| self.rest.queries.drop_standing(id))
-        {
-            return Recovery::Stop;
-        }
-        self.rest.resumable = false;
-        handler(
-            self,
-            Event::QueryRefused {
-                ticket: None,
-                error,
-            },
-        );
-        Recovery::Here
     }
 }
 

@@ -3,7 +3,7 @@
 use super::drive::Phase;
 use super::frame::broken;
 use super::{Client, Handler};
-use crate::{Cause, Changes, Event, QueryRows, Reason, Update};
+use crate::{Changes, Event, QueryRows, Reason, Update};
 use worldkeep_protocol::{
     Block, ClientMessage, FRAME_BYTES_MAX, ServerMessage, Welcome, WelcomeExtension,
 };
@@ -56,15 +56,15 @@ impl Client {
             },
             (ServerMessage::BlockEnd, _) => self.end_block(now, changes, handler)?,
             (ServerMessage::ChangeRefused(error), _) => {
-                let ticket = Some(self.rest.queries.answer(false)?);
-                handler(
-                    self,
-                    Event::QueryRefused {
-                        ticket,
-                        error: &error,
-                    },
-                );
+                for ticket in self.rest.queries.answer(false)? {
+                    let (ticket, error) = (Some(ticket), &error);
+                    handler(self, Event::QueryRefused { ticket, error });
+                }
             }
+            (ServerMessage::QueriesSuspended(left_out), _) => {
+                self.rest.queries.expect_snapshot_without(left_out)?;
+            }
+            (ServerMessage::QueryRestored(id), _) => self.rest.queries.expect_rows_of(id)?,
             (ServerMessage::Rows { ticket, rows }, _) => {
                 let rows = match rows {
                     Ok(rows) => Ok(QueryRows::read(rows)?),
@@ -150,7 +150,7 @@ impl Client {
             return Err(broken("a block is out of order"));
         }
         if !block.reset {
-            self.rest.queries.expect_answer()?;
+            self.rest.queries.expect_block()?;
         }
         self.session.in_block = true;
         self.rest.block = Some((block, Vec::new()));
@@ -175,19 +175,9 @@ impl Client {
             .apply_block(&shapes, reset, &operations, &self.rest.row_types, changes)?;
         (self.cache.offset, self.session.announced) = (offset, offset);
 
-        let mut causes = Vec::new();
+        let (causes, left_out) = self.rest.queries.block_applied(reset)?;
         if reset {
-            causes.push(Cause::Snapshot);
-            causes.extend(
-                self.rest
-                    .queries
-                    .snapshot_applied()
-                    .into_iter()
-                    .map(Cause::Queries),
-            );
             self.go_live(now);
-        } else {
-            causes.push(Cause::Queries(self.rest.queries.answer(true)?));
         }
         let mut bytes = operations.len();
         for cause in causes {
@@ -202,6 +192,15 @@ impl Client {
             };
             handler(self, Event::Update(update));
             changes.clear();
+        }
+        for error in &left_out {
+            handler(
+                self,
+                Event::QueryRefused {
+                    ticket: None,
+                    error,
+                },
+            );
         }
         Ok(())
     }

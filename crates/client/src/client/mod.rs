@@ -20,7 +20,7 @@ use drive::{Phase, Session};
 use std::sync::Arc;
 use std::time::Duration;
 use worldkeep_protocol::{
-    Action, Block, ClientMessage, HistoryMark, Publish, Query, QueryChange, QueryId,
+    Action, Block, ClientMessage, HistoryMark, Publish, Query, QueryChange, QueryError, QueryId,
 };
 use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX};
 use worldkeep_schema::{
@@ -137,9 +137,17 @@ impl Client {
         (self.session.phase == Phase::Stopped).then_some(&self.rest.reason)
     }
 
-    /// Whether the client is live, and every change of queries has been answered.
+    /// Whether the client is live, every change of queries has been answered, and no query is
+    /// suspended.
     pub fn is_synced(&self) -> bool {
-        self.session.phase == Phase::Live && self.rest.queries.is_settled()
+        self.session.phase == Phase::Live
+            && self.pending_query_changes() == 0
+            && self.suspended_queries().next().is_none()
+    }
+
+    /// Changes of queries that have no answer yet.
+    pub fn pending_query_changes(&self) -> usize {
+        self.rest.queries.pending_changes()
     }
 
     pub fn nodes(&self) -> &[String] {
@@ -195,7 +203,8 @@ impl Client {
         Ok((id, self.replace_query(id, query)?))
     }
 
-    /// Only the rows that enter or leave are sent.
+    /// Only the rows that enter or leave are sent. While the client is not live, the last
+    /// replacement of a query takes the place of earlier ones, and its answer is theirs too.
     pub fn replace_query(&mut self, id: QueryId, query: impl Into<Query>) -> Result<Ticket, Error> {
         let set = vec![(id, query.into())];
         self.change_queries(QueryChange {
@@ -214,7 +223,8 @@ impl Client {
     /// Adds, replaces and drops queries in one step, whole or not at all.
     pub fn change_queries(&mut self, change: QueryChange) -> Result<Ticket, Error> {
         let ticket = self.next_ticket();
-        self.rest.queries.push(ticket, change)?;
+        let must_wait = self.session.phase != Phase::Live;
+        self.rest.queries.push(ticket, change, must_wait)?;
         Ok(ticket)
     }
 
@@ -225,7 +235,13 @@ impl Client {
 
     /// The queries whose rows the cache holds now.
     pub fn queries(&self) -> impl Iterator<Item = (QueryId, &Query)> {
-        self.rest.queries.standing()
+        self.rest.queries.served()
+    }
+
+    /// The queries that cannot be served for now, and why. Each is tried again until it can be, or
+    /// until it is dropped or replaced.
+    pub fn suspended_queries(&self) -> impl Iterator<Item = (QueryId, &QueryError)> {
+        self.rest.queries.suspended()
     }
 
     /// Runs a query once, and leaves the cache alone. [`Event::Rows`] answers.

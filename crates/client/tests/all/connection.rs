@@ -5,9 +5,9 @@ use crate::harness::{Harness, config, heroes};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use worldkeep_client::protocol::{
-    CLIENT_HEARTBEAT_PERIOD, ClientMessage, MESSAGE_BYTES_MAX, QueryErrorKind, ServerMessage,
+    CLIENT_HEARTBEAT_PERIOD, ClientMessage, MESSAGE_BYTES_MAX, ServerMessage,
 };
-use worldkeep_client::{CloseReason, Effect, Error, QueryError, Reason, Status};
+use worldkeep_client::{CloseReason, Effect, Error, Reason, Status};
 
 #[test]
 fn a_silent_node_is_left_at_once_for_a_random_other() {
@@ -97,32 +97,6 @@ fn unanswered_changes_and_questions_are_asked_again_after_a_resume() {
     };
     harness.receive(Frame::from(10).message(welcome(1, 1, 0)).message(resumed));
     assert_eq!((asked.len(), harness.sent()), (2, asked));
-}
-
-#[test]
-fn a_standing_query_that_goes_bad_is_dropped_alone() {
-    let mut harness = Harness::new(config());
-    let (good, _) = harness.client.subscribe("good").unwrap();
-    let (bad, _) = harness.client.subscribe("bad").unwrap();
-    assert_eq!(harness.greet().queries.len(), 2);
-    harness.receive(
-        Frame::from(0)
-            .message(welcome(1, 1, 0))
-            .block(1, true, &[], Frame::default()),
-    );
-    assert!(harness.client.is_synced());
-
-    let error = QueryError {
-        query: Some(bad),
-        kind: QueryErrorKind::Invalid,
-        reason: "gone".into(),
-    };
-    harness.receive(Frame::from(1).message(ServerMessage::Close(CloseReason::BadQuery(error))));
-    let hello = harness.greet();
-    assert_eq!(
-        (hello.queries, hello.resume.unwrap().offset),
-        (vec![(good, "good".into())], None)
-    );
 }
 
 #[test]

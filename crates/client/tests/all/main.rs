@@ -6,5 +6,6 @@ mod calls;
 mod connection;
 mod frames;
 mod harness;
+mod queries;
 mod saves;
 mod sockets;

@@ -70,6 +70,7 @@ impl Committed {
             self.applied.receipt = None;
         }
         if self.applied.published.is_some() {
+            self.retries.hurry_all(self.now);
             let schemas = Schemas::of(loaded.world.schema());
             if schemas != loaded.schemas {
                 let (players, admins) = (schemas.players.item.clone(), schemas.admins.item.clone());

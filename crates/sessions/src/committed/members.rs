@@ -34,6 +34,8 @@ pub(super) struct Member {
     /// Whether the views know it.
     pub is_watching: bool,
     pub has_queries: bool,
+    /// Whether its client can be told that a query is suspended. Any other is disconnected.
+    pub may_suspend: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -132,6 +134,7 @@ impl Members {
             stage,
             is_watching: false,
             has_queries: false,
+            may_suspend: greeting.extension.is_some(),
         };
         assert!(
             self.members.insert(viewer, member).is_none(),

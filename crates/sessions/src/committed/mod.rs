@@ -7,6 +7,8 @@ mod players;
 mod reads;
 mod releases;
 mod schemas;
+mod start;
+mod suspended;
 mod welcome;
 
 use crate::messages::{Ask, Greeting, News, Notice, Question, Release};
@@ -19,6 +21,7 @@ use releases::Releases;
 use schemas::Schemas;
 use std::sync::Arc;
 use std::time::Duration;
+use suspended::Retries;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Moment, Offset, Timestamp, WorldId};
 use worldkeep_state::{Applied, World};
@@ -35,6 +38,7 @@ pub struct Committed {
     members: Members,
     /// With their snapshots and queries, which take turns with live traffic.
     players: Players,
+    retries: Retries,
     /// As of the last question or poll.
     now: Moment,
     /// The world's time, and when it was first seen. It stands still while nothing is logged.
@@ -86,6 +90,7 @@ impl Committed {
             loaded: None,
             serving: false,
             players: Players::new(views_config.paced),
+            retries: Retries::default(),
             now: Moment(0),
             world_time: (Timestamp(0), Moment(0)),
             releases: Releases::default(),
@@ -185,7 +190,8 @@ impl Committed {
         if self.is_backlogged() {
             return Some(now + BACKLOG_RECHECK);
         }
-        let work_at = self.players.next_due().map(|due| due.max(now));
+        let work_at = [self.players.next_due(), self.retries.next_due()];
+        let work_at = work_at.into_iter().flatten().map(|due| due.max(now));
         resend_at.into_iter().chain(work_at).min()
     }
 
@@ -237,6 +243,7 @@ impl Committed {
             return;
         };
         self.players.leave(viewer, &member);
+        self.retries.forget(viewer);
         if let (true, Some(loaded)) = (member.is_watching, &mut self.loaded) {
             let release = &mut self.releases.open;
             let steps = loaded.views.remove(viewer, &mut release.deltas);

@@ -8,7 +8,7 @@ use crate::messages::{Greeting, News, Notice, Read, Release};
 use bytes::Bytes;
 use std::time::Duration;
 use worldkeep_protocol::{
-    Block, Found, Origin, QueryChange, QueryError, QueryErrorKind, ServerMessage, ops,
+    Block, Found, Origin, QueryChange, QueryError, QueryErrorKind, QueryId, ServerMessage, ops,
 };
 use worldkeep_schema::{Identity, Offset, Principal, RequestId};
 use worldkeep_state::World;
@@ -20,13 +20,14 @@ const COST_PER_REQUEST: Duration = Duration::from_micros(3);
 pub(super) enum Work {
     Welcome(Box<Greeting>),
     Read(Read),
+    Restore(QueryId),
 }
 
 impl Committed {
     pub(super) fn work_one_turn(&mut self) {
         let mut spent = Duration::ZERO;
         while spent < self.config.read_turn
-            && let Some((viewer, work)) = self.players.next(self.now)
+            && let Some((viewer, work)) = self.next_work()
         {
             spent += self.on_account_of(viewer, |this, principal| match work {
                 Work::Welcome(greeting) => {
@@ -34,12 +35,18 @@ impl Committed {
                         this.close(viewer, reason);
                     }
                 }
+                Work::Restore(id) => this.restore(viewer, principal, id),
                 Work::Read(read) => match this.answer(viewer, principal, &read) {
                     Some(()) => this.releases.open.tell(viewer, News::Answered),
                     None => this.players.put_aside(principal, viewer, Work::Read(read)),
                 },
             });
         }
+    }
+
+    fn next_work(&mut self) -> Option<(Viewer, Work)> {
+        self.queue_retry();
+        self.players.next(self.now)
     }
 
     /// Keeps `work` brief if its player has no reserve. Returns what it cost.
@@ -60,7 +67,7 @@ impl Committed {
         cost
     }
 
-    fn views(&mut self) -> &mut Views {
+    pub(super) fn views(&mut self) -> &mut Views {
         &mut self.loaded.as_mut().expect("members need a world").views
     }
 
@@ -117,6 +124,26 @@ impl Committed {
         principal: Principal,
         change: &QueryChange,
     ) -> Result<(), QueryError> {
+        let member = self.members.get(viewer).expect("work ends with its member");
+        let may_not_fail = member.may_suspend && change.set.is_empty();
+        let mut changed = self.subscribe(viewer, principal, change);
+        // A query may have grown until its rows cannot even be read to delete them.
+        if changed.is_err() && may_not_fail && !self.views().was_cut_short() {
+            self.resnapshot_what_fits(viewer, &change.drop);
+            changed = self.subscribe(viewer, principal, change);
+        }
+        let offset = self.world().expect("members need a world").offset();
+        send_block(&mut self.releases.open, viewer, offset, false, changed?);
+        Ok(())
+    }
+
+    /// The caller must send the rows.
+    pub(super) fn subscribe(
+        &mut self,
+        viewer: Viewer,
+        principal: Principal,
+        change: &QueryChange,
+    ) -> Result<Subscribed, QueryError> {
         if !change.set.is_empty() {
             self.check_may_watch(viewer).map_err(|reason| QueryError {
                 query: None,
@@ -129,8 +156,7 @@ impl Committed {
         let changed = views.subscribe(world, viewer, principal, change, &mut release.deltas)?;
         let member = self.members.get(viewer).expect("work ends with its member");
         (self.players).set_has_queries(member, !changed.shapes.is_empty());
-        send_block(release, viewer, world.offset(), false, changed);
-        Ok(())
+        Ok(changed)
     }
 }
 

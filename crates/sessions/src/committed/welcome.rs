@@ -3,14 +3,13 @@
 use super::history::proved_offset;
 use super::members::Stage;
 use super::reads::{item, send_block};
+use super::start::{Asked, Start, close_reason, too_many_reads};
 use super::{Committed, Loaded};
 use crate::messages::{Greeting, News, Notice, Release};
 use std::iter::Peekable;
-use worldkeep_protocol::{
-    CloseReason, QueryChange, QueryError, ServerMessage, Welcome, WelcomeExtension, ops,
-};
+use worldkeep_protocol::{CloseReason, ServerMessage, Welcome, WelcomeExtension, ops};
 use worldkeep_schema::{Offset, Outcome};
-use worldkeep_views::{Eviction, Resumed, Viewer, Views};
+use worldkeep_views::{Eviction, Resumed, Viewer};
 
 /// Forced snapshots may make one release this many times the limit on all that are unread.
 const REFRESH_OVERDRAFT: usize = 8;
@@ -56,33 +55,25 @@ impl Committed {
         }
 
         let release = &mut self.releases.open;
-        let resumed = from.map(|from| {
-            views.resume(
-                world,
-                viewer,
-                principal,
-                &hello.queries,
-                from,
-                &mut release.deltas,
-            )
-        });
-        let start = match resumed
-            .transpose()
-            .map_err(|error| close_reason(views, error))?
-            .flatten()
-        {
-            Some(resumed) => Ok(resumed),
-            None => {
-                let change = QueryChange {
-                    drop: Vec::new(),
-                    set: hello.queries,
-                };
-                let snapshot =
-                    views.subscribe(world, viewer, principal, &change, &mut release.deltas);
-                Err(snapshot.map_err(|error| close_reason(views, error))?)
-            }
-        };
+        let asked = Asked::new(hello.queries, extension.as_ref())?;
+        let start = asked.start(
+            views,
+            (world, from),
+            (viewer, principal),
+            &mut release.deltas,
+        )?;
         member.is_watching = true;
+        // Waiting for its reserve costs a client time, where suspending its queries costs it rows.
+        if let Start::Snapshot(snapshot, _) = &start
+            && views.was_cut_short()
+        {
+            release.notices.push(Notice::Watching(snapshot.steps));
+            return Err(too_many_reads());
+        }
+        views.suspend(viewer, &asked.suspended);
+        for (id, _) in &asked.suspended {
+            self.retries.schedule(self.now, viewer, *id);
+        }
         self.players.set_has_queries(member, has_queries);
 
         let acknowledged = acknowledged.max(stream.acknowledged());
@@ -121,7 +112,7 @@ impl Committed {
             .skip_while(|(sequence, _)| *sequence <= acknowledged)
             .peekable();
         match start {
-            Ok(resumed) => {
+            Start::Resumed(resumed) => {
                 self.resumes += 1;
                 replay(
                     release,
@@ -132,7 +123,8 @@ impl Committed {
                 );
                 release.tell(viewer, News::Progress(world.offset()));
             }
-            Err(snapshot) => {
+            Start::Snapshot(snapshot, left_out) => {
+                self.retries.announce(self.now, release, viewer, left_out);
                 self.snapshots += 1;
                 send_block(release, viewer, world.offset(), true, snapshot);
             }
@@ -163,6 +155,13 @@ impl Committed {
     }
 
     fn resnapshot(&mut self, viewer: Viewer) {
+        if self
+            .members
+            .get(viewer)
+            .is_some_and(|member| member.may_suspend)
+        {
+            return self.resnapshot_what_fits(viewer, &[]);
+        }
         let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
         let release = &mut self.releases.open;
         match views.resnapshot(world, viewer, &mut release.deltas) {
@@ -175,14 +174,6 @@ impl Committed {
                 self.close(viewer, reason);
             }
         }
-    }
-}
-
-/// A snapshot cannot wait for its player's reserve: the client would give the node up first.
-fn close_reason(views: &Views, error: QueryError) -> CloseReason {
-    match views.was_cut_short() {
-        true => CloseReason::OverLimit("this player has had too many large reads of late".into()),
-        false => CloseReason::BadQuery(error),
     }
 }
 

@@ -31,7 +31,11 @@ fn resuming(stream: StreamId, offset: Offset) -> Hello {
 
 fn join_with(rig: &mut Rig, hello: Hello, history: Option<HistoryMark>, settled: u64) -> Peer {
     let peer = rig.connect();
-    let extension = HelloExtension { history, settled };
+    let extension = HelloExtension {
+        history,
+        settled,
+        ..HelloExtension::default()
+    };
     rig.send(peer, &ClientMessage::ExtendedHello(hello, extension));
     rig.run_ms(3);
     peer

@@ -8,3 +8,4 @@ mod outboxes;
 mod players;
 mod requests;
 mod rig;
+mod suspended;

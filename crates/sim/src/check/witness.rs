@@ -176,7 +176,9 @@ impl Witness {
                     "transaction {offset} brought {shouts:?}, not {expected:?}"
                 );
             }
-            Cause::Queries(_) => self.check_nothing_skipped(offset.next(), oracle)?,
+            Cause::Queries(_) | Cause::Restored(_) => {
+                self.check_nothing_skipped(offset.next(), oracle)?
+            }
             Cause::Snapshot => {}
         }
         if update.cause != Cause::Transaction {

@@ -164,7 +164,7 @@ impl Bot {
                 match update.cause {
                     Cause::Transaction => self.take_delivery(update, scorer),
                     Cause::Snapshot => self.take_snapshot(client, scorer, briefing),
-                    Cause::Queries(_) => {}
+                    Cause::Queries(_) | Cause::Restored(_) => {}
                 }
                 if self.presence == Presence::LoggingIn {
                     self.finish_login(client);

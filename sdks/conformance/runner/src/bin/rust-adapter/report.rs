@@ -33,11 +33,13 @@ impl Reporter {
                 println!("{}", update_json(&update));
                 match update.cause {
                     Cause::Queries(_) => json!({"event": "changed", "error": null}),
+                    Cause::Restored(id) => json!({"event": "restored", "query": id.0}),
                     _ => return,
                 }
             }
-            Event::QueryRefused { error, .. } => {
-                json!({"event": "changed", "error": format!("{:?}", error.kind), "query": error.query.map(|id| id.0)})
+            Event::QueryRefused { ticket, error } => {
+                let event = ticket.map_or("suspended", |_| "changed");
+                json!({"event": event, "error": format!("{:?}", error.kind), "query": error.query.map(|id| id.0)})
             }
             Event::Finished(finished) => {
                 let mut line = self.outcome(client, finished.ticket, finished.outcome.as_ref());
@@ -113,6 +115,11 @@ fn variant(value: &impl std::fmt::Debug) -> String {
 }
 
 fn update_json(update: &Update<'_>) -> Json {
+    let event = match update.cause {
+        Cause::Transaction => "transaction",
+        Cause::Snapshot => "snapshot",
+        Cause::Queries(_) | Cause::Restored(_) => "queries",
+    };
     let changes = [
         changes_of(update.changes, typed::<Account>),
         changes_of(update.changes, typed::<AccountGold>),
@@ -123,7 +130,7 @@ fn update_json(update: &Update<'_>) -> Json {
     let events = update.changes.events::<Receipt>().iter().map(typed);
     let events = events.chain(update.changes.dynamic_events().iter().map(dynamic));
     json!({
-        "event": variant(&update.cause).to_lowercase(),
+        "event": event,
         "offset": update.offset.0,
         "tag": hex::encode(update.tag),
         "own": update.call.is_some(),

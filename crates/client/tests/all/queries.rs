@@ -1,0 +1,123 @@
+//! Standing queries that a node cannot serve, and changes that wait for a connection.
+
+use crate::frames::{Frame, welcome};
+use crate::harness::{Harness, Pay, config, hero, heroes};
+use worldkeep_client::protocol::{
+    ClientMessage, HelloExtension, QueryErrorKind, QueryId, ServerMessage,
+};
+use worldkeep_client::{Cause, Error, Query, QueryError};
+use worldkeep_schema::Value;
+
+fn with_queries<const N: usize>(texts: [&str; N]) -> (Harness, [QueryId; N]) {
+    let mut harness = Harness::new(config());
+    let ids = texts.map(|text| harness.client.subscribe(text).unwrap().0);
+    assert_eq!(harness.greet().queries.len(), N);
+    let greeting = Frame::from(0).message(welcome(1, 1, 0));
+    harness.receive(greeting.block(1, true, &[], Frame::default()));
+    assert!(harness.client.is_synced());
+    (harness, ids)
+}
+
+fn suspending(id: QueryId) -> Frame {
+    Frame::from(1).message(ServerMessage::QueriesSuspended(vec![QueryError {
+        query: Some(id),
+        kind: QueryErrorKind::Invalid,
+        reason: "gone".into(),
+    }]))
+}
+
+/// Returns the Hello's extension.
+fn resume(harness: &mut Harness) -> HelloExtension {
+    harness.dial();
+    harness.client.connected(harness.now);
+    let Some(ClientMessage::ExtendedHello(_, extension)) = harness.sent().pop() else {
+        panic!("no Hello");
+    };
+    let resumed = ServerMessage::Resumed { shapes: Vec::new() };
+    harness.receive(Frame::from(1).message(welcome(1, 1, 0)).message(resumed));
+    extension
+}
+
+#[test]
+fn a_standing_query_that_goes_bad_is_suspended_alone_and_comes_back() {
+    let (mut harness, [good, bad]) = with_queries(["good", "bad"]);
+    harness.receive(suspending(bad).block(1, true, &[], Frame::default()));
+    assert!(harness.client.queries().map(|(id, _)| id).eq([good]));
+    assert!(
+        harness
+            .client
+            .suspended_queries()
+            .map(|(id, _)| id)
+            .eq([bad])
+    );
+    assert!(!harness.client.is_synced() && harness.seen.endings.is_empty());
+
+    harness.cut();
+    assert_eq!(resume(&mut harness).suspended, [bad]);
+    let rows = Frame::default().insert(&heroes(), &hero(1, 100));
+    let restoring = Frame::from(1).message(ServerMessage::QueryRestored(bad));
+    harness.receive(restoring.block(2, false, &[heroes()], rows));
+    assert_eq!(harness.seen.updates.last().unwrap().0, Cause::Restored(bad));
+    assert!(harness.client.is_synced() && harness.rows() == [hero(1, 100)]);
+}
+
+#[test]
+fn a_suspension_whose_snapshot_never_arrives_changes_nothing() {
+    let (mut harness, [id]) = with_queries(["only"]);
+    harness.receive(suspending(id));
+    harness.cut();
+    assert_eq!(resume(&mut harness).suspended, []);
+    harness.receive(Frame::from(1).block(1, true, &[], Frame::default()));
+    assert!(harness.client.is_synced());
+}
+
+#[test]
+fn replacements_that_wait_for_a_connection_collapse_into_the_last() {
+    let (mut harness, ids) = with_queries(["left", "right"]);
+    let mut tickets = Vec::new();
+    for step in 0..100 {
+        if step == 10 {
+            assert_eq!(harness.sent().len(), 20);
+            harness.cut();
+        }
+        tickets.extend(ids.map(|id| {
+            harness
+                .client
+                .replace_query(id, &*format!("at {step}"))
+                .unwrap()
+        }));
+    }
+    resume(&mut harness);
+    let sent = harness.sent().into_iter().map(|message| match message {
+        ClientMessage::Change(change) => change.set,
+        other => panic!("unexpected {other:?}"),
+    });
+    assert!(sent.eq(ids.map(|id| vec![(id, Query::new("at 99"))])));
+    harness.seen.updates.clear();
+    for _ in ids {
+        harness.receive(Frame::from(1).block(1, false, &[], Frame::default()));
+    }
+    let answered = Vec::from_iter(harness.seen.updates.iter().map(|update| update.0));
+    assert!(
+        tickets
+            .iter()
+            .all(|&ticket| answered.contains(&Cause::Queries(ticket)))
+    );
+    assert_eq!(answered.len(), tickets.len());
+}
+
+#[test]
+fn a_standing_query_takes_variants_and_fields_only_by_name() {
+    let mut harness = Harness::new(config());
+    let by_position = Value::Enum(0, Box::new(Value::Struct(Vec::new())));
+    let refused = harness
+        .client
+        .subscribe(Query::new("q").bind("kind", by_position));
+    assert!(matches!(refused, Err(Error::Query(error)) if error.reason.contains("bind_typed")));
+    harness
+        .client
+        .subscribe(Query::new("q").bind_typed("pay", &Pay { amount: 2 }))
+        .unwrap();
+    let named = Value::Named(vec![("amount".into(), 2u32.into())]);
+    assert_eq!(harness.greet().queries[0].1.parameters[0].1, named);
+}

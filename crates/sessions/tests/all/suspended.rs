@@ -1,0 +1,140 @@
+//! A standing query that cannot be served is suspended, and comes back when it can.
+
+use crate::game;
+use crate::rig::{NOTES, Peer, Rig, hello};
+use worldkeep_protocol::*;
+use worldkeep_schema::Codec;
+use worldkeep_sessions::{Config, ViewsConfig};
+
+const FIRST_NOTE: &str = "SELECT * FROM note WHERE id = 0";
+
+fn join(rig: &mut Rig, queries: &[&str], extension: HelloExtension) -> Peer {
+    let peer = rig.connect();
+    rig.send(
+        peer,
+        &ClientMessage::ExtendedHello(hello(1, queries), extension),
+    );
+    rig.run_ms(3);
+    peer
+}
+
+/// What a connection has heard of its queries.
+fn story(rig: &Rig, peer: Peer) -> Vec<String> {
+    let line = |message: ServerMessage| match message {
+        ServerMessage::BlockStart(block) => {
+            Some(if block.reset { "snapshot" } else { "rows" }.into())
+        }
+        ServerMessage::QueriesSuspended(errors) => {
+            let ids = errors.iter().map(|error| error.query.unwrap().0);
+            Some(format!("without {:?}", Vec::from_iter(ids)))
+        }
+        ServerMessage::QueryRestored(id) => Some(format!("restored {}", id.0)),
+        ServerMessage::ChangeRefused(_) => Some("refused".into()),
+        ServerMessage::Close(_) => Some("closed".into()),
+        _ => None,
+    };
+    (rig.heard(peer).messages.into_iter().filter_map(line)).collect()
+}
+
+fn fill(rig: &mut Rig, count: u32) {
+    let writer = rig.join(hello(2, &[]));
+    let call = rig.world().schema().call_named("fill").unwrap().id;
+    let arguments = game::Fill { first: 0, count }.to_bytes();
+    rig.request(writer, Action::Call { call, arguments });
+    rig.run_ms(3);
+}
+
+fn change(rig: &mut Rig, peer: Peer, drop: &[u32]) {
+    let (drop, set) = (drop.iter().copied().map(QueryId).collect(), Vec::new());
+    rig.send(peer, &ClientMessage::Change(QueryChange { drop, set }));
+    rig.run_ms(3);
+}
+
+fn with_work_max(request_work_max: usize) -> Rig {
+    let views = ViewsConfig {
+        request_work_max,
+        ..ViewsConfig::default()
+    };
+    Rig::with_views(Config::default(), views)
+}
+
+#[test]
+fn queries_that_do_not_fit_in_one_snapshot_follow_it() {
+    let mut rig = with_work_max(1000);
+    fill(&mut rig, 600);
+    let scans = [1, 2, 3, 4].map(|n| format!("SELECT * FROM note WHERE text = X'0{n}'"));
+    let peer = join(
+        &mut rig,
+        &scans.each_ref().map(String::as_str),
+        HelloExtension::default(),
+    );
+    rig.run_ms(1100);
+    let expected = [
+        "without [1, 3]",
+        "snapshot",
+        "restored 1",
+        "rows",
+        "restored 3",
+        "rows",
+    ];
+    assert_eq!(story(&rig, peer), expected);
+}
+
+#[test]
+fn a_query_that_outgrows_a_limit_costs_an_old_client_its_connection_and_a_new_one_that_query() {
+    let views = ViewsConfig {
+        rows_max: 10,
+        ..ViewsConfig::default()
+    };
+    let mut rig = Rig::with_views(Config::default(), views);
+    let old = rig.join(hello(3, &[NOTES, FIRST_NOTE]));
+    let new = join(&mut rig, &[NOTES, FIRST_NOTE], HelloExtension::default());
+    fill(&mut rig, 11);
+    rig.run_ms(3000);
+    assert_eq!(story(&rig, old), ["snapshot", "closed"]);
+    assert_eq!(story(&rig, new), ["snapshot", "without [0]", "snapshot"]);
+    let writer = rig.join(hello(4, &[]));
+    rig.write(writer, 0, 2);
+    assert_eq!(
+        rig.heard(new).transactions.last(),
+        Some(&rig.world().offset())
+    );
+}
+
+#[test]
+fn a_hello_is_refused_whole_only_if_it_has_new_queries() {
+    let mut rig = Rig::new(Config::default());
+    let queries = ["SELECT * FROM nowhere", NOTES, "nonsense"];
+    let standing = join(&mut rig, &queries, HelloExtension::default());
+    assert_eq!(story(&rig, standing), ["without [0, 2]", "snapshot"]);
+    let extension = HelloExtension {
+        has_new_queries: true,
+        ..HelloExtension::default()
+    };
+    let fresh = join(&mut rig, &queries, extension);
+    assert_eq!(story(&rig, fresh), ["closed"]);
+}
+
+#[test]
+fn a_query_that_another_node_suspended_is_tried_at_once() {
+    let mut rig = Rig::new(Config::default());
+    let extension = HelloExtension {
+        suspended: vec![QueryId(1)],
+        ..HelloExtension::default()
+    };
+    let peer = join(&mut rig, &[FIRST_NOTE, NOTES], extension);
+    assert_eq!(story(&rig, peer), ["snapshot", "restored 1", "rows"]);
+}
+
+#[test]
+fn a_query_can_be_dropped_however_large_it_has_grown_and_never_comes_back() {
+    let mut rig = with_work_max(1000);
+    let peer = join(&mut rig, &[NOTES, FIRST_NOTE], HelloExtension::default());
+    fill(&mut rig, 1500);
+    change(&mut rig, peer, &[0]);
+    rig.run_ms(1100);
+    assert_eq!(
+        story(&rig, peer),
+        ["snapshot", "without [0]", "snapshot", "rows"]
+    );
+}
