@@ -11,6 +11,7 @@ mod operations;
 mod other_worlds;
 mod outcomes;
 mod output;
+mod rollbacks;
 mod security;
 mod sign_in;
 mod sockets;

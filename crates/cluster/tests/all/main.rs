@@ -2,6 +2,7 @@
 
 mod backups;
 mod checksums;
+mod clocks;
 mod damage;
 mod disks;
 mod edges;

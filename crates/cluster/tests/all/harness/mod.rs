@@ -77,6 +77,7 @@ pub struct Cluster {
 pub struct Machine {
     pub disk: MemoryDisk,
     pub disk_latency: Duration,
+    pub wall_skew_micros: i64,
     pub disk_stalled_until: Moment,
     pub app_stalled_until: Moment,
     paused_until: Moment,

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use worldkeep_cluster::{Effect, Event, Peer, Replica, Role};
+use worldkeep_cluster::{Effect, Event, Peer, Replica, Role, TimeBounds};
 use worldkeep_log::{Background, Job, Lane, Log, MemoryDisk, Output, Position};
-use worldkeep_schema::{Codec, Moment};
+use worldkeep_schema::{Clock, Codec, Moment, Timestamp};
 
 use super::app::{App, Input};
 use super::{Cluster, Happening, Name};
@@ -26,6 +26,7 @@ pub struct Process {
     pub applied_bytes: usize,
     /// How many records were durable when this run began.
     pub records_at_start: u64,
+    pub time_bounds: Option<TimeBounds>,
     wake: Option<Moment>,
     /// For each lane: the jobs that wait, and whether its worker is busy.
     lanes: [(Vec<Job>, bool); 2],
@@ -51,6 +52,7 @@ impl Process {
             released_bytes: 0,
             applied_bytes: 0,
             records_at_start: 0,
+            time_bounds: None,
             wake: None,
             lanes: Default::default(),
             unsynced: VecDeque::new(),
@@ -62,7 +64,9 @@ impl Process {
 impl Cluster {
     pub(super) fn happen(&mut self, name: Name, happening: Happening) {
         let now = self.now;
+        let wall = Timestamp(now.0 as i64 + self.machine(name).wall_skew_micros);
         let process = self.process(name);
+        process.replica.set_wall_clock(Clock { now, wall });
         match happening {
             Happening::Event(event) => process.replica.handle(now, event),
             Happening::Applied(mark, bytes) => {
@@ -151,7 +155,8 @@ impl Cluster {
                     self.answer(name, Happening::Event(Event::ImageChunk { image, chunk }));
                 }
             }
-            Effect::DropImage(_) | Effect::Time(_) => {}
+            Effect::DropImage(_) => {}
+            Effect::Time(bounds) => process.time_bounds = bounds,
             Effect::TakeChecksum(position) => {
                 let checksum =
                     app.committed.expect("a checksum of nothing").hash ^ app.flipped_bits;

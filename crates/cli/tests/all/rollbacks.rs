@@ -1,0 +1,68 @@
+//! All three disks go back to a snapshot, as clients meet it.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use serde_json::{Value, json};
+use worldkeep_client::{CloseReason, Event, Reason};
+
+use crate::http::open_stream;
+use crate::world::{World, options};
+
+fn restart_all(world: &mut World, meanwhile: impl Fn(&std::path::Path)) {
+    (0..3).for_each(|node| world.cluster.kill(node));
+    for node in 0..3 {
+        meanwhile(world.cluster.node_directory(node));
+        world.cluster.restart(node).unwrap();
+    }
+    world.cluster.wait_until_agreed().unwrap();
+}
+
+fn take_snapshot(node: &std::path::Path) {
+    fs::create_dir(node.join("snapshot")).unwrap();
+    for file in fs::read_dir(node.join("data")).unwrap().flatten() {
+        fs::copy(file.path(), node.join("snapshot").join(file.file_name())).unwrap();
+    }
+}
+
+fn put_back(node: &std::path::Path) {
+    fs::remove_dir_all(node.join("data")).unwrap();
+    fs::rename(node.join("snapshot"), node.join("data")).unwrap();
+}
+
+#[test]
+fn neither_a_cache_nor_a_request_id_carries_over_into_the_new_history() {
+    let mut world = World::start(options());
+    let mut game = (world.connect(0, &world.cluster.player_token("ann"))).unwrap();
+    game.subscribe("SELECT * FROM till").unwrap();
+    restart_all(&mut world, take_snapshot);
+
+    let worker = world.player(0, "worker");
+    let erased_id = open_stream(&worker)(1);
+    (worker.call_as(Some(&erased_id), "buy", json!(["erased"]))).unwrap();
+    let tills = |client: &worldkeep_client::Client| client.cache().dynamic_rows().count();
+    game.wait_until(|client| tills(client) == 1).unwrap();
+    restart_all(&mut world, put_back);
+
+    let worker = world.player(0, "worker");
+    for till in ["one", "two", "three"] {
+        let id = open_stream(&worker)(1);
+        worker.call_as(Some(&id), "buy", json!([till])).unwrap();
+    }
+    let found: Value = worker.get(&format!("/v1/requests/{erased_id}")).unwrap();
+    assert_ne!(found["outcome"], "committed");
+
+    let was_told = Arc::new(AtomicBool::new(false));
+    let flag = Arc::clone(&was_told);
+    game.on_event(move |_, event| {
+        if let Event::Disconnected { reason, .. } = event {
+            flag.fetch_or(
+                **reason == Reason::Node(CloseReason::OtherWorld),
+                Ordering::Relaxed,
+            );
+        }
+    });
+    game.wait_until(|client| tills(client) == 3).unwrap();
+    assert!(was_told.load(Ordering::Relaxed));
+}

@@ -1,0 +1,64 @@
+//! What the voters make of each other's wall clocks.
+
+use worldkeep_cluster::CLOCK_ERROR_MAX;
+
+use crate::harness::{Cluster, Name, ms, tiny};
+
+const YEAR: i64 = 365 * 86_400 * 1_000_000;
+
+/// How far the bounds that this voter's writer has are from true time, in milliseconds.
+fn bounds(cluster: &mut Cluster, voter: Name) -> [i64; 2] {
+    let bounds = cluster.process(voter).time_bounds.unwrap();
+    [bounds.earliest, bounds.latest].map(|time| (time.0 - bounds.at.0 as i64) / 1_000)
+}
+
+fn is_reported(cluster: &Cluster, voter: Name) -> bool {
+    u128::from(cluster.status(voter).clock_error_micros.unsigned_abs())
+        > CLOCK_ERROR_MAX.as_micros()
+}
+
+#[test]
+fn one_wrong_clock_moves_no_bound_and_is_reported() {
+    for (role, skew) in [(0, YEAR), (0, -YEAR), (1, YEAR), (1, -YEAR)] {
+        let mut cluster = Cluster::new(1, tiny(), 0);
+        let wrong = cluster.roles()[role];
+        for skew in [skew, 0] {
+            cluster.machine(wrong).wall_skew_micros = skew;
+            for _ in 0..40 {
+                cluster.run_loaded(ms(50));
+                assert_eq!(
+                    [1, 2, 3].map(|voter| bounds(&mut cluster, voter)),
+                    [[0; 2]; 3]
+                );
+            }
+            for voter in 1..=3 {
+                assert_eq!(is_reported(&cluster, voter), voter == wrong && skew != 0);
+            }
+        }
+    }
+}
+
+#[test]
+fn two_voters_that_disagree_commit_and_vouch_for_neither_clock() {
+    let mut cluster = Cluster::new(2, tiny(), 0);
+    let [primary, ahead, right] = cluster.roles();
+    cluster.machine(ahead).wall_skew_micros = YEAR;
+    cluster.kill(primary);
+    cluster.run(ms(3_000));
+    cluster.settle();
+    for voter in [ahead, right] {
+        assert_eq!(bounds(&mut cluster, voter), [0, YEAR / 1_000]);
+        assert!(is_reported(&cluster, voter));
+    }
+}
+
+#[test]
+fn distance_does_not_hold_time_back() {
+    let mut cluster = Cluster::new(3, tiny(), 0);
+    cluster.network.delay = ms(30);
+    cluster.run(ms(3_000));
+    assert_eq!(
+        [1, 2, 3].map(|voter| bounds(&mut cluster, voter)[0]),
+        [0; 3]
+    );
+}
