@@ -7,6 +7,7 @@
 
 mod committed;
 mod compiler;
+mod copies;
 mod disk;
 mod mail;
 mod replica;

@@ -52,6 +52,7 @@ pub enum ToReplica {
     /// From outside: peers' messages, links that came and went, and operators' commands.
     Event(Event),
     WriterReached(Mark),
+    WriterChecksum(Position, u64),
     CommittedReached(Mark),
 }
 
@@ -59,6 +60,7 @@ pub enum ToWriter {
     Restore(Restore),
     Durable(DurableBatch),
     Mark(Mark),
+    TakeChecksum(Position),
     Lead {
         term: u64,
     },

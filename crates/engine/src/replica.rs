@@ -1,5 +1,6 @@
 //! Addresses a replica's effects to the parts that perform them.
 
+use crate::copies::Copies;
 use crate::{Link, Mail, Part, Post, ToCommitted, ToReplica, ToShard, ToWriter};
 use worldkeep_cluster::{Effect, Event, Mark, Peer, Replica, Status};
 use worldkeep_schema::{Clock, Moment};
@@ -7,6 +8,7 @@ use worldkeep_schema::{Clock, Moment};
 pub struct ReplicaPart {
     replica: Replica,
     shards: u16,
+    copies: Copies,
     writer_reached: Option<Mark>,
     committed_reached: Option<Mark>,
 }
@@ -16,6 +18,7 @@ impl ReplicaPart {
         ReplicaPart {
             replica,
             shards,
+            copies: Copies::default(),
             writer_reached: None,
             committed_reached: None,
         }
@@ -64,7 +67,7 @@ impl ReplicaPart {
             Effect::TakeImage(image) => Mail::Committed(ToCommitted::TakeImage(image)),
             Effect::PullImage(image) => Mail::Committed(ToCommitted::PullImage(image)),
             Effect::DropImage(image) => Mail::Committed(ToCommitted::DropImage(image)),
-            Effect::TakeChecksum(position) => Mail::Committed(ToCommitted::TakeChecksum(position)),
+            Effect::TakeChecksum(position) => return both(ToCommitted::TakeChecksum(position), ToWriter::TakeChecksum(position)),
             Effect::Serving(serving) => Mail::Committed(ToCommitted::Serving(serving)),
             Effect::Lead { term } => Mail::Writer(ToWriter::Lead { term }),
             Effect::Follow => Mail::Writer(ToWriter::Follow),
@@ -87,11 +90,17 @@ impl ReplicaPart {
 impl Part for ReplicaPart {
     type Message = ToReplica;
 
-    fn handle(&mut self, clock: Clock, message: ToReplica, _: &mut Post) {
+    fn handle(&mut self, clock: Clock, message: ToReplica, post: &mut Post) {
         self.replica.set_wall_clock(clock);
+        if let ToReplica::WriterChecksum(position, checksum)
+        | ToReplica::Event(Event::Checksum { position, checksum }) = message
+        {
+            post.extend(self.copies.compare(position, checksum).err().map(Mail::Fatal));
+        }
         let before = self.reached();
         match message {
             ToReplica::Event(event) => return self.replica.handle(clock.now, event),
+            ToReplica::WriterChecksum(..) => {}
             ToReplica::WriterReached(mark) => self.writer_reached = Some(mark),
             ToReplica::CommittedReached(mark) => self.committed_reached = Some(mark),
         }

@@ -65,6 +65,11 @@ impl Part for WriterPart {
                 }
             }
             ToWriter::Mark(mark) => post.push(Mail::Replica(ToReplica::WriterReached(mark))),
+            ToWriter::TakeChecksum(position) if self.writer.term().is_none() => {
+                let checksum = self.writer.world().checksum();
+                post.push(Mail::Replica(ToReplica::WriterChecksum(position, checksum)));
+            }
+            ToWriter::TakeChecksum(_) => {}
             ToWriter::Lead { term } => self.writer.lead(clock, term),
             ToWriter::Follow => self.writer.follow(),
             ToWriter::Inputs(inputs) => self.writer.inputs(clock, inputs),
