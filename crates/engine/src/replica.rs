@@ -67,7 +67,12 @@ impl ReplicaPart {
             Effect::TakeImage(image) => Mail::Committed(ToCommitted::TakeImage(image)),
             Effect::PullImage(image) => Mail::Committed(ToCommitted::PullImage(image)),
             Effect::DropImage(image) => Mail::Committed(ToCommitted::DropImage(image)),
-            Effect::TakeChecksum(position) => return both(ToCommitted::TakeChecksum(position), ToWriter::TakeChecksum(position)),
+            Effect::TakeChecksum(position) => {
+                return both(
+                    ToCommitted::TakeChecksum(position),
+                    ToWriter::TakeChecksum(position),
+                );
+            }
             Effect::Serving(serving) => Mail::Committed(ToCommitted::Serving(serving)),
             Effect::Lead { term } => Mail::Writer(ToWriter::Lead { term }),
             Effect::Follow => Mail::Writer(ToWriter::Follow),
@@ -95,7 +100,12 @@ impl Part for ReplicaPart {
         if let ToReplica::WriterChecksum(position, checksum)
         | ToReplica::Event(Event::Checksum { position, checksum }) = message
         {
-            post.extend(self.copies.compare(position, checksum).err().map(Mail::Fatal));
+            post.extend(
+                self.copies
+                    .compare(position, checksum)
+                    .err()
+                    .map(Mail::Fatal),
+            );
         }
         let before = self.reached();
         match message {
