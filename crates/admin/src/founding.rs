@@ -14,16 +14,24 @@ const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
 /// Founding is given up only when nothing has moved for this long.
 const STALL_MAX: Duration = Duration::from_secs(300);
 
+/// What a world starts as. The default is an empty world that is open.
+#[derive(Default)]
+pub struct Founding {
+    /// Empty, or an image's chunks, each behind its length.
+    pub image: Vec<u8>,
+    /// Keeps players out and timers waiting until the world is opened.
+    pub held: bool,
+}
+
 impl Fleet {
-    /// Founds a world on voters that hold none, and waits until one serves it. `image` is empty, or
-    /// chunks that each follow their length.
-    pub fn found(&self, image: &[u8], progress: Progress<'_>) -> Result<Status, FleetError> {
-        self.found_within(image.to_vec(), STALL_MAX, progress)
+    /// Founds a world on voters that hold none, and waits until one serves it.
+    pub fn found(&self, founding: Founding, progress: Progress<'_>) -> Result<Status, FleetError> {
+        self.found_within(founding, STALL_MAX, progress)
     }
 
     fn found_within(
         &self,
-        image: Vec<u8>,
+        Founding { image, held }: Founding,
         stall_max: Duration,
         progress: Progress<'_>,
     ) -> Result<Status, FleetError> {
@@ -37,7 +45,8 @@ impl Fleet {
         let ((answer, answered), receiver) = (mpsc::channel(), voter.clone());
         // Not joined, since a stalled upload never ends.
         std::thread::spawn(move || {
-            answer.send(receiver.upload::<Value>("/v1/admin/found", &mut upload, total))
+            let path = format!("/v1/admin/found?held={held}");
+            answer.send(receiver.upload::<Value>(&path, &mut upload, total))
         });
         let (mut is_founded, mut last_seen) = (false, None);
         let (mut moved_at, mut reported_at) = (Instant::now(), Instant::now());
@@ -132,7 +141,11 @@ mod tests {
     }
 
     fn found(voter: Api, stall_max: Duration) -> Result<Status, FleetError> {
-        Fleet { nodes: vec![voter] }.found_within(vec![0; 100], stall_max, &mut |_| {})
+        let founding = Founding {
+            image: vec![0; 100],
+            held: false,
+        };
+        Fleet { nodes: vec![voter] }.found_within(founding, stall_max, &mut |_| {})
     }
 
     #[test]

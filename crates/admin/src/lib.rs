@@ -22,6 +22,7 @@ mod status;
 pub use api::{Api, ApiError, PublishOptions};
 pub use binary::workspace_binary;
 pub use fleet::{Fleet, FleetError, Progress};
+pub use founding::Founding;
 pub use local::{LocalCluster, LocalError, LocalOptions};
 pub use process::ReservedPort;
 pub use status::{CallCost, ModuleLine, Role, Status, TimerErrors, VoterStatus};

@@ -21,6 +21,8 @@ pub struct Status {
     pub primary: Option<u32>,
     pub serving: bool,
     pub draining: bool,
+    /// The world was restored, and keeps players out and timers waiting until it is opened.
+    pub held: bool,
     /// The node has been told to stop or to restart, and is sending its clients away first.
     pub leaving: bool,
     /// What keeps the node from serving.

@@ -7,14 +7,16 @@
 mod frame;
 mod reader;
 mod recorder;
+mod recording;
 mod restore;
 
 pub use reader::Reader;
 pub use recorder::Recorder;
-pub use restore::{Restored, restore};
+pub use recording::Recording;
+pub use restore::{Point, Restored, restore};
 
-use worldkeep_schema::Offset;
-use worldkeep_state::{ImageError, RecordError};
+use worldkeep_schema::{Offset, Timestamp};
+use worldkeep_state::{ImageError, RecordError, World};
 
 #[derive(Debug, thiserror::Error)]
 pub enum BackupError {
@@ -35,13 +37,60 @@ pub enum BackupError {
     Image(#[from] ImageError),
     #[error(transparent)]
     Record(#[from] RecordError),
-    /// The recording fell too far behind and took a new image. A [`Reader`] can go on from there.
-    #[error("the backup lacks the records between offsets {after} and {resumes}")]
-    Gap { after: Offset, resumes: Offset },
-    #[error("offset {wanted} is before the backup's start, at offset {first}")]
-    TooEarly { wanted: Offset, first: Offset },
-    #[error("offset {wanted} is past the backup's end, at offset {last}")]
-    TooLate { wanted: Offset, last: Offset },
+    #[error(
+        "the voters' disks were put back, and their history no longer passes through offset {after} of this one"
+    )]
+    OtherHistory { after: Offset },
+    /// A [`Reader`] can go on from there.
+    #[error(transparent)]
+    Gap(Gap),
+    #[error("{} is before the backup's start, at offset {first} and {}", name(*point), utc(*time))]
+    TooEarly {
+        point: Point,
+        first: Offset,
+        time: Timestamp,
+    },
+    #[error("{} is past the backup's end, at offset {last} and {}", name(*point), utc(*time))]
+    TooLate {
+        point: Point,
+        last: Offset,
+        time: Timestamp,
+    },
+}
+
+/// The recording fell too far behind, and took a new image.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
+#[error("the backup lacks the records between offsets {after} and {resumes}")]
+pub struct Gap {
+    pub after: Offset,
+    pub resumes: Offset,
+}
+
+impl Gap {
+    /// What lies between the last record of `old` and the image `new`.
+    fn between(old: &World, new: &World) -> Result<Option<Gap>, BackupError> {
+        let (after, resumes) = (old.offset(), new.offset());
+        if resumes < after || new.has_passed(old.history_mark()) == Some(false) {
+            return Err(BackupError::OtherHistory { after });
+        }
+        Ok((old.checksum() != new.checksum()).then_some(Gap { after, resumes }))
+    }
+}
+
+/// In the form of RFC 3339.
+pub fn utc(time: Timestamp) -> String {
+    jiff::Timestamp::from_microsecond(time.0).map_or_else(
+        |_| format!("{} µs after 1970", time.0),
+        |time| time.to_string(),
+    )
+}
+
+fn name(point: Point) -> String {
+    match point {
+        Point::End => "the end".into(),
+        Point::Offset(offset) => format!("offset {offset}"),
+        Point::Time(time) => utc(time),
+    }
 }
 
 fn usable(intact_to: Option<Offset>) -> String {

@@ -1,7 +1,7 @@
 //! Replays a backup record by record, showing the rows before and after each.
 
-use crate::BackupError;
 use crate::frame::{CHUNK, END, FrameReader, IMAGE, Next, RECORDS};
+use crate::{BackupError, Gap};
 use std::io::Read;
 use std::ops::Range;
 use worldkeep_schema::{Codec, WorldId};
@@ -62,6 +62,10 @@ impl<R: Read> Reader<R> {
         &self.world
     }
 
+    pub(crate) fn world_mut(&mut self) -> &mut World {
+        &mut self.world
+    }
+
     pub fn into_world(self) -> World {
         self.world
     }
@@ -114,11 +118,10 @@ impl<R: Read> Reader<R> {
         }
         if let Some((id, loader)) = self.loading.take_if(|(_, loader)| loader.is_complete()) {
             let old = std::mem::replace(&mut self.world, loader.finish()?);
-            if self.world_id.replace(id).is_some() && old.checksum() != self.world.checksum() {
-                return Err(BackupError::Gap {
-                    after: old.offset(),
-                    resumes: self.world.offset(),
-                });
+            if self.world_id.replace(id).is_some()
+                && let Some(gap) = Gap::between(&old, &self.world)?
+            {
+                return Err(BackupError::Gap(gap));
             }
         }
         Ok(true)

@@ -1,11 +1,10 @@
-//! Writes a backup from what a following node is given.
+//! Writes a backup's file.
 
 use crate::frame::{CHUNK, END, FrameWriter, IMAGE, RECORDS};
 use std::fs::{File, OpenOptions};
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
-use worldkeep_schema::{Offset, WorldId};
-use worldkeep_state::image_offset;
+use worldkeep_schema::WorldId;
 
 const BUFFER_BYTES: usize = 256 << 10;
 
@@ -13,7 +12,6 @@ const BUFFER_BYTES: usize = 256 << 10;
 #[derive(Debug)]
 pub struct Recorder {
     frames: FrameWriter<BufWriter<File>>,
-    image_offset: Option<Offset>,
 }
 
 impl Recorder {
@@ -27,26 +25,16 @@ impl Recorder {
         #[cfg(unix)]
         File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()?;
         let frames = FrameWriter::new(BufWriter::with_capacity(BUFFER_BYTES, file))?;
-        Ok(Recorder {
-            frames,
-            image_offset: None,
-        })
+        Ok(Recorder { frames })
     }
 
     /// Comes first, and again if the node must start over. An unfinished image is then abandoned.
     pub fn begin_image(&mut self, world: WorldId) -> io::Result<()> {
-        self.image_offset = None;
         self.frames.write(IMAGE, &world.0)
     }
 
     pub fn chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
-        self.image_offset = self.image_offset.or(image_offset(chunk));
         self.frames.write(CHUNK, chunk)
-    }
-
-    /// The offset of the latest image, once its first chunk has come.
-    pub fn image_offset(&self) -> Option<Offset> {
-        self.image_offset
     }
 
     /// The next durable batch after the image.
@@ -65,7 +53,7 @@ impl Recorder {
         self.frames.sink.get_ref().sync_data()
     }
 
-    /// Marks the backup as ended on purpose, and syncs it.
+    /// Marks the backup as holding all that was confirmed before it was ended, and syncs it.
     pub fn finish(mut self) -> io::Result<()> {
         self.frames.write(END, &[])?;
         self.sync()

@@ -1,75 +1,106 @@
 //! Turns a backup into what a new cluster is founded from.
 
-use crate::{BackupError, Reader};
+use crate::{BackupError, Gap, Reader};
 use bytes::Bytes;
-use std::io::{self, Read};
+use std::io::Read;
 use worldkeep_schema::{Offset, Timestamp, WorldId};
+
+/// Where in a backup's history to stop.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Point {
+    End,
+    /// Just after this commit.
+    Offset(Offset),
+    /// After all that ran at this time or before it, by the world's clock.
+    Time(Timestamp),
+}
 
 #[derive(Debug)]
 pub struct Restored {
-    /// A new id, since the history forks here: no client can resume into it from the old one.
-    pub world: WorldId,
+    /// The world that was backed up. Founding gives the new one another id.
     pub source: WorldId,
+    /// The offset of the backup's first image.
+    pub first: Offset,
     pub offset: Offset,
     /// When the last restored record ran.
     pub time: Timestamp,
     pub rows: usize,
     /// The image carries this too, and every node that loads it checks it.
     pub checksum: u64,
-    /// No offset was asked for, and the file stops without its end mark: the recording is still
-    /// running or was killed, or this copy of the file is incomplete.
+    /// Those that lie before the restored point.
+    pub gaps: Vec<Gap>,
+    /// The end was asked for, and the file stops without its end mark: the recording is still
+    /// running or did not finish, or this copy of the file is incomplete.
     pub ended_early: bool,
+    /// The backup holds later commits, or is damaged where they would be.
+    pub is_before_end: bool,
     pub image: Vec<Bytes>,
 }
 
-/// The world just after the commit at `offset`, or else at the backup's end.
-pub fn restore(backup: impl Read, offset: Option<Offset>) -> Result<Restored, BackupError> {
+/// The world at `point`.
+pub fn restore(backup: impl Read, point: Point) -> Result<Restored, BackupError> {
     let mut reader = Reader::new(backup)?;
-    match offset {
-        Some(wanted) => advance_to(&mut reader, wanted)?,
-        None => while advance_over_gaps(&mut reader, None)? {},
-    }
-    let mut id = [0; 16];
-    getrandom::fill(&mut id).map_err(|error| io::Error::other(error.to_string()))?;
-    let (source, ended_early) = (reader.world_id(), offset.is_none() && !reader.is_finished());
-    let mut world = reader.into_world();
+    let (first, mut gaps) = (reader.world().offset(), Vec::new());
+    let time = advance_to(&mut reader, point, &mut gaps)?;
+    let (source, ended_early) = (
+        reader.world_id(),
+        point == Point::End && !reader.is_finished(),
+    );
+    let world = reader.world_mut();
     Ok(Restored {
-        world: WorldId(id),
         source,
+        first,
         offset: world.offset(),
-        time: world.time(),
+        time,
         rows: world.row_count(),
         checksum: world.checksum(),
+        gaps,
         ended_early,
         image: world.image().collect(),
+        is_before_end: point != Point::End && has_later_commit(&mut reader),
     })
 }
 
-fn advance_to(reader: &mut Reader<impl Read>, wanted: Offset) -> Result<(), BackupError> {
-    let first = reader.world().offset();
-    if wanted < first {
-        return Err(BackupError::TooEarly { wanted, first });
+/// Returns when the last record up to `point` ran.
+fn advance_to(
+    reader: &mut Reader<impl Read>,
+    point: Point,
+    gaps: &mut Vec<Gap>,
+) -> Result<Timestamp, BackupError> {
+    let has_passed = |reader: &Reader<_>| match point {
+        Point::End => false,
+        Point::Offset(wanted) => reader.world().offset() > wanted,
+        Point::Time(wanted) => reader.world().time() > wanted,
+    };
+    if has_passed(reader) {
+        let (first, time) = (reader.world().offset(), reader.world().time());
+        return Err(BackupError::TooEarly { point, first, time });
     }
-    while reader.world().offset() < wanted {
-        if !advance_over_gaps(reader, Some(wanted))? {
-            return Err(BackupError::TooLate {
-                wanted,
-                last: reader.world().offset(),
-            });
+    loop {
+        let (last, time) = (reader.world().offset(), reader.world().time());
+        if point == Point::Offset(last) {
+            return Ok(time);
+        }
+        match reader.advance() {
+            // The record that moves the clock changes none of the game's rows.
+            Ok(true) if has_passed(reader) => return Ok(time),
+            Ok(true) => {}
+            Ok(false) if point == Point::End || point == Point::Time(time) => return Ok(time),
+            Ok(false) => return Err(BackupError::TooLate { point, last, time }),
+            Err(BackupError::Gap(gap)) if !has_passed(reader) => gaps.push(gap),
+            Err(error) => return Err(error),
         }
     }
-    Ok(())
 }
 
-/// A gap matters only if the wanted offset lies in it.
-fn advance_over_gaps(
-    reader: &mut Reader<impl Read>,
-    wanted: Option<Offset>,
-) -> Result<bool, BackupError> {
-    match reader.advance() {
-        Err(BackupError::Gap { resumes, .. }) if wanted.is_none_or(|wanted| resumes <= wanted) => {
-            Ok(true)
+fn has_later_commit(reader: &mut Reader<impl Read>) -> bool {
+    let offset = reader.world().offset();
+    while reader.world().offset() == offset {
+        match reader.advance() {
+            Ok(true) => {}
+            Ok(false) => return false,
+            Err(_) => return true,
         }
-        other => other,
     }
+    true
 }

@@ -2,9 +2,10 @@
 
 use std::cell::Cell;
 use std::io::{self, Read};
-use worldkeep_backup::{BackupError, Reader, Recorder, restore};
+use worldkeep_backup::{BackupError, Gap, Point, Reader, Recorder, Recording, restore};
 use worldkeep_schema::{
-    CallId, Codec, Field, Offset, Schema, TableDef, TableId, TableKind, Type, Visibility, WorldId,
+    CallId, Codec, Field, Offset, Schema, TableDef, TableId, TableKind, Timestamp, Type,
+    Visibility, WorldId,
 };
 use worldkeep_state::{Cause, ImageLoader, Undo, World};
 
@@ -51,6 +52,8 @@ impl Source {
     fn commit(&mut self, count: usize) -> Vec<u8> {
         let (mut undo, mut batch) = (Undo::default(), Vec::new());
         for _ in 0..count {
+            let time = Cause::Time(second(self.world.offset().next().0));
+            self.world.record(&time, &mut undo, &mut batch);
             let mut transaction = self.world.begin(&mut undo);
             let offset = transaction.offset().0;
             transaction
@@ -67,7 +70,6 @@ impl Source {
         self.world
             .image()
             .for_each(|chunk| self.recorder.chunk(&chunk).unwrap());
-        assert_eq!(self.recorder.image_offset(), Some(self.world.offset()));
     }
 
     fn record_commits(&mut self, count: usize) {
@@ -84,6 +86,11 @@ impl Source {
     }
 }
 
+/// Each commit runs at the second that its offset names.
+fn second(number: u64) -> Timestamp {
+    Timestamp(number as i64 * 1_000_000)
+}
+
 /// Covers offsets 3 to 12.
 fn backup() -> (Vec<u8>, Vec<u64>) {
     let mut source = Source::new();
@@ -92,8 +99,8 @@ fn backup() -> (Vec<u8>, Vec<u64>) {
 }
 
 fn restored_checksum(file: &[u8], offset: Option<u64>) -> Result<u64, BackupError> {
-    let restored = restore(file, offset.map(Offset))?;
-    assert!(restored.source == WORLD && restored.world != WORLD);
+    let restored = restore(file, offset.map(Offset).map_or(Point::End, Point::Offset))?;
+    assert_eq!(restored.source, WORLD);
     assert_eq!(
         ImageLoader::load(restored.image).unwrap().checksum(),
         restored.checksum
@@ -111,7 +118,7 @@ fn every_covered_offset_can_be_restored_and_no_other() {
         );
     }
     assert_eq!(restored_checksum(&file, None).unwrap(), checksums[12]);
-    assert!(!restore(&file[..], None).unwrap().ended_early);
+    assert!(!restore(&file[..], Point::End).unwrap().ended_early);
     let problem = |offset| {
         restored_checksum(&file, Some(offset))
             .unwrap_err()
@@ -119,11 +126,11 @@ fn every_covered_offset_can_be_restored_and_no_other() {
     };
     assert_eq!(
         problem(2),
-        "offset 2 is before the backup's start, at offset 3"
+        "offset 2 is before the backup's start, at offset 3 and 1970-01-01T00:00:03Z"
     );
     assert_eq!(
         problem(13),
-        "offset 13 is past the backup's end, at offset 12"
+        "offset 13 is past the backup's end, at offset 12 and 1970-01-01T00:00:12Z"
     );
 }
 
@@ -153,7 +160,7 @@ fn a_flipped_bit_anywhere_is_an_error() {
 fn a_file_that_is_cut_anywhere_says_so_and_keeps_whole_commits() {
     let (file, checksums) = backup();
     for length in 0..file.len() {
-        match restore(&file[..length], None) {
+        match restore(&file[..length], Point::End) {
             Ok(restored) => {
                 assert!(restored.ended_early);
                 assert_eq!(restored.checksum, checksums[restored.offset.0 as usize]);
@@ -197,6 +204,9 @@ fn a_growing_file_is_read_as_it_grows() {
     for length in image_end..=file.len() {
         written.set(length);
         while reader.advance().unwrap() {
+            if reader.applied().offset.is_none() {
+                continue;
+            }
             let change = reader.applied().change(0);
             let value = |row: Option<&[u8]>| row.map(|row| u64::from(row[1]));
             seen.push((
@@ -233,6 +243,14 @@ fn a_second_image_leaves_a_gap_that_matters_only_inside_it() {
         );
     }
     assert_eq!(restored_checksum(&file, None).unwrap(), checksums[10]);
+    let (after, resumes) = (Offset(5), Offset(8));
+    assert_eq!(
+        restore(&file[..], Point::End).unwrap().gaps,
+        [Gap { after, resumes }]
+    );
+    let at = |time| restore(&file[..], Point::Time(second(time)));
+    assert!(matches!(at(6), Err(BackupError::Gap(_))));
+    assert_eq!(at(8).unwrap().offset, resumes);
     let error = restored_checksum(&file, Some(6)).unwrap_err();
     assert_eq!(
         error.to_string(),
@@ -245,4 +263,110 @@ fn an_existing_file_is_never_overwritten() {
     let source = Source::new();
     let error = Recorder::create(&source.directory.path().join("backup")).unwrap_err();
     assert_eq!(error.kind(), io::ErrorKind::AlreadyExists);
+}
+
+#[test]
+fn a_time_restores_all_that_ran_until_then_and_nothing_later() {
+    let (file, _) = backup();
+    let at = |micros| restore(&file[..], Point::Time(Timestamp(micros)));
+    for offset in 4..=12 {
+        let ran = second(offset);
+        let restored = at(ran.0).unwrap();
+        assert_eq!((restored.offset.0, restored.time), (offset, ran));
+        assert_eq!(at(ran.0 - 1).unwrap().offset.0, offset - 1);
+    }
+    assert!(matches!(
+        at(second(3).0 - 1),
+        Err(BackupError::TooEarly { .. })
+    ));
+    assert!(matches!(
+        at(second(12).0 + 1),
+        Err(BackupError::TooLate { .. })
+    ));
+}
+
+#[test]
+fn a_point_is_before_the_end_if_a_commit_or_damage_follows_it() {
+    let (mut file, _) = backup();
+    let is_before_end = |file: &[u8], point| restore(file, point).unwrap().is_before_end;
+    assert!(is_before_end(&file, Point::Offset(Offset(11))));
+    assert!(is_before_end(&file, Point::Time(second(11))));
+    for point in [
+        Point::End,
+        Point::Offset(Offset(12)),
+        Point::Time(second(12)),
+    ] {
+        assert!(!is_before_end(&file, point));
+    }
+    *file.last_mut().unwrap() ^= 1;
+    assert!(is_before_end(&file, Point::Offset(Offset(12))));
+}
+
+fn give_image(source: &mut Source, recording: &mut Recording) {
+    recording.begin_image(WORLD);
+    (source.world.image()).for_each(|chunk| recording.chunk(&chunk).unwrap());
+    recording.end_image().unwrap();
+}
+
+#[test]
+fn a_recording_holds_nothing_from_before_its_start_and_knows_its_gaps() {
+    let mut source = Source::new();
+    let path = source.directory.path().join("recording");
+    let mut recording = Recording::new(Recorder::create(&path).unwrap());
+    give_image(&mut source, &mut recording);
+    source.commit(1);
+    give_image(&mut source, &mut recording);
+    recording.records(&source.commit(2)).unwrap();
+    recording.start_file().unwrap();
+    recording.records(&source.commit(1)).unwrap();
+    assert_eq!(recording.gaps(), []);
+    source.commit(2);
+    give_image(&mut source, &mut recording);
+    let (after, resumes) = (Offset(7), Offset(9));
+    assert_eq!(recording.gaps(), [Gap { after, resumes }]);
+    recording.into_recorder().finish().unwrap();
+
+    let restored = restore(&std::fs::read(path).unwrap()[..], Point::End).unwrap();
+    assert_eq!(
+        (restored.first, restored.checksum),
+        (Offset(6), source.checksums[9])
+    );
+    assert_eq!(restored.gaps, [Gap { after, resumes }]);
+}
+
+#[test]
+fn a_recording_refuses_records_that_would_not_restore() {
+    let mut source = Source::new();
+    let path = source.directory.path().join("recording");
+    let mut recording = Recording::new(Recorder::create(&path).unwrap());
+    give_image(&mut source, &mut recording);
+    recording.start_file().unwrap();
+    let batch = source.commit(1);
+    recording.records(&batch).unwrap();
+    assert!(matches!(
+        recording.records(&batch),
+        Err(BackupError::Record(_))
+    ));
+}
+
+#[test]
+fn a_recording_does_not_go_on_into_a_history_that_was_rolled_back() {
+    let mut source = Source::new();
+    let path = source.directory.path().join("recording");
+    let mut recording = Recording::new(Recorder::create(&path).unwrap());
+    give_image(&mut source, &mut recording);
+    recording.start_file().unwrap();
+    let mut snapshot = source.world.clone();
+    recording.records(&source.commit(2)).unwrap();
+    recording.begin_image(WORLD);
+    snapshot
+        .image()
+        .for_each(|chunk| recording.chunk(&chunk).unwrap());
+    assert!(matches!(
+        recording.end_image(),
+        Err(BackupError::OtherHistory { .. })
+    ));
+    recording.recorder().sync().unwrap();
+    let restored = restore(&std::fs::read(path).unwrap()[..], Point::End).unwrap();
+    assert_eq!(restored.checksum, source.checksums[5]);
 }

@@ -1,28 +1,22 @@
-//! `worldkeep backup` and `worldkeep restore`.
+//! `worldkeep backup`.
 
-use std::fs::File;
-use std::io::BufReader;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use worldkeep_backup::Recorder;
+use worldkeep_backup::{BackupError, Recorder, Recording};
 use worldkeep_cluster::Restore as ImageStep;
 use worldkeep_config::Log;
 use worldkeep_node::{Followed, Follower};
-use worldkeep_schema::{Offset, write_bytes};
 
 use crate::node::{load_config, start_logging};
-use crate::target::Target;
 use crate::terminal::{progress, stop_flag};
 
 const FLUSH_PERIOD: Duration = Duration::from_millis(50);
 const SYNC_PERIOD: Duration = Duration::from_secs(1);
-/// After a signal, batches that are already on their way are still recorded for this long.
-const LAST_BATCHES: Duration = Duration::from_millis(300);
-/// How long a backup that has nothing yet waits for the cluster.
+/// How long a backup that must catch up waits for a cluster that sends it nothing.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Args)]
@@ -39,14 +33,20 @@ pub struct Backup {
     /// Go on recording every commit until Ctrl-C, so that any offset can be restored
     #[arg(long)]
     follow: bool,
+    /// Start as far back as the voters' disks go, erased rows included, to undo an accident
+    #[arg(long)]
+    keep_history: bool,
 }
 
-struct Recording {
-    recorder: Recorder,
-    has_image: bool,
-    caught_up: bool,
+/// A backup that is being taken.
+struct Transfer {
+    follower: Follower,
+    recording: Recording,
+    keep_history: bool,
+    is_caught_up: bool,
     bytes: usize,
     heard_at: Instant,
+    synced_at: Instant,
 }
 
 impl Backup {
@@ -57,162 +57,151 @@ impl Backup {
             ..Log::default()
         });
         let (stop, mut follower) = (stop_flag()?, worldkeep_node::follow(&config)?);
-        let recorder = Recorder::create(&self.file)
-            .with_context(|| format!("cannot create {}", self.file.display()))?;
-        let mut recording = Recording {
-            recorder,
-            has_image: false,
-            caught_up: false,
+        if self.keep_history {
+            follower.start_from_oldest_checkpoint();
+        }
+        let name = self.file.display();
+        let recorder =
+            Recorder::create(&self.file).with_context(|| format!("cannot create {name}"))?;
+        let mut transfer = Transfer {
+            follower,
+            recording: Recording::new(recorder),
+            keep_history: self.keep_history,
+            is_caught_up: false,
             bytes: 0,
             heard_at: Instant::now(),
+            synced_at: Instant::now(),
         };
-        if let Err(error) = self.record(&mut follower, &mut recording, &stop) {
+        let result = self.record(&mut transfer, &stop);
+        let mut recording = transfer.recording;
+        let Some(first) = recording.first() else {
             // A file with no complete image would only be mistaken for a backup.
-            if recording.has_image {
-                _ = recording.recorder.sync();
-            } else {
-                _ = std::fs::remove_file(&self.file);
-            }
-            return Err(error);
+            _ = std::fs::remove_file(&self.file);
+            return result;
+        };
+        if result.is_err() {
+            _ = recording.recorder().sync();
+            return result.with_context(|| {
+                format!("{name} may lack the latest commits; `restore --check` shows what it holds")
+            });
         }
-        recording.recorder.finish()?;
-        progress(&format!(
-            "wrote {:.1} MiB to {}",
-            mebibytes(recording.bytes),
-            self.file.display()
-        ));
+        let (last, gap) = (
+            recording.world().offset(),
+            recording.gaps().first().copied(),
+        );
+        recording
+            .into_recorder()
+            .finish()
+            .context("cannot write the backup")?;
+        if let Some(gap) = gap {
+            bail!(
+                "{name} restores to its end, at offset {last}, but it fell behind the voters, so {gap}"
+            );
+        }
+        progress(&match first == last {
+            true => format!("{name} holds the world at offset {last}"),
+            false => format!("{name} holds offsets {first} to {last}"),
+        });
         Ok(())
     }
 
-    fn record(
-        &self,
-        follower: &mut Follower,
-        recording: &mut Recording,
-        stop: &AtomicBool,
-    ) -> Result<()> {
-        let mut synced_at = Instant::now();
-        while !stop.load(Ordering::Relaxed) && (self.follow || !recording.caught_up) {
-            recording.take_for(FLUSH_PERIOD, follower)?;
-            if synced_at.elapsed() >= SYNC_PERIOD {
-                recording.recorder.sync()?;
-                recording.report(follower)?;
-                synced_at = Instant::now();
-            }
+    fn record(&self, transfer: &mut Transfer, stop: &AtomicBool) -> Result<()> {
+        transfer.catch_up(Some(stop))?;
+        if !self.keep_history {
+            transfer.start_file().context("cannot write the backup")?;
         }
-        ensure!(recording.has_image, "stopped before the image was complete");
         if self.follow {
-            recording.take_for(LAST_BATCHES, follower)?;
+            while !stop.load(Ordering::Relaxed) {
+                transfer.turn()?;
+            }
+            progress("recording all that was confirmed until now; a second signal gives that up");
+            transfer.catch_up(None)?;
         }
         Ok(())
     }
 }
 
-impl Recording {
-    fn take_for(&mut self, period: Duration, follower: &mut Follower) -> Result<()> {
-        let end = Instant::now() + period;
-        while let Some(left) = end.checked_duration_since(Instant::now())
-            && let Some(followed) = follower.next(left)?
-        {
-            self.take(followed).context("cannot write the backup")?;
+impl Transfer {
+    /// Takes in all that was confirmed before this call.
+    fn catch_up(&mut self, stop: Option<&AtomicBool>) -> Result<()> {
+        self.follower.catch_up();
+        (self.is_caught_up, self.heard_at) = (false, Instant::now());
+        while !self.is_caught_up {
+            let is_stopped = stop.is_some_and(|stop| stop.load(Ordering::Relaxed));
+            ensure!(
+                !is_stopped,
+                "stopped before it had caught up with the world"
+            );
+            self.turn()?;
+            ensure!(
+                self.heard_at.elapsed() < SILENCE_MAX,
+                "nothing came from the cluster for {} s, while waiting for {}",
+                SILENCE_MAX.as_secs(),
+                self.obstacle()
+            );
         }
-        self.recorder.flush().context("cannot write the backup")
+        Ok(())
     }
 
-    fn take(&mut self, followed: Followed) -> std::io::Result<()> {
-        self.heard_at = Instant::now();
+    fn turn(&mut self) -> Result<()> {
+        let (end, was_caught_up) = (Instant::now() + FLUSH_PERIOD, self.is_caught_up);
+        while self.is_caught_up == was_caught_up
+            && let Some(left) = end.checked_duration_since(Instant::now())
+            && let Some(followed) = self.follower.next(left)?
+        {
+            self.take(followed).context("cannot record the backup")?;
+            self.heard_at = Instant::now();
+        }
+        let recorder = self.recording.recorder();
+        if self.synced_at.elapsed() < SYNC_PERIOD {
+            return recorder.flush().context("cannot write the backup");
+        }
+        recorder.sync().context("cannot write the backup")?;
+        self.synced_at = Instant::now();
+        if !self.is_caught_up || self.follower.waiting_for().is_some() {
+            let mebibytes = self.bytes as f64 / f64::from(1 << 20);
+            progress(&format!(
+                "{mebibytes:.1} MiB so far; waiting for {}",
+                self.obstacle()
+            ));
+        }
+        Ok(())
+    }
+
+    fn obstacle(&self) -> String {
+        let usual = "the log, as far as two voters say that it reaches";
+        self.follower.waiting_for().unwrap_or(usual.to_owned())
+    }
+
+    fn take(&mut self, followed: Followed) -> Result<(), BackupError> {
         match followed {
-            Followed::Image(ImageStep::Begin { world }) => self.recorder.begin_image(world)?,
+            Followed::Image(ImageStep::Begin { world }) => self.recording.begin_image(world),
             Followed::Image(ImageStep::Chunk(chunk)) => {
                 self.bytes += chunk.len();
-                self.recorder.chunk(&chunk)?;
+                self.recording.chunk(&chunk)?;
             }
             Followed::Image(ImageStep::End) => {
-                self.recorder.sync()?;
-                self.has_image = true;
-                show!(
-                    "image complete at offset {}",
-                    self.recorder.image_offset().unwrap_or_default()
-                );
+                if let Some(gap) = self.recording.end_image()? {
+                    progress(&format!("warning: this fell behind the voters, so {gap}"));
+                }
+                if self.keep_history && self.recording.first().is_none() {
+                    self.start_file()?;
+                }
             }
             Followed::Batch(batch) => {
                 self.bytes += batch.records().len();
-                self.recorder.records(batch.records())?;
+                self.recording.records(batch.records())?;
             }
-            Followed::CaughtUp => self.caught_up = true,
+            Followed::CaughtUp => self.is_caught_up = true,
         }
         Ok(())
     }
 
-    fn report(&self, follower: &Follower) -> Result<()> {
-        if self.caught_up {
-            return Ok(());
-        }
-        let obstacle = follower.waiting_for().unwrap_or_default();
-        if self.heard_at.elapsed() > SILENCE_MAX {
-            bail!(
-                "nothing came from the cluster for {} s: {obstacle}",
-                SILENCE_MAX.as_secs()
-            );
-        }
-        progress(&format!(
-            "{:.1} MiB so far; {obstacle}",
-            mebibytes(self.bytes)
-        ));
-        Ok(())
-    }
-}
-
-fn mebibytes(bytes: usize) -> f64 {
-    bytes as f64 / f64::from(1 << 20)
-}
-
-#[derive(Args)]
-pub struct Restore {
-    /// A file from `worldkeep backup`
-    file: PathBuf,
-    /// Restore the world as it was just after this commit [default: the backup's last]
-    #[arg(long)]
-    offset: Option<u64>,
-    /// Only read and verify the backup
-    #[arg(long)]
-    check: bool,
-    #[command(flatten)]
-    target: Target,
-}
-
-impl Restore {
-    pub fn run(self) -> Result<()> {
-        let name = self.file.display();
-        let file = File::open(&self.file).with_context(|| format!("cannot read {name}"))?;
-        let fleet = (!self.check).then(|| self.target.fleet()).transpose()?;
-        progress(&format!("reading {name}"));
-        let restored = worldkeep_backup::restore(BufReader::new(file), self.offset.map(Offset))
-            .context(name.to_string())?;
-        if restored.ended_early {
-            progress(
-                "warning: the file has no end mark, so it is still being written, or was cut short",
-            );
-        }
-        let summary = format!(
-            "offset {}, {} rows, checksum {:016x}",
-            restored.offset, restored.rows, restored.checksum
-        );
-        let Some(fleet) = fleet else {
-            show!("world {} is intact at {summary}", restored.source);
-            return Ok(());
-        };
-        let mut image = Vec::new();
-        restored
-            .image
-            .into_iter()
-            .for_each(|chunk| write_bytes(&mut image, &chunk));
-        // Every node that loads the image checks its checksum before it serves.
-        let status = fleet
-            .found(&image, &mut progress)
-            .context("a restore needs three running voters with empty data directories")?;
+    fn start_file(&mut self) -> Result<(), BackupError> {
+        self.recording.start_file()?;
         show!(
-            "restored as world {} at {summary}",
-            status.world.unwrap_or_default()
+            "image complete at offset {}",
+            self.recording.world().offset()
         );
         Ok(())
     }

@@ -16,7 +16,9 @@ mod init;
 mod local;
 mod node;
 mod operate;
+mod purge;
 mod requests;
+mod restore;
 mod status;
 mod target;
 mod terminal;
@@ -76,7 +78,11 @@ enum Command {
     /// Copy a running world into a file
     Backup(backup::Backup),
     /// Found a world from a backup, or check one
-    Restore(backup::Restore),
+    Restore(restore::Restore),
+    /// Let players and timers into a world that a restore left held
+    Open(Target),
+    /// Delete the world's past, and so all erased rows, from the voters' disks
+    Purge(Target),
     /// Send a node's clients to other nodes
     Drain(operate::Drain),
     /// Make another voter the primary
@@ -110,6 +116,8 @@ fn main() -> ExitCode {
         Command::Found(target) => operate::found(&target),
         Command::Backup(command) => command.run(),
         Command::Restore(command) => command.run(),
+        Command::Open(target) => restore::open(&target),
+        Command::Purge(target) => purge::purge(&target),
         Command::Drain(command) => command.run(),
         Command::HandOver(command) => command.run(),
         Command::RollingRestart(target) => operate::rolling_restart(&target),

@@ -8,7 +8,7 @@ use crate::target::Target;
 use crate::terminal::progress;
 
 pub fn found(target: &Target) -> Result<()> {
-    let status = target.fleet()?.found(&[], &mut progress)?;
+    let status = target.fleet()?.found(Default::default(), &mut progress)?;
     show!("founded world {}", status.world.unwrap_or_default());
     Ok(())
 }

@@ -90,6 +90,9 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
         _ => "serving",
     };
     let mut notes = vec![state.to_owned()];
+    if status.held {
+        notes.push("the world is held until `worldkeep open`".into());
+    }
     if status.disk_low {
         notes.push("its disk is nearly full".into());
     }

@@ -19,7 +19,7 @@ pub enum Followed {
     /// The history starts with an image. Another follows if this falls behind what the voters keep.
     Image(Restore),
     Batch(DurableBatch),
-    /// What came before this is as current as a serving node's state.
+    /// Answers [`Follower::catch_up`].
     CaughtUp,
 }
 
@@ -59,6 +59,16 @@ pub fn follow(config: &NodeConfig) -> Result<Follower, NodeError> {
 }
 
 impl Follower {
+    /// Makes the first image the oldest that a voter holds. It must come before the first `next`.
+    pub fn start_from_oldest_checkpoint(&mut self) {
+        self.replica.start_from_oldest_checkpoint();
+    }
+
+    /// [`Followed::CaughtUp`] will come after every commit that was confirmed before this call.
+    pub fn catch_up(&mut self) {
+        self.replica.catch_up(0);
+    }
+
     /// `None` if nothing came within `patience`.
     pub fn next(&mut self, patience: Duration) -> Result<Option<Followed>, NodeError> {
         let deadline = Instant::now() + patience;
@@ -66,7 +76,7 @@ impl Follower {
             match self.pending.pop_front() {
                 Some(Effect::Restore(step)) => return Ok(Some(Followed::Image(step))),
                 Some(Effect::Durable(batch)) => return Ok(Some(Followed::Batch(batch))),
-                Some(Effect::Serving(true)) => return Ok(Some(Followed::CaughtUp)),
+                Some(Effect::Reply { .. }) => return Ok(Some(Followed::CaughtUp)),
                 Some(Effect::Mark(mark)) => self.replica.handle(clock::now(), Event::Reached(mark)),
                 Some(Effect::Fatal(fatal)) => return Err(fatal.into()),
                 Some(_) => {}

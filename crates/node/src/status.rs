@@ -17,10 +17,11 @@ impl Node {
         let committed = visit(&router.committed, |committed| {
             let world = committed.world();
             let outcome_bytes = world.map_or(0, |world| world.kept_outcome_bytes());
-            let due = world.and_then(|world| world.next_timer_due());
+            let held = world.is_some_and(|world| world.is_held());
+            let due = world.and_then(|world| world.next_timer_due().filter(|_| !held));
             let timer_delay = due.map(|due| clock::read().wall.since(due));
             let counts = world.map_or((0, 0), |world| (world.run_count(), world.failure_count()));
-            (committed.status(), outcome_bytes, timer_delay, counts)
+            (committed.status(), outcome_bytes, timer_delay, counts, held)
         });
         let writer = self.config.id.map(|_| {
             visit(&router.voter.writer, |writer| {
@@ -33,7 +34,7 @@ impl Node {
             .map(|shard| visit(shard, |shard| shard.sessions.status(clock::now())));
         let shards: Vec<_> = shards.collect();
 
-        let (committed, outcome_bytes, timer_delay, (runs, failures)) = committed.await;
+        let (committed, outcome_bytes, timer_delay, (runs, failures), held) = committed.await;
         let mut status = Status {
             id: self.config.id,
             version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -42,6 +43,7 @@ impl Node {
             uptime_seconds: self.started.elapsed().as_secs_f64(),
             draining: self.is_draining(),
             leaving: self.is_leaving(),
+            held,
             offset: committed.offset.0,
             checksum: format!("{:016x}", committed.checksum),
             rows: committed.rows,

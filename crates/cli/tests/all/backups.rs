@@ -7,41 +7,74 @@ use serde_json::json;
 use worldkeep_admin::LocalCluster;
 
 use crate::load::{Load, TILL};
-use crate::world::{World, fails, options, program, succeeds};
+use crate::output::exit_code_when_unread;
+use crate::world::{SHOP, World, eventually, fails, options, program, succeeds};
 
 fn backup(world: &World, file: &str) -> Command {
     let config = world.cluster.node_directory(0).join("node.toml");
     program(&["backup", file, "--config", config.to_str().unwrap()])
 }
 
-/// Restores into new machines with the old keys, and returns the busy till's sales there.
-fn restored_sales(world: &World, file: &str, extra: &[&str]) -> u64 {
+/// Restores into new machines with the old keys.
+fn restore(world: &World, file: &str, extra: &[&str]) -> (LocalCluster, tempfile::TempDir) {
     let keys = world.cluster.keys();
     let directory = tempfile::tempdir().unwrap();
     std::os::unix::fs::symlink(&keys, directory.path().join("keys")).unwrap();
     let mut cluster =
         LocalCluster::start(options().directory(directory.path()).unfounded()).unwrap();
-    succeeds(
-        program(&[
-            "restore",
-            file,
-            "--node",
-            cluster.admin(0).url(),
-            "--keys",
-            keys.to_str().unwrap(),
-        ])
-        .args(extra),
-    );
+    succeeds(at(&cluster, &["restore", file]).args(extra));
     assert_ne!(
         cluster.wait_until_agreed().unwrap().world,
         world.cluster.admin(0).status().unwrap().world
     );
+    (cluster, directory)
+}
+
+fn at(cluster: &LocalCluster, arguments: &[&str]) -> Command {
+    let mut command = program(arguments);
+    command.args(["--node", cluster.admin(0).url()]);
+    command.arg("--keys").arg(cluster.keys());
+    command
+}
+
+/// The busy till's sales after a restore, which starts held if `extra` names a point.
+fn restored_sales(world: &World, file: &str, extra: &[&str]) -> u64 {
+    let (cluster, _directory) = restore(world, file, extra);
+    assert_eq!(cluster.admin(0).status().unwrap().held, !extra.is_empty());
+    if !extra.is_empty() {
+        succeeds(&mut at(&cluster, &["open"]));
+    }
     let next = cluster
         .admin(1)
         .with_token(&world.cluster.player_token("ann"))
         .call("buy", json!([TILL]))
         .unwrap();
     next["value"].as_u64().unwrap() - 1
+}
+
+/// Returns once the file has its image.
+fn follow(world: &World, file: &str) -> EndOnDrop {
+    let mut command = backup(world, file);
+    let mut recorder = EndOnDrop(
+        command
+            .arg("--follow")
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap(),
+    );
+    let mut output = BufReader::new(recorder.0.stdout.take().unwrap()).lines();
+    assert!(
+        output
+            .next()
+            .unwrap()
+            .unwrap()
+            .starts_with("image complete")
+    );
+    recorder
+}
+
+fn signal(process: &EndOnDrop, name: &str) {
+    succeeds(Command::new("sh").args(["-c", &format!("kill -{name} {}", process.0.id())]));
 }
 
 /// A scratch directory, and the path of a backup in it.
@@ -77,22 +110,7 @@ fn a_backup_under_load_holds_all_that_was_confirmed_before_it() {
 fn a_following_backup_spans_a_failover_and_restores_to_an_offset() {
     let mut world = World::start(options());
     let (_directory, file) = backup_place();
-    let mut recorder = EndOnDrop(
-        backup(&world, &file)
-            .arg("--follow")
-            .stdout(Stdio::piped())
-            .spawn()
-            .unwrap(),
-    );
-    let mut output = BufReader::new(recorder.0.stdout.take().unwrap()).lines();
-    assert!(
-        output
-            .next()
-            .unwrap()
-            .unwrap()
-            .starts_with("image complete")
-    );
-
+    let mut recorder = follow(&world, &file);
     let early = world.player(0, "ann").call("buy", json!([TILL])).unwrap();
     let primary = world.cluster.primary().unwrap();
     world.cluster.restart(primary).unwrap();
@@ -101,7 +119,7 @@ fn a_following_backup_spans_a_failover_and_restores_to_an_offset() {
         .player(world.cluster.node_count() - 1, "bob")
         .call("buy", json!([TILL]))
         .unwrap();
-    crate::world::eventually("the recorder to catch up", || {
+    eventually("the recorder to catch up", || {
         program(&[
             "restore",
             &file,
@@ -115,7 +133,7 @@ fn a_following_backup_spans_a_failover_and_restores_to_an_offset() {
         .success()
         .then_some(())
     });
-    succeeds(Command::new("sh").args(["-c", &format!("kill {}", recorder.0.id())]));
+    signal(&recorder, "TERM");
     assert!(recorder.0.wait().unwrap().success());
 
     assert_eq!(
@@ -127,6 +145,116 @@ fn a_following_backup_spans_a_failover_and_restores_to_an_offset() {
         &mut program(&["restore", &file, "--check", "--offset", "999"]),
         "past the backup's end",
     );
+}
+
+#[test]
+fn a_backup_that_is_stopped_while_behind_first_records_all_that_was_confirmed() {
+    let mut world = World::start(options());
+    let (_directory, file) = backup_place();
+    let mut recorder = follow(&world, &file);
+    signal(&recorder, "STOP");
+    // With a new primary and new links, nothing is on its way when the recorder wakes.
+    for node in 0..3 {
+        world.cluster.restart(node).unwrap();
+        world.cluster.wait_until_agreed().unwrap();
+    }
+    let last = world.cluster.admin(0).call("buy", json!([TILL])).unwrap();
+    signal(&recorder, "TERM");
+    signal(&recorder, "CONT");
+    assert!(recorder.0.wait().unwrap().success());
+    let verdict = succeeds(&mut program(&["restore", &file, "--check"]));
+    assert!(verdict.contains(&format!("intact at offset {},", last["offset"])));
+}
+
+#[test]
+fn a_backup_that_cannot_show_that_it_is_whole_fails_and_so_does_its_check() {
+    let mut world = World::start(options());
+    let (_directory, file) = backup_place();
+    let mut recorder = follow(&world, &file);
+    (0..3).for_each(|node| world.cluster.kill(node));
+    signal(&recorder, "TERM");
+    assert_eq!(recorder.0.wait().unwrap().code(), Some(1));
+    fails(&mut program(&["restore", &file, "--check"]), "no end mark");
+    world.cluster.restart(0).unwrap();
+    eventually("the old world", || world.cluster.admin(0).status().ok());
+    assert_eq!(restored_sales(&world, &file, &[]), 0);
+}
+
+#[test]
+fn a_new_backup_holds_no_history_unless_it_is_asked_to() {
+    let world = World::start(options());
+    let offset =
+        || world.cluster.admin(0).call("buy", json!([TILL])).unwrap()["offset"].to_string();
+    let (early, late) = (offset(), offset());
+    let check = |file, offset| program(&["restore", file, "--check", "--offset", offset]);
+
+    let (_directory, file) = backup_place();
+    assert_eq!(exit_code_when_unread(backup(&world, &file)), Some(0));
+    succeeds(&mut check(&file, &late));
+    fails(&mut check(&file, &early), "before the backup's start");
+
+    let (_directory, history) = backup_place();
+    succeeds(backup(&world, &history).arg("--keep-history"));
+    let verdict = succeeds(&mut check(&history, &early));
+    let time = verdict
+        .split("as of ")
+        .nth(1)
+        .unwrap()
+        .lines()
+        .next()
+        .unwrap();
+    assert_eq!(restored_sales(&world, &history, &["--time", time]), 1);
+}
+
+#[test]
+fn a_world_stays_held_through_restarts_and_is_mended_before_it_is_opened() {
+    let world = World::start(options());
+    let (_directory, file) = backup_place();
+    succeeds(&mut backup(&world, &file));
+    let (mut cluster, _directory) = restore(&world, &file, &["--hold"]);
+    let token = world.cluster.player_token("ann");
+    let mend = |cluster: &mut LocalCluster| {
+        (0..3).for_each(|node| cluster.kill(node));
+        (0..3).for_each(|node| cluster.restart(node).unwrap());
+        cluster.wait_until_agreed().unwrap();
+        cluster.admin(1).publish(&SHOP, Default::default()).unwrap();
+        succeeds(&mut at(cluster, &["call", "buy", r#"["stall"]"#]));
+        at(cluster, &["query", "SELECT * FROM till", "--token", &token])
+    };
+    fails(&mut mend(&mut cluster), "held");
+    assert!(succeeds(&mut at(&cluster, &["status"])).contains("held"));
+    for _ in 0..2 {
+        succeeds(&mut at(&cluster, &["open"]));
+    }
+    assert_eq!(
+        succeeds(&mut mend(&mut cluster)),
+        "name   sales\nstall  2\n"
+    );
+}
+
+#[test]
+fn a_purge_takes_the_past_off_every_voter_or_names_the_one_that_it_missed() {
+    let mut world = World::start(options());
+    let copies = |world: &World| {
+        let directories = (0..3).map(|node| world.cluster.node_directory(node).join("data"));
+        let files = directories.flat_map(|directory| std::fs::read_dir(directory).unwrap());
+        let contents = files.filter_map(|file| std::fs::read(file.unwrap().path()).ok());
+        contents
+            .filter(|bytes| bytes.windows(5).any(|text| text == b"erika"))
+            .count()
+    };
+    world.run(&["call", "buy", r#"["erika"]"#]);
+    world.run(&["call", "close", r#"["erika"]"#]);
+    assert!(copies(&world) >= 2);
+    let load = Load::start(&world);
+    world.run(&["purge"]);
+    assert_eq!(copies(&world), 0);
+    load.finish(&mut world, 0);
+
+    world.cluster.kill(2);
+    fails(&mut world.command(&["purge"]), "voter 3");
+    world.cluster.restart(2).unwrap();
+    world.cluster.wait_until_agreed().unwrap();
 }
 
 pub struct EndOnDrop(pub std::process::Child);

@@ -6,14 +6,12 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
-use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::json;
-use worldkeep_cluster::{Command, CommandError, Member, Role, VoterId};
+use worldkeep_cluster::{Command, Member, VoterId};
 use worldkeep_protocol::{Action, Publish};
 use worldkeep_schema::limits::{MODULE_BYTES_MAX, RESULT_BYTES_MAX};
-use worldkeep_schema::{Codec, Outcome, Reader, Refusal, WorldId};
-use worldkeep_state::ImageLoader;
+use worldkeep_schema::{Codec, Outcome, Refusal};
 
 use super::calls::{refusal_error, unknown};
 use super::error::{Answer, Json};
@@ -24,7 +22,6 @@ use super::{Gateway, HttpError, Shared};
 const PUBLISH_PATIENCE: Duration = Duration::from_secs(170);
 /// Lets the answer to a restart leave before the process does.
 const RESTART_DELAY: Duration = Duration::from_millis(100);
-const FOUNDING_CHECK_PERIOD: Duration = Duration::from_millis(10);
 
 pub(super) async fn status(State(gateway): Shared, _: Admin) -> Answer {
     Json::ok(gateway.node.status().await)
@@ -88,58 +85,6 @@ pub(super) async fn publish(
             "its own logic rejected it".into(),
         ))),
     }
-}
-
-/// The body is empty for an empty world, or an image's chunks, each behind its length.
-pub(super) async fn found(State(gateway): Shared, _: Admin, body: Body) -> Answer {
-    let body = read_body(body, usize::MAX).await?;
-    // The replica would wait too, but would still found the world after the caller had given up.
-    loop {
-        let status = gateway.node.replica_status().await;
-        if status.world.is_some() {
-            return Err(CommandError::AlreadyFounded.into());
-        }
-        if status.awaits_founding() || status.role == Role::Edge {
-            break;
-        }
-        tokio::time::sleep(FOUNDING_CHECK_PERIOD).await;
-    }
-    let image = match body.is_empty() {
-        true => worldkeep_engine::empty_image(),
-        false => tokio::task::spawn_blocking(move || checked_image(&body))
-            .await
-            .expect("a panic ends the process")?,
-    };
-    let world = WorldId(worldkeep_auth::random_bytes());
-    gateway
-        .node
-        .router
-        .command(Command::Found { world, image })
-        .await?;
-    tracing::info!(%world, "founded a world");
-    Json::ok(json!({ "world": world.to_string() }))
-}
-
-/// An image that does not load would stop all three voters at every start.
-fn checked_image(body: &Bytes) -> Result<Vec<Bytes>, HttpError> {
-    let load = || -> Result<_, Box<dyn std::error::Error>> {
-        let (mut reader, mut loader, mut chunks) =
-            (Reader::new(body), ImageLoader::new(), Vec::new());
-        while !reader.is_empty() {
-            let chunk = reader.bytes()?;
-            loader.push(chunk)?;
-            chunks.push(body.slice_ref(chunk));
-        }
-        loader.finish()?;
-        Ok(chunks)
-    };
-    load().map_err(|error| {
-        HttpError::new(
-            StatusCode::BAD_REQUEST,
-            "bad_image",
-            format!("the image does not load: {error}"),
-        )
-    })
 }
 
 #[derive(Default, Deserialize)]

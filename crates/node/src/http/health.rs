@@ -69,7 +69,7 @@ pub(super) async fn ready(State(gateway): Shared) -> Answer {
 }
 
 /// Commits a cancelled request, which runs no logic and takes no offset.
-async fn commit(node: &Node, kept: &mut Option<Session>) -> Result<Duration, HttpError> {
+pub(super) async fn commit(node: &Node, kept: &mut Option<Session>) -> Result<Duration, HttpError> {
     if node.logic_failed().await {
         return Err(HttpError::unavailable(
             "this voter cannot compile the world's module",

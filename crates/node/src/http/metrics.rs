@@ -99,6 +99,7 @@ fn plain_metrics(status: &Status) -> Vec<(&'static str, &'static str, f64)> {
     vec![
         ("serving", "Whether this node's state is current enough for clients.", status.serving.into()),
         ("primary", "Whether this node is the primary.", (status.role == Role::Primary).into()),
+        ("held", "Whether the world keeps players out and timers waiting after a restore.", status.held.into()),
         ("draining", "Whether this node is sending its clients elsewhere.", status.draining.into()),
         ("disk_low", "Whether this voter's disk is nearly full.", status.disk_low.into()),
         ("clock_error_seconds", "How far this voter's clock is ahead of the nearest other voter's.", status.clock_error_seconds),

@@ -9,9 +9,11 @@ mod calls;
 mod console;
 mod error;
 mod extract;
+mod founding;
 mod health;
 mod metrics;
 mod pool;
+mod purge;
 mod queries;
 mod session;
 mod timers;
@@ -102,7 +104,9 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/admin/status", get(admin::status))
         .route("/v1/admin/logs", get(admin::logs))
         .route("/v1/admin/publish", post(admin::publish))
-        .route("/v1/admin/found", post(admin::found))
+        .route("/v1/admin/found", post(founding::found))
+        .route("/v1/admin/open", post(founding::open))
+        .route("/v1/admin/purge", post(purge::purge))
         .route("/v1/admin/retry-timer", post(timers::retry))
         .route("/v1/admin/cancel-timer", post(timers::cancel))
         .route("/v1/admin/drain", post(admin::drain))

@@ -12,6 +12,8 @@ use worldkeep_engine::{
 };
 use worldkeep_log::{Lane, RealDisk};
 use worldkeep_net::{Established, Links, Mailbox};
+use worldkeep_schema::Codec;
+use worldkeep_state::Input;
 
 use super::sessions::ToSessions;
 use super::slack::Slack;
@@ -81,6 +83,12 @@ impl Router {
                 command,
             })));
         answer.await.expect("a reply is kept until it is sent")
+    }
+
+    /// It may be lost on its way to the primary.
+    pub fn send_to_writer(&self, input: &Input) {
+        let event = Event::Inputs(input.to_bytes().into());
+        self.replica.send(Letter::Mail(ToReplica::Event(event)));
     }
 
     fn reply(&self, token: u64, result: Result<(), CommandError>) {

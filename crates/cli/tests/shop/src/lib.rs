@@ -61,7 +61,12 @@ pub fn echo(_: &Context, text: String) -> Result<String> {
     Ok(text)
 }
 
+#[call(admin)]
+pub fn close(cx: &Context, till: String) {
+    cx.delete::<Till>(&till);
+}
+
 module! {
     tables: [Wallet, Till, Secret],
-    calls: [Buy, Grant, Hide, Crash, Echo],
+    calls: [Buy, Grant, Hide, Crash, Echo, Close],
 }

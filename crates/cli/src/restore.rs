@@ -1,0 +1,122 @@
+//! `worldkeep restore`, and `worldkeep open` for a world that it left held.
+
+use std::fs::File;
+use std::io::BufReader;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use serde_json::{Value, json};
+use worldkeep_admin::{ApiError, FleetError, Founding};
+use worldkeep_backup::{Point, Restored, utc};
+use worldkeep_schema::{Offset, Timestamp, write_bytes};
+
+use crate::target::{Target, ready_node};
+use crate::terminal::progress;
+
+const NO_END_MARK: &str = "the file has no end mark, so it may lack the latest commits: it is \
+                           still being written, its recording did not finish, or it was cut short";
+
+#[derive(Args)]
+pub struct Restore {
+    /// A file from `worldkeep backup`
+    file: PathBuf,
+    /// Restore the world as it was just after this commit [default: the backup's last]
+    #[arg(long)]
+    offset: Option<u64>,
+    /// Restore the world as it was at this time, such as 2027-01-05T14:30:00Z
+    #[arg(long, conflicts_with = "offset")]
+    time: Option<jiff::Timestamp>,
+    /// Start held, as a restore to a point before the backup's end always does
+    #[arg(long, conflicts_with = "check")]
+    hold: bool,
+    /// Only read and verify the backup
+    #[arg(long)]
+    check: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Restore {
+    pub fn run(self) -> Result<()> {
+        let name = self.file.display();
+        let file = File::open(&self.file).with_context(|| format!("cannot read {name}"))?;
+        let fleet = (!self.check).then(|| self.target.fleet()).transpose()?;
+        progress(&format!("reading {name}"));
+        let restored = worldkeep_backup::restore(BufReader::new(file), self.point())
+            .context(name.to_string())?;
+        let summary = format!(
+            "offset {}, {} rows, checksum {:016x}, as of {}",
+            restored.offset,
+            restored.rows,
+            restored.checksum,
+            utc(restored.time)
+        );
+        let Some(fleet) = fleet else {
+            return self.judge(&restored, &summary);
+        };
+        if restored.ended_early {
+            progress(&format!("warning: {NO_END_MARK}"));
+        }
+        let mut founding = Founding {
+            image: Vec::new(),
+            held: self.hold || restored.is_before_end,
+        };
+        (restored.image.into_iter()).for_each(|chunk| write_bytes(&mut founding.image, &chunk));
+        // Every node that loads the image checks its checksum before it serves.
+        let status = match fleet.found(founding, &mut progress) {
+            Err(
+                error @ (FleetError::Api(ApiError::Refused { status: 409, .. })
+                | FleetError::NoSuchNode(_)),
+            ) => Err(error)
+                .context("a restore needs three running voters with empty data directories"),
+            founded => Ok(founded?),
+        }?;
+        show!(
+            "restored as world {} at {summary}",
+            status.world.unwrap_or_default()
+        );
+        if status.held {
+            show!(
+                "The world is held: no timer fires and no player gets in until you run `worldkeep open`."
+            );
+        }
+        Ok(())
+    }
+
+    fn point(&self) -> Point {
+        match (self.offset, self.time) {
+            (Some(offset), _) => Point::Offset(Offset(offset)),
+            (_, Some(time)) => Point::Time(Timestamp(time.as_microsecond())),
+            _ => Point::End,
+        }
+    }
+
+    /// One point may be sound in a backup that is not whole.
+    fn judge(&self, restored: &Restored, summary: &str) -> Result<()> {
+        let gaps = restored.gaps.iter().filter(|_| self.point() == Point::End);
+        let mut faults: Vec<_> = gaps.map(ToString::to_string).collect();
+        faults.extend(restored.ended_early.then(|| NO_END_MARK.to_owned()));
+        let verdict = if faults.is_empty() {
+            "is intact"
+        } else {
+            "can be restored"
+        };
+        show!("world {} {verdict} at {summary}", restored.source);
+        show!("the backup starts at offset {}", restored.first);
+        if !faults.is_empty() {
+            bail!(
+                "{} is not whole: {}",
+                self.file.display(),
+                faults.join("; ")
+            );
+        }
+        Ok(())
+    }
+}
+
+pub fn open(target: &Target) -> Result<()> {
+    ready_node(target.fleet()?)?.post::<Value>("/v1/admin/open", &json!({}))?;
+    show!("the world is open");
+    Ok(())
+}
