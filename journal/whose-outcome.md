@@ -38,3 +38,8 @@ the sleep may still be waiting in the socket. The client now goes by its own sil
 
 **Blocking requests.** Events that come while a request waits are copied for the next poll. Not applying them until then
 would break the promise that the cache shows a call when it returns.
+
+**Under load.** Up to 30 TypeScript clients of 12 players made 148,687 calls in about half a minute, while pages were
+duplicated, reloaded and reconnected 400 times and the primary was paused four times. In that one run no call ran twice or
+was told a wrong outcome, and the 531 evictions ended with the faults. 117 calls finished as `id_taken`, and 909 as unknown.
+A twin acknowledges outcomes that it does not need, so the other page cannot always have them.

@@ -39,6 +39,8 @@ struct Pending {
     mark: u64,
     /// The only identity that it may run under, once that is known.
     owner: Option<Identity>,
+    /// The token that it was made under was replaced before any node had said whose it was.
+    owner_unknown: bool,
     may_have_run: bool,
     /// The outcome under its number is another request's.
     id_taken: bool,
@@ -114,6 +116,7 @@ impl Calls {
             sequence: next.map(take_number),
             mark: self.epoch,
             owner: self.identity,
+            owner_unknown: false,
             may_have_run: false,
             id_taken: false,
             intent: Intent::Run,
@@ -123,6 +126,9 @@ impl Calls {
 
     pub fn token_changed(&mut self) {
         self.identity = None;
+        for call in &mut self.pending {
+            call.owner_unknown = call.owner.is_none();
+        }
     }
 
     pub fn evicted(&mut self) {
@@ -189,12 +195,11 @@ impl Calls {
         self.stream.map(resume)
     }
 
-    /// Returns the requests whose outcomes were acknowledged after the save that they came from.
     pub fn welcomed(
         &mut self,
         welcome: &Welcome,
         extension: &WelcomeExtension,
-    ) -> Result<Vec<Finished>, Reason> {
+    ) -> Result<(), Reason> {
         let stream = (welcome.world, welcome.stream);
         let settled = self.settled.max(welcome.acknowledged);
         if *self.stream.get_or_insert(stream) != stream || welcome.next_sequence <= settled {
@@ -204,18 +209,22 @@ impl Calls {
         self.settled = settled;
         self.acknowledged = self.acknowledged.max(welcome.acknowledged);
         self.expected = welcome.acknowledged + 1;
-        let lost = self.lose_while(|call| call.sequence.is_some_and(|number| number <= settled));
 
         let highest = self.pending.iter().rev().find_map(|call| call.sequence);
         let mut next = welcome.next_sequence.max(highest.unwrap_or(0) + 1);
         (self.epoch, self.identity) = (extension.epoch, Some(welcome.identity));
         let may_number = !self.is_leaving();
         for call in &mut self.pending {
-            if *call.owner.get_or_insert(welcome.identity) != welcome.identity {
+            // A number on this stream proves that the call is this identity's.
+            let may_be_anothers =
+                std::mem::take(&mut call.owner_unknown) && call.sequence.is_none();
+            if *call.owner.get_or_insert(welcome.identity) != welcome.identity || may_be_anothers {
                 call.cancel();
             }
             match call.sequence {
                 Some(sequence) => {
+                    // A client with the same save may have sent it.
+                    call.may_have_run |= sequence < welcome.next_sequence;
                     let kept = extension
                         .marks
                         .get(sequence.wrapping_sub(self.expected) as usize);
@@ -231,7 +240,16 @@ impl Calls {
         let has_outcome =
             |call: &Pending| call.sequence.is_some_and(|at| at < welcome.next_sequence);
         self.sent = self.pending.partition_point(has_outcome);
-        Ok(lost)
+        Ok(())
+    }
+
+    /// After a Welcome: the next request whose outcome was acknowledged since its save. They are
+    /// taken one by one, so that a save that is made on hearing of one still holds the others.
+    pub fn next_forgotten(&mut self) -> Option<Finished> {
+        let is_forgotten = |call: &mut Pending| call.sequence.is_some_and(|at| at <= self.settled);
+        let call = self.pending.pop_front_if(is_forgotten)?;
+        self.sent -= 1;
+        self.finish(call, None)
     }
 
     /// The next request that the window has room for.
@@ -289,9 +307,14 @@ impl Calls {
         Ok(self.finish(call, Some(outcome)))
     }
 
-    /// Gives the stream up. Returns the requests that may have run; the rest wait for a new one.
-    pub fn lose_stream(&mut self) -> Vec<Finished> {
-        let lost = self.lose_while(|call| call.may_have_run);
+    /// Once the stream is gone: the next request that may have run on it.
+    pub fn next_in_doubt(&mut self) -> Option<Finished> {
+        let call = self.pending.pop_front_if(|call| call.may_have_run)?;
+        self.finish(call, None)
+    }
+
+    /// Gives the stream up. The requests wait for a new one.
+    pub fn lose_stream(&mut self) {
         let mut pending = std::mem::take(&mut self.pending);
         pending.iter_mut().for_each(|call| call.sequence = None);
         *self = Calls {
@@ -299,15 +322,6 @@ impl Calls {
             identity: self.identity,
             ..Calls::new(None, self.manual_acknowledge)
         };
-        lost
-    }
-
-    fn lose_while(&mut self, is_lost: impl Fn(&Pending) -> bool) -> Vec<Finished> {
-        let mut lost = Vec::new();
-        while let Some(call) = self.pending.pop_front_if(|call| is_lost(call)) {
-            lost.extend(self.finish(call, None));
-        }
-        lost
     }
 
     fn finish(&self, call: Pending, outcome: Option<Outcome>) -> Option<Finished> {
@@ -376,6 +390,7 @@ impl Pending {
             sequence,
             mark: saved.mark,
             owner: None,
+            owner_unknown: false,
             may_have_run: sequence.is_some(),
             id_taken: false,
             intent: match (sequence, saved.intent) {

@@ -56,6 +56,8 @@ class Pending implements PendingCall {
   mark = 0n;
   /** The only identity that it may run under, once that is known. */
   owner: string | null = null;
+  /** The token that it was made under was replaced before any node had said whose it was. */
+  ownerUnknown = false;
   mayHaveRun = false;
   /** It comes from a save, so nobody holds its promise. */
   restored = false;
@@ -107,7 +109,7 @@ export class Calls {
   /** How often another connection has taken the stream over. */
   evictions = 0;
   /** Whose the token is, if a node has said so. */
-  identity: string | null = null;
+  private identity: string | null = null;
   /** That of the latest Welcome. */
   private epoch = 0n;
   /** Those that have a number come first. */
@@ -143,6 +145,11 @@ export class Calls {
   useSchema(schema: wire.Schema): void {
     this.schema = schema;
     this.ids = new WeakMap();
+  }
+
+  tokenChanged(): void {
+    this.identity = null;
+    for (const call of this.pending) call.ownerUnknown = call.owner === null;
   }
 
   acknowledge(): void {
@@ -191,8 +198,7 @@ export class Calls {
     return this.stream && { ...this.stream, acknowledged: this.acknowledged, offset };
   }
 
-  /** Returns the requests whose outcomes were acknowledged after the save that they came from. */
-  welcomed(welcome: wire.Welcome): Finished[] {
+  welcomed(welcome: wire.Welcome): void {
     const { world, stream, nextSequence, acknowledged, identity, epoch, marks } = welcome;
     this.stream ??= { world, stream };
     const settled = Math.max(this.settled, acknowledged);
@@ -202,7 +208,6 @@ export class Calls {
     this.settled = settled;
     this.acknowledged = Math.max(this.acknowledged, acknowledged);
     this.expected = acknowledged + 1;
-    const lost = this.loseWhile((call) => call.sequence !== null && call.sequence <= settled);
 
     const highest = this.pending.findLast((call) => call.sequence)?.sequence ?? 0;
     let next = Math.max(nextSequence, highest + 1);
@@ -210,8 +215,12 @@ export class Calls {
     this.identity = identity;
     for (const call of this.pending) {
       call.owner ??= identity;
-      if (call.owner !== identity) call.cancel();
+      // A number on this stream proves that the call is this identity's.
+      if (call.owner !== identity || (call.ownerUnknown && !call.sequence)) call.cancel();
+      call.ownerUnknown = false;
       if (call.sequence) {
+        // A client with the same save may have sent it.
+        call.mayHaveRun ||= call.sequence < nextSequence;
         const kept = marks[call.sequence - this.expected] ?? call.mark;
         call.idTaken = call.mark !== 0n && kept !== call.mark;
       } else if (!this.isLeaving) {
@@ -220,7 +229,17 @@ export class Calls {
     }
     this.nextSequence = next;
     this.sent = this.pending.filter((call) => call.sequence && call.sequence < nextSequence).length;
-    return lost;
+  }
+
+  /**
+   * After a Welcome: the requests whose outcomes were acknowledged since their save. They are taken
+   * one by one, so that a save that is made on hearing of one still holds the others.
+   */
+  *forgotten(): Generator<Finished> {
+    while ((this.pending[0]?.sequence ?? Number.POSITIVE_INFINITY) <= this.settled) {
+      this.sent--;
+      yield this.loseOldest();
+    }
   }
 
   /** The next request that the window has room for. */
@@ -275,19 +294,20 @@ export class Calls {
     return call.finish(decodeOutcome(outcome, call.definition.codecs));
   }
 
-  /** Gives the stream up. Returns the requests that may have run; the rest wait for a new one. */
-  loseStream(): Finished[] {
-    const lost = this.loseWhile((call) => call.mayHaveRun);
+  /** Once the stream is gone: the requests that may have run on it. */
+  *inDoubt(): Generator<Finished> {
+    while (this.pending[0]?.mayHaveRun) yield this.loseOldest();
+  }
+
+  /** Gives the stream up. The requests wait for a new one. */
+  loseStream(): void {
     for (const call of this.pending) call.sequence = call.request = null;
     this.stream = this.nextSequence = null;
     this.sent = this.settled = this.acknowledged = this.evictions = 0;
-    return lost;
   }
 
-  private loseWhile(isLost: (call: Pending) => boolean): Finished[] {
-    const kept = this.pending.findIndex((call) => !isLost(call));
-    const lost = this.pending.splice(0, kept < 0 ? this.pending.length : kept);
-    return lost.map((call) => call.finish({ kind: "unknown" }));
+  private loseOldest(): Finished {
+    return (this.pending.shift() as Pending).finish({ kind: "unknown" });
   }
 
   /**

@@ -125,7 +125,7 @@ export class Client {
   }
 
   set token(token: string) {
-    if (token !== this.state.token) this.state.calls.identity = null;
+    if (token !== this.state.token) this.state.calls.tokenChanged();
     this.state.token = token;
   }
 

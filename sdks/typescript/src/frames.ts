@@ -194,13 +194,13 @@ export class FrameReader {
 
   private welcome(welcome: wire.Welcome): void {
     const { state } = this;
-    const lost = state.calls.welcomed(welcome);
+    state.calls.welcomed(welcome);
     state.history.enterTerm(welcome.term);
     state.identity = welcome.identity;
     state.token = welcome.token ?? state.token;
     this.phase = "syncing";
     state.events.emit("connected", { node: this.node });
-    for (const call of lost) state.events.emit("finished", call);
+    for (const call of state.calls.forgotten()) state.events.emit("finished", call);
   }
 
   private resume(shapes: readonly wire.Shape[]): void {

@@ -323,7 +323,8 @@ export class Session {
           state.history.forget();
         }
         state.resumable = false;
-        for (const call of state.calls.loseStream()) state.events.emit("finished", call);
+        for (const call of state.calls.inDoubt()) state.events.emit("finished", call);
+        state.calls.loseStream();
         return "here";
       default:
         return close?.tag === "BadQuery" && state.subscriptions.blameHello() ? "here" : "stop";

@@ -87,3 +87,21 @@ test("a call after a long sleep is not written into the dead connection", async 
 test("a damaged save is named as the cause", () => {
   assert.throws(() => new Scripted({ saved: FIRST_RELEASE_SAVE.slice(0, -2) }), /`saved` is not/);
 });
+
+test("a call under a token that was never welcomed does not run under the next", async (context) => {
+  const { node, client } = start(context);
+  client.send(pay, { amount: 1 });
+  client.token = "perhaps another's";
+  assert.deepEqual(await actions(await connect(node, 1n)), ["Refuse"]);
+});
+
+test("a call that is reported lost leaves the next one pending, to be saved", async (context) => {
+  const { node, client } = start(context);
+  const socket = await connect(node, 1n);
+  for (const amount of [1, 2]) client.send(pay, { amount });
+  await actions(socket);
+  const pending: number[] = [];
+  client.on("finished", () => pending.push(client.pendingCalls));
+  socket.receive(new Frame(10).message({ tag: "Close", value: { tag: "StreamGone" } }));
+  assert.deepEqual(pending, [1, 0]);
+});

@@ -207,7 +207,8 @@ impl Client {
             Phase::Offline if self.session.due <= now => {
                 match self.rest.renewal.answer() {
                     None => {}
-                    Some(Answer::Token(token)) => self.set_token(token),
+                    // The source gives the same player's token, so pending calls stand.
+                    Some(Answer::Token(token)) => self.rest.token = token,
                     Some(Answer::NotYet) => {
                         self.session.due = now + TOKEN_RECHECK;
                         return None;
@@ -269,7 +270,7 @@ impl Client {
     fn hello(&mut self, now: Moment) -> Effect {
         let rest = &mut *self.rest;
         if rest.calls.must_leave_now() {
-            assert!(rest.calls.lose_stream().is_empty(), "no call has a number");
+            rest.calls.lose_stream();
             rest.resumable = false;
         }
         let offset = rest.resumable.then_some(self.cache.offset);
@@ -375,9 +376,10 @@ impl Client {
                     (self.cache.offset, self.rest.history) = (Offset(0), None);
                 }
                 self.rest.resumable = false;
-                for lost in self.rest.calls.lose_stream() {
+                while let Some(lost) = self.rest.calls.next_in_doubt() {
                     handler(self, Event::Finished(&lost));
                 }
+                self.rest.calls.lose_stream();
                 Recovery::Here
             }
             Reason::Node(CloseReason::BadQuery(_)) if self.rest.queries.blame_hello() => {

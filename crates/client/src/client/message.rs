@@ -109,7 +109,7 @@ impl Client {
         extension: &WelcomeExtension,
         handler: &mut impl Handler,
     ) -> Result<(), Reason> {
-        let lost = self.rest.calls.welcomed(&welcome, extension)?;
+        self.rest.calls.welcomed(&welcome, extension)?;
         self.enter_term(extension.term);
         self.rest.identity = Some(welcome.identity);
         self.rest.renewal.start_afresh();
@@ -118,8 +118,8 @@ impl Client {
         }
         self.enter(Phase::Syncing, now, self.rest.dialer.patience());
         handler(self, Event::Connected { node: self.node() });
-        for call in &lost {
-            handler(self, Event::Finished(call));
+        while let Some(call) = self.rest.calls.next_forgotten() {
+            handler(self, Event::Finished(&call));
         }
         Ok(())
     }

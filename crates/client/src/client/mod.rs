@@ -182,8 +182,8 @@ impl Client {
         &self.rest.token
     }
 
-    /// Renews the token for later connections. If it turns out to be another identity's, the calls
-    /// that were made before this are cancelled.
+    /// Renews the token for later connections. Calls that were made before this are cancelled,
+    /// unless nodes say that both tokens are one identity's.
     pub fn set_token(&mut self, token: impl Into<String>) {
         let token = token.into();
         if token != self.rest.token {

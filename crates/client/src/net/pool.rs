@@ -322,3 +322,16 @@ impl Pool {
         self.shared.now = Moment(0) + (instant - self.started + self.slept);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_time_for_which_the_machine_slept_counts() {
+        let mut pool = Pool::new().unwrap();
+        pool.wall -= Duration::from_hours(2);
+        pool.read_clock();
+        assert!(pool.shared.now.since(Moment(0)) > Duration::from_hours(1));
+    }
+}

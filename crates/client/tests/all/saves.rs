@@ -7,7 +7,7 @@ use worldkeep_client::protocol::{Action, ClientMessage, ServerMessage};
 use worldkeep_client::schema::{
     Call, Codec, Identity, Offset, Outcome, Refusal, StreamId, Type, Typed, WorldId,
 };
-use worldkeep_client::{CallError, CloseReason, Effect, Saved};
+use worldkeep_client::{CallError, Client, CloseReason, Effect, Event, Saved};
 
 const CANCEL: Action = Action::Refuse(Refusal::Cancelled);
 
@@ -244,4 +244,29 @@ fn a_call_after_a_long_sleep_is_not_written_into_the_dead_connection() {
     harness.now = harness.now + Duration::from_hours(2);
     harness.receive(Frame::from(10).message(ServerMessage::Progress(Offset(10))));
     assert_eq!(harness.effects()[0], Effect::Disconnect);
+}
+
+#[test]
+fn a_call_under_a_token_that_was_never_welcomed_does_not_run_under_the_next() {
+    let mut harness = Harness::new(config());
+    harness.client.call(&Pay { amount: 1 }).unwrap();
+    harness.client.set_token("perhaps another's");
+    epoch(1).meet(&mut harness);
+    assert_eq!(actions(&mut harness), [CANCEL]);
+}
+
+#[test]
+fn a_save_on_hearing_of_one_lost_call_still_holds_the_next() {
+    let mut harness = paying();
+    harness.client.call(&Pay { amount: 2 }).unwrap();
+    harness.sent();
+    let gone = Frame::from(10).message(ServerMessage::Close(CloseReason::StreamGone));
+    let mut saved = Vec::new();
+    let mut save = |client: &mut Client, event: Event<'_>| {
+        if let Event::Finished(_) = event {
+            saved.push(client.save().unwrap().requests.len());
+        }
+    };
+    harness.client.received(harness.now, &gone.0, &mut save);
+    assert_eq!(saved, [1, 0]);
 }
