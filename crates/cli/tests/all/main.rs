@@ -1,6 +1,7 @@
 //! Tests of the `worldkeep` program, on clusters of real processes.
 
 mod backups;
+mod bans;
 mod commands;
 mod consent;
 mod console;

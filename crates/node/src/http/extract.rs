@@ -8,10 +8,12 @@ use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use bytes::Bytes;
+use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::Principal;
 
+use super::body_room::BodyRoom;
 use super::{Gateway, HttpError};
 use crate::admission::Ticket;
 
@@ -89,11 +91,12 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for JsonBody<T> {
     type Rejection = HttpError;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, HttpError> {
-        let body = tokio::time::timeout(
-            JSON_TIME_MAX,
-            read_body(request.into_body(), JSON_BYTES_MAX),
-        )
-        .await;
+        let room = request.extensions().get::<Arc<BodyRoom>>().cloned();
+        let room = room.expect("every request has its room");
+        let body = read_parts(request.into_body(), JSON_BYTES_MAX, |part| {
+            room.take_for(part)
+        });
+        let body = tokio::time::timeout(JSON_TIME_MAX, body).await;
         let body = body.map_err(|_| {
             HttpError::new(
                 StatusCode::REQUEST_TIMEOUT,
@@ -113,20 +116,29 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for JsonBody<T> {
 }
 
 pub(super) async fn read_body(body: Body, limit: usize) -> Result<Bytes, HttpError> {
-    axum::body::to_bytes(body, limit)
-        .await
-        .map_err(|error| {
-            match error
-                .into_inner()
-                .downcast::<http_body_util::LengthLimitError>()
-            {
-                Ok(_) => CloseReason::TooLarge {
-                    limit: limit as u64,
-                }
-                .into(),
-                Err(error) => HttpError::bad_request(format!("cannot read the body: {error}")),
+    read_parts(body, limit, |_| Ok(())).await
+}
+
+/// Shows `admit` each part as it arrives.
+async fn read_parts(
+    mut body: Body,
+    limit: usize,
+    admit: impl Fn(&[u8]) -> Result<(), CloseReason>,
+) -> Result<Bytes, HttpError> {
+    let mut whole = Vec::new();
+    while let Some(frame) = body.frame().await {
+        let unread = |error| HttpError::bad_request(format!("cannot read the body: {error}"));
+        let part = frame.map_err(unread)?.into_data().unwrap_or_default();
+        if whole.len() + part.len() > limit {
+            return Err(CloseReason::TooLarge {
+                limit: limit as u64,
             }
-        })
+            .into());
+        }
+        admit(&part)?;
+        whole.extend_from_slice(&part);
+    }
+    Ok(whole.into())
 }
 
 /// The part of the URL after the question mark.

@@ -5,6 +5,7 @@
 //! gate, rules and budgets as any other.
 
 mod admin;
+mod body_room;
 mod calls;
 mod console;
 mod error;
@@ -38,6 +39,7 @@ use worldkeep_net::Stream;
 use crate::SuccessorCheck;
 use crate::admission::Ticket;
 use crate::node::Node;
+use body_room::NodeRoom;
 use error::HttpError;
 use health::Probe;
 use pool::Pool;
@@ -77,6 +79,7 @@ pub(crate) async fn serve(
     let routes = routes().with_state(Arc::clone(&gateway));
     let sweeper = Arc::clone(&gateway);
     tokio::spawn(async move { sweeper.pool.keep_sweeping().await });
+    let room = NodeRoom::new();
     loop {
         let (socket, from) = worldkeep_net::accept(&listener).await;
         if let Some(ticket) = gateway.node.admission.admit(from.ip()) {
@@ -85,6 +88,7 @@ pub(crate) async fn serve(
                 Arc::new(ticket),
                 tls.clone(),
                 routes.clone(),
+                room.clone(),
             ));
         }
     }
@@ -136,6 +140,7 @@ async fn serve_connection(
     ticket: Arc<Ticket>,
     tls: Option<TlsAcceptor>,
     routes: Router,
+    room: NodeRoom,
 ) {
     let (stream, routes) = match tls {
         None => (Stream::Plain(socket), routes),
@@ -154,7 +159,10 @@ async fn serve_connection(
     let service =
         hyper::service::service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
             request.extensions_mut().insert(Arc::clone(&ticket));
-            routes.call(request)
+            let room = room.for_request();
+            request.extensions_mut().insert(Arc::clone(&room));
+            let answer = routes.call(request);
+            async move { (answer.await, room).0 }
         });
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new())

@@ -1,0 +1,71 @@
+//! A ban in the connect hook holds on every way in, and a guest stays who they are.
+
+use std::path::Path;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use worldkeep_auth::{Signer, WorldKeys, player_identity};
+use worldkeep_client::{CloseReason, Config, Connection, Reason};
+
+use crate::world::{PATIENCE, World, eventually, options, refusal};
+
+#[test]
+fn a_banned_player_gets_in_nowhere_and_can_be_thrown_out() {
+    let club = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/club");
+    let club = worldkeep_devtools::build_module(club).unwrap();
+    let mut world = World::without_module(options());
+    let admin = world.cluster.admin(0).clone();
+    admin.publish(&club, Default::default()).unwrap();
+    world.cluster.wait_until_agreed().unwrap();
+    let (token, who) = (
+        world.cluster.player_token("ann"),
+        player_identity("ann").to_string(),
+    );
+    let connect = |presence| {
+        let mut config = Config::new([&world.cluster.urls()[1]]).token(&token);
+        config.presence = presence;
+        Connection::connect_with(config, world.socket_options(), PATIENCE)
+    };
+    let web = world.player(2, "ann");
+
+    let mut game = connect(true).unwrap();
+    connect(false).unwrap();
+    assert_eq!(web.call("arrivals", json!([])).unwrap()["value"], 1);
+
+    admin.call("ban", json!([who])).unwrap();
+    assert_eq!(refusal(web.call("arrivals", json!([]))).0, 403);
+    assert_eq!(refusal(web.query("SELECT * FROM inside", json!({}))).0, 403);
+    for presence in [false, true] {
+        let refused = connect(presence).err().unwrap().to_string();
+        assert!(refused.contains("you are banned"), "{refused}");
+    }
+
+    admin.call("kick", json!([who, "for cheating"])).unwrap();
+    let reason = eventually("the end of the session", || {
+        _ = game.poll(Duration::from_millis(10), |_, _| {});
+        game.client().stop_reason().cloned()
+    });
+    assert_eq!(
+        reason,
+        Reason::Node(CloseReason::Denied("for cheating".into()))
+    );
+    let inside = admin.query("SELECT * FROM inside", json!({})).unwrap();
+    assert_eq!(inside["rows"], json!([]));
+}
+
+#[test]
+fn a_guests_token_is_renewed_at_each_visit() {
+    let world = World::start(options().configure(|_, config| config.sign_in.guests = true));
+    let guests = Signer::for_guests(&WorldKeys::load(&world.cluster.keys()).unwrap());
+    let expiring = guests.sign("1-a", Duration::from_secs(600));
+    let game = world.connect(0, &expiring).unwrap();
+    let web = world.stranger(0).with_token(&expiring);
+    let answer: Value = web.post("/v1/guest/renew", &json!({})).unwrap();
+    for renewed in [game.client().token(), answer["token"].as_str().unwrap()] {
+        assert_ne!(renewed, expiring);
+        let again = world.connect(1, renewed).unwrap();
+        assert_eq!(again.client().identity(), Some(guests.identity("1-a")));
+    }
+    let player = world.player(0, "ann").post("/v1/guest/renew", &json!({}));
+    assert_eq!(refusal(player).0, 400);
+}

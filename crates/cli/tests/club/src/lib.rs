@@ -1,0 +1,52 @@
+//! A club whose hooks keep a list of who is inside, in a table and in a static.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+use worldkeep_module::prelude::*;
+
+static ARRIVALS: AtomicU32 = AtomicU32::new(0);
+
+#[table(public)]
+pub struct Inside {
+    #[key]
+    pub who: Identity,
+}
+
+#[table]
+pub struct Banned {
+    #[key]
+    pub who: Identity,
+}
+
+#[call(admin)]
+pub fn ban(cx: &Context, who: Identity) {
+    cx.insert(&Banned { who });
+}
+
+#[call(admin)]
+pub fn kick(cx: &Context, who: Identity, reason: String) {
+    cx.end_sessions(who, &reason);
+}
+
+#[call]
+pub fn arrivals(_: &Context) -> Result<u32> {
+    Ok(ARRIVALS.load(Ordering::Relaxed))
+}
+
+fn enter(cx: &Context) -> Result<()> {
+    ensure!(!cx.contains::<Banned>(&cx.caller()), "you are banned");
+    cx.insert(&Inside { who: cx.caller() });
+    ARRIVALS.fetch_add(1, Ordering::Relaxed);
+    Ok(())
+}
+
+fn leave(cx: &Context) -> Result<()> {
+    cx.delete::<Inside>(&cx.caller());
+    Ok(())
+}
+
+module! {
+    tables: [Inside, Banned],
+    calls: [Ban, Kick, Arrivals],
+    connect: enter,
+    disconnect: leave,
+}
