@@ -11,7 +11,7 @@ use crate::{Module, PIECE_BYTES_MAX, Stream, World};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use worldkeep_schema::{Codec, DecodeError, Offset, Reader, Schema, TableId, TableKind};
+use worldkeep_schema::{Codec, DecodeError, Reader, Schema, TableId, TableKind};
 use worldkeep_store::{CaptureId, Table};
 
 /// Covers the records too. Each version only adds to the one before, so all are read alike.
@@ -283,12 +283,6 @@ impl ImageChecker {
     pub fn finish(&self) -> Result<(), ImageError> {
         (self.loader.complete.then_some(())).ok_or(ImageError::Incomplete)
     }
-}
-
-/// The offset that an image is of, if this is its first chunk.
-pub fn image_offset(chunk: &[u8]) -> Option<Offset> {
-    let start: (u8, u32, Position) = Codec::decode(&mut Reader::new(chunk)).ok()?;
-    (start.0 == HEADER && VERSIONS_READ.contains(&start.1)).then_some(start.2.offset)
 }
 
 fn load_header(reader: &mut Reader<'_>) -> Result<World, ImageError> {

@@ -31,7 +31,7 @@ mod world;
 pub use applied::{Applied, Change, Published};
 pub use ending::Ending;
 pub use found::{Found, Hints, RowPlace};
-pub use image::{ImageChecker, ImageError, ImageId, ImageLoader, image_offset};
+pub use image::{ImageChecker, ImageError, ImageId, ImageLoader};
 pub use input::{Attachment, CallInput, Input, Receipt, Seen};
 pub use kept::write_kept;
 pub use prefetch::Prefetcher;
