@@ -9,6 +9,7 @@
 
 use crate::catalog::{Catalog, Target};
 use crate::{Finished, Intent, Reason, Saved, SavedCall, SavedRequest, Ticket};
+use std::cell::Cell;
 use std::collections::VecDeque;
 use worldkeep_protocol::{
     Action, ClientMessage, HistoryMark, Request, Resume, Welcome, WelcomeExtension,
@@ -42,6 +43,8 @@ struct Pending {
     /// The token that it was made under was replaced before any node had said whose it was.
     owner_unknown: bool,
     may_have_run: bool,
+    /// A save has it under its number, so its types must stay those of the save.
+    saved: Cell<bool>,
     /// The outcome under its number is another request's.
     id_taken: bool,
     intent: Intent,
@@ -118,6 +121,7 @@ impl Calls {
             owner: self.identity,
             owner_unknown: false,
             may_have_run: false,
+            saved: Cell::new(false),
             id_taken: false,
             intent: Intent::Run,
             work,
@@ -260,6 +264,12 @@ impl Calls {
             return None;
         }
         self.sent += 1;
+        if let (Work::Call { target, arguments }, Some(catalog)) = (&mut call.work, catalog)
+            && !call.may_have_run
+            && !call.saved.get()
+        {
+            catalog.adapt(target, arguments);
+        }
         call.may_have_run = true;
         let action = match (call.intent, &call.work) {
             (Intent::Run, Work::Call { target, arguments }) => Action::Call {
@@ -361,6 +371,7 @@ impl Pending {
     }
 
     fn save(&self) -> SavedRequest {
+        self.saved.set(self.sequence.is_some());
         let call = match &self.work {
             Work::Call { target, arguments } => Some(SavedCall {
                 name: target.name().into(),
@@ -392,6 +403,7 @@ impl Pending {
             owner: None,
             owner_unknown: false,
             may_have_run: sequence.is_some(),
+            saved: Cell::new(true),
             id_taken: false,
             intent: match (sequence, saved.intent) {
                 (None, Intent::Run) => Intent::ReportUnknown,

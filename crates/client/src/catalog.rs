@@ -2,9 +2,10 @@
 
 use crate::cache::types_agree;
 use std::any::TypeId;
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
-use worldkeep_schema::{Call, CallDef, CallId, Outcome, Schema, Type, Typed};
+use worldkeep_schema::{Call, CallDef, CallId, Schema, Type, Typed};
 
 pub(crate) struct Catalog {
     pub hash: u64,
@@ -63,21 +64,25 @@ impl Target {
         }
     }
 
-    /// Whether `C`'s types read this call's result as the value that it is.
-    pub fn is_read_by<C: Call>(&self, outcome: &Outcome) -> bool {
+    /// This call's value or error as bytes of `C`'s types, unless they lack it.
+    pub fn result_for<'a, C: Call>(
+        &self,
+        bytes: &'a [u8],
+        is_error: bool,
+    ) -> Option<Cow<'a, [u8]>> {
         if let Target::Typed { signature, .. } = self
             && std::ptr::fn_addr_eq(*signature, signature_of::<C> as fn() -> [Type; 3])
         {
-            return true;
+            return Some(bytes.into());
         }
         let [_, value, error] = self.signature();
-        let (made_with, read_with, bytes) = match outcome {
-            Outcome::Committed { value: bytes, .. } => (value, C::Value::ty(), bytes),
-            Outcome::Rejected(bytes) => (error, C::Error::ty(), bytes),
-            Outcome::Failed(_) | Outcome::Refused(_) => return true,
+        let (made_with, read_with) = match is_error {
+            false => (value, C::Value::ty()),
+            true => (error, C::Error::ty()),
         };
         // The world's type may have been wider than either, with other variants at its end.
-        types_agree(&made_with, &read_with) && made_with.check(bytes).is_ok()
+        let converted = || made_with.convert_bytes(&read_with, bytes).ok();
+        (made_with.agrees_with(&read_with).then(converted)?).map(Cow::Owned)
     }
 }
 
@@ -111,6 +116,25 @@ impl Catalog {
             known.fitting_type.get_or_init(|| rust_type);
         }
         fits.then_some(call.id)
+    }
+
+    /// Gives a call the world's types, if they differ from its own by a widening that changes the
+    /// bytes, and its arguments fit. Its outcome, and a save, then name the types that it ran with.
+    pub fn adapt(&self, target: &mut Target, arguments: &mut Vec<u8>) {
+        // Whoever calls by name reads the outcome's bytes with the types that they gave.
+        if matches!(target, Target::Named(_)) || self.resolve(target).is_some() {
+            return;
+        }
+        let Some(known) = self.calls.get(target.name()) else {
+            return;
+        };
+        let adapted = Target::defined_by(&self.schema.calls[known.position]);
+        let (ours, theirs) = (target.signature(), adapted.signature());
+        if (ours.iter().zip(&theirs)).all(|(ours, theirs)| ours.agrees_with(theirs))
+            && let Ok(converted) = ours[0].convert_bytes(&theirs[0], arguments)
+        {
+            (*target, *arguments) = (adapted, converted);
+        }
     }
 }
 

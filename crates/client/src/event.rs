@@ -3,6 +3,7 @@
 use crate::cache::{DynamicTable, decode_rows};
 use crate::catalog::Target;
 use crate::{CallError, Changes, DynamicRow, Reason};
+use std::borrow::Cow;
 use worldkeep_protocol::{Found, QueryError, QueryId, Rows, TableShape};
 use worldkeep_schema::{Call, Codec, DecodeError, Offset, Outcome, RequestId, Row};
 
@@ -103,21 +104,27 @@ impl Finished {
     /// The outcome in the types of `C`, which must be the call that was made. If it was made with
     /// types that `C` does not fit, its value or error is [`CallError::Undecodable`].
     pub fn result<C: Call>(&self) -> Result<C::Value, CallError<C::Error>> {
-        if let Some(outcome @ (Outcome::Committed { .. } | Outcome::Rejected(_))) = &self.outcome
-            && !(self.target.as_ref()).is_some_and(|target| target.is_read_by::<C>(outcome))
-        {
-            return Err(CallError::Undecodable(DecodeError::OtherType));
-        }
-        self.decode()
+        self.decode_with(|bytes, is_error| self.target.as_ref()?.result_for::<C>(bytes, is_error))
     }
 
     pub(crate) fn decode<V: Codec, E: Codec>(&self) -> Result<V, CallError<E>> {
+        self.decode_with(|bytes, _| Some(bytes.into()))
+    }
+
+    /// `convert` gets the value or the error, and whether it is the error.
+    fn decode_with<'a, V: Codec, E: Codec>(
+        &'a self,
+        convert: impl Fn(&'a [u8], bool) -> Option<Cow<'a, [u8]>>,
+    ) -> Result<V, CallError<E>> {
+        let other_type = CallError::Undecodable(DecodeError::OtherType);
         match self.outcome.as_ref() {
             Some(Outcome::Committed { value, .. }) => {
-                V::from_bytes(value).map_err(CallError::Undecodable)
+                V::from_bytes(&convert(value, false).ok_or(other_type)?)
+                    .map_err(CallError::Undecodable)
             }
             Some(Outcome::Rejected(error)) => {
-                Err(E::from_bytes(error).map_or_else(CallError::Undecodable, CallError::Rejected))
+                let error = E::from_bytes(&convert(error, true).ok_or(other_type)?);
+                Err(error.map_or_else(CallError::Undecodable, CallError::Rejected))
             }
             Some(Outcome::Failed(message)) => Err(CallError::Failed(message.clone())),
             Some(Outcome::Refused(refusal)) => Err(CallError::Refused(refusal.clone())),

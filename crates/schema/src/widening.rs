@@ -43,6 +43,13 @@ impl Type {
         }
     }
 
+    /// As [`Type::convert`], for one value that fills `bytes`.
+    pub fn convert_bytes(&self, to: &Type, bytes: &[u8]) -> Result<Vec<u8>, DecodeError> {
+        let (mut reader, mut out) = (Reader::new(bytes), Vec::new());
+        self.convert(to, &mut reader, &mut out)?;
+        reader.finish().map(|()| out)
+    }
+
     /// Reads a value of this type and writes it as `to`, with which this type must
     /// [agree](Type::agrees_with). Fails if `to` has no such value.
     pub fn convert(

@@ -17,7 +17,7 @@ import { broken, type ConnectionError, type Outcome } from "./errors.js";
 import type * as wire from "./protocol.js";
 import { REQUESTS_IN_FLIGHT_MAX } from "./protocol.js";
 import { type Intent, type Saved, writeSave } from "./saved.js";
-import { typesAgree } from "./types.js";
+import { convert, encodeAlike } from "./widening.js";
 
 /** No module has this call, so the world refuses it, and that refusal is the request's fence. */
 const NO_SUCH_CALL = 0xffff_ffff;
@@ -59,6 +59,8 @@ class Pending implements PendingCall {
   /** The token that it was made under was replaced before any node had said whose it was. */
   ownerUnknown = false;
   mayHaveRun = false;
+  /** A save has it under its number, so its types must stay those of the save. */
+  saved = false;
   /** It comes from a save, so nobody holds its promise. */
   restored = false;
   /** The outcome under its number is another request's. */
@@ -68,8 +70,8 @@ class Pending implements PendingCall {
   readonly finished = this.done.promise;
 
   constructor(
-    readonly definition: CallDef,
-    readonly work: Work,
+    public definition: CallDef,
+    public work: Work,
     readonly label: number,
   ) {}
 
@@ -159,6 +161,7 @@ export class Calls {
   push(definition: CallDef, work: Work, label: number): PendingCall {
     const call = new Pending(definition, work, label);
     call.owner = this.identity;
+    this.adapt(call);
     if (this.stream && this.nextSequence && !this.isLeaving) {
       call.assign(this.stream.stream, this.nextSequence++, this.epoch);
     }
@@ -167,6 +170,7 @@ export class Calls {
   }
 
   save(history: wire.HistoryMark | null): string {
+    for (const call of this.pending) call.saved = call.sequence !== null;
     const requests = this.pending.map(({ sequence, label, work, definition, mark, intent }) => {
       const { name, signature } = definition;
       const call = work && "arguments" in work ? { name, signature, ...work } : null;
@@ -248,6 +252,7 @@ export class Calls {
     const call = this.pending[this.sent];
     if (!call?.sequence || call.sequence > acknowledged + REQUESTS_IN_FLIGHT_MAX) return undefined;
     this.sent++;
+    if (!call.mayHaveRun && !call.saved) this.adapt(call);
     call.mayHaveRun = true;
     const { sequence, mark } = call;
     const value = { sequence, acknowledged, action: this.action(call) };
@@ -261,6 +266,29 @@ export class Calls {
     return { tag: "Call", value: { call: this.resolve(definition), arguments: work.arguments } };
   }
 
+  /** The call under the world's types, if they differ by a widening that changes the bytes. */
+  adapted(definition: CallDef): CallDef {
+    if (this.resolve(definition) !== NO_SUCH_CALL) return definition;
+    const call = this.schema?.calls.find((call) => call.name === definition.name);
+    return (call && definition.across(call.parameters, call.value, call.error)) ?? definition;
+  }
+
+  /** Its outcome, and a save, then name the types that it ran with. */
+  private adapt(call: Pending): void {
+    const { definition, work } = call;
+    const adapted = this.adapted(definition);
+    if (adapted === definition || !work || !("arguments" in work)) return;
+    try {
+      call.work = {
+        arguments: convert(definition.signature[0], adapted.signature[0], work.arguments),
+      };
+      call.definition = adapted;
+    } catch (error) {
+      // Arguments that do not fit leave it a call that the world does not have.
+      if (!(error instanceof DecodeError)) throw error;
+    }
+  }
+
   /** Done for each attempt, since a publish may come between two. */
   resolve(definition: CallDef): number {
     let id = this.ids.get(definition);
@@ -269,9 +297,9 @@ export class Calls {
       const call = this.schema?.calls.find((call) => call.name === definition.name);
       const fits =
         call &&
-        typesAgree({ struct: call.parameters }, takes) &&
-        typesAgree(call.value, value) &&
-        typesAgree(call.error, error);
+        encodeAlike({ struct: call.parameters }, takes) &&
+        encodeAlike(call.value, value) &&
+        encodeAlike(call.error, error);
       id = fits ? call.id : NO_SUCH_CALL;
       this.ids.set(definition, id);
     }

@@ -211,10 +211,11 @@ export class Client {
   /** Asks about any request of this identity. Without `call`, its result stays encoded. */
   lookup(request: wire.RequestId): Promise<Found<Uint8Array, Uint8Array>>;
   lookup<A, V, E>(request: wire.RequestId, call: CallDef<A, V, E>): Promise<Found<V, E>>;
-  async lookup(request: wire.RequestId, call?: CallDef): Promise<Found<unknown, unknown>> {
+  async lookup(request: wire.RequestId, given?: CallDef): Promise<Found<unknown, unknown>> {
     const answer = await this.ask<"ExtendedFound">({ tag: "ExtendedLookup", value: request });
     const { found } = answer;
     if (found.tag !== "Outcome") return { kind: found.tag === "Gone" ? "gone" : "pending" };
+    const call = given && answer.mark !== 0n ? this.state.calls.adapted(given) : given;
     // An outcome from release 0.1.0 has no mark, and does not name its call.
     if (call && answer.mark !== 0n && answer.call !== this.state.calls.resolve(call)) {
       return decodeOutcome(found.value, { value: OTHER_TYPES, error: OTHER_TYPES });

@@ -58,36 +58,6 @@ function codecsFor(fields: readonly Field[]): c.Fields {
   return fields.map(([name, type]) => [name, codecFor(type)]);
 }
 
-const WIDER: Partial<Record<Scalar, readonly Type[]>> = {
-  u16: ["u32", "u64"],
-  u32: ["u64"],
-  i16: ["i32", "i64"],
-  i32: ["i64"],
-};
-
-/** Whether every value of `older` is, byte for byte, the same value of `newer`. */
-function reads(newer: Type, older: Type): boolean {
-  if (typeof older === "string") return newer === older || WIDER[older]?.includes(newer) === true;
-  if (typeof newer === "string") return false;
-  if ("option" in older) return "option" in newer && reads(newer.option, older.option);
-  if ("list" in older) return "list" in newer && reads(newer.list, older.list);
-  if ("enum" in older) return "enum" in newer && fieldsRead(newer.enum, older.enum);
-  const sameLength = "struct" in newer && newer.struct.length === older.struct.length;
-  return sameLength && fieldsRead(newer.struct, older.struct);
-}
-
-function fieldsRead(newer: readonly Field[], older: readonly Field[]): boolean {
-  return older.every(([name, type], at) => newer[at]?.[0] === name && reads(newer[at][1], type));
-}
-
-/**
- * Whether two types encode alike, but for the width of integers and variants at an enum's end.
- * A value that the narrower type cannot hold fails when it is decoded.
- */
-export function typesAgree(left: Type, right: Type): boolean {
-  return reads(left, right) || reads(right, left);
-}
-
 const nested = c.lazy(() => typeCodec);
 export const fieldsCodec: c.Codec<readonly Field[]> = c.list(c.tuple(c.string, nested));
 /** A struct's or an enum's own name matters only to generated code. */

@@ -19,24 +19,30 @@ function elementOf(type: Type): Type | undefined {
   return typeof type === "object" && "list" in type ? type.list : undefined;
 }
 
-function grewFrom(newer: Type, older: Type): boolean {
+function grewFrom(newer: Type, older: Type, sameBytes: boolean): boolean {
+  const grew = (inner: Type, old: Type) => grewFrom(inner, old, sameBytes);
+  const fieldsGrew = (fields: readonly Field[], old: readonly Field[]) =>
+    old.every(([name, type], at) => fields[at]?.[0] === name && grew(fields[at][1], type));
   const [newElement, oldElement] = [elementOf(newer), elementOf(older)];
-  if (newElement && oldElement) return grewFrom(newElement, oldElement);
+  if (newElement && oldElement) return grew(newElement, oldElement);
+  // An 8-bit integer is one plain byte, and the wider ones are varints.
+  if (sameBytes && (older === "u8" || older === "i8")) return newer === older;
   if (typeof older === "string") return newer === older || WIDER[older]?.includes(newer) === true;
   if (typeof newer === "string" || "list" in older) return false;
-  if ("option" in older) return "option" in newer && grewFrom(newer.option, older.option);
+  if ("option" in older) return "option" in newer && grew(newer.option, older.option);
   if ("enum" in older) return "enum" in newer && fieldsGrew(newer.enum, older.enum);
   const sameLength = "struct" in newer && newer.struct.length === older.struct.length;
   return sameLength && fieldsGrew(newer.struct, older.struct);
 }
 
-function fieldsGrew(newer: readonly Field[], older: readonly Field[]): boolean {
-  return older.every(([name, type], at) => newer[at]?.[0] === name && grewFrom(newer[at][1], type));
-}
-
 /** Whether one of the two types is the other, grown, so that `convert` takes them. */
 export function typesAgree(left: Type, right: Type): boolean {
-  return grewFrom(left, right) || grewFrom(right, left);
+  return grewFrom(left, right, false) || grewFrom(right, left, false);
+}
+
+/** Whether they agree, and a value that both types have is the same bytes in each. */
+export function encodeAlike(left: Type, right: Type): boolean {
+  return grewFrom(left, right, true) || grewFrom(right, left, true);
 }
 
 /** Reads a value as `from` and writes it as `to`. Throws a `DecodeError` if `to` has no such value. */

@@ -254,3 +254,21 @@ test("a burst is applied as whole transactions within a frame's budget", async (
   assert.deepEqual(offsets, [11, 12, 13, 14, 15, 16, 17, 18, 19, 20]);
   assert.deepEqual(endings, ["node"], "the node's reason comes before the socket's end");
 });
+
+test("a call with 8-bit integers is converted for a world with wider ones", async (context) => {
+  const { socket, client } = await live(context);
+  const small = new CallDef<{ tiles: Uint8Array }, number>("lay", [["tiles", "bytes"]], "i8", "i8");
+  const parameters = [["tiles", { list: "u16" }]] as const;
+  const access = { tag: "Anyone" } as const;
+  const calls = [{ id: 7, name: "lay", parameters, value: "i64", error: "i8", access }] as const;
+  const schema = { tables: [], calls };
+  socket.receive(new Frame(10).message({ tag: "Schema", value: { hash: 9n, schema } }));
+  const result = client.call(small, { tiles: Uint8Array.of(200) });
+  await new Promise(setImmediate);
+  const sent = socket.sent.at(-1);
+  assert(sent?.tag === "Request");
+  assert.deepEqual(sent.value.action.value, { call: 7, arguments: Uint8Array.of(1, 200, 1) });
+  const value = { offset: 10, value: Uint8Array.of(5) };
+  socket.receive(new Frame(10).outcome(1, { tag: "Committed", value }));
+  assert.equal(await result, -3);
+});

@@ -311,10 +311,13 @@ impl Client {
 
     fn push_call(
         &mut self,
-        target: Target,
-        arguments: Vec<u8>,
+        mut target: Target,
+        mut arguments: Vec<u8>,
         label: u64,
     ) -> Result<Ticket, Error> {
+        if let Some(catalog) = &self.rest.catalog {
+            catalog.adapt(&mut target, &mut arguments);
+        }
         Error::check_size("the arguments", arguments.len(), ARGUMENT_BYTES_MAX)?;
         self.push_request(Work::Call { target, arguments }, label)
     }

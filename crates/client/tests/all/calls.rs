@@ -3,7 +3,9 @@
 use crate::frames::{Frame, welcome};
 use crate::harness::{Harness, Pay, config, heroes, schema};
 use worldkeep_client::protocol::{Action, ClientMessage, ServerMessage};
-use worldkeep_client::schema::{CallId, Codec, Offset, Outcome, Refusal, StreamId, Type};
+use worldkeep_client::schema::{
+    Call, CallId, Codec, Offset, Outcome, Refusal, StreamId, Type, Typed,
+};
 use worldkeep_client::{CloseReason, Error, Reason, Saved, Ticket};
 
 fn pay(harness: &mut Harness, count: u32) -> Vec<Ticket> {
@@ -189,4 +191,37 @@ fn an_outcome_that_is_early_or_for_no_call_is_refused() {
         assert!(matches!(&harness.seen.endings[..], [Reason::Protocol(_)]));
         assert_eq!(finished(&harness), []);
     }
+}
+
+#[derive(Codec, Typed)]
+struct SmallPay {
+    amount: u8,
+}
+
+impl Call for SmallPay {
+    const NAME: &'static str = "pay";
+    type Value = i8;
+    type Error = String;
+}
+
+#[test]
+fn a_call_with_8_bit_integers_is_converted_for_a_world_with_wider_ones() {
+    let mut harness = Harness::live(config());
+    let mut wider = schema(8, Type::U16);
+    if let ServerMessage::Schema { schema, .. } = &mut wider {
+        schema.calls[0].value = Type::I16;
+    }
+    harness.client.call(&SmallPay { amount: 200 }).unwrap();
+    harness.receive(Frame::from(10).message(wider));
+    harness.client.call(&SmallPay { amount: 200 }).unwrap();
+    let (call, arguments) = (CallId(8), 200u16.to_bytes());
+    let sent = Action::Call { call, arguments };
+    assert_eq!(requests(&mut harness), [(1, sent.clone()), (2, sent)]);
+    for (sequence, value) in [(1, -3i16), (2, 300)] {
+        let (offset, value) = (Offset(10), value.to_bytes());
+        harness.receive(Frame::from(10).outcome(sequence, Outcome::Committed { offset, value }));
+    }
+    let results = harness.seen.finished.iter();
+    let results = Vec::from_iter(results.map(|call| call.result::<SmallPay>().ok()));
+    assert_eq!(results, [Some(-3), None]);
 }
