@@ -30,6 +30,11 @@ export interface ClientOptions {
   readonly nodes: readonly string[];
   /** A player's token or the administrator's key. Without one, the client is a new guest. */
   readonly token?: string | undefined;
+  /**
+   * Called when a node refuses the token, as when it has expired since the last connection. The
+   * client waits with its cache and its calls. It stops if this fails, or its answer is refused too.
+   */
+  readonly freshToken?: (() => string | Promise<string>) | undefined;
   /** Generated tables. Others are cached with whatever columns the world sends. */
   readonly tables?: readonly TableDef[] | Readonly<Record<string, TableDef>>;
   /** Whether the session counts as its identity being online. Default: true. */
@@ -86,10 +91,21 @@ export class Client {
       schema: null,
       resumable: false,
     };
+    const { freshToken } = options;
     this.pendingCallsMax = options.pendingCallsMax ?? 4096;
     this.dialer = new Dialer(options.nodes, options.preferredNode, options.retryDelayMaxMs ?? 2000);
     this.session = new Session(this.state, this.dialer, {
       presence: options.presence ?? true,
+      renewToken:
+        freshToken &&
+        (async () => {
+          const token = await freshToken();
+          // An empty token would make the player a new guest.
+          if (!token) throw new Error("`freshToken` gave no token");
+          return () => {
+            this.token = token;
+          };
+        }),
       silenceMaxMs: options.silenceMaxMs ?? 3 * wire.NODE_HEARTBEAT_MS,
       frameBudgetMs: options.frameBudgetMs,
       openSocket: options.openSocket ?? ((url) => new WebSocket(url)),
@@ -119,7 +135,7 @@ export class Client {
     return this.state.schema?.schema ?? null;
   }
 
-  /** After a guest's first welcome, the token to come back with. Set it to renew a token. */
+  /** The token to come back with. A guest gets a fresh one with each `connected` event. */
   get token(): string {
     return this.state.token;
   }

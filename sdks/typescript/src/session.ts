@@ -24,6 +24,8 @@ export type Status = "offline" | "connecting" | "live" | "closing" | "stopped";
 
 export interface SessionOptions {
   readonly presence: boolean;
+  /** Gets a fresh token, and resolves to the function that puts it to use. */
+  readonly renewToken: (() => Promise<() => void>) | undefined;
   readonly silenceMaxMs: number;
   readonly frameBudgetMs: number | undefined;
   readonly openSocket: (url: string) => Socket;
@@ -42,6 +44,8 @@ export class Session {
   private readonly pacer: Pacer | null;
   private closing = false;
   private flushQueued = false;
+  /** From asking for a fresh token until the client is live, so that it asks only once. */
+  private renewal: Promise<() => void> | null = null;
   private heardAt = 0;
   private sentAt = 0;
   /** The same by the time of day, which goes on while the machine sleeps. */
@@ -81,6 +85,7 @@ export class Session {
   reconnect(): void {
     this.stopReason = null;
     this.closing = false;
+    this.renewal = null;
     this.dialer.forgetFailures();
     if (this.socket)
       this.lose(new ConnectionError("dropped", "the program dropped the connection"));
@@ -199,7 +204,10 @@ export class Session {
       return true;
     }
     this.heardAt = performance.now();
-    if (this.status === "live") this.dialer.live();
+    if (this.status === "live") {
+      this.dialer.live();
+      this.renewal = null;
+    }
     this.flushSoon();
     return isDone;
   }
@@ -279,6 +287,11 @@ export class Session {
     else socket?.close();
 
     const { node } = this.dialer;
+    if (reason.close?.tag === "Unauthenticated" && this.options.renewToken && !this.renewal) {
+      void this.renew(this.options.renewToken(), reason);
+      this.state.events.emit("disconnected", { node, reason });
+      return;
+    }
     const recovery = this.recover(reason);
     if (this.stopReason) return;
     if (recovery === "stop") {
@@ -287,6 +300,19 @@ export class Session {
     }
     this.after(this.dialer.lost(recovery === "elsewhere"), () => this.connect());
     this.state.events.emit("disconnected", { node, reason });
+  }
+
+  private async renew(renewal: Promise<() => void>, refusal: ConnectionError): Promise<void> {
+    this.renewal = renewal;
+    clearTimeout(this.timer);
+    const useToken = await renewal.catch((error: unknown) => {
+      refusal.cause = error;
+      return null;
+    });
+    if (this.renewal !== renewal || this.stopReason) return;
+    if (!useToken) return this.stop(refusal);
+    useToken();
+    this.connect();
   }
 
   private stop(reason: ConnectionError): void {
