@@ -25,7 +25,7 @@ numeric_id! {
     TableId(u16);
     /// Stays the same across publishes, unless the call's signature changes.
     CallId(u32);
-    /// Issued through the log, from 1, and never reused.
+    /// Issued through the log, in rising order, and never reused. Each term skips many.
     StreamId(u64);
 }
 

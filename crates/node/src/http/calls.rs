@@ -303,7 +303,10 @@ fn out_of_order(id: RequestId, next: RequestId) -> HttpError {
     HttpError::new(
         StatusCode::CONFLICT,
         "out_of_order",
-        format!("request {id} cannot run before {next}"),
+        format!(
+            "request {id} cannot run before {next}; if {next} has had an outcome, the world has \
+             gone back to a backup or a snapshot, so do not give that ID to another call"
+        ),
     )
     .with("next_request_id", next.to_string())
 }

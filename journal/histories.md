@@ -1,0 +1,31 @@
+# Telling two histories apart
+
+**Problem.** With all disks put back to a snapshot, terms, indexes, offsets and stream IDs all came round again. A running
+edge joined the two histories, a client resumed into the wrong one, and a restored world reported a stored request ID as
+committed when its holder had never sent it.
+
+| Option | Result |
+| --- | --- |
+| Log a random ID in each term's first entry | The first plan, and only reasoned about. A voter keeps only terms and indexes in memory, so the IDs would need their own list in the log's index, in checkpoints and in every message that names a position. |
+| Have an edge fetch its last entry again and compare the bytes | Only reasoned about. A term's first entry is empty in every history. |
+| Put the random bits in the term's number | Chosen. Every comparison of positions then proves the history, and no stored format changes. raft-rs stands in the next term, so we redraw it before its requests for votes leave. |
+
+Two candidates of one round now have different terms, so the higher can depose the lower where it used to lose to it.
+The pre-vote and giving way keep that rare; we did not count it.
+
+**Clients** name a term and an offset, and are told of each new term. We looked for a rule that needs nothing of the
+client, from what the log says of its stream. Each had a hole: the Welcome that replaces a doubtful cache can be lost, and
+a snapshot can keep entries that the erased history dropped in a failover. So a plain `Hello` is replayed to only on a
+stream of the latest term, and pays for that with snapshots after a failover.
+
+**Stream IDs** jump by up to 2³⁶ at each term. An ID then takes about 6 bytes in each request's record, where 100,000
+streams took 3. We did not measure what that costs. A short ID in records and a long one for clients would save it, but
+needs a mapping wherever a request ID leaves or enters a node.
+
+**A wrong guess.** One voter's disk from the erased history, with a later term, was first to be caught by the restart rule,
+from the others' answers. Its test showed that its claims to seats had sent both running voters back to recovery before
+they answered. So the running voters screen such a disk before they learn anything from it.
+
+The simulator puts all disks back in mid-storm. Within 500 seeds it fails if the edge does not compare positions (seed 3
+then), or if a client's mark is ignored (seed 3). Its own first failure was its fault: it emptied the one disk whose
+snapshot held the last entry.

@@ -1,0 +1,20 @@
+# World time from three clocks
+
+**Problem.** World time followed the primary's wall clock and never went back. A primary that was a year ahead for 2 s
+left the world a year ahead for good, and fired every timer. After a failover, timers were late by as much as the new
+primary's clock was behind.
+
+| Option | Result |
+| --- | --- |
+| Refuse a large jump | Only reasoned about. Real downtime is a large jump too. |
+| Carry the time in heartbeats | The first plan. Standbys send each other none, and a late heartbeat looks like a clock that is behind. |
+| Take the middle of each round trip | Only reasoned about. An uneven round trip puts world time ahead of every clock. |
+| Ask for each clock, and keep the range that it must lie in | Chosen. A voter takes its own clock wherever the range allows, so a test with voters 30 ms apart finds no lateness. |
+
+We expected to need a tolerance for when two clocks agree, and did not. World time is at least what two clocks have
+reached, and slows while it is beyond what two have. With three clocks both bounds are the middle one. With two they are
+the two clocks, and between them world time goes by elapsed time.
+
+With a clock shifted by a year for 2 s in a real cluster, world time stayed right and none of 1,000 timers fired. The
+simulator fails at once if a primary trusts its own clock (seed 8 then). It does not check the time after a jump of a
+monotonic clock, which looks the same as a pause.
