@@ -107,6 +107,7 @@ impl Finished {
         self.decode_with(|bytes, is_error| self.target.as_ref()?.result_for::<C>(bytes, is_error))
     }
 
+    #[cfg(feature = "net")]
     pub(crate) fn decode<V: Codec, E: Codec>(&self) -> Result<V, CallError<E>> {
         self.decode_with(|bytes, _| Some(bytes.into()))
     }
