@@ -16,5 +16,7 @@ reached, and slows while it is beyond what two have. With three clocks both boun
 the two clocks, and between them world time goes by elapsed time.
 
 With a clock shifted by a year for 2 s in a real cluster, world time stayed right and none of 1,000 timers fired. The
-simulator fails at once if a primary trusts its own clock (seed 8 then). It does not check the time after a jump of a
-monotonic clock, which looks the same as a pause.
+simulator fails at once if a primary trusts its own clock (seed 8 then).
+
+At first elapsed time counted in full, which let one machine's monotonic clock move the world. A jump of it looks the same as
+a pause, so a long step now counts for 1 s, and the rest passes once two clocks show it.

@@ -4,41 +4,52 @@
 //! to a time that two have reached, and runs a little slow while it is ahead of two. Standbys keep
 //! it too, so a new primary goes on from where the old one would be.
 
+use std::time::Duration;
 use worldkeep_cluster::TimeBounds;
 use worldkeep_schema::{Moment, Timestamp};
 
 /// While it is ahead of two clocks, world time loses one part in this many.
 const SLEW: u32 = 16;
+/// A longer step of the monotonic clock may be a pause or a fault, which only other clocks can tell.
+const STEP_MAX: Duration = Duration::from_secs(1);
 
+/// It must be read more often than [`STEP_MAX`], as the arrival of bounds sees to.
 #[derive(Default)]
 pub(crate) struct WorldClock {
-    /// The last time that was set, and when.
-    base: (Moment, Timestamp),
-    bounds: Option<TimeBounds>,
+    read_at: Moment,
+    /// The time when the bounds last changed or the log was ahead, and how much has elapsed since.
+    base: Timestamp,
+    elapsed: Duration,
+    /// The earliest and the latest time that two clocks allow, as of `read_at`.
+    bounds: Option<(Timestamp, Timestamp)>,
 }
 
 impl WorldClock {
-    pub fn read(&self, now: Moment) -> Timestamp {
-        let passed = now.since(self.base.0);
-        let elapsed = self.base.1 + passed;
-        let Some(bounds) = self.bounds else {
-            return elapsed;
+    pub fn read(&mut self, now: Moment) -> Timestamp {
+        let step = now.since(self.read_at).min(STEP_MAX);
+        self.read_at = self.read_at.max(now);
+        self.elapsed += step;
+        let steady = self.base + self.elapsed;
+        let Some((earliest, latest)) = &mut self.bounds else {
+            return steady;
         };
-        let age = now.since(bounds.at);
-        let slowed = self.base.1 + (passed - passed / SLEW);
-        let least = slowed.max(bounds.earliest + age);
-        elapsed.min(bounds.latest + age).max(least)
+        (*earliest, *latest) = (*earliest + step, *latest + step);
+        let slowed = steady - self.elapsed / SLEW;
+        steady.min(*latest).max(slowed).max(*earliest)
     }
 
     pub fn set_bounds(&mut self, now: Moment, bounds: Option<TimeBounds>) {
-        self.base = (now, self.read(now));
-        self.bounds = bounds;
+        (self.base, self.elapsed) = (self.read(now), Duration::ZERO);
+        self.bounds = bounds.map(|bounds| {
+            let age = now.since(bounds.at).min(STEP_MAX);
+            (bounds.earliest + age, bounds.latest + age)
+        });
     }
 
     /// Takes note of a time that is in the log.
     pub fn reach(&mut self, now: Moment, time: Timestamp) {
         if time > self.read(now) {
-            self.base = (now, time);
+            (self.base, self.elapsed) = (time, Duration::ZERO);
         }
     }
 }
@@ -55,7 +66,14 @@ mod tests {
         Timestamp(seconds * 1_000_000)
     }
 
+    /// Reads it every second until then.
+    fn run(clock: &mut WorldClock, until: u64) -> Timestamp {
+        (0..until).for_each(|second| _ = clock.read(at(second)));
+        clock.read(at(until))
+    }
+
     fn vouch(clock: &mut WorldClock, now: u64, earliest: i64, latest: i64) {
+        run(clock, now);
         let (at, earliest, latest) = (at(now), time(earliest), time(latest));
         let bounds = TimeBounds {
             at,
@@ -80,8 +98,9 @@ mod tests {
         vouch(&mut clock, 0, 1_000, 1_000);
         vouch(&mut clock, 16, 7, 1_016);
         vouch(&mut clock, 32, 1_032, 9_999);
+        run(&mut clock, 48);
         clock.set_bounds(at(48), None);
-        assert_eq!(clock.read(at(64)), time(1_064));
+        assert_eq!(run(&mut clock, 64), time(1_064));
     }
 
     #[test]
@@ -89,7 +108,16 @@ mod tests {
         let mut clock = WorldClock::default();
         vouch(&mut clock, 0, 1_000, 1_000);
         vouch(&mut clock, 0, 998, 998);
-        let read = [0, 16, 32, 48].map(|now| clock.read(at(now)));
+        let read = [0, 16, 32, 48].map(|now| run(&mut clock, now));
         assert_eq!(read, [1_000, 1_015, 1_030, 1_046].map(time));
+    }
+
+    #[test]
+    fn a_jump_of_the_monotonic_clock_counts_only_if_two_clocks_show_a_pause() {
+        let mut clock = WorldClock::default();
+        vouch(&mut clock, 0, 1_000, 1_000);
+        assert_eq!(clock.read(at(600)), time(1_001));
+        vouch(&mut clock, 600, 1_600, 1_600);
+        assert_eq!(clock.read(at(600)), time(1_600));
     }
 }

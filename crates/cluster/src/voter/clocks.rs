@@ -37,6 +37,10 @@ struct Reading {
 }
 
 impl Reading {
+    fn lasts(&self, now: Moment) -> bool {
+        now.since(self.asked_at) < READING_LASTS
+    }
+
     /// The least and the most that the peer's clock can show at `now`.
     fn range(&self, now: Moment) -> (Timestamp, Timestamp) {
         let [least, most] = [self.answered_at, self.asked_at].map(|at| self.wall + now.since(at));
@@ -50,9 +54,10 @@ impl Clocks {
         self.has_told_bounds
     }
 
-    /// Notes any message from a voter. One that has just come up is read at once.
+    /// Notes any message from a voter. One whose reading is missing or has run out is read at once.
     pub fn heard(&mut self, cx: &mut Context, voter: VoterId) {
-        let period = match self.readings.contains_key(&voter) {
+        let now = cx.clock().now;
+        let period = match (self.readings.get(&voter)).is_some_and(|known| known.lasts(now)) {
             true => READING_PERIOD,
             false => cx.tuning.heartbeat,
         };
@@ -83,7 +88,7 @@ impl Clocks {
             return;
         }
         let clock = cx.clock();
-        (self.readings).retain(|_, reading| clock.now.since(reading.asked_at) < READING_LASTS);
+        (self.readings).retain(|_, reading| reading.lasts(clock.now));
         let bounds = self.bounds(clock);
         self.has_told_bounds |= bounds.is_some();
         cx.emit(Effect::Time(bounds));

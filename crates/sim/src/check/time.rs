@@ -8,26 +8,38 @@ use super::{Verdict, check};
 
 /// A good clock's skew, and what a slow answer can add to its reading.
 const ERROR_MAX: Duration = Duration::from_millis(400);
+/// What one jump of a monotonic clock can add: as much as a reading lasts, and the writer's step.
+const JUMP_ERROR_MAX: Duration = Duration::from_secs(3);
 
 /// Follows what one voter's writer knows of the time.
 #[derive(Default)]
 pub(crate) struct TimeCheck {
-    /// Until two good clocks have been read, it cannot know how long the world was down.
-    knows_time: bool,
+    /// When it was last told of two good clocks. Before that it cannot know how long it was down.
+    vouched_at: Option<Timestamp>,
+    /// Nor can it know how long it was paused.
+    pub was_paused: bool,
 }
 
 impl TimeCheck {
     pub fn vouched_for(&mut self, earliest: Timestamp, true_time: Timestamp) {
-        self.knows_time |= true_time.since(earliest) <= ERROR_MAX / 2;
+        if true_time.since(earliest) <= ERROR_MAX / 2 {
+            self.vouched_at = Some(true_time);
+        }
     }
 
-    /// Holds as long as only one machine's clock has ever been wrong.
-    pub fn proposed(&self, world_time: Timestamp, true_time: Timestamp) -> Verdict {
+    /// Holds as long as only one machine's wall clock has ever been wrong.
+    pub fn proposed(&self, world_time: Timestamp, true_time: Timestamp, jumps: u32) -> Verdict {
         let (ahead, behind) = (world_time.since(true_time), true_time.since(world_time));
-        check!(Time, ahead <= ERROR_MAX, "world time is {ahead:?} ahead");
         check!(
             Time,
-            behind <= ERROR_MAX || !self.knows_time,
+            ahead <= ERROR_MAX + JUMP_ERROR_MAX * jumps,
+            "world time is {ahead:?} ahead"
+        );
+        let knows_time = (self.vouched_at)
+            .is_some_and(|at| !self.was_paused || true_time.since(at) < Duration::from_secs(1));
+        check!(
+            Time,
+            behind <= ERROR_MAX || !knows_time,
             "world time is {behind:?} behind"
         );
         Ok(())

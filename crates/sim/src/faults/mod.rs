@@ -125,6 +125,7 @@ pub(crate) struct Faults {
     wrong_clock: Option<usize>,
     /// Whether clocks have gone wrong in more ways than world time is proof against.
     pub has_upset_time: bool,
+    pub monotonic_jumps: u32,
     /// One bit for each machine that has been one of two with the same number.
     twinned: u32,
     ambush: Option<ambush::Cue>,
@@ -219,7 +220,7 @@ impl Simulation {
                 self.machines[machine].wall_skew_micros = self.agenda.random.i64(-reach..reach);
             }
             Fault::MonotonicJump => {
-                self.faults.has_upset_time = true;
+                self.faults.monotonic_jumps += 1;
                 let process = self.machines[machine].process.as_mut()?;
                 let jump = self.agenda.span(millis(60_000)).as_micros() as u64;
                 process.clock_lead_micros = process.clock_lead_micros.wrapping_add(jump);
@@ -293,6 +294,7 @@ impl Simulation {
 
     fn pause(&mut self, machine: usize, all_threads: bool, until: Moment) -> Option<()> {
         let process = self.machines[machine].process.as_mut()?;
+        process.time_check.was_paused = true;
         let threads = process.threads();
         let threads = match self.phase {
             _ if all_threads => threads,

@@ -118,7 +118,10 @@ impl Simulation {
                 if !self.faults.has_upset_time =>
             {
                 let writer = &process.voter.as_ref().expect("a voter proposes").writer;
-                process.time_check.proposed(writer.time(), true_time)?;
+                let jumps = self.faults.monotonic_jumps;
+                process
+                    .time_check
+                    .proposed(writer.time(), true_time, jumps)?;
             }
             Mail::Disk(job) => {
                 if let Job::Append(entries) = job
