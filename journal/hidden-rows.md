@@ -31,7 +31,10 @@ meet different rows. A repeat under the same key pays again, which keeps one row
 
 The two-worlds test compares about 11,600 random queries, each asked and subscribed, on pairs of worlds that differ in hidden
 rows. It found no difference after the change. Its first run failed only its own check that enough queries were refused
-(293 of 11,640), so its limits were made tighter.
+(293 of 11,640), so its limits were made tighter. On the old code it fails at its 102nd world.
+
+The first version priced a look-up by a unique key at a flat rate. But testing a row costs by its width, so 4,000 look-ups
+of one hidden row of 60 kB were refused where those of a missing row were not. Searches with tests now pay the full price.
 
 ## What is left
 

@@ -96,16 +96,19 @@ impl<'a> Snapshot<'a, '_> {
     ) {
         let hidden = self.budget.hidden.as_ref().expect("a reader with rules");
         let (least, most) = self.work_for_each_row(selection);
-        if least == most && self.finds_one(&selection.filter, ColumnMask(0)) {
+        // Testing a row costs by its width, which no rough size bounds.
+        let has_tests = selection.filters().any(|filter| !filter.tests.is_empty());
+        if !has_tests && least == most && self.finds_one(&selection.filter, ColumnMask(0)) {
             return self.pay(hidden, work::LOOKUP + most);
         }
         let partners = (selection.links.iter())
             .map(|link| self.rough_rows(&link.filter) * (work::LOOKUP + link.filter.work(&[])));
         let whole = self.rough_rows(&selection.filter) * most + partners.sum::<usize>();
-        let (table, price) = (
-            self.catalog.table(start.table),
-            whole.min(PREPAID_ROWS_MAX * least),
-        );
+        let price = match has_tests {
+            true => PREPAID_ROWS_MAX * least,
+            false => whole.min(PREPAID_ROWS_MAX * least),
+        };
+        let table = self.catalog.table(start.table);
         self.pay(hidden, work::LOOKUP);
         for path in paths {
             let known = path.map_or(&[][..], |p| &p.columns[..p.known_prefix(start.equal)]);

@@ -106,3 +106,21 @@ fn on_a_large_table_work_is_bounded_by_a_limit_that_cannot_be_aimed_at() {
     assert!((1..20).contains(&refusals(16)));
     assert_eq!(refusals(30), 20);
 }
+
+#[test]
+fn a_wide_hidden_row_cannot_be_counted_until_it_shows() {
+    let columns = [
+        ("id", Type::U32),
+        ("shown", Type::U32),
+        ("text", Type::Bytes),
+    ];
+    let letter = table("letter", &columns).rule("shown > 0");
+    let mut stage = Stage::new(schema([letter, numbers("tree", "id")]));
+    stage.put("letter", row![1, 0, vec![0u8; 60_000]]);
+    let text = "SELECT l.* FROM letter l JOIN tree t ON l.shown > t.id WHERE l.id = :guess";
+    for trees in [200, 4000] {
+        stage.fill("tree", trees, |n| row![n]);
+        let [found, missing] = [1, 2].map(|id| stage.ask(1, Query::new(text).bind("guess", id)));
+        assert_eq!(found, missing);
+    }
+}
