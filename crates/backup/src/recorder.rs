@@ -1,7 +1,7 @@
 //! Writes a backup's file.
 
 use crate::frame::{CHUNK, END, FrameWriter, IMAGE, RECORDS};
-use std::fs::{File, OpenOptions};
+use std::fs::{File, OpenOptions, TryLockError};
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use worldkeep_schema::WorldId;
@@ -22,10 +22,17 @@ impl Recorder {
         #[cfg(unix)]
         std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
         let file = options.open(path)?;
+        // On a file system without locks, the file only looks abandoned until it is finished.
+        _ = file.lock();
         #[cfg(unix)]
         File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()?;
         let frames = FrameWriter::new(BufWriter::with_capacity(BUFFER_BYTES, file))?;
         Ok(Recorder { frames })
+    }
+
+    /// Tells a file that has no end mark yet from one that will never have it.
+    pub fn is_writing(file: &File) -> bool {
+        matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock))
     }
 
     /// Comes first, and again if the node must start over. An unfinished image is then abandoned.

@@ -8,14 +8,15 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use serde_json::{Value, json};
 use worldkeep_admin::{ApiError, FleetError, Founding};
-use worldkeep_backup::{Point, Restored, utc};
+use worldkeep_backup::{Point, Recorder, Restored, utc};
 use worldkeep_schema::{Offset, Timestamp, write_bytes};
 
 use crate::target::{Target, ready_node};
 use crate::terminal::progress;
 
-const NO_END_MARK: &str = "the file has no end mark, so it may lack the latest commits: it is \
-                           still being written, its recording did not finish, or it was cut short";
+const STILL_WRITTEN: &str = "the file has no end mark yet, since it is still being written";
+const CUT_SHORT: &str = "the file has no end mark, so it may lack the latest commits: its \
+                         recording did not finish, or this copy of it was cut short";
 
 #[derive(Args)]
 pub struct Restore {
@@ -42,6 +43,7 @@ impl Restore {
         let name = self.file.display();
         let file = File::open(&self.file).with_context(|| format!("cannot read {name}"))?;
         let fleet = (!self.check).then(|| self.target.fleet()).transpose()?;
+        let is_growing = Recorder::is_writing(&file);
         progress(&format!("reading {name}"));
         let restored = worldkeep_backup::restore(BufReader::new(file), self.point())
             .context(name.to_string())?;
@@ -52,11 +54,15 @@ impl Restore {
             restored.checksum,
             utc(restored.time)
         );
+        if restored.ended_early && is_growing {
+            progress(&format!("warning: {STILL_WRITTEN}"));
+        }
+        let is_cut_short = restored.ended_early && !is_growing;
         let Some(fleet) = fleet else {
-            return self.judge(&restored, &summary);
+            return self.judge(&restored, is_cut_short, &summary);
         };
-        if restored.ended_early {
-            progress(&format!("warning: {NO_END_MARK}"));
+        if is_cut_short {
+            progress(&format!("warning: {CUT_SHORT}"));
         }
         let mut founding = Founding {
             image: Vec::new(),
@@ -93,10 +99,10 @@ impl Restore {
     }
 
     /// One point may be sound in a backup that is not whole.
-    fn judge(&self, restored: &Restored, summary: &str) -> Result<()> {
+    fn judge(&self, restored: &Restored, is_cut_short: bool, summary: &str) -> Result<()> {
         let gaps = restored.gaps.iter().filter(|_| self.point() == Point::End);
         let mut faults: Vec<_> = gaps.map(ToString::to_string).collect();
-        faults.extend(restored.ended_early.then(|| NO_END_MARK.to_owned()));
+        faults.extend(is_cut_short.then(|| CUT_SHORT.to_owned()));
         let verdict = if faults.is_empty() {
             "is intact"
         } else {

@@ -171,6 +171,7 @@ fn a_backup_that_cannot_show_that_it_is_whole_fails_and_so_does_its_check() {
     let mut world = World::start(options());
     let (_directory, file) = backup_place();
     let mut recorder = follow(&world, &file);
+    succeeds(&mut program(&["restore", &file, "--check"]));
     (0..3).for_each(|node| world.cluster.kill(node));
     signal(&recorder, "TERM");
     assert_eq!(recorder.0.wait().unwrap().code(), Some(1));
