@@ -60,4 +60,5 @@ The last three of these faults made the voters wait for consent although every e
 - A bad length in a record costs the rest of its group on that disk. Searching for the next good checksum would also find
   records that a player had put into a row.
 - A world's founding has two empty disks too. So a survivor that has never seen an election goes on with two empty
-  voters, unasked.
+  voters, unasked. So does one whose files are of format 1 and that has seen no election since: the stored world of
+  0.1.0 is one voter's directory, which must go on opening, and it stopped doing so when consent was first required.

@@ -7,7 +7,7 @@
 use worldkeep_log::Position;
 
 use super::checkpoints::FOUNDING;
-use crate::VoterId;
+use crate::{VoterId, term_count};
 
 /// What one voter says of its disk.
 #[derive(Clone, Copy)]
@@ -31,13 +31,14 @@ pub(super) struct Loss {
 impl Loss {
     pub fn find(holdings: &[Holding]) -> Option<Loss> {
         let kept = holdings.iter().map(|holding| holding.end).max()?;
-        // Two disks are empty when a world begins, and nothing commits before an election.
-        let is_new_world =
-            holdings.iter().all(|holding| holding.term <= FOUNDING.term) && kept == FOUNDING;
         let short = || holdings.iter().filter(|it| it.lost_through > kept);
+        // A world begins on one disk and two empty ones, whether it is founded or opened from one
+        // voter's files of format 1. Its first election draws a term with random bits.
+        let is_beginning = holdings.iter().all(|it| term_count(it.term) == it.term)
+            && short().all(|it| it.end <= FOUNDING && it.lost_through == Position::UNKNOWN);
         let mut voters = Vec::from_iter(short().map(|it| (it.voter, it.lost_through)));
         voters.sort();
-        (voters.len() >= 2 && !is_new_world).then(|| Loss {
+        (voters.len() >= 2 && !is_beginning).then(|| Loss {
             kept,
             voters,
             is_final: short().all(|holding| holding.end == kept),
