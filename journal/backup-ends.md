@@ -19,6 +19,12 @@ A confirmed entry is on two voters, so the later of any two ends is at or after 
 a later term's first entry does, and positions compare by term first. One answer is not enough, not even a primary's,
 which may have been deposed.
 
+Knowing the end showed a second fault. Through a relay of 250 kB/s, with about 1,500 calls a second, a stopped backup got
+no further than offset 4,390 of 6,737, and failed after 68 s. A message took longer than the 75 ms after which an edge
+changes its source, and each change had the backlog sent again. A backup has no clients to hurry for, so it now bears
+with a source for 3 s. In the same test, with a voter killed just before each signal, all 16 backups then held every
+confirmed call; the four on the slow link took 8 to 22 s to finish.
+
 ## A fresh image
 
 Asking a voter for a new checkpoint would cost it a write of the whole world, and would prune the history that an

@@ -74,7 +74,8 @@ impl Download {
 
     fn retry_after(&self, cx: &Context) -> Duration {
         let transfer = self.manifest.mean_chunk_bytes() / SLOW_LINK_BYTES_PER_MILLISECOND;
-        cx.tuning.election_timeout + Duration::from_millis(transfer.min(10_000))
+        (cx.tuning.election_timeout + Duration::from_millis(transfer.min(10_000)))
+            .max(cx.tuning.source_patience_min)
     }
 
     pub fn receive(&mut self, cx: &Context, manifest: Manifest, chunk: u64, data: Option<Bytes>) {

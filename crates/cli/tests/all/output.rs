@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use worldkeep_auth::Signer;
+use worldkeep_config::LogFormat;
 
 use crate::backups::EndOnDrop;
 use crate::world::{World, eventually, fails, options, program};
@@ -34,7 +35,9 @@ fn a_closed_pipe_changes_neither_the_work_nor_the_exit_status() {
 
 #[test]
 fn a_players_text_stays_on_its_line_and_json_stays_json() {
-    let world = World::start(options());
+    let world = World::start(options().configure(|node, config| {
+        config.log.format = [LogFormat::Json, LogFormat::Text][node % 2];
+    }));
     let name = "a\n12:00:00.000Z error forged\u{9b}2J\u{202e}\u{2028}";
     world.run(&["call", "buy", &json!([name]).to_string()]);
     let (logs, rows) = (
@@ -47,6 +50,21 @@ fn a_players_text_stays_on_its_line_and_json_stays_json() {
     }
     let rows: Value = serde_json::from_str(&rows).unwrap();
     assert_eq!(rows["rows"][0]["name"], name);
+
+    for node in 0..2 {
+        world.run_once_accepted(&["hand-over", "--to", &(node + 1).to_string()]);
+        world.run(&["call", "buy", &json!([format!("{name}{node}")]).to_string()]);
+        let line = eventually("the node's own log", || {
+            let log = std::fs::read_to_string(world.cluster.node_directory(node).join("node.log"));
+            Some(
+                log.ok()?
+                    .lines()
+                    .find(|line| line.contains("forged"))?
+                    .to_owned(),
+            )
+        });
+        assert!(line.is_ascii() && line.contains("opened a"), "{line}");
+    }
 }
 
 #[test]

@@ -110,11 +110,13 @@ impl Upstream {
             // to the voters in every failover.
             Peer::Edge(_) => (cx.tuning.patience(), false),
         };
+        let [grace, overdue] =
+            [grace, cx.tuning.overdue()].map(|limit| limit.max(cx.tuning.source_patience_min));
         if !source.has_fed {
             Need::Nothing
         } else if !is_sound(&self.beacon) && cx.now.since(source.sound_at) >= grace {
             Need::AnyVoter
-        } else if !cx.is_recent(source.heard_at, cx.tuning.overdue()) {
+        } else if !cx.is_recent(source.heard_at, overdue) {
             Need::OtherStandby
         } else if is_primary {
             Need::Standby
@@ -363,7 +365,7 @@ impl Source {
     fn is_alive(&self, cx: &Context) -> bool {
         cx.is_recent(
             self.heard_at,
-            cx.tuning.election_timeout + cx.tuning.heartbeat,
+            (cx.tuning.election_timeout + cx.tuning.heartbeat).max(cx.tuning.source_patience_min),
         )
     }
 }

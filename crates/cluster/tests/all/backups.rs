@@ -61,6 +61,26 @@ fn one_voter_alone_cannot_tell_an_edge_that_it_has_caught_up() {
 }
 
 #[test]
+fn a_backup_catches_up_over_a_link_on_which_one_message_takes_a_second() {
+    let mut cluster = Cluster::new(1, Tuning::default(), 0);
+    let [primary, ..] = cluster.roles();
+    for _ in 0..100 {
+        cluster.submit(primary, 20_000);
+        cluster.run(ms(5));
+    }
+    cluster.settle();
+    cluster.network.bytes_per_second = Some(250_000);
+    cluster.tuning = Tuning::default().for_backup();
+    cluster.start(FIRST_EDGE);
+    let durable = ask_to_catch_up(&mut cluster);
+    // The link needs 8 s for one copy of the log.
+    cluster.run_until(ms(12_000), "the reply", |cluster| {
+        cluster.replies.contains_key(&TOKEN)
+    });
+    assert!(cluster.status(FIRST_EDGE).released >= durable);
+}
+
+#[test]
 fn an_edge_can_start_from_the_oldest_checkpoint() {
     let mut cluster = Cluster::new(1, tiny(), 0);
     cluster.run_loaded(ms(3_000));

@@ -65,7 +65,7 @@ pub struct Cluster {
     /// From submitting each input to seeing its record on the same node.
     pub latencies: Vec<Duration>,
     tap: Option<Vec<Sent>>,
-    tuning: Tuning,
+    pub tuning: Tuning,
     machines: BTreeMap<Name, Machine>,
     names: BTreeMap<Peer, Name>,
     agenda: BTreeMap<(Moment, u64), (Name, Option<u64>, Happening)>,

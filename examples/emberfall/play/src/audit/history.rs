@@ -39,7 +39,7 @@ pub fn read_history(
     mut visit: impl FnMut(Entry),
 ) -> Result<Position> {
     let mut backup = Reader::new(File::open(file)?)?;
-    // The image may be an older checkpoint.
+    // The recording may have begun before the world was seeded.
     while backup.world().offset() < seeded {
         ensure!(advance(&mut backup)?, "it ends before the world was seeded");
     }
