@@ -210,13 +210,10 @@ impl Views {
         deltas: &mut Deltas,
     ) -> Result<Subscribed, QueryError> {
         self.request(principal, |views, budget| {
+            let set = views.prepare(principal, &change.set, budget)?;
             let request = Request {
-                viewer,
-                principal,
-                payer: views.accounts.payer(principal),
                 drop: &change.drop,
-                set: views.prepare(principal, &change.set, budget)?,
-                rows: Rows::Send,
+                ..views.adding(viewer, principal, set, Rows::Send)
             };
             views.change(world, request, budget, deltas)
         })
@@ -242,14 +239,7 @@ impl Views {
             let Some(transactions) = views.replay(world, principal, &set, from) else {
                 return Ok(None);
             };
-            let request = Request {
-                viewer,
-                principal,
-                payer: views.accounts.payer(principal),
-                drop: &[],
-                set,
-                rows: Rows::Count,
-            };
+            let request = views.adding(viewer, principal, set, Rows::Count);
             let Subscribed { steps, shapes, .. } = views.change(world, request, budget, deltas)?;
             Ok(Some(Resumed {
                 steps,
@@ -278,14 +268,7 @@ impl Views {
                 let checked = new.prepared.plan.check_meaning(earlier, &query.parameters);
                 checked.map_err(|error| blame(*id, error))?;
             }
-            let request = Request {
-                viewer,
-                principal,
-                payer: views.accounts.payer(principal),
-                drop: &[],
-                set,
-                rows: Rows::SendAll,
-            };
+            let request = views.adding(viewer, principal, set, Rows::SendAll);
             views.change(world, request, budget, deltas)
         })
     }
@@ -386,6 +369,23 @@ impl Views {
             Ok(Subscription::new(*id, prepared, query))
         };
         queries.iter().map(prepare).collect()
+    }
+
+    fn adding(
+        &self,
+        viewer: Viewer,
+        principal: Principal,
+        set: Vec<Subscription>,
+        rows: Rows,
+    ) -> Request<'static> {
+        Request {
+            viewer,
+            principal,
+            payer: self.accounts.payer(principal),
+            drop: &[],
+            set,
+            rows,
+        }
     }
 
     fn change(

@@ -4,7 +4,7 @@
 //! is subscribed again under its id.
 
 use super::{Subscribed, Views};
-use crate::audience::{Request, Rows, Subscription, blame};
+use crate::audience::{Rows, Subscription, blame};
 use crate::budget::Budget;
 use crate::{Deltas, Viewer};
 use hashbrown::HashSet;
@@ -170,14 +170,7 @@ impl Views {
         budget: &Budget,
         deltas: &mut Deltas,
     ) -> Result<(), QueryError> {
-        let request = Request {
-            viewer: gathering.viewer,
-            principal: gathering.principal,
-            payer: self.accounts.payer(gathering.principal),
-            drop: &[],
-            set,
-            rows: Rows::Send,
-        };
+        let request = self.adding(gathering.viewer, gathering.principal, set, Rows::Send);
         let Subscribed { ops, shapes, .. } =
             self.change(gathering.world, request, budget, deltas)?;
         match gathering.ops.is_empty() {
