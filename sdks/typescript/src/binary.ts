@@ -1,11 +1,11 @@
 /** Bytes and varints. A reader refuses every form but the shortest, as the server's does. */
 
+import { fromUtf8, toUtf8 } from "./utf8.js";
+
 export class DecodeError extends Error {
   override name = "DecodeError";
 }
 
-const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
-const encoder = new TextEncoder();
 /** Floats and wide integers pass through here, since a `DataView` for each frame costs more. */
 const scratch = new Uint8Array(8);
 const scratchView = new DataView(scratch.buffer);
@@ -112,7 +112,7 @@ export class Reader {
       if (bits < 0x80) return latin1(bytes, start, position);
     }
     try {
-      return decoder.decode(bytes.subarray(start, position));
+      return fromUtf8(bytes.subarray(start, position));
     } catch {
       throw new DecodeError("a string is not UTF-8");
     }
@@ -165,7 +165,7 @@ export class Writer {
 
   string(text: string): void {
     if (text.length <= SHORT_TEXT_MAX && this.ascii(text)) return;
-    const bytes = encoder.encode(text);
+    const bytes = toUtf8(text);
     this.number(bytes.length);
     this.raw(bytes);
   }

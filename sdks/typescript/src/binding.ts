@@ -2,8 +2,9 @@
  * Turns the bytes of one table's shape into rows.
  *
  * With a `TableDef`, columns are matched by name and read as the definition's types, and others
- * are left out, so a client keeps playing after the schema has grown. Without, rows have all the
- * shape's columns.
+ * are left out, so a client keeps playing after the schema has grown. Each of the definition's
+ * columns must be there, even an option: one that was renamed or not selected is not `null`.
+ * Without a definition, rows have all the shape's columns.
  */
 
 import { DecodeError, latin1, type Reader, type Span, Writer } from "./binary.js";
@@ -11,7 +12,7 @@ import { type Codec, record, template, tuple } from "./codec.js";
 import type { TableDef } from "./definitions.js";
 import { broken, incompatible } from "./errors.js";
 import type { Shape } from "./protocol.js";
-import { codecFor, type Field, isOption } from "./types.js";
+import { codecFor, type Field } from "./types.js";
 import { codecAcross, typesAgree } from "./widening.js";
 
 export type Row = Record<string, unknown>;
@@ -77,9 +78,13 @@ export class Binding {
     this.bounds = new Int32Array(shape.columns.length + 1);
   }
 
+  get keyNames(): string {
+    return this.keyColumns.map((column) => column.name).join(", ");
+  }
+
   /** One-off queries need no key, so only the cache asks for this. */
   checkKey(definition: TableDef): void {
-    const theirs = this.keyColumns.map((column) => column.name).join(", ");
+    const theirs = this.keyNames;
     const ours = definition.key.join(", ");
     if (theirs !== ours) {
       throw incompatible(`the key of \`${this.shape.name}\` is (${theirs}), not (${ours})`);
@@ -188,12 +193,12 @@ function copier(assign: TableDef["assign"]): (row: Row) => Row {
 
 function checkColumn(shape: Shape, [name, type]: Field): void {
   const theirs = shape.columns.find((column) => column[0] === name)?.[1];
-  if (theirs === undefined && !isOption(type)) {
+  if (theirs === undefined) {
     throw incompatible(
       `\`${shape.name}\` has no column \`${name}\`, or the queries do not select it`,
     );
   }
-  if (theirs !== undefined && !typesAgree(theirs, type)) {
+  if (!typesAgree(theirs, type)) {
     const [is, not] = [JSON.stringify(theirs), JSON.stringify(type)];
     throw incompatible(`\`${shape.name}.${name}\` is ${is}, not ${not}`);
   }

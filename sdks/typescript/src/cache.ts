@@ -123,8 +123,10 @@ class Store {
   /** Gives way to a table filled from nothing, turning its inserts into the difference. */
   retire(heir: Store | undefined, changes: Changes): void {
     const table = this.name;
+    // Under another key, the same values name another row.
+    const comparable = heir?.binding.keyNames === this.binding.keyNames;
     changes.all = changes.all.flatMap((change): Change | [] => {
-      if (!heir || change.table !== table || change.old) return change;
+      if (!heir || !comparable || change.table !== table || change.old) return change;
       const key = heir.binding.keyOf(change.new);
       const old = this.take(key);
       if (!old) return change;

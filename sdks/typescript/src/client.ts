@@ -20,6 +20,7 @@ import type { State } from "./frames.js";
 import { History } from "./history.js";
 import * as wire from "./protocol.js";
 import { type Query, toWire } from "./query.js";
+import { isBytes } from "./realms.js";
 import { readSave } from "./saved.js";
 import { Session, type Socket, type Status } from "./session.js";
 import { type Answer, checkSize, Questions, Subscriptions } from "./subscriptions.js";
@@ -204,7 +205,7 @@ export class Client {
     this.checkRunning();
     this.session.flushSoon();
     return this.state.subscriptions.push(
-      { drop, set: set.map(([id, query]) => [id, toWire(query)]) },
+      { drop: [...drop], set: set.map(([id, query]) => [id, toWire(query)]) },
       this.status !== "live",
     );
   }
@@ -269,10 +270,16 @@ export class Client {
     module: Uint8Array,
     options: { allowDataLoss?: readonly string[] | false; dryRun?: boolean } = {},
   ): Promise<string> {
+    if (!isBytes(module)) throw new TypeError("the module must be a Uint8Array");
     checkSize("the module", module.length, wire.MODULE_BYTES_MAX);
     // A bare `true` names nothing, so the world answers with the names that it needs.
     const consent = Array.isArray(options.allowDataLoss) ? [...options.allowDataLoss] : [];
-    const publish = { module, allowDataLoss: false, dryRun: options.dryRun ?? false, consent };
+    const publish = {
+      module: new Uint8Array(module),
+      allowDataLoss: false,
+      dryRun: options.dryRun ?? false,
+      consent,
+    };
     return resultOf(this.request(PUBLISH, publish, 0));
   }
 

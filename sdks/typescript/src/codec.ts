@@ -1,9 +1,10 @@
 /**
  * Worldkeep's encoding, as parts to build from. Writing checks its value, and throws a `TypeError`
- * that names the field, so nothing is rounded or wrapped in silence.
+ * that names the field, so nothing is wrapped or left out in silence.
  */
 
 import { badInteger, DecodeError, Reader, toHex, Writer } from "./binary.js";
+import { isBytes, kindOf } from "./realms.js";
 
 export interface Codec<T> {
   read(reader: Reader): T;
@@ -77,6 +78,8 @@ function float(size: 4 | 8): Codec<number> {
     read: (reader) => reader.float(size),
     write(writer, value) {
       expect(typeof value === "number", "a number", value);
+      if (size === 4)
+        expect(Number.isFinite(Math.fround(value)) === Number.isFinite(value), "f32", value);
       writer.float(size, value);
     },
   };
@@ -119,7 +122,7 @@ export const string: Codec<string> = {
 export const bytes: Codec<Uint8Array> = {
   read: (reader) => new Uint8Array(reader.take(reader.length())),
   write(writer, value) {
-    expect(value instanceof Uint8Array, "a Uint8Array", value);
+    expect(isBytes(value), "a Uint8Array", value);
     writer.number(value.length);
     writer.raw(value);
   },
@@ -135,7 +138,36 @@ export const opaqueId: Codec<string> = {
   },
 };
 
-export const unit: Codec<undefined> = { read: () => undefined, write() {} };
+export const unit: Codec<undefined> = {
+  read: () => undefined,
+  write(_, value: unknown) {
+    if (value !== undefined && value !== null) expectOnly(NO_NAMES, value);
+  },
+};
+
+const NO_NAMES: ReadonlySet<string> = new Set();
+
+function expectOnly(names: ReadonlySet<string>, value: unknown): void {
+  // A `Map` or a promise has no fields, and would pass for an object whose options are all absent.
+  expect(kindOf(value) === "Object" || Array.isArray(value), "an object", value);
+  for (const name of Object.keys(value as object)) {
+    if (!names.has(name) && (value as Record<string, unknown>)[name] !== undefined) {
+      throw new TypeError(`there is no field \`${name}\``);
+    }
+  }
+}
+
+/** Refuses an object with any other field, which may be a misspelling of one that is optional. */
+export function onlyFields<T>(fields: readonly string[], inner: Codec<T>): Codec<T> {
+  const names = new Set(fields);
+  return {
+    read: inner.read,
+    write(writer, value) {
+      expectOnly(names, value);
+      inner.write(writer, value);
+    },
+  };
+}
 
 export function option<T>(inner: Codec<T>): Codec<T | null> {
   return {

@@ -68,11 +68,20 @@ export class Dialer {
 
 function socketUrl(address: string): string {
   const text = (address.includes("://") ? address : `ws://${address}`).replace(/^http/i, "ws");
-  if (!/^wss?:/i.test(text) || !URL.canParse(text)) {
+  const url = parseUrl(text);
+  if (!url || !/^wss?:/i.test(text)) {
     throw new TypeError(`bad node address \`${address}\`; write it like ws://HOST:PORT`);
   }
-  const url = new URL(text);
   const path = url.pathname.replace(/\/+$/, "");
   url.pathname = path.endsWith(PATH) ? path : path + PATH;
   return url.href;
+}
+
+/** The jsdom of Jest 29 has no `URL.canParse`. */
+function parseUrl(text: string): URL | null {
+  try {
+    return new URL(text);
+  } catch {
+    return null;
+  }
 }

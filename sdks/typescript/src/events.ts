@@ -60,10 +60,12 @@ export class Emitter {
   private readonly listeners: { [K in keyof Events]?: readonly Listener<never>[] } = {};
 
   on<K extends keyof Events>(name: K, listener: Listener<K>): () => void {
-    this.listeners[name] = [...(this.listeners[name] ?? []), listener];
+    // A function of its own, since the same listener may be added twice and removed once.
+    const added: Listener<K> = (event) => listener(event);
+    this.listeners[name] = [...(this.listeners[name] ?? []), added];
     return () => {
       const all = this.listeners;
-      all[name] = (all[name] ?? []).filter((other) => other !== listener);
+      all[name] = (all[name] ?? []).filter((other) => other !== added);
     };
   }
 

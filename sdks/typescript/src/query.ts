@@ -2,6 +2,7 @@
 
 import { encode } from "./codec.js";
 import type { WireQuery, WireValue } from "./protocol.js";
+import { isBytes, isDate } from "./realms.js";
 import { codecFor, isOption, type Type } from "./types.js";
 
 /** A parameter whose type JavaScript cannot tell, such as an identity or an enum. */
@@ -29,6 +30,7 @@ export function sql(parts: TemplateStringsArray, ...values: readonly Parameter[]
   };
 }
 
+/** Shares nothing with `query`, since it is sent again after each reconnect. */
 export function toWire(query: Query): WireQuery {
   if (typeof query === "string") return { text: query, parameters: [] };
   const named = Object.entries(query.parameters);
@@ -43,8 +45,8 @@ function guess(value: Parameter, name: string): WireValue {
   if (typeof value === "number" || typeof value === "bigint") {
     return { tag: value < 0 ? "Signed" : "Unsigned", value: BigInt(value) };
   }
-  if (value instanceof Uint8Array) return { tag: "Bytes", value };
-  if (value instanceof Date) return { tag: "Timestamp", value: BigInt(value.getTime()) * 1000n };
+  if (isBytes(value)) return { tag: "Bytes", value: new Uint8Array(value) };
+  if (isDate(value)) return { tag: "Timestamp", value: BigInt(value.getTime()) * 1000n };
   if (value instanceof Typed) return convert(value.type, value.value);
   if (Array.isArray(value)) return { tag: "List", value: value.map((item) => guess(item, name)) };
   throw new TypeError(`the parameter :${name} is ${typeof value}; wrap it in \`new Typed\``);

@@ -6,6 +6,7 @@ import { broken, ConnectionError, closedBy } from "./errors.js";
 import { FrameReader, type State } from "./frames.js";
 import { Pacer } from "./pacer.js";
 import * as wire from "./protocol.js";
+import { isArrayBuffer, isBytes } from "./realms.js";
 
 /** The part of a browser's `WebSocket` that is used. */
 export interface Socket {
@@ -83,8 +84,9 @@ export class Session {
   }
 
   reconnect(): void {
+    // A logout that is under way ends first, and so settles all that waits for it.
+    if (this.closing) this.lose(closed());
     this.stopReason = null;
-    this.closing = false;
     this.renewal = null;
     this.dialer.forgetFailures();
     if (this.socket)
@@ -360,8 +362,8 @@ export class Session {
 
 /** Never a `Buffer`, whose methods differ, and whose views would reach the program. */
 function bytesOf(data: unknown): Uint8Array | null {
-  if (data instanceof Uint8Array) return new Uint8Array(data.buffer, data.byteOffset, data.length);
-  return data instanceof ArrayBuffer ? new Uint8Array(data) : null;
+  if (isBytes(data)) return new Uint8Array(data.buffer, data.byteOffset, data.length);
+  return isArrayBuffer(data) ? new Uint8Array(data) : null;
 }
 
 function closed(): ConnectionError {

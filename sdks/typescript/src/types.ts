@@ -50,8 +50,12 @@ export function codecFor(type: Type): c.Codec<unknown> {
     return c.option<unknown>(isOption(type.option) ? c.tuple(inner) : inner);
   }
   if ("list" in type) return c.list(codecFor(type.list));
-  if ("enum" in type) return c.union(codecsFor(type.enum));
-  return type.struct.length === 0 ? c.unit : c.record(codecsFor(type.struct));
+  if ("enum" in type) return c.onlyFields(["tag", "value"], c.union(codecsFor(type.enum)));
+  if (type.struct.length === 0) return c.unit;
+  return c.onlyFields(
+    type.struct.map(([name]) => name),
+    c.record(codecsFor(type.struct)),
+  );
 }
 
 function codecsFor(fields: readonly Field[]): c.Fields {
