@@ -108,6 +108,8 @@ impl<R: Runtime> Logic for Hosted<R> {
         let accepted =
             answer.and_then(|answer| accept(&self.description, entry, answer, transaction, reply));
         let result = accepted.unwrap_or_else(|fault| {
+            // A result that is too large is found only after the module has returned.
+            self.runtime.reset();
             self.log.write_failure(&fault.to_string());
             // Only administrators can read why a timer failed.
             let is_trusted = context.admin || context.timer.is_some();

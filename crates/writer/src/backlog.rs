@@ -23,8 +23,13 @@ pub(crate) enum Backlog {
     /// Timers could not fire until now.
     #[default]
     Uncounted,
-    /// The current round is the backlog. These inputs wait for it.
-    Firing(Vec<u8>),
+    /// The current round is the backlog.
+    Firing {
+        /// The inputs that wait for it.
+        held: Vec<u8>,
+        /// Whether there has been another outage since the round began.
+        is_outdated: bool,
+    },
     Cleared,
 }
 
@@ -38,10 +43,12 @@ impl Writer {
             return false;
         }
         let checked_at = std::mem::replace(&mut self.lead.timers_checked_at, self.ledger.time);
-        match self.lead.backlog {
-            Backlog::Cleared if self.ledger.time.since(checked_at) <= OUTAGE_MIN => return false,
+        let was_out = self.ledger.time.since(checked_at) > OUTAGE_MIN;
+        match &mut self.lead.backlog {
+            Backlog::Cleared if !was_out => return false,
             Backlog::Cleared | Backlog::Uncounted => self.begin_round(),
-            Backlog::Firing(_) => {}
+            // Beginning anew at once would get nowhere if counting took as long as an outage.
+            Backlog::Firing { is_outdated, .. } => *is_outdated |= was_out,
         }
         for _ in 0..SLICE_TIMERS_MAX {
             let Some(timer) = self.lead.round.next(&self.ledger.world) else {
@@ -55,6 +62,12 @@ impl Writer {
                 break;
             }
         }
+        if self.lead.round.is_over()
+            && let Backlog::Firing { is_outdated, .. } = &mut self.lead.backlog
+            && std::mem::take(is_outdated)
+        {
+            self.begin_round();
+        }
         match self.lead.round.is_over() {
             true => self.end_backlog(Backlog::Cleared),
             false => self.hold_inputs(),
@@ -64,11 +77,11 @@ impl Writer {
     }
 
     pub(crate) fn is_firing_backlog(&self) -> bool {
-        matches!(self.lead.backlog, Backlog::Firing(_))
+        matches!(self.lead.backlog, Backlog::Firing { .. })
     }
 
     fn end_backlog(&mut self, next: Backlog) {
-        if let Backlog::Firing(held) = std::mem::replace(&mut self.lead.backlog, next) {
+        if let Backlog::Firing { held, .. } = std::mem::replace(&mut self.lead.backlog, next) {
             // No session could be resumed meanwhile, so each gets its whole grace period from now.
             self.lead.sessions = Sessions::new(self.ledger.now);
             self.lead.intake.push_front(Waiting {
@@ -79,9 +92,9 @@ impl Writer {
     }
 
     fn hold_inputs(&mut self) {
-        let mut held = match std::mem::take(&mut self.lead.backlog) {
-            Backlog::Firing(held) => held,
-            _ => Vec::new(),
+        let (mut held, is_outdated) = match std::mem::take(&mut self.lead.backlog) {
+            Backlog::Firing { held, is_outdated } => (held, is_outdated),
+            _ => (Vec::new(), false),
         };
         while let Some(Waiting { inputs, .. }) = self.lead.intake.pop() {
             let mut reader = Reader::new(&inputs);
@@ -102,7 +115,7 @@ impl Writer {
                 }
             }
         }
-        self.lead.backlog = Backlog::Firing(held);
+        self.lead.backlog = Backlog::Firing { held, is_outdated };
     }
 
     fn may_overtake_backlog(&self, input: &Input) -> bool {

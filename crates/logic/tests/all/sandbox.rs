@@ -26,6 +26,8 @@ fn try_each_misdeed() {
     rig.context.admin = true;
     for (misdeed, expected) in [
         (Misdeed::Panic, "the secret is 9"),
+        (Misdeed::WriteTooMuch, "limit"),
+        (Misdeed::ReturnTooMuch, "over the limit"),
         (Misdeed::Loop, "deadline of 20ms"),
         (Misdeed::LoopOverRequests, "deadline of 20ms"),
         (Misdeed::AllocateAtOnce, "more than 64 MiB"),

@@ -236,6 +236,20 @@ fn calls_wait_for_the_timers_that_fell_due_while_the_primary_was_paused() {
     assert_eq!(game.rig.notes()[20], "mended");
 }
 
+/// After a long pause, world time moves by 3 s at first, and by the rest when clocks have been read.
+#[test]
+fn calls_wait_for_the_timers_that_a_second_jump_of_time_makes_overdue() {
+    let mut game = Game::new();
+    (0..20).for_each(|_| game.remind("early", 1000, None));
+    (0..20).for_each(|_| game.remind("late", 10_000, None));
+    game.rig.pass(Duration::from_secs(3));
+    game.rig.poll();
+    game.rig.pass(Duration::from_secs(17));
+    game.mend();
+    let expected = [&["early"; 20][..], &["late"; 20], &["mended"]].concat();
+    assert_eq!(game.rig.notes(), expected);
+}
+
 #[test]
 fn an_administrator_can_cancel_a_timer_of_the_backlog() {
     let mut game = Game::new();
