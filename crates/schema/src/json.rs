@@ -134,16 +134,27 @@ fn variant_from_json(ty: &Composite, name: &str, payload: &Json) -> Result<Value
     Ok(Value::Enum(index as u32, Box::new(payload)))
 }
 
+/// Goes by the digits, since rounding to an `f64` first can lead to the wrong `f32`.
+fn float_from_json<F: std::str::FromStr + Into<f64>>(json: &Json) -> Option<f64> {
+    let text = match json {
+        Json::Number(number) => &number.to_string(),
+        Json::String(text) => text,
+        _ => return None,
+    };
+    let value: f64 = text.parse::<F>().ok()?.into();
+    let overflows = value.is_infinite() && text.contains(|c: char| c.is_ascii_digit());
+    (!overflows).then_some(value)
+}
+
 fn scalar_from_json(json: &Json, ty: &Type) -> Option<Value> {
     let signed = || json.as_i64().or_else(|| json.as_str()?.parse().ok());
     let unsigned = || json.as_u64().or_else(|| json.as_str()?.parse().ok());
-    let float = || json.as_f64().or_else(|| json.as_str()?.parse().ok());
     let value = match ty {
         Type::Bool => Value::Bool(json.as_bool()?),
         Type::U8 | Type::U16 | Type::U32 | Type::U64 => Value::Unsigned(unsigned()?),
         Type::I8 | Type::I16 | Type::I32 | Type::I64 => Value::Signed(signed()?),
-        Type::F32 => Value::Float(float().filter(|x| (*x as f32).is_finite() == x.is_finite())?),
-        Type::F64 => Value::Float(float()?),
+        Type::F32 => Value::Float(float_from_json::<f32>(json)?),
+        Type::F64 => Value::Float(float_from_json::<f64>(json)?),
         Type::String => json.as_str()?.into(),
         Type::Bytes => Value::Bytes(hex::decode(json.as_str()?).ok()?),
         Type::Timestamp => Value::Timestamp(Timestamp(signed()?)),
