@@ -2,30 +2,46 @@
 
 use crate::{Codec, Composite, DecodeError, Reader, Type, Value, write_varint};
 
+/// What must be the same in two types, from the most to the least.
+#[derive(Clone, Copy, PartialEq)]
+enum Sameness {
+    /// The bytes, and what an index or a query makes of them.
+    Stored,
+    Bytes,
+    Values,
+}
+
 impl Type {
     /// Whether every value of `older` is, byte for byte, the same value of this type.
     pub fn reads(&self, older: &Type) -> bool {
-        // An 8-bit integer is one plain byte, and the wider ones are varints.
-        self.grew_from(older, &|old| !matches!(old, Type::U8 | Type::I8))
+        self.grew_from(older, Sameness::Stored)
+    }
+
+    /// Whether the types [agree](Type::agrees_with), and a value that both have is the same bytes in each.
+    pub fn encodes_like(&self, other: &Type) -> bool {
+        self.grew_from(other, Sameness::Bytes) || other.grew_from(self, Sameness::Bytes)
     }
 
     /// Whether one of the two types is the other, grown. A program with either type can then use
     /// the other's values, through [`Type::convert`].
     pub fn agrees_with(&self, other: &Type) -> bool {
-        self.grew_from(other, &|_| true) || other.grew_from(self, &|_| true)
+        self.grew_from(other, Sameness::Values) || other.grew_from(self, Sameness::Values)
     }
 
-    fn grew_from(&self, older: &Type, may_widen: &impl Fn(&Type) -> bool) -> bool {
+    fn grew_from(&self, older: &Type, sameness: Sameness) -> bool {
         use Type::*;
         let fields_grew = |new: &Composite, old: &Composite| {
             let mut pairs = new.fields.iter().zip(&old.fields);
-            pairs.all(|(new, old)| new.name == old.name && new.ty.grew_from(&old.ty, may_widen))
+            pairs.all(|(new, old)| new.name == old.name && new.ty.grew_from(&old.ty, sameness))
         };
+        // An 8-bit integer is one plain byte, and the wider ones are varints.
+        let may_widen = sameness == Sameness::Values || !matches!(older, U8 | I8);
         match (self, older) {
-            (U16, U8) | (U32, U8 | U16) | (U64, U8 | U16 | U32) => may_widen(older),
-            (I16, I8) | (I32, I8 | I16) | (I64, I8 | I16 | I32) => may_widen(older),
-            (Option(new), Option(old)) | (List(new), List(old)) => new.grew_from(old, may_widen),
-            (List(new), Bytes) => **new != U8 && new.grew_from(&U8, may_widen),
+            (U16, U8) | (U32, U8 | U16) | (U64, U8 | U16 | U32) => may_widen,
+            (I16, I8) | (I32, I8 | I16) | (I64, I8 | I16 | I32) => may_widen,
+            (Option(new), Option(old)) | (List(new), List(old)) => new.grew_from(old, sameness),
+            (List(element), Bytes) | (Bytes, List(element)) if **element == U8 => sameness != Sameness::Stored,
+            (List(new), Bytes) => new.grew_from(&U8, sameness),
             (Struct(new), Struct(old)) => {
                 new.fields.len() == old.fields.len() && fields_grew(new, old)
             }

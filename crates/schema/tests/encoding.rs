@@ -240,6 +240,37 @@ fn json_round_trips_and_names_the_bad_field() {
     assert_eq!(error.0, "in `Item`: in `kind`: expected u16, found 70000");
 }
 
+#[cfg(feature = "json")]
+#[test]
+fn a_float_passes_through_json_text_unchanged_or_is_refused() {
+    let read = |text: &str, ty| match Value::from_json(&text.parse().unwrap(), ty) {
+        Ok(Value::Float(value)) => Some(value.to_bits()),
+        _ => None,
+    };
+    let scattered = (0..20_000u64).map(|number| number.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    for bits in scattered.chain([1 << 63, 1]) {
+        let (wide, narrow) = (f64::from_bits(bits), f32::from_bits((bits >> 32) as u32));
+        for (value, ty) in [(wide, &Type::F64), (narrow.into(), &Type::F32)] {
+            let text = Value::Float(value).to_json(ty).to_string();
+            assert!(value.is_nan() || read(&text, ty) == Some(value.to_bits()), "{text}");
+        }
+    }
+    // Its nearest f64 lies exactly between two f32s.
+    let between = f64::from(7.038531e-26f32).to_bits();
+    assert_eq!(read("7.038531e-26", &Type::F32), Some(between));
+    assert_eq!(read("1e39", &Type::F32), None);
+    assert_eq!(read(r#""1e999""#, &Type::F64), None);
+}
+
+#[test]
+fn bytes_and_a_list_of_one_byte_values_encode_alike() {
+    let list = Type::List(Box::new(Type::U8));
+    assert!(list.encodes_like(&Type::Bytes) && Type::Bytes.encodes_like(&list));
+    assert!(list.agrees_with(&Type::Bytes) && Type::Bytes.agrees_with(&list));
+    assert_eq!(list.convert_bytes(&Type::Bytes, &[2, 200, 7]), Ok(vec![2, 200, 7]));
+    assert!(!Vec::<u16>::ty().encodes_like(&Type::Bytes));
+}
+
 #[test]
 fn a_bad_schema_is_refused_by_name() {
     let error_of = |spoil: fn(&mut TableDef)| {

@@ -1,7 +1,8 @@
 //! Rows as Rust structs, bound to the world's tables by name.
 //!
-//! A struct may leave columns out, list them in another order, and have `Option` fields that the
-//! table lacks. That is what lets a client keep playing after the schema has grown.
+//! A struct may leave columns out, and list them in another order. That is what lets a client keep
+//! playing after the schema has grown. Each of its fields needs a column, even an `Option`: one that
+//! was renamed or not selected is not `None`.
 
 use super::store::{AnyStore, Binding, Store};
 use super::{DynamicRow, DynamicTable};
@@ -75,7 +76,7 @@ pub(crate) fn decode_rows<R: Row>(
 /// Whether two types encode alike, but for the width of integers and variants at an enum's end.
 /// A value that the narrower type cannot hold fails when it is decoded.
 pub(crate) fn types_agree(left: &Type, right: &Type) -> bool {
-    left.reads(right) || right.reads(left)
+    left.encodes_like(right)
 }
 
 pub(super) struct TypedTable<R> {
@@ -88,7 +89,7 @@ pub(super) struct TypedTable<R> {
 struct Mapping {
     layout: RowLayout,
     /// For each field of the struct, its type and its column in the shape.
-    fields: Vec<(Type, Option<usize>)>,
+    fields: Vec<(Type, usize)>,
 }
 
 impl<R: Row> TypedTable<R> {
@@ -110,13 +111,12 @@ impl<R: Row> TypedTable<R> {
     }
 }
 
-fn find_column(shape: &TableShape, field: &Field) -> Result<Option<usize>, Reason> {
+fn find_column(shape: &TableShape, field: &Field) -> Result<usize, Reason> {
     let (table, name) = (&shape.name, &field.name);
     let mut columns = shape.columns.iter().enumerate();
     let problem = match columns.find(|(_, column)| column.name == *name) {
-        Some((at, column)) if column.ty.agrees_with(&field.ty) => return Ok(Some(at)),
+        Some((at, column)) if column.ty.agrees_with(&field.ty) => return Ok(at),
         Some((_, column)) => format!("`{table}.{name}` is {}, not {}", column.ty, field.ty),
-        None if matches!(field.ty, Type::Option(_)) => return Ok(None),
         None => format!("`{table}` has no column `{name}`, or the queries do not select it"),
     };
     Err(Reason::Incompatible(problem))
@@ -151,21 +151,15 @@ impl Mapping {
         value: &mut Reader<'_>,
         out: &mut Vec<u8>,
     ) -> Result<(), Reason> {
-        match &self.fields[field] {
-            (_, None) => None::<()>.encode(out),
-            (ty, Some(column)) => (self.layout.column_type(*column))
-                .convert(ty, value, out)
-                .map_err(does_not_fit::<R>)?,
-        }
-        Ok(())
+        let (ty, column) = &self.fields[field];
+        (self.layout.column_type(*column)).convert(ty, value, out).map_err(does_not_fit::<R>)
     }
 
     fn read_row<R: Row>(&self, reader: &mut Reader<'_>) -> Result<R, Reason> {
         let values: Vec<_> = self.layout.split(self.layout.read_row(reader)?).collect();
         let mut row = Vec::new();
         for (field, (_, column)) in self.fields.iter().enumerate() {
-            let value = column.map(|column| values[column]).unwrap_or_default();
-            self.convert::<R>(field, &mut Reader::new(value), &mut row)?;
+            self.convert::<R>(field, &mut Reader::new(values[*column]), &mut row)?;
         }
         R::from_bytes(&row).map_err(does_not_fit::<R>)
     }
@@ -183,7 +177,7 @@ impl Mapping {
         let mut touched = false;
         for column in (0..self.layout.column_count()).filter(|&column| mask.contains(column)) {
             let value = reader.span(|reader| self.layout.column_type(column).skip(reader))?;
-            if let Some(field) = self.fields.iter().position(|(_, at)| *at == Some(column)) {
+            if let Some(field) = self.fields.iter().position(|(_, at)| *at == column) {
                 let mut bytes = Vec::new();
                 self.convert::<R>(field, &mut Reader::new(value), &mut bytes)?;
                 (row.decode_column(field, &mut Reader::new(&bytes))).map_err(does_not_fit::<R>)?;

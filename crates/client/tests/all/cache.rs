@@ -143,6 +143,24 @@ fn a_row_type_that_does_not_fit_is_named() {
     }
 }
 
+#[derive(Clone, Codec, Row)]
+#[row(table = "plot")]
+struct Plot {
+    #[key]
+    id: u32,
+    owner: Option<String>,
+}
+
+#[test]
+fn an_option_whose_column_is_missing_is_not_read_as_none() {
+    let mut renamed = shape::<Plot>(4);
+    renamed.columns[1].name = "holder".into();
+    let mut harness = Harness::live(config().table::<Plot>());
+    harness.receive(Frame::from(10).block(11, true, &[renamed], Frame::default()));
+    let reason = harness.client.stop_reason().unwrap().to_string();
+    assert!(reason.contains("no column `owner`"), "{reason}");
+}
+
 /// Whatever the damage, the changes that were reported add up to the cache.
 #[test]
 fn damaged_frames_never_panic_or_tear_the_cache() {
