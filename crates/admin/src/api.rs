@@ -173,10 +173,17 @@ impl Api {
 
     /// Runs a one-off query. The answer has `offset` and `rows`.
     pub fn query(&self, text: &str, parameters: Value) -> Result<Value, ApiError> {
-        self.post(
-            "/v1/query",
-            &json!({ "query": text, "parameters": parameters }),
-        )
+        self.query_from(0, text, parameters)
+    }
+
+    /// A query whose answer shows the commit at `min_offset`, and perhaps later ones.
+    pub fn query_from(&self, min_offset: u64, text: &str, parameters: Value) -> Result<Value, ApiError> {
+        let mut body = json!({ "query": text, "parameters": parameters });
+        // A node of 0.1.0 refuses the field, and may be asked before it is upgraded.
+        if min_offset > 0 {
+            body["min_offset"] = min_offset.into();
+        }
+        self.post("/v1/query", &body)
     }
 
     /// Publishes a module, and returns the report of its migration.

@@ -133,6 +133,9 @@ pub struct Query {
     /// JSON: an object with a value for each :name
     #[arg(default_value = "{}")]
     parameters: String,
+    /// Read at this offset or a later one, such as that of a call just made
+    #[arg(long, value_name = "OFFSET", default_value_t = 0)]
+    min_offset: u64,
     #[command(flatten)]
     asker: Asker,
 }
@@ -140,7 +143,7 @@ pub struct Query {
 impl Query {
     pub fn run(self) -> Result<()> {
         let parameters = parse_json(&self.parameters)?;
-        let answer = self.asker.node()?.query(&self.sql, parameters)?;
+        let answer = self.asker.node()?.query_from(self.min_offset, &self.sql, parameters)?;
         if self.asker.json {
             show!("{}", printable_line(&answer.to_string()));
             return Ok(());

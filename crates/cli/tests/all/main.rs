@@ -12,6 +12,7 @@ mod operations;
 mod other_worlds;
 mod outcomes;
 mod output;
+mod reads;
 mod rollbacks;
 mod security;
 mod sign_in;

@@ -68,13 +68,17 @@ pub(super) async fn ready(State(gateway): Shared) -> Answer {
     Json::ok(json!({ "ready": true, "commit_seconds": verdict?.as_secs_f64() }))
 }
 
-/// Commits a cancelled request, which runs no logic and takes no offset.
 pub(super) async fn commit(node: &Node, kept: &mut Option<Session>) -> Result<Duration, HttpError> {
     if node.logic_failed().await {
         return Err(HttpError::unavailable(
             "this voter cannot compile the world's module",
         ));
     }
+    round_trip(node, kept, COMMIT_PATIENCE).await
+}
+
+/// Commits a cancelled request, which runs no logic and takes no offset.
+pub(super) async fn round_trip(node: &Node, kept: &mut Option<Session>, patience: Duration) -> Result<Duration, HttpError> {
     let mut session = match kept
         .take()
         .and_then(|mut session| session.catch_up().then_some(session))
@@ -84,7 +88,7 @@ pub(super) async fn commit(node: &Node, kept: &mut Option<Session>) -> Result<Du
     };
     let start = Instant::now();
     session
-        .request(Action::Refuse(Refusal::Cancelled), COMMIT_PATIENCE)
+        .request(Action::Refuse(Refusal::Cancelled), patience)
         .await?;
     *kept = Some(session);
     Ok(start.elapsed())

@@ -11,6 +11,7 @@ mod console;
 mod error;
 mod extract;
 mod founding;
+mod freshness;
 mod health;
 mod metrics;
 mod pool;
@@ -41,6 +42,7 @@ use crate::admission::Ticket;
 use crate::node::Node;
 use body_room::NodeRoom;
 use error::HttpError;
+use freshness::Freshness;
 use health::Probe;
 use pool::Pool;
 use queries::LargeAnswers;
@@ -57,6 +59,7 @@ struct Gateway {
     node: Arc<Node>,
     pool: Pool,
     probe: Probe,
+    freshness: Freshness,
     large_answers: LargeAnswers,
     check_successor: SuccessorCheck,
 }
@@ -72,6 +75,7 @@ pub(crate) async fn serve(
     let gateway = Arc::new(Gateway {
         pool: Pool::new(&node),
         probe: Probe::default(),
+        freshness: Freshness::default(),
         large_answers: LargeAnswers::default(),
         check_successor,
         node,

@@ -1,6 +1,7 @@
 //! One-off queries and the schema, as far as the caller may see them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::{StatusCode, header};
@@ -16,7 +17,8 @@ use worldkeep_schema::{
 
 use super::error::Json;
 use super::extract::{Caller, JSON_BYTES_MAX, JsonBody, Options};
-use super::{HttpError, Shared};
+use super::freshness::READ_AGE_MAX;
+use super::{Gateway, HttpError, Shared};
 
 /// Larger results are turned into JSON off the threads that answer handshakes.
 const INLINE_BYTES_MAX: usize = 4 << 10;
@@ -28,6 +30,8 @@ const LARGE_ANSWERS_BYTES_MAX: usize = 256 << 20;
 pub(super) struct QueryBody {
     query: String,
     parameters: Option<Map<String, JsonValue>>,
+    #[serde(default)]
+    min_offset: u64,
 }
 
 pub(super) async fn query(
@@ -41,14 +45,29 @@ pub(super) async fn query(
             .map_err(|problem| HttpError::bad_request(format!("parameter `{name}`: {problem}")))?;
         query = query.bind(name, value);
     }
-    let mut session = gateway.pool.take(&caller, None).await?;
-    let rows = session.query(query).await?;
-    gateway.pool.put(&caller, None, session);
-    let text = match rows? {
+    let mut rows = read(&gateway, &caller, query.clone(), READ_AGE_MAX).await?;
+    if rows.offset.0 < body.min_offset {
+        rows = read(&gateway, &caller, query, Duration::ZERO).await?;
+    }
+    if rows.offset.0 < body.min_offset {
+        let message = format!("the world is at offset {}, and has no offset {}", rows.offset, body.min_offset);
+        return Err(HttpError::new(StatusCode::CONFLICT, "unknown_offset", message));
+    }
+    let text = match rows {
         rows if rows.rows.len() <= INLINE_BYTES_MAX => rows_json(&rows)?.into(),
         rows => gateway.large_answers.make(rows).await?,
     };
     Ok(([(header::CONTENT_TYPE, "application/json")], text).into_response())
+}
+
+/// The rows show every commit that is older than `age`.
+async fn read(gateway: &Gateway, caller: &Caller, query: Query, age: Duration) -> Result<Rows, HttpError> {
+    // The session comes first, so that a player who is turned away causes no further commit.
+    let mut session = gateway.pool.take(caller, None).await?;
+    gateway.freshness.wait(&gateway.node, age).await?;
+    let rows = session.query(query).await?;
+    gateway.pool.put(caller, None, session);
+    rows
 }
 
 /// Bounds the memory of large answers, from their rows until the caller has read their text.
@@ -169,6 +188,7 @@ pub(super) async fn schema(
     caller: Caller,
     Options(options): Options<SchemaOptions>,
 ) -> Result<Response, HttpError> {
+    gateway.freshness.wait(&gateway.node, READ_AGE_MAX).await?;
     let session = gateway.pool.take(&caller, None).await?;
     let response = match options.binary {
         true => session.schema.to_bytes().into_response(),
