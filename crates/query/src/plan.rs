@@ -10,6 +10,7 @@
 //! as its links. So a table's step yields only rows that the viewer may see, and nothing that the
 //! player wrote is ever tried on, or follows from, a hidden row.
 
+use std::collections::BTreeSet;
 use crate::conjunction::{ATOMS_MAX, multiply_out, size};
 use crate::error::{Result, unsupported};
 use crate::scalar::{is_float, present_type};
@@ -28,6 +29,8 @@ pub struct Plan {
     pub(crate) branches: Vec<Branch>,
     pub(crate) subqueries: Vec<(Vec<Branch>, Term)>,
     pub(crate) parameters: Vec<Parameter>,
+    /// As in [`Statement::quoted_names`].
+    pub(crate) quoted_names: BTreeSet<String>,
 }
 
 /// Conditions that must all hold.
@@ -108,6 +111,7 @@ impl Plan {
             branches,
             subqueries,
             parameters: statement.parameters,
+            quoted_names: statement.quoted_names,
         })
     }
 

@@ -1,5 +1,6 @@
 //! A query after its names and types are resolved, its rules added and its `NOT`s pushed down.
 
+use std::collections::BTreeSet;
 use crate::scalar::{Operator, is_float, present_type};
 use crate::{Comparison, Scalar, SortColumn};
 use std::fmt;
@@ -15,6 +16,8 @@ pub(crate) struct Statement {
     /// Each may use only those before it.
     pub subqueries: Vec<Subquery>,
     pub parameters: Vec<Parameter>,
+    /// The names that follow a colon inside a string, and are not parameters elsewhere.
+    pub quoted_names: BTreeSet<String>,
 }
 
 /// `FROM`, with every `ON`, `WHERE` and rule in one predicate.

@@ -37,6 +37,11 @@ impl Plan {
                 "`:viewer` is always the caller's identity, and cannot be given",
             ));
         }
+        if let Some((name, _)) = by_name.iter().find(|(name, _)| self.quoted_names.contains(*name)) {
+            return Err(invalid(format!(
+                "`:{name}` is inside quotes, so its value would not be used; remove the quotes"
+            )));
+        }
         by_name.sort_unstable_by_key(|&(name, _)| name);
         let mut arguments = SmallVec::with_capacity(self.parameters.len());
         for parameter in &self.parameters {

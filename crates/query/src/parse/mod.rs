@@ -7,6 +7,7 @@ mod tokens;
 
 pub(crate) use term::VIEWER;
 
+use std::collections::BTreeSet;
 use crate::Catalog;
 use crate::error::{Result, invalid, too_large, unsupported};
 use crate::tree::{Body, Kind, Parameter, Predicate, Statement, Subquery, Term};
@@ -20,6 +21,7 @@ struct Resolver<'c> {
     catalog: &'c Catalog,
     subqueries: Vec<Subquery>,
     parameters: Vec<Parameter>,
+    quoted_names: BTreeSet<String>,
     /// The sources of the body that is being resolved.
     joined: Vec<TableId>,
     /// As in [`Body::rules`].
@@ -33,6 +35,7 @@ pub(crate) fn query(catalog: &Catalog, text: &str, admin: bool) -> Result<Statem
         catalog,
         subqueries: Vec::new(),
         parameters: Vec::new(),
+        quoted_names: BTreeSet::new(),
         joined: Vec::new(),
         rules: Vec::new(),
         depth: 0,
@@ -47,6 +50,9 @@ pub(crate) fn query(catalog: &Catalog, text: &str, admin: bool) -> Result<Statem
     if scope.sources[target].table.holds_events() && (limit.is_some() || !order.is_empty()) {
         return Err(unsupported("events cannot have ORDER BY or LIMIT"));
     }
+    for parameter in &resolver.parameters {
+        resolver.quoted_names.remove(&parameter.name);
+    }
     Ok(Statement {
         body,
         target,
@@ -55,6 +61,7 @@ pub(crate) fn query(catalog: &Catalog, text: &str, admin: bool) -> Result<Statem
         limit,
         subqueries: resolver.subqueries,
         parameters: resolver.parameters,
+        quoted_names: resolver.quoted_names,
     })
 }
 

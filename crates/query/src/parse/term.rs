@@ -38,6 +38,11 @@ fn literal_of(expression: &Expr) -> Option<&ast::Value> {
     }
 }
 
+fn names_after_colons(text: &str) -> impl Iterator<Item = String> {
+    let in_name = |c: &char| c.is_alphanumeric() || *c == '_';
+    (text.split(':').skip(1)).map(move |rest| rest.chars().take_while(in_name).collect())
+}
+
 fn value_of(literal: &ast::Value) -> Result<Value> {
     let value = match literal {
         ast::Value::Null => Some(Value::NONE),
@@ -102,6 +107,9 @@ impl<'c> Resolver<'c> {
             }
             expect(kind, &found, expression)?;
             return Ok(Term::Column(column));
+        }
+        if let Some(ast::Value::SingleQuotedString(text)) = literal_of(expression) {
+            self.quoted_names.extend(names_after_colons(text));
         }
         match expression {
             Expr::Value(literal) => match &literal.value {
