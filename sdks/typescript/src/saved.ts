@@ -4,9 +4,10 @@ import { fromHex, toHex } from "./binary.js";
 import * as c from "./codec.js";
 import { historyMark } from "./protocol.js";
 import { typeCodec } from "./types.js";
+import { toUtf8 } from "./utf8.js";
 
 /** Stands where a save of release 0.1.0 has its world's ID. */
-const SIGNATURE = toHex(new TextEncoder().encode("worldkeep save 2"));
+const SIGNATURE = toHex(toUtf8("worldkeep save 2"));
 
 /** `stream` is 0 if the client had none. */
 const place = { world: c.opaqueId, stream: c.u64, settled: c.counter };

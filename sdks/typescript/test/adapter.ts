@@ -178,7 +178,8 @@ function refusal(error: unknown): object {
 }
 
 function ending(reason: ConnectionError): object {
-  return { reason: reason.close?.tag ?? reason.kind, message: reason.message };
+  const denial = reason.close?.tag === "Denied" ? reason.close.value : null;
+  return { reason: reason.close?.tag ?? reason.kind, denial, message: reason.message };
 }
 
 function print(event: string, fields: object): void {

@@ -115,6 +115,11 @@ pub fn keep(cx: &Context, name: String, number: u64, values: Values) -> Result<V
 }
 
 #[call(admin)]
+pub fn throw_out(cx: &Context, player: Identity, reason: String) {
+    cx.end_sessions(player, &reason);
+}
+
+#[call(admin)]
 pub fn reset(cx: &Context) {
     for account in cx.all::<Account>() {
         cx.delete::<Account>(&account.id);

@@ -58,6 +58,11 @@ export interface Keep {
   readonly values: Values;
 }
 
+export interface ThrowOut {
+  readonly player: worldkeep.Identity;
+  readonly reason: string;
+}
+
 export type Shape =
   | { readonly tag: "Empty" }
   | { readonly tag: "Label"; readonly value: string }
@@ -160,6 +165,12 @@ export const calls = {
   reset: new worldkeep.CallDef<Record<string, never>, undefined, string>(
     "reset",
     [],
+    { struct: [] },
+    "string",
+  ),
+  throw_out: new worldkeep.CallDef<ThrowOut, undefined, string>(
+    "throw_out",
+    [["player", "identity"], ["reason", "string"]],
     { struct: [] },
     "string",
   ),

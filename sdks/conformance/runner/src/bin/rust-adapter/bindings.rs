@@ -143,6 +143,18 @@ impl schema::Call for Reset {
 }
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct ThrowOut {
+    pub player: schema::Identity,
+    pub reason: String,
+}
+
+impl schema::Call for ThrowOut {
+    const NAME: &'static str = "throw_out";
+    type Value = ();
+    type Error = String;
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
 pub enum Shape {
     Empty,
     Label(String),

@@ -3,6 +3,7 @@
 use crate::bindings::{Account, Note, Receipt, Sample};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
+use worldkeep_client::protocol::CloseReason;
 use worldkeep_client::{
     Cause, Change, Changes, Client, DynamicRow, Event, Found, Reason, Ticket, Update,
 };
@@ -104,7 +105,11 @@ fn ending(event: &str, reason: &Reason) -> Json {
         Reason::Node(close) => variant(close),
         _ => variant(reason).to_lowercase(),
     };
-    json!({"event": event, "reason": name, "message": reason.to_string()})
+    let denial = match reason {
+        Reason::Node(CloseReason::Denied(denial)) => Some(denial),
+        _ => None,
+    };
+    json!({"event": event, "reason": name, "denial": denial, "message": reason.to_string()})
 }
 
 fn variant(value: &impl std::fmt::Debug) -> String {
