@@ -177,7 +177,12 @@ impl Api {
     }
 
     /// A query whose answer shows the commit at `min_offset`, and perhaps later ones.
-    pub fn query_from(&self, min_offset: u64, text: &str, parameters: Value) -> Result<Value, ApiError> {
+    pub fn query_from(
+        &self,
+        min_offset: u64,
+        text: &str,
+        parameters: Value,
+    ) -> Result<Value, ApiError> {
         let mut body = json!({ "query": text, "parameters": parameters });
         // A node of 0.1.0 refuses the field, and may be asked before it is upgraded.
         if min_offset > 0 {

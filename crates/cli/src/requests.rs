@@ -143,7 +143,10 @@ pub struct Query {
 impl Query {
     pub fn run(self) -> Result<()> {
         let parameters = parse_json(&self.parameters)?;
-        let answer = self.asker.node()?.query_from(self.min_offset, &self.sql, parameters)?;
+        let answer = self
+            .asker
+            .node()?
+            .query_from(self.min_offset, &self.sql, parameters)?;
         if self.asker.json {
             show!("{}", printable_line(&answer.to_string()));
             return Ok(());

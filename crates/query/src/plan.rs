@@ -10,12 +10,12 @@
 //! as its links. So a table's step yields only rows that the viewer may see, and nothing that the
 //! player wrote is ever tried on, or follows from, a hidden row.
 
-use std::collections::BTreeSet;
 use crate::conjunction::{ATOMS_MAX, multiply_out, size};
 use crate::error::{Result, unsupported};
 use crate::scalar::{is_float, present_type};
 use crate::tree::{Atom, Body, Condition, Parameter, Statement, Term};
 use crate::{Catalog, Comparison, Order, Table, Test};
+use std::collections::BTreeSet;
 use worldkeep_schema::{ColumnMask, TableId};
 
 #[derive(Debug)]

@@ -1,8 +1,8 @@
 //! A query after its names and types are resolved, its rules added and its `NOT`s pushed down.
 
-use std::collections::BTreeSet;
 use crate::scalar::{Operator, is_float, present_type};
 use crate::{Comparison, Scalar, SortColumn};
+use std::collections::BTreeSet;
 use std::fmt;
 use worldkeep_schema::{ColumnMask, TableId, Type};
 

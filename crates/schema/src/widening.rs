@@ -40,7 +40,9 @@ impl Type {
             (U16, U8) | (U32, U8 | U16) | (U64, U8 | U16 | U32) => may_widen,
             (I16, I8) | (I32, I8 | I16) | (I64, I8 | I16 | I32) => may_widen,
             (Option(new), Option(old)) | (List(new), List(old)) => new.grew_from(old, sameness),
-            (List(element), Bytes) | (Bytes, List(element)) if **element == U8 => sameness != Sameness::Stored,
+            (List(element), Bytes) | (Bytes, List(element)) if **element == U8 => {
+                sameness != Sameness::Stored
+            }
             (List(new), Bytes) => new.grew_from(&U8, sameness),
             (Struct(new), Struct(old)) => {
                 new.fields.len() == old.fields.len() && fields_grew(new, old)

@@ -252,7 +252,10 @@ fn a_float_passes_through_json_text_unchanged_or_is_refused() {
         let (wide, narrow) = (f64::from_bits(bits), f32::from_bits((bits >> 32) as u32));
         for (value, ty) in [(wide, &Type::F64), (narrow.into(), &Type::F32)] {
             let text = Value::Float(value).to_json(ty).to_string();
-            assert!(value.is_nan() || read(&text, ty) == Some(value.to_bits()), "{text}");
+            assert!(
+                value.is_nan() || read(&text, ty) == Some(value.to_bits()),
+                "{text}"
+            );
         }
     }
     // Its nearest f64 lies exactly between two f32s.
@@ -267,7 +270,10 @@ fn bytes_and_a_list_of_one_byte_values_encode_alike() {
     let list = Type::List(Box::new(Type::U8));
     assert!(list.encodes_like(&Type::Bytes) && Type::Bytes.encodes_like(&list));
     assert!(list.agrees_with(&Type::Bytes) && Type::Bytes.agrees_with(&list));
-    assert_eq!(list.convert_bytes(&Type::Bytes, &[2, 200, 7]), Ok(vec![2, 200, 7]));
+    assert_eq!(
+        list.convert_bytes(&Type::Bytes, &[2, 200, 7]),
+        Ok(vec![2, 200, 7])
+    );
     assert!(!Vec::<u16>::ty().encodes_like(&Type::Bytes));
 }
 

@@ -152,7 +152,9 @@ impl Mapping {
         out: &mut Vec<u8>,
     ) -> Result<(), Reason> {
         let (ty, column) = &self.fields[field];
-        (self.layout.column_type(*column)).convert(ty, value, out).map_err(does_not_fit::<R>)
+        (self.layout.column_type(*column))
+            .convert(ty, value, out)
+            .map_err(does_not_fit::<R>)
     }
 
     fn read_row<R: Row>(&self, reader: &mut Reader<'_>) -> Result<R, Reason> {

@@ -28,7 +28,11 @@ impl Freshness {
     /// Returns once this node has every commit that is now older than `age`.
     pub async fn wait(&self, node: &Node, age: Duration) -> Result<(), HttpError> {
         let asked = Instant::now();
-        let complete_until = || self.complete_until.lock().expect("a panic ends the process");
+        let complete_until = || {
+            self.complete_until
+                .lock()
+                .expect("a panic ends the process")
+        };
         let is_fresh = || complete_until().is_some_and(|until| until + age >= asked);
         if is_fresh() {
             return Ok(());
@@ -43,6 +47,7 @@ impl Freshness {
             Ok(())
         };
         let behind = "this node is behind, or cannot reach the primary; try another";
-        (timeout(PATIENCE, catching_up).await).unwrap_or_else(|_| Err(HttpError::unavailable(behind)))
+        (timeout(PATIENCE, catching_up).await)
+            .unwrap_or_else(|_| Err(HttpError::unavailable(behind)))
     }
 }

@@ -78,7 +78,11 @@ pub(super) async fn commit(node: &Node, kept: &mut Option<Session>) -> Result<Du
 }
 
 /// Commits a cancelled request, which runs no logic and takes no offset.
-pub(super) async fn round_trip(node: &Node, kept: &mut Option<Session>, patience: Duration) -> Result<Duration, HttpError> {
+pub(super) async fn round_trip(
+    node: &Node,
+    kept: &mut Option<Session>,
+    patience: Duration,
+) -> Result<Duration, HttpError> {
     let mut session = match kept
         .take()
         .and_then(|mut session| session.catch_up().then_some(session))

@@ -50,8 +50,15 @@ pub(super) async fn query(
         rows = read(&gateway, &caller, query, Duration::ZERO).await?;
     }
     if rows.offset.0 < body.min_offset {
-        let message = format!("the world is at offset {}, and has no offset {}", rows.offset, body.min_offset);
-        return Err(HttpError::new(StatusCode::CONFLICT, "unknown_offset", message));
+        let message = format!(
+            "the world is at offset {}, and has no offset {}",
+            rows.offset, body.min_offset
+        );
+        return Err(HttpError::new(
+            StatusCode::CONFLICT,
+            "unknown_offset",
+            message,
+        ));
     }
     let text = match rows {
         rows if rows.rows.len() <= INLINE_BYTES_MAX => rows_json(&rows)?.into(),
@@ -61,7 +68,12 @@ pub(super) async fn query(
 }
 
 /// The rows show every commit that is older than `age`.
-async fn read(gateway: &Gateway, caller: &Caller, query: Query, age: Duration) -> Result<Rows, HttpError> {
+async fn read(
+    gateway: &Gateway,
+    caller: &Caller,
+    query: Query,
+    age: Duration,
+) -> Result<Rows, HttpError> {
     // The session comes first, so that a player who is turned away causes no further commit.
     let mut session = gateway.pool.take(caller, None).await?;
     gateway.freshness.wait(&gateway.node, age).await?;

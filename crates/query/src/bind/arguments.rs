@@ -37,7 +37,10 @@ impl Plan {
                 "`:viewer` is always the caller's identity, and cannot be given",
             ));
         }
-        if let Some((name, _)) = by_name.iter().find(|(name, _)| self.quoted_names.contains(*name)) {
+        if let Some((name, _)) = by_name
+            .iter()
+            .find(|(name, _)| self.quoted_names.contains(*name))
+        {
             return Err(invalid(format!(
                 "`:{name}` is inside quotes, so its value would not be used; remove the quotes"
             )));

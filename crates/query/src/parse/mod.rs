@@ -7,12 +7,12 @@ mod tokens;
 
 pub(crate) use term::VIEWER;
 
-use std::collections::BTreeSet;
 use crate::Catalog;
 use crate::error::{Result, invalid, too_large, unsupported};
 use crate::tree::{Body, Kind, Parameter, Predicate, Statement, Subquery, Term};
 use scope::{Author, Scope, Source};
 use sqlparser::ast::{self, Expr, JoinConstraint, JoinOperator, SelectItem};
+use std::collections::BTreeSet;
 use worldkeep_schema::{TableId, Visibility};
 
 const SUBQUERIES_MAX: usize = 32;
