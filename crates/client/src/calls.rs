@@ -11,11 +11,14 @@ use crate::catalog::{Catalog, Target};
 use crate::{Finished, Intent, Reason, Saved, SavedCall, SavedRequest, Ticket};
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::time::Duration;
 use worldkeep_protocol::{
     Action, ClientMessage, HistoryMark, Request, Resume, Welcome, WelcomeExtension,
 };
 use worldkeep_schema::limits::REQUESTS_IN_FLIGHT_MAX;
-use worldkeep_schema::{CallId, Identity, Offset, Outcome, Refusal, RequestId, StreamId, WorldId};
+use worldkeep_schema::{
+    CallId, Identity, Moment, Offset, Outcome, Refusal, RequestId, StreamId, WorldId,
+};
 
 /// No module has this call, so the world refuses it, and that refusal is the request's fence.
 const NO_SUCH_CALL: CallId = CallId(u32::MAX);
@@ -23,6 +26,9 @@ const NO_SUCH_CALL: CallId = CallId(u32::MAX);
 const NO_STREAM: StreamId = StreamId(0);
 /// One eviction may be by a late copy of this client's own Hello. Two mean another client.
 const EVICTIONS_MAX: u8 = 2;
+/// A stream is kept for an hour after its last use. So if it is gone this soon after a save, no
+/// other client with that save has run a call on it.
+const SAVE_AGE_MAX: Duration = Duration::from_mins(30);
 
 pub(crate) enum Work {
     Call {
@@ -45,6 +51,8 @@ struct Pending {
     may_have_run: bool,
     /// A save has it under its number, so its types must stay those of the save.
     saved: Cell<bool>,
+    /// When it was first found waiting for a connection, with its number in a save.
+    saved_since: Option<Moment>,
     /// The outcome under its number is another request's.
     id_taken: bool,
     intent: Intent,
@@ -122,6 +130,7 @@ impl Calls {
             owner_unknown: false,
             may_have_run: false,
             saved: Cell::new(false),
+            saved_since: None,
             id_taken: false,
             intent: Intent::Run,
             work,
@@ -317,16 +326,28 @@ impl Calls {
         Ok(self.finish(call, Some(outcome)))
     }
 
+    /// A connection has failed or ended. Saving has no clock, so saves are timed from here.
+    pub fn disconnected(&mut self, now: Moment) {
+        let numbered = (self.pending.iter_mut()).filter(|call| call.sequence.is_some());
+        for call in numbered.filter(|call| call.saved.get()) {
+            call.saved_since.get_or_insert(now);
+        }
+    }
+
     /// Once the stream is gone: the next request that may have run on it.
-    pub fn next_in_doubt(&mut self) -> Option<Finished> {
-        let call = self.pending.pop_front_if(|call| call.may_have_run)?;
+    pub fn next_in_doubt(&mut self, now: Moment) -> Option<Finished> {
+        let call = self.pending.pop_front_if(|call| {
+            call.may_have_run || (call.saved_since).is_some_and(|at| now.since(at) > SAVE_AGE_MAX)
+        })?;
         self.finish(call, None)
     }
 
     /// Gives the stream up. The requests wait for a new one.
     pub fn lose_stream(&mut self) {
         let mut pending = std::mem::take(&mut self.pending);
-        pending.iter_mut().for_each(|call| call.sequence = None);
+        for call in &mut pending {
+            (call.sequence, call.saved_since) = (None, None);
+        }
         *self = Calls {
             pending,
             identity: self.identity,
@@ -404,6 +425,7 @@ impl Pending {
             owner_unknown: false,
             may_have_run: sequence.is_some(),
             saved: Cell::new(true),
+            saved_since: None,
             id_taken: false,
             intent: match (sequence, saved.intent) {
                 (None, Intent::Run) => Intent::ReportUnknown,

@@ -25,6 +25,11 @@ const NO_SUCH_CALL = 0xffff_ffff;
 const NO_STREAM = { world: "00".repeat(16), stream: 0n };
 /** One eviction may be by a late copy of this client's own Hello. Two mean another client. */
 const EVICTIONS_MAX = 2;
+/**
+ * A stream is kept for an hour after its last use. So if it is gone this soon after a save, no other
+ * client with that save has run a call on it.
+ */
+const SAVE_AGE_MAX_MS = 30 * 60_000;
 const TEMPORARY: readonly wire.Refusal["tag"][] = ["Overloaded", "OverBudget", "DiskFull"];
 /** Gives a publish its types. */
 export const PUBLISH = new CallDef<undefined, string, string>("", [], "string", "string");
@@ -59,8 +64,8 @@ class Pending implements PendingCall {
   /** The token that it was made under was replaced before any node had said whose it was. */
   ownerUnknown = false;
   mayHaveRun = false;
-  /** A save has it under its number, so its types must stay those of the save. */
-  saved = false;
+  /** When a save first had it under its number. Its types must stay those of the save. */
+  savedOn: number | null = null;
   /** It comes from a save, so nobody holds its promise. */
   restored = false;
   /** The outcome under its number is another request's. */
@@ -74,6 +79,13 @@ class Pending implements PendingCall {
     public work: Work,
     readonly label: number,
   ) {}
+
+  /** Whether it may have run on a stream that is now gone. */
+  get isInDoubt(): boolean {
+    return (
+      this.mayHaveRun || (this.savedOn !== null && Date.now() - this.savedOn > SAVE_AGE_MAX_MS)
+    );
+  }
 
   cancel(): void {
     if (this.intent === "Run") this.intent = "Cancel";
@@ -170,7 +182,7 @@ export class Calls {
   }
 
   save(history: wire.HistoryMark | null): string {
-    for (const call of this.pending) call.saved = call.sequence !== null;
+    for (const call of this.pending) if (call.sequence) call.savedOn ??= Date.now();
     const requests = this.pending.map(({ sequence, label, work, definition, mark, intent }) => {
       const { name, signature } = definition;
       const call = work && "arguments" in work ? { name, signature, ...work } : null;
@@ -252,7 +264,7 @@ export class Calls {
     const call = this.pending[this.sent];
     if (!call?.sequence || call.sequence > acknowledged + REQUESTS_IN_FLIGHT_MAX) return undefined;
     this.sent++;
-    if (!call.mayHaveRun && !call.saved) this.adapt(call);
+    if (!call.mayHaveRun && call.savedOn === null) this.adapt(call);
     call.mayHaveRun = true;
     const { sequence, mark } = call;
     const value = { sequence, acknowledged, action: this.action(call) };
@@ -324,12 +336,12 @@ export class Calls {
 
   /** Once the stream is gone: the requests that may have run on it. */
   *inDoubt(): Generator<Finished> {
-    while (this.pending[0]?.mayHaveRun) yield this.loseOldest();
+    while (this.pending[0]?.isInDoubt) yield this.loseOldest();
   }
 
   /** Gives the stream up. The requests wait for a new one. */
   loseStream(): void {
-    for (const call of this.pending) call.sequence = call.request = null;
+    for (const call of this.pending) call.sequence = call.request = call.savedOn = null;
     this.stream = this.nextSequence = null;
     this.sent = this.settled = this.acknowledged = this.evictions = 0;
   }

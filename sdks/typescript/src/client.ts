@@ -103,8 +103,9 @@ export class Client {
           const token = await freshToken();
           // An empty token would make the player a new guest.
           if (!token) throw new Error("`freshToken` gave no token");
+          // It is the same player's, so the calls that wait for it stand.
           return () => {
-            this.token = token;
+            this.state.token = token;
           };
         }),
       silenceMaxMs: options.silenceMaxMs ?? 3 * wire.NODE_HEARTBEAT_MS,

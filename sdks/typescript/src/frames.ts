@@ -36,6 +36,8 @@ export class FrameReader {
   phase: "greeting" | "syncing" | "live" = "greeting";
   /** Set once the connection is given up, which a listener may do in the middle of a frame. */
   abandoned = false;
+  /** A Welcome renews this token, and not one that the program has set since. */
+  private readonly tokenSent: string;
   private unfinished: Reader | null = null;
   private open: Update | null = null;
   private block: { readonly start: wire.Block; readonly operations: Writer } | null = null;
@@ -45,7 +47,9 @@ export class FrameReader {
     /** The offset that the next frame must continue from. */
     private announced: number,
     private readonly node: number,
-  ) {}
+  ) {
+    this.tokenSent = state.token;
+  }
 
   /**
    * Past `deadline`, stops between two transactions and returns false. It must then be given the
@@ -197,7 +201,7 @@ export class FrameReader {
     state.calls.welcomed(welcome);
     state.history.enterTerm(welcome.term);
     state.identity = welcome.identity;
-    state.token = welcome.token ?? state.token;
+    if (state.token === this.tokenSent) state.token = welcome.token ?? state.token;
     this.phase = "syncing";
     state.events.emit("connected", { node: this.node });
     for (const call of state.calls.forgotten()) state.events.emit("finished", call);

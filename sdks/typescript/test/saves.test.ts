@@ -105,3 +105,38 @@ test("a call that is reported lost leaves the next one pending, to be saved", as
   socket.receive(new Frame(10).message({ tag: "Close", value: { tag: "StreamGone" } }));
   assert.deepEqual(pending, [1, 0]);
 });
+
+for (const [minutes, sent, finished] of [
+  [1, ["Call"], []],
+  [61, [], [[9, "unknown"]]],
+] as const) {
+  test(`a call that was saved ${minutes} minutes before its stream was gone`, async (context) => {
+    const { node, client, results } = start(context);
+    await connect(node, 1n);
+    client.reconnect();
+    client.send(pay, { amount: 1 }, 9);
+    client.save();
+    const later = Date.now() + minutes * 60_000;
+    context.mock.method(Date, "now", () => later);
+    const gone = new Frame(10).message({ tag: "Close", value: { tag: "StreamGone" } });
+    (await node.accept()).receive(gone);
+    assert.deepEqual([await actions(await connect(node, 1n)), results()], [sent, finished]);
+  });
+}
+
+test("a call that waits for the game's fresh token runs", async (context) => {
+  const node = new Scripted({ token: "expired", freshToken: () => "fresh" });
+  context.after(() => node.stop());
+  node.client.send(pay, { amount: 1 });
+  const expired = { tag: "Close", value: { tag: "Unauthenticated", value: "expired" } } as const;
+  (await node.accept()).receive(new Frame(0).message(expired));
+  assert.deepEqual(await actions(await connect(node, 1n)), ["Call"]);
+});
+
+test("a guest's renewal does not replace a token that was set meanwhile", async (context) => {
+  const { node, client } = start(context);
+  const socket = await node.accept();
+  client.token = "an account's";
+  socket.receive(new Frame(0).welcome(1n, { token: "the guest's" }));
+  assert.equal(client.token, "an account's");
+});

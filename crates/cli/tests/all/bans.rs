@@ -9,14 +9,38 @@ use worldkeep_client::{CloseReason, Config, Connection, Reason};
 
 use crate::world::{PATIENCE, World, eventually, options, refusal};
 
-#[test]
-fn a_banned_player_gets_in_nowhere_and_can_be_thrown_out() {
+fn club() -> World {
     let club = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/club");
     let club = worldkeep_devtools::build_module(club).unwrap();
     let mut world = World::without_module(options());
-    let admin = world.cluster.admin(0).clone();
+    let admin = world.cluster.admin(0);
     admin.publish(&club, Default::default()).unwrap();
     world.cluster.wait_until_agreed().unwrap();
+    world
+}
+
+#[test]
+fn a_call_that_ends_its_own_session_still_gets_its_outcome() {
+    let world = club();
+    for bytes in [1, 16_000] {
+        let web = world.player(1, &format!("ann {bytes}"));
+        let letter = web.call("resign", json!([bytes])).unwrap()["value"].take();
+        assert_eq!(letter, "x".repeat(bytes));
+
+        let token = world.cluster.player_token(&format!("bo {bytes}"));
+        let mut game = world.connect(2, &token).unwrap();
+        let bytes = worldkeep_schema::Value::Unsigned(bytes as u64);
+        let resigned = game.call_dynamic("resign", vec![bytes]).unwrap();
+        assert!(resigned.offset().is_some());
+        let stopped = game.wait_until(|_| false).unwrap_err().to_string();
+        assert!(stopped.contains("you have resigned"), "{stopped}");
+    }
+}
+
+#[test]
+fn a_banned_player_gets_in_nowhere_and_can_be_thrown_out() {
+    let world = club();
+    let admin = world.cluster.admin(0).clone();
     let (token, who) = (
         world.cluster.player_token("ann"),
         player_identity("ann").to_string(),

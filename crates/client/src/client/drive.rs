@@ -276,6 +276,7 @@ impl Client {
         let offset = rest.resumable.then_some(self.cache.offset);
         rest.catalog = rest.catalog.take().or_else(|| rest.shared_catalog.newest());
         rest.questions.ask_again();
+        rest.token_is_new = false;
         let hello = Hello {
             version: VERSION,
             token: rest.token.clone(),
@@ -340,9 +341,10 @@ impl Client {
         (self.session.may_send, self.session.in_block) = (false, false);
         (self.session.held_over, self.rest.block) = (None, None);
         self.rest.queries.disconnected();
+        self.rest.calls.disconnected(now);
 
         let node = self.node();
-        match self.recover(&reason, handler) {
+        match self.recover(now, &reason, handler) {
             Recovery::Stop => {
                 self.session.phase = Phase::Stopped;
                 self.rest.reason = reason.clone();
@@ -361,7 +363,7 @@ impl Client {
         }
     }
 
-    fn recover(&mut self, reason: &Reason, handler: &mut impl Handler) -> Recovery {
+    fn recover(&mut self, now: Moment, reason: &Reason, handler: &mut impl Handler) -> Recovery {
         match reason {
             Reason::Network(_) | Reason::Silent => Recovery::Elsewhere,
             Reason::Protocol(_) => {
@@ -376,7 +378,7 @@ impl Client {
                     (self.cache.offset, self.rest.history) = (Offset(0), None);
                 }
                 self.rest.resumable = false;
-                while let Some(lost) = self.rest.calls.next_in_doubt() {
+                while let Some(lost) = self.rest.calls.next_in_doubt(now) {
                     handler(self, Event::Finished(&lost));
                 }
                 self.rest.calls.lose_stream();

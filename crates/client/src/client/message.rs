@@ -113,7 +113,7 @@ impl Client {
         self.enter_term(extension.term);
         self.rest.identity = Some(welcome.identity);
         self.rest.renewal.start_afresh();
-        if let Some(token) = welcome.token {
+        if let Some(token) = welcome.token.filter(|_| !self.rest.token_is_new) {
             self.rest.token = token;
         }
         self.enter(Phase::Syncing, now, self.rest.dialer.patience());

@@ -59,6 +59,8 @@ struct Rest {
     changes: Changes,
     nodes: Arc<[String]>,
     token: String,
+    /// Whether the program has set it since the latest Hello.
+    token_is_new: bool,
     renewal: Renewal,
     presence: bool,
     pending_calls_max: usize,
@@ -99,6 +101,7 @@ impl Client {
             changes: Changes::default(),
             nodes: config.nodes,
             token: config.token,
+            token_is_new: false,
             renewal: Renewal::new(config.token_source),
             presence: config.presence,
             pending_calls_max: config.pending_calls_max,
@@ -188,6 +191,7 @@ impl Client {
         let token = token.into();
         if token != self.rest.token {
             self.rest.calls.token_changed();
+            self.rest.token_is_new = true;
         }
         self.rest.token = token;
     }

@@ -184,6 +184,7 @@ impl Connection {
     /// stays pending, and can be waited for again or cancelled.
     pub fn wait(&mut self, ticket: Ticket) -> Result<Finished, Error> {
         if let Some(finished) = self.finished.remove(&ticket) {
+            self.held.withdraw(ticket);
             return Ok(finished);
         }
         if !self.client().is_pending(ticket) {

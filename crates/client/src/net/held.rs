@@ -1,7 +1,7 @@
 //! Events that came while a blocking request waited, kept for the program's next poll.
 
 use crate::{Cause, Changes, Client, Event, Finished, QueryRows, Reason, Ticket, Update};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use worldkeep_protocol::{Found, QueryError};
 use worldkeep_schema::Offset;
 
@@ -17,6 +17,8 @@ pub(super) struct HeldEvents {
     bytes: usize,
     /// How many came after `events`, and found no room.
     missed: u64,
+    /// The calls in `events` whose outcomes are still to be handed over.
+    finished: BTreeSet<Ticket>,
 }
 
 /// An [`Event`] that owns its parts.
@@ -62,7 +64,10 @@ impl HeldEvents {
                     call: update.call.cloned(),
                 }
             }
-            Event::Finished(finished) => Held::Finished(finished.clone()),
+            Event::Finished(finished) => {
+                self.finished.insert(finished.ticket);
+                Held::Finished(finished.clone())
+            }
             Event::QueryRefused { ticket, error } => Held::QueryRefused(ticket, error.clone()),
             Event::Rows { ticket, rows } => Held::Rows(ticket, rows.clone()),
             Event::Found { ticket, found } => Held::Found(ticket, found.clone()),
@@ -78,7 +83,12 @@ impl HeldEvents {
         self.events.push_back((held, bytes));
     }
 
-    /// Hands the oldest over. There must be one.
+    /// The program has had this call's outcome in another way.
+    pub fn withdraw(&mut self, call: Ticket) {
+        self.finished.remove(&call);
+    }
+
+    /// Hands the oldest over, unless it was withdrawn. There must be one.
     pub fn deliver(&mut self, client: &mut Client, handler: &mut impl crate::Handler) {
         let Some((held, bytes)) = self.events.pop_front() else {
             return handler(client, Event::Missed(std::mem::take(&mut self.missed)));
@@ -99,7 +109,10 @@ impl HeldEvents {
                 call: call.as_ref(),
                 bytes,
             }),
-            Held::Finished(ref finished) => Event::Finished(finished),
+            Held::Finished(ref finished) => match self.finished.remove(&finished.ticket) {
+                true => Event::Finished(finished),
+                false => return,
+            },
             Held::QueryRefused(ticket, ref error) => Event::QueryRefused { ticket, error },
             Held::Rows(ticket, ref rows) => Event::Rows { ticket, rows },
             Held::Found(ticket, ref found) => Event::Found { ticket, found },

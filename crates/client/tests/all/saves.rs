@@ -270,3 +270,33 @@ fn a_save_on_hearing_of_one_lost_call_still_holds_the_next() {
     harness.client.received(harness.now, &gone.0, &mut save);
     assert_eq!(saved, [1, 0]);
 }
+
+#[test]
+fn a_saved_call_that_a_twin_had_time_to_run_is_not_made_again() {
+    for (minutes, is_in_doubt) in [(1, false), (61, true)] {
+        let mut harness = paying();
+        harness.client.save();
+        harness.cut();
+        harness.now = harness.now + Duration::from_mins(minutes);
+        harness.greet();
+        close_with(&mut harness, CloseReason::StreamGone);
+        let mut greeting = epoch(1);
+        greeting.stream = 2;
+        greeting.meet(&mut harness);
+        assert_eq!(actions(&mut harness).is_empty(), is_in_doubt);
+        assert_eq!(harness.seen.finished.len(), usize::from(is_in_doubt));
+    }
+}
+
+#[test]
+fn a_guests_renewal_does_not_replace_a_token_that_was_set_meanwhile() {
+    let mut harness = Harness::new(config());
+    harness.greet();
+    harness.client.set_token("an account's");
+    let mut message = welcome(1, 1, 0);
+    if let ServerMessage::ExtendedWelcome(welcome, _) = &mut message {
+        welcome.token = Some("the guest's".into());
+    }
+    harness.receive(Frame::from(0).message(message));
+    assert_eq!(harness.client.token(), "an account's");
+}

@@ -23,6 +23,14 @@ fn a_burst_is_applied_as_whole_transactions_within_a_frames_budget() {
     let cluster = bank(LocalOptions::for_tests());
     let (mut payer, mut game) = (connect(&cluster, 0, "ann"), connect(&cluster, 0, "bo"));
     game.subscribe("SELECT * FROM account").unwrap();
+    // The snapshot and the query's rows were kept for the first poll.
+    let mut kept = 0;
+    let polled = game.poll(Duration::ZERO, |_, event| {
+        all_is_well(&event);
+        kept += usize::from(matches!(event, Event::Update(_)));
+    });
+    polled.unwrap();
+    assert_eq!(kept, 2);
     for _ in 0..BURST {
         payer.client_mut().call(&PAYMENT).unwrap();
     }

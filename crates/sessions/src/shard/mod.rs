@@ -210,7 +210,14 @@ impl Shard {
         }
         self.status.dropped_for_lagging += u64::from(reason == CloseReason::Lagging);
         let sealed = &mut self.connections[slot as usize].sealed;
-        self.frames[slot as usize].replace_with_close(sealed, reason);
+        let frame = &mut self.frames[slot as usize];
+        // A client that the game has thrown out does not come back for its last outcomes.
+        match reason {
+            CloseReason::Denied(_) if sealed.bytes() <= self.config.outbox_bytes_max => {
+                frame.end_with_close(sealed, reason)
+            }
+            _ => frame.replace_with_close(sealed, reason),
+        }
         self.closing.push(slot);
     }
 

@@ -134,6 +134,18 @@ impl OpenFrame {
         sealed.frames.push_back(std::mem::take(&mut self.bytes));
     }
 
+    /// Joins all that waits into one frame, which ends by saying why the connection does.
+    pub fn end_with_close(&mut self, sealed: &mut SealedFrames, reason: CloseReason) {
+        self.message(&ServerMessage::Close(reason));
+        self.seal(sealed);
+        self.bytes = sealed.pop().expect("one was just sealed");
+        while let Some(frame) = sealed.pop() {
+            let mut items = Reader::new(&frame);
+            Offset::decode(&mut items).expect("a frame starts with an offset");
+            self.bytes.extend_from_slice(items.rest());
+        }
+    }
+
     /// Drops all that waits, in favour of one frame that says why the connection ends.
     pub fn replace_with_close(&mut self, sealed: &mut SealedFrames, reason: CloseReason) {
         let oldest = sealed.frames.front().unwrap_or(&self.bytes);

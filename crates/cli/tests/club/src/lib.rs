@@ -28,6 +28,13 @@ pub fn kick(cx: &Context, who: Identity, reason: String) {
 }
 
 #[call]
+pub fn resign(cx: &Context, letter_bytes: u32) -> Result<String> {
+    cx.insert(&Banned { who: cx.caller() });
+    cx.end_sessions(cx.caller(), "you have resigned");
+    Ok("x".repeat(letter_bytes as usize))
+}
+
+#[call]
 pub fn arrivals(_: &Context) -> Result<u32> {
     Ok(ARRIVALS.load(Ordering::Relaxed))
 }
@@ -46,7 +53,7 @@ fn leave(cx: &Context) -> Result<()> {
 
 module! {
     tables: [Inside, Banned],
-    calls: [Ban, Kick, Arrivals],
+    calls: [Ban, Kick, Resign, Arrivals],
     connect: enter,
     disconnect: leave,
 }

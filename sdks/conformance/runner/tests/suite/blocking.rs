@@ -91,10 +91,11 @@ fn what_comes_while_a_request_waits_is_kept() {
     let tickets = [1, 2].map(|id| world.client_mut().call(&open(id)).unwrap());
     world.call(&open(3)).unwrap();
 
-    for ticket in tickets {
+    let wait_once = |world: &mut Connection, ticket| {
         world.wait(ticket).unwrap().result::<Open>().unwrap();
         assert!(matches!(world.wait(ticket), Err(Error::UnknownTicket)));
-    }
+    };
+    wait_once(&mut world, tickets[0]);
     let (mut inserted, mut finished) = (Vec::new(), Vec::new());
     let polled = world.poll(Duration::ZERO, |_, event| match event {
         Event::Update(update) => {
@@ -110,5 +111,6 @@ fn what_comes_while_a_request_waits_is_kept() {
         _ => {}
     });
     polled.unwrap();
-    assert_eq!((inserted, finished), (vec![1, 2, 3], tickets.to_vec()));
+    assert_eq!((inserted, finished), (vec![1, 2, 3], vec![tickets[1]]));
+    wait_once(&mut world, tickets[1]);
 }
