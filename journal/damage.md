@@ -53,12 +53,20 @@ The last three of these faults made the voters wait for consent although every e
 - It then found (1 of 2,000) that treating a damaged group's whole records as unrelated cut the log at a change of term.
 - The cluster's random runs (4 of 1,500) found that new damage to a stranded piece made the voter drop all the rest of it.
 
+An audit with real processes then found three silent losses.
+
+- Until its first 64 MiB, a world has only its founding checkpoint. With the logs of all three voters deleted, it passed
+  for a new world and served no rows. Now the founder gives up its claim of a loss before it writes that checkpoint, and
+  only a log without such a claim shows a founding.
+- Files of format 1 were let through beside two empty disks, so that the stored world of 0.1.0 opened unasked. An upgrade
+  with two lost disks then lost a confirmed call. That test now gives consent.
+- With the last 8,000 bytes cut off each log, 95 of 300 confirmed calls were gone and `status` was content. A segment now
+  records its prepared size, which no crash can reduce.
+
 ## What remains
 
-- A flipped bit in the last group is still taken for a torn write, and so is a last segment that was cut short. Such a
-  voter knows of no loss.
+- A flipped bit in the last group is still taken for a torn write. Such a voter knows of no loss.
 - A bad length in a record costs the rest of its group on that disk. Searching for the next good checksum would also find
   records that a player had put into a row.
-- A world's founding has two empty disks too. So a survivor that has never seen an election goes on with two empty
-  voters, unasked. So does one whose files are of format 1 and that has seen no election since: the stored world of
-  0.1.0 is one voter's directory, which must go on opening, and it stopped doing so when consent was first required.
+- A world's founding has two empty disks too. So a survivor that has a whole log and has never seen an election goes on
+  with two empty voters, unasked.

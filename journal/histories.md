@@ -26,6 +26,12 @@ needs a mapping wherever a request ID leaves or enters a node.
 from the others' answers. Its test showed that its claims to seats had sent both running voters back to recovery before
 they answered. So the running voters screen such a disk before they learn anything from it.
 
+That was not enough. The disk stopped, but won at the next restart of the cluster, and replaced a confirmed call. So it is
+now shut out on disk. The restart rule also catches it without a primary: two voters that are still in one term, and hold
+one entry of it, know that every later primary had that entry. Only the disk's own voter can look for it, so the other two
+take nothing from it until it has. Asking for consent whenever it cannot tell was only reasoned about: one old disk beside
+a lagging voter looks the same, and must heal by itself.
+
 The simulator puts all disks back in mid-storm. Within 500 seeds it fails if the edge does not compare positions (seed 3
 then), or if a client's mark is ignored (seed 3). Its own first failure was its fault: it emptied the one disk whose
 snapshot held the last entry.

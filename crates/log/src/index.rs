@@ -99,7 +99,7 @@ impl Index {
                 self.slots.extend(Slot::of(segment, located));
             }
             Record::EndAt(last) | Record::SegmentStart { last, .. } => self.end_at(last),
-            Record::Metadata(_) | Record::LostThrough(_) => {}
+            Record::Metadata(_) | Record::LostThrough(_) | Record::Prepared { .. } => {}
             _ => return false,
         }
         true

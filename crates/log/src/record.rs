@@ -24,6 +24,7 @@ const CHECKPOINT_START: u8 = 5;
 const CHUNK: u8 = 6;
 const CHECKPOINT_END: u8 = 7;
 const LOST_THROUGH: u8 = 8;
+const PREPARED: u8 = 9;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum Record<'a> {
@@ -42,6 +43,10 @@ pub(crate) enum Record<'a> {
     Metadata(&'a [u8]),
     /// Holds until the next one, or the end of its segment.
     LostThrough(Position),
+    /// The size of the segment's file when it was begun. No crash makes it shorter.
+    Prepared {
+        bytes: u64,
+    },
     CheckpointStart {
         position: Position,
         metadata: &'a [u8],
@@ -97,6 +102,10 @@ impl<'a> Record<'a> {
             Record::LostThrough(position) => {
                 out.put_u8(LOST_THROUGH);
                 put_position(out, position);
+            }
+            Record::Prepared { bytes } => {
+                out.put_u8(PREPARED);
+                out.put_u64_le(bytes);
             }
             Record::Metadata(data) => {
                 out.put_u8(METADATA);
@@ -162,6 +171,9 @@ impl<'a> Record<'a> {
             },
             END_AT => Record::EndAt(position(body)?),
             LOST_THROUGH => Record::LostThrough(position(body)?),
+            PREPARED => Record::Prepared {
+                bytes: number(body)?,
+            },
             METADATA => Record::Metadata(body),
             CHECKPOINT_START => Record::CheckpointStart {
                 position: position(body)?,

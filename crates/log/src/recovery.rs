@@ -33,7 +33,7 @@ pub(crate) fn recover<D: Disk>(
     for number in numbers {
         replay.read_segment(&directory, number, &mut worlds)?;
     }
-    replay.finish(&directory, &mut worlds);
+    replay.finish(&directory, config, &mut worlds);
     let mut damage = std::mem::take(&mut replay.damage);
     let is_log_damaged = !damage.is_empty();
     let saved = newest_checkpoint(&directory, checks, &mut worlds, &mut damage)?;

@@ -13,7 +13,7 @@ use crate::index::{Index, Slot};
 use crate::log::SegmentStart;
 use crate::record::Record;
 use crate::segment::{self, GROUP_HEADER_BYTES, Located, Scanner};
-use crate::{Disk, Error, Position};
+use crate::{Config, Disk, Error, Position};
 
 #[derive(Default)]
 pub(crate) struct Replay {
@@ -41,6 +41,8 @@ pub(crate) struct Tail {
     /// Whether the segment has damage anywhere.
     pub is_damaged: bool,
     is_sealed: bool,
+    /// Format 1 does not say.
+    prepared_bytes: Option<u64>,
     /// Whether part of the garbage could not be read.
     is_unreadable: bool,
     /// The file. Records in its garbage count only if that turns out to have been synced.
@@ -123,17 +125,27 @@ impl Replay {
     }
 
     /// Looks for signs that the log went on after the last whole group.
-    pub fn finish<D: Disk>(&mut self, directory: &Directory<D>, worlds: &mut Worlds) {
+    pub fn finish<D: Disk>(
+        &mut self,
+        directory: &Directory<D>,
+        config: Config,
+        worlds: &mut Worlds,
+    ) {
         let Some(last) = self.segments.back().map(|start| start.number) else {
             return;
         };
         let path = |number| directory.0.path(&segment::name(number));
+        let bytes = self.tail.content.len() as u64;
         // A torn write can be read back, so garbage that cannot may have been synced.
         if self.tail.is_unreadable {
             self.tail_is_damaged(last, &path(last), worlds);
         } else if self.tail.is_sealed {
             self.found(format!("{} is missing or blank", path(last + 1)));
             self.is_in_gap = true;
+        } else if bytes < (self.tail.prepared_bytes).unwrap_or(config.segment_bytes_min) {
+            self.found(format!("{} was cut short at byte {bytes}", path(last)));
+            // Zeros in the place of the next group show that only zeros are gone.
+            self.is_in_gap |= self.tail.torn_bytes > 0 || bytes == self.tail.used_bytes;
         }
     }
 
@@ -187,6 +199,7 @@ impl Replay {
         match located.record {
             Record::Metadata(data) => data.clone_into(self.metadata.get_or_insert_default()),
             Record::LostThrough(position) => self.lost_through = position,
+            Record::Prepared { bytes } => self.tail.prepared_bytes = Some(bytes),
             Record::Entry { .. } if self.is_in_gap => {
                 self.add_after_gap(Slot::of(segment, located).expect("it is an entry"));
                 self.is_in_gap = false;

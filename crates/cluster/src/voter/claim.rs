@@ -242,6 +242,7 @@ impl Voter {
             cx.stop(match ban {
                 Ban::Twin => Fatal::Twin(self.store.id()),
                 Ban::Diverged => Fatal::DivergedOnDisk,
+                Ban::OtherHistory => Fatal::DiskOfOtherHistory,
             });
         }
         true

@@ -1,6 +1,7 @@
 //! Carries out an operator's commands, one at a time.
 
 use bytes::Bytes;
+use worldkeep_log::Position;
 use worldkeep_schema::{Moment, WorldId};
 
 use super::seat_change::SeatChange;
@@ -263,6 +264,11 @@ impl Voter {
             Awaited::NoWorld { world, image } => {
                 if matches!(&self.phase, Phase::Recovering(recovery) if recovery.nobody_has_a_world())
                 {
+                    // The founder's empty disk is no loss, and must say so before it holds a world.
+                    self.store.miss_nothing_after(cx, Position::default());
+                    if !self.store.is_all_synced() {
+                        return;
+                    }
                     let lineage = Lineage {
                         world: *world,
                         roster: Roster::founding(self.contacts.configured()),

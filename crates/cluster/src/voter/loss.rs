@@ -7,7 +7,7 @@
 use worldkeep_log::Position;
 
 use super::checkpoints::FOUNDING;
-use crate::{VoterId, term_count};
+use crate::VoterId;
 
 /// What one voter says of its disk.
 #[derive(Clone, Copy)]
@@ -32,13 +32,13 @@ impl Loss {
     pub fn find(holdings: &[Holding]) -> Option<Loss> {
         let kept = holdings.iter().map(|holding| holding.end).max()?;
         let short = || holdings.iter().filter(|it| it.lost_through > kept);
-        // A world begins on one disk and two empty ones, whether it is founded or opened from one
-        // voter's files of format 1. Its first election draws a term with random bits.
-        let is_beginning = holdings.iter().all(|it| term_count(it.term) == it.term)
-            && short().all(|it| it.end <= FOUNDING && it.lost_through == Position::UNKNOWN);
+        // Two disks are empty when a world is founded, and nothing commits before an election. Only
+        // a whole log can show that there was none.
+        let is_founding = holdings.iter().all(|it| it.term <= FOUNDING.term)
+            && (holdings.iter()).any(|it| it.end == FOUNDING && it.lost_through <= FOUNDING);
         let mut voters = Vec::from_iter(short().map(|it| (it.voter, it.lost_through)));
         voters.sort();
-        (voters.len() >= 2 && !is_beginning).then(|| Loss {
+        (voters.len() >= 2 && !is_founding).then(|| Loss {
             kept,
             voters,
             is_final: short().all(|holding| holding.end == kept),

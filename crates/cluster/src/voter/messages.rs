@@ -91,7 +91,7 @@ impl Voter {
             }
             (Message::Time(question, wall), _) => self.clocks.answered(cx, from, question, wall),
             (Message::Answer(answer), Phase::Recovering(recovery)) => {
-                recovery.answered(from, answer.clone());
+                recovery.answered(from, answer.clone(), stamp.unchecked_term == 0);
                 answer
                     .roster
                     .inspect(|roster| self.roster_confirmed(cx, from, roster));

@@ -3,17 +3,53 @@
 //! After all disks have gone back to a snapshot, a copy from before that may end in a later term
 //! than the others have reached. Raft would take it for the best log. But that term's primary would
 //! have needed the vote of one of them, so two running voters that know nothing of it prove it foreign.
+//! Without a primary they may only lag, and then the proof is an entry that both hold and it lacks.
 
 use std::collections::BTreeMap;
 
+use worldkeep_log::Position;
+
 use super::Voter;
+use super::loss::Holding;
+use super::store::Ban;
 use crate::context::Context;
 use crate::incarnation::Stamp;
+use crate::log::Log;
 use crate::wire::Message;
-use crate::{Fatal, VOTERS, VoterId};
+use crate::{VOTERS, VoterId};
 
 /// The term in this voter's log that each other voter has said it never reached.
 pub(super) type Denials = BTreeMap<VoterId, u64>;
+
+/// A log that ends in a term which the other two voters have not reached.
+pub(super) struct Outlier {
+    pub voter: VoterId,
+    /// Both of them held this within its own term, so every later primary of their history had it.
+    shared: Position,
+}
+
+impl Outlier {
+    pub fn find(holdings: &[Holding]) -> Option<Outlier> {
+        let mut holdings = <[Holding; VOTERS]>::try_from(holdings).ok()?;
+        holdings.sort_by_key(|holding| holding.end);
+        let [shortest, middle, best] = holdings;
+        let shared = shortest.end;
+        // A voter that makes up for a loss has copied its entries, and its votes are forgotten.
+        let vouches =
+            |it: Holding| it.term == shared.term && it.lost_through == Position::default();
+        (vouches(shortest) && vouches(middle) && best.end.term > shared.term).then_some(Outlier {
+            voter: best.voter,
+            shared,
+        })
+    }
+
+    /// Only its own voter can tell, and not if it has pruned that far in a later term.
+    pub fn is_foreign(&self, log: &Log) -> bool {
+        let base = log.base();
+        let may_be_pruned = base.index > self.shared.index && base.term >= self.shared.term;
+        !log.holds(self.shared) && !may_be_pruned
+    }
+}
 
 impl Voter {
     /// The term that this voter's log ends in, until the restart rule has checked it.
@@ -38,7 +74,7 @@ impl Voter {
             let members = self.contacts.members().iter();
             let deniers = members.filter(|member| self.denials.get(&member.id) == Some(&own));
             if deniers.count() == VOTERS - 1 {
-                cx.stop(Fatal::DiskOfOtherHistory);
+                self.ban(cx, Ban::OtherHistory);
             }
             return true;
         }

@@ -1,7 +1,8 @@
 //! The restart rule. An old copy of a disk looks like a good one, so after every start a voter
 //! neither votes, stands, acknowledges nor serves until it has done this:
 //!
-//! 1. Ask the other voters, with a fresh nonce, for their term, log end and losses.
+//! 1. Ask the other voters, with a fresh nonce, for their term, log end and losses. A log that may
+//!    be from an erased history counts only once its own voter has passed this rule.
 //! 2. Sync the highest term, its own included, with that term's vote spent.
 //! 3. If its log ends below the best answer, copy and sync a log that is at least that good.
 //! 4. Take back what damage had cut off from its log, and start over if there was any. Start over
@@ -18,7 +19,8 @@ use worldkeep_schema::{DecodeError, Moment};
 use super::Voter;
 use super::checkpoints::Checkpoints;
 use super::loss::{Holding, Loss};
-use super::store::{Store, VOTE_SPENT};
+use super::other_history::Outlier;
+use super::store::{Ban, Store, VOTE_SPENT};
 use crate::context::Context;
 use crate::roster::{Contacts, Roster};
 use crate::wire::{self, Answer, Copied, Message, Place, Supply};
@@ -30,6 +32,8 @@ pub(super) struct Recovery {
     roster: Option<Roster>,
     next_ask: Moment,
     step: Step,
+    /// The voters that had passed this rule when they answered.
+    checked: Vec<VoterId>,
     /// Whether the last full set of answers showed that no voter holds a world.
     nobody_has_a_world: bool,
     /// Whether it showed that there is a world, but that no voter can read a checkpoint of it.
@@ -65,6 +69,7 @@ impl Recovery {
             step: Step::Asking {
                 answers: Vec::new(),
             },
+            checked: Vec::new(),
             nobody_has_a_world: false,
             nobody_has_a_checkpoint: false,
             loss: None,
@@ -117,7 +122,7 @@ impl Recovery {
         self.next_ask = cx.now;
     }
 
-    pub fn answered(&mut self, from: VoterId, answer: Answer) {
+    pub fn answered(&mut self, from: VoterId, answer: Answer, is_checked: bool) {
         // An answer counts only if the voter had shut out whomever this one has.
         if let Step::Asking { answers } = &mut self.step
             && answer.nonce == self.nonce
@@ -125,6 +130,7 @@ impl Recovery {
             && answers.iter().all(|(voter, _)| *voter != from)
         {
             answers.push((from, answer));
+            self.checked.extend(is_checked.then_some(from));
         }
     }
 
@@ -229,7 +235,18 @@ impl Recovery {
             end: store.log.end(),
             lost_through: store.lost_through(),
         };
-        self.note_loss(cx, Loss::find(&Vec::from_iter(theirs.chain([own]))));
+        let holdings = Vec::from_iter(theirs.chain([own]));
+        if let Some(outlier) = Outlier::find(&holdings) {
+            let is_own = outlier.voter == own.voter;
+            if is_own && outlier.is_foreign(&store.log) {
+                store.set_ban(cx, Ban::OtherHistory);
+                return self.ask_again(cx, store);
+            } else if !is_own && !self.checked.contains(&outlier.voter) {
+                // Taking its term would destroy the proof.
+                return self.ask_again(cx, store);
+            }
+        }
+        self.note_loss(cx, Loss::find(&holdings));
         self.nobody_has_a_checkpoint = false;
         if self.loss.is_none() {
             store.miss_nothing_after(cx, best.max(own.end));

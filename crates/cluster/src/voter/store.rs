@@ -39,6 +39,8 @@ pub(super) enum Ban {
     Twin,
     /// Its checkpoint may hold a state that the other voters never had.
     Diverged,
+    /// Its log is from a history that the other two voters have left.
+    OtherHistory,
 }
 
 impl Metadata {

@@ -232,3 +232,17 @@ fn removal_is_advised_only_of_a_silent_voter_that_holds_no_only_copy() {
         assert_eq!(words.contains("remove"), is_advised, "{words}");
     }
 }
+
+#[test]
+fn a_young_world_whose_logs_are_gone_does_not_pass_for_a_new_one() {
+    let mut cluster = long_log(11);
+    restart_all(&mut cluster, |cluster| {
+        for voter in 1..=3 {
+            for segment in files(cluster, voter, "log-") {
+                cluster.machine(voter).disk.remove(&segment).unwrap();
+            }
+        }
+    });
+    cluster.run(ms(3_000));
+    assert!((1..=3).all(|voter| waiting_for(&cluster, voter).contains("accept-loss")));
+}

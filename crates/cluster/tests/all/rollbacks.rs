@@ -1,6 +1,7 @@
 //! All three disks go back to a snapshot and a copy of the erased history turns up.
 
 use worldkeep_cluster::{Fatal, Tuning};
+use worldkeep_log::MemoryDisk;
 
 use crate::harness::{Cluster, FIRST_EDGE, ms, tiny};
 
@@ -72,9 +73,9 @@ fn an_edge_that_has_no_log_to_compare_leaves_the_erased_history_too() {
     assert!(reloaded > 0);
 }
 
-#[test]
-fn a_disk_of_the_erased_history_does_not_erase_the_new_one() {
-    let mut cluster = Cluster::new(1, tiny(), 0);
+/// Returns a cluster that was rolled back, and voter 3's disk from a later term of the erased history.
+fn with_erased_disk(seed: u64) -> (Cluster, MemoryDisk) {
+    let mut cluster = Cluster::new(seed, tiny(), 0);
     let put_back = snapshot_all(&mut cluster);
     for _ in 0..2 {
         cluster.settle();
@@ -87,10 +88,43 @@ fn a_disk_of_the_erased_history_does_not_erase_the_new_one() {
 
     cluster.kill(3);
     cluster.round_trip(1);
-    cluster.machine(3).disk = erased;
+    (cluster, erased)
+}
+
+fn assert_is_kept_out(cluster: &mut Cluster) {
     cluster.machine(3).may_stop = true;
     cluster.start(3);
     cluster.run(ms(5_000));
     assert_eq!(cluster.machine(3).fatal, Some(Fatal::DiskOfOtherHistory));
+}
+
+#[test]
+fn a_disk_of_the_erased_history_does_not_erase_the_new_one() {
+    let (mut cluster, erased) = with_erased_disk(1);
+    cluster.machine(3).disk = erased;
+    assert_is_kept_out(&mut cluster);
     cluster.settle();
+
+    // It stays out, even if nobody is there to tell it why.
+    (1..=2).for_each(|voter| cluster.kill(voter));
+    cluster.machine(3).fatal = None;
+    assert_is_kept_out(&mut cluster);
+}
+
+#[test]
+fn a_disk_of_the_erased_history_is_kept_out_while_there_is_no_primary() {
+    for (seed, restarted) in (0..12).zip([&[1, 2][..], &[1], &[2]].into_iter().cycle()) {
+        let (mut cluster, erased) = with_erased_disk(seed);
+        for &voter in restarted {
+            cluster.kill(voter);
+            cluster.start(voter);
+        }
+        cluster.run(ms(1_000));
+        cluster.machine(3).disk = erased;
+        assert_is_kept_out(&mut cluster);
+
+        cluster.machine(3).disk = MemoryDisk::default();
+        cluster.start(3);
+        cluster.settle();
+    }
 }

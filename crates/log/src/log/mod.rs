@@ -288,6 +288,8 @@ impl<D: Disk> Log<D> {
             previous_bytes,
             last,
         });
+        let bytes = self.active.prepared_bytes;
+        self.stage(Record::Prepared { bytes });
         if let Some(metadata) = self.content.metadata.clone() {
             self.stage(Record::Metadata(&metadata));
         }

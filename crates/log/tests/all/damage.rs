@@ -117,6 +117,27 @@ fn missing_last_segments_are_noticed() {
 }
 
 #[test]
+fn a_last_segment_that_was_cut_short_is_no_torn_write() {
+    let (original, _) = disk_with_entries(30);
+    let mut noticed = 0;
+    for name in original.list().unwrap() {
+        for bytes in 0..size(&original, &name) {
+            let disk = original.copy();
+            disk.tamper(&name, |content| content.truncate(bytes));
+            for _ in 0..2 {
+                let found = open(&disk).recovered;
+                assert!(
+                    found.last().max(found.lost_through) >= at(30),
+                    "{name} at {bytes}"
+                );
+                noticed += usize::from(found.lost_through == Position::UNKNOWN);
+            }
+        }
+    }
+    assert!(noticed > 0);
+}
+
+#[test]
 fn damage_behind_the_checkpoint_costs_nothing() {
     for is_unreadable in [false, true] {
         let (disk, mut storage) = disk_with_entries(30);

@@ -42,9 +42,16 @@ pub fn unpack() -> tempfile::TempDir {
 #[test]
 fn a_voters_checkpoint_and_log_from_0_1_0_open() {
     let directory = unpack();
-    // The other two voters start with empty disks, and get the world from this one.
+    // The other two voters start with empty disks, and get the world from this one. It may lack
+    // commits that they had, so the world waits for an operator.
     let options = LocalOptions::for_tests().directory(directory.path());
-    check(LocalCluster::start(options.unfounded()).unwrap());
+    let cluster = LocalCluster::start(options.unfounded()).unwrap();
+    eventually("a loss to accept", || {
+        let voter = cluster.admin(1);
+        let accepted = voter.post::<serde_json::Value>("/v1/admin/accept-loss", &json!({}));
+        accepted.is_ok()
+    });
+    check(cluster);
 }
 
 #[test]
