@@ -1,0 +1,30 @@
+//! Carries messages whole, once and in order over two carriers: datagrams where they pass, and a
+//! WebSocket for all else. Nothing here does I/O. `docs/datagrams.md` is the specification.
+//!
+//! Each direction is one stream of bytes, in which every message follows its length. Both carriers
+//! take numbered pieces of that stream, so the receiver drops what it has and waits for what it
+//! lacks. Any byte may therefore be sent again, by either carrier, at no risk.
+//!
+//! Datagrams are for thin and timely traffic. Whatever is large, late or plentiful goes to the
+//! WebSocket, whose TCP then supplies flow and congestion control.
+
+mod incoming;
+mod link_quality;
+mod outgoing;
+mod packet;
+mod path;
+mod policy;
+mod route;
+mod seal;
+
+pub use incoming::Violation;
+pub use path::{Carriers, Path};
+pub use seal::{Keys, PathId};
+
+/// A client asks for this WebSocket subprotocol. If the node agrees, its first message is the
+/// [`Keys`], and all later ones in both directions are pieces.
+pub const SUBPROTOCOL: &str = "worldkeep.datagrams.1";
+/// Fits the smallest IPv6 link, and a WebTransport datagram.
+pub const DATAGRAM_BYTES_MAX: usize = 1200;
+/// What a WebSocket's piece adds to the message in it, at most.
+pub const PIECE_OVERHEAD_BYTES: usize = 20;

@@ -1,0 +1,40 @@
+//! The sizes and periods in which the two directions differ, and those that they share.
+
+use std::time::Duration;
+
+pub(crate) const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Acknowledgements that have no packet to ride in are this far apart.
+pub(crate) const ACK_PERIOD: Duration = millis(200);
+/// How long the first after a quiet spell waits for such a packet.
+pub(crate) const ACK_WAIT: Duration = millis(25);
+
+/// How one direction is sent.
+pub(crate) struct Policy {
+    /// Datagrams carry no more than this beyond what was acknowledged.
+    pub window_bytes: u64,
+    /// A larger message goes by the WebSocket.
+    pub message_bytes_max: usize,
+    /// When each copy of a piece leaves alone, unless a later packet has taken it along.
+    pub copy_delays: &'static [Duration],
+    /// Whether all copies are sent even though no loss has been seen.
+    pub always_copies: bool,
+}
+
+pub(crate) const TO_CLIENT: Policy = Policy {
+    window_bytes: 32 << 10,
+    message_bytes_max: 8 << 10,
+    copy_delays: &[millis(20), millis(40), millis(60)],
+    always_copies: false,
+};
+
+/// A player calls too seldom for loss to be measured first, and a lost call is late for everyone
+/// who watches it. The first copy does not wait, since a game may not poll again for a frame.
+pub(crate) const TO_NODE: Policy = Policy {
+    window_bytes: 16 << 10,
+    message_bytes_max: 4 << 10,
+    copy_delays: &[millis(0), millis(12)],
+    always_copies: true,
+};
