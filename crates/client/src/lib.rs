@@ -27,7 +27,7 @@ pub use config::Config;
 pub use error::{CallError, Error, Reason};
 pub use event::{Cause, Event, Finished, QueryRows, Ticket, Update};
 #[cfg(feature = "net")]
-pub use net::{ClientId, Conditions, Connection, Pool, SocketOptions, Trust, Waker};
+pub use net::{ClientId, Conditions, Connection, Pool, SocketOptions, Traffic, Trust, Waker};
 pub use saved::{Intent, Saved, SavedCall, SavedRequest};
 pub use token::TokenRequest;
 pub use worldkeep_protocol as protocol;

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 #[serde(default, deny_unknown_fields)]
 pub struct Clients {
     pub listen: SocketAddr,
+    /// Whether to take datagrams too, on the UDP port of the same number.
+    pub datagrams: bool,
     /// Session threads. By default, chosen from the CPUs that the process may use.
     pub threads: Option<usize>,
     /// Also capped by the process's limit on open files.
@@ -35,6 +37,7 @@ impl Default for Clients {
     fn default() -> Self {
         Self {
             listen: (Ipv4Addr::LOCALHOST, 7400).into(),
+            datagrams: true,
             threads: None,
             connections_max: 19_000,
             connections_per_address_max: 1_000,

@@ -14,6 +14,8 @@ const KEYS: Keys = Keys {
 };
 
 type Address = u8;
+/// The end that gets it, its source if it is a datagram, and its bytes.
+type Arrival = (usize, Option<Address>, Vec<u8>);
 
 #[derive(Default)]
 struct Output {
@@ -79,8 +81,8 @@ struct Rig {
     link: Link,
     ends: [End; 2],
     client_address: Address,
-    /// By time of arrival: the end that gets it, and a datagram's source.
-    under_way: BTreeMap<(u64, u64), (usize, Option<Address>, Vec<u8>)>,
+    /// By time of arrival.
+    under_way: BTreeMap<(u64, u64), Arrival>,
     count: u64,
     busy_until: u64,
     random: fastrand::Rng,
@@ -135,7 +137,7 @@ impl Rig {
         leaves + self.link.delay_ms + self.random.u64(0..=self.link.jitter_ms)
     }
 
-    fn post(&mut self, at: u64, item: (usize, Option<Address>, Vec<u8>)) {
+    fn post(&mut self, at: u64, item: Arrival) {
         self.count += 1;
         self.under_way.insert((at, self.count), item);
     }

@@ -6,10 +6,12 @@
 mod links;
 mod mailbox;
 mod stream;
+mod udp;
 mod wire;
 
 pub use links::{Established, LinkSettings, Links};
 pub use mailbox::{Mailbox, WAKE_TOKEN};
 pub use stream::{Stream, accept, listen};
+pub use udp::listen_for_datagrams;
 pub use wire::{Received, Scratch, Wire};
 pub use worldkeep_websocket as websocket;

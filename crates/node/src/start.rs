@@ -4,6 +4,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 
 use mio::Poll;
+use mio::net::UdpSocket;
 use tokio_rustls::TlsAcceptor;
 use worldkeep_auth::{WorldKeys, random_bytes};
 use worldkeep_cluster::{Member, VoterId};
@@ -17,6 +18,7 @@ use crate::admission::{Admission, SPARE_CONNECTIONS};
 use crate::node::{Exit, Node};
 use crate::process::{self, Priority};
 use crate::sign_in::Doorkeeper;
+use crate::threads::sessions::DATAGRAM_THREADS_MAX;
 use crate::threads::{self, Router, VoterAddresses};
 use crate::{NodeError, SuccessorCheck, http};
 
@@ -32,16 +34,21 @@ pub fn run(config: NodeConfig, check_successor: SuccessorCheck) -> Result<Exit, 
     let listener = listen("clients.listen", config.clients.listen)?;
     let admission = admission(&config);
     let doorkeeper = Arc::new(Doorkeeper::new(&keys, &config.sign_in));
-    let router = start_engine(&config, keys, doorkeeper.clone())?;
+    let udp = listen_for_datagrams(&config, listener.local_addr()?);
+    let takes_datagrams = !udp.is_empty();
+    let router = start_engine(&config, keys, doorkeeper.clone(), udp)?;
     tracing::info!(
         role = ?config.role,
         id = config.id,
         clients = %listener.local_addr()?,
         tls = tls.is_some(),
+        datagrams = takes_datagrams,
         threads = router.shards.len(),
         version = env!("CARGO_PKG_VERSION"),
         "started"
     );
+    let mut config = config;
+    config.clients.datagrams = takes_datagrams;
     let node = Node::new(config, router, doorkeeper, admission);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads((process::cpu_count() / 2).clamp(1, HTTP_THREADS_MAX))
@@ -102,6 +109,21 @@ fn listen(key: &'static str, address: SocketAddr) -> Result<TcpListener, NodeErr
     })
 }
 
+/// One socket for each session thread, or none. Clients play over their WebSockets without them.
+fn listen_for_datagrams(config: &NodeConfig, address: SocketAddr) -> Vec<UdpSocket> {
+    let sockets = match session_threads(config) {
+        _ if !config.clients.datagrams => Ok(Vec::new()),
+        threads @ ..=DATAGRAM_THREADS_MAX => worldkeep_net::listen_for_datagrams(address, threads),
+        _ => Err(std::io::Error::other(format!(
+            "they work with at most {DATAGRAM_THREADS_MAX} session threads"
+        ))),
+    };
+    sockets.unwrap_or_else(|error| {
+        tracing::warn!(%address, %error, "cannot take datagrams, so players on lossy links will wait longer");
+        Vec::new()
+    })
+}
+
 fn admission(config: &NodeConfig) -> Arc<Admission> {
     let files = process::raise_open_files_limit();
     let room = files
@@ -151,6 +173,7 @@ fn start_engine(
     config: &NodeConfig,
     keys: WorldKeys,
     doorkeeper: Arc<dyn Authenticator>,
+    udp: Vec<UdpSocket>,
 ) -> Result<Arc<Router>, NodeError> {
     let engine = engine_config(config);
     let address = config
@@ -182,13 +205,14 @@ fn start_engine(
         encryption: config.peers.tls,
         listener,
     };
-    Ok(spawn_parts(parts, voter, links)?)
+    Ok(spawn_parts(parts, voter, links, udp)?)
 }
 
 fn spawn_parts(
     parts: Parts,
     voter: Option<VoterParts<RealDisk>>,
     links: LinkSettings,
+    udp: Vec<UdpSocket>,
 ) -> std::io::Result<Arc<Router>> {
     let replica_poll = Poll::new()?;
     let shard_polls = parts
@@ -226,8 +250,9 @@ fn spawn_parts(
         &router.committed,
         &router,
     )?;
+    let mut udp = udp.into_iter();
     for (number, (shard, poll)) in parts.shards.into_iter().zip(shard_polls).enumerate() {
-        threads::sessions::spawn(number, shard, poll, &router)?;
+        threads::sessions::spawn(number, shard, poll, udp.next(), &router)?;
     }
     threads::replica::spawn(parts.replica, replica_poll, links, &router)?;
     Ok(router)

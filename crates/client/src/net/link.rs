@@ -1,6 +1,6 @@
 //! A bad network on demand, for load tests and for trying a game on a poor connection.
 //!
-//! A link never loses or reorders bytes. It holds only about what would be on the wire, so a slow
+//! A link never reorders, and loses only the datagrams that it has no room for. It holds only about what would be on the wire, so a slow
 //! link pushes back on the node as a real one does.
 
 use std::collections::VecDeque;
@@ -77,6 +77,13 @@ impl Lane {
                 .push_back((sent + conditions.round_trip / 2, packet.to_vec()));
         }
         self.bytes += bytes.len();
+    }
+
+    /// Drops the datagram if the link is full.
+    pub fn push_datagram(&mut self, now: Instant, conditions: &Conditions, datagram: &[u8]) {
+        if datagram.len() <= self.room(conditions) {
+            self.push(now, conditions, datagram);
+        }
     }
 
     /// Marks the end of the stream, which arrives as an empty packet behind all the others.

@@ -1,6 +1,7 @@
 //! Clients over real sockets.
 
 mod blocking;
+mod datagrams;
 mod endpoint;
 mod held;
 mod link;
@@ -8,6 +9,7 @@ mod pool;
 mod slot;
 mod socket;
 mod tls;
+mod traffic;
 mod websocket;
 
 pub use blocking::Connection;
@@ -15,3 +17,4 @@ pub use link::Conditions;
 pub use pool::{ClientId, Pool, Waker};
 pub use socket::SocketOptions;
 pub use tls::Trust;
+pub use traffic::Traffic;

@@ -1,11 +1,12 @@
 //! Any number of clients on one thread.
 //!
-//! A frame costs one `read`, into a buffer that all clients share, and is decoded in place.
+//! A frame is read into a buffer that all clients share, and decoded in place.
 //! Nothing happens between calls to [`Pool::poll`], and there is no other thread.
 
 use super::endpoint::{Endpoint, Resolver};
 use super::slot::{Setup, Shared, Slot};
-use super::{Conditions, SocketOptions};
+use super::socket::UDP_TOKEN;
+use super::{Conditions, SocketOptions, Traffic};
 use crate::{Changes, Client, Error, Event};
 use mio::{Events, Poll, Token};
 use std::cmp::Reverse;
@@ -64,6 +65,8 @@ impl Pool {
             resolvers: Vec::new(),
             input: vec![0; INPUT_BYTES].into(),
             output: Vec::new(),
+            datagram: Vec::new(),
+            past_traffic: Traffic::default(),
             changes: Changes::default(),
             instant: started,
             now: Moment(0),
@@ -128,7 +131,10 @@ impl Pool {
 
     /// Drops the client and its socket. To log out, [`Client::close`] it and wait for it to stop.
     pub fn remove(&mut self, id: ClientId) {
-        self.slots[id.0].take().expect("no such client");
+        let slot = self.slots[id.0].take().expect("no such client");
+        slot.socket
+            .iter()
+            .for_each(|socket| self.shared.past_traffic += socket.traffic());
         self.free.push(id.0);
     }
 
@@ -144,6 +150,22 @@ impl Pool {
     /// What is asked of the client goes out at the next [`Pool::poll`] or [`Pool::flush`].
     pub fn client_mut(&mut self, id: ClientId) -> &mut Client {
         &mut self.touch(id).client
+    }
+
+    /// Whether the client's calls go by datagram now, and not by its WebSocket.
+    pub fn uses_datagrams(&self, id: ClientId) -> bool {
+        let slot = self.slots[id.0].as_ref().expect("no such client");
+        slot.socket
+            .as_ref()
+            .is_some_and(|socket| socket.uses_datagrams())
+    }
+
+    /// Of all its clients, since it was made. It takes a system call for each.
+    pub fn traffic(&self) -> Traffic {
+        let mut total = self.shared.past_traffic;
+        let sockets = self.slots.iter().flatten().flat_map(|slot| &slot.socket);
+        sockets.for_each(|socket| total += socket.traffic());
+        total
     }
 
     pub fn waker(&self) -> Waker {
@@ -238,12 +260,13 @@ impl Pool {
         }
         // Visiting every slot first lets the processor fetch them side by side.
         for event in &self.events {
-            if let Some(Some(slot)) = self.slots.get_mut(event.token().0)
+            let at = event.token().0 & !UDP_TOKEN;
+            if let Some(Some(slot)) = self.slots.get_mut(at)
                 && let Some(socket) = &mut slot.socket
             {
                 socket.note(event);
                 if !std::mem::replace(&mut slot.queued, true) {
-                    self.queue.push(event.token().0);
+                    self.queue.push(at);
                 }
             }
         }
@@ -303,7 +326,12 @@ impl Pool {
         }
         let arrival = socket.and_then(|socket| socket.next_arrival(slot.reading));
         let arrival = arrival.map(|instant| Moment(1) + (instant - self.started + self.slept));
-        let wake = slot.client.next_wake().into_iter().chain(arrival).min();
+        let wakes = [
+            slot.client.next_wake(),
+            arrival,
+            socket.and_then(|socket| socket.next_wake()),
+        ];
+        let wake = wakes.into_iter().flatten().min();
         if let Some(wake) = wake.filter(|&wake| slot.timer.is_none_or(|timer| wake < timer)) {
             slot.timer = Some(wake);
             self.timers.push(Reverse((wake, at)));

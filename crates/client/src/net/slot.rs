@@ -1,7 +1,9 @@
 //! One client of a pool, joined to its socket.
 
+use super::datagrams::Turn;
 use super::endpoint::Resolver;
 use super::socket::{self, Socket, SocketOptions};
+use super::traffic::Traffic;
 use super::websocket::Incoming;
 use crate::{Changes, Client, Effect, Handler};
 use mio::{Registry, Token};
@@ -17,11 +19,26 @@ pub(super) struct Shared {
     pub resolvers: Vec<Resolver>,
     pub input: Box<[u8]>,
     pub output: Vec<u8>,
+    pub datagram: Vec<u8>,
+    /// Of the connections that have ended.
+    pub past_traffic: Traffic,
     pub changes: Changes,
     pub instant: Instant,
     pub now: Moment,
     /// When to stop applying transactions, during a poll that has a budget.
     pub deadline: Option<Instant>,
+}
+
+impl Shared {
+    #[inline]
+    fn turn(&mut self) -> Turn<'_> {
+        Turn {
+            instant: self.instant,
+            now: self.now,
+            datagram: &mut self.datagram,
+            frames: &mut self.output,
+        }
+    }
 }
 
 pub(super) struct Slot {
@@ -138,10 +155,10 @@ impl Slot {
             now,
             ..
         } = shared;
-        let heard = socket.read(*instant, input, &mut |incoming| match incoming {
+        let heard = socket.read(*instant, *now, input, &mut |incoming| match incoming {
             Incoming::Message(frame) => take(client, frame, changes),
             Incoming::Ping(ping) => socket::encode_pong(ping, output),
-            Incoming::Opened => {
+            Incoming::Opened { .. } => {
                 setup.dialled = None;
                 client.connected(*now);
             }
@@ -157,7 +174,7 @@ impl Slot {
         let Some(socket) = &mut self.socket else {
             return Ok(());
         };
-        let written = socket.write(shared.instant, &mut shared.output);
+        let written = socket.write(shared.turn());
         match (written, &mut self.backlog) {
             (Err(error), Some(backlog)) => _ = backlog.ending.get_or_insert(error),
             (written, _) => written?,
@@ -167,7 +184,11 @@ impl Slot {
 
     fn perform(&mut self, effect: Effect, token: Token, shared: &mut Shared) -> io::Result<()> {
         match effect {
-            Effect::Send(message) => socket::encode_message(&message, &mut shared.output),
+            Effect::Send(message) => {
+                if let Some(socket) = &mut self.socket {
+                    socket.send(&message, shared.turn());
+                }
+            }
             Effect::Disconnect => self.hang_up(shared),
             Effect::Connect { node } => {
                 let at = self.setup.resolvers[node];
@@ -197,6 +218,7 @@ impl Slot {
             shared.resolvers[resolver].failed(address);
         }
         if let Some(socket) = self.socket.take() {
+            shared.past_traffic += socket.traffic();
             socket.abort();
         }
     }

@@ -1,4 +1,5 @@
 //! One non-blocking connection: TCP, then a shaped link and TLS if there are any, then WebSocket.
+//! Datagrams run beside these.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
@@ -8,14 +9,19 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use socket2::{Domain, SockRef, Type};
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
+use worldkeep_schema::Moment;
 
+use super::datagrams::{Datagrams, Turn};
 use super::endpoint::Endpoint;
 use super::link::{Conditions, Link};
 use super::tls::{Tls, Trust};
+use super::traffic::Traffic;
 use super::websocket::{self, Decoder, Incoming};
 
 /// Reads for one socket before the others get their turn.
 const READS_PER_TURN: usize = 4;
+/// Set in the token of a connection's UDP socket, which is otherwise that of its TCP socket.
+pub(super) const UDP_TOKEN: usize = 1 << (usize::BITS - 2);
 
 /// How a client's sockets are set up. It outlives each connection.
 #[derive(Clone, Debug, Default)]
@@ -25,11 +31,14 @@ pub struct SocketOptions {
     pub conditions: Conditions,
     /// For `wss://`. By default, [`Trust::system`].
     pub trust: Option<Trust>,
+    /// Opens no UDP socket, so that a client takes one file and not two.
+    pub websocket_only: bool,
 }
 
 pub(crate) struct Socket {
     tcp: TcpStream,
     decoder: Decoder,
+    datagrams: Option<Box<Datagrams>>,
     tls: Option<Box<Tls>>,
     link: Option<Box<Link>>,
     /// Bytes for TCP that the kernel had no room for.
@@ -57,9 +66,15 @@ impl Socket {
             (true, None) => Some(Box::new(Tls::new(&Trust::system(), &endpoint.host)?)),
         };
         let mut request = Vec::new();
+        let tcp = start_connecting(address, options.receive_buffer_bytes)?;
+        // A program that may not use UDP plays over the WebSocket.
+        let datagrams = (!options.websocket_only)
+            .then(|| Datagrams::open(address, options.receive_buffer_bytes).ok())
+            .flatten();
         let mut socket = Socket {
-            tcp: start_connecting(address, options.receive_buffer_bytes)?,
-            decoder: Decoder::start(endpoint, &mut request),
+            tcp,
+            decoder: Decoder::start(endpoint, datagrams.is_some(), &mut request),
+            datagrams,
             tls,
             link: None,
             unsent: Vec::new(),
@@ -70,11 +85,15 @@ impl Socket {
             is_remote: !address.ip().is_loopback(),
         };
         socket.set_conditions(options.conditions);
-        socket.write(now, &mut request)?;
+        socket.write_layers(now, &mut request)?;
         Ok(socket)
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        if let Some(datagrams) = &mut self.datagrams {
+            let token = Token(token.0 | UDP_TOKEN);
+            registry.register(&mut datagrams.udp.socket, token, Interest::READABLE)?;
+        }
         registry.register(
             &mut self.tcp,
             token,
@@ -85,6 +104,9 @@ impl Socket {
     pub fn set_conditions(&mut self, conditions: Conditions) {
         if self.link.is_some() || conditions != Conditions::default() {
             self.link.get_or_insert_default().conditions = conditions;
+            if let Some(datagrams) = &mut self.datagrams {
+                datagrams.udp.link.get_or_insert_default().conditions = conditions;
+            }
         }
     }
 
@@ -92,7 +114,28 @@ impl Socket {
         SockRef::from(&self.tcp).set_recv_buffer_size(bytes)
     }
 
+    pub fn traffic(&self) -> Traffic {
+        let mut traffic = Traffic::of_tcp(&self.tcp);
+        self.datagrams
+            .iter()
+            .for_each(|datagrams| traffic += datagrams.udp.traffic);
+        traffic
+    }
+
+    pub fn uses_datagrams(&self) -> bool {
+        self.datagrams
+            .as_ref()
+            .is_some_and(|datagrams| datagrams.are_in_use())
+    }
+
+    #[inline]
     pub fn note(&mut self, event: &mio::event::Event) {
+        if event.token().0 & UDP_TOKEN != 0 {
+            return self
+                .datagrams
+                .iter_mut()
+                .for_each(|datagrams| datagrams.is_readable = true);
+        }
         self.ending |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.ending;
         self.connecting &= !event.is_writable();
@@ -100,6 +143,9 @@ impl Socket {
 
     /// Makes the next `read` ask the kernel, whatever the last events said.
     pub fn assume_readable(&mut self) {
+        self.datagrams
+            .iter_mut()
+            .for_each(|datagrams| datagrams.is_readable = true);
         self.readable = true;
     }
 
@@ -107,15 +153,75 @@ impl Socket {
     pub fn has_input(&self) -> bool {
         let has_room = |link: &Link| link.inbound.room(&link.conditions) > 0;
         self.readable && self.link.as_deref().is_none_or(has_room)
+            || self
+                .datagrams
+                .as_ref()
+                .is_some_and(|datagrams| datagrams.is_readable)
     }
 
     /// When a shaped link next has something to hand over.
     pub fn next_arrival(&self, reading: bool) -> Option<Instant> {
-        self.link.as_ref()?.next_arrival(reading)
+        let stream = self.link.as_ref()?.next_arrival(reading);
+        let link = self
+            .datagrams
+            .as_ref()
+            .and_then(|datagrams| datagrams.udp.link.as_ref());
+        stream
+            .into_iter()
+            .chain(link.and_then(|link| link.next_arrival(reading)))
+            .min()
     }
 
-    /// Hands `sink` what has arrived. Returns whether any byte did, even part of a message.
+    /// When `write` has something to send again, or to acknowledge.
+    #[inline]
+    pub fn next_wake(&self) -> Option<Moment> {
+        self.datagrams.as_ref()?.next_wake()
+    }
+
+    /// Hands `sink` what has arrived. Returns whether the WebSocket had any byte, even part of a
+    /// message. Datagrams count only if they complete one, or a dead WebSocket would go unnoticed.
+    #[inline]
     pub fn read(
+        &mut self,
+        instant: Instant,
+        now: Moment,
+        buffer: &mut [u8],
+        sink: &mut impl FnMut(Incoming),
+    ) -> io::Result<bool> {
+        let Some(datagrams) = &mut self.datagrams else {
+            return self.read_websocket(instant, buffer, sink);
+        };
+        datagrams.read(instant, now, buffer, &mut |frame| {
+            sink(Incoming::Message(frame))
+        })?;
+        if !self.readable && self.link.is_none() {
+            return Ok(false);
+        }
+        let (mut datagrams, mut taken) = (self.datagrams.take(), Ok(false));
+        let heard = self.read_websocket(instant, buffer, &mut |incoming| match (
+            incoming,
+            &mut datagrams,
+        ) {
+            _ if taken.is_err() => {}
+            (Incoming::Opened { has_path: true }, _) => {}
+            (opened @ Incoming::Opened { .. }, _) => {
+                datagrams = None;
+                sink(opened);
+            }
+            (Incoming::Message(message), Some(datagrams)) => {
+                taken = datagrams
+                    .take_reliable(now, message, &mut |frame| sink(Incoming::Message(frame)));
+                if let Ok(true) = taken {
+                    sink(Incoming::Opened { has_path: true });
+                }
+            }
+            (other, _) => sink(other),
+        });
+        self.datagrams = datagrams;
+        taken.and(heard)
+    }
+
+    fn read_websocket(
         &mut self,
         now: Instant,
         buffer: &mut [u8],
@@ -196,9 +302,32 @@ impl Socket {
         }
     }
 
-    /// Sends WebSocket frames, or keeps them until it can, and leaves `frames` empty.
-    pub fn write(&mut self, now: Instant, frames: &mut Vec<u8>) -> io::Result<()> {
-        let result = self.write_layers(now, frames);
+    /// A datagram leaves at once, and WebSocket frames wait in the turn for [`Socket::write`].
+    pub fn send(&mut self, message: &[u8], turn: Turn<'_>) {
+        match &mut self.datagrams {
+            Some(datagrams) => datagrams.send(message, turn),
+            None => encode_message(message, turn.frames),
+        }
+    }
+
+    /// Sends what is due, or keeps it until it can, and leaves the turn's frames empty.
+    #[inline]
+    pub fn write(&mut self, turn: Turn<'_>) -> io::Result<()> {
+        let Turn {
+            instant,
+            now,
+            datagram,
+            frames,
+        } = turn;
+        if let Some(datagrams) = &mut self.datagrams {
+            datagrams.poll(Turn {
+                instant,
+                now,
+                datagram,
+                frames,
+            });
+        }
+        let result = self.write_layers(instant, frames);
         frames.clear();
         result
     }

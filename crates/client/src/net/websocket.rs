@@ -7,6 +7,7 @@ use tungstenite::handshake::client::{Response, generate_key};
 use tungstenite::handshake::derive_accept_key;
 use tungstenite::handshake::machine::TryParse;
 use tungstenite::protocol::frame::coding::OpCode;
+use worldkeep_datagram::SUBPROTOCOL;
 use worldkeep_protocol::FRAME_BYTES_MAX;
 use worldkeep_websocket::{self as framing, Ending, Listener};
 
@@ -15,7 +16,10 @@ use super::endpoint::Endpoint;
 const RESPONSE_BYTES_MAX: usize = 16 << 10;
 
 pub(crate) enum Incoming<'a> {
-    Opened,
+    /// `has_path` if the node has agreed to datagrams.
+    Opened {
+        has_path: bool,
+    },
     Message(&'a [u8]),
     Ping(&'a [u8]),
 }
@@ -29,21 +33,27 @@ pub(crate) struct Decoder {
 struct Upgrade {
     /// The answer that the server owes us.
     accept_key: String,
+    wants_path: bool,
     received: Vec<u8>,
 }
 
 impl Decoder {
     /// Starts a connection by adding its upgrade request to `output`.
-    pub fn start(endpoint: &Endpoint, output: &mut Vec<u8>) -> Self {
+    pub fn start(endpoint: &Endpoint, wants_path: bool, output: &mut Vec<u8>) -> Self {
         let key = generate_key();
+        let protocol = match wants_path {
+            true => format!("Sec-WebSocket-Protocol: {SUBPROTOCOL}\r\n"),
+            false => String::new(),
+        };
         let request = format!(
             "GET {} HTTP/1.1\r\nHost: {}\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
-             Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {key}\r\n\r\n",
+             Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {key}\r\n{protocol}\r\n",
             endpoint.path, endpoint.authority
         );
         output.extend_from_slice(request.as_bytes());
         let upgrade = Upgrade {
             accept_key: derive_accept_key(key.as_bytes()),
+            wants_path,
             received: Vec::new(),
         };
         Decoder {
@@ -56,12 +66,12 @@ impl Decoder {
         if let Some(upgrade) = &mut self.upgrade {
             let earlier = upgrade.received.len();
             upgrade.received.extend_from_slice(bytes);
-            let Some(length) = check_response(&upgrade.received, &upgrade.accept_key)? else {
+            let Some((length, has_path)) = check_response(upgrade)? else {
                 return Ok(());
             };
             bytes = &bytes[length - earlier..];
             self.upgrade = None;
-            sink(Incoming::Opened);
+            sink(Incoming::Opened { has_path });
         }
         (self.frames.feed_unmasked(bytes, &mut Sink(sink))).map_err(explain)
     }
@@ -97,8 +107,9 @@ fn explain(ending: Ending) -> io::Error {
     }
 }
 
-/// Returns the length of a complete, acceptable response.
-fn check_response(bytes: &[u8], accept_key: &str) -> io::Result<Option<usize>> {
+/// Returns the length of a complete, acceptable response, and whether it agrees to datagrams.
+fn check_response(upgrade: &Upgrade) -> io::Result<Option<(usize, bool)>> {
+    let (bytes, accept_key) = (&upgrade.received[..], upgrade.accept_key.as_str());
     let not_http = |error| invalid(format!("no HTTP answer ({error}); is the scheme right?"));
     let Some((length, response)) = Response::try_parse(bytes).map_err(not_http)? else {
         return match bytes.len() > RESPONSE_BYTES_MAX {
@@ -119,14 +130,16 @@ fn check_response(bytes: &[u8], accept_key: &str) -> io::Result<Option<usize>> {
         let mut tokens = values(name).flat_map(|list| list.to_str().unwrap_or("").split(','));
         tokens.any(|listed| listed.trim().eq_ignore_ascii_case(token))
     };
-    let mut extras = values("Sec-WebSocket-Extensions").chain(values("Sec-WebSocket-Protocol"));
+    let has_path = upgrade.wants_path && values("Sec-WebSocket-Protocol").eq([SUBPROTOCOL]);
+    let protocols = values("Sec-WebSocket-Protocol").filter(|_| !has_path);
+    let mut extras = values("Sec-WebSocket-Extensions").chain(protocols);
     if !lists("Upgrade", "websocket")
         || !lists("Connection", "upgrade")
         || extras.any(|extra| !extra.is_empty())
     {
         return Err(invalid("the server did not switch to a plain WebSocket"));
     }
-    Ok(Some(length))
+    Ok(Some((length, has_path)))
 }
 
 pub(crate) fn encode(opcode: OpCode, payload: &[u8], output: &mut Vec<u8>) {
@@ -145,7 +158,7 @@ mod tests {
     use super::*;
 
     fn start() -> (Decoder, Vec<u8>) {
-        let decoder = Decoder::start(&"node:1".parse().unwrap(), &mut Vec::new());
+        let decoder = Decoder::start(&"node:1".parse().unwrap(), false, &mut Vec::new());
         let key = &decoder.upgrade.as_ref().unwrap().accept_key;
         let response = format!(
             "HTTP/1.1 101 OK\r\nUpgrade: WebSocket\r\nConnection: keep-alive, upgrade\r\n\

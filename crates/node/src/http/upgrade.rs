@@ -5,9 +5,12 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{Extension, Request, State};
+use axum::http::HeaderValue;
+use axum::http::header::SEC_WEBSOCKET_PROTOCOL;
 use axum::response::Response;
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
+use worldkeep_datagram::SUBPROTOCOL;
 use worldkeep_net::Stream;
 
 use super::{HttpError, Shared};
@@ -21,20 +24,37 @@ pub(super) async fn connect(
     Extension(ticket): Extension<Arc<Ticket>>,
     mut request: Request,
 ) -> Result<Response, HttpError> {
-    let response = tungstenite::handshake::server::create_response_with_body(&request, Body::empty)
-        .map_err(|error| {
-            HttpError::bad_request(format!("this path takes WebSocket connections: {error}"))
-        })?;
+    let mut response =
+        tungstenite::handshake::server::create_response_with_body(&request, Body::empty).map_err(
+            |error| {
+                HttpError::bad_request(format!("this path takes WebSocket connections: {error}"))
+            },
+        )?;
+    let offers = request.headers().get_all(SEC_WEBSOCKET_PROTOCOL).iter();
+    let mut offers = offers.flat_map(|list| list.to_str().unwrap_or_default().split(','));
+    let has_path =
+        gateway.node.config.clients.datagrams && offers.any(|offer| offer.trim() == SUBPROTOCOL);
+    if has_path {
+        (response.headers_mut()).insert(
+            SEC_WEBSOCKET_PROTOCOL,
+            HeaderValue::from_static(SUBPROTOCOL),
+        );
+    }
     let upgrade = hyper::upgrade::on(&mut request);
     tokio::spawn(async move {
-        if let Err(error) = hand_to_sessions(&gateway.node, upgrade, ticket).await {
+        if let Err(error) = hand_to_sessions(&gateway.node, upgrade, ticket, has_path).await {
             tracing::debug!(%error, "a WebSocket broke in its handshake");
         }
     });
     Ok(response)
 }
 
-async fn hand_to_sessions(node: &Node, upgrade: OnUpgrade, ticket: Arc<Ticket>) -> io::Result<()> {
+async fn hand_to_sessions(
+    node: &Node,
+    upgrade: OnUpgrade,
+    ticket: Arc<Ticket>,
+    has_path: bool,
+) -> io::Result<()> {
     let parts = upgrade
         .await
         .map_err(io::Error::other)?
@@ -52,6 +72,7 @@ async fn hand_to_sessions(node: &Node, upgrade: OnUpgrade, ticket: Arc<Ticket>) 
         early_bytes: parts.read_buf.to_vec(),
         ticket,
         seat: seat.clone(),
+        has_path,
     };
     thread.send(Letter::Local(ToSessions::Socket(Box::new(socket))));
     Ok(())

@@ -5,26 +5,32 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use mio::{Events, Registry, Token};
 use slab::Slab;
 use tokio::sync::mpsc::UnboundedSender;
+use worldkeep_datagram::{DATAGRAM_BYTES_MAX, Path};
 use worldkeep_engine::{ConnectionId, Sent, Sockets};
 use worldkeep_net::{Scratch, Wire, websocket};
 use worldkeep_protocol::CloseReason;
-use worldkeep_schema::{Clock, Moment};
+use worldkeep_schema::{Clock, Codec, Moment};
 use worldkeep_sessions::Shard;
 use worldkeep_store::CacheLine;
 
+use super::datagrams::{self, Datagrams, Output};
 use super::reading::Inbound;
 use super::{NewSocket, Seat, ToSessions};
 use crate::admission::Ticket;
 use crate::clock;
 
 const READ_BYTES: usize = 16 << 10;
-const FRAME_BYTES_KEPT: usize = 256 << 10;
+const DATAGRAMS_PER_TURN: usize = 512;
+/// Frames that wait longer show that the packet budget has no room.
+const HOLD_WITH_ROOM_MAX: Duration = Duration::from_millis(2);
+pub(super) const FRAME_BYTES_KEPT: usize = 256 << 10;
 /// For a client whose socket was full when it was closed.
 const LINGER_BLOCKED: Duration = Duration::from_secs(30);
 /// For one whose last frame is in the kernel.
@@ -34,7 +40,10 @@ const LINGER_CHECK_PERIOD: Duration = Duration::from_millis(500);
 const LINGERING_BYTES_MAX: usize = 32 << 20;
 
 pub(super) struct Clients {
+    /// When frames are being written.
+    pub now: Moment,
     registry: Registry,
+    datagrams: Option<Datagrams>,
     sockets: Slab<Socket>,
     /// Indexed by connection.
     ends: Vec<End>,
@@ -70,9 +79,11 @@ struct Lingering {
 }
 
 impl Clients {
-    pub fn new(registry: Registry) -> Self {
+    pub fn new(registry: Registry, datagrams: Option<Datagrams>) -> Self {
         Self {
+            now: Moment(0),
             registry,
+            datagrams,
             sockets: Slab::new(),
             ends: Vec::new(),
             in_process: HashMap::new(),
@@ -112,12 +123,24 @@ impl Clients {
             mut early_bytes,
             ticket,
             seat,
+            has_path,
         } = new;
         let key = self.sockets.vacant_key();
         if let Err(error) = wire.register(&self.registry, Token(key)) {
             return tracing::warn!(%error, "cannot serve a client");
         }
-        let mut inbound = Inbound::new(self.connect(clock, End::Socket(key), shard));
+        let datagrams = self.datagrams.as_ref().filter(|_| has_path);
+        let (path, keys) = datagrams
+            .map(|datagrams| datagrams.open(clock.now, key))
+            .unzip();
+        if let Some(keys) = keys {
+            self.frame.clear();
+            websocket::write_message(&mut self.frame, &keys.to_bytes());
+            if wire.send(&self.frame, &mut self.scratch).is_err() {
+                return;
+            }
+        }
+        let mut inbound = Inbound::new(self.connect(clock, End::Socket(key), shard), path);
         if let Some(limit) = &ticket.over_limit {
             inbound.refuse(CloseReason::OverLimit(limit.to_string()), shard);
         }
@@ -141,11 +164,15 @@ impl Clients {
 
     pub fn have_unread(&self) -> bool {
         !self.unread.is_empty()
+            || (self.datagrams.as_ref()).is_some_and(|datagrams| datagrams.is_readable)
     }
 
     /// Acts on the sockets that are ready. Returns whether any was read.
     pub fn serve(&mut self, clock: Clock, ready: &Events, shard: &mut Shard) -> bool {
         for event in ready {
+            if let (datagrams::TOKEN, Some(datagrams)) = (event.token(), &mut self.datagrams) {
+                datagrams.is_readable = true;
+            }
             let key = event.token().0;
             let Some(socket) = self.sockets.get_mut(key) else {
                 continue;
@@ -162,8 +189,9 @@ impl Clients {
                 self.disconnect(key, shard);
             }
         }
+        let any = self.have_unread();
+        self.read_datagrams(clock, shard);
         let mut unread = std::mem::take(&mut self.unread);
-        let any = !unread.is_empty();
         unread.retain(|&key| {
             self.read(clock, key, shard).unwrap_or_else(|_| {
                 self.disconnect(key, shard);
@@ -172,6 +200,57 @@ impl Clients {
         });
         self.unread = unread;
         any
+    }
+
+    fn read_datagrams(&mut self, clock: Clock, shard: &mut Shard) {
+        let mut buffer = [0; DATAGRAM_BYTES_MAX];
+        for _ in 0..DATAGRAMS_PER_TURN {
+            let Some(datagrams) = self.datagrams.as_mut().filter(|each| each.is_readable) else {
+                return;
+            };
+            if let Some((datagram, from, key)) = datagrams.receive(&mut buffer)
+                && let Some(Socket {
+                    inbound: Some(inbound),
+                    ..
+                }) = self.sockets.get_mut(key)
+                && inbound.take_datagram(clock, from, datagram, shard)
+                && let Some(Err(_)) = self.drive_path(clock.now, key, |_, _| {})
+            {
+                self.disconnect(key, shard);
+            }
+        }
+    }
+
+    /// Gives each path that is due its turn. Returns when the next one is.
+    pub fn tend_paths(&mut self, now: Moment, shard: &mut Shard) -> Option<Moment> {
+        let datagrams = self.datagrams.as_mut()?;
+        datagrams.has_room = shard.hold(now) <= HOLD_WITH_ROOM_MAX;
+        while let Some((due, key)) = (self.datagrams.as_mut()?).take_timer(now) {
+            let inbound = self
+                .sockets
+                .get_mut(key)
+                .and_then(|socket| socket.inbound.as_mut());
+            let client = inbound.and_then(|inbound| inbound.path.as_mut());
+            if client.is_some_and(|client| client.takes_timer(due))
+                && let Some(Err(_)) = self.drive_path(now, key, |_, _| {})
+            {
+                self.disconnect(key, shard);
+            }
+        }
+        self.datagrams.as_ref()?.next_timer()
+    }
+
+    /// `None` if the socket has no path.
+    #[inline]
+    fn drive_path(
+        &mut self,
+        now: Moment,
+        key: usize,
+        act: impl FnOnce(&mut Path<SocketAddr>, &mut Output<'_>),
+    ) -> Option<io::Result<()>> {
+        let Socket { wire, inbound, .. } = &mut self.sockets[key];
+        let client = inbound.as_mut()?.path.as_deref_mut()?;
+        Some((self.datagrams.as_mut()?).drive(now, (key, client), (wire, &mut self.scratch), act))
     }
 
     fn flush(&mut self, now: Moment, key: usize, shard: &mut Shard) -> io::Result<()> {
@@ -207,7 +286,9 @@ impl Clients {
             websocket::write_pong(&mut self.frame, &ping);
             socket.wire.send(&self.frame, &mut self.scratch)?;
         }
-        Ok(socket.queued_for_read)
+        let more = socket.queued_for_read;
+        self.drive_path(clock.now, key, |_, _| {}).transpose()?;
+        Ok(more)
     }
 
     fn disconnect(&mut self, key: usize, shard: &mut Shard) {
@@ -226,6 +307,9 @@ impl Clients {
     }
 
     fn close_socket(&mut self, key: usize) {
+        // If this fails, so does the next write.
+        let now = clock::now();
+        self.drive_path(now, key, |path, output| path.finish(now, output));
         let socket = &mut self.sockets[key];
         self.frame.clear();
         websocket::write_close(&mut self.frame);
@@ -238,7 +322,7 @@ impl Clients {
             .take()
             .expect("a socket is closed once")
             .end(&mut self.held_bytes);
-        if sent.and_then(|()| self.linger(clock::now(), key)).is_err()
+        if sent.and_then(|()| self.linger(now, key)).is_err()
             || self.lingering_bytes > LINGERING_BYTES_MAX
         {
             self.remove(key);
@@ -292,11 +376,16 @@ impl Sockets for Clients {
                 return Sent::Done;
             }
         };
-        self.frame.clear();
-        self.frame.shrink_to(FRAME_BYTES_KEPT);
-        websocket::write_message(&mut self.frame, frame);
+        let now = self.now;
+        let by_path = self.drive_path(now, key, |path, output| path.send(now, frame, output));
         let wire = &mut self.sockets[key].wire;
-        match wire.send(&self.frame, &mut self.scratch) {
+        let sent = by_path.unwrap_or_else(|| {
+            self.frame.clear();
+            self.frame.shrink_to(FRAME_BYTES_KEPT);
+            websocket::write_message(&mut self.frame, frame);
+            wire.send(&self.frame, &mut self.scratch)
+        });
+        match sent {
             Ok(()) if wire.unsent_bytes() == 0 => Sent::Done,
             Ok(()) => Sent::Blocked,
             Err(_) => {
@@ -310,7 +399,14 @@ impl Sockets for Clients {
         if let End::Socket(key) = self.ends[connection.0 as usize]
             && let Some(socket) = self.sockets.get(key)
         {
-            CacheLine::of(&socket.wire).prefetch();
+            match socket
+                .inbound
+                .as_ref()
+                .and_then(|inbound| inbound.path.as_deref())
+            {
+                Some(client) => CacheLine::of(client).prefetch(),
+                None => CacheLine::of(&socket.wire).prefetch(),
+            }
         }
     }
 

@@ -3,11 +3,13 @@
 //! Each connection gets one read a turn, so a client that floods waits behind the others.
 
 mod clients;
+mod datagrams;
 mod reading;
 
 use std::io;
 use std::sync::Arc;
 
+use mio::net::UdpSocket;
 use mio::{Events, Poll};
 use tokio::sync::mpsc::UnboundedSender;
 use worldkeep_engine::{Part, Post, ShardPart};
@@ -18,6 +20,8 @@ use crate::admission::Ticket;
 use crate::clock;
 use crate::process::{self, Priority};
 use clients::Clients;
+use datagrams::Datagrams;
+pub(crate) use datagrams::THREADS_MAX as DATAGRAM_THREADS_MAX;
 
 const EVENTS_PER_TURN: usize = 512;
 
@@ -46,6 +50,8 @@ pub(crate) struct NewSocket {
     /// What the connection holds for as long as it lasts.
     pub ticket: Arc<Ticket>,
     pub seat: Seat,
+    /// Whether the handshake agreed on a path for datagrams.
+    pub has_path: bool,
 }
 
 /// Counts a thread's sockets: each holds a clone.
@@ -62,17 +68,24 @@ pub(crate) fn spawn(
     number: usize,
     mut part: ShardPart,
     mut poll: Poll,
+    udp: Option<UdpSocket>,
     router: &Arc<Router>,
 ) -> io::Result<()> {
     let (mailbox, mut courier) = (Arc::clone(&router.shards[number]), Courier::new(router));
     let router = Arc::clone(router);
-    let mut clients = Clients::new(poll.registry().try_clone()?);
+    let datagrams = udp.map(|socket| Datagrams::new(socket, number, poll.registry()));
+    let mut clients = Clients::new(poll.registry().try_clone()?, datagrams.transpose()?);
     process::spawn(format!("sessions-{number}"), Priority::Normal, move || {
         let (mut letters, mut post) = (Vec::new(), Post::new());
         let mut ready = Events::with_capacity(EVENTS_PER_TURN);
         loop {
             let clock = clock::read();
-            let wakes = [part.poll(clock, &mut post), clients.expire(clock.now)];
+            let paths = clients.tend_paths(clock.now, &mut part.sessions);
+            let wakes = [
+                paths,
+                part.poll(clock, &mut post),
+                clients.expire(clock.now),
+            ];
             courier.deliver(&mut post, None);
             let unread = clients.have_unread().then_some(clock.now);
             let wake = wakes.into_iter().chain([unread]).flatten().min();
@@ -93,7 +106,8 @@ pub(crate) fn spawn(
                     clients.handle(clock, local, &mut part.sessions);
                 }
             }
-            part.sessions.flush(clock::now(), &mut clients);
+            clients.now = clock::now();
+            part.sessions.flush(clients.now, &mut clients);
         }
     })
 }

@@ -1,12 +1,16 @@
 //! Turns a socket's bytes into messages for its shard, within limits that the shard cannot see.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
+use worldkeep_datagram::{PIECE_OVERHEAD_BYTES, Violation};
 use worldkeep_engine::ConnectionId;
 use worldkeep_net::websocket::{Decoder, Ending, Listener};
 use worldkeep_protocol::{CloseReason, MESSAGE_BYTES_MAX};
 use worldkeep_schema::{Clock, Moment};
 use worldkeep_sessions::Shard;
+
+use super::datagrams::ClientPath;
 
 /// Unfinished messages on one thread. Past it, a player whose own is large is dropped.
 const HELD_BYTES_MAX: usize = 64 << 20;
@@ -17,6 +21,7 @@ const OTHER_FRAMES_MAX: u32 = 1024;
 /// The reading half of a connection.
 pub(super) struct Inbound {
     pub connection: ConnectionId,
+    pub path: Option<Box<ClientPath>>,
     /// `None` once the connection was refused, after which its bytes are skipped.
     decoder: Option<Decoder>,
     other_frames: u32,
@@ -32,9 +37,10 @@ pub(super) struct Heard {
 }
 
 impl Inbound {
-    pub fn new(connection: ConnectionId) -> Self {
+    pub fn new(connection: ConnectionId, path: Option<Box<ClientPath>>) -> Self {
         Self {
             connection,
+            path,
             decoder: Some(Decoder::default()),
             other_frames: 0,
             counted_since: Moment(0),
@@ -59,12 +65,13 @@ impl Inbound {
         let mut delivery = Delivery {
             clock,
             connection: self.connection,
+            path: self.path.as_deref_mut(),
             shard,
             ping: None,
             other_frames: 0,
         };
         let ending = decoder.feed(bytes, &mut delivery).err();
-        let is_player = delivery.message_bytes_max() <= MESSAGE_BYTES_MAX;
+        let is_player = delivery.shard.message_bytes_max(self.connection) <= MESSAGE_BYTES_MAX;
         let heard = Heard {
             ping: delivery.ping,
             closed: matches!(ending, Some(Ending::Closed(_))),
@@ -72,8 +79,8 @@ impl Inbound {
         self.other_frames += delivery.other_frames;
         let held = decoder.held_bytes();
         let refusal = match ending {
-            Some(Ending::TooLarge(limit)) => CloseReason::TooLarge {
-                limit: limit as u64,
+            Some(Ending::TooLarge(_)) => CloseReason::TooLarge {
+                limit: shard.message_bytes_max(self.connection) as u64,
             },
             Some(Ending::Malformed(problem)) => CloseReason::Malformed(problem.to_owned()),
             None if is_player && self.other_frames > OTHER_FRAMES_MAX => CloseReason::OverLimit(
@@ -91,6 +98,25 @@ impl Inbound {
         heard
     }
 
+    /// Returns whether the datagram was this connection's.
+    pub fn take_datagram(
+        &mut self,
+        clock: Clock,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        shard: &mut Shard,
+    ) -> bool {
+        let (Some(client), connection) = (&mut self.path, self.connection) else {
+            return false;
+        };
+        let mut deliver = |message: &[u8]| shard.received(clock, connection, message);
+        let taken = (client.path).receive_datagram(clock.now, from, datagram, &mut deliver);
+        taken.unwrap_or_else(|violation| {
+            close_for(&violation, connection, shard);
+            false
+        })
+    }
+
     /// Its unfinished message must not be counted in `all_held`.
     pub fn refuse(&mut self, reason: CloseReason, shard: &mut Shard) {
         self.decoder = None;
@@ -106,6 +132,7 @@ impl Inbound {
 struct Delivery<'a> {
     clock: Clock,
     connection: ConnectionId,
+    path: Option<&'a mut ClientPath>,
     shard: &'a mut Shard,
     ping: Option<Vec<u8>>,
     other_frames: u32,
@@ -113,15 +140,32 @@ struct Delivery<'a> {
 
 impl Listener for Delivery<'_> {
     fn message_bytes_max(&self) -> usize {
-        self.shard.message_bytes_max(self.connection)
+        let overhead = self.path.as_ref().map_or(0, |_| PIECE_OVERHEAD_BYTES);
+        self.shard.message_bytes_max(self.connection) + overhead
     }
 
     fn message(&mut self, bytes: &[u8]) {
-        self.shard.received(self.clock, self.connection, bytes);
+        let mut count = 0;
+        let mut deliver = |message: &[u8]| {
+            count += 1;
+            self.shard.received(self.clock, self.connection, message);
+        };
+        let Some(client) = &mut self.path else {
+            return deliver(bytes);
+        };
+        if let Err(violation) = (client.path).receive_reliable(self.clock.now, bytes, &mut deliver)
+        {
+            close_for(&violation, self.connection, self.shard);
+        }
+        self.other_frames += u32::from(count == 0);
     }
 
     fn other_frame(&mut self, ping: Option<&[u8]>) {
         self.other_frames += 1;
         self.ping = ping.map(<[u8]>::to_vec).or(self.ping.take());
     }
+}
+
+fn close_for(violation: &Violation, connection: ConnectionId, shard: &mut Shard) {
+    shard.close(connection, CloseReason::Malformed(violation.to_string()));
 }

@@ -1,0 +1,208 @@
+//! A connection's UDP socket, and its path to the node once the node has sent the keys.
+
+use std::io::{self, ErrorKind};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::Instant;
+
+use mio::net::UdpSocket;
+use socket2::SockRef;
+use worldkeep_datagram::{Carriers, DATAGRAM_BYTES_MAX, Keys, Path};
+use worldkeep_schema::{Codec, Moment};
+
+use super::link::Link;
+use super::socket::encode_message;
+use super::traffic::Traffic;
+
+/// For one socket, before the others get their turn.
+const DATAGRAMS_PER_TURN: usize = 64;
+
+pub(super) struct Datagrams {
+    pub is_readable: bool,
+    pub udp: Udp,
+    path: Option<Path<()>>,
+}
+
+/// It is not connected, so it follows the machine to a new address.
+pub(super) struct Udp {
+    pub socket: UdpSocket,
+    node: SocketAddr,
+    pub link: Option<Box<Link>>,
+    pub traffic: Traffic,
+}
+
+/// Both clocks of a pool, and its room for what is to be sent.
+pub(super) struct Turn<'a> {
+    pub instant: Instant,
+    pub now: Moment,
+    pub datagram: &'a mut Vec<u8>,
+    pub frames: &'a mut Vec<u8>,
+}
+
+impl Datagrams {
+    pub fn open(node: SocketAddr, receive_buffer_bytes: Option<usize>) -> io::Result<Box<Self>> {
+        let socket = UdpSocket::bind(match node {
+            SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
+            SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
+        })?;
+        if let Some(bytes) = receive_buffer_bytes {
+            SockRef::from(&socket).set_recv_buffer_size(bytes)?;
+        }
+        let udp = Udp {
+            socket,
+            node,
+            link: None,
+            traffic: Traffic::default(),
+        };
+        Ok(Box::new(Datagrams {
+            is_readable: false,
+            udp,
+            path: None,
+        }))
+    }
+
+    pub fn are_in_use(&self) -> bool {
+        self.path.as_ref().is_some_and(Path::uses_datagrams)
+    }
+
+    /// Takes a WebSocket message. Returns true for the first, which holds the keys.
+    pub fn take_reliable(
+        &mut self,
+        now: Moment,
+        message: &[u8],
+        deliver: &mut impl FnMut(&[u8]),
+    ) -> io::Result<bool> {
+        let Some(path) = &mut self.path else {
+            let keys = Keys::from_bytes(message).map_err(io::Error::other)?;
+            self.path = Some(Path::to_node(now, &keys, ()));
+            return Ok(true);
+        };
+        path.receive_reliable(now, message, deliver)
+            .map_err(io::Error::other)?;
+        Ok(false)
+    }
+
+    #[inline]
+    pub fn read(
+        &mut self,
+        instant: Instant,
+        now: Moment,
+        buffer: &mut [u8],
+        deliver: &mut impl FnMut(&[u8]),
+    ) -> io::Result<()> {
+        let Udp {
+            socket,
+            node,
+            link,
+            traffic,
+        } = &mut self.udp;
+        let mut take = |datagram: &mut [u8]| match &mut self.path {
+            Some(path) => path
+                .receive_datagram(now, (), datagram, deliver)
+                .map(drop)
+                .map_err(io::Error::other),
+            None => Ok(()),
+        };
+        for _ in 0..DATAGRAMS_PER_TURN {
+            if !self.is_readable {
+                break;
+            }
+            match socket.recv(&mut buffer[..DATAGRAM_BYTES_MAX]) {
+                Ok(length) => {
+                    traffic.count_datagram(length, node);
+                    match link {
+                        Some(link) => {
+                            link.inbound
+                                .push_datagram(instant, &link.conditions, &buffer[..length])
+                        }
+                        None => take(&mut buffer[..length])?,
+                    }
+                }
+                // Any other error tells of one earlier datagram, which is as good as lost.
+                Err(error) => self.is_readable = error.kind() != ErrorKind::WouldBlock,
+            }
+        }
+        while let Some(mut datagram) = link
+            .as_mut()
+            .and_then(|link| link.inbound.pop(instant, &link.conditions))
+        {
+            take(&mut datagram)?;
+        }
+        Ok(())
+    }
+
+    pub fn send(&mut self, message: &[u8], turn: Turn<'_>) {
+        let path = self
+            .path
+            .as_mut()
+            .expect("a connection opens with its keys");
+        path.send(
+            turn.now,
+            message,
+            &mut Output {
+                udp: &mut self.udp,
+                turn,
+            },
+        );
+    }
+
+    #[inline]
+    pub fn poll(&mut self, turn: Turn<'_>) {
+        let (instant, now) = (turn.instant, turn.now);
+        if self.next_wake().is_some_and(|wake| wake <= now)
+            && let Some(path) = &mut self.path
+        {
+            path.poll(
+                now,
+                true,
+                &mut Output {
+                    udp: &mut self.udp,
+                    turn,
+                },
+            );
+        }
+        while let Some(datagram) =
+            (self.udp.link.as_mut()).and_then(|link| link.outbound.pop(instant, &link.conditions))
+        {
+            self.udp.send(&datagram);
+        }
+    }
+
+    #[inline]
+    pub fn next_wake(&self) -> Option<Moment> {
+        self.path.as_ref()?.next_wake(true)
+    }
+}
+
+impl Udp {
+    fn send(&mut self, datagram: &[u8]) {
+        self.traffic.count_datagram(datagram.len(), &self.node);
+        // A datagram that the kernel refuses is one more that is lost.
+        _ = self.socket.send_to(datagram, self.node);
+    }
+}
+
+struct Output<'a, 't> {
+    udp: &'a mut Udp,
+    turn: Turn<'t>,
+}
+
+impl Carriers<()> for Output<'_, '_> {
+    fn buffer(&mut self) -> &mut Vec<u8> {
+        self.turn.datagram
+    }
+
+    fn send_datagram(&mut self, (): ()) {
+        match &mut self.udp.link {
+            Some(link) => (link.outbound).push_datagram(
+                self.turn.instant,
+                &link.conditions,
+                self.turn.datagram,
+            ),
+            None => self.udp.send(self.turn.datagram),
+        }
+    }
+
+    fn send_reliably(&mut self, header: &[u8], body: &[u8]) {
+        encode_message(&[header, body].concat(), self.turn.frames);
+    }
+}

@@ -1,0 +1,167 @@
+//! A session thread's UDP socket, and the times at which its connections' paths need a turn.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::io;
+use std::net::SocketAddr;
+
+use mio::net::UdpSocket;
+use mio::{Interest, Registry, Token};
+use worldkeep_auth::random_bytes;
+use worldkeep_datagram::{Carriers, DATAGRAM_BYTES_MAX, Keys, Path, PathId};
+use worldkeep_net::{Scratch, Wire, websocket};
+use worldkeep_schema::Moment;
+
+pub(super) const TOKEN: Token = Token(usize::MAX - 1);
+/// A datagram's first byte names its thread. Higher values are QUIC's.
+pub(crate) const THREADS_MAX: usize = 64;
+/// Timers are rounded up to this, so that one wake-up serves many.
+const TICK_MICROS: u64 = 2000;
+
+pub(super) struct Datagrams {
+    socket: UdpSocket,
+    thread: u8,
+    pub is_readable: bool,
+    /// Whether the packet budget has room for copies that leave alone.
+    pub has_room: bool,
+    /// An entry stays when its path's turn moves later. It comes early then, and is set again.
+    timers: BinaryHeap<Reverse<(Moment, usize)>>,
+    outgoing: Vec<u8>,
+    message: Vec<u8>,
+    frame: Vec<u8>,
+}
+
+/// One connection's path.
+pub(super) struct ClientPath {
+    pub path: Path<SocketAddr>,
+    /// Its earliest entry among the timers.
+    timer: Option<Moment>,
+}
+
+impl Datagrams {
+    pub fn new(mut socket: UdpSocket, thread: usize, registry: &Registry) -> io::Result<Self> {
+        registry.register(&mut socket, TOKEN, Interest::READABLE)?;
+        Ok(Self {
+            socket,
+            thread: thread as u8,
+            is_readable: false,
+            has_room: true,
+            timers: BinaryHeap::new(),
+            outgoing: Vec::new(),
+            message: Vec::new(),
+            frame: Vec::new(),
+        })
+    }
+
+    /// A path for the socket with this key, and what its client must be told.
+    pub fn open(&self, now: Moment, key: usize) -> (Box<ClientPath>, Keys) {
+        let [low, middle, high, ..] = key.to_le_bytes();
+        let keys = Keys {
+            path: PathId([self.thread, low, middle, high]),
+            to_node: random_bytes(),
+            to_client: random_bytes(),
+        };
+        let path = Path::to_client(now, &keys, random_bytes());
+        (Box::new(ClientPath { path, timer: None }), keys)
+    }
+
+    /// The next datagram, its source, and the key of the socket that it claims to belong to.
+    pub fn receive<'a>(
+        &mut self,
+        buffer: &'a mut [u8; DATAGRAM_BYTES_MAX],
+    ) -> Option<(&'a mut [u8], SocketAddr, usize)> {
+        let received = self.socket.recv_from(buffer);
+        self.is_readable = !received
+            .as_ref()
+            .is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
+        let (length, from) = received.ok()?;
+        let PathId([_, low, middle, high]) = PathId::of(&buffer[..length])?;
+        Some((
+            &mut buffer[..length],
+            from,
+            u32::from_le_bytes([low, middle, high, 0]) as usize,
+        ))
+    }
+
+    pub fn next_timer(&self) -> Option<Moment> {
+        self.timers.peek().map(|&Reverse((due, _))| due)
+    }
+
+    /// A timer that is due, and its socket's key. That socket may be gone.
+    pub fn take_timer(&mut self, now: Moment) -> Option<(Moment, usize)> {
+        self.next_timer().filter(|&due| due <= now)?;
+        self.timers.pop().map(|Reverse(timer)| timer)
+    }
+
+    /// Runs `act` on a path, then does what is due on it and sets its timer.
+    #[inline]
+    pub fn drive(
+        &mut self,
+        now: Moment,
+        (key, client): (usize, &mut ClientPath),
+        (wire, scratch): (&mut Wire, &mut Scratch),
+        act: impl FnOnce(&mut Path<SocketAddr>, &mut Output<'_>),
+    ) -> io::Result<()> {
+        let has_room = self.has_room;
+        let mut output = Output {
+            datagrams: self,
+            wire,
+            scratch,
+            result: Ok(()),
+        };
+        act(&mut client.path, &mut output);
+        let mut wake = client.path.next_wake(has_room);
+        if wake.is_some_and(|wake| wake <= now) {
+            client.path.poll(now, has_room, &mut output);
+            wake = client.path.next_wake(has_room);
+        }
+        let result = output.result;
+        let wake = wake.map(|wake| Moment(wake.0.max(now.0 + 1).next_multiple_of(TICK_MICROS)));
+        if let Some(wake) = wake.filter(|&wake| client.timer.is_none_or(|timer| wake < timer)) {
+            client.timer = Some(wake);
+            self.timers.push(Reverse((wake, key)));
+        }
+        result
+    }
+}
+
+impl ClientPath {
+    /// Returns false for an entry that an earlier one has replaced.
+    pub fn takes_timer(&mut self, due: Moment) -> bool {
+        self.timer.take_if(|timer| *timer == due).is_some()
+    }
+}
+
+pub(super) struct Output<'a> {
+    datagrams: &'a mut Datagrams,
+    wire: &'a mut Wire,
+    scratch: &'a mut Scratch,
+    result: io::Result<()>,
+}
+
+impl Carriers<SocketAddr> for Output<'_> {
+    #[inline]
+    fn buffer(&mut self) -> &mut Vec<u8> {
+        &mut self.datagrams.outgoing
+    }
+
+    #[inline]
+    fn send_datagram(&mut self, to: SocketAddr) {
+        // A datagram that the kernel refuses is one more that is lost.
+        _ = self.datagrams.socket.send_to(&self.datagrams.outgoing, to);
+    }
+
+    fn send_reliably(&mut self, header: &[u8], body: &[u8]) {
+        let Datagrams { message, frame, .. } = self.datagrams;
+        for buffer in [&mut *message, &mut *frame] {
+            buffer.clear();
+            buffer.shrink_to(super::clients::FRAME_BYTES_KEPT);
+        }
+        message.extend_from_slice(header);
+        message.extend_from_slice(body);
+        websocket::write_message(frame, message);
+        if self.result.is_ok() {
+            self.result = self.wire.send(frame, self.scratch);
+        }
+    }
+}
