@@ -94,14 +94,26 @@ pub struct Block {
     pub shapes: Vec<TableShape>,
 }
 
-/// Which request an outcome is of. The default stands for one that release 0.1.0 ended, which
-/// recorded neither.
+/// Which request an outcome is of. Release 0.1.0 did not record that, and its outcomes have the
+/// mark 0.
 #[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
 pub struct Origin {
-    /// The call whose types the result has. `None` for a request that was no call.
+    /// The call whose types the result has. `None` for a request that was no call. With the
+    /// mark 0, a look-up gives the lowest id that no call has: only a call above it may have
+    /// replaced one with other types.
     pub call: Option<CallId>,
     /// Tells two requests apart that were given the same ID.
     pub mark: u64,
+}
+
+impl Origin {
+    /// Whether the result that a look-up found may be read by this call's types.
+    pub fn fits(self, call: CallId) -> bool {
+        self.call.is_some_and(|found| match self.mark {
+            0 => call.0 < found.0,
+            _ => call == found,
+        })
+    }
 }
 
 #[derive(Clone, Debug, Codec, Eq, PartialEq)]

@@ -234,8 +234,10 @@ export class Client {
     const { found } = answer;
     if (found.tag !== "Outcome") return { kind: found.tag === "Gone" ? "gone" : "pending" };
     const call = given && answer.mark !== 0n ? this.state.calls.adapted(given) : given;
-    // An outcome from release 0.1.0 has no mark, and does not name its call.
-    if (call && answer.mark !== 0n && answer.call !== this.state.calls.resolve(call)) {
+    const id = call && this.state.calls.resolve(call);
+    // An outcome from release 0.1.0 has no mark, and comes with the lowest id that no call has. A
+    // call above that may have replaced one with other types.
+    if (id !== undefined && !(answer.mark ? id === answer.call : id < (answer.call ?? 0))) {
       return decodeOutcome(found.value, { value: OTHER_TYPES, error: OTHER_TYPES });
     }
     const raw = { ...bytes, read: (reader: Reader) => reader.take(reader.left) };

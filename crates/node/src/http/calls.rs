@@ -152,7 +152,7 @@ impl Asked<'_> {
             return as_outcome(id, "id_taken", error);
         }
         let call = self.name.and_then(|name| schema.call_named(name));
-        let ran = call.filter(|call| origin.mark == 0 || origin.call == Some(call.id));
+        let ran = call.filter(|call| origin.fits(call.id));
         describe(id, found, ran)
     }
 }
@@ -424,19 +424,23 @@ mod tests {
             name: Some("buy"),
             arguments: Some(&arguments),
         };
-        let origin = Origin {
-            call: Some(CallId(1)),
-            mark: asked.mark(asked.action(&before).ok().as_ref()).unwrap(),
-        };
+        let mark = asked.mark(asked.action(&before).ok().as_ref()).unwrap();
         let found = Found::Outcome(Outcome::Committed {
             offset: Offset(3),
             value: vec![101],
         });
         let id = parse_request_id("1-1").unwrap();
-        let repeat = |schema| asked.judge(id, (found.clone(), origin), schema).1;
+        let repeat = |schema, call, mark| {
+            let call = Some(CallId(call));
+            (asked.judge(id, (found.clone(), Origin { call, mark }), schema)).1
+        };
 
-        assert_eq!(repeat(&before)["value"], 101);
+        assert_eq!(repeat(&before, 1, mark)["value"], 101);
         let expected = json!({ "request_id": "1-1", "outcome": "committed", "offset": 3, "encoded_value": "65" });
-        assert_eq!(repeat(&after), expected);
+        assert_eq!(repeat(&after, 1, mark), expected);
+
+        // An outcome from release 0.1.0 comes with the lowest id that no call has.
+        assert_eq!(repeat(&before, 2, 0)["value"], 101);
+        assert_eq!(repeat(&after, 1, 0), expected);
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use worldkeep_protocol::{
     Block, Found, Origin, QueryChange, QueryError, QueryErrorKind, QueryId, ServerMessage, ops,
 };
-use worldkeep_schema::{Identity, Offset, Principal, RequestId};
+use worldkeep_schema::{CallId, Identity, Offset, Principal, RequestId};
 use worldkeep_state::World;
 use worldkeep_views::{Eviction, Subscribed, TIME_PER_ROW, Viewer, Views};
 
@@ -187,6 +187,10 @@ fn look_up(world: &World, asker: Identity, request: RequestId) -> (Found, Origin
         None if request.stream >= world.next_stream() => Found::Pending,
         Some(stream) if stream.owner() == asker => {
             match stream.outcome_with_origin(request.sequence) {
+                Some((outcome, Origin { mark: 0, .. })) => {
+                    let call = (0..).map(CallId).find(|&id| world.call(id).is_none());
+                    return (Found::Outcome(outcome), Origin { call, mark: 0 });
+                }
                 Some((outcome, origin)) => return (Found::Outcome(outcome), origin),
                 None if request.sequence >= stream.next_sequence() => Found::Pending,
                 None => Found::Gone,
