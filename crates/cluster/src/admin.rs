@@ -1,5 +1,7 @@
 //! What an operator can ask of a replica, and see of it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use worldkeep_log::Position;
 use worldkeep_schema::WorldId;
@@ -96,6 +98,8 @@ pub struct Status {
     /// Edges fed by this node, directly and in all.
     pub children: usize,
     pub descendants: u64,
+    /// The shortest of the last seconds, for each link in use.
+    pub round_trips: Vec<(Peer, Duration)>,
     pub counters: Counters,
 }
 

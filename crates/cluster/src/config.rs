@@ -56,8 +56,6 @@ pub struct Tuning {
     pub lag_max: Duration,
     /// A primary whose own sync or read takes this long hands over to a standby.
     pub disk_stall_max: Duration,
-    /// An edge bears with a linked source that is silent or unsound for at least this long.
-    pub source_patience_min: Duration,
 
     /// Larger batches are split. Also the size at which a message takes no further entry.
     pub entry_bytes_max: usize,
@@ -89,7 +87,6 @@ impl Default for Tuning {
             contact_timeout: Duration::from_secs(3),
             lag_max: Duration::from_secs(30),
             disk_stall_max: Duration::from_secs(2),
-            source_patience_min: Duration::ZERO,
             entry_bytes_max: MIB / 4,
             tail_bytes: 16 * MIB,
             window_bytes: 8 * MIB,
@@ -144,15 +141,6 @@ impl Config {
 }
 
 impl Tuning {
-    /// For an edge with no clients, which may be on a slow link. Each change of source or repeated
-    /// request has a window sent again, so haste would fill such a link with copies.
-    pub fn for_backup(self) -> Self {
-        Self {
-            source_patience_min: self.contact_timeout,
-            ..self
-        }
-    }
-
     /// How long to bear with a peer or a lag where nothing urgent hangs on it.
     pub(crate) fn patience(&self) -> Duration {
         5 * self.election_timeout

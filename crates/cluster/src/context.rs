@@ -8,6 +8,7 @@ use worldkeep_log::Job;
 use worldkeep_schema::{Clock, Moment, WorldId};
 
 use crate::incarnation::Incarnations;
+use crate::peers::Peers;
 use crate::wire::{self, Message, Payload};
 use crate::{Config, Counters, Effect, Fatal, Lane, Peer, Tuning};
 
@@ -23,6 +24,7 @@ pub(crate) struct Context {
     /// For the stamps on messages to voters.
     pub unchecked_term: u64,
     pub counters: Counters,
+    pub peers: Peers,
     pub rng: fastrand::Rng,
     /// The last reading of it.
     pub wall_clock: Clock,
@@ -43,6 +45,7 @@ impl Context {
             incarnations: None,
             unchecked_term: 0,
             counters: Counters::default(),
+            peers: Peers::default(),
             rng: fastrand::Rng::with_seed(config.boot),
             wall_clock: Clock::default(),
             real_now: None,

@@ -29,6 +29,9 @@ pub enum Event {
         from: Peer,
         message: Bytes,
     },
+    /// Part of a message has come on the bulk lane, and the rest has not. On a narrow link this is
+    /// what tells a busy peer from a silent one.
+    Arriving(Peer),
     /// Both lanes to this peer are connected. Only a hint, which saves waiting for a retry.
     LinkUp(Peer),
     /// A connection to this peer broke. Only a hint, which saves waiting for a timeout.

@@ -16,9 +16,11 @@ mod feed;
 mod incarnation;
 mod inputs;
 mod log;
+mod peers;
 mod release;
 mod roster;
 mod term;
+mod throughput;
 mod voter;
 mod wire;
 
@@ -121,6 +123,7 @@ impl Replica {
                     self.refuse(from, &error);
                 }
             }
+            (Event::Arriving(peer), _) => self.cx.peers.arriving(self.cx.now, peer),
             (event, Node::Voter(voter)) => voter.handle(&mut self.cx, event),
             (event, Node::Edge(edge)) => edge.handle(&mut self.cx, event),
         }
@@ -133,6 +136,9 @@ impl Replica {
             .world
             .zip(received.world)
             .is_some_and(|(ours, theirs)| ours != theirs);
+        if !is_foreign && peers::hear(&mut self.cx, from, &received.message) {
+            return Ok(());
+        }
         match &mut self.node {
             Node::Voter(voter) if is_foreign => {
                 voter.heard_other_world(&mut self.cx, from, &received)

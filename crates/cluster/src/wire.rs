@@ -59,7 +59,7 @@ pub(crate) enum Message {
     /// An edge looks for a source.
     Seek,
     Offer(Offer),
-    /// Starts a feed behind this index, or rewinds it.
+    /// Starts a feed behind this index.
     Follow {
         after: u64,
         relay_address: Option<String>,
@@ -85,6 +85,10 @@ pub(crate) enum Message {
         nonce: u64,
     },
     Extent(Extent),
+
+    /// Measures a link of any kind.
+    Ping(TimeQuestion),
+    Pong(TimeQuestion),
 
     Claim(Claim),
     /// Asks a voter for the checksums of its state at these places.
@@ -277,7 +281,12 @@ pub(crate) struct Beacon {
 
 #[derive(Clone, Copy, Debug, Default, Codec)]
 pub(crate) struct Report {
+    /// The feed has come up to here.
+    pub arrived: u64,
+    /// What followed that was lost, and must be sent again.
+    pub has_gap: bool,
     pub released: u64,
+    pub serving: bool,
     pub descendants: u32,
     /// The edge keeps up with its feed, so it could be moved, or feed others.
     pub current: bool,
@@ -335,7 +344,8 @@ impl Message {
             Message::Raft { term, .. }
             | Message::Answer(Answer { term, .. })
             | Message::Copied(Copied { term, .. }) => *term,
-            Message::Follow { after, .. } => *after,
+            Message::Follow { after: index, .. }
+            | Message::Report(Report { arrived: index, .. }) => *index,
             _ => 0,
         }
     }

@@ -23,6 +23,7 @@ struct End {
     address: SocketAddr,
     is_up: bool,
     downs: usize,
+    parts: usize,
     messages: Vec<Vec<u8>>,
 }
 
@@ -60,6 +61,7 @@ fn ends<const N: usize>(names: [Peer; N], encryption: Encryption) -> [End; N] {
             address,
             is_up: false,
             downs: 0,
+            parts: 0,
             messages: Vec::new(),
         }
     })
@@ -86,6 +88,7 @@ impl End {
                 Event::LinkUp(_) => self.is_up = true,
                 Event::LinkDown(_) => (self.is_up, self.downs) = (false, self.downs + 1),
                 Event::Message { message, .. } => self.messages.push(message.into()),
+                Event::Arriving(_) => self.parts += 1,
                 other => panic!("{other:?}"),
             }
         }
@@ -119,6 +122,7 @@ fn bulk_arrives_in_order_and_control_overtakes_it() {
         ends[0].links.send(TWO, Lane::Control, b"alive");
         run_until(&mut ends, |ends| ends[1].messages.len() > sent.len());
         assert!(ends[1].messages[0] == b"alive" && ends[1].messages[1..] == sent);
+        assert!(ends[1].parts > 0, "a long message shows before it is whole");
     }
 }
 

@@ -37,9 +37,7 @@ pub struct Follower {
 /// Starts to follow the voters in `config`, which may be any node's. It listens on nothing.
 pub fn follow(config: &NodeConfig) -> Result<Follower, NodeError> {
     let keys = WorldKeys::load(&config.keys).map_err(NodeError::Keys)?;
-    let mut cluster = cluster_config(config);
-    cluster.tuning = cluster.tuning.for_backup();
-    let replica = Replica::edge(cluster, None)?;
+    let replica = Replica::edge(cluster_config(config), None)?;
     let poll = Poll::new()?;
     let established = Mailbox::for_poll(&poll)?;
     let mailbox = Arc::clone(&established);

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::download::Download;
 use crate::feed::Feed;
 use crate::inputs::Inputs;
-use crate::log::Log;
+use crate::log::{Log, weight};
 use crate::release::Release;
 use crate::roster::{Contacts, Roster};
 use crate::wire::{self, Beacon, Message, Offer, Received, Report};
@@ -44,9 +44,11 @@ pub(crate) struct Edge {
     inputs: Inputs,
     /// Whether a feed message has come since inputs last went up.
     is_fed: bool,
+    has_gap: bool,
     next_report: Moment,
-    /// The gate's total of bytes at the last report.
+    /// The gate's total of bytes at the last report, and what has arrived since.
     reported_bytes: u64,
+    arrived_bytes: usize,
 }
 
 struct Bootstrap {
@@ -74,8 +76,10 @@ impl Edge {
             feed: Feed::default(),
             inputs: Inputs::default(),
             is_fed: false,
+            has_gap: false,
             next_report: cx.now,
             reported_bytes: 0,
+            arrived_bytes: 0,
         }
     }
 
@@ -112,6 +116,7 @@ impl Edge {
                 });
             }
             Event::Message { .. }
+            | Event::Arriving(_)
             | Event::Disk(_)
             | Event::Propose { .. }
             | Event::ImageChunk { .. } => {}
@@ -181,9 +186,7 @@ impl Edge {
                     after,
                     relay_address,
                 },
-            ) => {
-                self.feed.follow(cx, edge, after, relay_address);
-            }
+            ) => self.feed.follow(cx, edge, after, relay_address),
             (Peer::Edge(edge), Message::Report(report)) => {
                 self.feed.report(cx, edge, report);
                 self.inputs.push(payload);
@@ -247,7 +250,7 @@ impl Edge {
         match compare(&self.log, last_known) {
             Match::Same => {}
             Match::TooNewToTell => {
-                self.upstream.rewind(cx, from, end);
+                self.has_gap |= self.upstream.should_rewind(cx, from);
                 return Ok(());
             }
             Match::TooOldToTell => return Ok(()),
@@ -266,6 +269,7 @@ impl Edge {
             return Ok(());
         }
         self.is_fed = true;
+        self.arrived_bytes += entries.iter().map(weight).sum::<usize>();
         if self.upstream.take_route_change() {
             self.inputs.route_changed(cx);
         }
@@ -379,11 +383,19 @@ impl Edge {
             // The source has yet to show that it has this edge's history.
             self.inputs.discard();
         }
-        let report = Message::Report(Report {
+        let report = Report {
+            arrived: self.log.end().index,
             released,
+            serving: self.release.is_serving(),
             descendants: self.feed.descendants(),
+            has_gap: false,
             current,
-        });
+        };
+        if std::mem::take(&mut self.has_gap) {
+            let has_gap = true;
+            cx.send(source, Message::Report(Report { has_gap, ..report }));
+        }
+        let report = Message::Report(report);
         let unreported = self.release.emitted_bytes() - self.reported_bytes;
         // Answering the feed keeps a source's incoming messages as few as its outgoing ones, and
         // lets each carry TCP's acknowledgement of the other.
@@ -394,12 +406,14 @@ impl Edge {
         if self.inputs.flush(cx, source, report.clone(), interval) {
             self.is_fed = false;
         } else {
-            if unreported < cx.tuning.window_bytes as u64 / 4 && cx.now < self.next_report {
+            let is_much = unreported >= cx.tuning.window_bytes as u64 / 4
+                || self.arrived_bytes >= cx.tuning.entry_bytes_max / 4;
+            if !is_much && cx.now < self.next_report {
                 return;
             }
             cx.send(source, report);
         }
-        self.reported_bytes = self.release.emitted_bytes();
+        (self.reported_bytes, self.arrived_bytes) = (self.release.emitted_bytes(), 0);
         self.next_report = cx.now + 2 * cx.tuning.heartbeat;
     }
 
@@ -433,6 +447,7 @@ impl Edge {
             source: self.upstream.source(),
             children: self.feed.children(),
             descendants: self.feed.descendants().into(),
+            round_trips: cx.peers.round_trips(cx.now),
             counters: cx.counters,
         }
     }

@@ -110,13 +110,11 @@ impl Upstream {
             // to the voters in every failover.
             Peer::Edge(_) => (cx.tuning.patience(), false),
         };
-        let [grace, overdue] =
-            [grace, cx.tuning.overdue()].map(|limit| limit.max(cx.tuning.source_patience_min));
         if !source.has_fed {
             Need::Nothing
         } else if !is_sound(&self.beacon) && cx.now.since(source.sound_at) >= grace {
             Need::AnyVoter
-        } else if !cx.is_recent(source.heard_at, overdue) {
+        } else if !cx.is_recent(source.heard_at(cx), source.silence_max(cx)) {
             Need::OtherStandby
         } else if is_primary {
             Need::Standby
@@ -185,8 +183,10 @@ impl Upstream {
             Need::IdlerStandby => self.is_time_to_compare(cx).then_some(Duration::ZERO),
             Need::Standby => Some(cx.tuning.patience()),
         };
-        if let Some(heard_at) = self.source.as_ref().and_then(|source| source.heard_at) {
-            cx.is_due(heard_at + cx.tuning.overdue());
+        if let Some(source) = &self.source
+            && let Some(heard_at) = source.heard_at(cx)
+        {
+            cx.is_due(heard_at + source.silence_max(cx));
         }
         if let Some(period) = period
             && self.sought_at.is_none_or(|at| cx.is_due(at + period))
@@ -249,17 +249,18 @@ impl Upstream {
         });
     }
 
-    /// Asks `peer`, if it is the source, to send again all that follows `after`.
-    pub fn rewind(&mut self, cx: &mut Context, peer: Peer, after: u64) {
+    /// Whether to tell `peer` of the gap that its message has shown.
+    pub fn should_rewind(&mut self, cx: &Context, peer: Peer) -> bool {
+        let Some(source) = self.source.as_mut().filter(|source| source.peer == peer) else {
+            return false;
+        };
+        source.heard_at = Some(cx.now);
         // Every message behind a lost one shows the same gap.
-        if let Some(source) = &mut self.source
-            && source.peer == peer
-            && !cx.is_recent(source.rewound_at, cx.tuning.heartbeat)
-        {
+        let is_news = !cx.is_recent(source.rewound_at, source.silence_max(cx));
+        if is_news {
             source.rewound_at = Some(cx.now);
-            source.heard_at = Some(cx.now);
-            self.ask(cx, peer, after);
         }
+        is_news
     }
 
     pub fn leave(&mut self, cx: &mut Context) {
@@ -362,11 +363,20 @@ impl Upstream {
 }
 
 impl Source {
+    /// Bytes of an unfinished message count.
+    fn heard_at(&self, cx: &Context) -> Option<Moment> {
+        self.heard_at
+            .and(self.heard_at.max(cx.peers.arriving_at(self.peer)))
+    }
+
+    /// A lost packet silences a link for a round trip or two.
+    fn silence_max(&self, cx: &Context) -> Duration {
+        cx.tuning.overdue() + 2 * cx.peers.round_trip(self.peer).unwrap_or_default()
+    }
+
     fn is_alive(&self, cx: &Context) -> bool {
-        cx.is_recent(
-            self.heard_at,
-            (cx.tuning.election_timeout + cx.tuning.heartbeat).max(cx.tuning.source_patience_min),
-        )
+        let limit = self.silence_max(cx) + cx.tuning.election_timeout - cx.tuning.heartbeat / 2;
+        cx.is_recent(self.heard_at(cx), limit)
     }
 }
 

@@ -184,7 +184,7 @@ impl Voter {
             }
             Event::Reached(mark) => self.release.reached(mark),
             Event::Command { token, command } => self.command(cx, token, command),
-            Event::LinkUp(Peer::Edge(_)) | Event::Message { .. } => {}
+            Event::LinkUp(Peer::Edge(_)) | Event::Message { .. } | Event::Arriving(_) => {}
         }
     }
 
@@ -424,6 +424,7 @@ impl Voter {
             source: None,
             children: self.feed.children(),
             descendants: self.feed.descendants().into(),
+            round_trips: cx.peers.round_trips(cx.now),
             counters: cx.counters,
         }
     }

@@ -70,7 +70,6 @@ fn a_backup_catches_up_over_a_link_on_which_one_message_takes_a_second() {
     }
     cluster.settle();
     cluster.network.bytes_per_second = Some(250_000);
-    cluster.tuning = Tuning::default().for_backup();
     cluster.start(FIRST_EDGE);
     let durable = ask_to_catch_up(&mut cluster);
     // The link needs 8 s for one copy of the log.

@@ -8,6 +8,7 @@ mod disks;
 mod edges;
 mod faults;
 mod harness;
+mod links;
 mod measurements;
 mod operations;
 mod restarts;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
-use worldkeep_cluster::{Lane, MESSAGE_BYTES_MAX, Peer};
+use worldkeep_cluster::{Event, Lane, MESSAGE_BYTES_MAX, Peer};
 
 use super::Established;
 use super::handshake::Run;
@@ -96,7 +96,7 @@ impl Connection {
         &mut self,
         now: Instant,
         scratch: &mut Scratch,
-        deliver: impl FnMut(Bytes),
+        events: &mut Vec<Event>,
     ) -> io::Result<()> {
         let overdue = now - self.heard_at > SILENCE_MAX;
         if !self.wants_read && !overdue {
@@ -112,7 +112,14 @@ impl Connection {
             };
         }
         self.heard_at = now;
-        split_messages(&mut self.partial, received.bytes, deliver)
+        let from = self.peer;
+        split_messages(&mut self.partial, received.bytes, |message| {
+            events.push(Event::Message { from, message })
+        })?;
+        if self.lane == Lane::Bulk && !self.partial.is_empty() {
+            events.push(Event::Arriving(from));
+        }
+        Ok(())
     }
 }
 

@@ -197,11 +197,9 @@ impl Links {
             }
         }
         for (key, connection) in &mut self.connections {
-            let from = connection.peer;
-            let deliver = |message| self.events.push(Event::Message { from, message });
             broken.extend(
                 connection
-                    .read(now, &mut self.scratch, deliver)
+                    .read(now, &mut self.scratch, &mut self.events)
                     .err()
                     .map(|error| (key, error)),
             );

@@ -295,15 +295,15 @@ impl Cluster {
         }
         // A message on its way may reach a later run of a voter.
         let boot = (other >= FIRST_EDGE).then_some(self.process(other).boot);
-        for at in self
-            .network
-            .arrivals(&mut self.rng, self.now, (name, other, lane), message.len())
-        {
+        let path = (name, other, lane);
+        let delivery = (self.network).deliver(&mut self.rng, self.now, path, message.len());
+        let parts = (delivery.parts.into_iter()).map(|at| (at, Event::Arriving(from)));
+        let copies = delivery.copies.into_iter().map(|at| {
+            let message = message.clone();
+            (at, Event::Message { from, message })
+        });
+        for (at, event) in parts.chain(copies) {
             self.serial += 1;
-            let event = Event::Message {
-                from,
-                message: message.clone(),
-            };
             self.agenda
                 .insert((at, self.serial), (other, boot, Happening::Event(event)));
         }

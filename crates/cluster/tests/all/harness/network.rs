@@ -6,7 +6,7 @@ use std::time::Duration;
 use worldkeep_cluster::Lane;
 use worldkeep_schema::Moment;
 
-use super::Name;
+use super::{FIRST_EDGE, Name};
 
 #[derive(Default)]
 pub struct Network {
@@ -21,27 +21,81 @@ pub struct Network {
     pub delay: Duration,
     /// Limits each bulk connection.
     pub bytes_per_second: Option<u32>,
+    /// Added to every hop between these two nodes, each way.
+    distances: BTreeMap<(Name, Name), Duration>,
+    /// Limits, in bytes a second, what a node sends to all edges together.
+    pub uplinks: BTreeMap<Name, u32>,
+    /// The share of packets that are sent again a round trip later, and hold up all behind them.
+    pub packet_loss: f64,
+    uplinks_busy_until: BTreeMap<Name, Moment>,
     last_arrival: BTreeMap<(Name, Name, Lane), Moment>,
 }
 
+/// What becomes of one message.
+#[derive(Default)]
+pub struct Delivery {
+    /// When parts of it come, if it takes long.
+    pub parts: Vec<Moment>,
+    pub copies: Vec<Moment>,
+}
+
+const PACKET_BYTES: usize = 1_400;
+const PART_PERIOD: Duration = Duration::from_millis(10);
+
 impl Network {
-    pub fn arrivals(
+    /// Puts each of `these` so far from each of `those`.
+    pub fn separate(&mut self, these: &[Name], those: &[Name], round_trip: Duration) {
+        for (&one, &other) in these
+            .iter()
+            .flat_map(|one| those.iter().map(move |other| (one, other)))
+        {
+            self.distances.insert((one, other), round_trip / 2);
+            self.distances.insert((other, one), round_trip / 2);
+        }
+    }
+
+    /// How long what `name` has sent will keep its uplink busy.
+    pub fn uplink_queue(&self, name: Name, now: Moment) -> Duration {
+        (self.uplinks_busy_until.get(&name)).map_or(Duration::ZERO, |until| until.since(now))
+    }
+
+    pub fn deliver(
         &mut self,
         rng: &mut fastrand::Rng,
         now: Moment,
         path: (Name, Name, Lane),
         bytes: usize,
-    ) -> Vec<Moment> {
+    ) -> Delivery {
         let (from, to, lane) = path;
         if self.cuts.contains(&(from, to)) || rng.f64() < self.loss {
-            return Vec::new();
+            return Delivery::default();
         }
+        let time_at = |rate: u32| Duration::from_secs(bytes as u64) / rate;
         let transfer = match (lane, self.bytes_per_second) {
-            (Lane::Bulk, Some(rate)) => Duration::from_secs(bytes as u64) / rate,
+            (Lane::Bulk, Some(rate)) => time_at(rate),
             _ => Duration::ZERO,
         };
+        // Connections share an uplink packet by packet, so a short message waits for no long one,
+        // and a long one comes in parts for as long as the uplink is busy.
+        let mut queue = Duration::ZERO;
+        if let Some(rate) = self.uplinks.get(&from).filter(|_| to >= FIRST_EDGE) {
+            let busy_until = self.uplinks_busy_until.entry(from).or_default();
+            *busy_until = now.max(*busy_until) + time_at(*rate);
+            if lane == Lane::Bulk {
+                queue = busy_until.since(now);
+            }
+        }
+        let mut delay = self.delay + self.distances.get(&(from, to)).copied().unwrap_or_default();
+        let packets = bytes.div_ceil(PACKET_BYTES) as f64;
+        if self.packet_loss > 0.0 && rng.f64() < self.packet_loss * packets {
+            delay *= 3;
+        }
         let last = self.last_arrival.entry(path).or_default();
-        *last = (now + self.delay + Duration::from_micros(rng.u64(100..200))).max(*last) + transfer;
+        let first_part = (now + delay + Duration::from_micros(rng.u64(100..200))).max(*last);
+        *last = (first_part + transfer).max(now + delay + queue);
+        let parts =
+            std::iter::successors(Some(first_part + PART_PERIOD), |at| Some(*at + PART_PERIOD));
+        let parts = parts.take_while(|at| at < last).collect();
         let copies = if rng.f64() < self.duplicates { 2 } else { 1 };
         let mut delay = || {
             if rng.f64() < self.stragglers {
@@ -50,6 +104,7 @@ impl Network {
                 Duration::ZERO
             }
         };
-        (0..copies).map(|_| *last + delay()).collect()
+        let copies = (0..copies).map(|_| *last + delay()).collect();
+        Delivery { parts, copies }
     }
 }

@@ -4,8 +4,10 @@
 //! than its fanout then points the surplus at the edges that it keeps, and goes on feeding them
 //! until they have moved. That rule alone builds the tree and repairs it.
 
+mod flight;
+
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +17,7 @@ use crate::context::Context;
 use crate::log::{Log, Read, weight};
 use crate::wire::{self, Beacon, Message, Payload, Place, Report};
 use crate::{EdgeId, Lane};
+use flight::Flight;
 
 #[derive(Default)]
 pub(crate) struct Feed {
@@ -28,9 +31,7 @@ pub(crate) struct Feed {
 struct Child {
     /// The last index sent.
     sent: u64,
-    /// The last index and the weight of each message that the edge has not released yet.
-    in_flight: VecDeque<(u64, usize)>,
-    in_flight_bytes: usize,
+    flight: Flight,
     /// Its last turn was cut short by the disk or its window, so it goes on without waiting for a
     /// round: the pace is there to save small messages, and these are full.
     is_behind: bool,
@@ -63,6 +64,7 @@ impl Feed {
         below.fold(0, u32::saturating_add)
     }
 
+    /// What is on its way to a known edge still counts, or each request would queue another window.
     pub fn follow(
         &mut self,
         cx: &Context,
@@ -70,34 +72,32 @@ impl Feed {
         after: u64,
         relay_address: Option<String>,
     ) {
-        let known = self.children.remove(&edge);
-        let child = Child {
+        let child = self.children.entry(edge).or_insert_with(|| Child {
             sent: after,
-            in_flight: VecDeque::new(),
-            in_flight_bytes: 0,
+            flight: Flight::default(),
             is_behind: false,
-            report: known.as_ref().map(|child| child.report).unwrap_or_default(),
+            report: Report::default(),
             relay_address,
-            joined_at: known.map_or(cx.now, |child| child.joined_at),
+            joined_at: cx.now,
             heard_at: cx.now,
             told_at: None,
             redirected_at: None,
-        };
-        self.children.insert(edge, child);
+        });
+        child.sent = child.sent.max(after);
+        (child.heard_at, child.told_at, child.redirected_at) = (cx.now, None, None);
     }
 
     pub fn report(&mut self, cx: &Context, edge: EdgeId, report: Report) {
         if let Some(child) = self.children.get_mut(&edge) {
-            child.report = report;
-            // A request that came late may have set it back.
-            child.sent = child.sent.max(report.released);
+            child.sent = match report.has_gap {
+                true => report.arrived,
+                // A report that came late may have set it back.
+                false => child.sent.max(report.arrived),
+            };
             child.heard_at = cx.now;
-            while let Some((_, bytes)) = child
-                .in_flight
-                .pop_front_if(|(last, _)| *last <= report.released)
-            {
-                child.in_flight_bytes -= bytes;
-            }
+            let round_trip = cx.peers.round_trip(edge).unwrap_or_default();
+            child.flight.reported(cx, &report, round_trip);
+            child.report = report;
         }
     }
 
@@ -196,7 +196,7 @@ impl Feed {
 
 impl Child {
     fn wants_entries(&self, cx: &Context, durable: u64) -> bool {
-        self.sent < durable && self.in_flight_bytes < cx.tuning.window_bytes
+        self.sent < durable && self.flight.has_room(cx)
     }
 
     fn wants_beacon(&self, cx: &Context) -> bool {
@@ -241,8 +241,7 @@ impl Child {
             };
             cx.send_encoded(edge.into(), Lane::Bulk, parcel.message.clone());
             self.sent = parcel.last;
-            self.in_flight.push_back((parcel.last, parcel.weight));
-            self.in_flight_bytes += parcel.weight;
+            self.flight.sent(parcel.last, parcel.weight);
             self.told_at = Some(cx.now);
         }
         self.is_behind = self.sent < durable;

@@ -1,0 +1,97 @@
+//! What a node knows of its links: how long each is, and whether a message is on its way in.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use worldkeep_schema::Moment;
+
+use crate::Peer;
+use crate::context::Context;
+use crate::wire::{Message, TimeQuestion};
+
+/// A peer that is heard is pinged this often at most.
+const PING_PERIOD: Duration = Duration::from_millis(500);
+/// How long a measurement counts, and how long a silent peer is remembered.
+const MEMORY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Peers {
+    links: BTreeMap<Peer, Link>,
+}
+
+struct Link {
+    pinged_at: Moment,
+    /// Each with the time at which it was measured.
+    round_trips: VecDeque<(Moment, Duration)>,
+    shortest: Option<Duration>,
+    arriving_at: Option<Moment>,
+}
+
+impl Peers {
+    /// The shortest of the last seconds, so it is the link's length and leaves out its queues.
+    pub fn round_trip(&self, peer: impl Into<Peer>) -> Option<Duration> {
+        self.links.get(&peer.into())?.shortest
+    }
+
+    pub fn round_trips(&self, now: Moment) -> Vec<(Peer, Duration)> {
+        (self.links.iter())
+            .filter(|(_, link)| now.since(link.pinged_at) < MEMORY)
+            .filter_map(|(peer, link)| Some((*peer, link.shortest?)))
+            .collect()
+    }
+
+    /// When part of a message last came from this peer.
+    pub fn arriving_at(&self, peer: impl Into<Peer>) -> Option<Moment> {
+        self.links.get(&peer.into())?.arriving_at
+    }
+
+    pub fn arriving(&mut self, now: Moment, peer: Peer) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            link.arriving_at = Some(now);
+        }
+    }
+}
+
+/// Takes note of any message. Returns whether it was only for measuring the link.
+pub(crate) fn hear(cx: &mut Context, from: Peer, message: &Message) -> bool {
+    match *message {
+        Message::Ping(question) => cx.send(from, Message::Pong(question)),
+        Message::Pong(question) => measure(cx, from, question),
+        _ => {
+            ping_if_due(cx, from);
+            return false;
+        }
+    }
+    true
+}
+
+fn ping_if_due(cx: &mut Context, peer: Peer) {
+    let (now, links) = (cx.now, &mut cx.peers.links);
+    match links.get_mut(&peer) {
+        Some(link) if now.since(link.pinged_at) < PING_PERIOD => return,
+        Some(link) => link.pinged_at = now,
+        None => {
+            links.retain(|_, link| now.since(link.pinged_at) < MEMORY);
+            let link = Link {
+                pinged_at: now,
+                round_trips: VecDeque::new(),
+                shortest: None,
+                arriving_at: None,
+            };
+            links.insert(peer, link);
+        }
+    }
+    let (boot, asked_at) = (cx.boot, cx.clock().now.0);
+    cx.send(peer, Message::Ping(TimeQuestion { boot, asked_at }));
+}
+
+fn measure(cx: &mut Context, peer: Peer, question: TimeQuestion) {
+    let (now, took) = (cx.now, cx.clock().now.since(Moment(question.asked_at)));
+    if let Some(link) = cx.peers.links.get_mut(&peer)
+        && question.boot == cx.boot
+    {
+        link.round_trips.retain(|(at, _)| now.since(*at) < MEMORY);
+        link.round_trips.push_back((now, took));
+        link.shortest = link.round_trips.iter().map(|(_, took)| *took).min();
+    }
+}
