@@ -92,6 +92,7 @@ pub(crate) struct Bridge<'a, 'w> {
     binding: &'a Binding,
     log: &'a mut Log,
     pub limits: &'static Limits,
+    pub first_scan: Option<Subject>,
 }
 
 impl<'a, 'w> Bridge<'a, 'w> {
@@ -107,6 +108,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
             binding,
             log,
             limits,
+            first_scan: None,
         }
     }
 
@@ -154,13 +156,11 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 index_kind(table, index)?;
                 write_rows(table.lookup(index, input), scan_bytes, output)
             }
-            Op::Scan => scan(
-                tx.table(id()?)?,
-                index,
-                &Range::from_bytes(input)?,
-                scan_bytes,
-                output,
-            ),
+            Op::Scan => {
+                self.first_scan.get_or_insert(subject);
+                let range = Range::from_bytes(input)?;
+                scan(tx.table(id()?)?, index, &range, scan_bytes, output)
+            }
             Op::Emit => answer(tx.emit(id()?, input)?, output),
             Op::Schedule => answer(schedule(tx, binding, input)?, output),
             Op::Cancel => Ok(tx.cancel(TimerId::from_bytes(input)?.0)?.into()),

@@ -4,7 +4,7 @@ use crate::bridge::{Binding, Bridge, Fault};
 use crate::limits::{self, Limits};
 use crate::log::Log;
 use crate::{CompileError, Context, Description, Entry, Failure, Hook, LogLine, Logic};
-use worldkeep_module::abi::{self, REPLY_ERROR, REPLY_OK, REPLY_TAGGED};
+use worldkeep_module::abi::{self, REPLY_ERROR, REPLY_OK, REPLY_TAGGED, Subject};
 use worldkeep_schema::limits::RESULT_BYTES_MAX;
 use worldkeep_schema::short::append;
 use worldkeep_schema::{CallId, Codec, Schema, Type};
@@ -28,6 +28,7 @@ pub(crate) struct Hosted<R> {
     binding: Binding,
     /// Sorted.
     jobs: Vec<CallId>,
+    first_scan: Option<Subject>,
     log: Log,
     input: Vec<u8>,
 }
@@ -44,6 +45,7 @@ pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileE
         runtime,
         binding,
         jobs: Vec::new(),
+        first_scan: None,
         log,
         input: Vec::new(),
     }))
@@ -71,6 +73,10 @@ impl<R: Runtime> Logic for Hosted<R> {
 
     fn is_job(&self, call: CallId) -> bool {
         self.jobs.binary_search(&call).is_ok()
+    }
+
+    fn first_scan(&self) -> Option<Subject> {
+        self.first_scan
     }
 
     fn reset(&mut self) {
@@ -105,6 +111,7 @@ impl<R: Runtime> Logic for Hosted<R> {
             limits_of(entry),
         );
         let answer = self.runtime.enter(&self.input, &mut bridge);
+        self.first_scan = bridge.first_scan;
         let accepted =
             answer.and_then(|answer| accept(&self.description, entry, answer, transaction, reply));
         let result = accepted.unwrap_or_else(|fault| {

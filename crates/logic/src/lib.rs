@@ -71,6 +71,9 @@ pub trait Logic: Send {
     /// Whether a timer with this call begins a pass, which then takes steps.
     fn is_job(&self, call: CallId) -> bool;
 
+    /// The first index that the last [`invoke`](Logic::invoke) scanned.
+    fn first_scan(&self) -> Option<worldkeep_module::abi::Subject>;
+
     fn has_hook(&self, hook: Hook) -> bool {
         self.description().hooks.contains(&hook)
     }

@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use worldkeep_logic::{Description, Logic};
+use worldkeep_logic::Logic;
 use worldkeep_schema::Schema;
 use worldkeep_state::{Module, World};
 
@@ -99,12 +99,6 @@ impl Modules {
     /// A migration binds its module, which may be the active one, even if it then fails.
     pub(crate) fn forget_binding(&mut self) {
         self.bound = None;
-    }
-
-    /// What the world's module declares. Empty if there is none, or it has not compiled.
-    pub(crate) fn description(&mut self) -> Description {
-        let description = self.logic().map(|logic| logic.description().clone());
-        description.unwrap_or_default()
     }
 
     /// `None` if the world has no module.

@@ -215,7 +215,9 @@ impl Writer {
         let bad = |problem: String| Refusal::BadModule(shortened(problem));
         let context = self.context(publishing.publisher);
         self.modules.forget_binding();
-        let running = self.modules.description();
+        let running = (self.modules.logic())
+            .map(|logic| migration::describe_running(&mut self.ledger.world, logic, &context))
+            .unwrap_or_default();
         let logic = match self.modules.get(publishing.module.digest()) {
             Some(Compiled::Ready(logic)) => &mut **logic,
             Some(Compiled::Failed(problem)) => return Err(bad(problem.clone())),

@@ -1,7 +1,7 @@
 //! Gives calls their ids, and works out what becomes of their arguments. A call keeps its id while
 //! requests, outcomes and timers that were made for the old one still mean the same.
 
-use super::Plan;
+use super::{Plan, chained_jobs};
 use super::names::{Name, match_names};
 use super::recode::{Recode, Source};
 use super::timers::{self, Successor};
@@ -48,7 +48,10 @@ pub(super) fn plan(
                 "change who may call `{name}` from {from:?} to {to:?}"
             ));
         }
-        let parameters = timers::own_parameters(old, hints);
+        let parameters = match hints.job {
+            Some(_) => chained_jobs::own_parameters(old),
+            None => &old.parameters,
+        };
         let sources = match_parameters(parameters, &new.parameters, running_hints_of(old), hints)
             .map_err(|problem| format!("call `{name}`: the parameter {problem}"))?;
         let id = match is_compatible(old, new, &sources) {
@@ -60,6 +63,7 @@ pub(super) fn plan(
             id,
             name,
             job: hints.job,
+            old_job: running_hints_of(old).job,
             has_place_argument: parameters.len() < old.parameters.len(),
             arguments: (id != old.id).then(|| recode(parameters, &new.parameters, &sources, hints)),
         };

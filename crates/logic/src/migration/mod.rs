@@ -7,6 +7,7 @@
 //! conversion rounds or truncates: a value that does not fit fails the migration.
 
 mod calls;
+mod chained_jobs;
 mod conversions;
 mod names;
 mod recode;
@@ -14,6 +15,7 @@ mod report;
 mod tables;
 mod timers;
 
+pub use chained_jobs::describe_running;
 pub use report::Step;
 
 use crate::{Context, Description, Entry, Failure, Hook, Logic};
@@ -46,7 +48,7 @@ pub struct Plan {
 
 /// Leaves the world as it is. The error says what the module must add for a plan to exist.
 ///
-/// `running` describes the world's module, and is empty if there is none or it did not compile.
+/// `running` comes from [`describe_running`], and is empty if no module runs.
 pub fn plan(world: &World, running: &Description, module: &Description) -> Result<Plan, String> {
     // A world of 0.1.0 has no record of its conversions.
     let tables = world.schema().tables.iter();

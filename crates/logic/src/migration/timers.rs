@@ -4,19 +4,17 @@
 use super::Plan;
 use super::recode::{Recode, Source};
 use std::collections::BTreeMap;
-use worldkeep_module::abi::{CallHints, Subject};
-use worldkeep_schema::{CallDef, CallId, Codec, Field, Reader, Type};
+use worldkeep_module::abi::Subject;
+use worldkeep_schema::{CallDef, CallId, Codec, Reader, Schema};
 use worldkeep_state::{Place, Run, Transaction, TransactionError, World};
-
-/// Modules of 0.1.0 keep a job's place in a last parameter of this name, and each step sets a timer
-/// for the next. Such a timer becomes a pass when its module is replaced.
-const PLACE_PARAMETER: &str = "job_place";
 
 /// What an old call becomes.
 pub(super) struct Successor<'a> {
     pub id: CallId,
     pub name: &'a str,
     pub job: Option<Subject>,
+    /// The index that the old call walks.
+    pub old_job: Option<Subject>,
     pub has_place_argument: bool,
     /// `None` if the call keeps its id. Else as [`recode`](super::calls) returns.
     pub arguments: Option<Result<(Recode, Vec<String>), String>>,
@@ -37,14 +35,6 @@ pub(super) enum State {
 struct Counts {
     all: usize,
     without_place: usize,
-}
-
-pub(super) fn own_parameters<'a>(old: &'a CallDef, new: &CallHints) -> &'a [Field] {
-    let place = Field::new(PLACE_PARAMETER, Type::Option(Box::new(Type::Bytes)));
-    match old.parameters.split_last() {
-        Some((last, own)) if *last == place && new.job.is_some() => own,
-        _ => &old.parameters,
-    }
 }
 
 pub(super) fn plan(
@@ -157,18 +147,21 @@ fn move_place(
     place_argument: Option<Vec<u8>>,
     new: &Successor<'_>,
 ) -> Option<()> {
-    let Some(old_values) =
-        (run.place.as_ref().map(|place| &place.values)).or(place_argument.as_ref())
-    else {
+    if let Some(values) = place_argument {
+        run.place = Some(Place {
+            values,
+            ..start_of(world.schema(), new.old_job?)?
+        });
+    }
+    let Some(old_place) = &run.place else {
         return Some(());
     };
-    let job = new.job?;
-    let table = plan.schema.tables.get(job.table as usize)?;
-    let columns = &table.indexes.get(job.index as usize)?.columns;
-    let old_table = world.schema().table(table.id)?;
-    let (mut old, mut old_columns, mut values) = (Reader::new(old_values), Vec::new(), Vec::new());
-    for &column in columns {
-        let (old_column, recode) = match plan.rewrites.get(&table.id) {
+    let mut place = start_of(&plan.schema, new.job?).filter(|it| it.table == old_place.table)?;
+    let old_table = world.schema().table(place.table)?;
+    let (mut old, mut old_columns) = (Reader::new(&old_place.values), Vec::new());
+    let values = &mut place.values;
+    for &column in &place.columns {
+        let (old_column, recode) = match plan.rewrites.get(&place.table) {
             None => (usize::from(column), None),
             Some(rewrite) => match rewrite.source(column.into())? {
                 Source::Old(old, recode) if keeps_order(recode) => (*old, Some(recode)),
@@ -178,18 +171,21 @@ fn move_place(
         let ty = &old_table.columns.get(old_column)?.ty;
         let value = old.span(|value| ty.skip(value)).ok()?;
         match recode {
-            Some(recode) => recode.apply(&mut Reader::new(value), &mut values).ok()?,
+            Some(recode) => recode.apply(&mut Reader::new(value), values).ok()?,
             None => values.extend_from_slice(value),
         }
         old_columns.push(old_column as u16);
     }
-    let same_index = |old: &Place| old.table == table.id && old.columns == old_columns;
-    (old.is_empty() && run.place.as_ref().is_none_or(same_index)).then(|| {
-        run.place = Some(Place {
-            table: table.id,
-            columns: columns.clone(),
-            values,
-        });
+    (old.is_empty() && old_place.columns == old_columns).then(|| run.place = Some(place))
+}
+
+/// A place in the job's index that has no values yet.
+fn start_of(schema: &Schema, job: Subject) -> Option<Place> {
+    let table = schema.tables.get(job.table as usize)?;
+    Some(Place {
+        table: table.id,
+        columns: table.indexes.get(job.index as usize)?.columns.clone(),
+        values: Vec::new(),
     })
 }
 

@@ -184,6 +184,16 @@ fn a_pass_keeps_its_place_when_its_key_is_retyped() {
 #[test]
 fn a_pass_whose_order_changes_needs_consent_and_its_timer_goes_on() {
     let world = half_paid(&unsigned::MODULE);
+    change_the_order(&world);
+}
+
+#[test]
+fn a_pass_of_the_first_release_does_not_take_its_place_to_another_index() {
+    let world = half_paid(&released::MODULE);
+    change_the_order(&world);
+}
+
+fn change_the_order(world: &TestWorld) {
     let refusal = world.publish(&by_rank::MODULE).unwrap_err();
     assert!(refusal.contains("unfinished passes of `pay`"), "{refusal}");
     world.publish_allowing_data_loss(&by_rank::MODULE).unwrap();

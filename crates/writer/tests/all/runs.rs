@@ -126,6 +126,10 @@ impl Logic for Slow {
     fn is_job(&self, call: CallId) -> bool {
         self.0.is_job(call)
     }
+
+    fn first_scan(&self) -> Option<worldkeep_module::abi::Subject> {
+        self.0.first_scan()
+    }
 }
 
 struct Game {

@@ -1,0 +1,52 @@
+//! The jobs of modules that were built for 0.1.0. Each step sets a timer for the next, with the
+//! pass's place as its last argument. Such a timer becomes a pass when its module is replaced.
+
+use crate::{Context, Description, Entry, Logic};
+use worldkeep_module::abi::{CallHints, Hint};
+use worldkeep_schema::{CallDef, Field, Type};
+use worldkeep_state::{Undo, World};
+
+/// A call's parameters, without the place if it is such a job.
+pub(super) fn own_parameters(call: &CallDef) -> &[Field] {
+    let place = Field::new("job_place", Type::Option(Box::new(Type::Bytes)));
+    match call.parameters.split_last() {
+        Some((last, own)) if *last == place => own,
+        _ => &call.parameters,
+    }
+}
+
+/// Describes the world's module, with the index of each such job that has timers.
+///
+/// The module does not declare that index, but a step begins by scanning it. So this takes one
+/// step of each, and undoes it.
+pub fn describe_running(
+    world: &mut World,
+    logic: &mut dyn Logic,
+    context: &Context,
+) -> Description {
+    let (mut description, schema) = (logic.description().clone(), world.schema().clone());
+    let is_chained = |call: &&CallDef| own_parameters(call).len() < call.parameters.len();
+    for call in schema.calls.iter().filter(is_chained) {
+        let fired = world.runs().chain(world.failures()).map(|run| run.timer);
+        let Some(timer) = fired.chain(world.timers()).find(|it| it.call == call.id) else {
+            continue;
+        };
+        logic.set_apart(true);
+        // Whatever becomes of the step after its scan does not matter.
+        let _ = logic.invoke(
+            Entry::Call(call.id),
+            context,
+            &timer.arguments,
+            &mut world.begin(&mut Undo::default()),
+            &mut Vec::new(),
+        );
+        logic.set_apart(false);
+        logic.take_log();
+        description.hints.push(Hint::Call(CallHints {
+            call: call.name.clone(),
+            job: logic.first_scan(),
+            ..CallHints::default()
+        }));
+    }
+    description
+}
