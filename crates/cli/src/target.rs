@@ -1,17 +1,19 @@
 //! Which nodes a command talks to, and with which keys.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use serde_json::Value;
-use worldkeep_admin::{Api, Fleet};
+use worldkeep_admin::{Api, Fleet, LocalCluster};
 use worldkeep_auth::AUTHORITY_CERTIFICATE_FILE;
 
 pub const DEFAULT_KEYS: &str = ".worldkeep/keys";
 /// Beside the keys' directory: the nodes' URLs, one a line.
 const NODES_FILE: &str = "nodes";
 const DEFAULT_NODE: &str = "127.0.0.1:7400";
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 #[command(next_help_heading = "Which world")]
@@ -58,9 +60,37 @@ impl Target {
                     .context("no administrators' key; give --keys or --token"),
             }
         };
-        Ok(Fleet {
+        let fleet = Fleet {
             nodes: self.urls().iter().map(connect).collect::<Result<_>>()?,
-        })
+        };
+        if self.nodes.is_empty() {
+            self.check_own_cluster(&fleet)?;
+        }
+        Ok(fleet)
+    }
+
+    /// A copy of a game's directory has the keys and the addresses of the original's local cluster.
+    fn check_own_cluster(&self, fleet: &Fleet) -> Result<()> {
+        let directory_of = |keys: &Path| keys.with_file_name(".").canonicalize().ok();
+        let Some(own) = directory_of(&self.keys).filter(|it| LocalCluster::has_run_in(it)) else {
+            return Ok(());
+        };
+        let ask = |node: &Api| {
+            let admin = node.as_admin(&self.keys).ok()?;
+            admin.with_timeout(PROBE_TIMEOUT).status().ok()
+        };
+        let status = fleet.nodes.iter().find_map(ask);
+        // A directory that has been moved is no longer where its nodes say.
+        let keys = status.map(|it| PathBuf::from(it.keys));
+        match keys.filter(|it| it.exists()).and_then(|it| directory_of(&it)) {
+            Some(other) if other != own => bail!(
+                "the cluster that answers runs in {}, and {} is a copy of that, or its original; \
+                 start a cluster here, or name the nodes with --node",
+                other.display(),
+                own.display()
+            ),
+            _ => Ok(()),
+        }
     }
 
     fn urls(&self) -> Vec<String> {
@@ -90,7 +120,7 @@ pub fn ready_node(fleet: Fleet) -> Result<Api> {
     let mut problems = Vec::new();
     for node in &fleet.nodes {
         let probe = || {
-            node.with_timeout(std::time::Duration::from_secs(5))
+            node.with_timeout(Duration::from_secs(5))
                 .get::<Value>("/ready")
                 .err()
         };

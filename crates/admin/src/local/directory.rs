@@ -4,9 +4,14 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::Path;
 
+use worldkeep_auth::{AUTHORITY_CERTIFICATE_FILE, WorldKeys};
+
 use super::{LocalCluster, LocalError};
 
 const LOCK_FILE: &str = "lock";
+/// A copy of the authority's certificate, which tells a local cluster's keys from any others.
+const OWN_AUTHORITY_FILE: &str = "local-ca.pem";
+const FIRST_NODE_FILE: &str = "voter1/node.toml";
 
 pub(super) fn lock(directory: &Path) -> Result<File, LocalError> {
     fs::create_dir_all(directory)?;
@@ -18,19 +23,43 @@ pub(super) fn lock(directory: &Path) -> Result<File, LocalError> {
     }
 }
 
+/// Makes keys if there are none, and remembers which are this cluster's.
+pub(super) fn provide_keys(keys: &Path) -> Result<(), LocalError> {
+    let (own, is_new) = (keys.with_file_name(OWN_AUTHORITY_FILE), !keys.exists());
+    if is_new {
+        WorldKeys::create(keys)?;
+    }
+    if is_new || !own.exists() {
+        fs::copy(keys.join(AUTHORITY_CERTIFICATE_FILE), own)?;
+    }
+    Ok(())
+}
+
 impl LocalCluster {
     /// Fails if `directory` holds a world's files that no local cluster put there.
     pub fn check_directory(directory: &Path) -> Result<(), LocalError> {
-        let is_local = [LOCK_FILE, "voter1/node.toml"].map(|name| directory.join(name).exists());
+        let (keys, own) = (directory.join("keys"), directory.join(OWN_AUTHORITY_FILE));
+        let is_local = match fs::read(own) {
+            Ok(own) => {
+                !keys.exists() || fs::read(keys.join(AUTHORITY_CERTIFICATE_FILE)).ok() == Some(own)
+            }
+            // The clusters of 0.1.0 kept no such copy.
+            Err(_) => Self::has_run_in(directory),
+        };
         let is_foreign = |name: &String| match name.strip_suffix(".toml") {
             // Only `worldkeep init` writes these.
             Some(stem) => is_node(stem),
-            None => is_part_of_world(name) && !is_local.contains(&true),
+            None => is_part_of_world(name) && !is_local,
         };
-        match names_in(directory)?.into_iter().find(is_foreign) {
+        match names_in(directory)?.into_iter().filter(is_foreign).min() {
             Some(name) => Err(LocalError::OtherWorld(directory.join(name))),
             None => Ok(()),
         }
+    }
+
+    /// Whether `directory` holds a local cluster's nodes, or a copy of them.
+    pub fn has_run_in(directory: &Path) -> bool {
+        directory.join(FIRST_NODE_FILE).exists()
     }
 
     /// Deletes the local world kept in `directory`, unless a cluster is running there.
@@ -49,7 +78,7 @@ impl LocalCluster {
 }
 
 fn is_part_of_world(name: &str) -> bool {
-    matches!(name, "keys" | "nodes") || is_node(name)
+    matches!(name, "keys" | "nodes" | OWN_AUTHORITY_FILE) || is_node(name)
 }
 
 fn is_node(name: &str) -> bool {

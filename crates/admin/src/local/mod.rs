@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::Value;
-use worldkeep_auth::{KeyError, Signer, WorldKeys};
+use worldkeep_auth::{KeyError, Signer};
 use worldkeep_config::{ConfigError, NodeConfig, Peer};
 
 use crate::process::{NodeProcess, ReservedPort};
@@ -90,9 +90,7 @@ impl LocalCluster {
             ports,
             _temporary: temporary,
         };
-        if !cluster.keys().exists() {
-            WorldKeys::create(&cluster.keys())?;
-        }
+        directory::provide_keys(&cluster.keys())?;
         let addresses = [
             cluster.reserve_port()?,
             cluster.reserve_port()?,

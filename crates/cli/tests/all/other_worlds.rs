@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use worldkeep_admin::{LocalCluster, LocalError};
 
-use crate::world::{fails, options, program, succeeds};
+use crate::world::{SHOP, fails, options, program, succeeds};
 
 fn files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let mut found = BTreeMap::new();
@@ -46,6 +46,20 @@ fn no_local_command_changes_the_files_that_init_wrote() {
     }
 }
 
+/// `.worldkeep/keys` is where all commands look for keys, so a real world's get put there.
+#[test]
+fn keys_that_have_replaced_a_local_clusters_own_are_left_alone() {
+    let [local, real] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    drop(LocalCluster::start(options().edges(0).directory(local.path())).unwrap());
+    succeeds(program(&["init", "."]).current_dir(&real));
+    fs::remove_dir_all(local.path().join("keys")).unwrap();
+    fs::rename(real.path().join("keys"), local.path().join("keys")).unwrap();
+    let before = files(local.path());
+    let erased = LocalCluster::erase(local.path());
+    assert!(matches!(erased, Err(LocalError::OtherWorld(_))));
+    assert_eq!(files(local.path()), before);
+}
+
 #[test]
 fn erasing_a_local_world_leaves_other_files() {
     let directory = tempfile::tempdir().unwrap();
@@ -57,6 +71,29 @@ fn erasing_a_local_world_leaves_other_files() {
         left,
         ["lock", "voters.txt"].map(|it| directory.path().join(it))
     );
+}
+
+#[test]
+fn a_command_in_a_copy_of_a_game_does_not_reach_the_originals_cluster() {
+    let [original, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let world = original.path().join(".worldkeep");
+    let cluster = LocalCluster::start(options().edges(0).directory(&world)).unwrap();
+    let url = cluster.admin(0).url().to_owned();
+    fs::write(world.join("nodes"), &url).unwrap();
+    fs::write(original.path().join("shop.wasm"), &*SHOP).unwrap();
+    let copied = |path: &Path| copy.path().join(path.strip_prefix(&original).unwrap());
+    let others = [".worldkeep/nodes", ".worldkeep/voter1/node.toml", "shop.wasm"];
+    let others = others.map(|name| original.path().join(name));
+    for path in files(&cluster.keys()).into_keys().chain(others) {
+        fs::create_dir_all(copied(&path).parent().unwrap()).unwrap();
+        fs::copy(&path, copied(&path)).unwrap();
+    }
+
+    let publish = ["publish", "shop.wasm"];
+    fails(program(&publish).current_dir(&copy), "is a copy");
+    assert_eq!(cluster.admin(0).status().unwrap().offset, 0);
+    succeeds(program(&publish).current_dir(&original));
+    succeeds(program(&publish).args(["--node", &url]).current_dir(&copy));
 }
 
 /// The copy's nodes are a program that starts and never binds, so the original always answers first.
