@@ -82,7 +82,10 @@ impl Target {
         let status = fleet.nodes.iter().find_map(ask);
         // A directory that has been moved is no longer where its nodes say.
         let keys = status.map(|it| PathBuf::from(it.keys));
-        match keys.filter(|it| it.exists()).and_then(|it| directory_of(&it)) {
+        match keys
+            .filter(|it| it.exists())
+            .and_then(|it| directory_of(&it))
+        {
             Some(other) if other != own => bail!(
                 "the cluster that answers runs in {}, and {} is a copy of that, or its original; \
                  start a cluster here, or name the nodes with --node",

@@ -82,7 +82,11 @@ fn a_command_in_a_copy_of_a_game_does_not_reach_the_originals_cluster() {
     fs::write(world.join("nodes"), &url).unwrap();
     fs::write(original.path().join("shop.wasm"), &*SHOP).unwrap();
     let copied = |path: &Path| copy.path().join(path.strip_prefix(&original).unwrap());
-    let others = [".worldkeep/nodes", ".worldkeep/voter1/node.toml", "shop.wasm"];
+    let others = [
+        ".worldkeep/nodes",
+        ".worldkeep/voter1/node.toml",
+        "shop.wasm",
+    ];
     let others = others.map(|name| original.path().join(name));
     for path in files(&cluster.keys()).into_keys().chain(others) {
         fs::create_dir_all(copied(&path).parent().unwrap()).unwrap();

@@ -1,10 +1,10 @@
 //! Gives calls their ids, and works out what becomes of their arguments. A call keeps its id while
 //! requests, outcomes and timers that were made for the old one still mean the same.
 
-use super::{Plan, chained_jobs};
 use super::names::{Name, match_names};
 use super::recode::{Recode, Source};
 use super::timers::{self, Successor};
+use super::{Plan, chained_jobs};
 use crate::Description;
 use std::collections::BTreeMap;
 use worldkeep_module::abi::CallHints;
