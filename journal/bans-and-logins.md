@@ -20,7 +20,8 @@ Games had to become safe unchanged, so a new kind of hook was no answer. The exi
 | Check on the module's own instance | Statics are not undone, so a count of arrivals kept in one would drift from its table |
 | Pace checks as hooks are paced | Twelve of the writer's tests stalled past the burst of 500. A check commits nothing, so the reason for pacing does not apply |
 
-So the check runs `disconnect` and then `connect` in one transaction, on a new instance. Its cost was not measured.
+So the check runs `disconnect` and then `connect` in one transaction, on a new instance. In a debug build on a busy machine,
+500 checks of a small module took 0.19 s of the writer's time, their session records included.
 
 HTTP keeps sessions open between requests, so a check at opening let a banned player go on for ever. A check for each
 request costs a commit, and would cap an identity at the 200 logins a second. Trusting a session for a second lets a call

@@ -36,6 +36,13 @@ sent only minutes before `StreamGone` cannot have run, since a stream is kept fo
 servers' clocks, would make that run it twice. Another was to hold calls until the node is heard, but frames from before
 the sleep may still be waiting in the socket. The client now goes by its own silence, which the node is known to punish.
 
+A call that was saved but never sent may have been run by a twin all the same. Putting every such call in doubt would undo
+the above for any program that saves, so it is in doubt only if its save is over half an hour old when the stream is gone.
+
+**Outcomes of 0.1.0** name no call, and a real upgrade followed by a publish showed the crown again. Never decoding them
+would hide values from worlds that had changed nothing. Call ids are given out densely, so a call below the first missing id
+has replaced none, and only such a call may read them.
+
 **Blocking requests.** Events that come while a request waits are copied for the next poll. Not applying them until then
 would break the promise that the cache shows a call when it returns.
 

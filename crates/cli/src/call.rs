@@ -21,7 +21,12 @@ const SLOW: Duration = Duration::from_secs(1);
 /// Returns an answer that has an `outcome`. Ends the program if none can be had and it may have run.
 pub fn settle(fleet: Fleet, id: Option<String>, name: &str, arguments: &Value) -> Result<Value> {
     let mut nodes = fleet.nodes.clone();
-    let first = ready_node(fleet)?;
+    // Whoever names an ID may have sent it before.
+    let is_repeat = id.is_some();
+    let first = match (ready_node(fleet), &id) {
+        (Err(error), Some(id)) => exit_without_outcome(&format!("{error:#}"), id),
+        (first, _) => first?,
+    };
     let id = id.map_or_else(|| new_request_id(&first), Ok)?;
     nodes.retain(|node| node.url() != first.url());
     nodes.insert(0, first);
@@ -39,13 +44,18 @@ pub fn settle(fleet: Fleet, id: Option<String>, name: &str, arguments: &Value) -
         match (node.with_timeout(PATIENCE)).call_as(Some(&id), name, arguments.clone()) {
             Ok(answer) => return Ok(answer),
             // Once one attempt is in doubt, only an outcome settles it.
-            Err(error) if problems.is_empty() && !leaves_doubt(&error) => return Err(error.into()),
+            Err(error) if problems.is_empty() && !leaves_doubt(&error, is_repeat) => {
+                return Err(error.into());
+            }
             Err(error) => problems.push(error.to_string()),
         }
     }
+    exit_without_outcome(&problems.join("; "), &id)
+}
+
+fn exit_without_outcome(cause: &str, id: &str) -> ! {
     exit_in_doubt(&format!(
-        "{}; the call may have run, so repeat it only with --request-id {id}",
-        problems.join("; ")
+        "{cause}; the call may have run, so repeat it only with --request-id {id}"
     ))
 }
 
@@ -55,11 +65,13 @@ fn new_request_id(node: &Api) -> Result<String> {
     Ok(id.context("the node gave no request ID")?.to_owned())
 }
 
-fn leaves_doubt(error: &ApiError) -> bool {
-    matches!(
-        error,
-        ApiError::NoAnswer { .. } | ApiError::Refused { status: 500.., .. }
-    )
+fn leaves_doubt(error: &ApiError, is_repeat: bool) -> bool {
+    match error {
+        ApiError::NoAnswer { .. } | ApiError::Refused { status: 500.., .. } => true,
+        // The caller was turned away before its ID was looked at.
+        ApiError::Refused { status, .. } => is_repeat && matches!(status, 401 | 403 | 429),
+        _ => false,
+    }
 }
 
 pub fn exit_in_doubt(message: &str) -> ! {

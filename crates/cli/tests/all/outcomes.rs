@@ -96,3 +96,18 @@ fn a_command_whose_answer_is_lost_names_the_id_to_repeat_it_under() {
     assert_eq!(output.status.code(), Some(3));
     assert!(dying_node.join().unwrap().starts_with("POST /v1/call/buy"));
 }
+
+#[test]
+fn a_repeat_that_learns_nothing_is_still_in_doubt() {
+    let world = World::start(options());
+    let (url, token) = (&world.cluster.urls()[0], world.cluster.player_token("shop"));
+    let id = open_stream(&world.player(0, "shop"))(1);
+    let repeat = |name, token| {
+        let arguments = ["call", name, "--node", url, "--token", token];
+        let mut command = program(&arguments);
+        let output = command.args(["--request-id", &id]).output().unwrap();
+        output.status.code()
+    };
+    assert_eq!(repeat("buy", "expired"), Some(3));
+    assert_eq!(repeat("no_such_call", &token), Some(1));
+}
