@@ -106,7 +106,7 @@ impl Target {
 
     pub fn publish(&self, module: &str) -> Result<String> {
         run(self
-            .command(&["publish", "--allow-data-loss=account.level"])
+            .command(&["publish", "--allow-data-loss=account.level,ballast.level"])
             .arg(bundled(module)))
     }
 

@@ -173,6 +173,27 @@ fn a_job_visits_each_row_once_in_short_steps() {
 }
 
 #[test]
+fn a_pass_can_be_cancelled_before_each_of_its_steps() {
+    on_both_hosts(|rig| {
+        for number in 0..10 {
+            open(rig, &number.to_string(), None).unwrap();
+        }
+        for steps in 0..3 {
+            rig.call(StartInterest { amount: 5 }).unwrap();
+            let pass = rig.world.timers().next().unwrap();
+            rig.begin_pass(pass.clone());
+            for _ in 0..steps {
+                let (stepped, _) = rig.invoke(Entry::Call(pass.call), &pass.arguments);
+                stepped.unwrap();
+            }
+            let timer = worldkeep_logic::TimerId(pass.id);
+            assert_eq!(rig.call(Cancel { timer }), Ok(true));
+            assert_eq!(rig.world.timer_count(), 0);
+        }
+    });
+}
+
+#[test]
 fn a_hook_may_say_no_and_a_missing_one_succeeds() {
     on_both_hosts(|rig| {
         let (result, reply) = rig.invoke(Entry::Hook(Hook::Connect), &[]);
