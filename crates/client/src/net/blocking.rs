@@ -277,6 +277,18 @@ impl Connection {
         Ok(pool.poll_within(budget, handler)?)
     }
 
+    /// Sends what has been asked of the client, and does not wait. A game loop calls it at the end
+    /// of a frame, so that its calls need not wait for the next. `handler` gets any events.
+    pub fn flush(&mut self, handler: impl FnMut(&mut Client, Event<'_>)) -> Result<(), Error> {
+        if !self.held.is_empty() {
+            // They come before any new event, and a poll keeps that order.
+            return self.poll(Duration::ZERO, handler);
+        }
+        let (pool, handler) = self.prepare(handler)?;
+        pool.flush(handler);
+        Ok(())
+    }
+
     /// Delivers at least one event, and returns what is left of `budget`.
     fn deliver_held(&mut self, budget: Duration, handler: &mut impl Handler) -> Duration {
         let started = Instant::now();
@@ -340,6 +352,7 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         self.client_mut().close();
-        self.pool.flush(|_, _, _| {});
+        // Nobody will be here to repeat a lost datagram.
+        self.pool.flush_reliably(self.id);
     }
 }

@@ -145,6 +145,13 @@ impl Datagrams {
         );
     }
 
+    pub fn finish(&mut self, turn: Turn<'_>) {
+        if let Some(path) = &mut self.path {
+            let udp = &mut self.udp;
+            path.finish(turn.now, &mut Output { udp, turn });
+        }
+    }
+
     #[inline]
     pub fn poll(&mut self, turn: Turn<'_>) {
         let (instant, now) = (turn.instant, turn.now);

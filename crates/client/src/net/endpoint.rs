@@ -3,13 +3,14 @@
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use crate::Error;
 use tungstenite::http::Uri;
 use worldkeep_protocol::PATH;
 
-/// Looking a name up blocks every client on the thread, so the answer is shared for this long.
+/// All clients of a pool share a name's addresses, which are looked up again after this long.
 const RESOLVED_FOR: Duration = Duration::from_secs(30);
 
 /// Where a node takes WebSocket connections.
@@ -71,6 +72,8 @@ pub(crate) struct Resolver {
     pub endpoint: Endpoint,
     addresses: Vec<SocketAddr>,
     resolved_at: Option<Instant>,
+    /// The system's look-up blocks for as long as it likes, so it has a thread of its own.
+    look_up: Option<JoinHandle<io::Result<Vec<SocketAddr>>>>,
 }
 
 impl Resolver {
@@ -79,22 +82,36 @@ impl Resolver {
             endpoint,
             addresses: Vec::new(),
             resolved_at: None,
+            look_up: None,
         }
     }
 
-    pub fn address(&mut self, now: Instant) -> io::Result<SocketAddr> {
-        if self
-            .resolved_at
-            .is_none_or(|at| now.duration_since(at) > RESOLVED_FOR)
-        {
-            let name = (self.endpoint.host.as_str(), self.endpoint.port);
-            self.addresses = name.to_socket_addrs()?.collect();
-            // Nodes listen on 127.0.0.1 by default, but `localhost` often lists ::1 first.
-            self.addresses.sort_by_key(SocketAddr::is_ipv6);
-            self.resolved_at = Some(now);
+    /// `None` while the name is being looked up for the first time. Later look-ups leave the old
+    /// addresses in use until they end.
+    pub fn address(&mut self, now: Instant) -> io::Result<Option<SocketAddr>> {
+        let Endpoint { host, port, .. } = &self.endpoint;
+        if let Ok(literal) = host.parse() {
+            return Ok(Some(SocketAddr::new(literal, *port)));
         }
-        let first = self.addresses.first().copied();
-        first.ok_or_else(|| io::Error::other(format!("{} has no address", self.endpoint.host)))
+        if let Some(look_up) = self.look_up.take_if(|look_up| look_up.is_finished()) {
+            match look_up.join().expect("a look-up does not panic") {
+                Ok(addresses) if !addresses.is_empty() => {
+                    (self.addresses, self.resolved_at) = (addresses, Some(now));
+                    // Nodes listen on 127.0.0.1 by default, but `localhost` often lists ::1 first.
+                    self.addresses.sort_by_key(SocketAddr::is_ipv6);
+                }
+                _ if !self.addresses.is_empty() => {}
+                Ok(_) => return Err(io::Error::other(format!("{host} has no address"))),
+                Err(error) => return Err(error),
+            }
+        }
+        let is_stale = (self.resolved_at).is_none_or(|at| now.duration_since(at) > RESOLVED_FOR);
+        if is_stale && self.look_up.is_none() {
+            let name = (host.clone(), *port);
+            let look_up = move || Ok(name.to_socket_addrs()?.collect());
+            self.look_up = Some(std::thread::Builder::new().spawn(look_up)?);
+        }
+        Ok(self.addresses.first().copied())
     }
 
     /// Sends the next connection to another of the name's addresses.
@@ -127,6 +144,14 @@ mod tests {
             assert_eq!(parts(&format!("{scheme}://a")), parts("wss://a"));
         }
         assert_eq!(parts("ws://[::1]:9"), (false, "::1".into(), 9, PATH.into()));
+    }
+
+    #[test]
+    fn a_name_is_looked_up_without_waiting() {
+        let mut resolver = Resolver::new("localhost:7".parse().unwrap());
+        let mut answers = std::iter::repeat_with(|| resolver.address(Instant::now()).unwrap());
+        assert_eq!(answers.next(), Some(None));
+        assert_eq!(answers.flatten().next(), "127.0.0.1:7".parse().ok());
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Any number of clients on one thread.
 //!
 //! A frame is read into a buffer that all clients share, and decoded in place.
-//! Nothing happens between calls to [`Pool::poll`], and there is no other thread.
+//! Nothing happens between calls to [`Pool::poll`], and the only other threads look up names.
 
 use super::endpoint::{Endpoint, Resolver};
 use super::slot::{Setup, Shared, Slot};
@@ -20,6 +20,7 @@ use worldkeep_schema::Moment;
 const INPUT_BYTES: usize = 64 << 10;
 /// Few enough that `poll` returns within about a millisecond under load.
 const EVENTS_PER_POLL: usize = 128;
+const LOOK_UP_RECHECK: Duration = Duration::from_millis(2);
 const WAKER: Token = Token(usize::MAX);
 
 /// Numbered from 0 in the order of [`Pool::add`]. A removed client's number is used again.
@@ -111,6 +112,7 @@ impl Pool {
             setup: Box::new(Setup {
                 options,
                 resolvers,
+                unresolved: None,
                 dialled: None,
             }),
         });
@@ -280,6 +282,20 @@ impl Pool {
         self.serve_queue(&mut handler);
     }
 
+    /// Sends what is waiting, and gives the WebSocket all that a datagram may have lost.
+    pub(super) fn flush_reliably(&mut self, id: ClientId) {
+        self.flush(|_, _, _| {});
+        if let Some(Slot {
+            socket: Some(socket),
+            ..
+        }) = &mut self.slots[id.0]
+        {
+            socket.finish(self.shared.turn());
+            // The connection is being dropped, so a failure changes nothing.
+            _ = socket.write(self.shared.turn());
+        }
+    }
+
     fn fire_timers(&mut self) {
         while let Some(&Reverse((due, at))) = self.timers.peek()
             && due <= self.shared.now
@@ -326,11 +342,11 @@ impl Pool {
         }
         let arrival = socket.and_then(|socket| socket.next_arrival(slot.reading));
         let arrival = arrival.map(|instant| Moment(1) + (instant - self.started + self.slept));
-        let wakes = [
-            slot.client.next_wake(),
-            arrival,
-            socket.and_then(|socket| socket.next_wake()),
-        ];
+        let own = match socket {
+            Some(socket) => socket.next_wake(),
+            None => (slot.setup.unresolved).map(|_| self.shared.now + LOOK_UP_RECHECK),
+        };
+        let wakes = [slot.client.next_wake(), arrival, own];
         let wake = wakes.into_iter().flatten().min();
         if let Some(wake) = wake.filter(|&wake| slot.timer.is_none_or(|timer| wake < timer)) {
             slot.timer = Some(wake);

@@ -31,7 +31,7 @@ pub(super) struct Shared {
 
 impl Shared {
     #[inline]
-    fn turn(&mut self) -> Turn<'_> {
+    pub fn turn(&mut self) -> Turn<'_> {
         Turn {
             instant: self.instant,
             now: self.now,
@@ -66,6 +66,8 @@ pub(super) struct Setup {
     pub options: SocketOptions,
     /// For each of the client's nodes, its place in `Shared::resolvers`.
     pub resolvers: Vec<usize>,
+    /// The node to connect to as soon as its name has been looked up.
+    pub unresolved: Option<usize>,
     /// Where the socket is connecting to, until it is open.
     pub dialled: Option<(usize, SocketAddr)>,
 }
@@ -76,6 +78,12 @@ impl Slot {
     pub fn serve(&mut self, token: Token, shared: &mut Shared, handler: &mut impl Handler) {
         if self.reading
             && let Err(error) = self.read(shared, handler)
+        {
+            self.fail(error, shared, handler);
+        }
+        if self.socket.is_none()
+            && let Some(node) = self.setup.unresolved.take()
+            && let Err(error) = self.perform(Effect::Connect { node }, token, shared)
         {
             self.fail(error, shared, handler);
         }
@@ -193,7 +201,10 @@ impl Slot {
             Effect::Connect { node } => {
                 let at = self.setup.resolvers[node];
                 let resolver = &mut shared.resolvers[at];
-                let address = resolver.address(shared.instant)?;
+                let Some(address) = resolver.address(shared.instant)? else {
+                    self.setup.unresolved = Some(node);
+                    return Ok(());
+                };
                 self.setup.dialled = Some((at, address));
                 let options = &self.setup.options;
                 let socket = Socket::connect(&resolver.endpoint, address, options, shared.instant)?;
@@ -213,7 +224,7 @@ impl Slot {
 
     fn hang_up(&mut self, shared: &mut Shared) {
         shared.output.clear();
-        self.backlog = None;
+        (self.backlog, self.setup.unresolved) = (None, None);
         if let Some((resolver, address)) = self.setup.dialled.take() {
             shared.resolvers[resolver].failed(address);
         }

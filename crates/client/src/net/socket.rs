@@ -310,6 +310,12 @@ impl Socket {
         }
     }
 
+    pub fn finish(&mut self, turn: Turn<'_>) {
+        if let Some(datagrams) = &mut self.datagrams {
+            datagrams.finish(turn);
+        }
+    }
+
     /// Sends what is due, or keeps it until it can, and leaves the turn's frames empty.
     #[inline]
     pub fn write(&mut self, turn: Turn<'_>) -> io::Result<()> {

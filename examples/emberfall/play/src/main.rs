@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser, Subcommand};
-use emberfall::bots::{self, WorkerOptions};
+use emberfall::bots::{self, Transport, WorkerOptions};
 use emberfall::conduct::{self, Played, Stage};
 use emberfall::local::{self, Layout, Schedule};
 use emberfall::machine::{self, Cpus};
@@ -83,6 +83,9 @@ struct Run {
     /// Keeps every server process on these CPUs, such as 0-7, and the bots off them.
     #[arg(long, value_name = "LIST")]
     server_cpus: Option<Cpus>,
+    /// How the bots reach their nodes.
+    #[arg(long, value_name = "NAME", default_value = "datagrams")]
+    transport: Transport,
     /// Every 10 s, hits one node for 3 s.
     #[arg(long, value_name = "SEED")]
     faults: Option<u64>,
@@ -169,6 +172,7 @@ fn run(run: &Run) -> Result<bool> {
             emberfall: std::env::current_exe()?,
             module,
             directory: directory.to_owned(),
+            transport: run.transport,
             edges: run.edges,
             edges_only: run.edges_only,
             node_threads: run.node_threads.map(NonZero::get),

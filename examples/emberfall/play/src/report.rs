@@ -75,6 +75,8 @@ pub struct PhaseReport {
     pub server_rss_bytes: u64,
     pub outbox_bytes_max: u64,
     pub bytes_per_player_s: f64,
+    pub wire_bytes_per_player_s: f64,
+    pub packets_per_player_s: f64,
     pub bytes_per_delivery: f64,
     pub latency_ms: BTreeMap<&'static str, Summary>,
     pub unhealthy_latency_ms: BTreeMap<&'static str, Summary>,
@@ -223,6 +225,8 @@ impl PhaseReport {
             server_rss_bytes: usage().map(|node| node.rss_bytes).sum(),
             outbox_bytes_max: usage().map(|node| node.outbox_bytes_max).max().unwrap_or(0),
             bytes_per_player_s: counts.payload_bytes as f64 / player_seconds.max(1e-3),
+            wire_bytes_per_player_s: counts.wire_bytes as f64 / player_seconds.max(1e-3),
+            packets_per_player_s: counts.packets as f64 / player_seconds.max(1e-3),
             bytes_per_delivery: counts.payload_bytes as f64 / counts.deliveries.max(1) as f64,
             latency_ms,
             unhealthy_latency_ms,
@@ -302,6 +306,13 @@ impl fmt::Display for PhaseReport {
             shown(self.outcome_ms.p99),
             shown(self.score_of_everyone_ms),
             100.0 * self.players_stalled_share
+        )?;
+        writeln!(
+            f,
+            "  {} players on datagrams; {:.0} bytes and {:.1} packets a second on each player's wire",
+            self.counts.players_on_datagrams,
+            self.wire_bytes_per_player_s,
+            self.packets_per_player_s
         )?;
         writeln!(
             f,

@@ -84,6 +84,10 @@ pub struct Counts {
     pub resumes: u64,
     pub snapshots: u64,
     pub payload_bytes: u64,
+    pub wire_bytes: u64,
+    pub packets: u64,
+    /// At the phase's end.
+    pub players_on_datagrams: u64,
 }
 
 impl Counts {
@@ -107,6 +111,9 @@ impl Counts {
         self.resumes += other.resumes;
         self.snapshots += other.snapshots;
         self.payload_bytes += other.payload_bytes;
+        self.wire_bytes += other.wire_bytes;
+        self.packets += other.packets;
+        self.players_on_datagrams += other.players_on_datagrams;
     }
 }
 

@@ -37,6 +37,25 @@ const CLOCK_SETTING_PERIOD: Duration = Duration::from_secs(10);
 /// Open files that a worker needs besides its players' sockets.
 const SPARE_FILES: u64 = 100;
 
+/// How the bots reach their nodes.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, clap::ValueEnum)]
+pub enum Transport {
+    Websocket,
+    /// Datagrams beside the WebSocket, as the SDKs do. No transport is faster yet.
+    #[default]
+    #[value(alias = "fastest")]
+    Datagrams,
+}
+
+impl Transport {
+    pub fn files_per_player(self) -> usize {
+        match self {
+            Transport::Websocket => 1,
+            Transport::Datagrams => 2,
+        }
+    }
+}
+
 #[derive(clap::Args)]
 pub struct WorkerOptions {
     /// The coordinator's `host:port`.
@@ -51,6 +70,16 @@ pub struct WorkerOptions {
     /// By default, one for each core.
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
+    #[arg(
+        long,
+        value_name = "NAME",
+        env = "EMBERFALL_TRANSPORT",
+        default_value = "datagrams"
+    )]
+    transport: Transport,
+    /// Plays as a game loop does: each frame reads, then makes and sends the calls that fell due.
+    #[arg(long, value_name = "N", env = "EMBERFALL_POLLS_PER_SECOND")]
+    polls_per_second: Option<NonZero<u32>>,
     /// Reads news of faults from standard input, and ends when that closes.
     #[arg(long, hide = true)]
     supervised: bool,
@@ -62,6 +91,9 @@ struct Briefing {
     clock: FollowingClock,
     config: Config,
     sockets: SocketOptions,
+    /// The players who have a UDP socket too.
+    with_datagrams: Range<u32>,
+    frame_period: Option<Duration>,
     signer: Signer,
     trace_one_in: u32,
     loss: Option<wire::Loss>,
@@ -167,11 +199,25 @@ impl<'a> Worker<'a> {
             "{players} players need more workers: this one may open {files} files"
         );
 
+        let spare_files = (files - SPARE_FILES - u64::from(players)).min(players.into()) as u32;
+        let with_datagrams = match options.transport {
+            Transport::Websocket => 0,
+            Transport::Datagrams => spare_files,
+        };
+        if options.transport == Transport::Datagrams && with_datagrams < players {
+            eprintln!(
+                "Only {with_datagrams} of {players} players get datagrams: this worker may open {files} files."
+            );
+        }
+
         let phases = 0..plan.workload.phases.len();
         let briefing = Arc::new(Briefing {
             clock,
             config: with_tables(Config::new(&options.nodes)),
             sockets: access::socket_options(&options.keys)?,
+            with_datagrams: share.start..share.start + with_datagrams,
+            frame_period: (options.polls_per_second)
+                .map(|rate| Duration::from_secs(1) / rate.get()),
             signer: Signer::for_players(&options.keys)?,
             trace_one_in: script.trace_one_in,
             loss: script.loss,

@@ -61,14 +61,16 @@ impl Roster {
             .any(|players| players.contains(&bot.id));
         options.receive_buffer_bytes = slow.then_some(SLOW_RECEIVE_BUFFER_BYTES);
         options.conditions = bot.link;
+        options.websocket_only = !briefing.with_datagrams.contains(&bot.id);
         let id = self.pool.add(bot.new_client(briefing)?, options)?;
         self.bot_of[id.0] = index as u32;
         (bot.client, bot.presence) = (Some(id), Presence::LoggingIn);
         Ok(())
     }
 
-    /// Serves the sockets for one round, waiting no longer than `wait` for them.
-    pub fn serve(&mut self, wait: Duration, briefing: &Briefing) -> Result<()> {
+    /// Serves the sockets for one round, waiting no longer than `wait` for them. Returns whether
+    /// any bot had news.
+    pub fn serve(&mut self, wait: Duration, briefing: &Briefing) -> Result<bool> {
         let (scorer, clock) = (&mut self.scorer, &briefing.clock);
         let (mut served, mut woke) = (None, None);
         // On loopback the sender pays for waking a reader, which no server does for a real player.
@@ -103,7 +105,7 @@ impl Roster {
         if let Some((woke, tally)) = woke.zip(scorer.tally_at(now)) {
             tally.read_lag.record(now.since(woke));
         }
-        Ok(())
+        Ok(woke.is_some())
     }
 
     /// A bot that has lost its connection and is making another. Those whose client has stopped
@@ -124,6 +126,13 @@ impl Roster {
             bot.retire(client, &mut self.scorer);
             self.pool.remove(id);
         }
+    }
+
+    pub fn datagram_users(&self) -> u64 {
+        self.pool
+            .ids()
+            .filter(|&id| self.pool.uses_datagrams(id))
+            .count() as u64
     }
 
     pub fn bytes_received(&self) -> u64 {

@@ -20,6 +20,7 @@ use worldkeep_client::{Pool, Status};
 use worldkeep_schema::{Offset, Timestamp};
 
 const CHORES_PERIOD: Duration = Duration::from_millis(4);
+const FRAME_BUDGET: Duration = Duration::from_millis(2);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
 /// A backlog of calls must not keep the squad from its sockets.
 const TASKS_PER_ROUND: usize = 128;
@@ -39,6 +40,8 @@ pub struct Squad<'a> {
     rates: Weighted,
     rng: Rng,
     attendance: Attendance,
+    /// Stays at zero unless the bots play as game loops.
+    frame_start: Timestamp,
     next_chores: Timestamp,
     next_progress: Timestamp,
     reported: Progress,
@@ -62,6 +65,7 @@ impl<'a> Squad<'a> {
             rates: Weighted::new([]),
             rng: plan.random("choices", players.start as usize),
             attendance: Attendance::new(cast),
+            frame_start: Timestamp(0),
             next_chores: Timestamp(0),
             next_progress: Timestamp(i64::MAX),
             reported: Progress::default(),
@@ -137,7 +141,8 @@ impl<'a> Squad<'a> {
         self.rates = Weighted::new(self.roster.bots.iter().map(|bot| {
             plan.players[bot.id as usize].rate * if bot.calm { 1.0 } else { phase.rate }
         }));
-        let bytes_before = self.roster.bytes_received();
+        let (bytes_before, wire_before) =
+            (self.roster.bytes_received(), self.roster.pool.traffic());
         let rng = plan.random(&format!("agenda {index}"), self.players.start as usize);
         let mut agenda = Agenda::new(&plan.workload, index, timeline, self.share(index), rng);
         let slow = self.briefing.slow[index]
@@ -158,6 +163,8 @@ impl<'a> Squad<'a> {
                 else {
                     break;
                 };
+                // A game loop makes a call at the start of a frame, whatever led to it.
+                let due = due.max(self.frame_start.min(Timestamp(timeline.end().0 - 1)));
                 let caller = Caller {
                     plan,
                     roster: &mut self.roster,
@@ -175,9 +182,13 @@ impl<'a> Squad<'a> {
         }
         self.attendance.aim_at(online_after, usize::MAX);
         self.troubles.end_phase(&mut self.roster);
-        self.roster.scorer.results.phases[index]
-            .counts
-            .payload_bytes = self.roster.bytes_received() - bytes_before;
+        let (bytes, wire) = (self.roster.bytes_received(), self.roster.pool.traffic());
+        let datagram_users = self.roster.datagram_users();
+        let counts = &mut self.roster.scorer.results.phases[index].counts;
+        counts.payload_bytes = bytes - bytes_before;
+        counts.wire_bytes = wire.bytes - wire_before.bytes;
+        counts.packets = wire.packets - wire_before.packets;
+        counts.players_on_datagrams = datagram_users;
         Ok(())
     }
 
@@ -220,7 +231,10 @@ impl<'a> Squad<'a> {
             .unwrap_or(self.next_chores)
             .min(self.next_chores)
             .since(clock.now());
-        self.roster.serve(wait, self.briefing)?;
+        match self.briefing.frame_period {
+            Some(period) => self.play_frame(period)?,
+            None => _ = self.roster.serve(wait, self.briefing)?,
+        }
         while let Some(bot) = self.roster.next_to_reconnect() {
             self.troubles.rewire(bot, &mut self.roster);
         }
@@ -229,6 +243,19 @@ impl<'a> Squad<'a> {
         }
         // A dropped client looks live until it is next served, and the chores would believe that.
         self.troubles.drop_senders(&mut self.roster);
+        Ok(())
+    }
+
+    /// Sends what this frame has asked for, sleeps until the next, and reads all that has come by then.
+    fn play_frame(&mut self, period: Duration) -> Result<()> {
+        self.roster.serve(Duration::ZERO, self.briefing)?;
+        let (clock, period) = (&self.briefing.clock, period.as_micros() as i64);
+        // Each squad has its own rhythm, as each player's machine would.
+        let shift = (crate::random::mix(self.players.start.into()) % period as u64) as i64;
+        self.frame_start = Timestamp(((clock.now().0 - shift) / period + 1) * period + shift);
+        clock.sleep_until(self.frame_start);
+        let deadline = self.frame_start + FRAME_BUDGET;
+        while self.roster.serve(Duration::ZERO, self.briefing)? && clock.now() < deadline {}
         Ok(())
     }
 

@@ -7,11 +7,13 @@ mod relay;
 pub use faults::Schedule;
 pub use host::host;
 
+use crate::bots::Transport;
 use crate::children::Child;
 use crate::conduct::{self, Mischief, Played, Stage};
 use crate::machine::{self, Cpus};
 use crate::wire::Script;
 use anyhow::{Context, Result};
+use clap::ValueEnum;
 use faults::Faults;
 use relay::Switchboard;
 use std::net::Ipv4Addr;
@@ -38,6 +40,7 @@ pub struct Layout {
     pub module: Vec<u8>,
     pub directory: PathBuf,
     pub edges: Option<usize>,
+    pub transport: Transport,
     /// Keeps players off the voters.
     pub edges_only: bool,
     pub node_threads: Option<usize>,
@@ -179,7 +182,7 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
         module: layout.module.clone(),
         directory: layout.directory.clone(),
         listener: conduct::listen_for_workers((Ipv4Addr::LOCALHOST, 0).into())?,
-        workers: players.div_ceil(sockets_max) as u32,
+        workers: (players * layout.transport.files_per_player()).div_ceil(sockets_max) as u32,
     };
     let bot_threads = layout
         .bot_threads
@@ -269,5 +272,10 @@ fn start_worker(
         "--threads",
         &threads.to_string(),
     ]);
+    let transport = layout
+        .transport
+        .to_possible_value()
+        .expect("every transport has a name");
+    command.args(["--transport", transport.get_name()]);
     Child::spawn(&mut command)
 }

@@ -348,7 +348,13 @@ fn each_phase_reports_its_commits_outcomes_and_calm_players() {
         );
         assert_eq!(phase.p99_by_second.len(), phase.seconds.ceil() as usize);
     }
-    let counts = RUN.report.phases.iter().map(|phase| phase.counts);
-    let with_calm: Vec<_> = counts.filter(|counts| counts.calm_calls_due > 0).collect();
-    assert!(matches!(with_calm[..], [phase] if phase.calm_calls_due < phase.calls_due));
+    // Aligned due times may round into the phases on either side of the raid.
+    let [half, logins, _, raid, _, logouts] = &RUN.report.phases[..] else {
+        panic!()
+    };
+    assert_eq!(
+        [half, logins, logouts].map(|phase| phase.counts.calm_calls_due),
+        [0; 3]
+    );
+    assert!((1..raid.counts.calls_due / 2).contains(&raid.counts.calm_calls_due));
 }
