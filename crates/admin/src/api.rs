@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::unversioned::transport::DefaultConnector;
-use worldkeep_auth::{AUTHORITY_CERTIFICATE_FILE, KeyError, Signer};
+use worldkeep_auth::{AUTHORITY_CERTIFICATE_FILE, KeyError, Signer, TokenError};
 
 use crate::Status;
 use crate::resolver::NumbersFirst;
@@ -272,9 +272,21 @@ impl Api {
         Err(ApiError::Refused {
             status: status.as_u16(),
             code: text("code"),
-            message: text("message"),
+            message: self.explain(text("message")),
             body: Box::new(body),
         })
+    }
+
+    /// Such a node refuses even the request for its status, in which it would report its clock.
+    fn explain(&self, refusal: String) -> String {
+        let is_token_new = matches!(self.credential, Some(Credential::AdminKey(_)));
+        if is_token_new && refusal.ends_with(&TokenError::Expired.to_string()) {
+            let url = &self.url;
+            return format!(
+                "the clock of {url} is over a day ahead of this machine's, so it takes a new token for expired"
+            );
+        }
+        refusal
     }
 
     fn decode<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T, ApiError> {
@@ -287,5 +299,21 @@ impl Api {
             url: self.url.clone(),
             cause: cause.to_string(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_token_that_is_taken_for_expired_is_blamed_on_the_clocks() {
+        let keys = tempfile::tempdir().unwrap();
+        let key = keys.path().join("admin.key");
+        std::fs::write(key, "7".repeat(64)).unwrap();
+        let api = Api::admin("127.0.0.1:1", keys.path()).unwrap();
+        let refusal = || format!("not signed in: {}", TokenError::Expired);
+        assert!(api.explain(refusal()).contains("over a day ahead"));
+        assert_eq!(api.with_token("old").explain(refusal()), refusal());
     }
 }

@@ -65,7 +65,16 @@ impl Signer {
 
     /// A token for `subject` that expires after `lifetime`.
     pub fn sign(&self, subject: &str, lifetime: Duration) -> String {
-        let exp = jsonwebtoken::get_current_timestamp().saturating_add(lifetime.as_secs());
+        self.sign_until(subject, expiry_after(lifetime))
+    }
+
+    /// A token in place of `earlier`, which must have been verified. It expires no sooner than that
+    /// one, or a node whose clock is behind would trade a good token for an expired one.
+    pub fn renew(&self, earlier: &str, subject: &str, lifetime: Duration) -> String {
+        self.sign_until(subject, expiry_after(lifetime).max(expiry_of(earlier)))
+    }
+
+    fn sign_until(&self, subject: &str, exp: u64) -> String {
         let claims = Claims {
             iss: self.issuer,
             aud: AUDIENCE,
@@ -79,6 +88,15 @@ impl Signer {
     pub fn identity(&self, subject: &str) -> Identity {
         identity_of(self.issuer, subject)
     }
+}
+
+fn expiry_after(lifetime: Duration) -> u64 {
+    jsonwebtoken::get_current_timestamp().saturating_add(lifetime.as_secs())
+}
+
+fn expiry_of(token: &str) -> u64 {
+    let claims = jsonwebtoken::dangerous::insecure_decode_claims::<serde_json::Value>(token);
+    claims.map_or(0, |claims| claims["exp"].as_u64().unwrap_or(0))
 }
 
 /// The identity behind a token from [`Signer::for_players`].
@@ -104,4 +122,18 @@ pub fn identity_of(issuer: &str, subject: &str) -> Identity {
     let admitted = subject.split_once('-').filter(|_| issuer == GUEST_ISSUER);
     let admitted = admitted.and_then(|(seconds, _)| seconds.parse().ok());
     admitted.map_or(identity, |seconds| identity.into_guest(seconds))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_renewal_lengthens_a_token_and_never_shortens_it() {
+        let (signer, day) = (Signer::new(GUEST_ISSUER, "secret"), Duration::from_secs(86_400));
+        let earlier = signer.sign("ann", 2 * day);
+        let renewed = |lifetime| expiry_of(&signer.renew(&earlier, "ann", lifetime));
+        assert_eq!(renewed(day), expiry_of(&earlier));
+        assert!(renewed(3 * day) > expiry_of(&earlier));
+    }
 }

@@ -13,6 +13,7 @@ use crate::disk::Directory;
 use crate::index::Index;
 use crate::log::{Active, Content};
 use crate::replay::Replay;
+use crate::scrub::Extent;
 use crate::segment;
 use crate::{Background, Checks, Config, Disk, Error, Log, Position, Recovered, Storage};
 
@@ -56,7 +57,10 @@ pub(crate) fn recover<D: Disk>(
         ));
     }
     // Behind a checkpoint that a peer sent just before a crash, one record ends the old log.
-    let goes_on = !replay.tail.is_damaged && (is_current || damage.is_empty());
+    let is_sound = !replay.tail.is_damaged && (is_current || damage.is_empty());
+    // In a segment of format 1, the program that wrote it would take newer records for damage.
+    let follows_format_1 = !replay.segments.is_empty() && replay.tail.prepared_bytes.is_none();
+    let goes_on = is_sound && !follows_format_1;
     let active = active_segment(&directory, config, &replay, goes_on)?;
     let (index, mut stranded) = split_off_log(replay.current, replay.earlier, position);
     let lost_through = if reached > index.last() {
@@ -73,10 +77,15 @@ pub(crate) fn recover<D: Disk>(
         entries: index.positions(),
         lost_through,
         stranded: stranded.iter().map(Index::positions).collect(),
-        torn_bytes: if goes_on { replay.tail.torn_bytes } else { 0 },
+        torn_bytes: if is_sound { replay.tail.torn_bytes } else { 0 },
         damage,
     };
     let is_new = active.used_bytes == 0;
+    let ended = (replay.segments.back().filter(|_| is_new)).map(|start| Extent {
+        number: start.number,
+        used_bytes: replay.tail.used_bytes,
+    });
+    let unsealed = Vec::from_iter(replay.unsealed.into_iter().chain(ended));
     let content = Content {
         index,
         stranded,
@@ -88,10 +97,19 @@ pub(crate) fn recover<D: Disk>(
     let mut log = Log::new(directory.clone(), config, content, active);
     if is_new {
         log.start_segment(replay.tail.used_bytes);
+        if follows_format_1 {
+            // Its program sees a segment's version only if it can decode all of the first group.
+            log.end_group()?;
+        }
+        log.state_size();
     } else if !is_current {
         log.restate_end();
     }
     log.settle(is_log_damaged)?;
+    // A damaged log is soon pruned, and stays as it is until then.
+    for extent in unsealed.into_iter().filter(|_| !is_log_damaged) {
+        segment::seal(&directory, extent)?;
+    }
     Ok(Storage {
         background: Background::new(directory, config, checks, log.extents.clone(), saved),
         log,

@@ -12,6 +12,7 @@ use crate::error::damaged_at;
 use crate::index::{Index, Slot};
 use crate::log::SegmentStart;
 use crate::record::Record;
+use crate::scrub::Extent;
 use crate::segment::{self, GROUP_HEADER_BYTES, Located, Scanner};
 use crate::{Config, Disk, Error, Position};
 
@@ -30,6 +31,8 @@ pub(crate) struct Replay {
     pub tail: Tail,
     /// The last segments, if they have no whole group. They were only prepared.
     pub unused: Vec<u64>,
+    /// Whole segments that have a successor and no seal: those of format 1, or a crash came first.
+    pub unsealed: Vec<Extent>,
 }
 
 /// How a segment ends.
@@ -42,7 +45,7 @@ pub(crate) struct Tail {
     pub is_damaged: bool,
     is_sealed: bool,
     /// Format 1 does not say.
-    prepared_bytes: Option<u64>,
+    pub prepared_bytes: Option<u64>,
     /// Whether part of the garbage could not be read.
     is_unreadable: bool,
     /// The file. Records in its garbage count only if that turns out to have been synced.
@@ -109,6 +112,9 @@ impl Replay {
             };
             if !is_whole {
                 self.tail_is_damaged(previous, &path(previous), worlds);
+            } else if !self.tail.is_sealed && !self.tail.is_unreadable {
+                let (number, used_bytes) = (previous, self.tail.used_bytes);
+                self.unsealed.push(Extent { number, used_bytes });
             }
             if previous + 1 != number && !self.unused.contains(&(previous + 1)) {
                 self.found(format!("{} is missing", path(previous + 1)));

@@ -39,16 +39,16 @@ impl Doorkeeper {
     }
 
     pub fn admit_guest(&self) -> Result<SignedIn, CloseReason> {
-        self.sign_in_guest(&guest_subject())
+        self.sign_in_guest(&guest_subject(), None)
     }
 
     /// Gives the holder of a guest's token a new one, which is good for a whole lifetime again.
     pub fn renew_guest(&self, token: &str) -> Option<SignedIn> {
-        self.sign_in_guest(&self.verifier.guest_subject(token)?)
+        self.sign_in_guest(&self.verifier.guest_subject(token)?, Some(token))
             .ok()
     }
 
-    fn sign_in_guest(&self, subject: &str) -> Result<SignedIn, CloseReason> {
+    fn sign_in_guest(&self, subject: &str, earlier: Option<&str>) -> Result<SignedIn, CloseReason> {
         let refusal = || CloseReason::Unauthenticated(TokenError::NoGuests.to_string());
         let signer = self.guests.as_ref().ok_or_else(refusal)?;
         let principal = Principal {
@@ -57,7 +57,10 @@ impl Doorkeeper {
         };
         Ok(SignedIn {
             principal,
-            new_token: Some(signer.sign(subject, GUEST_TOKEN_LIFETIME)),
+            new_token: Some(match earlier {
+                Some(earlier) => signer.renew(earlier, subject, GUEST_TOKEN_LIFETIME),
+                None => signer.sign(subject, GUEST_TOKEN_LIFETIME),
+            }),
         })
     }
 }

@@ -288,14 +288,18 @@ impl<D: Disk> Log<D> {
             previous_bytes,
             last,
         });
-        let bytes = self.active.prepared_bytes;
-        self.stage(Record::Prepared { bytes });
         if let Some(metadata) = self.content.metadata.clone() {
             self.stage(Record::Metadata(&metadata));
         }
         if self.content.lost_through != Position::default() {
             self.stage(Record::LostThrough(self.content.lost_through));
         }
+    }
+
+    /// Says in the active segment how large its file is.
+    pub(crate) fn state_size(&mut self) {
+        let bytes = self.active.prepared_bytes;
+        self.stage(Record::Prepared { bytes });
     }
 
     /// Says in the active segment that the log ends elsewhere than its records so far suggest.
@@ -308,11 +312,17 @@ impl<D: Disk> Log<D> {
         if found_damage {
             self.unwanted = self.active.number - 1;
         }
+        self.end_group()?;
+        self.publish_extents();
+        Ok(())
+    }
+
+    /// Syncs what has been staged. Only recovery may wait for that, or fail on a full disk.
+    pub(crate) fn end_group(&mut self) -> Result<(), Error> {
         if !self.group.is_empty() {
             self.write_group()?;
             self.sync_group()?;
         }
-        self.publish_extents();
         Ok(())
     }
 
@@ -412,6 +422,7 @@ impl<D: Disk> Log<D> {
             prepared_bytes: bytes,
         };
         self.start_segment(used_bytes);
+        self.state_size();
         Ok(())
     }
 

@@ -116,6 +116,21 @@ fn missing_last_segments_are_noticed() {
     assert_eq!(open(&disk).recovered.lost_through, Position::UNKNOWN);
 }
 
+/// Format 1 has no seals, and a crash can come before one.
+#[test]
+fn a_start_adds_the_seals_that_are_missing() {
+    let (disk, _) = disk_with_entries(30);
+    disk.tamper("log-000000000002", |content| {
+        let seal = content.windows(8).rposition(|it| it == b"WKLG\0\0\0\0");
+        content[seal.unwrap()..].fill(0);
+    });
+    assert_eq!(open(&disk).recovered.damage, [""; 0]);
+    for name in &disk.list().unwrap()[2..] {
+        disk.remove(name).unwrap();
+    }
+    assert_eq!(open(&disk).recovered.lost_through, Position::UNKNOWN);
+}
+
 #[test]
 fn a_last_segment_that_was_cut_short_is_no_torn_write() {
     let (original, _) = disk_with_entries(30);

@@ -107,6 +107,20 @@ fn a_log_from_0_1_0_is_written_again_with_only_a_new_start() {
     assert!(new[1..] == old[1..]);
 }
 
+/// Version 0.1.0 refuses a segment of version 2, but would cut its own at a record that it lacks.
+#[test]
+fn a_log_from_0_1_0_goes_on_in_a_new_segment_whose_loss_is_noticed() {
+    let directory = unpack();
+    let data = directory.path().join("voter1/data");
+    assert_eq!(open(&data).recovered.damage, [""; 0]);
+    let (old, new) = (groups(original(LOG)), groups(written(LOG, &data)));
+    assert!(new == [old, vec![Bytes::new()]].concat());
+    // This panics at a tag that format 1 lacks.
+    jobs(groups(written("log-000000000002", &data)).remove(0));
+    fs::remove_file(data.join("log-000000000002")).unwrap();
+    assert_eq!(open(&data).recovered.lost_through, Position::UNKNOWN);
+}
+
 #[test]
 fn a_checkpoint_from_0_1_0_is_written_again_with_only_a_new_version() {
     let directory = tempfile::tempdir().unwrap();
