@@ -53,7 +53,7 @@ The last three of these faults made the voters wait for consent although every e
 - It then found (1 of 2,000) that treating a damaged group's whole records as unrelated cut the log at a change of term.
 - The cluster's random runs (4 of 1,500) found that new damage to a stranded piece made the voter drop all the rest of it.
 
-An audit with real processes then found three silent losses.
+An audit with real processes then found four silent losses.
 
 - Until its first 64 MiB, a world has only its founding checkpoint. With the logs of all three voters deleted, it passed
   for a new world and served no rows. Now the founder gives up its claim of a loss before it writes that checkpoint, and
@@ -62,6 +62,9 @@ An audit with real processes then found three silent losses.
   with two lost disks then lost a confirmed call. That test now gives consent.
 - With the last 8,000 bytes cut off each log, 95 of 300 confirmed calls were gone and `status` was content. A segment now
   records its prepared size, which no crash can reduce.
+- Segments of format 1 have no seals, so after an upgrade the last one could be deleted unnoticed. A start now adds them.
+  Our first two tries made 0.1.0 start on an upgraded directory and cut its log, since it takes a group with an unknown tag
+  for damage before it looks at the version. So the first group after format 1 holds only tags that it knows.
 
 ## What remains
 

@@ -130,7 +130,10 @@ mod tests {
 
     #[test]
     fn a_renewal_lengthens_a_token_and_never_shortens_it() {
-        let (signer, day) = (Signer::new(GUEST_ISSUER, "secret"), Duration::from_secs(86_400));
+        let (signer, day) = (
+            Signer::new(GUEST_ISSUER, "secret"),
+            Duration::from_secs(86_400),
+        );
         let earlier = signer.sign("ann", 2 * day);
         let renewed = |lifetime| expiry_of(&signer.renew(&earlier, "ann", lifetime));
         assert_eq!(renewed(day), expiry_of(&earlier));
