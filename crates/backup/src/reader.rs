@@ -4,8 +4,8 @@ use crate::frame::{CHUNK, END, FrameReader, IMAGE, Next, RECORDS};
 use crate::{BackupError, Gap};
 use std::io::Read;
 use std::ops::Range;
-use worldkeep_schema::{Codec, WorldId};
-use worldkeep_state::{Applied, ImageLoader, World};
+use worldkeep_schema::{Codec, Timestamp, WorldId};
+use worldkeep_state::{Applied, Cause, ImageLoader, World};
 
 /// It holds the whole world in memory, as of the latest record that it has read.
 ///
@@ -75,23 +75,41 @@ impl<R: Read> Reader<R> {
         &self.applied
     }
 
-    /// Whether the mark that ends a backup has been read.
+    /// Whether the mark that ends a backup has been read, and did not cut an image short.
     pub fn is_finished(&self) -> bool {
-        self.finished
+        self.finished && self.loading.is_none()
     }
 
     /// Applies the next record. Returns false if the file has no more; it may be called again
     /// when the file has grown.
     #[inline]
     pub fn advance(&mut self) -> Result<bool, BackupError> {
+        if !self.find_record()? {
+            return Ok(false);
+        }
+        let mut records = worldkeep_schema::Reader::new(self.frames.payload(self.records.clone()));
+        self.world.apply_next(&mut records, &mut self.applied)?;
+        self.records.start = self.records.end - records.rest().len();
+        Ok(true)
+    }
+
+    /// What the record that was found sets the world's clock to, if it sets it.
+    pub(crate) fn next_time(&self) -> Option<Timestamp> {
+        let mut records = worldkeep_schema::Reader::new(self.frames.payload(self.records.clone()));
+        match Cause::read(&mut records) {
+            Ok((Cause::Time(time), _)) => Some(time),
+            _ => None,
+        }
+    }
+
+    /// Reads on to the next record, without applying it. Returns false if the file has no more.
+    #[inline]
+    pub(crate) fn find_record(&mut self) -> Result<bool, BackupError> {
         while self.records.is_empty() {
             if !self.read_frame()? {
                 return Ok(false);
             }
         }
-        let mut records = worldkeep_schema::Reader::new(self.frames.payload(self.records.clone()));
-        self.world.apply_next(&mut records, &mut self.applied)?;
-        self.records.start = self.records.end - records.rest().len();
         Ok(true)
     }
 

@@ -81,9 +81,13 @@ fn advance_to(
         if point == Point::Offset(last) {
             return Ok(time);
         }
-        match reader.advance() {
-            // The record that moves the clock changes none of the game's rows.
-            Ok(true) if has_passed(reader) => return Ok(time),
+        let step = match (reader.find_record(), point) {
+            // World time never goes back, so a clock that jumped must stay out of the image.
+            (Ok(true), Point::Time(wanted)) if reader.next_time() > Some(wanted) => return Ok(time),
+            (Ok(true), _) => reader.advance(),
+            (other, _) => other,
+        };
+        match step {
             Ok(true) => {}
             Ok(false) if point == Point::End || point == Point::Time(time) => return Ok(time),
             Ok(false) => return Err(BackupError::TooLate { point, last, time }),

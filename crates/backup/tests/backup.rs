@@ -285,6 +285,25 @@ fn a_time_restores_all_that_ran_until_then_and_nothing_later() {
     ));
 }
 
+/// World time never goes back, so this is the only way to undo a jump of the clock.
+#[test]
+fn a_time_restores_the_clock_as_it_stood_then() {
+    let (file, checksums) = backup();
+    let restored = restore(&file[..], Point::Time(Timestamp(second(7).0 + 1))).unwrap();
+    let world = ImageLoader::load(restored.image).unwrap();
+    assert_eq!((world.time(), world.checksum()), (second(7), checksums[7]));
+}
+
+/// Release 0.1.0 wrote its end mark whenever it was stopped.
+#[test]
+fn an_end_mark_inside_a_later_image_does_not_make_a_backup_whole() {
+    let mut source = Source::new();
+    source.record_commits(2);
+    source.recorder.begin_image(WORLD).unwrap();
+    let restored = restore(&source.finish().0[..], Point::End).unwrap();
+    assert_eq!((restored.offset, restored.ended_early), (Offset(5), true));
+}
+
 #[test]
 fn a_point_is_before_the_end_if_a_commit_or_damage_follows_it() {
     let (mut file, _) = backup();

@@ -120,7 +120,7 @@ impl<'a> Cause<'a> {
 
     /// Also returns whether the record takes an offset.
     #[inline]
-    pub(crate) fn read(reader: &mut Reader<'a>) -> Result<(Self, bool), DecodeError> {
+    pub fn read(reader: &mut Reader<'a>) -> Result<(Self, bool), DecodeError> {
         let header = reader.byte()?;
         let cause = match header & !TAKES_OFFSET {
             TIME => Cause::Time(Codec::decode(reader)?),
