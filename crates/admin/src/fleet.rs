@@ -23,6 +23,8 @@ pub enum FleetError {
     Api(#[from] ApiError),
     #[error("none of the nodes given is {0}")]
     NoSuchNode(&'static str),
+    #[error("{0} and {1} hold different worlds")]
+    DifferentWorlds(String, String),
     #[error("nothing was restarted: {0}")]
     Unsafe(String),
     #[error("the remaining nodes were not restarted: {0}")]
@@ -54,6 +56,18 @@ impl Fleet {
         })
     }
 
+    /// A restored world has the old one's keys and voters' numbers, so a list can mix the two.
+    pub fn check_one_world(&self, statuses: &[Result<Status, ApiError>]) -> Result<(), FleetError> {
+        let mut worlds = (self.nodes.iter().zip(statuses))
+            .filter_map(|(node, status)| Some((node.url(), status.as_ref().ok()?.world.as_ref()?)));
+        if let Some((first, world)) = worlds.next()
+            && let Some((other, _)) = worlds.find(|(_, other)| *other != world)
+        {
+            return Err(FleetError::DifferentWorlds(first.into(), other.into()));
+        }
+        Ok(())
+    }
+
     /// The primary of the newest term.
     pub fn primary(&self) -> Result<&Api, FleetError> {
         self.best("the primary", |status| status.role == Role::Primary)
@@ -67,6 +81,7 @@ impl Fleet {
     /// If no node answers, the error is the first node's.
     fn best(&self, what: &'static str, fits: impl Fn(&Status) -> bool) -> Result<&Api, FleetError> {
         let mut statuses = self.statuses();
+        self.check_one_world(&statuses)?;
         if !statuses.is_empty() && statuses.iter().all(Result::is_err) {
             statuses.swap_remove(0)?;
         }
@@ -98,7 +113,9 @@ impl Fleet {
 
     /// Restarts edges, standbys and then the primary, each only while all the others serve.
     pub fn restart_in_turn(&self, progress: Progress<'_>) -> Result<(), FleetError> {
-        let statuses = self.statuses().into_iter().collect::<Result<Vec<_>, _>>()?;
+        let statuses = self.statuses();
+        self.check_one_world(&statuses)?;
+        let statuses = statuses.into_iter().collect::<Result<Vec<_>, _>>()?;
         self.check_restartable(&statuses)
             .map_err(FleetError::Unsafe)?;
         let mut waiting = Vec::from_iter(0..self.nodes.len());
@@ -144,10 +161,6 @@ impl Fleet {
         for (node, status) in self.nodes.iter().zip(statuses) {
             if let Some(reason) = not_serving(status) {
                 return Err(format!("{} is {reason}", node.url()));
-            }
-            if status.world != statuses[0].world {
-                let first = self.nodes[0].url();
-                return Err(format!("{} and {first} hold different worlds", node.url()));
             }
             let is_given = |id| statuses.iter().any(|other| other.id == Some(id));
             if let Some(missing) = status

@@ -83,7 +83,9 @@ fn advance_to(
         }
         let step = match (reader.find_record(), point) {
             // World time never goes back, so a clock that jumped must stay out of the image.
-            (Ok(true), Point::Time(wanted)) if reader.next_time() > Some(wanted) => return Ok(time),
+            (Ok(true), Point::Time(wanted)) if reader.next_time() > Some(wanted) => {
+                return Ok(time);
+            }
             (Ok(true), _) => reader.advance(),
             (other, _) => other,
         };

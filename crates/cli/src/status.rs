@@ -48,6 +48,7 @@ impl Status {
                     .collect::<Vec<_>>(),
             );
         }
+        fleet.check_one_world(&statuses)?;
         let serving = statuses
             .iter()
             .flatten()

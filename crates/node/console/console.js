@@ -66,6 +66,11 @@ function showNodes(nodes, newest, primary) {
     if (!status) return { cells: [url, ...Array(header.length - 2).fill(""), error.code ? error.message : "no answer"], trouble: true };
     const synced = primary?.voters.find((voter) => voter.id === status.id)?.synced;
     const state = !status.serving ? `waiting for ${status.waiting_for ?? "the world to load"}` : status.draining ? "draining" : "serving";
+    const notes = [
+      status.held && "the world is held until `worldkeep open`",
+      status.disk_low && "its disk is nearly full",
+      status.damage_unrepaired > 0 && "its disk is damaged",
+    ].filter(Boolean);
     const cells = [
       url,
       `${status.role} ${status.id ?? ""}`,
@@ -76,9 +81,9 @@ function showNodes(nodes, newest, primary) {
       count(perSecond("frames_sent")),
       perSecond("cpu_seconds").toFixed(2),
       `${count(status.rss_bytes / 2 ** 20)} MiB`,
-      status.disk_low ? `${state}; its disk is nearly full` : state,
+      [state, ...notes].join("; "),
     ];
-    return { cells, trouble: !status.serving || status.disk_low };
+    return { cells, trouble: !status.serving || notes.length > 0 };
   };
   fillTable("nodes", header, nodes.map(row));
 }

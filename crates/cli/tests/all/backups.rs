@@ -258,6 +258,22 @@ fn a_purge_takes_the_past_off_every_voter_or_names_the_one_that_it_missed() {
     world.cluster.wait_until_agreed().unwrap();
 }
 
+/// After a restore onto new machines, the old world's nodes have the same keys and numbers.
+#[test]
+fn a_list_of_nodes_from_two_worlds_does_not_pass_for_one_cluster() {
+    let world = World::start(options());
+    let (_directory, file) = backup_place();
+    succeeds(&mut backup(&world, &file));
+    let (restored, _directory) = restore(&world, &file, &[]);
+    for name in ["status", "purge", "hand-over", "open", "rolling-restart"] {
+        let mut command = at(&restored, &[name]);
+        for node in [restored.admin(1), world.cluster.admin(2)] {
+            command.args(["--node", node.url()]);
+        }
+        fails(&mut command, "hold different worlds");
+    }
+}
+
 pub struct EndOnDrop(pub std::process::Child);
 
 impl Drop for EndOnDrop {
