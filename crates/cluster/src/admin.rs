@@ -88,6 +88,8 @@ pub struct Status {
     pub durable: u64,
     /// The index up to which entries were passed to committed state.
     pub released: u64,
+    /// From hearing of a commit until it is applied here, and its frames are made.
+    pub lag: Duration,
     pub checkpoint: Option<Position>,
     pub disk_low: bool,
     /// How far this voter's wall clock is ahead of the nearest other voter's. Negative if behind.

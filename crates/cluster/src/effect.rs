@@ -15,6 +15,8 @@
 //! in the order in which they were emitted; so must `Restore`, `Durable`, `Lead`, `Follow` and `Inputs`
 //! the writer. The writer's proposals must come back in order, with none missing.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use worldkeep_log::{Done, Job, Position};
 use worldkeep_schema::{Moment, Timestamp, WorldId};
@@ -59,6 +61,8 @@ pub enum Event {
     },
     /// Everything emitted before this [`Effect::Mark`] has been applied.
     Reached(Mark),
+    /// Only a node that has clients is waited for. A replica starts out with none.
+    HasClients(bool),
     /// An operator's command, answered by [`Effect::Reply`] with the same token.
     Command {
         token: u64,
@@ -90,7 +94,8 @@ pub enum Effect {
     /// The next records, for committed state and for a voter's writer.
     Durable(DurableBatch),
     /// Send this back in [`Event::Reached`] once all earlier effects are applied. The replica
-    /// releases only a window of bytes past the last mark reached, which bounds the queues.
+    /// releases only a window of bytes past the last mark reached, which bounds the queues. The
+    /// marks are also how it knows what to report for [`Effect::Applied`].
     Mark(Mark),
     /// Begin an image of committed state as it is at this point. Abandons any earlier one.
     TakeImage(ImageId),
@@ -115,6 +120,8 @@ pub enum Effect {
     Serving(bool),
     /// Whether the writer must refuse new calls, because the disks that commit are nearly full.
     DiskFull(bool),
+    /// For the primary's writer, which should stay only a little ahead of it.
+    Applied(Uptake),
     /// For the writer of every voter. `None` while no other voter's clock can be read. The first
     /// `Lead` comes after the first bounds.
     Time(Option<TimeBounds>),
@@ -135,6 +142,18 @@ pub struct TimeBounds {
     pub earliest: Timestamp,
     /// Two clocks had not passed this.
     pub latest: Timestamp,
+}
+
+/// How much of the log the nodes that have clients have taken in.
+///
+/// The slowest quarter of them is left out, and of two or three the slowest one.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Uptake {
+    /// They have applied the log up to here, and their sessions have what that means for clients.
+    /// It goes back when a node that is behind begins to count.
+    pub index: u64,
+    /// How long the way to them and back takes, on links with no queue.
+    pub round_trip: Duration,
 }
 
 /// The two connections of a link.

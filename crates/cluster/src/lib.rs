@@ -21,6 +21,7 @@ mod release;
 mod roster;
 mod term;
 mod throughput;
+mod uptake;
 mod voter;
 mod wire;
 
@@ -36,7 +37,9 @@ use voter::Voter;
 
 pub use admin::{Command, CommandError, Counters, Role, Status, VoterStatus};
 pub use config::{Config, ConfigError, EdgeId, Member, Peer, Tuning, VOTERS, VoterId};
-pub use effect::{DurableBatch, Effect, Event, Fatal, ImageId, Lane, Mark, Restore, TimeBounds};
+pub use effect::{
+    DurableBatch, Effect, Event, Fatal, ImageId, Lane, Mark, Restore, TimeBounds, Uptake,
+};
 pub use term::term_count;
 pub use voter::CLOCK_ERROR_MAX;
 pub use voter::{world_of_checkpoint, world_of_log};

@@ -3,6 +3,7 @@
 //! Only images and durable entries pass, in order, and no more than a window ahead of what has
 //! been applied. The gate also decides whether the node is current enough to serve.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +16,9 @@ use crate::context::Context;
 use crate::log::{Log, Read, weight};
 use crate::roster::Roster;
 use crate::{DurableBatch, Effect, Fatal, Mark, Member, Restore};
+
+/// While entries pass, one mark follows another this closely, to show how far they are applied.
+const MARK_PERIOD: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(crate) struct Release {
@@ -30,6 +34,14 @@ pub(crate) struct Release {
     emitted: u64,
     marked: u64,
     reached: u64,
+    /// Those that are not reached yet, each with the index that it follows.
+    marks: VecDeque<(Mark, u64)>,
+    marked_at: Option<Moment>,
+    /// The index that the last mark reached follows.
+    applied: u64,
+    /// A commit index that is not applied yet, and how long the one before it took.
+    timed: Option<Sighting>,
+    last_lag: Duration,
 
     /// The newest of the primary's commit indexes that were heard, and when.
     latest: Option<Sighting>,
@@ -75,16 +87,33 @@ impl Release {
         self.emitted - self.reached < cx.tuning.window_bytes as u64
     }
 
+    pub fn applied(&self) -> u64 {
+        self.applied
+    }
+
+    pub fn lag(&self, cx: &Context) -> Duration {
+        let waited = self.timed.map(|timed| cx.now.since(timed.at));
+        self.last_lag.max(waited.unwrap_or_default())
+    }
+
     pub fn reached(&mut self, mark: Mark) {
-        self.reached = self.reached.max(mark.0.min(self.marked));
+        while let Some((Mark(bytes), index)) = self.marks.pop_front_if(|(own, _)| *own <= mark) {
+            (self.reached, self.applied) = (bytes, index);
+        }
     }
 
     fn count(&mut self, cx: &mut Context, bytes: usize) {
         self.emitted += bytes as u64;
         if self.emitted - self.marked >= cx.tuning.window_bytes as u64 / 4 {
-            self.marked = self.emitted;
-            cx.emit(Effect::Mark(Mark(self.marked)));
+            self.mark(cx);
         }
+    }
+
+    fn mark(&mut self, cx: &mut Context) {
+        (self.marked, self.marked_at) = (self.emitted, Some(cx.now));
+        let mark = Mark(self.marked);
+        self.marks.push_back((mark, self.released.unwrap_or(0)));
+        cx.emit(Effect::Mark(mark));
     }
 
     /// Lasts until this node has caught up with a primary again.
@@ -114,6 +143,8 @@ impl Release {
         cx.emit(Effect::Restore(Restore::End));
         self.released = Some(position.index);
         self.boundary = position;
+        // So that a mark follows the image.
+        self.count(cx, 1);
     }
 
     /// Lets entries through, up to `durable`.
@@ -127,6 +158,13 @@ impl Release {
                 Read::Later => break,
                 Read::Pruned => unreachable!("the log is pruned only behind what was released"),
             }
+        }
+        if self.emitted > self.marked && self.marked_at.is_none_or(|at| cx.is_due(at + MARK_PERIOD))
+        {
+            self.mark(cx);
+        }
+        if let Some(timed) = self.timed.take_if(|timed| timed.commit <= self.applied) {
+            self.last_lag = cx.now.since(timed.at);
         }
         self.judge_serving(cx);
     }
@@ -182,6 +220,7 @@ impl Release {
     pub fn sight(&mut self, cx: &Context, commit: u64) {
         self.latest = Some(Sighting { commit, at: cx.now });
         self.chased = self.chased.or(self.latest);
+        self.timed = self.timed.or(self.latest);
     }
 
     /// Whether this node is too far behind to feed others or to take over.

@@ -11,7 +11,7 @@ use worldkeep_schema::{Codec, DecodeError, Reader, Timestamp, WorldId, write_byt
 
 use crate::incarnation::{Incarnation, Stamp};
 use crate::roster::Roster;
-use crate::{EdgeId, Lane, VoterId};
+use crate::{EdgeId, Lane, Peer, VoterId};
 
 /// Terms and indexes are refused from here on, so arithmetic on them cannot overflow.
 const NUMBER_LIMIT: u64 = 1 << 62;
@@ -72,6 +72,8 @@ pub(crate) enum Message {
     },
     /// Payload: inputs, from the edge and those below it.
     Report(Report),
+    /// On its way to the primary, from an edge or a standby.
+    Progress(Vec<Progress>),
     /// The source feeds too many edges, and names one of them that could feed this one.
     Redirect {
         to: EdgeId,
@@ -292,6 +294,17 @@ pub(crate) struct Report {
     pub current: bool,
 }
 
+/// How far one node with clients has applied the log.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) struct Progress {
+    pub node: Peer,
+    pub applied: u64,
+    /// Entries are coming to it, and it is applying them.
+    pub is_busy: bool,
+    /// The sum over the links that this has crossed.
+    pub round_trip_micros: u64,
+}
+
 /// A [`Position`] on the wire.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) struct Place(pub Position);
@@ -321,6 +334,7 @@ impl Message {
             | Message::Inputs
             | Message::Chunk { .. }
             | Message::Feed { .. }
+            | Message::Progress(_)
             | Message::Report(_) => Lane::Bulk,
             _ => Lane::Control,
         }

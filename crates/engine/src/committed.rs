@@ -2,10 +2,15 @@
 
 use crate::restore::Restorer;
 use crate::{Config, Mail, Part, Post, ToCommitted, ToReplica, ToShard};
-use worldkeep_cluster::{Event, ImageId, Mark, Restore};
+use std::collections::VecDeque;
+use std::time::Duration;
+use worldkeep_cluster::{DurableBatch, Event, ImageId, Mark, Restore};
 use worldkeep_schema::{Clock, Codec, Moment};
 use worldkeep_sessions::{Committed, CommittedOutput, CommittedStatus};
 use worldkeep_state::{Input, World};
+
+/// How soon to look again whether the shards have read what a mark follows.
+const MARK_RECHECK: Duration = Duration::from_millis(2);
 
 pub struct CommittedPart {
     committed: Committed,
@@ -14,8 +19,15 @@ pub struct CommittedPart {
     /// The replica's name for the image being taken, and the world's.
     image: Option<(ImageId, worldkeep_state::ImageId)>,
     image_chunk_bytes: usize,
-    /// Kept back while the shards are behind, which slows the replica down.
-    reached: Option<Mark>,
+    /// The replica's mail. A small record can mean much for clients, so it waits for the shards.
+    waiting: VecDeque<ToCommitted>,
+    /// How much of the batch at its front is applied.
+    applied_bytes: usize,
+    /// The mark that ends this turn, so that a node which is behind shows its progress steadily.
+    turns_mark: Option<Mark>,
+    /// Each goes back once the shards have read so many releases.
+    marks: VecDeque<(Mark, u64)>,
+    has_clients: bool,
     /// When the batches since the last poll began to be applied, if they held a job's step.
     stepping_since: Option<Moment>,
     /// A node that is catching up has no players whom a job could delay.
@@ -31,7 +43,11 @@ impl CommittedPart {
             shards: config.shards,
             image: None,
             image_chunk_bytes: config.image_chunk_bytes,
-            reached: None,
+            waiting: VecDeque::new(),
+            applied_bytes: 0,
+            turns_mark: None,
+            marks: VecDeque::new(),
+            has_clients: false,
             stepping_since: None,
             is_serving: false,
         }
@@ -71,25 +87,38 @@ impl CommittedPart {
             post.push(Event::ImageChunk { image, chunk }.into());
         }
     }
-}
 
-impl Part for CommittedPart {
-    type Message = ToCommitted;
+    /// Returns whether the whole batch is applied.
+    fn apply(&mut self, now: Moment, batch: &DurableBatch, post: &mut Post) -> bool {
+        let runs = self.world().map(World::runs_checksum);
+        let records = &batch.records()[self.applied_bytes..];
+        match self.committed.apply_while_room(records) {
+            Ok(bytes) => self.applied_bytes += bytes,
+            Err(error) => self.restorer.fail_to_replay(batch, &error, post),
+        }
+        if self.is_serving && runs != self.world().map(World::runs_checksum) {
+            self.stepping_since.get_or_insert(now);
+        }
+        self.applied_bytes == batch.records().len()
+    }
 
-    fn handle(&mut self, clock: Clock, message: ToCommitted, post: &mut Post) {
+    /// Works on the oldest mail that waits, and returns it if it is done with. A poll does this
+    /// too. A driver calls it only to look at the world in between.
+    pub fn step(&mut self, now: Moment, post: &mut Post) -> Option<ToCommitted> {
+        if self.turns_mark.is_some() || self.restorer.has_failed() {
+            return None;
+        }
+        let message = self.waiting.pop_front()?;
         match message {
-            _ if self.restorer.has_failed() => {}
-            ToCommitted::Restore(step) => self.restore(step, post),
-            ToCommitted::Durable(batch) => {
-                let runs = self.world().map(World::runs_checksum);
-                if let Err(error) = self.committed.apply(batch.records()) {
-                    self.restorer.fail_to_replay(&batch, &error, post);
+            ToCommitted::Restore(ref step) => self.restore(step.clone(), post),
+            ToCommitted::Durable(ref batch) => {
+                if !self.apply(now, batch, post) {
+                    self.waiting.push_front(message);
+                    return None;
                 }
-                if self.is_serving && runs != self.world().map(World::runs_checksum) {
-                    self.stepping_since.get_or_insert(clock.now);
-                }
+                self.applied_bytes = 0;
             }
-            ToCommitted::Mark(mark) => self.reached = Some(mark),
+            ToCommitted::Mark(mark) => self.turns_mark = Some(mark),
             ToCommitted::TakeImage(image) => {
                 self.drop_image();
                 self.image = self
@@ -113,13 +142,43 @@ impl Part for CommittedPart {
                 self.is_serving = serving;
                 self.committed.set_serving(serving);
             }
-            ToCommitted::Asks(asks) => asks
-                .into_iter()
-                .for_each(|ask| self.committed.ask(clock.now, ask)),
+            ToCommitted::Asks(_) => unreachable!("asks do not wait"),
+        }
+        Some(message)
+    }
+
+    /// Returns when to look again.
+    fn return_marks(&mut self, now: Moment, post: &mut Post) -> Option<Moment> {
+        let (closed, read) = self.committed.release_counts();
+        self.marks
+            .extend(self.turns_mark.take().map(|mark| (mark, closed)));
+        while let Some((mark, _)) = self.marks.pop_front_if(|(_, needed)| *needed <= read) {
+            post.push(Mail::Replica(ToReplica::CommittedReached(mark)));
+        }
+        (!self.marks.is_empty()).then(|| now + MARK_RECHECK)
+    }
+}
+
+impl Part for CommittedPart {
+    type Message = ToCommitted;
+
+    fn handle(&mut self, clock: Clock, message: ToCommitted, post: &mut Post) {
+        match message {
+            _ if self.restorer.has_failed() => {}
+            ToCommitted::Asks(asks) => {
+                while self.step(clock.now, post).is_some() {}
+                (asks.into_iter()).for_each(|ask| self.committed.ask(clock.now, ask));
+            }
+            _ => self.waiting.push_back(message),
         }
     }
 
     fn poll(&mut self, clock: Clock, post: &mut Post) -> Option<Moment> {
+        if let Some(since) = self.stepping_since.take() {
+            let cost = Input::StepCost(clock.now.since(since));
+            post.push(Event::Inputs(cost.to_bytes().into()).into());
+        }
+        while self.step(clock.now, post).is_some() {}
         if self.restorer.has_failed() {
             return None;
         }
@@ -131,13 +190,16 @@ impl Part for CommittedPart {
             );
         }
         post.extend(output.inputs.map(|inputs| Event::Inputs(inputs).into()));
-        if let Some(since) = self.stepping_since.take() {
-            let cost = Input::StepCost(clock.now.since(since));
-            post.push(Event::Inputs(cost.to_bytes().into()).into());
+        if self.has_clients != self.committed.has_clients() {
+            self.has_clients = !self.has_clients;
+            post.push(Event::HasClients(self.has_clients).into());
         }
-        if let Some(mark) = self.reached.take_if(|_| !self.committed.is_backlogged()) {
-            post.push(Mail::Replica(ToReplica::CommittedReached(mark)));
-        }
-        wake
+        let can_go_on = self.stepping_since.is_some()
+            || !(self.waiting.is_empty() || self.committed.is_backlogged());
+        let marks_wake = self.return_marks(clock.now, post);
+        [wake, marks_wake, can_go_on.then_some(clock.now)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }

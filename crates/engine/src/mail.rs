@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use std::sync::Arc;
 use worldkeep_cluster::{
-    CommandError, DurableBatch, Event, ImageId, Lane, Mark, Peer, Restore, TimeBounds,
+    CommandError, DurableBatch, Event, ImageId, Lane, Mark, Peer, Restore, TimeBounds, Uptake,
 };
 use worldkeep_log::{Job, Position};
 use worldkeep_logic::{LogLine, Logic};
@@ -67,6 +67,7 @@ pub enum ToWriter {
     Follow,
     Inputs(Bytes),
     DiskFull(bool),
+    Applied(Uptake),
     Time(Option<TimeBounds>),
     Compiled {
         module: Module,

@@ -78,6 +78,7 @@ impl ReplicaPart {
             Effect::Follow => Mail::Writer(ToWriter::Follow),
             Effect::Inputs(inputs) => Mail::Writer(ToWriter::Inputs(inputs)),
             Effect::DiskFull(full) => Mail::Writer(ToWriter::DiskFull(full)),
+            Effect::Applied(uptake) => Mail::Writer(ToWriter::Applied(uptake)),
             Effect::Time(bounds) => Mail::Writer(ToWriter::Time(bounds)),
             Effect::RouteChanged => {
                 post.extend(

@@ -74,6 +74,7 @@ impl Part for WriterPart {
             ToWriter::Follow => self.writer.follow(),
             ToWriter::Inputs(inputs) => self.writer.inputs(clock, inputs),
             ToWriter::DiskFull(full) => self.writer.set_refusing(full),
+            ToWriter::Applied(_) => {}
             ToWriter::Time(bounds) => self.world_clock.set_bounds(clock.now, bounds),
             ToWriter::Compiled { module, logic } => self.writer.compiled(module.digest(), logic),
         }

@@ -18,6 +18,7 @@ use crate::inputs::Inputs;
 use crate::log::{Log, weight};
 use crate::release::Release;
 use crate::roster::{Contacts, Roster};
+use crate::uptake::Reporter;
 use crate::wire::{self, Beacon, Message, Offer, Received, Report};
 use crate::{
     CommandError, Config, EdgeId, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus,
@@ -42,6 +43,7 @@ pub(crate) struct Edge {
     release: Release,
     feed: Feed,
     inputs: Inputs,
+    reporter: Reporter,
     /// Whether a feed message has come since inputs last went up.
     is_fed: bool,
     has_gap: bool,
@@ -75,6 +77,7 @@ impl Edge {
             release: Release::default(),
             feed: Feed::default(),
             inputs: Inputs::default(),
+            reporter: Reporter::default(),
             is_fed: false,
             has_gap: false,
             next_report: cx.now,
@@ -109,6 +112,7 @@ impl Edge {
                 self.release.checksums.taken(position, checksum)
             }
             Event::Reached(mark) => self.release.reached(mark),
+            Event::HasClients(has_clients) => self.reporter.set_has_clients(has_clients),
             Event::Command { token, .. } => {
                 cx.emit(Effect::Reply {
                     token,
@@ -191,6 +195,7 @@ impl Edge {
                 self.feed.report(cx, edge, report);
                 self.inputs.push(payload);
             }
+            (Peer::Edge(_), Message::Progress(progress)) => self.reporter.push(cx, progress),
             (Peer::Edge(edge), Message::Leave) => self.feed.forget(edge),
             _ => cx.counters.messages_refused += 1,
         }
@@ -377,8 +382,12 @@ impl Edge {
     fn report(&mut self, cx: &mut Context, current: bool) {
         let (Some(source), Some(released)) = (self.upstream.source(), self.release.released())
         else {
+            self.reporter.take();
             return self.inputs.discard();
         };
+        self.reporter
+            .fed_at(cx.peers.arriving_at(source).unwrap_or_default());
+        (self.reporter).advance(cx, self.id.into(), &self.release, self.log.end().index);
         if !self.upstream.has_announced_route() {
             // The source has yet to show that it has this edge's history.
             self.inputs.discard();
@@ -403,12 +412,14 @@ impl Edge {
             true => Duration::ZERO,
             false => cx.tuning.input_interval,
         };
-        if self.inputs.flush(cx, source, report.clone(), interval) {
+        let has_sent_inputs = self.inputs.flush(cx, source, report.clone(), interval);
+        let has_sent_progress = self.reporter.flush(cx, source, has_sent_inputs);
+        if has_sent_inputs {
             self.is_fed = false;
         } else {
             let is_much = unreported >= cx.tuning.window_bytes as u64 / 4
                 || self.arrived_bytes >= cx.tuning.entry_bytes_max / 4;
-            if !is_much && cx.now < self.next_report {
+            if !has_sent_progress && !is_much && cx.now < self.next_report {
                 return;
             }
             cx.send(source, report);
@@ -435,6 +446,7 @@ impl Edge {
             log_end: self.log.end(),
             durable: beacon.tip.max(self.log.end().index),
             released: self.release.released().unwrap_or(0),
+            lag: self.release.lag(cx),
             checkpoint: None,
             disk_low: false,
             clock_error_micros: 0,

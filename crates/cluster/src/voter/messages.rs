@@ -9,8 +9,8 @@ use super::supply::CopyRequest;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::Roster;
-use crate::wire::{Answer, Extent, Message, Offer, Place, Raft, Received};
-use crate::{EdgeId, Fatal, Peer, VoterId};
+use crate::wire::{Answer, Message, Place, Raft, Received};
+use crate::{Fatal, Peer, VoterId};
 
 impl Voter {
     pub fn receive(
@@ -124,6 +124,11 @@ impl Voter {
             (Message::Inputs, Phase::Running(consensus)) if consensus.primary().is_some() => {
                 self.inputs.push(payload)
             }
+            (Message::Progress(progress), Phase::Running(consensus))
+                if consensus.primary().is_some() =>
+            {
+                self.reporter.push(cx, progress)
+            }
             (Message::Fetch { manifest, chunk }, _) => {
                 self.uploads
                     .fetch(cx, &self.checkpoints, from.into(), manifest, chunk)
@@ -214,71 +219,5 @@ impl Voter {
                 }),
             );
         }
-    }
-
-    fn hear_edge(&mut self, cx: &mut Context, edge: EdgeId, received: Received) {
-        match received.message {
-            Message::Seek => self.offer(cx, edge),
-            Message::AskExtent { nonce } => self.tell_extent(cx, edge, nonce),
-            Message::AskChecksums(places) => self.release.checksums.answer(cx, edge.into(), places),
-            Message::Fetch { manifest, chunk } => {
-                self.uploads
-                    .fetch(cx, &self.checkpoints, edge.into(), manifest, chunk)
-            }
-            Message::Follow {
-                after,
-                relay_address,
-            } => {
-                self.feed.follow(cx, edge, after, relay_address);
-            }
-            Message::Report(report) => {
-                self.feed.report(cx, edge, report);
-                self.inputs.push(received.payload);
-            }
-            Message::Leave => {
-                self.uploads.finished(edge.into());
-                self.feed.forget(edge);
-            }
-            _ => cx.counters.messages_refused += 1,
-        }
-    }
-
-    fn tell_extent(&self, cx: &mut Context, edge: EdgeId, nonce: u64) {
-        if let Phase::Running(_) = self.phase
-            && let Some(oldest_checkpoint) =
-                self.checkpoints.oldest_manifest(cx, self.store.log.base())
-        {
-            let end = Place(self.store.log.end());
-            cx.send(
-                edge,
-                Message::Extent(Extent {
-                    nonce,
-                    oldest_checkpoint,
-                    end,
-                }),
-            );
-        }
-    }
-
-    fn offer(&mut self, cx: &mut Context, edge: EdgeId) {
-        let Some(roster) = self.store.roster().cloned() else {
-            return;
-        };
-        let offer = Offer {
-            roster,
-            current: self.primary_id(cx).is_some()
-                && self.release.is_serving()
-                && !self.is_poor_source(cx),
-            is_primary: self.phase.primary_mut().is_some(),
-            children: self.feed.children() as u32,
-            has_room: self.feed.children() < cx.tuning.voter_fanout,
-            base: self.store.log.base().index,
-            durable: Place((self.store.log.position(self.durable())).unwrap_or_default()),
-            checkpoint: self
-                .checkpoints
-                .manifest(cx)
-                .filter(|_| self.uploads.admits(edge.into())),
-        };
-        cx.send(edge, Message::Offer(offer));
     }
 }

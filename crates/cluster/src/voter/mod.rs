@@ -7,6 +7,7 @@ mod clocks;
 mod commands;
 mod consensus;
 mod disk;
+mod edges;
 mod election;
 mod library;
 mod loss;
@@ -33,9 +34,10 @@ use crate::context::Context;
 use crate::feed::Feed;
 use crate::inputs::Inputs;
 use crate::release::Release;
-use crate::roster::{Contacts, Roster};
-use crate::wire::{Beacon, Health, Message};
-use crate::{Config, ConfigError, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus};
+use crate::roster::Contacts;
+use crate::uptake::{Reporter, Tally};
+use crate::wire::{Health, Message};
+use crate::{Config, ConfigError, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus};
 use checkpoints::Checkpoints;
 use chunks::{Loader, Uploads};
 use claim::Claims;
@@ -63,6 +65,8 @@ pub(crate) struct Voter {
     release: Release,
     feed: Feed,
     inputs: Inputs,
+    reporter: Reporter,
+    tally: Tally,
     /// The contact that the route for inputs was last judged by.
     route: Option<Contact>,
     disk_full: bool,
@@ -133,6 +137,8 @@ impl Voter {
             release,
             feed: Feed::default(),
             inputs: Inputs::default(),
+            reporter: Reporter::default(),
+            tally: Tally::default(),
             route: None,
             disk_full: false,
             next_space_check: cx.now,
@@ -183,6 +189,7 @@ impl Voter {
                 self.release.checksums.taken(position, checksum)
             }
             Event::Reached(mark) => self.release.reached(mark),
+            Event::HasClients(has_clients) => self.reporter.set_has_clients(has_clients),
             Event::Command { token, command } => self.command(cx, token, command),
             Event::LinkUp(Peer::Edge(_)) | Event::Message { .. } | Event::Arriving(_) => {}
         }
@@ -299,64 +306,6 @@ impl Voter {
         }
     }
 
-    fn pass_inputs(&mut self, cx: &mut Context) {
-        let contact = self.phase.consensus().and_then(Consensus::contact);
-        let previous = std::mem::replace(&mut self.route, contact);
-        let primary = contact
-            .zip(self.store.roster())
-            .and_then(|(contact, roster)| roster.voter(contact.primary));
-        let (Some(contact), Some(primary)) = (contact, primary) else {
-            return self.inputs.discard();
-        };
-        let unbroken = |old: Contact| {
-            old.term == contact.term && contact.at.since(old.at) < 2 * cx.tuning.election_timeout
-        };
-        if !previous.is_some_and(unbroken) {
-            self.inputs.route_changed(cx);
-        }
-        if primary == self.store.id() {
-            self.inputs
-                .take()
-                .for_each(|inputs| cx.emit(Effect::Inputs(inputs)));
-        } else {
-            // Two standbys can afford more packets than hundreds of edges.
-            self.inputs.flush(
-                cx,
-                primary.into(),
-                Message::Inputs,
-                cx.tuning.input_interval / 16,
-            );
-        }
-    }
-
-    /// A hung disk counts: an edge that falls behind the tail could never be fed again.
-    fn is_poor_source(&self, cx: &mut Context) -> bool {
-        self.release.is_lagging(cx)
-            || self.store.is_stalled(cx)
-            || (self.route).is_none_or(|contact| cx.is_due(contact.at + cx.tuning.overdue()))
-    }
-
-    fn feed_edges(&mut self, cx: &mut Context) {
-        let (primary, durable) = (self.primary_id(cx), self.durable());
-        let beacon = Beacon {
-            route: primary.map(|_| self.inputs.stamp()),
-            lagging: self.is_poor_source(cx),
-            term: self.store.term(),
-            primary,
-            tip: self.route.map_or(0, |contact| contact.commit).max(durable),
-            roster_version: self.store.roster().map_or(0, Roster::version),
-            children: self.feed.children() as u32,
-            path: Vec::new(),
-        };
-        self.feed.advance(
-            cx,
-            &self.store.log,
-            durable,
-            &beacon,
-            cx.tuning.voter_fanout,
-        );
-    }
-
     fn serve_voters(&mut self, cx: &mut Context) {
         self.answer_queries(cx);
         self.copy_requests
@@ -412,6 +361,7 @@ impl Voter {
             log_end: self.store.log.end(),
             durable: self.durable(),
             released: self.release.released().unwrap_or(0),
+            lag: self.release.lag(cx),
             checkpoint: self.checkpoints.position(),
             disk_low: self.store.disk_low,
             clock_error_micros: self.clocks.error_micros(cx.clock()),

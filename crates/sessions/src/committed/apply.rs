@@ -11,11 +11,28 @@ use worldkeep_schema::{Offset, Outcome, Reader, RequestId, StreamId};
 use worldkeep_state::{Receipt, RecordError};
 use worldkeep_views::Viewer;
 
+/// A release takes no further record past this share of what all together may hold.
+const RELEASES_MIN: usize = 16;
+
 impl Committed {
     /// Takes the records of a durable batch. After an error the world is not to be trusted.
     pub fn apply(&mut self, records: &[u8]) -> Result<(), RecordError> {
+        self.apply_up_to(records, usize::MAX).map(drop)
+    }
+
+    /// Like [`Committed::apply`], but stops when the shards have enough to read. Returns how many
+    /// bytes it took. Poll before passing it the rest.
+    pub fn apply_while_room(&mut self, records: &[u8]) -> Result<usize, RecordError> {
+        self.releases.reclaim();
+        match self.is_backlogged() {
+            true => Ok(0),
+            false => self.apply_up_to(records, self.config.release_bytes_max / RELEASES_MIN),
+        }
+    }
+
+    fn apply_up_to(&mut self, records: &[u8], release_bytes: usize) -> Result<usize, RecordError> {
         let mut reader = Reader::new(records);
-        while !reader.is_empty() {
+        while !reader.is_empty() && self.releases.open.size() <= release_bytes {
             let loaded = self
                 .loaded
                 .as_mut()
@@ -31,7 +48,7 @@ impl Committed {
                 self.act_on(receipt);
             }
         }
-        Ok(())
+        Ok(records.len() - reader.rest().len())
     }
 
     fn publish_transaction(&mut self, offset: Offset) {

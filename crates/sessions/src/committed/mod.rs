@@ -171,6 +171,15 @@ impl Committed {
         self.releases.unread_bytes() > self.config.release_bytes_max
     }
 
+    /// How many releases there have been, and how many of them every shard has read.
+    pub fn release_counts(&self) -> (u64, u64) {
+        self.releases.counts()
+    }
+
+    pub fn has_clients(&self) -> bool {
+        !self.members.is_empty()
+    }
+
     /// Does a turn's work, and returns when there will be more.
     pub fn poll(&mut self, now: Moment, output: &mut CommittedOutput) -> Option<Moment> {
         self.now = now;

@@ -17,11 +17,17 @@ pub(super) struct Releases {
     unread_bytes: usize,
     spares: Vec<Release>,
     last_offset: Offset,
+    closed: u64,
 }
 
 impl Releases {
     pub fn unread_bytes(&self) -> usize {
         self.unread_bytes
+    }
+
+    /// How many have been closed, and how many of those taken back.
+    pub fn counts(&self) -> (u64, u64) {
+        (self.closed, self.closed - self.unread.len() as u64)
     }
 
     /// Takes back the releases that every shard has dropped.
@@ -49,6 +55,7 @@ impl Releases {
         let release = Arc::new(std::mem::replace(&mut self.open, next));
         let size = release.size();
         self.unread_bytes += size;
+        self.closed += 1;
         self.unread.push_back((release.clone(), size));
         Some(release)
     }

@@ -2,7 +2,7 @@ use crate::rig::{NOTES, Peer, Rig, hello};
 use std::time::Duration;
 use worldkeep_protocol::{ClientMessage, CloseReason, HEARTBEAT_PERIOD, Query, ServerMessage};
 use worldkeep_schema::limits::OUTBOX_BYTES_MAX;
-use worldkeep_sessions::{Config, ViewsConfig};
+use worldkeep_sessions::{CommittedOutput, Config, ViewsConfig};
 
 fn watchers(rig: &mut Rig, count: u32) -> Vec<Peer> {
     (100..100 + count)
@@ -210,4 +210,30 @@ fn the_snapshots_that_one_commit_forces_are_bounded_together() {
         .filter_map(|&reader| rig.heard(reader).close_reason().cloned());
     let sent_away = reasons.filter(CloseReason::is_temporary).count();
     assert_eq!(sent_away, 7, "three snapshots of 200 kB pass 512 KiB");
+}
+
+#[test]
+fn a_backlog_of_records_is_applied_no_faster_than_the_shards_read() {
+    let mut rig = Rig::new(Config {
+        release_bytes_max: 64 << 10,
+        ..Config::default()
+    });
+    let (author, _watcher) = (rig.join(hello(1, &[])), rig.join(hello(2, &[NOTES])));
+    rig.unapplied = Some(Vec::new());
+    (0..50).for_each(|id| rig.request(author, rig.writing(id, vec![7; 10_000])));
+    rig.run_ms(50);
+    let records = rig.unapplied.take().unwrap();
+    let mut rest = &records[..];
+    while !rest.is_empty() {
+        let mut unread = Vec::new();
+        while let bytes @ 1.. = rig.committed.apply_while_room(rest).unwrap() {
+            rest = &rest[bytes..];
+            let mut output = CommittedOutput::default();
+            rig.committed.poll(rig.clock.now, &mut output);
+            unread.extend(output.release);
+        }
+        let (closed, read) = rig.committed.release_counts();
+        assert!((1..=7).contains(&unread.len()), "each holds one note");
+        assert!(closed - read >= unread.len() as u64 - 1);
+    }
 }

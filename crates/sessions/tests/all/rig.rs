@@ -21,6 +21,8 @@ pub struct Rig {
     wires: Wires,
     /// While false, inputs are lost, as in a failover.
     pub has_primary: bool,
+    /// While set, durable records gather here, as for a node that is paused.
+    pub unapplied: Option<Vec<u8>>,
 }
 
 /// One connection, as its client sees it. Numbered apart from ids, which are reused.
@@ -133,6 +135,7 @@ impl Rig {
             }),
             wires: Wires::default(),
             has_primary: true,
+            unapplied: None,
         };
         rig.committed.load(WORLD, World::new());
         rig.committed.set_serving(true);
@@ -284,7 +287,10 @@ impl Rig {
         while let Some(effect) = self.writer.next_effect() {
             match effect {
                 Effect::Propose { term, batch } => {
-                    self.committed.apply(&batch).unwrap();
+                    match &mut self.unapplied {
+                        Some(records) => records.extend_from_slice(&batch),
+                        None => self.committed.apply(&batch).unwrap(),
+                    }
                     self.writer.durable(&batch, term).unwrap();
                 }
                 Effect::Compile(module) => {

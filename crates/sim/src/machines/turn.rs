@@ -49,6 +49,10 @@ impl Simulation {
                 .handle(clock, letter, &mut post, &self.oracle)
                 .map_err(|violation| violation.at(number))?;
         }
+        if thread == Thread::Committed {
+            (process.commit(clock, &mut post, &self.oracle))
+                .map_err(|violation| violation.at(number))?;
+        }
         process.mailbox(thread).mail = mail;
         if let Thread::Shard(shard) = thread {
             self.write_sockets(number, shard, clock);
@@ -215,7 +219,10 @@ impl Process {
     fn handle(&mut self, clock: Clock, mail: Mail, post: &mut Post, oracle: &Oracle) -> Verdict {
         match (Thread::of(&mail), mail, &mut self.voter) {
             (_, Mail::Replica(message), _) => self.parts.replica.handle(clock, message, post),
-            (_, Mail::Committed(message), _) => return self.commit(clock, message, post, oracle),
+            (_, Mail::Committed(message), _) => {
+                self.commit(clock, post, oracle)?;
+                self.parts.committed.handle(clock, message, post)
+            }
             (_, Mail::Shard(shard, message), _) => {
                 self.parts.shards[usize::from(shard)].handle(clock, message, post)
             }
@@ -228,13 +235,15 @@ impl Process {
         Ok(())
     }
 
-    fn commit(
-        &mut self,
-        clock: Clock,
-        message: ToCommitted,
-        post: &mut Post,
-        oracle: &Oracle,
-    ) -> Verdict {
+    /// Has committed state take its mail one by one, so that the world is checked after each.
+    fn commit(&mut self, clock: Clock, post: &mut Post, oracle: &Oracle) -> Verdict {
+        while let Some(message) = self.parts.committed.step(clock.now, post) {
+            self.check_commit(message, oracle)?;
+        }
+        Ok(())
+    }
+
+    fn check_commit(&self, message: ToCommitted, oracle: &Oracle) -> Verdict {
         let changes_world = matches!(
             message,
             ToCommitted::Durable(_) | ToCommitted::Restore(Restore::End)
@@ -245,7 +254,6 @@ impl Process {
             None
         };
         let starts_serving = matches!(message, ToCommitted::Serving(true));
-        self.parts.committed.handle(clock, message, post);
         let Some(world) = self.parts.committed.world() else {
             return Ok(());
         };

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use worldkeep_cluster::{Effect, Event, Peer, Replica, Role, TimeBounds};
+use worldkeep_cluster::{Effect, Event, Peer, Replica, Role, TimeBounds, Uptake};
 use worldkeep_log::{Background, Job, Lane, Log, MemoryDisk, Output, Position};
 use worldkeep_schema::{Clock, Codec, Moment, Timestamp};
 
@@ -27,6 +27,7 @@ pub struct Process {
     /// How many records were durable when this run began.
     pub records_at_start: u64,
     pub time_bounds: Option<TimeBounds>,
+    pub uptake: Option<Uptake>,
     wake: Option<Moment>,
     /// For each lane: the jobs that wait, and whether its worker is busy.
     lanes: [(Vec<Job>, bool); 2],
@@ -53,6 +54,7 @@ impl Process {
             applied_bytes: 0,
             records_at_start: 0,
             time_bounds: None,
+            uptake: None,
             wake: None,
             lanes: Default::default(),
             unsynced: VecDeque::new(),
@@ -157,6 +159,7 @@ impl Cluster {
             }
             Effect::DropImage(_) => {}
             Effect::Time(bounds) => process.time_bounds = bounds,
+            Effect::Applied(uptake) => process.uptake = Some(uptake),
             Effect::TakeChecksum(position) => {
                 let checksum =
                     app.committed.expect("a checksum of nothing").hash ^ app.flipped_bits;

@@ -1,0 +1,153 @@
+//! Tells the primary's writer how much of the log the nodes with clients have applied.
+//!
+//! Each such node sends its progress up the way that its calls take, and those on the way only pass
+//! it on. Only fresh word of a node that is busy applying can hold the writer back. So a node that
+//! is idle, cut off, paused or stuck delays nobody, and one with no clients is never heard of.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use worldkeep_schema::Moment;
+
+use crate::context::Context;
+use crate::release::Release;
+use crate::wire::{Message, Progress};
+use crate::{Effect, Peer, Uptake};
+
+/// A node is busy for this long after entries last came. It then reports this seldom.
+const BUSY_FOR: Duration = Duration::from_millis(250);
+/// A busy node reports at least this often, and its word counts for three times as long.
+const REPORT_PERIOD: Duration = Duration::from_millis(20);
+
+/// The progress of this node and of those below it, on its way up.
+#[derive(Default)]
+pub(crate) struct Reporter {
+    has_clients: bool,
+    waiting: Vec<Progress>,
+    waiting_since: Moment,
+    /// What this node last said that it had applied, and when.
+    told: (u64, Moment),
+    /// The end of this node's durable log, and when entries last came.
+    fed: (u64, Moment),
+    /// When this node last applied something, or had nothing to apply.
+    moved_at: Moment,
+}
+
+impl Reporter {
+    pub fn set_has_clients(&mut self, has_clients: bool) {
+        self.has_clients = has_clients;
+    }
+
+    pub fn push(&mut self, cx: &Context, progress: impl IntoIterator<Item = Progress>) {
+        if self.waiting.is_empty() {
+            self.waiting_since = cx.now;
+        }
+        self.waiting.extend(progress);
+    }
+
+    /// Entries are coming, though none may be whole yet.
+    pub fn fed_at(&mut self, at: Moment) {
+        self.fed.1 = self.fed.1.max(at);
+    }
+
+    /// Adds this node's own progress, if that is due.
+    pub fn advance(&mut self, cx: &mut Context, node: Peer, release: &Release, durable: u64) {
+        let applied = release.applied();
+        if durable != self.fed.0 {
+            self.fed = (durable, cx.now);
+        }
+        let has_moved = applied != self.told.0;
+        if has_moved || applied >= durable {
+            self.moved_at = cx.now;
+        }
+        if !self.has_clients || !release.is_serving() {
+            return;
+        }
+        let is_busy = (applied < durable || cx.now.since(self.fed.1) < BUSY_FOR)
+            && cx.now.since(self.moved_at) < cx.tuning.patience();
+        let period = if is_busy { REPORT_PERIOD } else { BUSY_FOR };
+        if has_moved || cx.is_due(self.told.1 + period) {
+            self.told = (applied, cx.now);
+            let progress = Progress {
+                node,
+                applied,
+                is_busy,
+                round_trip_micros: 0,
+            };
+            self.push(cx, [progress]);
+        }
+    }
+
+    pub fn take(&mut self) -> Vec<Progress> {
+        std::mem::take(&mut self.waiting)
+    }
+
+    /// Sends what waits, if a packet is leaving anyway or it has waited as long as a call may.
+    /// Returns whether it sent anything.
+    pub fn flush(&mut self, cx: &mut Context, to: Peer, is_packet_leaving: bool) -> bool {
+        if self.waiting.is_empty()
+            || !(is_packet_leaving || cx.is_due(self.waiting_since + cx.tuning.input_interval))
+        {
+            return false;
+        }
+        let hop = cx.peers.round_trip(to).unwrap_or_default().as_micros() as u64;
+        let mut all = self.take();
+        for progress in &mut all {
+            progress.round_trip_micros = progress.round_trip_micros.saturating_add(hop);
+        }
+        cx.send(to, Message::Progress(all));
+        true
+    }
+}
+
+/// The primary's view of all nodes with clients.
+#[derive(Default)]
+pub(crate) struct Tally {
+    /// The latest word of each, and when it came.
+    nodes: BTreeMap<Peer, (Progress, Moment)>,
+    /// The slowest node that is waited for, unless all of those keep up.
+    applied: Option<u64>,
+    round_trip: Duration,
+    next_count: Moment,
+    told: Option<Uptake>,
+}
+
+impl Tally {
+    pub fn advance(&mut self, cx: &mut Context, news: Vec<Progress>, durable: u64) {
+        if !news.is_empty() {
+            self.next_count = cx.now;
+        }
+        for progress in news {
+            self.nodes.insert(progress.node, (progress, cx.now));
+        }
+        if !self.nodes.is_empty() && cx.tick(&mut self.next_count, REPORT_PERIOD / 2) {
+            self.count(cx);
+        }
+        let uptake = Uptake {
+            index: self.applied.map_or(durable, |index| index.min(durable)),
+            round_trip: self.round_trip,
+        };
+        if self.told.replace(uptake) != Some(uptake) {
+            cx.emit(Effect::Applied(uptake));
+        }
+    }
+
+    fn count(&mut self, cx: &Context) {
+        (self.nodes).retain(|_, (_, at)| cx.is_recent(Some(*at), cx.tuning.patience()));
+        let left_out = match self.nodes.len() {
+            0 | 1 => 0,
+            nodes => (nodes / 4).max(1),
+        };
+        let busy = (self.nodes.values()).filter(|(progress, at)| {
+            progress.is_busy && cx.is_recent(Some(*at), 3 * REPORT_PERIOD)
+        });
+        let mut indexes = Vec::from_iter(busy.map(|(progress, _)| progress.applied));
+        indexes.sort_unstable();
+        self.applied = indexes.get(left_out).copied();
+        let all = self.nodes.values();
+        let mut paths = Vec::from_iter(all.map(|(progress, _)| progress.round_trip_micros));
+        paths.sort_unstable();
+        let longest = paths.iter().rev().nth(left_out);
+        self.round_trip = Duration::from_micros(longest.copied().unwrap_or(0));
+    }
+}

@@ -1,0 +1,142 @@
+//! A voter's part in the tree of edges: the feed goes down, and calls and progress come up.
+
+use super::consensus::{Consensus, Contact};
+use super::{Phase, Voter};
+use crate::context::Context;
+use crate::roster::Roster;
+use crate::uptake::Tally;
+use crate::wire::{Beacon, Extent, Message, Offer, Place, Received};
+use crate::{EdgeId, Effect};
+
+impl Voter {
+    pub(super) fn pass_inputs(&mut self, cx: &mut Context) {
+        let (id, durable) = (self.store.id(), self.durable());
+        self.reporter.advance(cx, id.into(), &self.release, durable);
+        let contact = self.phase.consensus().and_then(Consensus::contact);
+        let previous = std::mem::replace(&mut self.route, contact);
+        let primary = contact
+            .zip(self.store.roster())
+            .and_then(|(contact, roster)| roster.voter(contact.primary));
+        let (Some(contact), Some(primary)) = (contact, primary) else {
+            self.reporter.take();
+            return self.inputs.discard();
+        };
+        let unbroken = |old: Contact| {
+            old.term == contact.term && contact.at.since(old.at) < 2 * cx.tuning.election_timeout
+        };
+        if !previous.is_some_and(unbroken) {
+            self.inputs.route_changed(cx);
+            self.tally = Tally::default();
+        }
+        if primary == id {
+            self.tally.advance(cx, self.reporter.take(), durable);
+            self.inputs
+                .take()
+                .for_each(|inputs| cx.emit(Effect::Inputs(inputs)));
+        } else {
+            // Two standbys can afford more packets than hundreds of edges.
+            let has_sent = self.inputs.flush(
+                cx,
+                primary.into(),
+                Message::Inputs,
+                cx.tuning.input_interval / 16,
+            );
+            self.reporter.flush(cx, primary.into(), has_sent);
+        }
+    }
+
+    /// A hung disk counts: an edge that falls behind the tail could never be fed again.
+    fn is_poor_source(&self, cx: &mut Context) -> bool {
+        self.release.is_lagging(cx)
+            || self.store.is_stalled(cx)
+            || (self.route).is_none_or(|contact| cx.is_due(contact.at + cx.tuning.overdue()))
+    }
+
+    pub(super) fn feed_edges(&mut self, cx: &mut Context) {
+        let (primary, durable) = (self.primary_id(cx), self.durable());
+        let beacon = Beacon {
+            route: primary.map(|_| self.inputs.stamp()),
+            lagging: self.is_poor_source(cx),
+            term: self.store.term(),
+            primary,
+            tip: self.route.map_or(0, |contact| contact.commit).max(durable),
+            roster_version: self.store.roster().map_or(0, Roster::version),
+            children: self.feed.children() as u32,
+            path: Vec::new(),
+        };
+        self.feed.advance(
+            cx,
+            &self.store.log,
+            durable,
+            &beacon,
+            cx.tuning.voter_fanout,
+        );
+    }
+
+    pub(super) fn hear_edge(&mut self, cx: &mut Context, edge: EdgeId, received: Received) {
+        match received.message {
+            Message::Seek => self.offer(cx, edge),
+            Message::AskExtent { nonce } => self.tell_extent(cx, edge, nonce),
+            Message::AskChecksums(places) => self.release.checksums.answer(cx, edge.into(), places),
+            Message::Fetch { manifest, chunk } => {
+                self.uploads
+                    .fetch(cx, &self.checkpoints, edge.into(), manifest, chunk)
+            }
+            Message::Follow {
+                after,
+                relay_address,
+            } => {
+                self.feed.follow(cx, edge, after, relay_address);
+            }
+            Message::Report(report) => {
+                self.feed.report(cx, edge, report);
+                self.inputs.push(received.payload);
+            }
+            Message::Progress(progress) => self.reporter.push(cx, progress),
+            Message::Leave => {
+                self.uploads.finished(edge.into());
+                self.feed.forget(edge);
+            }
+            _ => cx.counters.messages_refused += 1,
+        }
+    }
+
+    fn tell_extent(&self, cx: &mut Context, edge: EdgeId, nonce: u64) {
+        if let Phase::Running(_) = self.phase
+            && let Some(oldest_checkpoint) =
+                self.checkpoints.oldest_manifest(cx, self.store.log.base())
+        {
+            let end = Place(self.store.log.end());
+            cx.send(
+                edge,
+                Message::Extent(Extent {
+                    nonce,
+                    oldest_checkpoint,
+                    end,
+                }),
+            );
+        }
+    }
+
+    pub(super) fn offer(&mut self, cx: &mut Context, edge: EdgeId) {
+        let Some(roster) = self.store.roster().cloned() else {
+            return;
+        };
+        let offer = Offer {
+            roster,
+            current: self.primary_id(cx).is_some()
+                && self.release.is_serving()
+                && !self.is_poor_source(cx),
+            is_primary: self.phase.primary_mut().is_some(),
+            children: self.feed.children() as u32,
+            has_room: self.feed.children() < cx.tuning.voter_fanout,
+            base: self.store.log.base().index,
+            durable: Place((self.store.log.position(self.durable())).unwrap_or_default()),
+            checkpoint: self
+                .checkpoints
+                .manifest(cx)
+                .filter(|_| self.uploads.admits(edge.into())),
+        };
+        cx.send(edge, Message::Offer(offer));
+    }
+}
