@@ -97,7 +97,7 @@ fn draw_node(agenda: &mut Agenda) -> Config {
     ));
     writer.run_ahead_bytes_max = agenda.pick(&[512, 64 << 20]);
     writer.queue_bytes_max = agenda.pick(&[4 << 10, 64 << 20]);
-    writer.calls_per_second_max = agenda.pick(&[None, None, None, Some(20)]);
+    writer.wait_max = millis(agenda.pick(&[200, 200, 200, 5]));
     writer.grace = millis(agenda.pick(&[1_500, 2_500]));
     writer.retention = millis(agenda.pick(&[1_000, 3_600_000, 3_600_000]));
 

@@ -41,7 +41,6 @@ impl Node {
         let mut writer = Writer::new(WriterConfig {
             seed: options.seed,
             stopwatch: None,
-            hooks_per_second: u32::MAX,
             ..WriterConfig::default()
         });
         writer.lead(game, TERM);

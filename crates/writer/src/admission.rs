@@ -14,7 +14,7 @@ const HOLDERS_MIN: usize = 64;
 const FEW_STREAMS: usize = 16;
 /// At this age a guest may use half of the third quarter.
 const GUEST_HALF_AGE: Duration = Duration::from_secs(24 * 3600);
-/// A younger guest's hooks wait for everyone else's.
+/// Younger guests share one account for their hooks.
 const NEWCOMER_AGE: Duration = Duration::from_secs(3600);
 
 /// For players; administrators are always admitted.

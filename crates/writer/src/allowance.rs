@@ -22,14 +22,22 @@ impl Allowance {
         }
     }
 
+    #[inline]
     pub(crate) fn spend(&mut self, now: Moment, cost: Duration) {
         self.full_at = self.full_at.max(now) + cost * self.share;
     }
 
+    #[inline]
+    pub(crate) fn full_at(&self) -> Moment {
+        self.full_at
+    }
+
+    #[inline]
     pub(crate) fn overdrawn_until(&self) -> Moment {
         self.full_at - self.holds * self.share
     }
 
+    #[inline]
     pub(crate) fn is_overdrawn(&self, now: Moment) -> bool {
         now < self.overdrawn_until()
     }

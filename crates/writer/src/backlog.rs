@@ -8,6 +8,7 @@ use crate::calls::Ticket;
 use crate::intake::Waiting;
 use crate::sessions::Sessions;
 use crate::timers::{SLEEP_MAX, SLICE_TIMERS_MAX};
+use crate::turns::Turn;
 use crate::{SLICE, Writer};
 use std::time::Duration;
 use worldkeep_protocol::Action;
@@ -86,7 +87,7 @@ impl Writer {
             self.lead.sessions = Sessions::new(self.ledger.now);
             self.lead.intake.push_front(Waiting {
                 inputs: held.into(),
-                since: self.lead.budgets.load_clock(),
+                since: self.lead.load.clock(),
             });
         }
     }
@@ -106,7 +107,7 @@ impl Writer {
                 };
                 let encoded = reader.read_since(start);
                 if self.may_overtake_backlog(&input) {
-                    self.run_other(input, encoded);
+                    self.run_other(input, encoded, Turn::Come);
                 } else if held.len() < self.config.queue_bytes_max {
                     held.extend_from_slice(encoded);
                 } else {

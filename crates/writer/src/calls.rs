@@ -2,18 +2,18 @@
 //! copy of a request can run after its caller was told anything about it.
 
 use crate::Writer;
-use crate::budget::AccountId;
 use crate::reserve::BRIEF_CALL;
+use crate::shares::Kind;
+use crate::turns::{Payer, Turn};
 use std::hash::{DefaultHasher, Hasher};
 use std::mem;
-use std::time::Duration;
 use worldkeep_logic::{Context, Entry, Failure};
 use worldkeep_protocol::{Action, Origin};
 use worldkeep_schema::limits::{
     ARGUMENT_BYTES_MAX, KEPT_OUTCOME_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX,
 };
 use worldkeep_schema::{Access, CallId, Outcome, Principal, Refusal, RequestId, StreamId};
-use worldkeep_state::{CallInput, Cause, Status, write_kept};
+use worldkeep_state::{CallInput, Cause, Session, Status, write_kept};
 
 /// What every request says about its place in its stream.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -61,18 +61,14 @@ impl Writer {
             && stream.next_sequence() == ticket.request.sequence
             && ticket.request.sequence - ticket.acknowledged.max(stream.acknowledged())
                 <= REQUESTS_IN_FLIGHT_MAX;
-        let principal = Principal {
-            identity: session.owner,
-            admin: session.admin,
-        };
         in_turn.then(|| Sender {
-            principal,
+            principal: owner_of(session),
             kept_bytes: stream.kept_bytes(),
         })
     }
 
     #[inline]
-    pub(crate) fn request_call(&mut self, call: &CallInput<'_>, encoded: &[u8], since: Duration) {
+    pub(crate) fn request_call(&mut self, call: &CallInput<'_>, encoded: &[u8], turn: Turn) {
         let ticket = Ticket::new(
             call.stream,
             call.epoch,
@@ -81,35 +77,36 @@ impl Writer {
             call.mark,
         );
         let Some(sender) = self.sender_in_turn(ticket) else {
-            return self.keep_if_early(ticket, encoded);
+            return self.keep_if_early(ticket, encoded, turn);
         };
-        let Principal { identity, admin } = sender.principal;
-        if !admin && self.lead.budgets.is_ahead(identity) && self.lead.intake.may_defer() {
-            return self.lead.intake.defer(encoded);
+        let payer = payer_of(sender.principal, call.stream);
+        if !self.may_run(payer, turn) {
+            return self.set_aside(payer, encoded, turn);
         }
-        match self.admit(call, sender, since) {
-            Ok(account) => {
-                self.run_call(ticket, call, sender.principal);
-                let cost = self.stopwatch.lap();
-                self.costs.add(call.call, cost);
-                if let Some(account) = account {
-                    self.lead.budgets.charge(account, cost);
-                    if cost > BRIEF_CALL {
-                        let ran = self.stopwatch.cpu_time_within(cost);
-                        self.lead.budgets.charge_long(identity, call.call, ran);
-                    }
-                }
-            }
-            Err(refusal) => {
-                self.refuse(ticket, Some(call.call), refusal);
-                self.count_work();
+        if let Err(refusal) = self.admit(call, sender, turn) {
+            self.refuse(ticket, Some(call.call), refusal);
+            match turn {
+                Turn::Missed => self.count_work(Kind::Players),
+                Turn::Arrived(_) | Turn::Come => self.charge(payer),
+            };
+            return;
+        }
+        self.run_call(ticket, call, sender.principal);
+        let work = self.charge(payer);
+        self.costs.add(call.call, work.took);
+        if let Payer::Player(player) = payer {
+            self.lead.load.note_call(work.took, work.bytes);
+            self.lead.reserves.note_caller(self.ledger.now, player);
+            if work.took > BRIEF_CALL {
+                let ran = self.stopwatch.cpu_time_within(work.took);
+                (self.lead.reserves).draw(self.ledger.now, player, call.call, ran);
             }
         }
     }
 
-    pub(crate) fn request_other(&mut self, ticket: Ticket, action: Action, encoded: &[u8]) {
+    pub(crate) fn request_other(&mut self, ticket: Ticket, action: Action, encoded: &[u8], turn: Turn) {
         let Some(sender) = self.sender_in_turn(ticket) else {
-            return self.keep_if_early(ticket, encoded);
+            return self.keep_if_early(ticket, encoded, turn);
         };
         match action {
             Action::Call { .. } => unreachable!("calls are parsed apart"),
@@ -122,24 +119,24 @@ impl Writer {
                 self.begin_publish(ticket, sender.principal, publish, consent)
             }
         }
-        self.stopwatch.lap();
+        self.charge(payer_of(sender.principal, ticket.request.stream));
     }
 
     /// A request that is out of turn may be so only because the one before it waits here.
-    fn keep_if_early(&mut self, ticket: Ticket, encoded: &[u8]) {
-        if !self.park_behind_publish(ticket, encoded) {
-            self.lead.intake.defer_behind_others(encoded);
+    fn keep_if_early(&mut self, ticket: Ticket, encoded: &[u8], turn: Turn) {
+        let RequestId { stream, sequence } = ticket.request;
+        let early = (self.world().stream(stream)).filter(|it| sequence > it.next_sequence());
+        let Some(sender) = early.map(|stream| owner_of(stream.session())) else {
+            return;
+        };
+        let payer = payer_of(sender, stream);
+        if !self.park_behind_publish(ticket, encoded) && self.has_line(payer) {
+            self.set_aside(payer, encoded, turn);
         }
     }
 
-    /// Returns the account to charge. Administrators have none.
     #[inline]
-    fn admit(
-        &mut self,
-        call: &CallInput<'_>,
-        sender: Sender,
-        since: Duration,
-    ) -> Result<Option<AccountId>, Refusal> {
+    fn admit(&self, call: &CallInput<'_>, sender: Sender, turn: Turn) -> Result<(), Refusal> {
         let Principal { identity, admin } = sender.principal;
         check_size(call.arguments.len(), ARGUMENT_BYTES_MAX)?;
         match self.world().call(call.call).map(|call| call.access) {
@@ -152,12 +149,15 @@ impl Writer {
         if self.disk_full {
             return Err(Refusal::DiskFull);
         }
-        if sender.kept_bytes > KEPT_OUTCOME_BYTES_MAX {
+        if sender.kept_bytes > KEPT_OUTCOME_BYTES_MAX
+            || (!admin && (self.lead.reserves).refuses(self.ledger.now, identity, call.call))
+        {
             return Err(Refusal::OverBudget);
         }
-        (!admin)
-            .then(|| (self.lead.budgets).admit((identity, call.call), since, &self.config))
-            .transpose()
+        match turn {
+            Turn::Missed => Err(Refusal::Overloaded),
+            Turn::Arrived(_) | Turn::Come => Ok(()),
+        }
     }
 
     #[inline]
@@ -225,13 +225,6 @@ impl Writer {
         ));
     }
 
-    /// Puts the time since the last lap on the load clock, and on nobody's account.
-    pub(crate) fn count_work(&mut self) -> Duration {
-        let cost = self.stopwatch.lap();
-        self.lead.budgets.add_work(cost);
-        cost
-    }
-
     #[inline]
     pub(crate) fn context(&mut self, caller: Principal) -> Context {
         // SipHash, so that a player who learns one call's seed cannot work out the next.
@@ -245,6 +238,22 @@ impl Writer {
             seed: hasher.finish().to_le_bytes(),
             timer: None,
         }
+    }
+}
+
+#[inline]
+pub(crate) fn owner_of(session: &Session) -> Principal {
+    Principal {
+        identity: session.owner,
+        admin: session.admin,
+    }
+}
+
+#[inline]
+fn payer_of(sender: Principal, stream: StreamId) -> Payer {
+    match sender.admin {
+        true => Payer::Administrator(stream),
+        false => Payer::Player(sender.identity),
     }
 }
 

@@ -18,24 +18,17 @@ pub struct WriterConfig {
     pub run_ahead_bytes_max: usize,
     /// It also waits while a batch as old as this is not durable.
     pub run_ahead_max: Duration,
-    /// Inputs past this are dropped, and their nodes send them again.
+    /// Unread inputs past this are dropped, and their nodes send them again. Each kind of work may
+    /// have half as much set aside.
     pub queue_bytes_max: usize,
-    /// A call that has waited this long shows that the writer is contended.
-    pub contended_wait: Duration,
-    /// A call that has waited this long is refused if its caller uses more than the average.
-    pub overloaded_wait: Duration,
-    /// A call that has waited this long is refused, unless it is an administrator's.
+    /// A player's call that has waited this long for other work is refused.
     pub wait_max: Duration,
-    /// A limit for each identity that holds even when the writer is idle.
-    pub calls_per_second_max: Option<u32>,
     /// How long a session outlives its connection, or its node's last sign of life.
     pub grace: Duration,
     /// How long a stream and its outcomes outlive the session.
     pub retention: Duration,
     /// Streams that are in use or retained. Guests and large holders are refused new ones sooner.
     pub streams_max: usize,
-    /// Connect and disconnect hooks together.
-    pub hooks_per_second: u32,
 }
 
 impl Default for WriterConfig {
@@ -47,14 +40,10 @@ impl Default for WriterConfig {
             run_ahead_bytes_max: 64 * MIB,
             run_ahead_max: Duration::from_secs(1),
             queue_bytes_max: 96 * MIB,
-            contended_wait: Duration::from_millis(10),
-            overloaded_wait: Duration::from_millis(100),
-            wait_max: Duration::from_millis(250),
-            calls_per_second_max: None,
+            wait_max: Duration::from_millis(200),
             grace: Duration::from_secs(10),
             retention: Duration::from_secs(3600),
             streams_max: 4_000_000,
-            hooks_per_second: 20_000,
         }
     }
 }

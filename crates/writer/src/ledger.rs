@@ -24,6 +24,8 @@ pub(crate) struct Ledger {
     undo: Undo,
     ahead: VecDeque<Proposed>,
     ahead_bytes: usize,
+    /// The size of all batches that were ever closed.
+    closed_bytes: u64,
     spare_undos: Vec<Undo>,
 }
 
@@ -76,6 +78,7 @@ impl Ledger {
         }
         let batch = Bytes::copy_from_slice(&self.batch);
         self.batch.clear();
+        self.closed_bytes += batch.len() as u64;
         self.proposals.push_back(batch.clone());
         let undo = std::mem::replace(&mut self.undo, self.spare_undos.pop().unwrap_or_default());
         let proposed = Proposed {
@@ -85,6 +88,11 @@ impl Ledger {
         };
         self.ahead_bytes += proposed.size_bytes();
         self.ahead.push_back(proposed);
+    }
+
+    #[inline]
+    pub(crate) fn written_bytes(&self) -> u64 {
+        self.closed_bytes + self.batch.len() as u64
     }
 
     pub(crate) fn ahead_bytes(&self) -> usize {

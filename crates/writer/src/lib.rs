@@ -10,33 +10,40 @@
 mod admission;
 mod allowance;
 mod backlog;
-mod budget;
 mod calls;
 mod clock;
 mod config;
 mod foresight;
 mod intake;
 mod ledger;
+mod lines;
+mod load;
 mod modules;
 mod publish;
 mod reserve;
 mod runs;
 mod sessions;
+mod shares;
+mod shedding;
 mod stats;
 mod timer_errors;
 mod timers;
+mod turns;
 
 pub use config::WriterConfig;
 pub use stats::{CallCost, Stats};
 pub use timer_errors::TimerErrors;
 
 use backlog::Backlog;
-use budget::Budgets;
 use bytes::Bytes;
 use clock::Stopwatch;
-use foresight::{Coming, Foresight};
+use foresight::Foresight;
 use intake::{Intake, Waiting};
 use ledger::Ledger;
+use load::Load;
+use reserve::Reserves;
+use shedding::Shedding;
+use turns::Turns;
 use modules::{Compiled, Modules};
 use publish::Publishing;
 use runs::Runs;
@@ -47,12 +54,11 @@ use std::time::Duration;
 use timer_errors::Tallies;
 use timers::Round;
 use worldkeep_logic::{LogLine, Logic};
-use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader, Timestamp};
-use worldkeep_state::{Applied, CallInput, Cause, Input, Module, RecordError, World};
+use worldkeep_schema::{Clock, Moment, Timestamp};
+use worldkeep_state::{Applied, Cause, Module, RecordError, World};
 
-/// One poll works on inputs for about this long, or on this many, before it proposes what it has.
+/// One poll does work that costs about this much before it proposes what it has.
 const SLICE: Duration = Duration::from_micros(400);
-const SLICE_INPUTS_MAX: usize = 1024;
 
 #[derive(Debug)]
 pub enum Effect {
@@ -89,7 +95,10 @@ struct Lead {
     /// Whether the record that begins the term has been written.
     has_begun: bool,
     intake: Intake,
-    budgets: Budgets,
+    turns: Turns,
+    load: Load,
+    shedding: Shedding,
+    reserves: Reserves,
     foresight: Foresight,
     sessions: Sessions,
     backlog: Backlog,
@@ -98,7 +107,6 @@ struct Lead {
     round: Round,
     runs: Runs,
     publishing: Option<Publishing>,
-    owed_to_inputs: Duration,
     /// Whether the last poll found the log too far behind.
     stalled: bool,
     /// Set from a publish until the log has caught up. That wait is no sign of load.
@@ -151,7 +159,6 @@ impl Writer {
         self.term = Some(term);
         self.ledger.now = clock.now;
         self.lead = Lead {
-            budgets: Budgets::new(&self.config),
             sessions: Sessions::new(clock.now),
             ..Lead::default()
         };
@@ -176,7 +183,7 @@ impl Writer {
             self.stats.inputs_dropped += 1;
             return;
         }
-        let since = self.lead.budgets.load_clock();
+        let since = self.lead.load.clock();
         self.lead.intake.push_back(Waiting { inputs, since });
     }
 
@@ -214,6 +221,7 @@ impl Writer {
         if self.lead.stalled || matches!(self.modules.active(), Some(Compiled::Pending)) {
             return None;
         }
+        self.lead.load.end_stall();
         if !std::mem::replace(&mut self.lead.has_begun, true) {
             self.ledger.record(&Cause::Term(term));
         }
@@ -243,18 +251,16 @@ impl Writer {
     fn advance(&mut self, now: Moment) {
         let passed = now.since(self.ledger.now);
         self.ledger.now = self.ledger.now.max(now);
-        if self.lead.stalled {
-            if !self.lead.logging_publish {
-                self.lead.budgets.add_stall(passed);
-            }
-        } else if self
-            .modules
-            .active()
-            .is_none_or(|active| !matches!(active, Compiled::Pending))
-        {
-            self.lead.sessions.advance(passed);
+        let is_pending = matches!(self.modules.active(), Some(Compiled::Pending));
+        let lead = &mut self.lead;
+        if !lead.stalled && !is_pending {
+            lead.sessions.advance(passed);
         }
-        self.lead.budgets.advance(self.ledger.now);
+        let stalled = (lead.stalled && !lead.logging_publish).then_some(passed);
+        lead.load.advance(self.ledger.now, stalled.unwrap_or_default());
+        if !lead.load.is_crowded() {
+            lead.turns.fill(passed);
+        }
     }
 
     fn is_too_far_ahead(&self) -> bool {
@@ -281,7 +287,7 @@ impl Writer {
     }
 
     fn next_wake(&mut self) -> Option<Moment> {
-        if !self.lead.intake.is_empty() || self.is_firing_backlog() || self.publish_is_due() {
+        if self.inputs_wait() || self.is_firing_backlog() || self.publish_is_due() {
             return Some(self.ledger.now);
         }
         [
@@ -292,94 +298,5 @@ impl Writer {
         .into_iter()
         .flatten()
         .min()
-    }
-
-    /// While inputs wait, they get at least as much time as timers and paced hooks do.
-    fn take_turns(&mut self) {
-        if self.lead.intake.is_empty() || self.lead.owed_to_inputs.is_zero() {
-            self.fire_timers();
-            self.tend_sessions();
-            self.lead.owed_to_inputs = self.end_turn();
-        }
-        self.run_inputs();
-        let took = self.end_turn();
-        self.lead.owed_to_inputs = self.lead.owed_to_inputs.saturating_sub(took);
-        if self.lead.intake.is_empty() {
-            self.lead.owed_to_inputs = Duration::ZERO;
-        }
-    }
-
-    /// Returns how long the turn took, and starts timing the next.
-    fn end_turn(&mut self) -> Duration {
-        let took = self.stopwatch.restart();
-        self.stats.busy += took;
-        took
-    }
-
-    fn run_inputs(&mut self) {
-        if !self.lead.intake.is_empty() {
-            self.stopwatch.mark_cpu();
-        }
-        self.lead.intake.begin_slice();
-        self.lead.foresight.begin_slice();
-        let mut room = SLICE_INPUTS_MAX;
-        while room > 0
-            && let Some(Waiting { inputs, since }) = self.lead.intake.pop()
-        {
-            let mut reader = Reader::new(&inputs);
-            self.lead.foresight.begin_piece();
-            while room > 0 && !reader.is_empty() {
-                let coming = Coming {
-                    rest_of_piece: reader.rest(),
-                    intake: &self.lead.intake,
-                };
-                (self.lead.foresight).before_input(coming, &self.ledger.world, &self.lead.budgets);
-                if self.run_input(&mut reader, since).is_err() {
-                    self.stats.inputs_dropped += 1;
-                    reader = Reader::new(&[]);
-                    break;
-                }
-                room = if self.stopwatch.elapsed() < SLICE {
-                    room - 1
-                } else {
-                    0
-                };
-            }
-            self.lead.intake.end_piece(Waiting {
-                inputs: inputs.slice_ref(reader.rest()),
-                since,
-            });
-        }
-        self.lead.intake.end_slice();
-    }
-
-    #[inline]
-    fn run_input(&mut self, reader: &mut Reader<'_>, since: Duration) -> Result<(), DecodeError> {
-        self.carry_out_endings();
-        let start = reader.rest();
-        if let Some(call) = CallInput::read(reader)? {
-            self.request_call(&call, reader.read_since(start), since);
-            return Ok(());
-        }
-        *reader = Reader::new(start);
-        Input::decode(reader).map(|input| self.run_other(input, reader.read_since(start)))
-    }
-
-    fn run_other(&mut self, input: Input, encoded: &[u8]) {
-        match input {
-            Input::Request {
-                stream,
-                epoch,
-                sequence,
-                acknowledged,
-                mark,
-                action,
-            } => {
-                let ticket = calls::Ticket::new(stream, epoch, sequence, acknowledged, mark);
-                self.request_other(ticket, action, encoded);
-            }
-            Input::StepCost(cost) => self.lead.runs.hear_step_cost(cost),
-            input => self.session_input(input),
-        }
     }
 }

@@ -165,7 +165,7 @@ impl Writer {
             self.ledger.record(&Cause::Unstage);
         }
         if let Some(Publishing { parked, .. }) = self.lead.publishing.take() {
-            let since = self.lead.budgets.load_clock();
+            let since = self.lead.load.clock();
             self.lead.intake.push_front(Waiting {
                 inputs: parked.into(),
                 since,

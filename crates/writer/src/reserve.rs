@@ -5,15 +5,20 @@
 //! slowly. While that is overdrawn, only the calls that drew on it are refused.
 
 use crate::allowance::Allowance;
+use crate::load::WORK_MAX;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_schema::{CallId, Identity, Moment};
 
-pub(crate) const BRIEF_CALL: Duration = Duration::from_millis(2);
+pub(crate) const BRIEF_CALL: Duration = Duration::from_millis(5);
 /// More than any one call is charged, so that a single accident has no consequence.
-const RESERVE: Duration = Duration::from_millis(20);
+const RESERVE: Duration = Duration::from_millis(16);
 /// The reserve fills by one part in this many of the time.
-const SHARE: u32 = 400;
+const SHARE: u32 = 500;
+/// A call is charged in full if this many players have called lately, and not at all if two have.
+const CROWD: usize = 10;
+/// Callers are remembered for one or two of these.
+const CALLERS_PERIOD: Duration = Duration::from_secs(1);
 const DEBTS_KEPT_MIN: usize = 64;
 
 /// A debt lasts in proportion to the writer's time that made it, so there are about [`SHARE`] at most.
@@ -23,6 +28,10 @@ pub(crate) struct Reserves {
     tidy_at: usize,
     /// From then on, no reserve is overdrawn.
     overdrawn_until: Moment,
+    /// The players who have called in this period, until they are a crowd.
+    callers: Vec<Identity>,
+    callers_before: usize,
+    period_ends: Moment,
 }
 
 struct Debt {
@@ -47,8 +56,25 @@ impl Reserves {
         now < self.overdrawn_until && self.debts.get(&identity).is_some_and(bars)
     }
 
-    pub(crate) fn draw(&mut self, now: Moment, identity: Identity, call: CallId, cost: Duration) {
-        if cost <= BRIEF_CALL {
+    #[inline]
+    pub(crate) fn note_caller(&mut self, now: Moment, identity: Identity) {
+        if now >= self.period_ends {
+            let is_next_period = now < self.period_ends + CALLERS_PERIOD;
+            self.callers_before = self.callers.len() * usize::from(is_next_period);
+            self.callers.clear();
+            self.period_ends = now + CALLERS_PERIOD;
+        }
+        if self.callers.len() < CROWD && !self.callers.contains(&identity) {
+            self.callers.push(identity);
+        }
+    }
+
+    #[cold]
+    pub(crate) fn draw(&mut self, now: Moment, identity: Identity, call: CallId, took: Duration) {
+        let crowd = (self.callers.len().max(self.callers_before)).saturating_sub(2);
+        let beyond = took.min(WORK_MAX).saturating_sub(BRIEF_CALL);
+        let cost = beyond * crowd as u32 / (CROWD as u32 - 2);
+        if cost.is_zero() {
             return;
         }
         if self.debts.len() >= self.tidy_at {
@@ -62,7 +88,7 @@ impl Reserves {
         if !debt.calls.contains(&call) {
             debt.calls.push(call);
         }
-        debt.reserve.spend(now, cost - BRIEF_CALL);
+        debt.reserve.spend(now, cost);
         self.overdrawn_until = self.overdrawn_until.max(debt.reserve.overdrawn_until());
     }
 }

@@ -5,6 +5,7 @@
 
 use crate::allowance::Allowance;
 use crate::calls::{Sender, Ticket, request_cause};
+use crate::shares::Kind;
 use crate::timers::{FAILURE_PAUSE, SLEEP_MAX, SLICE_TIMERS_MAX};
 use crate::{SLICE, Writer};
 use std::time::Duration;
@@ -57,9 +58,7 @@ impl Writer {
         if self.world().run_count() == 0 || !self.can_fire_timers() {
             return;
         }
-        let timers_wait =
-            (self.world().next_timer_due()).is_some_and(|due| due <= self.ledger.time);
-        let others_wait = timers_wait || !self.lead.intake.is_empty();
+        let others_wait = self.timers_are_due() || self.inputs_wait();
         let mut allowed_at = self.lead.runs.steps.overdrawn_until();
         if others_wait {
             allowed_at = allowed_at + STEP_WAIT_MAX;
@@ -75,8 +74,8 @@ impl Writer {
         {
             let call = run.timer.call;
             self.take_step(run);
-            let cost = self.count_work();
-            self.costs.add(call, cost);
+            let work = self.count_work(Kind::Timers);
+            self.costs.add(call, work.took);
             steps += 1;
         }
         let took = self.end_turn().min(limits::CALL.time);

@@ -8,8 +8,10 @@ mod endings;
 mod hooks;
 
 use crate::admission::{admit_stream, is_newcomer};
-use crate::{SLICE, Writer};
-use std::collections::{BTreeMap, VecDeque};
+use crate::Writer;
+use crate::shares::Kind;
+use crate::turns::{Payer, Turn};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Moment, Principal, StreamId};
@@ -21,8 +23,6 @@ const SWEEP_SLICE_STREAMS: u32 = 1024;
 const SWEEP_SLICE_PERIOD: Duration = Duration::from_millis(1);
 /// A longer gap between polls means that the writer could not hear the nodes.
 const LEASE_STEP_MAX: Duration = Duration::from_secs(1);
-const HOOK_BURST: u32 = 500;
-const PACED_MAX: usize = 1 << 18;
 
 #[derive(Default)]
 pub(crate) struct Sessions {
@@ -31,11 +31,6 @@ pub(crate) struct Sessions {
     lease_clock: Duration,
     /// When each node was last heard, on the lease clock. Others count as heard at its start.
     leases: BTreeMap<u64, Duration>,
-    /// Inputs that need a hook and wait for their turn. Newcomers' are in the second queue, so
-    /// that a flood of them keeps nobody else waiting.
-    paced: [VecDeque<Input>; 2],
-    /// When the hooks so far would have ended, had they been evenly spaced.
-    hooks_paid_until: Moment,
     sweep_position: u32,
     sweep_due: Moment,
 }
@@ -56,10 +51,6 @@ impl Sessions {
         self.lease_clock += passed.min(LEASE_STEP_MAX);
     }
 
-    fn next_paced(&mut self) -> Option<Input> {
-        self.paced.iter_mut().find_map(VecDeque::pop_front)
-    }
-
     fn renew(&mut self, node_boot: u64) {
         self.leases.insert(node_boot, self.lease_clock);
     }
@@ -70,77 +61,49 @@ impl Sessions {
 }
 
 impl Writer {
-    pub(crate) fn session_input(&mut self, input: Input) {
+    pub(crate) fn session_input(&mut self, input: &Input, encoded: &[u8], turn: Turn) {
         if let Input::Alive { node_boot }
         | Input::Open {
             attachment: Attachment { node_boot, .. },
             ..
-        } = input
+        } = *input
         {
             self.lead.sessions.renew(node_boot);
         }
-        let rank = usize::from(self.is_for_newcomer(&input));
-        let ahead = &self.lead.sessions.paced[..=rank];
-        let may_hook = ahead.iter().all(VecDeque::is_empty) && self.may_hook();
-        if self.try_session_input(&input, may_hook).is_err() {
-            let queue = &mut self.lead.sessions.paced[rank];
-            match queue.len() < PACED_MAX {
-                true => queue.push_back(input),
-                false => self.stats.inputs_dropped += 1,
-            }
+        let payer = self.payer_of_hook(input);
+        let may_hook = payer.is_some_and(|payer| self.may_run(payer, turn));
+        match (self.try_session_input(input, may_hook), payer) {
+            (Err(NotYet), Some(payer)) => self.set_aside(payer, encoded, turn),
+            (Ok(()), Some(payer)) if may_hook => _ = self.charge(payer),
+            _ => _ = self.count_work(Kind::Players),
         }
     }
 
-    fn is_for_newcomer(&self, input: &Input) -> bool {
-        let identity = match *input {
-            Input::Open { identity, .. } => Some(identity),
-            Input::Detach { stream, .. } => self.world().stream(stream).map(Stream::owner),
-            _ => None,
+    fn payer_of_hook(&self, input: &Input) -> Option<Payer> {
+        let session = |stream| self.world().stream(stream).map(Stream::session);
+        let player = match *input {
+            Input::Open {
+                identity, stream, ..
+            } => match stream.and_then(session).map(|session| session.status) {
+                Some(Status::Attached | Status::Lingering(_)) => {
+                    return Some(Payer::Recheck(identity));
+                }
+                Some(Status::Ended(_)) | None => identity,
+            },
+            Input::Detach { stream, .. } => session(stream)?.owner,
+            _ => return None,
         };
-        identity.is_some_and(|identity| is_newcomer(identity, self.ledger.time))
+        let is_known = !is_newcomer(player, self.ledger.time);
+        Some(Payer::Login(is_known.then_some(player)))
     }
 
-    pub(crate) fn tend_sessions(&mut self) {
-        if self.ledger.now >= self.lead.sessions.sweep_due {
-            self.sweep();
-        }
-        while self.may_hook()
-            && let Some(input) = self.lead.sessions.next_paced()
-        {
-            assert!(
-                self.try_session_input(&input, true).is_ok(),
-                "a hook may run"
-            );
-            if self.hooks_had_their_share() {
-                break;
-            }
-        }
+    pub(crate) fn sweep_is_due(&self) -> bool {
+        self.next_sessions_wake()
+            .is_some_and(|due| due <= self.ledger.now)
     }
 
     pub(crate) fn next_sessions_wake(&self) -> Option<Moment> {
-        let sessions = &self.lead.sessions;
-        let sweep = (self.world().stream_count() > 0).then_some(sessions.sweep_due);
-        let wait = if self.may_hook() {
-            Duration::ZERO
-        } else {
-            SWEEP_SLICE_PERIOD
-        };
-        let is_waiting = sessions.paced.iter().any(|queue| !queue.is_empty());
-        let paced = is_waiting.then(|| self.ledger.now + wait);
-        sweep.into_iter().chain(paced).min()
-    }
-
-    fn hook_spacing(&self) -> Duration {
-        Duration::from_secs(1) / self.config.hooks_per_second.max(1)
-    }
-
-    fn may_hook(&self) -> bool {
-        self.lead.sessions.hooks_paid_until.since(self.ledger.now)
-            <= self.hook_spacing() * HOOK_BURST
-    }
-
-    fn hooks_had_their_share(&self) -> bool {
-        self.stopwatch.elapsed() >= SLICE * 3 / 4
+        (self.world().stream_count() > 0).then_some(self.lead.sessions.sweep_due)
     }
 
     fn try_session_input(&mut self, input: &Input, may_hook: bool) -> Result<(), NotYet> {
@@ -272,7 +235,7 @@ impl Writer {
         })
     }
 
-    fn sweep(&mut self) {
+    pub(crate) fn sweep(&mut self) {
         let (now, start) = (self.ledger.now, self.lead.sessions.sweep_position);
         let end = self
             .world()
@@ -289,14 +252,16 @@ impl Writer {
             // The disconnect hook may be what a held world is being mended for.
             let expired =
                 self.has_expired(&session) && !(session.keeps_online() && self.world().is_held());
-            if expired && (self.expire(session).is_err() || self.hooks_had_their_share()) {
-                // A stream that must wait for its hook is looked at again.
-                let sessions = &mut self.lead.sessions;
-                (sessions.sweep_position, sessions.sweep_due) =
-                    (position, now + SWEEP_SLICE_PERIOD);
-                return;
+            if expired {
+                self.expire(session);
+                self.count_work(Kind::Logins);
+                if self.slice_is_spent() {
+                    self.lead.sessions.sweep_position = position + 1;
+                    return;
+                }
             }
         }
+        self.count_work(Kind::Logins);
         let finished = end == self.world().stream_positions();
         let (sessions, grace) = (&mut self.lead.sessions, self.config.grace);
         sessions.sweep_position = if finished { 0 } else { end };
@@ -328,12 +293,12 @@ impl Writer {
         }
     }
 
-    fn expire(&mut self, session: Session) -> Result<(), NotYet> {
+    fn expire(&mut self, session: Session) {
         if let Status::Ended(_) = session.status {
-            self.ledger.record(&Cause::Forget(session.stream));
-            return Ok(());
+            return self.ledger.record(&Cause::Forget(session.stream));
         }
         let status = Status::Ended(self.ledger.time);
-        self.change_session(Session { status, ..session }, self.may_hook())
+        let ended = self.change_session(Session { status, ..session }, true);
+        assert!(ended.is_ok(), "a hook may run");
     }
 }

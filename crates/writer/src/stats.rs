@@ -49,11 +49,9 @@ impl Costs {
 
 impl Writer {
     pub fn stats(&self) -> Stats {
-        let (queued_bytes, ahead_bytes) =
-            (self.lead.intake.size_bytes(), self.ledger.ahead_bytes());
         Stats {
-            queued_bytes,
-            ahead_bytes,
+            queued_bytes: self.lead.intake.size_bytes() + self.lead.turns.size_bytes(),
+            ahead_bytes: self.ledger.ahead_bytes(),
             logic_failed: matches!(self.modules.active(), Some(Compiled::Failed(_))),
             ..self.stats
         }

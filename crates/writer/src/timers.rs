@@ -5,7 +5,8 @@
 //! timer skips to its first tick that is at least [`FAILURE_PAUSE`] away, and any other is left to
 //! [`runs`](crate::runs), as is a job's pass.
 
-use crate::{SLICE, Writer};
+use crate::Writer;
+use crate::shares::Kind;
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_logic::{Entry, Failure, Firing, TimerId};
@@ -44,7 +45,11 @@ impl Writer {
         !self.disk_full && self.modules.logic().is_some() && !self.world().is_held()
     }
 
-    /// Takes at most half a slice, plus one firing.
+    pub(crate) fn timers_are_due(&mut self) -> bool {
+        let next = self.world().next_timer_due();
+        next.is_some_and(|due| due <= self.ledger.time) && self.can_fire_timers()
+    }
+
     pub(crate) fn fire_timers(&mut self) {
         for _ in 0..SLICE_TIMERS_MAX {
             let Some(timer) = self.next_timer() else {
@@ -52,9 +57,9 @@ impl Writer {
             };
             let call = timer.call;
             self.fire(timer);
-            let cost = self.count_work();
-            self.costs.add(call, cost);
-            if self.stopwatch.elapsed() >= SLICE / 2 {
+            let work = self.count_work(Kind::Timers);
+            self.costs.add(call, work.took);
+            if self.slice_is_spent() {
                 return;
             }
         }

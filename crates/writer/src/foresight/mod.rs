@@ -7,7 +7,6 @@
 mod arguments;
 mod trails;
 
-use crate::budget::Budgets;
 use crate::intake::Intake;
 use arguments::KeyArguments;
 use trails::Trails;
@@ -85,15 +84,15 @@ impl Foresight {
     }
 
     #[inline]
-    pub(crate) fn before_input(&mut self, coming: Coming<'_>, world: &World, budgets: &Budgets) {
+    pub(crate) fn before_input(&mut self, coming: Coming<'_>, world: &World) {
         if self.inputs_ahead == 0 {
             self.unscanned = Some(Place {
                 piece: 0,
                 bytes_left: coming.rest_of_piece.len(),
             });
-            (0..STEPS).for_each(|_| self.step(coming, world, budgets));
+            (0..STEPS).for_each(|_| self.step(coming, world));
         } else if self.inputs_until_step == 0 {
-            self.step(coming, world, budgets);
+            self.step(coming, world);
         }
         self.inputs_ahead = self.inputs_ahead.saturating_sub(1);
         self.inputs_until_step -= 1;
@@ -113,14 +112,11 @@ impl Foresight {
         });
     }
 
-    fn step(&mut self, coming: Coming<'_>, world: &World, budgets: &Budgets) {
+    fn step(&mut self, coming: Coming<'_>, world: &World) {
         self.inputs_until_step = CALLS_PER_STEP;
         self.prefetcher.advance(
             world,
-            |stream, burst| {
-                self.trails.want_rows(stream.session().stream, world, burst);
-                burst.add(budgets.account_line(stream.owner()));
-            },
+            |stream, burst| self.trails.want_rows(stream.session().stream, world, burst),
             |_, _, ()| {},
         );
         while self.inputs_ahead < (STEPS + 1) * CALLS_PER_STEP

@@ -1,6 +1,7 @@
 //! Ends the sessions that game logic has asked to end.
 
 use crate::Writer;
+use crate::shares::Kind;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::StreamId;
 use worldkeep_state::{Cause, Ending, Session, Status};
@@ -32,6 +33,7 @@ impl Writer {
             let status = Status::Ended(self.ledger.time);
             let ended = self.change_session(Session { status, ..session }, true);
             assert!(ended.is_ok(), "a hook may run");
+            self.count_work(Kind::Logins);
         }
     }
 }

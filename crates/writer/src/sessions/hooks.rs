@@ -9,11 +9,11 @@
 
 use super::NotYet;
 use crate::Writer;
-use crate::calls::shortened;
+use crate::calls::{owner_of, shortened};
 use crate::modules::Compiled;
 use worldkeep_logic::{Entry, Failure, Hook};
 use worldkeep_protocol::CloseReason;
-use worldkeep_schema::{Codec, Principal};
+use worldkeep_schema::Codec;
 use worldkeep_state::{Cause, Session, Status};
 
 /// The logic that a change of session calls for.
@@ -47,12 +47,10 @@ impl Writer {
         let logic = self.modules.logic();
         match needed.filter(|needed| logic.is_some_and(|logic| logic.has_hook(needed.hook()))) {
             None => self.ledger.record(&Cause::Session(session)),
-            // It commits nothing, so it is as cheap as a call and need not be paced.
+            Some(_) if !may_hook => return Err(NotYet),
             Some(Needed::Check) => self.check_and_open(session),
-            Some(Needed::Run(hook)) if may_hook => self.run_hook(hook, session),
-            Some(Needed::Run(_)) => return Err(NotYet),
+            Some(Needed::Run(hook)) => self.run_hook(hook, session),
         }
-        self.count_work();
         Ok(())
     }
 
@@ -93,8 +91,6 @@ impl Writer {
     }
 
     fn run_hook(&mut self, hook: Hook, session: Session) {
-        let paid_until = self.lead.sessions.hooks_paid_until.max(self.ledger.now);
-        self.lead.sessions.hooks_paid_until = paid_until + self.hook_spacing();
         self.stats.hooks_run += 1;
         let context = self.context(owner_of(&session));
         let logic = self.modules.logic().expect("logic that has the hook");
@@ -157,12 +153,5 @@ impl Writer {
         let reason = CloseReason::Denied(shortened(reason));
         self.ledger
             .record(&Cause::OpenRefused(session.attachment, reason));
-    }
-}
-
-fn owner_of(session: &Session) -> Principal {
-    Principal {
-        identity: session.owner,
-        admin: session.admin,
     }
 }

@@ -1,4 +1,4 @@
-use crate::rig::{ADMIN, Client, Rig, identity};
+use crate::rig::{ADMIN, Client, HOOK_TIME, Rig, identity, millis};
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Identity, Outcome};
@@ -102,24 +102,22 @@ fn the_last_quarter_is_for_those_who_hold_few_streams() {
 }
 
 #[test]
-fn hooks_of_new_guests_wait_for_everyone_elses() {
-    let (mut rig, _) = Rig::with_config(WriterConfig {
-        hooks_per_second: 100,
-        ..WriterConfig::default()
-    });
+fn hooks_of_new_guests_share_one_account() {
+    let (mut rig, _) = Rig::new();
+    HOOK_TIME.set(millis(1));
     let veteran = guest_as_of_now(&rig, 1);
     rig.pass(DAY);
-    let newcomers = Vec::from_iter((1000..4000).map(|number| guest_as_of_now(&rig, number)));
+    let newcomers = Vec::from_iter((1000..2000).map(|number| guest_as_of_now(&rig, number)));
     for &who in newcomers.iter().chain(&[veteran, identity(2)]) {
         let open = open_input(&mut rig, who, true);
         rig.send(&open);
     }
-    rig.run_seconds(1);
+    rig.work_for(millis(20));
     let online = |who| rig.committed.presences(who);
     assert_eq!(
         [veteran, identity(2), newcomers[700]].map(online),
         [1, 1, 0]
     );
-    rig.run_seconds(2);
+    rig.settle();
     assert_eq!(rig.committed.presences(newcomers[700]), 1);
 }

@@ -1,7 +1,7 @@
 //! Three versions of a small game that writes down what happens to it.
 
 pub mod first {
-    use crate::rig::spend;
+    use crate::rig::{HOOK_TIME, spend};
     use worldkeep_module::prelude::*;
 
     #[table(public)]
@@ -83,6 +83,7 @@ pub mod first {
     }
 
     fn connect(cx: &Context) -> Result<()> {
+        spend(HOOK_TIME.get());
         write_down(
             cx,
             format!("hello {} {}", cx.caller().0[0], cx.is_online(cx.caller())),
@@ -92,6 +93,7 @@ pub mod first {
     }
 
     fn disconnect(cx: &Context) -> Result<()> {
+        spend(HOOK_TIME.get());
         write_down(
             cx,
             format!("bye {} {}", cx.caller().0[0], cx.is_online(cx.caller())),

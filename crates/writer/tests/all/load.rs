@@ -1,11 +1,12 @@
-//! Budgets and overload. All times are simulated: a call costs what it says.
+//! Shares and overload. All times are simulated: a call costs what it says.
 
 use crate::games::first;
-use crate::rig::{Client, Rig, millis, publish};
+use crate::rig::{ADMIN, Client, HOOK_TIME, NODE, Rig, millis, publish};
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_protocol::Action;
 use worldkeep_schema::{Moment, Outcome, Refusal, RequestId};
+use worldkeep_state::Input;
 use worldkeep_writer::WriterConfig;
 
 /// A client that calls at a steady rate, with at most 40 calls in flight.
@@ -102,7 +103,7 @@ fn a_heavy_client_is_not_refused_while_there_is_room() {
 }
 
 #[test]
-fn a_hog_is_refused_and_the_others_are_served() {
+fn a_hog_is_held_back_and_the_others_are_served() {
     // Its share of the time limits the first hog, and the reserve the second. Either may hold up
     // the others for a little over three of its calls.
     for (cost_micros, wait_max, committed_min) in [(1_500, millis(5), 301), (15_000, millis(50), 3)]
@@ -115,7 +116,9 @@ fn a_hog_is_refused_and_the_others_are_served() {
         assert!(others.iter().all(|caller| caller.refusals.is_empty()));
         let wait = wait_at_percentile(others, 99);
         assert!(wait <= wait_max, "{wait:?}");
-        assert!(hog.refusals.contains(&Refusal::OverBudget));
+        let is_long = cost_micros > 5_000;
+        assert_eq!(hog.refusals.contains(&Refusal::OverBudget), is_long);
+        assert_eq!(hog.refusals.is_empty(), !is_long);
         assert!(hog.committed >= committed_min, "{}", hog.committed);
     }
 }
@@ -127,7 +130,8 @@ fn overload_falls_on_the_heavier_callers_and_ends_with_the_load() {
     let light = (101..121).map(|player| Caller::new(rig.open(player, false), 500, 2));
     callers.extend(light.collect::<Vec<_>>());
     play(&mut rig, &mut callers, 5);
-    assert!(wait_at_percentile(&callers, 100) <= millis(260));
+    let longest = wait_at_percentile(&callers, 100);
+    assert!(longest <= millis(260), "{longest:?}");
     assert!(
         callers.iter().map(|caller| caller.committed).sum::<usize>() > 9500,
         "the writer stays busy"
@@ -175,17 +179,6 @@ fn a_timer_that_is_always_due_leaves_calls_their_half() {
 }
 
 #[test]
-fn a_fixed_rate_limit_holds_even_when_idle() {
-    let (mut rig, _) = Rig::with_config(WriterConfig {
-        calls_per_second_max: Some(10),
-        ..WriterConfig::default()
-    });
-    let mut callers = players(&mut rig, 1, 1, 100);
-    play(&mut rig, &mut callers, 2);
-    assert_eq!(callers[0].committed, 20);
-}
-
-#[test]
 fn a_stalled_log_bounds_the_run_ahead_and_the_queue() {
     let config = WriterConfig {
         run_ahead_bytes_max: 2000,
@@ -213,14 +206,7 @@ fn a_stalled_log_bounds_the_run_ahead_and_the_queue() {
     requests
         .iter()
         .for_each(|(_, input)| rig.send_and_settle(input));
-    let refused = |(request, _): &&(RequestId, _)| {
-        rig.outcomes[request] == Outcome::Refused(Refusal::Overloaded)
-    };
-    let stale = requests.iter().filter(refused).count();
-    assert!(
-        stale > 10 && rig.notes().len() == 90 - stale,
-        "calls that waited out the stall are refused"
-    );
+    assert_eq!(rig.notes().len(), 90, "a standstill gets no call refused");
 }
 
 #[test]
@@ -278,19 +264,13 @@ fn crowd_and(rig: &mut Rig, cost_micros: u64, per_second: u32) -> Vec<Caller> {
 
 #[test]
 fn long_calls_stay_out_of_the_others_99th_percentile() {
-    for (cost_micros, per_second) in [
-        (22_000, 2000),
-        (15_000, 2000),
-        (22_000, 1),
-        (8_000, 10),
-        (4_500, 50),
-    ] {
+    for (cost_micros, per_second) in [(22_000, 2000), (15_000, 2000), (22_000, 1), (8_000, 10)] {
         let (mut rig, _) = Rig::new();
         let mut callers = crowd_and(&mut rig, cost_micros, per_second);
         play_for_half_a_minute(&mut rig, &mut callers);
         let (hog, others) = callers.split_last().unwrap();
-        let held = Duration::from_micros(cost_micros) * hog.committed as u32;
-        assert!((millis(90)..millis(180)).contains(&held), "{held:?}");
+        let held = Duration::from_micros(cost_micros - 5_000) * hog.committed as u32;
+        assert!((millis(70)..millis(110)).contains(&held), "{held:?}");
         assert!(!hog.refusals.is_empty());
         assert!(hog.refusals.iter().all(|why| *why == Refusal::OverBudget));
         assert!(others.iter().all(|caller| caller.refusals.is_empty()));
@@ -300,17 +280,19 @@ fn long_calls_stay_out_of_the_others_99th_percentile() {
 
 #[test]
 fn a_queue_of_brief_calls_delays_the_others_by_one_of_them() {
-    let (mut rig, _) = Rig::new();
-    let mut callers = crowd_and(&mut rig, 1_900, 20_000);
-    play(&mut rig, &mut callers, 5);
-    let wait = wait_at_percentile(&callers[..50], 99);
-    assert!(wait <= millis(4), "{wait:?}");
+    for (cost_micros, per_second, wait_max) in [(1_900, 20_000, 4), (4_500, 50, 5)] {
+        let (mut rig, _) = Rig::new();
+        let mut callers = crowd_and(&mut rig, cost_micros, per_second);
+        play(&mut rig, &mut callers, 5);
+        let wait = wait_at_percentile(&callers[..50], 99);
+        assert!(wait <= millis(wait_max), "{wait:?}");
+    }
 }
 
 #[test]
-fn deferred_calls_all_run_in_order_even_if_the_others_never_let_up() {
+fn calls_that_were_set_aside_all_run_in_order_even_if_the_others_never_let_up() {
     let (mut rig, _) = Rig::new();
-    let mut others = players(&mut rig, 20, 500, 1000);
+    let mut others = players(&mut rig, 3, 500, 7000);
     let mut heavy = rig.open(100, false);
     let mut actions = vec![rig.call("work", 1_500u64); 6];
     actions.extend([Action::Refuse(Refusal::Cancelled), rig.say("last")]);
@@ -326,7 +308,7 @@ fn deferred_calls_all_run_in_order_even_if_the_others_never_let_up() {
 
 #[test]
 fn calls_that_take_a_few_milliseconds_now_and_then_are_not_refused() {
-    for (cost_micros, per_second) in [(3_000, 2), (4_000, 1), (2_000, 40)] {
+    for (cost_micros, per_second) in [(3_000, 2), (5_000, 2), (6_000, 2), (2_000, 40)] {
         let (mut rig, _) = Rig::new();
         let mut callers = crowd_and(&mut rig, cost_micros, per_second);
         play_for_half_a_minute(&mut rig, &mut callers);
@@ -352,9 +334,17 @@ fn long_calls_are_free_while_nobody_else_calls() {
 }
 
 #[test]
+fn long_calls_cost_little_while_few_others_call() {
+    let (mut rig, _) = Rig::new();
+    let mut callers = players(&mut rig, 2, 18_000, 2);
+    play_for_half_a_minute(&mut rig, &mut callers);
+    assert!(callers.iter().all(|caller| caller.refusals.is_empty()));
+}
+
+#[test]
 fn an_overdrawn_player_loses_only_the_long_call_and_only_for_a_while() {
     let (mut rig, _) = Rig::new();
-    let mut others = players(&mut rig, 5, 10, 10);
+    let mut others = players(&mut rig, 10, 10, 10);
     let (mut first, mut second) = (rig.open(100, false), rig.open(100, false));
     let (long, brief) = (rig.call("work", 500_000u64), rig.say("hello"));
     let mut is_refused_after = |seconds, client: &mut Client, action: &Action| {
@@ -385,4 +375,87 @@ fn one_pause_does_not_cost_a_player_its_place() {
         });
         assert!(first < second);
     }
+}
+
+#[test]
+fn a_burst_of_calls_on_an_idle_writer_is_not_refused() {
+    let (mut rig, _) = Rig::new();
+    let mut callers = crowd_and(&mut rig, 0, 1);
+    let burst = [(); 90].map(|()| rig.start(&mut callers[50].client, rig.call("work", 5_000u64)));
+    play(&mut rig, &mut callers[..50], 1);
+    assert!(burst.iter().all(|request| matches!(rig.outcomes[request], Outcome::Committed { .. })));
+}
+
+fn send_logins(rig: &mut Rig, presence: bool) -> usize {
+    let players = Vec::from_iter((1000..4000).filter(|player| player % 256 != 13));
+    for &player in &players {
+        let open = rig.open_input(player, presence, None);
+        rig.send(&open);
+    }
+    players.len()
+}
+
+#[test]
+fn a_wave_of_logins_or_logouts_leaves_players_their_share() {
+    // Without presence, the connect hook runs as a check.
+    for presence in [true, false] {
+        let (mut rig, _) = Rig::new();
+        let mut callers = players(&mut rig, 50, 500, 20);
+        let before = rig.committed.stream_count();
+        HOOK_TIME.set(Duration::from_micros(250));
+        let wave = send_logins(&mut rig, presence);
+        play(&mut rig, &mut callers, 2);
+        assert_eq!(rig.committed.stream_count(), before + wave);
+        for stream in before..before + wave {
+            let stream = rig.committed.stream_at(stream as u32).unwrap().session().stream;
+            let (epoch, clean) = (1, true);
+            rig.send(&Input::Detach { stream, epoch, clean });
+        }
+        play(&mut rig, &mut callers, 2);
+        assert_eq!(rig.committed.online_count(), 0);
+        assert!(callers.iter().all(|caller| caller.refusals.is_empty()));
+        assert!(wait_at_percentile(&callers, 100) <= millis(30));
+    }
+}
+
+#[test]
+fn a_timer_that_is_always_due_lets_players_in_and_out() {
+    let (mut rig, mut admin) = Rig::new();
+    HOOK_TIME.set(Duration::from_micros(50));
+    rig.start(&mut admin, rig.call("work_forever", 5000u64));
+    let wave = send_logins(&mut rig, true);
+    rig.work_for(millis(500));
+    assert_eq!(rig.committed.online_count(), wave);
+    rig.work_for(millis(11_500));
+    assert_eq!(rig.committed.online_count(), 0);
+}
+
+#[test]
+fn an_import_holds_up_no_lease_no_player_and_no_other_command() {
+    let (mut rig, mut admin) = Rig::new();
+    rig.open(100, true);
+    let mut callers = players(&mut rig, 10, 10, 10);
+    for mut importer in [(); 15].map(|()| rig.open(ADMIN, false)) {
+        (0..90).for_each(|_| _ = rig.start(&mut importer, rig.call("work", 11_000u64)));
+    }
+    for _ in 0..14 {
+        rig.send(&Input::Alive { node_boot: NODE });
+        let command = rig.start(&mut admin, rig.say("meanwhile"));
+        play(&mut rig, &mut callers, 1);
+        assert!(rig.outcomes.contains_key(&command));
+    }
+    assert_eq!(rig.committed.online_count(), 1);
+    assert!(wait_at_percentile(&callers, 99) <= millis(25));
+}
+
+#[test]
+fn a_wave_of_logins_does_not_hold_up_the_check_of_an_open_session() {
+    let (mut rig, _) = Rig::new();
+    HOOK_TIME.set(millis(1));
+    let client = rig.open(1, false);
+    send_logins(&mut rig, true);
+    let check = rig.open_input(1, false, Some(client.stream));
+    rig.send(&check);
+    rig.work_for(millis(10));
+    assert_eq!(rig.committed.stream(client.stream).unwrap().epoch(), 2);
 }

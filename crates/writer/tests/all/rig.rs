@@ -18,6 +18,10 @@ pub const ADMIN: u16 = 255;
 
 thread_local!(static SPENT: Cell<Duration> = const { Cell::new(Duration::ZERO) });
 thread_local!(static STARVED: Cell<Duration> = const { Cell::new(Duration::ZERO) });
+thread_local! {
+    /// What the first game's hooks take.
+    pub static HOOK_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
 
 /// Time passes in a poll only when the game says so.
 pub fn spend(time: Duration) {
@@ -253,6 +257,12 @@ impl Rig {
             }
             self.settle();
         }
+    }
+
+    /// Polls without a rest.
+    pub fn work_for(&mut self, time: Duration) {
+        let end = self.clock.now + time;
+        while self.clock.now < end && self.poll() {}
     }
 
     pub fn run_seconds(&mut self, seconds: u64) {

@@ -2,7 +2,6 @@ use crate::rig::{Rig, identity, millis};
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
 use worldkeep_state::Receipt;
-use worldkeep_writer::WriterConfig;
 
 #[test]
 fn hooks_run_for_an_identitys_first_and_last_session() {
@@ -109,33 +108,6 @@ fn outcomes_outlive_the_session_by_an_hour_and_the_id_is_never_reused() {
         Some(CloseReason::StreamGone)
     );
     assert!(rig.open(1, false).stream > client.stream);
-}
-
-#[test]
-fn a_storm_of_logins_and_logouts_is_paced_while_calls_go_on() {
-    let config = WriterConfig {
-        hooks_per_second: 1000,
-        ..WriterConfig::default()
-    };
-    let (mut rig, mut admin) = Rig::with_config(config);
-    for player in (1000..4000).filter(|player| player % 256 != 13) {
-        let open = rig.open_input(player, true, None);
-        rig.send(&open);
-    }
-    rig.ask(&mut admin, rig.say("not held up"));
-    assert_eq!(rig.committed.online_count(), 501);
-    rig.run_seconds(1);
-    assert_eq!(rig.committed.online_count(), 1501);
-    rig.run_seconds(2);
-    assert_eq!(rig.committed.online_count(), 2988);
-    rig.node_lives = false;
-    rig.run_seconds(11);
-    assert!((1..2988).contains(&rig.committed.online_count()));
-    rig.run_seconds(4);
-    assert_eq!(
-        (rig.committed.online_count(), rig.primary.stats().hooks_run),
-        (0, 2 * 2988)
-    );
 }
 
 #[test]

@@ -1,0 +1,220 @@
+//! Inputs that were set aside, in one line for each sender, and the accounts that say whose turn it is.
+//!
+//! A sender's account is an [`Allowance`] of the writer's time. Of those who wait, the one whose
+//! allowance is fullest goes next. An allowance that is full is forgotten, so accounts are exact
+//! and still few.
+
+use crate::allowance::Allowance;
+use crate::shares::{SHARE_CLOCK_SCALE, account};
+use hashbrown::HashMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::Hash;
+use std::time::Duration;
+use worldkeep_schema::Moment;
+
+/// While the writer has room, every account fills by one part in this many of the time.
+const SHARE_WITH_ROOM: u32 = 10;
+/// Whoever uses less than the others can fall behind them by an equal share of this time,
+const MEMORY: Duration = Duration::from_secs(16);
+/// and by this much at most.
+const LAG_MAX: Duration = Duration::from_millis(25);
+const ACCOUNTS_KEPT_MIN: usize = 256;
+
+pub(crate) struct Lines<K> {
+    accounts: HashMap<K, Account>,
+    tidy_at: usize,
+    /// What the allowances fill by.
+    clock: Moment,
+    lines: HashMap<K, Line>,
+    order: BTreeMap<Place, K>,
+    places_taken: u64,
+    size_bytes: usize,
+}
+
+struct Account {
+    allowance: Allowance,
+    /// Whether the sender has been refused since it last had a turn.
+    was_refused: bool,
+}
+
+/// When the sender's allowance is full, and then the order of arrival.
+type Place = (Moment, u64);
+
+struct Line {
+    place: Place,
+    inputs: VecDeque<SetAside>,
+    /// The time that this line's own inputs have taken.
+    own_time: Duration,
+}
+
+pub(crate) struct SetAside {
+    pub(crate) input: Box<[u8]>,
+    /// The load clock when it came.
+    pub(crate) since: Duration,
+    own_time_before: Duration,
+}
+
+impl Line {
+    /// For how long the first input has waited for anything but its sender's earlier ones.
+    fn wait(&self, load_clock: Duration) -> Duration {
+        self.inputs.front().map_or(Duration::ZERO, |first| {
+            load_clock.saturating_sub(first.since + (self.own_time - first.own_time_before))
+        })
+    }
+}
+
+impl<K> Default for Lines<K> {
+    fn default() -> Self {
+        Lines {
+            accounts: HashMap::new(),
+            tidy_at: ACCOUNTS_KEPT_MIN,
+            clock: Moment(0),
+            lines: HashMap::new(),
+            order: BTreeMap::new(),
+            places_taken: 0,
+            size_bytes: 0,
+        }
+    }
+}
+
+impl<K: Copy + Eq + Hash> Lines<K> {
+    #[inline]
+    pub(crate) fn is_empty(&self) -> bool {
+        self.order.is_empty()
+    }
+
+    /// How many senders wait.
+    pub(crate) fn len(&self) -> usize {
+        self.order.len()
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    pub(crate) fn has_line(&self, sender: K) -> bool {
+        self.lines.contains_key(&sender)
+    }
+
+    /// Counts time in which the writer had room.
+    pub(crate) fn fill(&mut self, passed: Duration) {
+        self.clock = self.clock + passed * (SHARE_CLOCK_SCALE / SHARE_WITH_ROOM);
+    }
+
+    /// Whether an input may run as it comes: its sender is not overdrawn, and has used less than
+    /// all who wait. That is never so for a sender who waits, so its inputs keep their order.
+    #[inline]
+    pub(crate) fn is_prompt(&self, sender: K) -> bool {
+        let allowance = self.allowance(sender);
+        !allowance.is_some_and(|allowance| allowance.is_overdrawn(self.clock))
+            && (self.order.first_key_value())
+                .is_none_or(|(&(first, _), _)| self.full_at(allowance) < first)
+    }
+
+    #[inline]
+    pub(crate) fn charge(&mut self, sender: K, cost: Duration) {
+        let (clock, account) = (self.clock, self.account(sender));
+        account.allowance.spend(clock, cost);
+        account.was_refused = false;
+    }
+
+    /// Only the first refusal after a turn is charged, or the sender might never get another.
+    pub(crate) fn charge_refusal(&mut self, sender: K, cost: Duration) {
+        let (clock, account) = (self.clock, self.account(sender));
+        if !std::mem::replace(&mut account.was_refused, true) {
+            account.allowance.spend(clock, cost);
+        }
+    }
+
+    #[inline]
+    fn account(&mut self, sender: K) -> &mut Account {
+        if self.accounts.len() >= self.tidy_at {
+            (self.accounts).retain(|_, account| !account.allowance.is_full(self.clock));
+            self.tidy_at = ACCOUNTS_KEPT_MIN.max(2 * self.accounts.len());
+        }
+        self.accounts.entry(sender).or_insert(Account {
+            allowance: account(1),
+            was_refused: false,
+        })
+    }
+
+    #[inline]
+    fn allowance(&self, sender: K) -> Option<&Allowance> {
+        self.accounts.get(&sender).map(|account| &account.allowance)
+    }
+
+    pub(crate) fn push(&mut self, sender: K, input: &[u8], since: Duration) {
+        if !self.has_line(sender) {
+            let line = Line {
+                place: self.take_place(sender),
+                inputs: VecDeque::new(),
+                own_time: Duration::ZERO,
+            };
+            self.lines.insert(sender, line);
+        }
+        let line = self.lines.get_mut(&sender).expect("a line was made");
+        self.size_bytes += input.len();
+        line.inputs.push_back(SetAside {
+            input: input.into(),
+            since,
+            own_time_before: line.own_time,
+        });
+    }
+
+    /// Begins the turn of the sender who has used least.
+    pub(crate) fn first(&mut self) -> Option<K> {
+        let (&(full_at, _), &sender) = self.order.first_key_value()?;
+        let senders = u32::try_from(self.accounts.len().max(1)).unwrap_or(u32::MAX);
+        let lag = LAG_MAX.min(MEMORY / senders);
+        self.clock = self.clock.max(full_at - lag * SHARE_CLOCK_SCALE);
+        Some(sender)
+    }
+
+    /// The sender who has used most.
+    pub(crate) fn last(&self) -> Option<K> {
+        self.order.last_key_value().map(|(_, &sender)| sender)
+    }
+
+    /// Zero if the sender has no line.
+    pub(crate) fn wait(&self, sender: K, load_clock: Duration) -> Duration {
+        (self.lines.get(&sender)).map_or(Duration::ZERO, |line| line.wait(load_clock))
+    }
+
+    /// In the order of their turns.
+    pub(crate) fn waiting_longer_than(&self, limit: Duration, load_clock: Duration) -> Vec<K> {
+        let late = (self.lines.iter()).filter(|(_, line)| line.wait(load_clock) > limit);
+        let mut late = Vec::from_iter(late.map(|(&sender, line)| (line.place, sender)));
+        late.sort_unstable_by_key(|&(place, _)| place);
+        late.into_iter().map(|(_, sender)| sender).collect()
+    }
+
+    /// Takes a sender's first input. [`Lines::end_turn`] must follow.
+    pub(crate) fn take(&mut self, sender: K) -> Option<SetAside> {
+        let taken = self.lines.get_mut(&sender)?.inputs.pop_front()?;
+        self.size_bytes -= taken.input.len();
+        Some(taken)
+    }
+
+    /// Moves the sender to the place that its account now gives it.
+    pub(crate) fn end_turn(&mut self, sender: K, took: Duration) {
+        let mut line = self.lines.remove(&sender).expect("its turn had begun");
+        self.order.remove(&line.place);
+        if !line.inputs.is_empty() {
+            line.place = self.take_place(sender);
+            line.own_time += took;
+            self.lines.insert(sender, line);
+        }
+    }
+
+    fn take_place(&mut self, sender: K) -> Place {
+        self.places_taken += 1;
+        let place = (self.full_at(self.allowance(sender)), self.places_taken);
+        self.order.insert(place, sender);
+        place
+    }
+
+    #[inline]
+    fn full_at(&self, allowance: Option<&Allowance>) -> Moment {
+        allowance.map_or(self.clock, |allowance| allowance.full_at().max(self.clock))
+    }
+}

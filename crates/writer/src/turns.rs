@@ -1,0 +1,310 @@
+//! One slice of the writer's time: whose work runs in it, and what each is charged.
+//!
+//! An input runs as it is read, unless its sender or its [kind](crate::shares) is ahead of the
+//! others or the writer is crowded. It is then set aside in its sender's [line](crate::lines).
+
+use crate::calls::Ticket;
+use crate::foresight::Coming;
+use crate::intake::Waiting;
+use crate::lines::Lines;
+use crate::shares::{KINDS, Kind, Shares};
+use crate::{SLICE, Writer};
+use std::time::Duration;
+use worldkeep_schema::{Codec, DecodeError, Identity, Reader, StreamId};
+use worldkeep_state::{CallInput, Input};
+
+const TURN_INPUTS_MAX: usize = 1024;
+/// While the writer has room, a sender is charged no more than this at once. It is less than an
+/// account holds, so whoever happens to meet a pause of the writer keeps its place.
+const CHARGE_WITH_ROOM_MAX: Duration = Duration::from_millis(2);
+/// Its node asks again each second for as long as the client waits, so the copy is of no more use.
+const LOGIN_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// Whose account pays for an input.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+pub(crate) enum Payer {
+    Player(Identity),
+    /// Administrators share an identity, and one's import should not hold up another's command.
+    Administrator(StreamId),
+    /// `None` for all new guests together, since anyone can make any number of them.
+    Login(Option<Identity>),
+    Recheck(Identity),
+}
+
+impl Payer {
+    #[inline]
+    fn kind(self) -> Kind {
+        match self {
+            Payer::Player(_) => Kind::Players,
+            Payer::Administrator(_) => Kind::Administrators,
+            Payer::Login(_) => Kind::Logins,
+            Payer::Recheck(_) => Kind::Rechecks,
+        }
+    }
+}
+
+/// How an input comes before the writer.
+#[derive(Clone, Copy)]
+pub(crate) enum Turn {
+    /// It has just been read, and came at this time on the load clock.
+    Arrived(Duration),
+    /// It was set aside, and its sender's turn has come.
+    Come,
+    /// It was set aside, and there is no room for it.
+    Missed,
+}
+
+#[derive(Default)]
+pub(crate) struct Turns {
+    shares: Shares,
+    /// By kind. That of timers stays empty, since they wait in the world.
+    lines: [Lines<Payer>; KINDS.len()],
+    /// What this slice has cost so far.
+    spent: Duration,
+    /// The bytes of records that have been paid for.
+    bytes_counted: u64,
+}
+
+impl Turns {
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.lines.iter().map(Lines::size_bytes).sum()
+    }
+
+    pub(crate) fn fill(&mut self, passed: Duration) {
+        self.lines.iter_mut().for_each(|lines| lines.fill(passed));
+    }
+
+    #[inline]
+    pub(crate) fn lines(&mut self, kind: Kind) -> &mut Lines<Payer> {
+        &mut self.lines[kind as usize]
+    }
+
+    pub(crate) fn players(&mut self) -> &mut Lines<Payer> {
+        self.lines(Kind::Players)
+    }
+}
+
+impl Writer {
+    pub(crate) fn take_turns(&mut self) {
+        self.lead.turns.spent = Duration::ZERO;
+        self.lead.turns.bytes_counted = self.ledger.written_bytes();
+        let mut is_first = true;
+        for kind in self.lead.turns.shares.order() {
+            if !self.slice_is_spent() && self.has_work(kind) {
+                if std::mem::take(&mut is_first) {
+                    self.lead.turns.shares.begin_slice(kind);
+                }
+                self.take_turn(kind);
+            }
+        }
+        if !KINDS.into_iter().any(|kind| self.has_work(kind)) {
+            self.lead.turns.shares.forgive();
+        }
+        self.end_turn();
+    }
+
+    /// Returns how long the turn took, and starts timing the next.
+    pub(crate) fn end_turn(&mut self) -> Duration {
+        let took = self.stopwatch.restart();
+        self.stats.busy += took;
+        took
+    }
+
+    pub(crate) fn inputs_wait(&self) -> bool {
+        !(self.lead.intake.is_empty() && self.lead.turns.lines.iter().all(Lines::is_empty))
+    }
+
+    #[inline]
+    pub(crate) fn slice_is_spent(&self) -> bool {
+        self.lead.turns.spent >= SLICE
+    }
+
+    fn has_work(&mut self, kind: Kind) -> bool {
+        !self.lead.turns.lines(kind).is_empty()
+            || match kind {
+                Kind::Timers => self.timers_are_due(),
+                Kind::Logins => self.sweep_is_due(),
+                Kind::Players => !self.lead.intake.is_empty(),
+                Kind::Rechecks | Kind::Administrators => false,
+            }
+    }
+
+    fn take_turn(&mut self, kind: Kind) {
+        match kind {
+            Kind::Timers => self.fire_timers(),
+            Kind::Logins => {
+                if self.sweep_is_due() {
+                    self.sweep();
+                }
+                self.serve_lines(kind);
+            }
+            Kind::Rechecks | Kind::Administrators => self.serve_lines(kind),
+            Kind::Players => {
+                self.stopwatch.mark_cpu();
+                self.read_inputs();
+                // Whoever has used least may be among those that are still to be read.
+                if self.lead.intake.is_empty() {
+                    self.shed();
+                    self.serve_lines(kind);
+                }
+            }
+        }
+    }
+
+    fn read_inputs(&mut self) {
+        self.lead.foresight.begin_slice();
+        let mut room = TURN_INPUTS_MAX;
+        while room > 0
+            && let Some(Waiting { inputs, since }) = self.lead.intake.pop()
+        {
+            let mut reader = Reader::new(&inputs);
+            self.lead.foresight.begin_piece();
+            while room > 0 && !reader.is_empty() {
+                let coming = Coming {
+                    rest_of_piece: reader.rest(),
+                    intake: &self.lead.intake,
+                };
+                self.lead.foresight.before_input(coming, &self.ledger.world);
+                if self.run_input(&mut reader, Turn::Arrived(since)).is_err() {
+                    self.stats.inputs_dropped += 1;
+                    reader = Reader::new(&[]);
+                    break;
+                }
+                room = if self.slice_is_spent() { 0 } else { room - 1 };
+            }
+            self.lead.intake.push_front(Waiting {
+                inputs: inputs.slice_ref(reader.rest()),
+                since,
+            });
+        }
+    }
+
+    /// Runs at least one input, if any waits.
+    fn serve_lines(&mut self, kind: Kind) {
+        for _ in 0..TURN_INPUTS_MAX {
+            let Some(payer) = self.lead.turns.lines(kind).first() else {
+                return;
+            };
+            if kind == Kind::Players {
+                let wait = self.lead.turns.players().wait(payer, self.lead.load.clock());
+                self.lead.load.note_wait(wait);
+            }
+            self.serve(payer, Turn::Come);
+            if self.slice_is_spent() {
+                return;
+            }
+        }
+    }
+
+    /// Runs or refuses the first input in a line.
+    pub(crate) fn serve(&mut self, payer: Payer, turn: Turn) {
+        let (kind, spent) = (payer.kind(), self.lead.turns.spent);
+        let taken = self.lead.turns.lines(kind).take(payer);
+        let taken = taken.expect("a line is never empty");
+        let is_login = matches!(kind, Kind::Logins | Kind::Rechecks);
+        if !is_login || self.lead.load.clock() - taken.since <= LOGIN_WAIT_MAX {
+            let ran = self.run_input(&mut Reader::new(&taken.input), turn);
+            ran.expect("the input was read before");
+        }
+        let took = self.lead.turns.spent - spent;
+        self.lead.turns.lines(kind).end_turn(payer, took);
+    }
+
+    #[inline]
+    fn run_input(&mut self, reader: &mut Reader<'_>, turn: Turn) -> Result<(), DecodeError> {
+        self.carry_out_endings();
+        let start = reader.rest();
+        if let Some(call) = CallInput::read(reader)? {
+            self.request_call(&call, reader.read_since(start), turn);
+            return Ok(());
+        }
+        *reader = Reader::new(start);
+        Input::decode(reader).map(|input| self.run_other(input, reader.read_since(start), turn))
+    }
+
+    pub(crate) fn run_other(&mut self, input: Input, encoded: &[u8], turn: Turn) {
+        match input {
+            Input::Request {
+                stream,
+                epoch,
+                sequence,
+                acknowledged,
+                mark,
+                action,
+            } => {
+                let ticket = Ticket::new(stream, epoch, sequence, acknowledged, mark);
+                self.request_other(ticket, action, encoded, turn);
+            }
+            Input::StepCost(cost) => self.lead.runs.hear_step_cost(cost),
+            input => self.session_input(&input, encoded, turn),
+        }
+    }
+
+    /// Whether an input may run now, or must be set aside.
+    #[inline]
+    pub(crate) fn may_run(&mut self, payer: Payer, turn: Turn) -> bool {
+        let Turn::Arrived(since) = turn else {
+            return true;
+        };
+        let (kind, lead) = (payer.kind(), &mut self.lead);
+        let kind_may = match kind {
+            // A crowded writer reads all that has come before it chooses, or it would never get to
+            // those who wait.
+            Kind::Players => {
+                !lead.load.note_wait(lead.load.clock() - since)
+                    && (lead.turns.players().is_empty() || !lead.load.is_crowded())
+            }
+            _ => lead.turns.shares.is_prompt(kind),
+        };
+        kind_may && lead.turns.lines(kind).is_prompt(payer)
+    }
+
+    pub(crate) fn has_line(&mut self, payer: Payer) -> bool {
+        self.lead.turns.lines(payer.kind()).has_line(payer)
+    }
+
+    /// Each kind has its own bound, so that an import cannot crowd out the nodes' signs of life.
+    pub(crate) fn set_aside(&mut self, payer: Payer, input: &[u8], turn: Turn) {
+        let Turn::Arrived(since) = turn else {
+            return;
+        };
+        let lines = self.lead.turns.lines(payer.kind());
+        match lines.size_bytes() < self.config.queue_bytes_max / 2 {
+            true => lines.push(payer, input, since),
+            false => self.stats.inputs_dropped += 1,
+        }
+        self.count_work(Kind::Players);
+    }
+
+    /// Charges the kind for all since the last lap.
+    #[inline]
+    pub(crate) fn count_work(&mut self, kind: Kind) -> Work {
+        let (took, written) = (self.stopwatch.lap(), self.ledger.written_bytes());
+        let turns = &mut self.lead.turns;
+        let bytes = written - std::mem::replace(&mut turns.bytes_counted, written);
+        let cost = self.lead.load.add_work(took, bytes);
+        turns.shares.charge(kind, cost);
+        turns.spent += cost;
+        Work { took, bytes, cost }
+    }
+
+    /// Charges the payer and its kind for all since the last lap.
+    #[inline]
+    pub(crate) fn charge(&mut self, payer: Payer) -> Work {
+        let work = self.count_work(payer.kind());
+        let cost = match self.lead.load.is_crowded() {
+            true => work.cost,
+            false => work.cost.min(CHARGE_WITH_ROOM_MAX),
+        };
+        self.lead.turns.lines(payer.kind()).charge(payer, cost);
+        work
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Work {
+    pub(crate) took: Duration,
+    pub(crate) bytes: u64,
+    /// The time that it took, and the waits that its records cause.
+    cost: Duration,
+}
