@@ -104,7 +104,13 @@ impl Writer {
         }
     }
 
-    pub(crate) fn request_other(&mut self, ticket: Ticket, action: Action, encoded: &[u8], turn: Turn) {
+    pub(crate) fn request_other(
+        &mut self,
+        ticket: Ticket,
+        action: Action,
+        encoded: &[u8],
+        turn: Turn,
+    ) {
         let Some(sender) = self.sender_in_turn(ticket) else {
             return self.keep_if_early(ticket, encoded, turn);
         };

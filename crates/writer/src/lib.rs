@@ -41,18 +41,18 @@ use foresight::Foresight;
 use intake::{Intake, Waiting};
 use ledger::Ledger;
 use load::Load;
-use reserve::Reserves;
-use shedding::Shedding;
-use turns::Turns;
 use modules::{Compiled, Modules};
 use publish::Publishing;
+use reserve::Reserves;
 use runs::Runs;
 use sessions::Sessions;
+use shedding::Shedding;
 use stats::Costs;
 use std::collections::VecDeque;
 use std::time::Duration;
 use timer_errors::Tallies;
 use timers::Round;
+use turns::Turns;
 use worldkeep_logic::{LogLine, Logic};
 use worldkeep_schema::{Clock, Moment, Timestamp};
 use worldkeep_state::{Applied, Cause, Module, RecordError, World};
@@ -257,7 +257,8 @@ impl Writer {
             lead.sessions.advance(passed);
         }
         let stalled = (lead.stalled && !lead.logging_publish).then_some(passed);
-        lead.load.advance(self.ledger.now, stalled.unwrap_or_default());
+        lead.load
+            .advance(self.ledger.now, stalled.unwrap_or_default());
         if !lead.load.is_crowded() {
             lead.turns.fill(passed);
         }

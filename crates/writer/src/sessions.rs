@@ -7,8 +7,8 @@
 mod endings;
 mod hooks;
 
-use crate::admission::{admit_stream, is_newcomer};
 use crate::Writer;
+use crate::admission::{admit_stream, is_newcomer};
 use crate::shares::Kind;
 use crate::turns::{Payer, Turn};
 use std::collections::BTreeMap;

@@ -31,7 +31,13 @@ pub(crate) enum Kind {
     Players,
 }
 
-pub(crate) const KINDS: [Kind; 5] = [Kind::Timers, Kind::Logins, Kind::Rechecks, Kind::Administrators, Kind::Players];
+pub(crate) const KINDS: [Kind; 5] = [
+    Kind::Timers,
+    Kind::Logins,
+    Kind::Rechecks,
+    Kind::Administrators,
+    Kind::Players,
+];
 
 pub(crate) struct Shares {
     accounts: [Allowance; KINDS.len()],

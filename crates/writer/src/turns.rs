@@ -186,7 +186,11 @@ impl Writer {
                 return;
             };
             if kind == Kind::Players {
-                let wait = self.lead.turns.players().wait(payer, self.lead.load.clock());
+                let wait = self
+                    .lead
+                    .turns
+                    .players()
+                    .wait(payer, self.lead.load.clock());
                 self.lead.load.note_wait(wait);
             }
             self.serve(payer, Turn::Come);

@@ -383,7 +383,11 @@ fn a_burst_of_calls_on_an_idle_writer_is_not_refused() {
     let mut callers = crowd_and(&mut rig, 0, 1);
     let burst = [(); 90].map(|()| rig.start(&mut callers[50].client, rig.call("work", 5_000u64)));
     play(&mut rig, &mut callers[..50], 1);
-    assert!(burst.iter().all(|request| matches!(rig.outcomes[request], Outcome::Committed { .. })));
+    assert!(
+        burst
+            .iter()
+            .all(|request| matches!(rig.outcomes[request], Outcome::Committed { .. }))
+    );
 }
 
 fn send_logins(rig: &mut Rig, presence: bool) -> usize {
@@ -407,9 +411,18 @@ fn a_wave_of_logins_or_logouts_leaves_players_their_share() {
         play(&mut rig, &mut callers, 2);
         assert_eq!(rig.committed.stream_count(), before + wave);
         for stream in before..before + wave {
-            let stream = rig.committed.stream_at(stream as u32).unwrap().session().stream;
+            let stream = rig
+                .committed
+                .stream_at(stream as u32)
+                .unwrap()
+                .session()
+                .stream;
             let (epoch, clean) = (1, true);
-            rig.send(&Input::Detach { stream, epoch, clean });
+            rig.send(&Input::Detach {
+                stream,
+                epoch,
+                clean,
+            });
         }
         play(&mut rig, &mut callers, 2);
         assert_eq!(rig.committed.online_count(), 0);

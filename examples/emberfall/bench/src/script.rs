@@ -45,7 +45,7 @@ pub fn rehearse(plan: &Plan, stage: &mut Stage, seconds: u32) -> Result<Script> 
         per_second: TIMERS_PER_SECOND,
         monsters: 1,
     };
-    stage.write_call(ADMIN, 0, &StartRoaming { patrol }, &mut inputs);
+    stage.write_call(*ADMIN, 0, &StartRoaming { patrol }, &mut inputs);
     let mut rounds = Vec::new();
     for _ in 0..duration.as_millis() / ROUND.as_millis() {
         let (mut unsent, mut round) = (BTreeMap::new(), Vec::new());

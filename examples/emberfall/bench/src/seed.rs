@@ -1,17 +1,23 @@
 //! Publishes the game, fills its world and logs every player in, all through the writer.
 
-use crate::stage::{NODE_BOOT, Stage};
+use crate::stage::{NODE_BOOT, Stage, TERM};
 use crate::{native_logic, timed};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use emberfall::plan::Plan;
 use emberfall_module::*;
+use std::sync::LazyLock;
 use std::time::Duration;
 use worldkeep_protocol::{Action, Publish};
 use worldkeep_schema::{Call, Codec, Identity, StreamId};
-use worldkeep_state::{Attachment, Input, Seen, World};
+use worldkeep_state::{Attachment, Cause, Input, Seen, Undo, World};
 
-pub const ADMIN: StreamId = StreamId(1);
+/// The first stream of the stage's term.
+pub static ADMIN: LazyLock<StreamId> = LazyLock::new(|| {
+    let mut world = World::new();
+    world.record(&Cause::Term(TERM), &mut Undo::default(), &mut Vec::new());
+    world.next_stream()
+});
 const ROWS_PER_CALL: usize = 1000;
 
 /// Streams are issued in the order of the logins.
@@ -29,7 +35,7 @@ fn open(stream: StreamId, world: &World) -> Bytes {
             node_boot: NODE_BOOT,
             connection: stream.0,
         },
-        stream == ADMIN,
+        stream == *ADMIN,
     );
     Input::Open {
         attachment,
@@ -51,9 +57,9 @@ pub fn seed(plan: &Plan) -> Result<(Stage, Duration)> {
         allow_data_loss: false,
         dry_run: false,
     });
-    stage.play(&[open(ADMIN, stage.world())])?;
+    stage.play(&[open(*ADMIN, stage.world())])?;
     stage.play(&[Input::Request {
-        stream: ADMIN,
+        stream: *ADMIN,
         epoch: 1,
         sequence: 1,
         acknowledged: 0,
@@ -110,7 +116,7 @@ fn insert<R, C: Call>(
 
 fn administer<C: Call>(stage: &mut Stage, call: &C) -> Result<Duration> {
     let (mut inputs, committed) = (Vec::new(), stage.stats().committed);
-    stage.write_call(ADMIN, 0, call, &mut inputs);
+    stage.write_call(*ADMIN, 0, call, &mut inputs);
     let (played, time) = timed(|| stage.play(&[inputs.into()]));
     played?;
     ensure!(

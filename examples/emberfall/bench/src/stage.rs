@@ -10,7 +10,7 @@ use worldkeep_writer::{Effect, Stats, Writer, WriterConfig};
 
 pub const NODE_BOOT: u64 = 1;
 pub const ROUND: Duration = Duration::from_millis(1);
-const TERM: u64 = 1;
+pub const TERM: u64 = 1;
 
 pub struct Stage {
     writer: Writer,
