@@ -86,7 +86,7 @@ impl Asker {
 }
 
 fn parse_json(text: &str) -> Result<Value> {
-    serde_json::from_str(text).with_context(|| format!("`{text}` is not JSON"))
+    worldkeep_admin::read_json(text.as_bytes()).with_context(|| format!("`{text}` is not JSON"))
 }
 
 #[derive(Args)]

@@ -81,7 +81,8 @@ impl Value {
     }
 
     /// Encodes this value as `ty`. An integer fits any integer type that has room for it, a float
-    /// is rounded for `f32`, and a plain value fits an option. On an error, discard `out`.
+    /// is rounded for `f32` if it is in range, and a plain value fits an option. On an error,
+    /// discard `out`.
     pub fn write(&self, ty: &Type, out: &mut Vec<u8>) -> Result<(), TypeMismatch> {
         let mismatch = || TypeMismatch {
             expected: ty.to_string(),
@@ -89,7 +90,11 @@ impl Value {
         };
         match (ty, self) {
             (Type::Bool, Value::Bool(value)) => value.encode(out),
-            (Type::F32, Value::Float(value)) => (*value as f32).encode(out),
+            (Type::F32, &Value::Float(value))
+                if (value as f32).is_finite() == value.is_finite() =>
+            {
+                (value as f32).encode(out);
+            }
             (Type::F64, Value::Float(value)) => value.encode(out),
             (Type::String, Value::String(value)) => value.encode(out),
             (Type::Bytes, Value::Bytes(value)) => write_bytes(out, value),

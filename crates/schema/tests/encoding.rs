@@ -315,3 +315,12 @@ fn a_bad_schema_is_refused_by_name() {
     };
     assert!(error_of(only_unit).contains("rows must hold data"));
 }
+
+#[test]
+fn a_finite_float_is_not_written_as_an_infinite_one() {
+    let write = |float: f64| Value::Float(float).write(&Type::F32, &mut Vec::new());
+    assert!(write(1e39).is_err() && write(-1e39).is_err());
+    for float in [0.1, f32::MAX.into(), f64::INFINITY, f64::NAN] {
+        assert_eq!(write(float), Ok(()));
+    }
+}

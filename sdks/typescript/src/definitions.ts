@@ -22,6 +22,8 @@ export class TableDef<R = unknown, K = unknown> {
     const picked = new Set<string>(names);
     const missing = this.key.find((name) => !picked.has(name));
     if (missing) throw new TypeError(`\`${this.name}.${missing}\` is in the key: pick it too`);
+    const unknown = names.find((name) => !this.columns.some((column) => column[0] === name));
+    if (unknown) throw new TypeError(`\`${this.name}\` has no column \`${unknown}\``);
     const columns = this.columns.filter(([name]) => picked.has(name));
     return new TableDef(this.name, columns, this.key);
   }

@@ -25,7 +25,10 @@ export type Query =
 /** Makes each `${value}` a parameter, so no value is ever read as SQL. */
 export function sql(parts: TemplateStringsArray, ...values: readonly Parameter[]): Query {
   return {
-    text: parts.reduce((text, part, at) => `${text}:p${at}${part}`),
+    // The space ends the parameter's name. Without it, `'${a}_b'` would silently lose its value.
+    text: parts.reduce(
+      (text, part, at) => `${text}:p${at}${part.replace(/^[\p{L}\p{N}_]/u, " $&")}`,
+    ),
     parameters: Object.fromEntries(values.map((value, at) => [`p${at + 1}`, value])),
   };
 }
@@ -54,7 +57,8 @@ function guess(value: Parameter, name: string): WireValue {
 
 /** The value has been checked against the type. */
 function convert(type: Type, value: unknown): WireValue {
-  if (type === "f32" || type === "f64") return { tag: "Float", value: value as number };
+  if (type === "f32") return { tag: "Float", value: Math.fround(value as number) };
+  if (type === "f64") return { tag: "Float", value: value as number };
   if (type === "identity") return { tag: "Identity", value: value as string };
   if (type === "timestamp") return { tag: "Timestamp", value: BigInt(value as bigint) };
   if (type === "duration") return { tag: "Duration", value: BigInt(value as bigint) };

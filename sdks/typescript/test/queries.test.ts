@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { sql, Typed } from "worldkeep";
+import { sql, TableDef, Typed } from "worldkeep";
 import { Frame, Scripted } from "./frames.js";
 
 test("replacements that wait for a connection collapse into the last", async (context) => {
@@ -42,4 +42,27 @@ test("an enum's variant and a struct's fields are sent by name", async (context)
   assert.deepEqual(hello.value.queries[0]?.[1].parameters, [
     ["p1", { tag: "Named", value: [["Sword", fields]] }],
   ]);
+});
+
+test("an f32 parameter is the number that an f32 column would hold", async (context) => {
+  const node = new Scripted();
+  context.after(() => node.stop());
+  node.client.subscribe(sql`x = ${new Typed("f32", 0.1)}`).catch(() => {});
+  const [hello] = (await node.accept()).sent;
+  assert(hello?.tag === "ExtendedHello");
+  assert.deepEqual(hello.value.queries[0]?.[1].parameters, [
+    ["p1", { tag: "Float", value: Math.fround(0.1) }],
+  ]);
+});
+
+test("the text after a template's value does not become part of its name", () => {
+  assert.deepEqual(sql`a = '${"red"}_guild' AND b = ${1}`, {
+    text: "a = ':p1 _guild' AND b = :p2",
+    parameters: { p1: "red", p2: 1 },
+  });
+});
+
+test("a column that the table lacks cannot be picked", () => {
+  const table = new TableDef<Record<string, number>>("account", [["id", "u32"]], ["id"]);
+  assert.throws(() => table.pick("id", "glod"), /no column `glod`/);
 });

@@ -1,4 +1,4 @@
-//! How far behind a read over HTTP may be.
+//! What a read over HTTP accepts, and how far behind it may be.
 
 use serde_json::json;
 
@@ -42,4 +42,43 @@ fn a_node_that_has_been_paused_answers_no_read_with_old_rows() {
     std::thread::sleep(std::time::Duration::from_millis(600));
     world.cluster.resume(3);
     assert_eq!(reader.join().unwrap()["rows"][0]["sales"], 501);
+}
+
+#[test]
+fn a_read_is_not_refused_for_rows_from_before_the_offset_that_it_names() {
+    // It overflows unless the till has exactly these sales.
+    const TEXT: &str = "SELECT * FROM till WHERE sales > 0 AND sales NOT IN \
+        (SELECT (sales - :sales) * :huge * :huge * :huge FROM till)";
+    let mut world = World::start(options().edges(1));
+    let (voter, edge) = (world.cluster.admin(0), world.cluster.admin(3));
+    for round in 1..=60 {
+        eventually("an answer", || edge.query(TILLS, json!({})).ok());
+        world.cluster.pause(3);
+        let bought = (0..5).map(|_| voter.call_as(None, "buy", json!(["stall"])).unwrap());
+        let offset = bought.map(|answer| answer["offset"].as_u64().unwrap());
+        let offset = offset.max().unwrap();
+        let parameters = json!({"sales": 5 * round, "huge": 1u64 << 52});
+        let answer = std::thread::scope(|scope| {
+            let reader = scope.spawn(|| edge.query_from(offset, TEXT, parameters));
+            std::thread::sleep(std::time::Duration::from_millis(5));
+            world.cluster.resume(3);
+            reader.join().unwrap()
+        });
+        assert_eq!(answer.unwrap()["rows"][0]["sales"], 5 * round);
+    }
+}
+
+#[test]
+fn a_key_that_is_given_twice_is_refused() {
+    let world = World::start(options());
+    let ann = world.player(0, "ann");
+    let query = r#"{"query": "SELECT * FROM till", "parameters": {"a": [{"b": 1, "\u0062": 2}]}}"#;
+    let twice = r#"{"till": "a", "till": "b"}"#;
+    let call = format!(r#"{{"arguments": {twice}}}"#);
+    for (path, body) in [("/v1/query", query), ("/v1/call/buy", &call)] {
+        let answer = ann.post_bytes(path, body.as_bytes());
+        assert_eq!(refusal(answer), (400, "bad_request".into()));
+    }
+    fails(&mut world.command(&["call", "buy", twice]), "given twice");
+    fails(&mut world.command(&["query", TILLS, twice]), "given twice");
 }

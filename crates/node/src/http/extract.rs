@@ -108,7 +108,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for JsonBody<T> {
             .strip_prefix(BYTE_ORDER_MARK)
             .unwrap_or(&body)
             .trim_ascii();
-        let parsed = serde_json::from_slice(if text.is_empty() { b"{}" } else { text });
+        let parsed = worldkeep_admin::read_json(if text.is_empty() { b"{}" } else { text });
         parsed
             .map(Self)
             .map_err(|error| HttpError::bad_request(format!("bad JSON body: {error}")))

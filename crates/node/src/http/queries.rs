@@ -46,9 +46,11 @@ pub(super) async fn query(
         query = query.bind(name, value);
     }
     let mut rows = read(&gateway, &caller, query.clone(), READ_AGE_MAX).await?;
-    if rows.offset.0 < body.min_offset {
+    // A refusal has no offset, and may be due to older rows or an older schema.
+    if rows.as_ref().map_or(0, |rows| rows.offset.0) < body.min_offset {
         rows = read(&gateway, &caller, query, Duration::ZERO).await?;
     }
+    let rows = rows?;
     if rows.offset.0 < body.min_offset {
         let message = format!(
             "the world is at offset {}, and has no offset {}",
@@ -67,19 +69,19 @@ pub(super) async fn query(
     Ok(([(header::CONTENT_TYPE, "application/json")], text).into_response())
 }
 
-/// The rows show every commit that is older than `age`.
+/// The rows, or the query's own refusal, follow every commit that is older than `age`.
 async fn read(
     gateway: &Gateway,
     caller: &Caller,
     query: Query,
     age: Duration,
-) -> Result<Rows, HttpError> {
+) -> Result<Result<Rows, HttpError>, HttpError> {
     // The session comes first, so that a player who is turned away causes no further commit.
     let mut session = gateway.pool.take(caller, None).await?;
     gateway.freshness.wait(&gateway.node, age).await?;
     let rows = session.query(query).await?;
     gateway.pool.put(caller, None, session);
-    rows
+    Ok(rows)
 }
 
 /// Bounds the memory of large answers, from their rows until the caller has read their text.
@@ -201,7 +203,9 @@ pub(super) async fn schema(
     Options(options): Options<SchemaOptions>,
 ) -> Result<Response, HttpError> {
     gateway.freshness.wait(&gateway.node, READ_AGE_MAX).await?;
-    let session = gateway.pool.take(&caller, None).await?;
+    let mut session = gateway.pool.take(&caller, None).await?;
+    // Another thread may serve this session. Any answer from it comes after a new schema.
+    session.look_up(session.next_request()).await?;
     let response = match options.binary {
         true => session.schema.to_bytes().into_response(),
         false => {

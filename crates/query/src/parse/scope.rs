@@ -61,9 +61,21 @@ impl<'c> Scope<'c> {
         relation: &ast::TableFactor,
         joined: &mut Vec<TableId>,
     ) -> Result<()> {
-        let ast::TableFactor::Table { name, alias, .. } = relation else {
+        let ast::TableFactor::Table {
+            name,
+            alias,
+            args: None,
+            ..
+        } = relation
+        else {
             return Err(unsupported("FROM and JOIN take the name of a table"));
         };
+        if alias
+            .as_ref()
+            .is_some_and(|alias| !alias.columns.is_empty())
+        {
+            return Err(unsupported("renaming a table's columns is not supported"));
+        }
         let name = single_name(name)?;
         let nameable = catalog.tables().filter(|table| {
             self.author != Author::Player || table.definition().visibility != Visibility::Private

@@ -55,6 +55,7 @@ fn each_refusal_names_its_cause() {
         ("SELECT DISTINCT * FROM chat", Unsupported, "DISTINCT"),
         ("SELECT DISTINCT ON (points) * FROM score", Unsupported, "DISTINCT ON"),
         ("SELECT * FROM score LIMIT 1, 2", Invalid, "syntax error"),
+        ("SELECT * FROM score AS asc (points, id)", Unsupported, "not supported"),
         ("SELECT * FROM score AS s (a, b)", Unsupported, "not supported"),
         ("SELECT * FROM score TABLESAMPLE SYSTEM (10)", Unsupported, "not supported"),
         ("SELECT * FROM score WHERE id IS DISTINCT FROM 1", Unsupported, "expected a column"),
