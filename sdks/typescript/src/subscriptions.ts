@@ -23,7 +23,8 @@ export function checkSize(what: string, bytes: number, limit = QUERY_BYTES_MAX):
 
 interface Pending {
   readonly change: wire.WireChange;
-  readonly done: Deferred<number>;
+  /** Those of the changes that it took the place of, then its own. They settle in this order. */
+  waiting: Deferred<number>[];
 }
 
 /** What a block did besides changing rows. */
@@ -63,10 +64,11 @@ export class Subscriptions {
     const after = apply(this.after(this.changes.length), change);
     checkSize("the queries", encode(wire.queries, [...after]).length);
     for (const [id] of change.set) this.nextId = Math.max(this.nextId, id + 1);
-    const pending = { change, done: new Deferred<number>() };
+    const done = new Deferred<number>();
+    const pending = { change, waiting: [done] };
     if (mustWait) this.collapseInto(pending);
     this.changes.push(pending);
-    return pending.done.promise;
+    return done.promise;
   }
 
   /**
@@ -76,17 +78,15 @@ export class Subscriptions {
   private collapseInto(next: Pending): void {
     const own = new Set(namedBy(next.change));
     for (let at = this.changes.length - 1; at >= this.sent; at--) {
-      const { change, done } = this.changes[at] as Pending;
+      const { change, waiting } = this.changes[at] as Pending;
       if (change.drop.length > 0 || next.change.drop.length > 0) return;
       const ids = new Set(namedBy(change));
       const shared = [...ids].filter((id) => own.has(id)).length;
       if (shared === 0) continue;
       if (shared === ids.size && shared === own.size) {
         this.changes.splice(at, 1);
-        next.done.promise.then(
-          (offset) => done.resolve(offset),
-          (error) => done.reject(error),
-        );
+        for (const done of next.waiting) waiting.push(done);
+        next.waiting = waiting;
       }
       return;
     }
@@ -167,11 +167,12 @@ export class Subscriptions {
     this.expectAnswer();
     this.sent--;
     const oldest = this.changes.shift();
-    if (typeof result !== "number") oldest?.done.reject(result);
-    else if (oldest) {
+    if (!oldest) return;
+    if (typeof result !== "number") for (const done of oldest.waiting) done.reject(result);
+    else {
       for (const id of namedBy(oldest.change)) this.suspended.delete(id);
       apply(this.standing, oldest.change);
-      oldest.done.resolve(result);
+      for (const done of oldest.waiting) done.resolve(result);
     }
   }
 
@@ -182,7 +183,7 @@ export class Subscriptions {
   }
 
   stop(error: Error): void {
-    for (const { done } of this.changes.splice(0)) done.reject(error);
+    for (const done of this.changes.splice(0).flatMap(({ waiting }) => waiting)) done.reject(error);
   }
 }
 

@@ -18,6 +18,8 @@ test("replacements that wait for a connection collapse into the last", async (co
     }
     moves.push(...[0, 1].map((id) => client.replaceQuery(id, `at ${step}`)));
   }
+  const last = new Map<number, number>();
+  for (const [at, move] of moves.entries()) void move.then(() => last.set(at % 2, at >> 1));
   const socket = await node.accept();
   socket.receive(new Frame(10).welcome().snapshot(10, []));
   await new Promise(setImmediate);
@@ -28,6 +30,7 @@ test("replacements that wait for a connection collapse into the last", async (co
   const start = { tag: "BlockStart", value: { offset: 10, reset: false, shapes: [] } } as const;
   for (const _ of [0, 1]) socket.receive(new Frame(10).message(start).message({ tag: "BlockEnd" }));
   assert.deepEqual(new Set(await Promise.all(moves)), new Set([10]));
+  assert.deepEqual([...last.values()], [99, 99], "the replacement that stands settles last");
 });
 
 test("an enum's variant and a struct's fields are sent by name", async (context) => {
