@@ -6,7 +6,7 @@ use hashbrown::HashTable;
 use std::ops::Range;
 use worldkeep_schema::short::{append, same};
 use worldkeep_schema::{ColumnMask, DecodeError, TableId, write_varint};
-use worldkeep_store::{SlotId, Store, Table};
+use worldkeep_store::{Store, Table};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Up to this many keys are searched one by one, which beats a hash table.
@@ -43,13 +43,11 @@ pub(crate) struct Pending {
 }
 
 #[derive(Debug)]
-pub(crate) struct Touched {
+struct Touched {
     table: TableId,
     key: Range<usize>,
     /// The row as the transaction found it, in the undo's bytes.
     before: Option<Range<usize>>,
-    /// Where the row is now.
-    pub(crate) slot: Option<SlotId>,
     /// The longest that the row has been.
     size_bytes: usize,
 }
@@ -93,7 +91,7 @@ impl Pending {
     }
 
     /// Follows [`Pending::draft`], before the row at `key`, now `current`, becomes one of
-    /// `new_bytes`. The caller then sets the entry's slot.
+    /// `new_bytes`.
     #[inline]
     pub(crate) fn touch(
         &mut self,
@@ -102,14 +100,14 @@ impl Pending {
         current: Option<&[u8]>,
         new_bytes: usize,
         undo: &mut Undo,
-    ) -> Result<&mut Touched, TransactionError> {
+    ) -> Result<(), TransactionError> {
         let size_bytes = OVERHEAD_BYTES + new_bytes.max(current.map_or(0, <[u8]>::len));
         if let Some(position) = self.find(table, key) {
             self.is_tangled = true;
             let growth = size_bytes.saturating_sub(self.touched[position].size_bytes);
             self.grow(growth)?;
             self.touched[position].size_bytes += growth;
-            return Ok(&mut self.touched[position]);
+            return Ok(());
         }
         self.grow(size_bytes)?;
         self.is_drafting = false;
@@ -120,7 +118,6 @@ impl Pending {
             table,
             key,
             before,
-            slot: None,
             size_bytes,
         });
         if self.touched.len() > LINEAR_KEYS_MAX {
@@ -133,7 +130,7 @@ impl Pending {
                     .insert_unique(hash_at(&position), position, hash_at);
             }
         }
-        Ok(self.touched.last_mut().expect("an entry was just added"))
+        Ok(())
     }
 
     #[inline]
@@ -190,8 +187,7 @@ impl Pending {
             let table = store.table(touched.table).expect("a touched table");
             let key = &self.keys[touched.key.clone()];
             let before = touched.before.clone().map(|row| &undo.bytes[row]);
-            let after = touched.slot.map(|slot| table.row(slot));
-            write_operation(table, key, before, after, out).expect("a stored row");
+            write_operation(table, key, before, table.get(key), out).expect("a stored row");
         }
     }
 }

@@ -242,11 +242,10 @@ impl Transaction<'_> {
             _ => {}
         }
         check_unique(table, row, changed, &mut pending.index_key)?;
-        let touched = pending.touch(id, key, old, row.len(), self.undo)?;
-        touched.slot = slot;
+        pending.touch(id, key, old, row.len(), self.undo)?;
         match slot {
             Some(slot) => table.replace(slot, row, changed),
-            None => touched.slot = Some(table.insert(row)),
+            None => _ = table.insert(row),
         }
         Ok(())
     }
@@ -267,7 +266,7 @@ impl Transaction<'_> {
         pending
             .draft(table, key, old, None)
             .expect("no row to check");
-        pending.touch(id, key, old, 0, self.undo)?.slot = None;
+        pending.touch(id, key, old, 0, self.undo)?;
         table.remove(slot);
         Ok(true)
     }

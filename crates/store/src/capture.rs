@@ -82,7 +82,8 @@ impl<T> Capture<T> {
         let stop = self.end.min(self.cursor.saturating_add(steps_max));
         while out.len() < full && self.cursor < stop {
             let slot = SlotId(self.cursor);
-            if let Some(item) = slots[slot].as_ref().filter(|_| !self.has_changed(slot)) {
+            let item = slots.get(slot).and_then(Option::as_ref);
+            if let Some(item) = item.filter(|_| !self.has_changed(slot)) {
                 (self.write)(item, out);
             }
             self.cursor += 1;

@@ -20,6 +20,8 @@ pub(crate) struct Groups {
     /// By the row's slot: its group, and its position there.
     places: Paged<(SlotId, u32)>,
     postponed: Vec<Change>,
+    /// The groups themselves, without their members.
+    size_bytes: usize,
 }
 
 /// One cache line. It has its own copy of the key, because reading a member's took two more misses.
@@ -80,6 +82,7 @@ impl Groups {
                 members: SmallVec::new(),
             });
             self.by_key.insert(key, group);
+            self.size_bytes += group_bytes(key);
             group
         });
         while self.places.len() <= slot.0 {
@@ -94,11 +97,38 @@ impl Groups {
         let (group, position) = self.places[slot];
         let members = &mut self.groups[group].members;
         assert_eq!(members.swap_remove(position as usize), slot);
+        if members.len() * 4 < members.capacity() && members.spilled() {
+            members.shrink_to_fit();
+        }
         if let Some(&moved) = members.get(position as usize) {
             self.places[moved] = (group, position);
         } else if members.is_empty() {
-            self.by_key.remove(&self.groups.remove(group).key, group);
+            self.remove_group(group);
         }
+    }
+
+    fn remove_group(&mut self, group: SlotId) {
+        let key = self.groups.remove(group).key;
+        self.by_key.remove(&key, group);
+        self.size_bytes -= group_bytes(&key);
+        while self.groups.is_sparse() {
+            if let Some((from, to)) = self.groups.last_occupied().zip(self.groups.shorten()) {
+                let Group { key, members } = &self.groups[to];
+                self.by_key.remove(key, from);
+                self.by_key.insert(key, to);
+                members.iter().for_each(|&slot| self.places[slot].0 = to);
+            }
+        }
+    }
+
+    /// No row has a slot past these any more.
+    pub(crate) fn truncate(&mut self, slot_count: u32) {
+        self.catch_up();
+        self.places.truncate(slot_count);
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.size_bytes
     }
 
     pub(crate) fn insert_later(&mut self, key: &[u8], slot: SlotId) {
@@ -174,6 +204,10 @@ impl Groups {
             _ => self.places.get(*members()?.last()?).map(CacheLine::of),
         }
     }
+}
+
+fn group_bytes(key: &[u8]) -> usize {
+    size_of::<Group>() + SlotIndex::ENTRY_BYTES + SmallBytes::heap_bytes(key.len())
 }
 
 impl Change {

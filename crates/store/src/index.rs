@@ -9,6 +9,11 @@ use std::ops::Bound;
 use std::{option, slice};
 use worldkeep_schema::{ColumnMask, IndexDef, IndexKind, RowLayout};
 
+/// A row's place in its group, and its entry among the members, which may be half full.
+const MEMBER_BYTES: usize = 16;
+/// An entry of the tree has 36 bytes, and keys that come in order leave its nodes half full.
+const TREE_ENTRY_BYTES: usize = 72;
+
 /// What an index needs of its table.
 #[derive(Clone, Copy)]
 pub(crate) struct Indexed<'a> {
@@ -21,6 +26,8 @@ pub(crate) struct Index {
     pub(crate) def: IndexDef,
     pub(crate) mask: ColumnMask,
     entries: Entries,
+    /// The keys that are too long to lie in the tree's nodes.
+    long_key_bytes: usize,
     /// Whether changes to groups wait for [`Index::catch_up`].
     pub(crate) postpones: bool,
 }
@@ -44,6 +51,7 @@ impl Index {
             mask: ColumnMask::of(&def.columns),
             def,
             entries,
+            long_key_bytes: 0,
             postpones: false,
         }
     }
@@ -52,7 +60,9 @@ impl Index {
     pub(crate) fn build(def: IndexDef, table: Indexed<'_>) -> Option<Self> {
         let (mut index, mut key) = (Index::new(def), Vec::new());
         if index.def.kind == IndexKind::Ordered {
-            index.entries = Entries::Ordered(index.build_tree(table)?);
+            let tree = index.build_tree(table)?;
+            index.long_key_bytes = (tree.keys().map(|key| SmallBytes::heap_bytes(key.len()))).sum();
+            index.entries = Entries::Ordered(tree);
             return Some(index);
         }
         for (slot, row) in table.rows.iter() {
@@ -113,6 +123,7 @@ impl Index {
                     .layout
                     .write_ordered(row, table.layout.key_columns(), key);
                 tree.insert(SmallBytes::new(key), slot);
+                self.long_key_bytes += SmallBytes::heap_bytes(key.len());
             }
         }
     }
@@ -132,7 +143,24 @@ impl Index {
                     .layout
                     .write_ordered(row, table.layout.key_columns(), key);
                 tree.remove(&key[..]).expect("an indexed row");
+                self.long_key_bytes -= SmallBytes::heap_bytes(key.len());
             }
+        }
+    }
+
+    /// As [`Table::size_bytes`](crate::Table::size_bytes), for an index of this many rows.
+    pub(crate) fn size_bytes(&self, rows: usize) -> usize {
+        match &self.entries {
+            Entries::Unique(_) => rows * SlotIndex::ENTRY_BYTES,
+            Entries::Grouped(groups) => rows * MEMBER_BYTES + groups.size_bytes(),
+            Entries::Ordered(_) => rows * TREE_ENTRY_BYTES + self.long_key_bytes,
+        }
+    }
+
+    /// No row has a slot past these any more.
+    pub(crate) fn truncate(&mut self, slot_count: u32) {
+        if let Entries::Grouped(groups) = &mut self.entries {
+            groups.truncate(slot_count);
         }
     }
 

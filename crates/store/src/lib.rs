@@ -1,7 +1,7 @@
 //! Tables of encoded rows, with their indexes.
 //!
 //! No operation on a row moves or rehashes more than a few thousand others, so a table can grow to
-//! any size without a pause. The store enforces no constraint: a transaction's net changes can
+//! any size, and shrink again, without a pause. The store enforces no constraint: a transaction's net changes can
 //! pass through a duplicate in a unique index when they are replayed or undone one by one, so
 //! uniqueness is checked by whoever writes first, with [`Table::conflict`].
 

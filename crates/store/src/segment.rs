@@ -70,6 +70,19 @@ impl Segment {
         self.used as usize * 4 >= self.buckets.len() * BUCKET_ENTRIES * 3
     }
 
+    /// A very small segment is left as it is, since it would soon grow again.
+    #[inline]
+    pub(crate) fn is_sparse(&self) -> bool {
+        self.used as usize * 4 < self.buckets.len() * BUCKET_ENTRIES && self.buckets.len() > 4
+    }
+
+    #[cold]
+    pub(crate) fn resize(&mut self, buckets: usize) {
+        let mut resized = Segment::new(self.depth, buckets);
+        (self.entries()).for_each(|(hash, slot)| resized.insert(hash, slot));
+        *self = resized;
+    }
+
     #[inline]
     pub(crate) fn line(&self, hash: u32) -> CacheLine {
         CacheLine::of(&self.buckets[self.wrap(hash as usize)])

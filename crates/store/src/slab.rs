@@ -1,10 +1,13 @@
-//! Numbered slots that never move, kept in pages so that growing copies nothing.
+//! Numbered slots, kept in pages so that growing copies nothing. An item stays in its slot unless
+//! the slab's owner moves it, to give memory back.
 
 use crate::CacheLine;
 use crate::capture::{Capture, CaptureId, Captured};
 use std::ops::{Index, IndexMut};
 
-const PAGE_LENGTH: usize = 1 << 14;
+pub(crate) const PAGE_LENGTH: usize = 1 << 14;
+/// A slab is sparse once it has this many vacant slots, and one more for every four items.
+const VACANT_SLOTS_MIN: usize = 1024;
 
 /// A place in a [`Slab`]. It is reused once its item is removed.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -51,6 +54,15 @@ impl<T> Paged<T> {
         self.pages[page].push(item);
         slot
     }
+
+    pub(crate) fn truncate(&mut self, length: u32) {
+        self.length = self.length.min(length);
+        let length = self.length as usize;
+        self.pages.truncate(length.div_ceil(PAGE_LENGTH));
+        if let Some(page) = self.pages.get_mut(length / PAGE_LENGTH) {
+            page.truncate(length % PAGE_LENGTH);
+        }
+    }
 }
 
 impl<T> Index<SlotId> for Paged<T> {
@@ -75,7 +87,9 @@ impl<T> IndexMut<SlotId> for Paged<T> {
 #[derive(Clone, Debug)]
 pub struct Slab<T> {
     slots: Paged<Option<T>>,
+    /// It may also list slots that were cut off. The slab grows again only once those are gone.
     vacant: Vec<SlotId>,
+    vacant_count: usize,
     captures: Vec<Capture<T>>,
 }
 
@@ -84,6 +98,7 @@ impl<T> Default for Slab<T> {
         Slab {
             slots: Paged::default(),
             vacant: Vec::new(),
+            vacant_count: 0,
             captures: Vec::new(),
         }
     }
@@ -92,7 +107,7 @@ impl<T> Default for Slab<T> {
 impl<T> Slab<T> {
     #[inline]
     pub fn len(&self) -> usize {
-        self.slots.len() as usize - self.vacant.len()
+        self.slots.len() as usize - self.vacant_count
     }
 
     pub fn is_empty(&self) -> bool {
@@ -123,17 +138,54 @@ impl<T> Slab<T> {
 
     #[inline]
     pub fn insert(&mut self, item: T) -> SlotId {
-        let Some(slot) = self.vacant.pop() else {
-            return self.slots.push(Some(item));
-        };
+        let slot = self.take_vacant().unwrap_or_else(|| self.slots.push(None));
         *self.change(slot) = Some(item);
         slot
     }
 
     #[inline]
+    fn take_vacant(&mut self) -> Option<SlotId> {
+        let slot =
+            std::iter::from_fn(|| self.vacant.pop()).find(|slot| slot.0 < self.slots.len())?;
+        self.vacant_count -= 1;
+        Some(slot)
+    }
+
+    #[inline]
     pub fn remove(&mut self, slot: SlotId) -> T {
         self.vacant.push(slot);
+        self.vacant_count += 1;
         self.change(slot).take().expect("an occupied slot")
+    }
+
+    /// Whether it is time for [`Slab::shorten`]. One removal calls for two of those at most.
+    #[inline]
+    pub(crate) fn is_sparse(&self) -> bool {
+        self.vacant_count > VACANT_SLOTS_MIN + self.len() / 4
+    }
+
+    /// The last slot, if it has an item.
+    pub(crate) fn last_occupied(&self) -> Option<SlotId> {
+        let last = SlotId(self.slots.len().checked_sub(1)?);
+        self.get(last).map(|_| last)
+    }
+
+    /// Cuts off the last slot. If that has an item, returns the vacant slot to which it moved.
+    pub(crate) fn shorten(&mut self) -> Option<SlotId> {
+        let length = self.slots.len() - 1;
+        let moved_to = match self.change(SlotId(length)).take() {
+            Some(item) => Some(self.insert(item)),
+            None => {
+                self.vacant_count -= 1;
+                None
+            }
+        };
+        self.slots.truncate(length);
+        if self.vacant.capacity() > 4 * self.vacant_count {
+            self.vacant.retain(|slot| slot.0 < length);
+            self.vacant.shrink_to_fit();
+        }
+        moved_to
     }
 
     #[inline(always)]

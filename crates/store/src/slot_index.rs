@@ -1,4 +1,4 @@
-//! A hash table from keys to slots that grows without a pause.
+//! A hash table from keys to slots that grows and shrinks without a pause.
 //!
 //! It holds no keys, only 32 bits of each one's hash; the caller compares the key with the slot's
 //! item. The table is split into segments by the hash's leading bits (extendible hashing), and a
@@ -44,6 +44,9 @@ impl Default for SlotIndex {
 }
 
 impl SlotIndex {
+    /// An entry has 8 bytes, and a segment that has just been split is three eighths full.
+    pub const ENTRY_BYTES: usize = 20;
+
     #[inline]
     pub fn hash(&self, key: &[u8]) -> KeyHash {
         let mut hasher = self.hasher.build_hasher();
@@ -102,7 +105,11 @@ impl SlotIndex {
     pub fn remove(&mut self, key: &[u8], slot: SlotId) {
         let KeyHash(hash) = self.hash(key);
         let segment = self.segment(hash);
-        self.segments[segment].remove(hash, slot);
+        let segment = &mut self.segments[segment];
+        segment.remove(hash, slot);
+        if segment.is_sparse() {
+            segment.resize(segment.bucket_count() / 2);
+        }
     }
 
     #[inline]
@@ -121,11 +128,7 @@ impl SlotIndex {
         let full = &self.segments[position];
         let buckets = full.bucket_count();
         if buckets < SEGMENT_BUCKETS_MAX || full.depth == DEPTH_MAX {
-            let mut doubled = Segment::new(full.depth, 2 * buckets);
-            full.entries()
-                .for_each(|(hash, slot)| doubled.insert(hash, slot));
-            self.segments[position] = doubled;
-            return;
+            return self.segments[position].resize(2 * buckets);
         }
         let depth = full.depth + 1;
         let mut halves = [(); 2].map(|()| Segment::new(depth, buckets));

@@ -27,6 +27,15 @@ impl SmallBytes {
         SmallBytes::Inline(bytes.len() as u8, inline)
     }
 
+    /// What a string of this length takes from the allocator, which rounds sizes up.
+    #[inline]
+    pub(crate) fn heap_bytes(length: usize) -> usize {
+        match length > INLINE_BYTES_MAX {
+            true => length + length / 8 + 8,
+            false => 0,
+        }
+    }
+
     #[inline]
     pub(crate) fn set(&mut self, bytes: &[u8]) {
         match self {

@@ -2,6 +2,7 @@
 
 use crate::groups::Passage;
 use crate::index::{Index, Indexed};
+use crate::slab::PAGE_LENGTH;
 use crate::small_bytes::SmallBytes;
 use crate::{Burst, CacheLine, CaptureId, KeyHash, Rows, Slab, SlotId, SlotIndex};
 use std::ops::Bound;
@@ -22,6 +23,8 @@ pub struct Table {
     indexes: Vec<Index>,
     /// The sum of the rows' hashes.
     row_sum: u64,
+    /// The rows that are too long to lie in their slots.
+    long_row_bytes: usize,
     scratch: Vec<u8>,
 }
 
@@ -53,6 +56,7 @@ impl Table {
             by_key: SlotIndex::default(),
             indexes: def.indexes.iter().cloned().map(Index::new).collect(),
             row_sum: 0,
+            long_row_bytes: 0,
             scratch: Vec::new(),
             def,
         }
@@ -87,6 +91,22 @@ impl Table {
 
     pub fn is_empty(&self) -> bool {
         self.rows.is_empty()
+    }
+
+    /// About the memory that the rows and indexes take. Once the indexes have caught up, it
+    /// depends only on the rows and the definition, so it is the same on every node.
+    pub fn size_bytes(&self) -> usize {
+        let indexes = self
+            .indexes
+            .iter()
+            .map(|index| index.size_bytes(self.len()));
+        let slot_bytes = size_of::<SmallBytes>() + SlotIndex::ENTRY_BYTES;
+        self.len() * slot_bytes + self.long_row_bytes + indexes.sum::<usize>()
+    }
+
+    /// How many slots a scan visits: a quarter more than there are rows at most, and about 1,000.
+    pub fn slot_count(&self) -> u32 {
+        self.rows.slot_count()
     }
 
     /// Depends on the table's id and rows, and not on their order.
@@ -271,6 +291,7 @@ impl Table {
     pub fn insert(&mut self, row: &[u8]) -> SlotId {
         let slot = self.rows.insert(SmallBytes::new(row));
         self.row_sum = self.row_sum.wrapping_add(xxh3_64(row));
+        self.long_row_bytes += SmallBytes::heap_bytes(row.len());
         self.by_key
             .insert(self.layout.key(row, &mut self.scratch), slot);
         self.update_indexes(slot, ColumnMask::ALL, Index::insert);
@@ -289,12 +310,17 @@ impl Table {
             .row_sum
             .wrapping_sub(xxh3_64(stored))
             .wrapping_add(xxh3_64(row));
+        if stored.len() != row.len() {
+            self.long_row_bytes += SmallBytes::heap_bytes(row.len());
+            self.long_row_bytes -= SmallBytes::heap_bytes(stored.len());
+        }
         stored.set(row);
         if refiles {
             self.update_indexes(slot, changed, Index::insert);
         }
     }
 
+    /// Other rows may move to other slots.
     #[inline]
     pub fn remove(&mut self, slot: SlotId) {
         self.update_indexes(slot, ColumnMask::ALL, Index::remove);
@@ -302,6 +328,29 @@ impl Table {
         self.row_sum = self.row_sum.wrapping_sub(xxh3_64(&row));
         self.by_key
             .remove(self.layout.key(&row, &mut self.scratch), slot);
+        self.long_row_bytes -= SmallBytes::heap_bytes(row.len());
+        while self.rows.is_sparse() {
+            self.shorten();
+        }
+    }
+
+    /// Gives up the last slot, so that memory and the time of a scan follow the rows that are left.
+    #[cold]
+    fn shorten(&mut self) {
+        let last = self.rows.last_occupied();
+        if let Some(from) = last {
+            self.update_indexes(from, ColumnMask::ALL, Index::remove);
+        }
+        if let Some((from, to)) = last.zip(self.rows.shorten()) {
+            let key = self.layout.key(&self.rows[to], &mut self.scratch);
+            self.by_key.remove(key, from);
+            self.by_key.insert(key, to);
+            self.update_indexes(to, ColumnMask::ALL, Index::insert);
+        }
+        let slot_count = self.rows.slot_count();
+        if (slot_count as usize).is_multiple_of(PAGE_LENGTH) {
+            (self.indexes.iter_mut()).for_each(|index| index.truncate(slot_count));
+        }
     }
 
     /// Lets changes to hash indexes that are not unique gather, since many together wait for

@@ -282,3 +282,51 @@ fn a_slot_index_finds_exactly_what_is_in_it() {
         }
     }
 }
+
+/// Fills and drains by turns, so that rows and groups move while captures are open.
+#[test]
+fn a_table_that_shrinks_gives_up_its_slots_and_still_matches_the_model() {
+    const KEYS: u32 = 60_000;
+    let mut def = def(1);
+    def.indexes
+        .push(index("pairs", &[0, 3], IndexKind::Hash, false));
+    let (mut rng, mut table, mut model) =
+        (Rng::with_seed(3), Table::new(def.clone()), Model::new());
+    for round in 0..4 {
+        let (before, mut captured) = (matching(&model, |_| true), Vec::new());
+        table.begin_capture(CaptureId(0));
+        (0..KEYS).for_each(|_| write_at_random(&mut rng, KEYS, &mut table, &mut model));
+        let mut keys = Vec::from_iter(model.keys().copied());
+        match round % 2 {
+            0 => rng.shuffle(&mut keys),
+            _ => keys.sort_by_key(|key| u32::MAX - table.find(&key.to_bytes()).unwrap().0),
+        }
+        let (full, mut captured_full) = (matching(&model, |_| true), Vec::new());
+        table.begin_capture(CaptureId(1));
+        table.read_capture(CaptureId(1), 20_000, &mut captured_full);
+        table.postpone_indexing();
+        for key in &keys[10 + round * 3000..] {
+            table.remove(table.find(&key.to_bytes()).unwrap());
+            model.remove(key);
+            assert!(table.slot_count() as usize <= table.len() * 5 / 4 + 1024);
+        }
+        (0..5000).for_each(|_| write_at_random(&mut rng, KEYS, &mut table, &mut model));
+        table.catch_up();
+
+        while table.read_capture(CaptureId(0), 4096, &mut captured) {}
+        while table.read_capture(CaptureId(1), 4096, &mut captured_full) {}
+        for (bytes, expected) in [(captured, before), (captured_full, full)] {
+            let mut reader = Reader::new(&bytes);
+            assert!(by_key(std::iter::from_fn(|| reader.bytes().ok())) == expected);
+        }
+        check_reads(&mut rng, KEYS, &table, &model);
+        let mut rebuilt = Table::new(def.clone());
+        for row in model.values() {
+            let bytes = row.to_bytes();
+            let mut pair = table.lookup(3, &(row.0.clone(), row.3).to_bytes());
+            assert!(pair.any(|each| each == bytes));
+            rebuilt.insert(&bytes);
+        }
+        assert_eq!(rebuilt.size_bytes(), table.size_bytes());
+    }
+}
