@@ -63,6 +63,7 @@ impl Part for WriterPart {
                 if let Err(error) = self.writer.durable(batch.records(), batch.term()) {
                     self.restorer.fail_to_replay(&batch, &error, post);
                 }
+                self.writer.durable_at(clock.now, batch.position().index);
             }
             ToWriter::Mark(mark) => post.push(Mail::Replica(ToReplica::WriterReached(mark))),
             ToWriter::TakeChecksum(position) if self.writer.term().is_none() => {
@@ -74,7 +75,9 @@ impl Part for WriterPart {
             ToWriter::Follow => self.writer.follow(),
             ToWriter::Inputs(inputs) => self.writer.inputs(clock, inputs),
             ToWriter::DiskFull(full) => self.writer.set_refusing(full),
-            ToWriter::Applied(_) => {}
+            ToWriter::Applied(uptake) => {
+                (self.writer).applied_at(clock.now, uptake.index, uptake.round_trip);
+            }
             ToWriter::Time(bounds) => self.world_clock.set_bounds(clock.now, bounds),
             ToWriter::Compiled { module, logic } => self.writer.compiled(module.digest(), logic),
         }

@@ -29,6 +29,7 @@ mod stats;
 mod timer_errors;
 mod timers;
 mod turns;
+mod window;
 
 pub use config::WriterConfig;
 pub use stats::{CallCost, Stats};
@@ -53,6 +54,7 @@ use std::time::Duration;
 use timer_errors::Tallies;
 use timers::Round;
 use turns::Turns;
+use window::Window;
 use worldkeep_logic::{LogLine, Logic};
 use worldkeep_schema::{Clock, Moment, Timestamp};
 use worldkeep_state::{Applied, Cause, Module, RecordError, World};
@@ -97,6 +99,7 @@ struct Lead {
     intake: Intake,
     turns: Turns,
     load: Load,
+    window: Window,
     shedding: Shedding,
     reserves: Reserves,
     foresight: Foresight,
@@ -107,7 +110,7 @@ struct Lead {
     round: Round,
     runs: Runs,
     publishing: Option<Publishing>,
-    /// Whether the last poll found the log too far behind.
+    /// Whether the last poll found the log or the nodes too far behind.
     stalled: bool,
     /// Set from a publish until the log has caught up. That wait is no sign of load.
     logging_publish: bool,
@@ -191,11 +194,27 @@ impl Writer {
     /// error the world is unusable.
     pub fn durable(&mut self, records: &[u8], term: u64) -> Result<(), RecordError> {
         match self.term {
-            Some(own) if own == term => return self.ledger.confirm(records),
+            Some(own) if own == term => {
+                self.lead.window.made_durable(records.len());
+                return self.ledger.confirm(records);
+            }
             Some(_) => self.follow(),
             None => {}
         }
         self.ledger.world.apply_batch(records, &mut self.applied)
+    }
+
+    /// Says which index of the log the records that went to [`Writer::durable`] have reached.
+    pub fn durable_at(&mut self, now: Moment, index: u64) {
+        if self.term.is_some() {
+            self.lead.window.durable_at(now, index);
+        }
+    }
+
+    /// Says up to which index the nodes have applied the log, and how far away they are. From the
+    /// first such report in its term, the writer stays only a little ahead of them.
+    pub fn applied_at(&mut self, now: Moment, index: u64, round_trip: Duration) {
+        self.lead.window.applied_at(now, index, round_trip);
     }
 
     /// Answers an [`Effect::Compile`] for the module with this digest.
@@ -242,6 +261,7 @@ impl Writer {
 
     pub fn next_effect(&mut self) -> Option<Effect> {
         if let Some((term, batch)) = self.term.zip(self.ledger.proposals.pop_front()) {
+            self.lead.window.wrote(self.ledger.now, batch.len());
             return Some(Effect::Propose { term, batch });
         }
         let compile = self.modules.requests.pop_front().map(Effect::Compile);
@@ -264,13 +284,14 @@ impl Writer {
         }
     }
 
-    fn is_too_far_ahead(&self) -> bool {
+    fn is_too_far_ahead(&mut self) -> bool {
         let age = self
             .ledger
             .ahead_since()
             .map(|since| self.ledger.now.since(since));
         self.ledger.ahead_bytes() > self.config.run_ahead_bytes_max
             || age.is_some_and(|age| age > self.config.run_ahead_max)
+            || (self.lead.window).is_full(self.ledger.now, self.lead.load.is_crowded())
     }
 
     fn track_modules(&mut self) {

@@ -1,0 +1,103 @@
+//! How far the writer may be ahead of what the nodes have applied.
+//!
+//! Whichever is narrowest of disks, feed, views and sockets, a queue before it only makes every
+//! call late. So the writer keeps about as much on the way as has lately been applied in the time
+//! that the way takes, and a little more. The queue then stands before the writer, which can choose.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+use worldkeep_schema::Moment;
+
+/// How much queue is allowed, beyond twice the time that the way takes when it is empty.
+const QUEUE_TIME: Duration = Duration::from_millis(50);
+const BYTES_MIN: u64 = 32 << 10;
+/// A burst may be this many windows, until it is this much later than on an empty way.
+const BURST_WINDOWS: u64 = 16;
+const BURST_TIME: Duration = Duration::from_millis(30);
+
+/// Positions are counts of the bytes that the writer has written in its term.
+#[derive(Default)]
+pub(crate) struct Window {
+    /// The index that the nodes have applied. There is no limit until a driver reports one.
+    applied_index: Option<u64>,
+    written: u64,
+    durable: u64,
+    applied: u64,
+    /// The log indexes of positions that are durable and not applied.
+    indexes: VecDeque<(u64, u64)>,
+    on_the_way: VecDeque<Slice>,
+    /// When `applied` lately moved on, and from where.
+    progress: VecDeque<(Moment, u64)>,
+    /// From writing to hearing that it is applied, with no queue on the way.
+    delay: Duration,
+    round_trip: Duration,
+}
+
+struct Slice {
+    end: u64,
+    at: Moment,
+    /// Whether so little was before it that it can have met no queue to speak of.
+    is_alone: bool,
+}
+
+impl Window {
+    pub(crate) fn wrote(&mut self, now: Moment, bytes: usize) {
+        self.written += bytes as u64;
+        if self.applied_index.is_some() {
+            self.on_the_way.push_back(Slice {
+                end: self.written,
+                at: now,
+                is_alone: self.written - self.applied <= BYTES_MIN,
+            });
+        }
+    }
+
+    pub(crate) fn made_durable(&mut self, bytes: usize) {
+        self.durable += bytes as u64;
+    }
+
+    /// All that is durable lies up to this index of the log.
+    pub(crate) fn durable_at(&mut self, now: Moment, index: u64) {
+        self.indexes.push_back((index, self.durable));
+        self.move_on(now);
+    }
+
+    pub(crate) fn applied_at(&mut self, now: Moment, index: u64, round_trip: Duration) {
+        (self.applied_index, self.round_trip) = (Some(index), round_trip);
+        self.move_on(now);
+    }
+
+    fn move_on(&mut self, now: Moment) {
+        let (before, applied_index) = (self.applied, self.applied_index);
+        while let Some((_, end)) = (self.indexes).pop_front_if(|it| Some(it.0) <= applied_index) {
+            self.applied = end;
+        }
+        if self.applied > before {
+            self.progress.push_back((now, before));
+        }
+        let arrived =
+            std::iter::from_fn(|| self.on_the_way.pop_front_if(|it| it.end <= self.applied));
+        // A slow way can only be told from a narrow one while it is nearly empty.
+        if let Some(Slice { at, is_alone, .. }) = arrived.last() {
+            match now.since(at).checked_sub(self.delay) {
+                None => self.delay = now.since(at),
+                Some(more) if is_alone => self.delay += more / 4,
+                Some(_) => {}
+            }
+        }
+    }
+
+    /// A crowded writer gets no burst, since it would use every one.
+    pub(crate) fn is_full(&mut self, now: Moment, is_crowded: bool) -> bool {
+        let delay = self.delay.max(self.round_trip);
+        let is_old = |&mut (at, _): &mut (Moment, u64)| now.since(at) > QUEUE_TIME + 2 * delay;
+        while self.progress.pop_front_if(is_old).is_some() {}
+        let Some(oldest) = self.on_the_way.front() else {
+            return false;
+        };
+        let lately = (self.progress.front()).map_or(0, |&(_, from)| self.applied - from);
+        let may_burst = !is_crowded && now.since(oldest.at) < delay + BURST_TIME;
+        let windows = if may_burst { BURST_WINDOWS } else { 1 };
+        self.written - self.applied > windows * lately.max(BYTES_MIN)
+    }
+}
