@@ -91,11 +91,11 @@ impl Edge {
     }
 
     pub fn start_from_oldest_checkpoint(&mut self, cx: &mut Context) {
-        self.seeking_oldest = Some(Survey::new(cx));
+        self.seeking_oldest = Some(Survey::new(cx, self.release.boundary()));
     }
 
     pub fn catch_up(&mut self, cx: &mut Context, token: u64) {
-        self.catching_up = Some((token, Survey::new(cx)));
+        self.catching_up = Some((token, Survey::new(cx, self.release.boundary())));
     }
 
     pub fn handle(&mut self, cx: &mut Context, event: Event) {
@@ -326,7 +326,7 @@ impl Edge {
             survey.ask(cx, roster);
             if let Some((voter, manifest)) = survey.oldest_checkpoint(cx) {
                 // If the download fails, the checkpoint may be gone.
-                *survey = Survey::new(cx);
+                *survey = Survey::new(cx, self.release.boundary());
                 self.bootstrap = Some(Bootstrap {
                     download: Download::new(cx, voter, manifest),
                     begun: false,

@@ -15,15 +15,18 @@ use crate::wire::{Extent, Manifest, Message};
 pub(super) struct Survey {
     /// Tells answers that were given after the survey began from earlier ones.
     nonce: u64,
+    /// What the edge itself knew to be durable when the survey began.
+    known: Position,
     next_ask: Moment,
     first_answer_at: Option<Moment>,
     answers: BTreeMap<VoterId, Extent>,
 }
 
 impl Survey {
-    pub fn new(cx: &mut Context) -> Self {
+    pub fn new(cx: &mut Context, known: Position) -> Self {
         Self {
             nonce: cx.rng.u64(..),
+            known,
             next_ask: cx.now,
             first_answer_at: None,
             answers: BTreeMap::new(),
@@ -51,10 +54,13 @@ impl Survey {
     ///
     /// Such an entry is on two voters, so one of any two that answer has it. The position itself
     /// may never commit, but then an entry of a later term does.
+    ///
+    /// Voters that end before what the edge knew have gone back to a snapshot, and their positions
+    /// say nothing about its history. It finds that out from their feed.
     pub fn confirmed_bound(&self) -> Option<Position> {
         let mut ends: Vec<_> = self.answers.values().map(|extent| extent.end.0).collect();
         ends.sort();
-        ends.get(1).copied()
+        ends.get(1).copied().filter(|bound| *bound >= self.known)
     }
 
     /// The oldest checkpoint on offer, once all voters have answered or have had the time to.

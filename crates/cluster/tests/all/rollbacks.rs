@@ -73,6 +73,35 @@ fn an_edge_that_has_no_log_to_compare_leaves_the_erased_history_too() {
     assert!(reloaded > 0);
 }
 
+/// The new history's positions all sort before the edge's own, since it has had fewer elections.
+#[test]
+fn a_backup_of_the_erased_history_is_not_told_that_it_has_caught_up() {
+    const TOKEN: u64 = u64::MAX;
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        let put_back = snapshot_all(&mut cluster);
+        for _ in 0..3 {
+            cluster.settle();
+            restart_voters(&mut cluster, |_| {});
+        }
+        cluster.settle();
+        cluster.run_loaded(ms(1_000));
+        cluster.start(FIRST_EDGE);
+        cluster.settle();
+
+        restart_voters(&mut cluster, put_back);
+        cluster.isolate(FIRST_EDGE);
+        cluster.machine(FIRST_EDGE).may_stop = true;
+        cluster.round_trip(1);
+        cluster.process(FIRST_EDGE).replica.catch_up(TOKEN);
+        cluster.network.cuts.clear();
+        cluster.run_until(ms(20_000), "the edge to leave its history", |cluster| {
+            !cluster.is_up(FIRST_EDGE) || cluster.status(FIRST_EDGE).counters.restores == 2
+        });
+        assert!(!cluster.replies.contains_key(&TOKEN), "seed {seed}");
+    }
+}
+
 /// Returns a cluster that was rolled back, and voter 3's disk from a later term of the erased history.
 fn with_erased_disk(seed: u64) -> (Cluster, MemoryDisk) {
     let mut cluster = Cluster::new(seed, tiny(), 0);
