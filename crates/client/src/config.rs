@@ -27,7 +27,8 @@ pub struct Config {
     pub manual_acknowledge: bool,
     /// Calls without an outcome, beyond which new ones are refused.
     pub pending_calls_max: usize,
-    /// A node that says nothing for this long is given up.
+    /// A node that says nothing for this long is given up. A slow link adds to it: six times as
+    /// long as the connection took to open, and 6 s at most.
     pub silence_max: Duration,
     /// The longest wait between two attempts to connect.
     pub retry_delay_max: Duration,

@@ -8,6 +8,7 @@ mod client;
 pub mod consent;
 mod history;
 pub mod ops;
+mod parts;
 mod query;
 mod server;
 
@@ -15,6 +16,7 @@ pub use client::{
     Action, ClientMessage, Hello, HelloExtension, Publish, Request, Resume, TimerCommand,
 };
 pub use history::HistoryMark;
+pub use parts::Parts;
 pub use query::{Query, QueryChange, QueryError, QueryErrorKind, QueryId, Rows, TableShape};
 pub use server::{Block, CloseReason, Found, Origin, ServerMessage, Welcome, WelcomeExtension};
 

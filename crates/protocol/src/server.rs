@@ -54,6 +54,12 @@ pub enum ServerMessage {
     QueriesSuspended(Vec<QueryError>),
     /// The block that follows answers no `Change`: it has the rows of this suspended query.
     QueryRestored(QueryId),
+    /// Joined, the parts up to the last are one other message. A browser sees nothing of a frame
+    /// until it is whole, so a large one would look like a silent node.
+    Part {
+        bytes: Vec<u8>,
+        is_last: bool,
+    },
 }
 
 /// What a node says at the start, beyond its [`Welcome`].

@@ -40,6 +40,7 @@ export class FrameReader {
   private readonly tokenSent: string;
   private unfinished: Reader | null = null;
   private open: Update | null = null;
+  private parts: Writer | null = null;
   private block: { readonly start: wire.Block; readonly operations: Writer } | null = null;
 
   constructor(
@@ -164,6 +165,9 @@ export class FrameReader {
       case "Resumed":
         this.resume(message.value);
         break;
+      case "Part":
+        this.part(message.value.bytes, message.value.isLast);
+        break;
       case "BlockStart":
         this.startBlock(message.value);
         break;
@@ -194,6 +198,17 @@ export class FrameReader {
       default:
         state.questions.answer(message);
     }
+  }
+
+  private part(bytes: Uint8Array, isLast: boolean): void {
+    this.parts ??= new Writer();
+    this.parts.raw(bytes);
+    if (this.parts.length > wire.BLOCK_BYTES_MAX) throw broken("a message in parts is too large");
+    if (!isLast) return;
+    const whole = wire.serverMessage.read(new Reader(this.parts.finish()));
+    this.parts = null;
+    if (whole.tag === "Part") throw broken("a part is inside a part");
+    this.message(whole);
   }
 
   private welcome(welcome: wire.Welcome): void {

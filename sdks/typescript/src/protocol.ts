@@ -226,6 +226,7 @@ export const serverMessage = c.variants({
   Term: c.u64,
   QueriesSuspended: c.list(queryError),
   QueryRestored: c.u32,
+  Part: c.struct({ bytes: c.bytes, isLast: c.bool }),
 });
 
 export type Action = c.ValueOf<typeof action>;

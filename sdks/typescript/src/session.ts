@@ -34,6 +34,9 @@ export interface SessionOptions {
 
 /** If this thread was busy, frames may be queued behind the timer. They get this long to show. */
 const SECOND_LOOK_MS = 50;
+/** A handshake is two or three round trips, and each loss on a long link costs several. */
+const HANDSHAKES_OF_PATIENCE = 6;
+const LINK_PATIENCE_MAX_MS = 6000;
 /** A node drops a client that has sent nothing for this long. */
 const CLIENT_SILENCE_MAX_MS = 90_000;
 
@@ -48,6 +51,8 @@ export class Session {
   /** From asking for a fresh token until the client is live, so that it asks only once. */
   private renewal: Promise<() => void> | null = null;
   private heardAt = 0;
+  /** What the link of this connection adds to `silenceMaxMs`. */
+  private linkPatienceMs = 0;
   private sentAt = 0;
   /** The same by the time of day, which goes on while the machine sleeps. */
   private sentOn = 0;
@@ -110,7 +115,18 @@ export class Session {
 
   private after(delayMs: number, act: () => void): void {
     clearTimeout(this.timer);
-    this.timer = setTimeout(act, delayMs);
+    const timer = setTimeout(() => {
+      // A hidden tab runs a timer that another timer has set only once a minute. One that is set
+      // from a message is not held back so.
+      if (typeof document === "undefined" || !document.hidden) return act();
+      const { port1, port2 } = new MessageChannel();
+      port1.onmessage = () => {
+        port1.close();
+        if (this.timer === timer && !this.stopReason) act();
+      };
+      port2.postMessage(null);
+    }, delayMs);
+    this.timer = timer;
   }
 
   private connect(): void {
@@ -149,10 +165,13 @@ export class Session {
     socket.addEventListener("error", failed);
     socket.addEventListener("close", failed);
     this.heardAt = performance.now();
+    this.linkPatienceMs = 0;
     this.watch();
   }
 
   private hello(): void {
+    const handshakeMs = performance.now() - this.heardAt;
+    this.linkPatienceMs = Math.min(HANDSHAKES_OF_PATIENCE * handshakeMs, LINK_PATIENCE_MAX_MS);
     if (this.state.calls.mustLeaveNow) {
       this.state.calls.loseStream();
       this.state.resumable = false;
@@ -221,7 +240,7 @@ export class Session {
     // A Welcome takes a commit, which may have to wait for an election.
     const patience = phase === "live" ? 1 : this.dialer.patience * (phase === "greeting" ? 2 : 1);
     const now = performance.now();
-    const left = this.heardAt + patience * silenceMaxMs - now;
+    const left = this.heardAt + patience * silenceMaxMs + this.linkPatienceMs - now;
     if (left <= 0 && secondLook) {
       this.dialer.timedOut();
       this.lose(new ConnectionError("silent", "the node did not answer in time"));

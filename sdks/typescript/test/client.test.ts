@@ -286,3 +286,14 @@ test("a refused token is replaced once by the game while the client waits", asyn
   next.receive(new Frame(10).message(expired));
   assert.deepEqual([client.status, asked], ["stopped", 1]);
 });
+
+test("a message in parts takes effect with its last one", async (context) => {
+  const { socket, client } = await live(context);
+  const whole = new Frame(null).message({ tag: "Progress", value: 300 }).writer.finish().slice(1);
+  for (const [at, byte] of whole.entries()) {
+    assert.equal(client.cache.offset, 10);
+    const value = { bytes: Uint8Array.of(byte), isLast: at === whole.length - 1 };
+    socket.receive(new Frame(10).message({ tag: "Part", value }));
+  }
+  assert.equal(client.cache.offset, 300);
+});

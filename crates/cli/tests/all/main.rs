@@ -6,6 +6,7 @@ mod commands;
 mod consent;
 mod console;
 mod damage;
+mod datagrams;
 mod http;
 mod load;
 mod operations;

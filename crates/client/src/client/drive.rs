@@ -16,6 +16,8 @@ use worldkeep_schema::{Codec, Moment, Offset};
 
 /// How often to look whether the game has answered a request for a token.
 const TOKEN_RECHECK: Duration = Duration::from_millis(20);
+const HANDSHAKES_OF_PATIENCE: u32 = 6;
+const LINK_PATIENCE_MAX: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Effect {
@@ -154,6 +156,9 @@ impl Client {
     /// The WebSocket is open.
     pub fn connected(&mut self, now: Moment) {
         if self.session.phase == Phase::Opening {
+            // A handshake is two or three round trips, and each loss on a long link costs several.
+            let handshake = now.since(self.session.heard_at);
+            self.rest.link_patience = (HANDSHAKES_OF_PATIENCE * handshake).min(LINK_PATIENCE_MAX);
             // A Welcome takes a commit, which may have to wait for an election.
             self.enter(Phase::Opened, now, 2 * self.rest.dialer.patience());
         }
@@ -162,7 +167,7 @@ impl Client {
     /// Bytes have arrived, if only part of a frame.
     #[inline]
     pub fn heard(&mut self, now: Moment) {
-        if self.session.phase != Phase::Closing {
+        if !matches!(self.session.phase, Phase::Opening | Phase::Closing) {
             self.session.heard_at = now;
         }
     }
@@ -170,7 +175,9 @@ impl Client {
     /// While the driver is not reading, the node's silence is not held against it.
     pub fn set_listening(&mut self, now: Moment, listening: bool) {
         self.session.listening = listening;
-        self.heard(now);
+        if self.session.phase != Phase::Closing {
+            self.session.heard_at = now;
+        }
     }
 
     /// The connection has ended, or could not be made.
@@ -264,7 +271,8 @@ impl Client {
     pub(super) fn enter(&mut self, phase: Phase, now: Moment, patience: u32) {
         self.session.phase = phase;
         self.session.heard_at = now;
-        self.session.patience = self.rest.silence_max.saturating_mul(patience);
+        self.session.patience = (self.rest.silence_max.saturating_mul(patience))
+            .saturating_add(self.rest.link_patience);
     }
 
     fn hello(&mut self, now: Moment) -> Effect {
@@ -340,6 +348,7 @@ impl Client {
         self.session.phase = Phase::Offline;
         (self.session.may_send, self.session.in_block) = (false, false);
         (self.session.held_over, self.rest.block) = (None, None);
+        (self.rest.parts, self.rest.link_patience) = Default::default();
         self.rest.queries.disconnected();
         self.rest.calls.disconnected(now);
 

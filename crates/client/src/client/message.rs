@@ -44,6 +44,11 @@ impl Client {
                 self.go_live(now);
                 handler(self, Event::Resumed);
             }
+            (ServerMessage::Part { bytes, is_last }, _) => {
+                if let Some(whole) = self.rest.parts.add(&bytes, is_last)? {
+                    self.message(now, whole, changes, handler)?;
+                }
+            }
             (ServerMessage::BlockStart(block), _) => self.start_block(block)?,
             (ServerMessage::Piece(piece), _) => match &mut self.rest.block {
                 Some((_, bytes)) if bytes.is_empty() => *bytes = piece,

@@ -20,7 +20,8 @@ use drive::{Phase, Session};
 use std::sync::Arc;
 use std::time::Duration;
 use worldkeep_protocol::{
-    Action, Block, ClientMessage, HistoryMark, Publish, Query, QueryChange, QueryError, QueryId,
+    Action, Block, ClientMessage, HistoryMark, Parts, Publish, Query, QueryChange, QueryError,
+    QueryId,
 };
 use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX};
 use worldkeep_schema::{
@@ -47,6 +48,7 @@ struct Rest {
     dialer: Dialer,
     /// The block that is arriving, and its operations so far.
     block: Option<(Block, Vec<u8>)>,
+    parts: Parts,
     /// Whether the cache holds exactly the results of the standing queries.
     resumable: bool,
     /// The latest term that a node has named, and a save's offset. See [`Client::history_mark`].
@@ -65,6 +67,8 @@ struct Rest {
     presence: bool,
     pending_calls_max: usize,
     silence_max: Duration,
+    /// What the link of this connection adds to that.
+    link_patience: Duration,
     row_types: RowTypes,
     shared_catalog: SharedCatalog,
 }
@@ -93,6 +97,7 @@ impl Client {
             questions: Questions::default(),
             dialer,
             block: None,
+            parts: Parts::default(),
             resumable: false,
             history,
             identity: None,
@@ -106,6 +111,7 @@ impl Client {
             presence: config.presence,
             pending_calls_max: config.pending_calls_max,
             silence_max: config.silence_max,
+            link_patience: Duration::ZERO,
             row_types: config.row_types,
             shared_catalog: config.catalog,
         };

@@ -167,3 +167,17 @@ fn a_refused_token_is_replaced_once_by_the_game_while_the_client_waits() {
     refuse(&mut harness);
     assert!(harness.client.stop_reason().is_some() && requests.try_recv().is_err());
 }
+
+#[test]
+fn patience_follows_the_link() {
+    for (handshake_ms, patience_ms) in [(0, 1500), (600, 5100), (1400, 7500)] {
+        let mut harness = Harness::new(config());
+        harness.dial();
+        harness.now = harness.now + Duration::from_millis(handshake_ms);
+        harness.client.connected(harness.now);
+        harness.effects();
+        let greeting = Frame::from(0).message(welcome(1, 1, 0));
+        harness.receive(greeting.block(10, true, &[heroes()], Frame::default()));
+        assert_eq!(harness.dial().1, Duration::from_millis(patience_ms));
+    }
+}

@@ -10,8 +10,8 @@ use tokio::sync::mpsc::{self, UnboundedReceiver};
 use worldkeep_engine::ShardPart;
 use worldkeep_protocol::ops::{self, Item};
 use worldkeep_protocol::{
-    Action, ClientMessage, CloseReason, Found, Hello, HelloExtension, Origin, Query, Request,
-    Resume, Rows, ServerMessage, VERSION,
+    Action, ClientMessage, CloseReason, Found, Hello, HelloExtension, Origin, Parts, Query,
+    Request, Resume, Rows, ServerMessage, VERSION,
 };
 use worldkeep_schema::limits::{KEPT_OUTCOME_BYTES_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{Codec, DecodeError, Offset, Outcome, Reader, RequestId, Schema, StreamId};
@@ -34,6 +34,7 @@ pub(super) struct Session {
     number: u64,
     frames: UnboundedReceiver<Vec<u8>>,
     heard: VecDeque<Heard>,
+    parts: Parts,
     /// The offset of a block that has not ended.
     block_offset: Offset,
     acknowledged: u64,
@@ -80,6 +81,7 @@ impl Session {
             number,
             frames,
             heard,
+            parts: Parts::default(),
             block_offset,
             acknowledged: 0,
             kept: VecDeque::new(),
@@ -270,6 +272,12 @@ impl Session {
                 self.acknowledged = welcome.acknowledged;
             }
             ServerMessage::Schema { schema, .. } => self.schema = Arc::new(schema),
+            ServerMessage::Part { bytes, is_last } => {
+                let whole = self.parts.add(&bytes, is_last);
+                if let Some(whole) = whole.expect("this node wrote the parts") {
+                    self.hear(Box::new(whole), offset);
+                }
+            }
             ServerMessage::Progress(progress) => *offset = progress,
             ServerMessage::BlockStart(block) => self.block_offset = block.offset,
             ServerMessage::BlockEnd => {

@@ -156,6 +156,11 @@ impl Shard {
                 return;
             }
             (News::Items(items), Phase::Live(_)) => frame.items().extend_from_slice(items),
+            (News::Bulk(item), Phase::Live(session))
+                if session.is_extended && item.len() > piece_bytes =>
+            {
+                frame.parts(&mut connection.sealed, item, piece_bytes);
+            }
             (News::Bulk(items), Phase::Live(_)) => {
                 frame.items().extend_from_slice(items);
                 frame.seal(&mut connection.sealed);

@@ -129,6 +129,18 @@ impl OpenFrame {
         self.announced = block.offset;
     }
 
+    /// Queues an item that holds one message, with each part of it in a frame of its own.
+    pub fn parts(&mut self, sealed: &mut SealedFrames, item: &[u8], part_bytes: usize) {
+        let mut reader = Reader::new(item);
+        reader.varint().expect("an item has a header");
+        let mut parts = reader.rest().chunks(part_bytes).peekable();
+        while let Some(part) = parts.next() {
+            let (bytes, is_last) = (part.to_vec(), parts.peek().is_none());
+            self.message(&ServerMessage::Part { bytes, is_last });
+            self.seal(sealed);
+        }
+    }
+
     pub fn seal(&mut self, sealed: &mut SealedFrames) {
         sealed.bytes += self.bytes.len();
         sealed.frames.push_back(std::mem::take(&mut self.bytes));
