@@ -322,3 +322,19 @@ fn metrics_count_calls() {
         (401, "unauthenticated".into())
     );
 }
+
+#[test]
+fn a_crowd_of_visitors_leaves_a_busy_caller_its_session() {
+    let world = World::start(options());
+    let stream_of = |player: &str| {
+        let answer = (world.player(0, player)).call("buy", json!({ "till": "stall" }));
+        let id = answer.unwrap()["request_id"].as_str().unwrap().to_owned();
+        id.split_once('-').unwrap().0.to_owned()
+    };
+    std::thread::scope(|scope| {
+        for first in (0..4200).step_by(200) {
+            scope.spawn(move || (first..first + 200).for_each(|n| _ = stream_of(&n.to_string())));
+        }
+    });
+    assert_eq!(stream_of("shop"), stream_of("shop"));
+}

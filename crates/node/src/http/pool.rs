@@ -1,6 +1,6 @@
 //! Keeps sessions open between HTTP requests, since opening one costs a commit.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -31,10 +31,20 @@ pub(super) struct Pool {
 
 #[derive(Default)]
 struct Idle {
-    sessions: HashMap<Key, Vec<(Session, Instant)>>,
-    count: usize,
+    /// Numbered in the order in which they fell idle.
+    sessions: BTreeMap<u64, (Key, Session, Instant)>,
+    numbers: BTreeSet<(Key, u64)>,
+    last_number: u64,
     /// When each player's period began, and the checks that it has passed since.
     checks: HashMap<Identity, (Instant, u32)>,
+}
+
+impl Idle {
+    fn remove(&mut self, number: u64) -> Option<Session> {
+        let (key, session, _) = self.sessions.remove(&number)?;
+        self.numbers.remove(&(key, number));
+        Some(session)
+    }
 }
 
 impl Pool {
@@ -86,38 +96,37 @@ impl Pool {
         checks.1 += 1;
     }
 
-    /// Only for a session with nothing under way.
+    /// Only for a session with nothing under way. In a full pool it takes the place of the one
+    /// that has been idle longest, so that a crowd of visitors cannot keep a busy caller out.
     pub fn put(&self, caller: &Caller, stream: Option<StreamId>, session: Session) {
-        let mut idle = self.idle();
-        if idle.count < IDLE_SESSIONS_MAX {
-            idle.count += 1;
-            idle.sessions
-                .entry(key(caller, stream))
-                .or_default()
-                .push((session, Instant::now()));
+        let (mut idle, key) = (self.idle(), key(caller, stream));
+        idle.last_number += 1;
+        let number = idle.last_number;
+        idle.sessions.insert(number, (key, session, Instant::now()));
+        idle.numbers.insert((key, number));
+        if idle.sessions.len() > IDLE_SESSIONS_MAX
+            && let Some(&oldest) = idle.sessions.keys().next()
+        {
+            idle.remove(oldest);
         }
     }
 
     pub async fn keep_sweeping(&self) {
         loop {
             tokio::time::sleep(SWEEP_PERIOD).await;
-            let mut idle = self.idle();
-            idle.sessions.retain(|_, sessions| {
-                sessions.retain_mut(|(session, since)| {
-                    session.catch_up() && since.elapsed() < IDLE_TIME_MAX
-                });
-                !sessions.is_empty()
+            let idle = &mut *self.idle();
+            idle.sessions.retain(|_, (_, session, since)| {
+                session.catch_up() && since.elapsed() < IDLE_TIME_MAX
             });
+            (idle.numbers).retain(|(_, number)| idle.sessions.contains_key(number));
             (idle.checks).retain(|_, (since, _)| since.elapsed() < CHECK_PERIOD);
-            idle.count = idle.sessions.values().map(Vec::len).sum();
         }
     }
 
     fn take_idle(&self, key: Key) -> Option<Session> {
         let mut idle = self.idle();
-        let (session, _) = idle.sessions.get_mut(&key)?.pop()?;
-        idle.count -= 1;
-        Some(session)
+        let &(_, latest) = idle.numbers.range((key, 0)..=(key, u64::MAX)).next_back()?;
+        idle.remove(latest)
     }
 
     fn idle(&self) -> MutexGuard<'_, Idle> {
