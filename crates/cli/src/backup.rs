@@ -55,7 +55,7 @@ impl Backup {
         start_logging(&Log {
             level: "warn".to_owned(),
             ..Log::default()
-        });
+        })?;
         let (stop, mut follower) = (stop_flag()?, worldkeep_node::follow(&config)?);
         if self.keep_history {
             follower.start_from_oldest_checkpoint();

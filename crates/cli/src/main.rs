@@ -14,6 +14,7 @@ mod consent;
 mod develop;
 mod init;
 mod local;
+mod log_output;
 mod node;
 mod operate;
 mod purge;
@@ -125,13 +126,11 @@ fn main() -> ExitCode {
         Command::AcceptLoss(command) => command.run(),
         Command::RemoveVoter(command) => command.run(),
     };
+    log_output::LOG_OUTPUT.flush();
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            terminal::progress(&format!(
-                "error: {}",
-                terminal::printable(&format!("{error:#}"))
-            ));
+            terminal::progress(&terminal::error_line(&error));
             ExitCode::FAILURE
         }
     }

@@ -13,7 +13,8 @@ use tracing_subscriber::prelude::*;
 use worldkeep_config::{Log, LogFormat, NodeConfig};
 use worldkeep_node::Exit;
 
-use crate::terminal::LogOutput;
+use crate::log_output::LOG_OUTPUT;
+use crate::terminal::error_line;
 
 #[derive(Args)]
 pub struct Node {
@@ -36,16 +37,19 @@ impl Node {
             show!("{} is valid", self.file.display());
             return Ok(());
         }
-        start_logging(&config.log);
+        start_logging(&config.log)?;
         let format = config.log.format;
-        match self.serve(config) {
+        let Err(error) = self.serve(config) else {
+            return Ok(());
+        };
+        match format {
             // Whatever collects the log would drop a plain line, and this one matters most.
-            Err(error) if format == LogFormat::Json => {
-                tracing::error!("stopping: {error:#}");
-                std::process::exit(1)
-            }
-            result => result,
+            LogFormat::Json => tracing::error!("stopping: {error:#}"),
+            // Writing it directly would keep a broken node alive for as long as nothing reads.
+            LogFormat::Text => LOG_OUTPUT.push(error_line(&error) + "\n"),
         }
+        LOG_OUTPUT.flush();
+        std::process::exit(1)
     }
 
     fn serve(&self, config: NodeConfig) -> Result<()> {
@@ -64,6 +68,7 @@ impl Node {
         match exit.with_context(|| self.file.display().to_string())? {
             Exit::Stop => Ok(()),
             Exit::Restart => {
+                LOG_OUTPUT.flush();
                 let error = this_command(&program).exec();
                 Err(error).with_context(|| format!("cannot run {} again", program.display()))
             }
@@ -110,13 +115,15 @@ pub fn load_config(file: &Path) -> Result<NodeConfig> {
     NodeConfig::load(file).with_context(|| file.display().to_string())
 }
 
-pub fn start_logging(log: &Log) {
+pub fn start_logging(log: &Log) -> io::Result<()> {
+    let thread = std::thread::Builder::new().name("log".to_owned());
+    thread.spawn(|| LOG_OUTPUT.copy_to(io::stderr()))?;
     let level: Level = log.level.parse().expect("the configuration was checked");
     let filter = Targets::new()
         .with_default(level.min(Level::WARN))
         .with_targets([("worldkeep", level), ("module", level)]);
     let lines = tracing_subscriber::fmt::layer()
-        .with_writer(|| LogOutput)
+        .with_writer(&LOG_OUTPUT)
         .log_internal_errors(false);
     let lines = match log.format {
         LogFormat::Text => lines.with_target(false).boxed(),
@@ -126,4 +133,5 @@ pub fn start_logging(log: &Log) {
         .with(lines)
         .with(filter)
         .init();
+    Ok(())
 }

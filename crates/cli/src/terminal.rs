@@ -57,20 +57,9 @@ pub fn printable(text: &str) -> String {
     lines.join("\n")
 }
 
-/// Standard error, for a logger that writes each event at once. An event stays on one line.
-pub struct LogOutput;
-
-impl Write for LogOutput {
-    fn write(&mut self, event: &[u8]) -> io::Result<usize> {
-        let text = String::from_utf8_lossy(event);
-        let line = printable_line(text.strip_suffix('\n').unwrap_or(&text)) + "\n";
-        io::stderr().write_all(line.as_bytes())?;
-        Ok(event.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        io::stderr().flush()
-    }
+/// What the program says when it fails.
+pub fn error_line(error: &anyhow::Error) -> String {
+    format!("error: {}", printable(&format!("{error:#}")))
 }
 
 /// Prints rows in aligned columns.

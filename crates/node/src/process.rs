@@ -9,6 +9,7 @@ use worldkeep_logic::WasmCompiler;
 
 /// The exit status after a panic, as for a panic of the main thread.
 const PANICKED: i32 = 101;
+const REPORT_TIME_MAX: Duration = Duration::from_secs(3);
 
 /// How a thread competes for a busy CPU. Where the process may not raise priorities, all are equal.
 #[derive(Clone, Copy)]
@@ -53,6 +54,11 @@ fn set_priority(priority: Priority) {
 pub(crate) fn end_on_any_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        // The report waits for ever if nothing reads standard error.
+        _ = std::thread::Builder::new().spawn(|| {
+            std::thread::sleep(REPORT_TIME_MAX);
+            std::process::exit(PANICKED)
+        });
         report(panic);
         std::process::exit(PANICKED);
     }));
