@@ -14,6 +14,7 @@ mod recode;
 mod report;
 mod tables;
 mod timers;
+mod visibility;
 
 pub use chained_jobs::describe_running;
 pub use report::Step;

@@ -2,12 +2,12 @@
 
 use super::names::{Name, match_names};
 use super::recode::{Recode, Source};
-use super::{Plan, conversions};
+use super::{Plan, conversions, visibility};
 use crate::{Description, Logic};
 use worldkeep_module::abi::Hint;
 use worldkeep_schema::limits::{ROW_BYTES_MAX, TABLE_IDS_MAX};
 use worldkeep_schema::{
-    Field, IndexDef, Reader, RowLayout, TableDef, TableId, TableKind, Value, Visibility,
+    Field, IndexDef, Reader, RowLayout, TableDef, TableId, TableKind, Value,
 };
 use worldkeep_state::World;
 
@@ -28,6 +28,7 @@ pub(super) fn plan(
         .map_err(|problem| format!("the table {problem}"))?;
     let rows_of = |table: &TableDef| world.table(table.id).map_or(0, |table| table.len());
 
+    let mut columns = visibility::ColumnMatches::new();
     for (position, (new, found)) in module.schema.tables.iter().zip(matches).enumerate() {
         let old = found
             .map(|found| &old_tables[found])
@@ -42,9 +43,10 @@ pub(super) fn plan(
                     running,
                     module,
                 };
-                change
+                let matches = change
                     .plan(world, plan)
                     .map_err(|problem| format!("table `{}`: {problem}", new.name))?;
+                columns.insert(old.id, matches);
                 old.id
             }
             None => {
@@ -57,6 +59,7 @@ pub(super) fn plan(
             }
         };
     }
+    visibility::plan(world.schema(), &columns, plan);
     for old in old_tables {
         if plan.schema.table(old.id).is_none() {
             let rows = rows_of(old);
@@ -118,7 +121,8 @@ struct Change<'a> {
 }
 
 impl Change<'_> {
-    fn plan(&self, world: &World, plan: &mut Plan) -> Result<(), String> {
+    /// Returns the position that each new column had.
+    fn plan(&self, world: &World, plan: &mut Plan) -> Result<Vec<Option<usize>>, String> {
         let Change { old, new, rows, .. } = *self;
         let name = &new.name;
         if old.name != new.name {
@@ -151,7 +155,6 @@ impl Change<'_> {
             (old.kind, old.unique) == (new.kind, new.unique)
                 && same_columns(&old.columns, &new.columns)
         });
-        self.plan_visibility(plan);
         let rows_stay = same_key && method.keeps_bytes(&new.columns);
         if !rows_stay && old.kind == TableKind::Rows {
             plan.note(match method {
@@ -168,7 +171,7 @@ impl Change<'_> {
             };
             plan.rewrites.insert(old.id, rewrite);
         }
-        Ok(())
+        Ok(matches)
     }
 
     fn match_columns(&self) -> Result<Vec<Option<usize>>, String> {
@@ -179,18 +182,6 @@ impl Change<'_> {
             was_already: column_was(self.running, self.old, column),
         });
         match_names(&old, &Vec::from_iter(new)).map_err(|problem| format!("the column {problem}"))
-    }
-
-    /// Even an empty table needs consent to be shown, since it will have rows.
-    fn plan_visibility(&self, plan: &mut Plan) {
-        let name = &self.new.name;
-        let text = format!("make `{name}` {}", audience(&self.new.visibility));
-        match (&self.old.visibility, &self.new.visibility) {
-            (old, new) if old == new => {}
-            (_, Visibility::Public) => plan.add_disclosure(format!("public:{name}"), text),
-            (Visibility::Private, _) => plan.add_disclosure(format!("rule:{name}"), text),
-            _ => plan.note(text),
-        }
     }
 
     fn plan_columns(&self, matches: &[Option<usize>], plan: &mut Plan) -> Result<Recode, String> {
@@ -288,14 +279,6 @@ impl Change<'_> {
                 )),
             }
         }
-    }
-}
-
-fn audience(visibility: &Visibility) -> String {
-    match visibility {
-        Visibility::Private => "private".into(),
-        Visibility::Public => "public".into(),
-        Visibility::Rule(predicate) => format!("visible where {predicate}"),
     }
 }
 

@@ -400,6 +400,52 @@ fn showing_a_table_to_more_players_needs_consent() {
 }
 
 #[test]
+fn a_rule_that_may_show_other_rows_needs_consent() {
+    macro_rules! mail {
+        ($name:ident, $rule:tt, { $($letter:tt)* }, $($other:item)*) => {{
+            version!($name {
+                #[table(rule = $rule)] pub struct Letter { #[key] pub id: u8, $($letter)* }
+                $($other)*
+                module! { tables: [Letter, Staff, Guest] }
+            });
+            native(&$name::MODULE)
+        }};
+        ({ $($letter:tt)* }, [$($rank:tt)*], { $($staff:tt)* }) => {
+            mail!({ $($letter)* },
+                #[data] pub enum Rank { $($rank)* }
+                #[table] pub struct Staff { #[key] pub id: u8, pub rank: Rank, $($staff)* }
+                #[table] pub struct Guest { #[key] pub id: u8 })
+        };
+        ({ $($letter:tt)* }, $($other:item)*) => {
+            mail!(mail, "reader IN (SELECT id FROM staff WHERE rank > 'Page')", { $($letter)* }, $($other)*)
+        };
+    }
+    let mut rig = Rig::new(mail!({ reader: u8, writer: u8 }, [Cook, Page, Lord], {}));
+    let harmless = [
+        mail!({ reader: u8, writer: u8 }, [Cook, Page, Lord], {}),
+        mail!({ writer: i8, reader: u32, text: String }, [Cook, Page, Lord, King], { age: u8 }),
+    ];
+    for module in harmless {
+        assert_eq!(rig.plan(&*module).unwrap().consent_needed(), [""; 0]);
+    }
+    let revealing = [
+        mail!(open, "true", { reader: u8, writer: u8 },
+            #[table] pub struct Staff { #[key] pub id: u8 }
+            #[table] pub struct Guest { #[key] pub id: u8 }),
+        mail!({ #[was("reader")] to: u8, #[was("writer")] reader: u8 }, [Cook, Page, Lord], {}),
+        mail!({ reader: u8, writer: u8 }, [Page, Cook, Lord], {}),
+        mail!({ reader: u8, writer: u8 },
+            #[data] pub enum Rank { Cook, Page, Lord }
+            #[table] pub struct Staff { #[key] pub id: u8, pub rank: Rank }
+            #[table(was = "staff")] pub struct Retired { #[key] pub id: u8, pub rank: Rank }
+            pub use Retired as Guest;),
+    ];
+    for module in revealing {
+        assert_eq!(rig.plan(&*module).unwrap().consent_needed(), ["rule:letter"]);
+    }
+}
+
+#[test]
 fn a_plan_that_is_shortened_keeps_every_loss() {
     let plan = world().plan(&*native(&reshaped::MODULE)).unwrap();
     let report = plan.report(100).unwrap();

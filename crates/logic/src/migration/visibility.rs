@@ -1,0 +1,80 @@
+//! Asks for consent wherever a table may be shown to more players. An empty table needs it too,
+//! since it will have rows.
+
+use super::Plan;
+use std::collections::BTreeMap;
+use worldkeep_schema::{Field, Schema, TableDef, TableId, Visibility};
+
+/// For each table that is kept, the positions that its new columns had.
+pub(super) type ColumnMatches = BTreeMap<TableId, Vec<Option<usize>>>;
+
+pub(super) fn plan(old_schema: &Schema, matches: &ColumnMatches, plan: &mut Plan) {
+    let new_schema = plan.schema.clone();
+    for new in &new_schema.tables {
+        let Some(old) = old_schema.table(new.id) else {
+            continue;
+        };
+        let name = &new.name;
+        let (text, rule_consent) = (
+            format!("make `{name}` {}", audience(&new.visibility)),
+            format!("rule:{name}"),
+        );
+        match (&old.visibility, &new.visibility) {
+            (Visibility::Rule(before), Visibility::Rule(rule)) if before == rule => {
+                if let Some(word) = changed_word(rule, new, (old_schema, &new_schema), matches) {
+                    let text = format!("change what `{word}` means in the rule of `{name}`");
+                    plan.add_disclosure(rule_consent, text);
+                }
+            }
+            (old, new) if old == new => {}
+            (_, Visibility::Public) => plan.add_disclosure(format!("public:{name}"), text),
+            (Visibility::Public, _) | (_, Visibility::Private) => plan.note(text),
+            (_, Visibility::Rule(_)) => plan.add_disclosure(rule_consent, text),
+        }
+    }
+}
+
+/// A word of `ruled`'s rule that may now stand for another table or column. The rule is not parsed,
+/// so a word that only looks like such a name counts too.
+fn changed_word<'a>(
+    rule: &'a str,
+    ruled: &TableDef,
+    (old_schema, new_schema): (&Schema, &Schema),
+    matches: &ColumnMatches,
+) -> Option<&'a str> {
+    let mut words = rule.split(|c: char| !c.is_alphanumeric() && c != '_');
+    let is_named = |name: &str| words.clone().any(|word| word.eq_ignore_ascii_case(name));
+    let mut changed = Vec::new();
+    for old in &old_schema.tables {
+        if (new_schema.table_named(&old.name)).is_some_and(|new| new.id != old.id) {
+            changed.push(&old.name);
+        }
+        let Some(new) = new_schema.table(old.id) else {
+            continue;
+        };
+        if new.id == ruled.id || is_named(&new.name) {
+            let pairs = new.columns.iter().zip(&matches[&new.id]);
+            let kept = pairs.filter(|(new, found)| {
+                found.is_some_and(|position| means_the_same(&old.columns[position], new))
+            });
+            let kept = Vec::from_iter(kept.map(|(column, _)| &column.name));
+            // A column that comes or goes in a subquery's table hides or uncovers an outer one.
+            let all = (old.columns.iter().chain(&new.columns)).map(|column| &column.name);
+            changed.extend(all.filter(|name| !kept.contains(name)));
+        }
+    }
+    words.find(|word| changed.iter().any(|name| name.eq_ignore_ascii_case(word)))
+}
+
+/// An enum whose variants have moved compares otherwise.
+fn means_the_same(old: &Field, new: &Field) -> bool {
+    old.name == new.name && (new.ty.reads(&old.ty) || old.ty.is_integer() && new.ty.is_integer())
+}
+
+fn audience(visibility: &Visibility) -> String {
+    match visibility {
+        Visibility::Private => "private".into(),
+        Visibility::Public => "public".into(),
+        Visibility::Rule(predicate) => format!("visible where {predicate}"),
+    }
+}
