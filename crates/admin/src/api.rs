@@ -11,8 +11,8 @@ use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::unversioned::transport::DefaultConnector;
 use worldkeep_auth::{AUTHORITY_CERTIFICATE_FILE, KeyError, Signer, TokenError};
 
-use crate::Status;
 use crate::resolver::NumbersFirst;
+use crate::{LocalCluster, Status};
 
 const ADMIN_TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -25,6 +25,8 @@ const RESPONSE_BYTES_MAX: u64 = 256 << 20;
 pub struct Api {
     url: String,
     credential: Option<Credential>,
+    /// From [`LocalCluster::directory_id`], if only the cluster that runs there may answer.
+    directory_id: Option<String>,
     timeout: Duration,
     agent: ureq::Agent,
 }
@@ -65,6 +67,9 @@ pub struct PublishOptions {
 }
 
 impl Api {
+    /// A node refuses a request that has this header, unless it holds its own directory's id.
+    pub const DIRECTORY_HEADER: &str = "worldkeep-directory";
+
     /// `node` is a URL, or `host:port` for plain HTTP. With TLS, the node's certificate must come
     /// from the PEM `authority`, or without one from a public authority.
     pub fn new(node: &str, authority: Option<&Path>) -> Result<Self, ApiError> {
@@ -93,6 +98,7 @@ impl Api {
         Ok(Self {
             url,
             credential: None,
+            directory_id: None,
             timeout: REQUEST_TIMEOUT,
             agent: ureq::Agent::with_parts(
                 config.build(),
@@ -121,6 +127,14 @@ impl Api {
             credential: Some(Credential::Token(token.to_owned())),
             ..self.clone()
         }
+    }
+
+    /// The same, but refused by any node whose keys are not in the directory that `keys` is in.
+    pub fn only_beside(&self, keys: &Path) -> std::io::Result<Self> {
+        Ok(Self {
+            directory_id: Some(LocalCluster::directory_id(keys)?),
+            ..self.clone()
+        })
     }
 
     /// The same, giving up on each request after `timeout`.
@@ -241,7 +255,10 @@ impl Api {
     }
 
     fn prepare<B>(&self, request: ureq::RequestBuilder<B>) -> ureq::RequestBuilder<B> {
-        let request = request.config().timeout_global(Some(self.timeout)).build();
+        let mut request = request.config().timeout_global(Some(self.timeout)).build();
+        if let Some(id) = &self.directory_id {
+            request = request.header(Self::DIRECTORY_HEADER, id);
+        }
         match self.token() {
             Some(token) => request.header("authorization", format!("Bearer {token}")),
             None => request,

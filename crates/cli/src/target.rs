@@ -13,7 +13,6 @@ pub const DEFAULT_KEYS: &str = ".worldkeep/keys";
 /// Beside the keys' directory: the nodes' URLs, one a line.
 const NODES_FILE: &str = "nodes";
 const DEFAULT_NODE: &str = "127.0.0.1:7400";
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 #[command(next_help_heading = "Which world")]
@@ -51,8 +50,13 @@ impl Target {
             .clone()
             .or(own_authority)
             .filter(|path| path != Path::new("public"));
+        let is_local = self.means_local_cluster();
         let connect = |url: &String| {
-            let node = Api::new(url, authority.as_deref())?;
+            let mut node = Api::new(url, authority.as_deref())?;
+            if is_local {
+                // A copy of a game's directory has the keys and the addresses of the original's cluster.
+                node = node.only_beside(&self.keys)?;
+            }
             match token {
                 Some(token) => Ok(node.with_token(token)),
                 None => node
@@ -60,40 +64,16 @@ impl Target {
                     .context("no administrators' key; give --keys or --token"),
             }
         };
-        let fleet = Fleet {
+        Ok(Fleet {
             nodes: self.urls().iter().map(connect).collect::<Result<_>>()?,
-        };
-        if self.nodes.is_empty() {
-            self.check_own_cluster(&fleet)?;
-        }
-        Ok(fleet)
+        })
     }
 
-    /// A copy of a game's directory has the keys and the addresses of the original's local cluster.
-    fn check_own_cluster(&self, fleet: &Fleet) -> Result<()> {
-        let directory_of = |keys: &Path| keys.with_file_name(".").canonicalize().ok();
-        let Some(own) = directory_of(&self.keys).filter(|it| LocalCluster::has_run_in(it)) else {
-            return Ok(());
-        };
-        let ask = |node: &Api| {
-            let admin = node.as_admin(&self.keys).ok()?;
-            admin.with_timeout(PROBE_TIMEOUT).status().ok()
-        };
-        let status = fleet.nodes.iter().find_map(ask);
-        // A directory that has been moved is no longer where its nodes say.
-        let keys = status.map(|it| PathBuf::from(it.keys));
-        match keys
-            .filter(|it| it.exists())
-            .and_then(|it| directory_of(&it))
-        {
-            Some(other) if other != own => bail!(
-                "the cluster that answers runs in {}, and {} is a copy of that, or its original; \
-                 start a cluster here, or name the nodes with --node",
-                other.display(),
-                own.display()
-            ),
-            _ => Ok(()),
-        }
+    fn means_local_cluster(&self) -> bool {
+        let directory = self.keys.with_file_name(".");
+        self.nodes.is_empty()
+            && LocalCluster::has_run_in(&directory)
+            && LocalCluster::check_directory(&directory).is_ok()
     }
 
     fn urls(&self) -> Vec<String> {

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use worldkeep_auth::{AUTHORITY_CERTIFICATE_FILE, WorldKeys};
@@ -11,6 +12,8 @@ use super::{LocalCluster, LocalError};
 const LOCK_FILE: &str = "lock";
 /// A copy of the authority's certificate, which tells a local cluster's keys from any others.
 const OWN_AUTHORITY_FILE: &str = "local-ca.pem";
+/// Where keys go that 0.1.0 may not have made.
+const SPARED_KEYS: &str = "old-keys";
 const FIRST_NODE_FILE: &str = "voter1/node.toml";
 
 pub(super) fn lock(directory: &Path) -> Result<File, LocalError> {
@@ -25,11 +28,9 @@ pub(super) fn lock(directory: &Path) -> Result<File, LocalError> {
 
 /// Makes keys if there are none, and remembers which are this cluster's.
 pub(super) fn provide_keys(keys: &Path) -> Result<(), LocalError> {
-    let (own, is_new) = (keys.with_file_name(OWN_AUTHORITY_FILE), !keys.exists());
-    if is_new {
+    if !keys.exists() {
         WorldKeys::create(keys)?;
-    }
-    if is_new || !own.exists() {
+        let own = keys.with_file_name(OWN_AUTHORITY_FILE);
         fs::copy(keys.join(AUTHORITY_CERTIFICATE_FILE), own)?;
     }
     Ok(())
@@ -62,11 +63,23 @@ impl LocalCluster {
         directory.join(FIRST_NODE_FILE).exists()
     }
 
+    /// Identifies the directory that `keys` is in. A copy has another id, and a move keeps it.
+    pub fn directory_id(keys: &Path) -> io::Result<String> {
+        let directory = fs::metadata(keys.with_file_name("."))?;
+        Ok(format!("{}-{}", directory.dev(), directory.ino()))
+    }
+
     /// Deletes the local world kept in `directory`, unless a cluster is running there.
     pub fn erase(directory: &Path) -> Result<(), LocalError> {
         Self::check_directory(directory)?;
         let _lock = lock(directory)?;
-        let names = names_in(directory)?;
+        let keys = directory.join("keys");
+        if keys.exists() && !directory.join(OWN_AUTHORITY_FILE).exists() {
+            fs::rename(keys, directory.join(SPARED_KEYS))?;
+        }
+        let mut names = names_in(directory)?;
+        // If this is cut short, what remains must still be known as a local cluster's.
+        names.sort_by_key(|name| (name == OWN_AUTHORITY_FILE, name != "keys"));
         for name in names.iter().filter(|name| is_part_of_world(name)) {
             match directory.join(name) {
                 path if path.is_dir() => fs::remove_dir_all(path)?,

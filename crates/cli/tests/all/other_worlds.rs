@@ -61,6 +61,21 @@ fn keys_that_have_replaced_a_local_clusters_own_are_left_alone() {
 }
 
 #[test]
+fn keys_that_a_cluster_of_the_first_release_left_are_set_aside_and_not_deleted() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = || drop(LocalCluster::start(options().edges(0).directory(directory.path())).unwrap());
+    let key = |keys: &str| fs::read(directory.path().join(keys).join("admin.key")).unwrap();
+    run();
+    fs::remove_file(directory.path().join("local-ca.pem")).unwrap();
+    run();
+    let before = key("keys");
+    LocalCluster::erase(directory.path()).unwrap();
+    run();
+    assert_ne!(key("keys"), before);
+    assert_eq!(key("old-keys"), before);
+}
+
+#[test]
 fn erasing_a_local_world_leaves_other_files() {
     let directory = tempfile::tempdir().unwrap();
     drop(LocalCluster::start(options().edges(1).directory(directory.path())).unwrap());
@@ -98,6 +113,12 @@ fn a_command_in_a_copy_of_a_game_does_not_reach_the_originals_cluster() {
     assert_eq!(cluster.admin(0).status().unwrap().offset, 0);
     succeeds(program(&publish).current_dir(&original));
     succeeds(program(&publish).args(["--node", &url]).current_dir(&copy));
+
+    // The original's nodes no longer know where their directory is.
+    let moved = tempfile::tempdir().unwrap();
+    fs::rename(&world, moved.path().join(".worldkeep")).unwrap();
+    fails(program(&publish).current_dir(&copy), "is a copy");
+    succeeds(program(&["query", "SELECT id FROM $timers"]).current_dir(&moved));
 }
 
 /// The copy's nodes are a program that starts and never binds, so the original always answers first.

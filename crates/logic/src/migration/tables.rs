@@ -6,9 +6,7 @@ use super::{Plan, conversions, visibility};
 use crate::{Description, Logic};
 use worldkeep_module::abi::Hint;
 use worldkeep_schema::limits::{ROW_BYTES_MAX, TABLE_IDS_MAX};
-use worldkeep_schema::{
-    Field, IndexDef, Reader, RowLayout, TableDef, TableId, TableKind, Value,
-};
+use worldkeep_schema::{Field, IndexDef, Reader, RowLayout, TableDef, TableId, TableKind, Value};
 use worldkeep_state::World;
 
 pub(super) fn plan(

@@ -441,7 +441,10 @@ fn a_rule_that_may_show_other_rows_needs_consent() {
             pub use Retired as Guest;),
     ];
     for module in revealing {
-        assert_eq!(rig.plan(&*module).unwrap().consent_needed(), ["rule:letter"]);
+        assert_eq!(
+            rig.plan(&*module).unwrap().consent_needed(),
+            ["rule:letter"]
+        );
     }
 }
 

@@ -8,6 +8,7 @@ mod admin;
 mod body_room;
 mod calls;
 mod console;
+mod directory;
 mod error;
 mod extract;
 mod founding;
@@ -80,7 +81,9 @@ pub(crate) async fn serve(
         check_successor,
         node,
     });
+    let directory = directory::OwnId::beside(&gateway.node.config.keys);
     let routes = routes().with_state(Arc::clone(&gateway));
+    let routes = routes.layer(middleware::from_fn_with_state(directory, directory::check));
     let sweeper = Arc::clone(&gateway);
     tokio::spawn(async move { sweeper.pool.keep_sweeping().await });
     let room = NodeRoom::new();
