@@ -42,6 +42,15 @@ pub struct Status {
     pub streams: u64,
     /// The outcomes that those streams keep.
     pub outcome_bytes: u64,
+    /// About the memory that one copy of the world takes, and the most that the voters allow.
+    pub world_bytes: u64,
+    pub world_bytes_max: u64,
+    /// Up to ten, the largest first.
+    pub largest_tables: Vec<TableSize>,
+    /// Calls, firings and logins that this voter's writer refused for want of memory.
+    pub memory_refusals: u64,
+    /// On the primary, the latest reason for one, until the world has room again.
+    pub memory_refusal: Option<String>,
     /// How long the earliest timer has been due, by this node's wall clock.
     pub timer_delay_seconds: f64,
     /// The rows of `$runs` and of `$failures`.
@@ -123,6 +132,13 @@ impl Role {
             Self::Edge => "edge",
         }
     }
+}
+
+/// About the memory that a table takes with its indexes, in one copy of the world.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct TableSize {
+    pub name: String,
+    pub bytes: u64,
 }
 
 /// A voter, as the answering node knows it.

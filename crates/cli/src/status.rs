@@ -97,6 +97,7 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
     if status.disk_low {
         notes.push("its disk is nearly full".into());
     }
+    notes.extend(status.memory_refusal.clone());
     match (status.damage_found, status.damage_unrepaired) {
         (0, _) => {}
         (found, 0) => notes.push(format!("damage to its disk was repaired ({found} found)")),

@@ -26,6 +26,8 @@ pub struct NodeConfig {
     pub keys: PathBuf,
     /// Where a voter keeps its log and checkpoints. Edges have none.
     pub data: Option<PathBuf>,
+    /// The memory that a voter may use, in place of what it finds by itself.
+    pub memory_mib: Option<u64>,
     #[serde(default)]
     pub clients: Clients,
     #[serde(default)]
@@ -75,6 +77,7 @@ impl NodeConfig {
             role: NodeKind::Edge,
             keys: keys.into(),
             data: None,
+            memory_mib: None,
             clients: Clients::default(),
             peers: Peers::default(),
             sign_in: SignIn::default(),

@@ -51,6 +51,10 @@ impl Restorer {
         );
     }
 
+    pub fn is_loading(&self) -> bool {
+        self.loading.is_some()
+    }
+
     /// Once true, the copy is unusable, and its part does nothing while the process ends.
     pub fn has_failed(&self) -> bool {
         self.failed

@@ -3,8 +3,9 @@
 use crate::restore::Restorer;
 use crate::world_clock::WorldClock;
 use crate::{Config, Mail, Part, Post, ToReplica, ToWriter};
-use worldkeep_cluster::Event;
+use worldkeep_cluster::{Event, Restore};
 use worldkeep_schema::{Clock, Moment, Timestamp};
+use worldkeep_state::World;
 use worldkeep_writer::{CallCost, Effect, Stats, TimerErrors, Writer};
 
 pub struct WriterPart {
@@ -42,6 +43,11 @@ impl WriterPart {
         self.writer.timer_errors()
     }
 
+    pub fn memory_refusals(&self) -> (u64, Option<String>) {
+        let (count, latest) = self.writer.memory_refusals();
+        (count, latest.map(ToString::to_string))
+    }
+
     pub fn call_costs(&self) -> Vec<CallCost> {
         self.writer.call_costs()
     }
@@ -55,6 +61,10 @@ impl Part for WriterPart {
         match message {
             _ if self.restorer.has_failed() => {}
             ToWriter::Restore(step) => {
+                // The old copy goes first, or a voter that catches up would hold one more.
+                if let Restore::Begin { .. } = step {
+                    self.writer.restore(World::new());
+                }
                 if let Some((_, world)) = self.restorer.step(step, post) {
                     self.writer.restore(world);
                 }
@@ -84,7 +94,8 @@ impl Part for WriterPart {
     }
 
     fn poll(&mut self, clock: Clock, post: &mut Post) -> Option<Moment> {
-        if self.restorer.has_failed() {
+        // A poll without a world would drop the compiled module.
+        if self.restorer.has_failed() || self.restorer.is_loading() {
             return None;
         }
         let clock = self.with_world_time(clock.now);

@@ -69,6 +69,7 @@ function showNodes(nodes, newest, primary) {
     const notes = [
       status.held && "the world is held until `worldkeep open`",
       status.disk_low && "its disk is nearly full",
+      status.memory_refusal,
       status.damage_unrepaired > 0 && "its disk is damaged",
     ].filter(Boolean);
     const cells = [

@@ -16,6 +16,7 @@ mod admission;
 mod clock;
 mod follow;
 mod http;
+mod memory;
 mod module_log;
 mod node;
 mod process;

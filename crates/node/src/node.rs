@@ -76,6 +76,8 @@ impl Node {
             async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
         tokio::spawn(Arc::clone(&self).keep_reporting());
         tokio::spawn(Arc::clone(&self).keep_watch());
+        tokio::spawn(Arc::clone(&self).keep_memory_limit_known());
+        tokio::spawn(Arc::clone(&self).keep_reporting_memory());
         let exit = tokio::select! {
             () = stop_signal() => Exit::Stop,
             () = self.restart.notified() => Exit::Restart,

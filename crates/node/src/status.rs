@@ -5,6 +5,7 @@ use worldkeep_cluster as cluster;
 use worldkeep_engine::ShardStatus;
 use worldkeep_writer::{CallCost, Stats, TimerErrors};
 
+use crate::memory::largest_tables;
 use crate::node::Node;
 use crate::threads::visit;
 use crate::{clock, process};
@@ -23,6 +24,14 @@ impl Node {
             let counts = world.map_or((0, 0), |world| (world.run_count(), world.failure_count()));
             (committed.status(), outcome_bytes, timer_delay, counts, held)
         });
+        let memory = visit(&router.committed, |committed| {
+            committed.world().map(|world| {
+                let limit = world.size_bytes_max().unwrap_or(0);
+                (world.size_bytes(), limit, largest_tables(world))
+            })
+        });
+        let memory_refusals =
+            (self.config.id).map(|_| visit(&router.voter.writer, |it| it.memory_refusals()));
         let writer = self.config.id.map(|_| {
             visit(&router.voter.writer, |writer| {
                 (writer.status(), writer.call_costs(), writer.timer_errors())
@@ -68,6 +77,13 @@ impl Node {
         status.serving &= committed.serving;
         for shard in shards {
             add_shard(&mut status, shard.await);
+        }
+        if let Some((size, limit, tables)) = memory.await {
+            (status.world_bytes, status.world_bytes_max) = (size as u64, limit as u64);
+            status.largest_tables = tables;
+        }
+        if let Some(refusals) = memory_refusals {
+            (status.memory_refusals, status.memory_refusal) = refusals.await;
         }
         if let Some(writer) = writer {
             add_writer(&mut status, writer.await);

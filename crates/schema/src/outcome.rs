@@ -11,7 +11,7 @@ pub enum Outcome {
     Rejected(Vec<u8>),
     /// The logic panicked or passed a limit. Nothing changed.
     Failed(String),
-    /// The call never ran, and never will under this request ID.
+    /// The call changed nothing, and will never run under this request ID.
     Refused(Refusal),
 }
 
@@ -38,6 +38,21 @@ pub enum Refusal {
     /// The migration's plan, in answer to a dry run.
     #[error("nothing was published, as asked; the plan is:\n{0}")]
     DryRun(String),
+    /// The call would have made the world larger. This names what it added to.
+    #[error("the world's memory is nearly full, so {0} may not grow")]
+    MemoryFull(String),
+}
+
+impl Outcome {
+    /// The nearest outcome that a client which sent a plain `Hello` can read, if this one is not.
+    pub fn for_plain_hello(&self) -> Option<Outcome> {
+        match self {
+            Outcome::Refused(refusal @ Refusal::MemoryFull(_)) => {
+                Some(Outcome::Failed(refusal.to_string()))
+            }
+            _ => None,
+        }
+    }
 }
 
 impl Refusal {
@@ -45,7 +60,7 @@ impl Refusal {
     pub fn is_temporary(&self) -> bool {
         matches!(
             self,
-            Refusal::Overloaded | Refusal::OverBudget | Refusal::DiskFull
+            Refusal::Overloaded | Refusal::OverBudget | Refusal::DiskFull | Refusal::MemoryFull(_)
         )
     }
 }

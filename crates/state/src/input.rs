@@ -102,6 +102,13 @@ pub enum Input {
     StepCost(Duration),
     /// Ends the hold on a restored world. A node sends it until its committed state shows that.
     OpenWorld,
+    /// How large a world this voter can hold. It sends this until its committed state shows that.
+    MemoryLimit {
+        voter: u32,
+        size_bytes_max: u64,
+        /// All the voters, or none unless the sender is the primary. The limits of others lapse.
+        voters: Vec<u32>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq)]

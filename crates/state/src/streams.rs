@@ -6,6 +6,9 @@ use worldkeep_schema::{Codec, Identity, StreamId};
 use worldkeep_store::{CacheLine, KeyHash, Slab, SlotId, SlotIndex};
 use xxhash_rust::xxh3::xxh3_64;
 
+/// A stream and its holder, their entries in the four indexes, and the least room for outcomes.
+const STREAM_BYTES: usize = 288;
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Streams {
     pub(crate) slab: Slab<Stream>,
@@ -73,6 +76,11 @@ impl Streams {
         self.kept_bytes
     }
 
+    /// The buffer of a stream's outcomes grows by doubling.
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.slab.len() * STREAM_BYTES + 2 * self.kept_bytes
+    }
+
     /// `change` must leave the session alone.
     #[inline]
     pub(crate) fn change_requests<T>(
@@ -111,7 +119,23 @@ impl Streams {
             .remove(&attachment_key(stream.session.attachment), slot);
         self.by_owner.remove(&(stream.owner(), id));
         self.count(&stream.session, -1);
+        self.give_back_slots();
         Some(stream)
+    }
+
+    fn give_back_slots(&mut self) {
+        while self.slab.is_sparse() {
+            if let Some((from, to)) = self.slab.last_occupied().zip(self.slab.shorten()) {
+                let session = self.slab[to].session;
+                (self.by_id).refile(&session.stream.0.to_le_bytes(), from, to);
+                (self.by_attachment).refile(&attachment_key(session.attachment), from, to);
+            }
+        }
+        while self.holders.is_sparse() {
+            if let Some((from, to)) = self.holders.last_occupied().zip(self.holders.shorten()) {
+                (self.holder_by_identity).refile(&self.holders[to].identity.0, from, to);
+            }
+        }
     }
 
     /// Issues the stream if it is new. Otherwise returns the session that it had.

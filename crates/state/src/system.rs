@@ -8,7 +8,7 @@ use worldkeep_schema::{
 };
 
 pub(crate) const TIMERS: TableId = TableId(TABLE_IDS_MAX as u16);
-const COUNTERS: TableId = TableId(TABLE_IDS_MAX as u16 + 1);
+pub(crate) const COUNTERS: TableId = TableId(TABLE_IDS_MAX as u16 + 1);
 pub(crate) const RUNS: TableId = TableId(TABLE_IDS_MAX as u16 + 2);
 pub(crate) const FAILURES: TableId = TableId(TABLE_IDS_MAX as u16 + 3);
 

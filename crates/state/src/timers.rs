@@ -117,6 +117,7 @@ impl Transaction<'_> {
             return Err(TransactionError::PeriodTooShort);
         }
         let id = self.next_timer_id()?;
+        self.world.pending.sizes.last_timer = Some(call);
         self.put_timer(&Timer {
             id,
             due,

@@ -1,5 +1,6 @@
 //! The keys that the open transaction has written, from which its net changes are worked out.
 
+use crate::memory::Sizes;
 use crate::record::{op, write_op};
 use crate::{Ending, Found, TransactionError, Undo};
 use hashbrown::HashTable;
@@ -33,6 +34,7 @@ pub(crate) struct Pending {
     events: Vec<u8>,
     pub(crate) tag: Vec<u8>,
     pub(crate) found: Found,
+    pub(crate) sizes: Sizes,
     pub(crate) endings: Vec<Ending>,
     /// Those of earlier transactions.
     pub(crate) committed_endings: Vec<Ending>,
@@ -69,6 +71,7 @@ impl Pending {
         self.events.clear();
         self.tag.clear();
         self.found.clear();
+        self.sizes.is_watching = false;
         self.endings.clear();
         (self.size_bytes, self.size_bytes_max) = (0, size_bytes_max);
     }

@@ -229,6 +229,7 @@ impl Transaction<'_> {
             ..
         } = &mut *self.world;
         let table = table_to_write(store, id, postponed);
+        pending.sizes.before_write(table);
         let key = table.layout().checked_key(row, key);
         let key = key.map_err(|error| bad_row(table, error))?;
         let (slot, old) = pending.found.to_write(table, key).unzip();
@@ -259,6 +260,7 @@ impl Transaction<'_> {
             ..
         } = &mut *self.world;
         let table = table_to_write(store, id, postponed);
+        pending.sizes.before_write(table);
         let Some((slot, old)) = pending.found.to_write(table, key) else {
             return Ok(false);
         };

@@ -114,8 +114,7 @@ impl Groups {
         while self.groups.is_sparse() {
             if let Some((from, to)) = self.groups.last_occupied().zip(self.groups.shorten()) {
                 let Group { key, members } = &self.groups[to];
-                self.by_key.remove(key, from);
-                self.by_key.insert(key, to);
+                self.by_key.refile(key, from, to);
                 members.iter().for_each(|&slot| self.places[slot].0 = to);
             }
         }

@@ -160,18 +160,18 @@ impl<T> Slab<T> {
 
     /// Whether it is time for [`Slab::shorten`]. One removal calls for two of those at most.
     #[inline]
-    pub(crate) fn is_sparse(&self) -> bool {
+    pub fn is_sparse(&self) -> bool {
         self.vacant_count > VACANT_SLOTS_MIN + self.len() / 4
     }
 
     /// The last slot, if it has an item.
-    pub(crate) fn last_occupied(&self) -> Option<SlotId> {
+    pub fn last_occupied(&self) -> Option<SlotId> {
         let last = SlotId(self.slots.len().checked_sub(1)?);
         self.get(last).map(|_| last)
     }
 
     /// Cuts off the last slot. If that has an item, returns the vacant slot to which it moved.
-    pub(crate) fn shorten(&mut self) -> Option<SlotId> {
+    pub fn shorten(&mut self) -> Option<SlotId> {
         let length = self.slots.len() - 1;
         let moved_to = match self.change(SlotId(length)).take() {
             Some(item) => Some(self.insert(item)),

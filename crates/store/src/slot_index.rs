@@ -112,6 +112,12 @@ impl SlotIndex {
         }
     }
 
+    /// Follows an item that has moved to another slot.
+    pub fn refile(&mut self, key: &[u8], from: SlotId, to: SlotId) {
+        self.insert(key, to);
+        self.remove(key, from);
+    }
+
     #[inline]
     fn segment(&self, hash: u32) -> usize {
         self.directory[self.leading_bits(hash)] as usize

@@ -343,8 +343,7 @@ impl Table {
         }
         if let Some((from, to)) = last.zip(self.rows.shorten()) {
             let key = self.layout.key(&self.rows[to], &mut self.scratch);
-            self.by_key.remove(key, from);
-            self.by_key.insert(key, to);
+            self.by_key.refile(key, from, to);
             self.update_indexes(to, ColumnMask::ALL, Index::insert);
         }
         let slot_count = self.rows.slot_count();

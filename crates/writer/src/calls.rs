@@ -91,7 +91,7 @@ impl Writer {
             };
             return;
         }
-        self.run_call(ticket, call, sender.principal);
+        self.run_call(ticket, call, sender);
         let work = self.charge(payer);
         self.costs.add(call.call, work.took);
         if let Payer::Player(player) = payer {
@@ -167,8 +167,8 @@ impl Writer {
     }
 
     #[inline]
-    fn run_call(&mut self, ticket: Ticket, call: &CallInput<'_>, caller: Principal) {
-        let context = self.context(caller);
+    fn run_call(&mut self, ticket: Ticket, call: &CallInput<'_>, sender: Sender) {
+        let context = self.context(sender.principal);
         let Some(logic) = self.modules.logic() else {
             let problem = "the primary could not compile the module; hand over, or publish another";
             self.stats.failed += 1;
@@ -180,6 +180,7 @@ impl Writer {
         };
         let (mut transaction, batch) = self.ledger.begin();
         transaction.hint(self.lead.foresight.hints(call));
+        self.memory.watch(&mut transaction);
         let entry = Entry::Call(call.call);
         let ran = logic.invoke(
             entry,
@@ -188,6 +189,16 @@ impl Writer {
             &mut transaction,
             &mut self.reply,
         );
+        let (fits, reply_bytes) = match &ran {
+            Ok(()) => (self.memory.admit(&transaction), self.reply.len()),
+            Err(Failure::Rejected) => (Ok(()), self.reply.len()),
+            Err(Failure::Failed(problem)) => (Ok(()), problem.len()),
+        };
+        let fits = fits.and_then(|()| self.memory.admit_reply(reply_bytes, sender.kept_bytes));
+        if let Err(refusal) = fits {
+            drop(transaction);
+            return self.refuse(ticket, Some(call.call), refusal);
+        }
         let outcome = match ran {
             Ok(()) => {
                 self.lead.foresight.learn(call, &transaction);

@@ -18,6 +18,7 @@ mod intake;
 mod ledger;
 mod lines;
 mod load;
+mod memory;
 mod modules;
 mod publish;
 mod reserve;
@@ -42,6 +43,7 @@ use foresight::Foresight;
 use intake::{Intake, Waiting};
 use ledger::Ledger;
 use load::Load;
+use memory::Memory;
 use modules::{Compiled, Modules};
 use publish::Publishing;
 use reserve::Reserves;
@@ -80,6 +82,7 @@ pub struct Writer {
     term: Option<u64>,
     lead: Lead,
     disk_full: bool,
+    memory: Memory,
     stopwatch: Stopwatch,
     stats: Stats,
     costs: Costs,
@@ -127,6 +130,7 @@ impl Writer {
             term: None,
             lead: Lead::default(),
             disk_full: false,
+            memory: Memory::default(),
             stats: Stats::default(),
             costs: Costs::default(),
             tallies: Tallies::default(),
@@ -246,7 +250,10 @@ impl Writer {
         }
         self.stopwatch.restart();
         self.advance_publish();
-        self.ledger.world.postpone_indexing();
+        self.memory.measure(&self.ledger.world);
+        if !self.memory.is_short() {
+            self.ledger.world.postpone_indexing();
+        }
         if !self.fire_backlog() {
             self.take_turns();
             self.take_steps();

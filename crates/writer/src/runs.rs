@@ -6,7 +6,7 @@
 use crate::allowance::Allowance;
 use crate::calls::{Sender, Ticket, request_cause};
 use crate::shares::Kind;
-use crate::timers::{FAILURE_PAUSE, SLEEP_MAX, SLICE_TIMERS_MAX};
+use crate::timers::{FAILURE_PAUSE, SLEEP_MAX, SLICE_TIMERS_MAX, Undone};
 use crate::{SLICE, Writer};
 use std::time::Duration;
 use worldkeep_logic::{Failure, limits};
@@ -104,12 +104,24 @@ impl Writer {
                 .cancel(timer.id)
                 .and_then(|_| change.move_timer(timer, next)),
         });
-        let Err(failure) = ran else { return };
+        let failure = match ran {
+            Ok(()) => return,
+            Err(Undone::Refused(refusal)) => return self.wait_for_memory(run, &refusal),
+            Err(Undone::Failure(failure)) => failure,
+        };
         let error = self.report_timer_error(call, &failure);
         match failure {
             Failure::Rejected if !is_job => self.record_timers(call, |it| it.end_run(&mut run)),
             _ => self.retry_or_keep(run, &failure, error),
         }
+    }
+
+    /// It is not the call's fault, so it is tried for as long as it takes.
+    pub(crate) fn wait_for_memory(&mut self, mut run: Run, refusal: &Refusal) {
+        let (call, error) = (run.timer.call, refusal.to_string());
+        self.log_for_call(call, format!("put off: {error}"));
+        (run.at, run.error) = (self.ledger.time + FAILURE_PAUSE, Some(error));
+        self.record_timers(call, |change| change.put_run(&run));
     }
 
     pub(crate) fn retry_or_keep(&mut self, mut run: Run, failure: &Failure, error: String) {

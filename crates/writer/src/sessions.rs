@@ -14,7 +14,7 @@ use crate::turns::{Payer, Turn};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
-use worldkeep_schema::{Moment, Principal, StreamId};
+use worldkeep_schema::{Moment, Principal, Refusal, StreamId};
 use worldkeep_state::{Attachment, Cause, Input, Seen, Session, Status, Stream};
 
 const SWEEP_PERIOD: Duration = Duration::from_millis(500);
@@ -37,6 +37,10 @@ pub(crate) struct Sessions {
 
 /// The input needs a hook, and may not run one now.
 struct NotYet;
+
+fn over_limit(refusal: Refusal) -> CloseReason {
+    CloseReason::OverLimit(refusal.to_string())
+}
 
 impl Sessions {
     pub(crate) fn new(now: Moment) -> Self {
@@ -165,7 +169,10 @@ impl Writer {
                     transaction.open_world(batch);
                 }
             }
-            Input::Alive { .. } | Input::Request { .. } | Input::StepCost(_) => {}
+            Input::Alive { .. }
+            | Input::Request { .. }
+            | Input::StepCost(_)
+            | Input::MemoryLimit { .. } => {}
         }
         Ok(())
     }
@@ -175,14 +182,14 @@ impl Writer {
     }
 
     fn session_to_open(
-        &self,
+        &mut self,
         attachment: Attachment,
         principal: Principal,
         presence: bool,
         stream: Option<StreamId>,
         seen: Seen,
     ) -> Result<Session, CloseReason> {
-        let world = self.world();
+        let world = &self.ledger.world;
         if !principal.admin && world.is_held() {
             let reason = "the world is held after a restore, until an administrator opens it";
             return Err(CloseReason::Unavailable(reason.into()));
@@ -217,6 +224,7 @@ impl Writer {
                     self.ledger.time,
                     self.config.streams_max,
                 )?;
+                self.memory.admit_stream().map_err(over_limit)?;
                 (world.next_stream(), 1)
             }
         };

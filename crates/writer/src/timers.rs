@@ -10,7 +10,7 @@ use crate::shares::Kind;
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_logic::{Entry, Failure, Firing, TimerId};
-use worldkeep_schema::{CallId, Identity, Moment, Principal};
+use worldkeep_schema::{CallId, Identity, Moment, Principal, Refusal};
 use worldkeep_state::{Cause, Run, Timer, Transaction, TransactionError, World};
 
 pub(crate) const FAILURE_PAUSE: Duration = Duration::from_secs(1);
@@ -24,6 +24,15 @@ const NOBODY: Principal = Principal {
     identity: Identity([0; 16]),
     admin: false,
 };
+
+const RUNS_WAITING_FOR_MEMORY_MAX: usize = 10_000;
+
+/// Why a timer's call did not commit.
+pub(crate) enum Undone {
+    Failure(Failure),
+    /// It would have taken memory that the world does not have.
+    Refused(Refusal),
+}
 
 /// The timers that were due at one moment. Each fires once, before any other does.
 #[derive(Default)]
@@ -102,7 +111,11 @@ impl Writer {
         let next = timer.next_tick(now);
         // The timer moves on first, so that its call can cancel it.
         let ran = self.call_for(&mut timer, |change, timer| change.move_timer(timer, next));
-        let Err(failure) = ran else { return };
+        let failure = match ran {
+            Ok(()) => return,
+            Err(Undone::Refused(refusal)) => return self.put_off(timer, &refusal),
+            Err(Undone::Failure(failure)) => failure,
+        };
         let error = self.report_timer_error(timer.call, &failure);
         let next = match failure {
             Failure::Rejected => next,
@@ -112,12 +125,26 @@ impl Writer {
         self.record_timers(timer.call, |change| change.move_timer(&mut timer, next));
     }
 
+    /// A firing that found no memory waits as a run, which keeps its due time. A run is larger than
+    /// a timer, so when there are many the timer itself is moved.
+    fn put_off(&mut self, mut timer: Timer, refusal: &Refusal) {
+        let now = self.ledger.time;
+        let skips_ticks = timer.repeat.is_some() && !timer.catches_up();
+        if !skips_ticks && self.world().run_count() < RUNS_WAITING_FOR_MEMORY_MAX {
+            return self.wait_for_memory(Run::new(timer, now), refusal);
+        }
+        let later = now + FAILURE_PAUSE;
+        let next = timer.tick_after(later).or(Some(later));
+        self.log_for_call(timer.call, format!("put off: {refusal}"));
+        self.record_timers(timer.call, |change| change.move_timer(&mut timer, next));
+    }
+
     /// Makes the timer's call in one transaction with `prepare`, and commits both or neither.
     pub(crate) fn call_for(
         &mut self,
         timer: &mut Timer,
         prepare: impl FnOnce(&mut Transaction<'_>, &mut Timer) -> Result<(), TransactionError>,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), Undone> {
         let mut context = self.context(NOBODY);
         context.timer = Some(Firing {
             id: TimerId(timer.id),
@@ -125,14 +152,18 @@ impl Writer {
         });
         let logic = self.modules.logic().expect("timers wait for logic");
         let (mut transaction, batch) = self.ledger.begin();
+        self.memory.watch(&mut transaction);
         prepare(&mut transaction, timer).expect("one timer fits in a transaction");
-        logic.invoke(
-            Entry::Call(timer.call),
-            &context,
-            &timer.arguments,
-            &mut transaction,
-            &mut self.reply,
-        )?;
+        logic
+            .invoke(
+                Entry::Call(timer.call),
+                &context,
+                &timer.arguments,
+                &mut transaction,
+                &mut self.reply,
+            )
+            .map_err(Undone::Failure)?;
+        self.memory.admit(&transaction).map_err(Undone::Refused)?;
         transaction.commit(&Cause::Timer(timer.call), batch);
         Ok(())
     }

@@ -240,6 +240,11 @@ impl Writer {
                 self.request_other(ticket, action, encoded, turn);
             }
             Input::StepCost(cost) => self.lead.runs.hear_step_cost(cost),
+            Input::MemoryLimit {
+                voter,
+                size_bytes_max,
+                voters,
+            } => self.hear_memory_limit(voter, size_bytes_max, &voters),
             input => self.session_input(&input, encoded, turn),
         }
     }

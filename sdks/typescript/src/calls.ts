@@ -30,7 +30,7 @@ const EVICTIONS_MAX = 2;
  * client with that save has run a call on it.
  */
 const SAVE_AGE_MAX_MS = 30 * 60_000;
-const TEMPORARY: readonly wire.Refusal["tag"][] = ["Overloaded", "OverBudget", "DiskFull"];
+const TEMPORARY: readonly wire.Refusal["tag"][] = ["Overloaded", "OverBudget", "DiskFull", "MemoryFull"];
 /** Gives a publish its types. */
 export const PUBLISH = new CallDef<undefined, string, string>("", [], "string", "string");
 

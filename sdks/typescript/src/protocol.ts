@@ -86,6 +86,7 @@ const refusal = c.variants({
   Forbidden: c.unit,
   BadModule: c.string,
   DryRun: c.string,
+  MemoryFull: c.string,
 });
 
 export const outcome = c.variants({

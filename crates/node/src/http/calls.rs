@@ -385,6 +385,7 @@ pub(super) fn refusal_error(refusal: &Refusal) -> HttpError {
         Refusal::Overloaded => (StatusCode::SERVICE_UNAVAILABLE, "overloaded"),
         Refusal::OverBudget => (StatusCode::TOO_MANY_REQUESTS, "over_budget"),
         Refusal::DiskFull => (StatusCode::SERVICE_UNAVAILABLE, "disk_full"),
+        Refusal::MemoryFull(_) => (StatusCode::SERVICE_UNAVAILABLE, "memory_full"),
         Refusal::Cancelled => (StatusCode::CONFLICT, "cancelled"),
         Refusal::UnknownCall => (StatusCode::NOT_FOUND, "unknown_call"),
         Refusal::BadArguments(_) => (StatusCode::BAD_REQUEST, "bad_arguments"),

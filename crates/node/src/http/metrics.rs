@@ -40,6 +40,14 @@ fn render(status: &Status) -> String {
         "On the primary: log entries that a voter has not synced.",
         behind,
     );
+    let tables = (status.largest_tables.iter())
+        .map(|table| (format!("{{table={:?}}}", table.name), table.bytes as f64));
+    family(
+        &mut text,
+        "table_bytes",
+        "The memory of the ten largest tables, in one copy of the world.",
+        tables,
+    );
     let each_call = |value: fn(&CallCost) -> f64| {
         let sample = move |call: &CallCost| (format!("{{call={:?}}}", call.name), value(call));
         status.calls.iter().map(sample)
@@ -110,6 +118,9 @@ fn plain_metrics(status: &Status) -> Vec<(&'static str, &'static str, f64)> {
         ("term", "The term of the newest primary known.", status.term as f64),
         ("offset", "The last commit applied here.", status.offset as f64),
         ("rows", "Rows in committed state.", status.rows as f64),
+        ("world_bytes", "The memory of one copy of the world.", status.world_bytes as f64),
+        ("world_max_bytes", "The size past which the world may not grow.", status.world_bytes_max as f64),
+        ("memory_refusals_total", "Calls, firings and logins refused for want of memory.", status.memory_refusals as f64),
         ("streams", "Streams of requests, each with the outcomes that it keeps.", status.streams as f64),
         ("outcome_bytes", "Outcomes that clients have not acknowledged.", status.outcome_bytes as f64),
         ("timer_delay_seconds", "How long the earliest timer has been due.", status.timer_delay_seconds),
@@ -136,7 +147,7 @@ fn plain_metrics(status: &Status) -> Vec<(&'static str, &'static str, f64)> {
         ("calls_committed_total", "Calls that this node's writer committed.", status.calls_committed as f64),
         ("calls_rejected_total", "Calls that game logic said no to.", status.calls_rejected as f64),
         ("calls_failed_total", "Calls that panicked or passed a limit.", status.calls_failed as f64),
-        ("calls_refused_total", "Calls that never ran.", status.calls_refused as f64),
+        ("calls_refused_total", "Calls that were refused.", status.calls_refused as f64),
         ("writer_busy_seconds_total", "The writer's working time.", status.writer_busy_seconds),
         ("writer_queued_bytes", "Calls waiting for the writer.", status.writer_queued_bytes as f64),
         ("cpu_seconds_total", "User and system time of the process.", status.cpu_seconds),

@@ -106,7 +106,15 @@ impl Committed {
                 let world = self.world().expect("members need a world");
                 let (found, origin) = look_up(world, principal.identity, request);
                 News::Items(item(&match read {
-                    Read::Lookup(_) => ServerMessage::Found { request, found },
+                    Read::Lookup(_) => ServerMessage::Found {
+                        request,
+                        found: match found {
+                            Found::Outcome(it) => {
+                                Found::Outcome(it.for_plain_hello().unwrap_or(it))
+                            }
+                            other => other,
+                        },
+                    },
                     _ => ServerMessage::ExtendedFound {
                         request,
                         found,

@@ -177,7 +177,8 @@ impl Shard {
                 if *outcome == Outcome::Refused(Refusal::OverBudget) {
                     session.requests.throttle();
                 }
-                ops::write_outcome(frame.items(), *sequence, outcome);
+                let older = outcome.for_plain_hello().filter(|_| !session.is_extended);
+                ops::write_outcome(frame.items(), *sequence, older.as_ref().unwrap_or(outcome));
             }
             (News::Answered, Phase::Live(session)) => session.reads.finish(),
         }

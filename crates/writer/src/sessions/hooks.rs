@@ -7,7 +7,7 @@
 //! Games ban players in the connect hook, so every other session of a player must pass it too. For
 //! those it runs as a check, whose writes are undone.
 
-use super::NotYet;
+use super::{NotYet, over_limit};
 use crate::Writer;
 use crate::calls::{owner_of, shortened};
 use crate::modules::Compiled;
@@ -96,8 +96,19 @@ impl Writer {
         let logic = self.modules.logic().expect("logic that has the hook");
         let (mut transaction, batch) = self.ledger.begin();
         transaction.assume_online(session.owner, hook == Hook::Connect);
+        self.memory.watch(&mut transaction);
         let entry = Entry::Hook(hook);
         let failure = match logic.invoke(entry, &context, &[], &mut transaction, &mut self.reply) {
+            // A logout cannot be refused, and an administrator must be able to get in.
+            Ok(())
+                if hook == Hook::Connect
+                    && !session.admin
+                    && let Err(refusal) = self.memory.admit(&transaction) =>
+            {
+                drop(transaction);
+                let refused = Cause::OpenRefused(session.attachment, over_limit(refusal));
+                return self.ledger.record(&refused);
+            }
             Ok(()) => return transaction.commit(&Cause::Session(session), batch),
             Err(failure) => failure,
         };

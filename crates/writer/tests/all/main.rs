@@ -3,6 +3,7 @@ mod failover;
 mod games;
 mod hold;
 mod load;
+mod memory;
 mod publishing;
 mod requests;
 mod rig;

@@ -165,7 +165,8 @@ impl Rig {
         let compiler = NativeCompiler::new()
             .with(&first::MODULE)
             .with(&second::MODULE)
-            .with(&third::MODULE);
+            .with(&third::MODULE)
+            .with(&crate::memory::game::MODULE);
         for (writer, term) in [
             (&mut self.primary, self.term),
             (&mut self.standby, self.term + 1),

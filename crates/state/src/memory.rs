@@ -1,0 +1,125 @@
+//! How much memory a world takes, how much it may take, and what a transaction adds.
+//!
+//! Each voter's limit is one of the engine's counters. So a primary also keeps to the limit of a
+//! voter that is down, which could otherwise never catch up.
+
+use crate::system::{COUNTERS, TIMERS};
+use crate::timers::stored;
+use crate::{Cause, Transaction, World};
+use std::collections::BTreeMap;
+use worldkeep_schema::{CallId, Codec, TableId};
+use worldkeep_store::Table;
+
+/// A voter keeps two copies of the world. It needs room for a third, since a checkpoint holds on to
+/// the rows that change while it is written.
+pub const COPIES_ON_A_VOTER: usize = 3;
+
+/// The least of the voters' limits. A voter's own has its number after this name.
+const LIMIT: &[u8] = b"memory";
+/// That counter's key, encoded ahead since the writer asks in every turn.
+const LIMIT_KEY: &[u8] = b"\x01\x06memory";
+
+/// What a transaction has done to the size of one table.
+#[derive(Clone, Copy, Debug)]
+pub struct Growth<'a> {
+    pub table: &'a Table,
+    pub bytes: isize,
+    pub rows: isize,
+    /// For the table of timers: the call of the last timer that was set.
+    pub timer: Option<CallId>,
+}
+
+/// The tables that the open transaction has written, as they were before.
+#[derive(Debug, Default)]
+pub(crate) struct Sizes {
+    pub(crate) is_watching: bool,
+    pub(crate) last_timer: Option<CallId>,
+    before: Vec<(TableId, usize, usize)>,
+}
+
+impl Sizes {
+    #[inline]
+    pub(crate) fn before_write(&mut self, table: &Table) {
+        if self.is_watching {
+            self.note(table);
+        }
+    }
+
+    #[cold]
+    fn note(&mut self, table: &Table) {
+        let id = table.def().id;
+        if self.before.iter().all(|&(each, ..)| each != id) {
+            self.before.push((id, table.size_bytes(), table.len()));
+        }
+    }
+}
+
+impl World {
+    /// About the memory that one copy takes. It takes a pass over the tables, not over their rows.
+    pub fn size_bytes(&self) -> usize {
+        let tables: usize = self.store.tables().map(Table::size_bytes).sum();
+        let module = self.module.as_ref().map_or(0, |it| it.bytes().len());
+        tables + self.stream_bytes() + module
+    }
+
+    /// The streams, with the outcomes that they keep.
+    pub fn stream_bytes(&self) -> usize {
+        self.streams.size_bytes()
+    }
+
+    /// The most that every voter can hold, once one of them has said so.
+    #[inline]
+    pub fn size_bytes_max(&self) -> Option<usize> {
+        Some(self.counter_with_key(LIMIT_KEY) as usize).filter(|&limit| limit > 0)
+    }
+
+    /// By the voter's number.
+    pub fn voter_limits(&self) -> BTreeMap<u32, u64> {
+        let counters = self.known_table(COUNTERS).rows().map(stored);
+        let limits = counters.filter_map(|(engine, name, limit): (bool, Vec<u8>, u64)| {
+            let voter = name.strip_prefix(LIMIT).filter(|_| engine)?;
+            Some((u32::from_bytes(voter).ok()?, limit))
+        });
+        limits.collect()
+    }
+}
+
+impl Transaction<'_> {
+    /// Replaces all the voters' limits, in a record that takes no offset.
+    pub fn set_voter_limits(mut self, limits: &BTreeMap<u32, u64>, out: &mut Vec<u8>) {
+        let name = |voter: u32| [LIMIT, &voter.to_bytes()].concat();
+        let fits = "a few counters fit in a transaction";
+        for voter in self.world().voter_limits().into_keys() {
+            (self.remove_row(COUNTERS, &(true, name(voter)).to_bytes())).expect(fits);
+        }
+        for (&voter, &limit) in limits {
+            (self.change_counter(true, &name(voter), |_| Some(limit))).expect(fits);
+        }
+        let least = limits.values().min().map_or(0, |&least| least.max(1));
+        (self.change_counter(true, LIMIT, |_| Some(least))).expect(fits);
+        let time = self.world().time();
+        self.record(&Cause::Time(time), out);
+    }
+
+    /// Comes before the first write. Indexing must not be postponed, or the growth of an index
+    /// would be put down to a later transaction.
+    pub fn watch_growth(&mut self) {
+        let sizes = &mut self.world.pending.sizes;
+        sizes.before.clear();
+        (sizes.is_watching, sizes.last_timer) = (true, None);
+    }
+
+    /// For each table that was written since [`Transaction::watch_growth`].
+    pub fn growth(&self) -> impl Iterator<Item = Growth<'_>> + Clone {
+        let sizes = &self.world.pending.sizes;
+        sizes.before.iter().map(|&(id, bytes, rows)| {
+            let table = self.world.known_table(id);
+            Growth {
+                table,
+                bytes: table.size_bytes() as isize - bytes as isize,
+                rows: table.len() as isize - rows as isize,
+                timer: sizes.last_timer.filter(|_| id == TIMERS),
+            }
+        })
+    }
+}

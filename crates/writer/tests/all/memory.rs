@@ -1,0 +1,225 @@
+use crate::rig::{ADMIN, Client, Rig, millis, publish};
+use worldkeep_protocol::{Action, CloseReason};
+use worldkeep_schema::{Outcome, Refusal};
+use worldkeep_state::Input;
+use worldkeep_writer::WriterConfig;
+
+const LIMIT: usize = 2 << 20;
+
+pub mod game {
+    use worldkeep_module::prelude::*;
+
+    #[table]
+    pub struct Upload {
+        #[key]
+        pub id: u64,
+        pub data: Vec<u8>,
+    }
+
+    #[table]
+    pub struct Visit {
+        #[key]
+        pub id: u64,
+    }
+
+    #[call]
+    pub fn put(cx: &Context, id: u64, bytes: u32) {
+        cx.upsert(&Upload {
+            id,
+            data: vec![0; bytes as usize],
+        });
+    }
+
+    #[call]
+    pub fn remove(cx: &Context, id: u64) {
+        cx.delete::<Upload>(&id);
+    }
+
+    #[call]
+    pub fn echo(_cx: &Context, bytes: u32) -> Result<Vec<u8>> {
+        Ok(vec![0; bytes as usize])
+    }
+
+    #[call]
+    pub fn put_soon(cx: &Context, id: u64, bytes: u32) {
+        cx.after(Duration::from_millis(10), &Put { id, bytes });
+    }
+
+    #[call]
+    pub fn breed(cx: &Context, repeats: bool) {
+        for _ in 0..2 {
+            match repeats {
+                true => cx.every(Duration::from_millis(100), &Breed { repeats }),
+                false => cx.after(Duration::from_millis(100), &Breed { repeats }),
+            };
+        }
+    }
+
+    fn visit(cx: &Context) -> Result<()> {
+        cx.insert(&Visit {
+            id: cx.next_id::<Visit>(),
+        });
+        Ok(())
+    }
+
+    module! {
+        tables: [Upload, Visit],
+        calls: [Put, Remove, Echo, PutSoon, Breed],
+        connect: visit,
+        disconnect: visit,
+    }
+}
+
+pub fn set_limit(rig: &mut Rig, voter: u32, bytes: usize, voters: &[u32]) {
+    rig.send_and_settle(&Input::MemoryLimit {
+        voter,
+        size_bytes_max: bytes as u64,
+        voters: voters.into(),
+    });
+}
+
+fn limited_to(bytes: usize) -> (Rig, Client) {
+    let mut rig = Rig::without_module(WriterConfig::default());
+    let mut admin = rig.open(ADMIN, false);
+    rig.ask(&mut admin, Action::Publish(publish(&game::MODULE)));
+    set_limit(&mut rig, 1, bytes, &[]);
+    let player = rig.open(1, true);
+    (rig, player)
+}
+
+fn put(rig: &mut Rig, client: &mut Client, id: u64, bytes: u32) -> Outcome {
+    rig.ask(client, rig.call("put", (id, bytes)))
+}
+
+fn is_committed(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Committed { .. })
+}
+
+fn full(name: &str) -> Outcome {
+    Outcome::Refused(Refusal::MemoryFull(name.into()))
+}
+
+/// Returns the id that was refused.
+fn fill(rig: &mut Rig, client: &mut Client) -> u64 {
+    let refused = (0..1000).find(|&id| !is_committed(&put(rig, client, id, 10_000)));
+    refused.expect("there is a limit")
+}
+
+#[test]
+fn near_the_limit_the_large_table_stops_growing_and_the_game_goes_on() {
+    let (mut rig, mut player) = limited_to(LIMIT);
+    let next = fill(&mut rig, &mut player);
+    assert!((LIMIT * 7 / 8..LIMIT * 8 / 9).contains(&rig.committed.size_bytes()));
+    let rows = rig.committed.store().checksum();
+    assert_eq!(
+        put(&mut rig, &mut player, next, 0),
+        full("the table `upload`")
+    );
+    assert_eq!(
+        put(&mut rig, &mut player, 0, 11_000),
+        full("the table `upload`")
+    );
+    assert_eq!(rig.committed.store().checksum(), rows);
+
+    assert!(is_committed(&put(&mut rig, &mut player, 0, 10_010)));
+    let mut newcomer = rig.open(2, true);
+    for id in 0..5 {
+        assert!(is_committed(
+            &rig.ask(&mut newcomer, rig.call("remove", id as u64))
+        ));
+    }
+    assert!(is_committed(&put(&mut rig, &mut player, next, 10_000)));
+    assert_eq!(rig.primary.memory_refusals(), (3, None));
+}
+
+#[test]
+fn past_the_limit_nothing_grows_but_logouts_and_administrators_pass() {
+    let (mut rig, mut player) = limited_to(LIMIT);
+    fill(&mut rig, &mut player);
+    let quiet = rig.open(2, false);
+    set_limit(&mut rig, 1, LIMIT / 2, &[]);
+    assert_eq!(
+        put(&mut rig, &mut player, 0, 10_010),
+        full("the table `upload`")
+    );
+    assert!(is_committed(&put(&mut rig, &mut player, 0, 10_000)));
+    for (stream, name) in [(None, "streams"), (Some(quiet.stream), "`visit`")] {
+        let open = rig.open_input(2, true, stream);
+        let refused = rig.try_open(&open).unwrap_err();
+        assert!(
+            matches!(&refused, CloseReason::OverLimit(text) if text.contains(name)),
+            "{refused}"
+        );
+    }
+    let rows = rig.committed.row_count();
+    rig.send_and_settle(&player.detach(true));
+    let mut admin = rig.open(ADMIN, true);
+    assert_eq!(rig.committed.row_count(), rows + 2);
+    assert!(is_committed(&rig.ask(&mut admin, rig.call("remove", 0u64))));
+}
+
+#[test]
+fn the_least_limit_holds_through_a_failover_until_its_voter_is_replaced() {
+    let (mut rig, mut player) = limited_to(4 * LIMIT);
+    set_limit(&mut rig, 2, LIMIT, &[]);
+    rig.fail_over(0);
+    set_limit(&mut rig, 3, 4 * LIMIT, &[1, 2, 3]);
+    let next = fill(&mut rig, &mut player);
+    assert!(rig.committed.size_bytes() < LIMIT);
+    set_limit(&mut rig, 3, 4 * LIMIT, &[1, 3, 4]);
+    assert!(is_committed(&put(&mut rig, &mut player, next, 10_000)));
+}
+
+#[test]
+fn a_timer_that_finds_no_memory_waits_for_it() {
+    let (mut rig, mut player) = limited_to(LIMIT);
+    let next = fill(&mut rig, &mut player);
+    rig.ask(&mut player, rig.call("put_soon", (next, 10_000u32)));
+    rig.run_seconds(30);
+    let waiting = rig.committed.runs().next().unwrap();
+    assert!(waiting.error.unwrap().contains("the table `upload`"));
+    rig.ask(&mut player, rig.call("remove", 0u64));
+    let rows = rig.committed.row_count();
+    rig.ask(&mut player, rig.call("put", (1u64, 0u32)));
+    rig.run_seconds(2);
+    assert_eq!(rig.committed.row_count(), rows + 1);
+    assert_eq!(
+        rig.committed.timer_count() + rig.committed.failure_count(),
+        0
+    );
+}
+
+#[test]
+fn timers_that_set_more_timers_are_stopped_and_named() {
+    for repeats in [true, false] {
+        let (mut rig, mut player) = limited_to(16 * LIMIT);
+        rig.ask(&mut player, rig.call("breed", repeats));
+        rig.run_for(millis(2500), millis(100));
+        assert!(rig.committed.size_bytes() < 16 * LIMIT);
+        let timers = rig.committed.timer_count();
+        rig.run_for(millis(1000), millis(100));
+        assert_eq!(
+            (rig.committed.timer_count(), rig.committed.failure_count()),
+            (timers, 0)
+        );
+        let named = Refusal::MemoryFull("the timers of `breed`".into());
+        assert_eq!(rig.primary.memory_refusals().1, Some(&named));
+        assert!(is_committed(&put(&mut rig, &mut player, 0, 100)));
+    }
+}
+
+#[test]
+fn outcomes_that_nobody_acknowledges_count_too() {
+    let (mut rig, _) = limited_to(LIMIT);
+    let mut last = None;
+    for player in 2..10 {
+        let mut client = rig.open(player, false);
+        let outcomes = (0..30).map(|_| rig.ask(&mut client, rig.call("echo", 16_000u32)));
+        last = outcomes.last();
+        if last == Some(full("the streams of requests")) {
+            break;
+        }
+    }
+    assert_eq!(last, Some(full("the streams of requests")));
+    assert!(rig.committed.size_bytes() < LIMIT);
+}
