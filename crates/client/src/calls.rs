@@ -70,6 +70,8 @@ pub(crate) struct Calls {
     identity: Option<Identity>,
     /// How often another connection has taken the stream over.
     evictions: u8,
+    /// While it is set, new calls get no number. The next Welcome ends a pause, if nothing else does.
+    is_paused: bool,
     /// Those that have a number come first.
     pending: VecDeque<Pending>,
     /// How many of `pending` need no sending on this connection.
@@ -119,7 +121,7 @@ impl Calls {
     }
 
     pub fn push(&mut self, ticket: Ticket, label: u64, work: Work) {
-        let may_number = !self.is_leaving();
+        let may_number = !self.is_leaving() && !self.is_paused;
         let next = self.next_sequence.as_mut().filter(|_| may_number);
         self.pending.push_back(Pending {
             ticket,
@@ -135,6 +137,35 @@ impl Calls {
             intent: Intent::Run,
             work,
         });
+    }
+
+    pub fn pause(&mut self) {
+        self.is_paused = true;
+    }
+
+    /// The calls that have not been refused by now are sent after all.
+    pub fn end_pause(&mut self) {
+        self.is_paused = false;
+        let may_number = !self.is_leaving();
+        if let Some(next) = self.next_sequence.as_mut().filter(|_| may_number) {
+            for call in (self.pending.iter_mut()).filter(|call| call.sequence.is_none()) {
+                (call.sequence, call.mark) = (Some(take_number(next)), self.epoch);
+            }
+        }
+    }
+
+    /// Calls finish in order, so one without a number waits for those before it.
+    pub fn has_one_to_refuse(&self) -> bool {
+        (self.pending.front()).is_some_and(|call| call.sequence.is_none())
+    }
+
+    pub fn next_refused(&mut self) -> Option<Finished> {
+        let call = self.pending.pop_front_if(|call| call.sequence.is_none())?;
+        let refusal = match call.intent {
+            Intent::Run => Refusal::Overloaded,
+            _ => Refusal::Cancelled,
+        };
+        Some(self.finish(call, Some(Outcome::Refused(refusal))))
     }
 
     pub fn token_changed(&mut self) {
@@ -222,6 +253,7 @@ impl Calls {
         self.settled = settled;
         self.acknowledged = self.acknowledged.max(welcome.acknowledged);
         self.expected = welcome.acknowledged + 1;
+        self.is_paused = false;
 
         let highest = self.pending.iter().rev().find_map(|call| call.sequence);
         let mut next = welcome.next_sequence.max(highest.unwrap_or(0) + 1);
@@ -262,7 +294,7 @@ impl Calls {
         let is_forgotten = |call: &mut Pending| call.sequence.is_some_and(|at| at <= self.settled);
         let call = self.pending.pop_front_if(is_forgotten)?;
         self.sent -= 1;
-        self.finish(call, None)
+        Some(self.finish(call, None))
     }
 
     /// The next request that the window has room for.
@@ -323,7 +355,7 @@ impl Calls {
             return Ok(None);
         };
         self.sent -= 1;
-        Ok(self.finish(call, Some(outcome)))
+        Ok(Some(self.finish(call, Some(outcome))))
     }
 
     /// A connection has failed or ended. Saving has no clock, so saves are timed from here.
@@ -339,7 +371,7 @@ impl Calls {
         let call = self.pending.pop_front_if(|call| {
             call.may_have_run || (call.saved_since).is_some_and(|at| now.since(at) > SAVE_AGE_MAX)
         })?;
-        self.finish(call, None)
+        Some(self.finish(call, None))
     }
 
     /// Gives the stream up. The requests wait for a new one.
@@ -355,13 +387,13 @@ impl Calls {
         };
     }
 
-    fn finish(&self, call: Pending, outcome: Option<Outcome>) -> Option<Finished> {
+    fn finish(&self, call: Pending, outcome: Option<Outcome>) -> Finished {
         let mut finished = Finished {
             ticket: call.ticket,
             label: call.label,
             request: RequestId {
-                stream: self.stream?.1,
-                sequence: call.sequence?,
+                stream: call.sequence.and(self.stream).map_or(NO_STREAM, |it| it.1),
+                sequence: call.sequence.unwrap_or(0),
             },
             // A cancellation is of the ID, whoever sent it.
             id_taken: call.id_taken && outcome != Some(Outcome::Refused(Refusal::Cancelled)),
@@ -376,7 +408,7 @@ impl Calls {
             (finished.outcome, finished.id_taken) = (None, false);
         }
         finished.outcome.take_if(|_| finished.id_taken);
-        Some(finished)
+        finished
     }
 }
 

@@ -60,6 +60,11 @@ pub enum ServerMessage {
         bytes: Vec<u8>,
         is_last: bool,
     },
+    /// The world has no room for this client's calls. It should refuse new ones itself for this
+    /// long, before they get a number. If it does not, they wait at the node.
+    Pause {
+        millis: u32,
+    },
 }
 
 /// What a node says at the start, beyond its [`Welcome`].

@@ -4,6 +4,7 @@
 //! program has used the client, and at [`Client::next_wake`]. A client has one connection at a
 //! time. Once it has asked to disconnect, the driver must tell it nothing more of that one.
 
+use super::pause::Pause;
 use super::{Client, Handler};
 use crate::token::Answer;
 use crate::{Event, Reason};
@@ -63,6 +64,7 @@ pub(super) struct Session {
     pub may_send: bool,
     pub in_block: bool,
     pub bytes_received: u64,
+    pub pause: Option<Pause>,
     wish: Option<Wish>,
     must_disconnect: bool,
     listening: bool,
@@ -84,6 +86,7 @@ impl Session {
             may_send: false,
             in_block: false,
             bytes_received: 0,
+            pause: None,
             wish: None,
             must_disconnect: false,
             listening: true,
@@ -135,7 +138,10 @@ impl Client {
         match session.phase {
             Phase::Offline => Some(session.due),
             Phase::Opened => Some(Moment(0)),
-            _ if session.may_send => Some(give_up.map_or(session.due, |at| at.min(session.due))),
+            _ if session.may_send => {
+                let due = (session.pause).map_or(session.due, |pause| pause.due.min(session.due));
+                Some(give_up.map_or(due, |at| at.min(due)))
+            }
             _ => give_up,
         }
     }
@@ -198,6 +204,7 @@ impl Client {
                 self.lose(now, Reason::Node(CloseReason::Superseded), handler);
             }
         }
+        self.tend_pause(now, handler);
         if let Some(wish) = self.session.wish
             && let Some(effect) = self.grant(wish, now, handler)
         {
@@ -347,7 +354,7 @@ impl Client {
         self.session.must_disconnect |= self.session.is_connected();
         self.session.phase = Phase::Offline;
         (self.session.may_send, self.session.in_block) = (false, false);
-        (self.session.held_over, self.rest.block) = (None, None);
+        (self.session.held_over, self.session.pause, self.rest.block) = (None, None, None);
         (self.rest.parts, self.rest.link_patience) = Default::default();
         self.rest.queries.disconnected();
         self.rest.calls.disconnected(now);

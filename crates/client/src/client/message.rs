@@ -4,6 +4,7 @@ use super::drive::Phase;
 use super::frame::broken;
 use super::{Client, Handler};
 use crate::{Changes, Event, QueryRows, Reason, Update};
+use std::time::Duration;
 use worldkeep_protocol::{
     Block, ClientMessage, FRAME_BYTES_MAX, ServerMessage, Welcome, WelcomeExtension,
 };
@@ -100,6 +101,9 @@ impl Client {
                         found: &found,
                     },
                 );
+            }
+            (ServerMessage::Pause { millis }, _) => {
+                self.begin_pause(now, Duration::from_millis(millis.into()));
             }
             (ServerMessage::Term(term), _) => self.enter_term(term),
             (ServerMessage::Progress(offset), _) => self.progress(offset, handler)?,

@@ -6,6 +6,7 @@
 mod drive;
 mod frame;
 mod message;
+mod pause;
 
 pub use drive::Effect;
 
