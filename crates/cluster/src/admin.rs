@@ -95,8 +95,11 @@ pub struct Status {
     /// How far this voter's wall clock is ahead of the nearest other voter's. Negative if behind.
     pub clock_error_micros: i64,
     pub voters: Vec<VoterStatus>,
-    /// The node that feeds this edge.
+    /// The nodes that feed this edge: the main one, and the one that may send a second copy.
     pub source: Option<Peer>,
+    pub second_source: Option<Peer>,
+    /// Edges to which this voter sends a second copy.
+    pub second_copies: usize,
     /// Edges fed by this node, directly and in all.
     pub children: usize,
     pub descendants: u64,

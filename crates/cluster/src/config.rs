@@ -52,6 +52,8 @@ pub struct Tuning {
     pub election_timeout: Duration,
     /// A node that has heard of no working primary for this long stops serving.
     pub contact_timeout: Duration,
+    /// So does one that has had no word, for this long, of two voters that hear each other.
+    pub alone_max: Duration,
     /// A node that is this far behind the primary stops serving.
     pub lag_max: Duration,
     /// A primary whose own sync or read takes this long hands over to a standby.
@@ -72,7 +74,10 @@ pub struct Tuning {
     pub voter_fanout: usize,
     /// The same for an edge, whose packets are mostly needed for its clients.
     pub fanout: usize,
-    /// How many feed messages a node sends in a second, to all its edges together.
+    /// Whether an edge with clients has its second source send the feed too.
+    pub takes_second_copy: bool,
+    /// How many feed messages a node sends in a second, to all its edges together. Second copies
+    /// may take as many again.
     pub feed_messages_per_second: u32,
     /// The least time between two messages in which an edge passes inputs upward, unless its
     /// source has sent it something in between.
@@ -85,6 +90,7 @@ impl Default for Tuning {
             heartbeat: Duration::from_millis(50),
             election_timeout: Duration::from_millis(200),
             contact_timeout: Duration::from_secs(3),
+            alone_max: Duration::from_millis(1_100),
             lag_max: Duration::from_secs(30),
             disk_stall_max: Duration::from_secs(2),
             entry_bytes_max: MIB / 4,
@@ -93,6 +99,7 @@ impl Default for Tuning {
             checkpoint_log_bytes: 64 * MIB as u64,
             voter_fanout: 32,
             fanout: 6,
+            takes_second_copy: true,
             feed_messages_per_second: 8_000,
             input_interval: Duration::from_millis(4),
         }

@@ -51,6 +51,8 @@ pub(crate) struct Release {
     current_as_of: Option<Moment>,
     /// When the gate last let an entry through, or had a reason not to.
     moved_at: Option<Moment>,
+    /// When there was last word of two voters that hear each other.
+    accompanied_at: Moment,
     /// Not to serve before this, whatever a late heartbeat says.
     floor: Position,
     serving: bool,
@@ -223,6 +225,17 @@ impl Release {
         self.timed = self.timed.or(self.latest);
     }
 
+    /// Notes that two voters heard each other so long ago.
+    pub fn accompanied(&mut self, cx: &Context, ago_millis: u32) {
+        let at = Moment(cx.now.0.saturating_sub(u64::from(ago_millis) * 1_000));
+        self.accompanied_at = self.accompanied_at.max(at);
+    }
+
+    pub fn alone_millis(&self, cx: &Context) -> u32 {
+        let alone = cx.now.since(self.accompanied_at).as_millis();
+        alone.try_into().unwrap_or(u32::MAX)
+    }
+
     /// Whether this node is too far behind to feed others or to take over.
     pub fn is_lagging(&self, cx: &Context) -> bool {
         self.released.is_none()
@@ -254,7 +267,9 @@ impl Release {
             self.moved_at = Some(cx.now);
         }
         let is_moving = cx.is_recent(self.moved_at, cx.tuning.contact_timeout);
-        self.set_serving(cx, in_contact && is_current && is_moving);
+        // While voters hear each other, a primary is on its way, and no other node is better off.
+        let is_alone = cx.is_due(self.accompanied_at + cx.tuning.alone_max);
+        self.set_serving(cx, in_contact && !is_alone && is_current && is_moving);
     }
 
     fn set_serving(&mut self, cx: &mut Context, serving: bool) {
@@ -267,7 +282,8 @@ impl Release {
     pub fn waiting_for(&self, cx: &Context) -> Option<String> {
         let latest = self
             .latest
-            .filter(|latest| cx.is_recent(Some(latest.at), cx.tuning.contact_timeout));
+            .filter(|latest| cx.is_recent(Some(latest.at), cx.tuning.contact_timeout))
+            .filter(|_| cx.is_recent(Some(self.accompanied_at), cx.tuning.alone_max));
         match (self.serving, self.released, latest) {
             (true, ..) => None,
             (_, None, _) => Some("a checkpoint to load".into()),

@@ -38,6 +38,10 @@ impl Reporter {
         self.has_clients = has_clients;
     }
 
+    pub fn has_clients(&self) -> bool {
+        self.has_clients
+    }
+
     pub fn push(&mut self, cx: &Context, progress: impl IntoIterator<Item = Progress>) {
         if self.waiting.is_empty() {
             self.waiting_since = cx.now;
@@ -82,22 +86,20 @@ impl Reporter {
         std::mem::take(&mut self.waiting)
     }
 
-    /// Sends what waits, if a packet is leaving anyway or it has waited as long as a call may.
-    /// Returns whether it sent anything.
-    pub fn flush(&mut self, cx: &mut Context, to: Peer, is_packet_leaving: bool) -> bool {
-        if self.waiting.is_empty()
-            || !(is_packet_leaving || cx.is_due(self.waiting_since + cx.tuning.input_interval))
-        {
-            return false;
-        }
-        let hop = cx.peers.round_trip(to).unwrap_or_default().as_micros() as u64;
-        let mut all = self.take();
-        for progress in &mut all {
-            progress.round_trip_micros = progress.round_trip_micros.saturating_add(hop);
-        }
-        cx.send(to, Message::Progress(all));
-        true
+    /// Takes what waits, if a packet is leaving anyway or it has waited as long as a call may.
+    pub fn take_due(&mut self, cx: &mut Context, is_packet_leaving: bool) -> Vec<Progress> {
+        let is_due = !self.waiting.is_empty()
+            && (is_packet_leaving || cx.is_due(self.waiting_since + cx.tuning.input_interval));
+        if is_due { self.take() } else { Vec::new() }
     }
+}
+
+pub(crate) fn send_progress(cx: &mut Context, to: Peer, mut all: Vec<Progress>) {
+    let hop = cx.peers.round_trip(to).unwrap_or_default().as_micros() as u64;
+    for progress in &mut all {
+        progress.round_trip_micros = progress.round_trip_micros.saturating_add(hop);
+    }
+    cx.send(to, Message::Progress(all));
 }
 
 /// The primary's view of all nodes with clients.
@@ -118,7 +120,11 @@ impl Tally {
             self.next_count = cx.now;
         }
         for progress in news {
-            self.nodes.insert(progress.node, (progress, cx.now));
+            // The slower of an edge's two ways brings old news.
+            let known = self.nodes.get(&progress.node);
+            if known.is_none_or(|(known, _)| known.applied <= progress.applied) {
+                self.nodes.insert(progress.node, (progress, cx.now));
+            }
         }
         if !self.nodes.is_empty() && cx.tick(&mut self.next_count, REPORT_PERIOD / 2) {
             self.count(cx);

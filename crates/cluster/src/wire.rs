@@ -5,6 +5,8 @@
 //! own here, so no byte from a peer reaches a protobuf parser, and no peer can name one of Raft's
 //! internal messages.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use worldkeep_log::{Checkpoint, Entry, Position};
 use worldkeep_schema::{Codec, DecodeError, Reader, Timestamp, WorldId, write_bytes};
@@ -37,8 +39,8 @@ pub(crate) enum Message {
         term: u64,
         message: Raft,
     },
-    /// Payload: inputs, from a standby to the primary.
-    Inputs,
+    /// Payload: inputs, from a standby to the primary, in parts of these labels and lengths.
+    Inputs(Vec<(Option<Label>, u64)>),
     /// The sender is running, and has not reached the term in the receiver's stamp.
     UnknownTerm(u64),
     AskTime(TimeQuestion),
@@ -62,6 +64,7 @@ pub(crate) enum Message {
     /// Starts a feed behind this index.
     Follow {
         after: u64,
+        is_main: bool,
         relay_address: Option<String>,
     },
     /// Payload: durable entries, or none to show that the source is alive. `after` is in the
@@ -243,10 +246,9 @@ pub(crate) struct Offer {
     pub roster: Roster,
     /// The voter is in touch with a working primary, and not far behind it.
     pub current: bool,
-    pub is_primary: bool,
-    /// How many edges it feeds itself, and whether it would keep one more.
+    pub beacon: Beacon,
+    /// For how many edges it is the main source.
     pub children: u32,
-    pub has_room: bool,
     /// It can feed an edge that has the log up to here.
     pub base: u64,
     pub durable: Place,
@@ -275,17 +277,44 @@ pub(crate) struct Beacon {
     /// The highest index that is known to be durable.
     pub tip: u64,
     pub roster_version: u64,
-    /// How many edges the voter at the top of this branch feeds itself.
-    pub children: u32,
+    /// The source's own round trip to the primary.
+    pub distance_micros: u32,
+    /// How long ago the source last had word of two voters that hear each other.
+    pub alone_millis: u32,
     /// The edges that the feed came through, which shows up a loop.
     pub path: Vec<EdgeId>,
 }
 
+impl Beacon {
+    pub fn is_sound(&self) -> bool {
+        self.route.is_some() && !self.lagging
+    }
+
+    pub fn distance(&self) -> Duration {
+        Duration::from_micros(self.distance_micros.into())
+    }
+}
+
+/// Names a bundle of inputs that an edge may have sent by two ways.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) struct Label {
+    pub edge: EdgeId,
+    pub number: u64,
+    /// It came by the edge's second source.
+    pub is_copy: bool,
+}
+
 #[derive(Clone, Copy, Debug, Default, Codec)]
 pub(crate) struct Report {
-    /// The feed has come up to here.
+    /// Whether the receiver is the edge's main source, and if not, whether it should send entries.
+    pub is_main: bool,
+    pub wants_copy: bool,
+    /// Counts the edge's bundles, if the payload is one.
+    pub inputs_number: u64,
+    /// The last index that came on this link, and the last that the edge has from any source.
     pub arrived: u64,
-    /// What followed that was lost, and must be sent again.
+    pub end: u64,
+    /// What followed `end` was lost, and must be sent again.
     pub has_gap: bool,
     pub released: u64,
     pub serving: bool,
@@ -331,7 +360,7 @@ impl Message {
                 ..
             }
             | Message::Copied(_)
-            | Message::Inputs
+            | Message::Inputs(_)
             | Message::Chunk { .. }
             | Message::Feed { .. }
             | Message::Progress(_)
@@ -358,8 +387,9 @@ impl Message {
             Message::Raft { term, .. }
             | Message::Answer(Answer { term, .. })
             | Message::Copied(Copied { term, .. }) => *term,
-            Message::Follow { after: index, .. }
-            | Message::Report(Report { arrived: index, .. }) => *index,
+            Message::Follow { after: index, .. } | Message::Report(Report { end: index, .. }) => {
+                *index
+            }
             _ => 0,
         }
     }

@@ -80,6 +80,17 @@ impl Wire {
         socket2::SockRef::from(&self.socket).set_send_buffer_size(bytes)
     }
 
+    /// Chooses TCP's congestion control by name. A change also starts it afresh.
+    #[cfg(target_os = "linux")]
+    pub fn control_congestion(&self, name: &str) -> io::Result<()> {
+        socket2::SockRef::from(&self.socket).set_tcp_congestion(name.as_bytes())
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn control_congestion(&self, _: &str) -> io::Result<()> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
     /// Takes note of an event, and says whether it calls for a read.
     pub fn is_readable(&mut self, event: &mio::event::Event) -> bool {
         self.hung_up |= event.is_read_closed() || event.is_error();

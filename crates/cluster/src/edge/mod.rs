@@ -2,6 +2,8 @@
 //! index from whichever node feeds it, and feeds other edges in turn.
 
 mod history;
+mod report;
+mod source;
 mod survey;
 mod upstream;
 
@@ -19,7 +21,7 @@ use crate::log::{Log, weight};
 use crate::release::Release;
 use crate::roster::{Contacts, Roster};
 use crate::uptake::Reporter;
-use crate::wire::{self, Beacon, Message, Offer, Received, Report};
+use crate::wire::{self, Beacon, Message, Offer, Received};
 use crate::{
     CommandError, Config, EdgeId, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus,
 };
@@ -44,13 +46,8 @@ pub(crate) struct Edge {
     feed: Feed,
     inputs: Inputs,
     reporter: Reporter,
-    /// Whether a feed message has come since inputs last went up.
+    /// Whether the main source has sent something since inputs last went up.
     is_fed: bool,
-    has_gap: bool,
-    next_report: Moment,
-    /// The gate's total of bytes at the last report, and what has arrived since.
-    reported_bytes: u64,
-    arrived_bytes: usize,
 }
 
 struct Bootstrap {
@@ -79,10 +76,6 @@ impl Edge {
             inputs: Inputs::default(),
             reporter: Reporter::default(),
             is_fed: false,
-            has_gap: false,
-            next_report: cx.now,
-            reported_bytes: 0,
-            arrived_bytes: 0,
         }
     }
 
@@ -188,9 +181,10 @@ impl Edge {
                 Peer::Edge(edge),
                 Message::Follow {
                     after,
+                    is_main,
                     relay_address,
                 },
-            ) => self.feed.follow(cx, edge, after, relay_address),
+            ) => self.feed.follow(cx, edge, after, is_main, relay_address),
             (Peer::Edge(edge), Message::Report(report)) => {
                 self.feed.report(cx, edge, report);
                 self.inputs.push(payload);
@@ -210,6 +204,7 @@ impl Edge {
         cx.world = world;
         self.contacts.update(cx, Some(&roster), |_| true);
         self.roster = Some(roster);
+        self.release.accompanied(cx, offer.beacon.alone_millis);
         if self.bootstrap.is_some()
             || self.seeking_oldest.is_some()
             || !self.upstream.would_take(cx, voter, &offer)
@@ -255,11 +250,13 @@ impl Edge {
         match compare(&self.log, last_known) {
             Match::Same => {}
             Match::TooNewToTell => {
-                self.has_gap |= self.upstream.should_rewind(cx, from);
+                if let Some(source) = self.upstream.source(from) {
+                    source.found_gap(cx);
+                }
                 return Ok(());
             }
             Match::TooOldToTell => return Ok(()),
-            Match::Differs if self.upstream.source() != Some(from) => return Ok(()),
+            Match::Differs if self.upstream.source(from).is_none() => return Ok(()),
             // Only a voter that is in touch with the primary has the last word.
             Match::Differs if matches!(from, Peer::Voter(_)) && beacon.route.is_some() => {
                 cx.stop(Fatal::HistoryChanged);
@@ -270,15 +267,15 @@ impl Edge {
                 return Ok(());
             }
         }
-        if !self.upstream.accept(cx, from, beacon) {
+        let (tip, alone_millis) = (beacon.route.map(|_| beacon.tip), beacon.alone_millis);
+        let last = after.index + entries.len() as u64;
+        let bytes = entries.iter().map(weight).sum();
+        if !self.upstream.accept(cx, from, beacon, last, bytes) {
             return Ok(());
         }
-        self.is_fed = true;
-        self.arrived_bytes += entries.iter().map(weight).sum::<usize>();
-        if self.upstream.take_route_change() {
-            self.inputs.route_changed(cx);
-        }
-        if let Some(tip) = self.upstream.tip() {
+        self.is_fed |= self.upstream.main() == Some(from);
+        self.release.accompanied(cx, alone_millis);
+        if let Some(tip) = tip {
             self.release.sight(cx, tip);
         }
         if self.log.is_congested(&cx.tuning) {
@@ -301,7 +298,17 @@ impl Edge {
                 end,
             );
         }
+        if self.upstream.take_route_change(cx) {
+            self.inputs.route_changed(cx);
+        }
+        // A message that takes long to come is no sign of being cut off.
+        if (self.upstream.main())
+            .is_some_and(|main| cx.is_recent(cx.peers.arriving_at(main), cx.tuning.heartbeat))
+        {
+            self.release.accompanied(cx, 0);
+        }
         let mut beacon = self.upstream.beacon_for_children(cx);
+        beacon.alone_millis = self.release.alone_millis(cx);
         beacon.route = beacon.route.map(|_| self.inputs.stamp());
         beacon.lagging |= self.release.is_lagging(cx);
         self.feed
@@ -378,56 +385,6 @@ impl Edge {
         }
     }
 
-    /// Passes inputs upward. The acknowledgement rides with them, or goes alone when it is due.
-    fn report(&mut self, cx: &mut Context, current: bool) {
-        let (Some(source), Some(released)) = (self.upstream.source(), self.release.released())
-        else {
-            self.reporter.take();
-            return self.inputs.discard();
-        };
-        self.reporter
-            .fed_at(cx.peers.arriving_at(source).unwrap_or_default());
-        (self.reporter).advance(cx, self.id.into(), &self.release, self.log.end().index);
-        if !self.upstream.has_announced_route() {
-            // The source has yet to show that it has this edge's history.
-            self.inputs.discard();
-        }
-        let report = Report {
-            arrived: self.log.end().index,
-            released,
-            serving: self.release.is_serving(),
-            descendants: self.feed.descendants(),
-            has_gap: false,
-            current,
-        };
-        if std::mem::take(&mut self.has_gap) {
-            let has_gap = true;
-            cx.send(source, Message::Report(Report { has_gap, ..report }));
-        }
-        let report = Message::Report(report);
-        let unreported = self.release.emitted_bytes() - self.reported_bytes;
-        // Answering the feed keeps a source's incoming messages as few as its outgoing ones, and
-        // lets each carry TCP's acknowledgement of the other.
-        let interval = match self.is_fed {
-            true => Duration::ZERO,
-            false => cx.tuning.input_interval,
-        };
-        let has_sent_inputs = self.inputs.flush(cx, source, report.clone(), interval);
-        let has_sent_progress = self.reporter.flush(cx, source, has_sent_inputs);
-        if has_sent_inputs {
-            self.is_fed = false;
-        } else {
-            let is_much = unreported >= cx.tuning.window_bytes as u64 / 4
-                || self.arrived_bytes >= cx.tuning.entry_bytes_max / 4;
-            if !has_sent_progress && !is_much && cx.now < self.next_report {
-                return;
-            }
-            cx.send(source, report);
-        }
-        (self.reported_bytes, self.arrived_bytes) = (self.release.emitted_bytes(), 0);
-        self.next_report = cx.now + 2 * cx.tuning.heartbeat;
-    }
-
     pub fn status(&self, cx: &Context) -> Status {
         let beacon = self.upstream.beacon_for_children(cx);
         let voters = self.contacts.members().iter().cloned();
@@ -456,7 +413,9 @@ impl Edge {
                     synced: None,
                 })
                 .collect(),
-            source: self.upstream.source(),
+            source: self.upstream.main(),
+            second_source: self.upstream.second(),
+            second_copies: 0,
             children: self.feed.children(),
             descendants: self.feed.descendants().into(),
             round_trips: cx.peers.round_trips(cx.now),

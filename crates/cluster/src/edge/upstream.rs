@@ -1,13 +1,15 @@
-//! An edge's choice of source.
+//! An edge's choice of sources.
 //!
-//! A source is kept until a better one has answered, and all sources speak of the same durable
-//! log, so a switch loses nothing. So an edge can afford to leave a source that is only a little
-//! late, or a standby that has more than its share of edges.
+//! The main source always sends the feed. An edge that a voter feeds also keeps a second one, which
+//! sends a copy while its link has room, and the edge takes each entry from whichever is first. All
+//! sources speak of the same durable log, so the two can change places at any time, and every
+//! change of source that is not forced goes by way of the second place.
 
 use std::time::Duration;
 
 use worldkeep_schema::Moment;
 
+use super::source::{DISTANCE_MARGIN, Source, distance};
 use crate::context::Context;
 use crate::roster::Contacts;
 use crate::wire::{Beacon, Message, Offer};
@@ -19,29 +21,21 @@ const DEPTH_MAX: usize = 12;
 pub(super) struct Upstream {
     id: EdgeId,
     relay_address: Option<String>,
-    source: Option<Source>,
-    /// The last beacon from any source.
+    main: Option<Source>,
+    second: Option<Source>,
+    /// The last beacon from a main source.
     beacon: Beacon,
-    /// The source and its route when sessions were last told to send again.
+    /// The main source and its route when sessions were last told to send again.
     announced: Option<(Peer, u64)>,
-    /// The edge that the source pointed at, which has not fed this one yet.
+    /// The edge that the main source pointed at, which has not fed this one yet.
     invitation: Option<Invitation>,
     searching_since: Option<Moment>,
     sought_at: Option<Moment>,
-    next_comparison: Moment,
-    /// When the primary first answered in this search.
-    primary_offered_at: Option<Moment>,
-}
-
-struct Source {
-    peer: Peer,
-    /// `None` once its link has broken.
-    heard_at: Option<Moment>,
-    /// When it last had a route and was not lagging.
-    sound_at: Moment,
-    /// Whether `Upstream::beacon` came from it.
-    has_fed: bool,
-    rewound_at: Option<Moment>,
+    /// How long after that an edge with a working voter asks again. It is random, since edges that
+    /// asked together would all move.
+    review_after: Duration,
+    /// When a voter that is not the first choice first answered in this search.
+    makeshift_offered_at: Option<Moment>,
 }
 
 struct Invitation {
@@ -50,79 +44,54 @@ struct Invitation {
     next_ask: Moment,
 }
 
-#[derive(Clone, Copy, Eq, PartialEq)]
-enum Need {
-    Nothing,
-    /// The source is a standby that works, but the other may have fewer edges.
-    IdlerStandby,
-    /// The source works, but is the primary, which has better things to do.
-    Standby,
-    /// The source's beacon is overdue.
-    OtherStandby,
-    AnyVoter,
-}
-
 impl Upstream {
     pub fn new(id: EdgeId, relay_address: Option<String>) -> Self {
         Self {
             id,
             relay_address,
-            source: None,
+            main: None,
+            second: None,
             beacon: Beacon::default(),
             announced: None,
             invitation: None,
             searching_since: None,
             sought_at: None,
-            next_comparison: Moment::default(),
-            primary_offered_at: None,
+            review_after: Duration::ZERO,
+            makeshift_offered_at: None,
         }
     }
 
-    pub fn source(&self) -> Option<Peer> {
-        self.source.as_ref().map(|source| source.peer)
+    pub fn main(&self) -> Option<Peer> {
+        self.main.as_ref().map(|source| source.peer)
     }
 
-    /// The commit index of a working primary, if the last beacon had one.
-    pub fn tip(&self) -> Option<u64> {
-        self.beacon.route.map(|_| self.beacon.tip)
+    pub fn second(&self) -> Option<Peer> {
+        self.second.as_ref().map(|source| source.peer)
+    }
+
+    /// The main one first.
+    pub fn sources(&mut self) -> impl Iterator<Item = &mut Source> {
+        self.main.iter_mut().chain(&mut self.second)
+    }
+
+    pub fn source(&mut self, peer: Peer) -> Option<&mut Source> {
+        self.sources().find(|source| source.peer == peer)
     }
 
     pub fn beacon_for_children(&self, cx: &Context) -> Beacon {
         let mut beacon = self.beacon.clone();
-        if !self
-            .source
-            .as_ref()
-            .is_some_and(|source| source.has_fed && source.is_alive(cx))
-        {
-            beacon.route = None;
+        match (self.main.as_ref()).filter(|main| main.beacon.is_some() && main.is_alive(cx)) {
+            Some(main) => {
+                beacon.distance_micros = main.round_trip_to_primary(cx).as_micros() as u32
+            }
+            None => beacon.route = None,
         }
         beacon.path.push(self.id);
         beacon
     }
 
-    fn need(&self, cx: &Context) -> Need {
-        let Some(source) = self.source.as_ref().filter(|source| source.is_alive(cx)) else {
-            return Need::AnyVoter;
-        };
-        let (grace, is_primary) = match source.peer {
-            Peer::Voter(voter) => (Duration::ZERO, self.beacon.primary == Some(voter)),
-            // A relay in trouble mends its own way up. Leaving at once would send whole branches
-            // to the voters in every failover.
-            Peer::Edge(_) => (cx.tuning.patience(), false),
-        };
-        if !source.has_fed {
-            Need::Nothing
-        } else if !is_sound(&self.beacon) && cx.now.since(source.sound_at) >= grace {
-            Need::AnyVoter
-        } else if !cx.is_recent(source.heard_at(cx), source.silence_max(cx)) {
-            Need::OtherStandby
-        } else if is_primary {
-            Need::Standby
-        } else if matches!(source.peer, Peer::Voter(_)) {
-            Need::IdlerStandby
-        } else {
-            Need::Nothing
-        }
+    fn is_searching(&self, cx: &Context) -> bool {
+        self.main.as_ref().is_none_or(|main| main.is_troubled(cx))
     }
 
     pub fn has_searched(&self, cx: &Context, duration: Duration) -> bool {
@@ -134,30 +103,58 @@ impl Upstream {
         (
             self.searching_since,
             self.sought_at,
-            self.primary_offered_at,
+            self.makeshift_offered_at,
         ) = (None, None, None);
     }
 
     pub fn would_take(&mut self, cx: &Context, voter: VoterId, offer: &Offer) -> bool {
-        let is_other_standby = !offer.is_primary && self.source() != Some(voter.into());
-        let is_settled = self.invitation.is_none();
-        offer.current
-            && match self.need(cx) {
-                Need::Nothing => false,
-                Need::IdlerStandby => {
-                    let is_idler =
-                        offer.has_room && offer.children < self.beacon.children.saturating_sub(1);
-                    is_other_standby && is_settled && is_idler
-                }
-                Need::Standby => is_other_standby && is_settled,
-                Need::OtherStandby => is_other_standby,
-                // A new primary is ready before its standbys are, so they get one more round.
-                Need::AnyVoter if offer.is_primary => {
-                    cx.now.since(*self.primary_offered_at.get_or_insert(cx.now))
-                        >= cx.tuning.heartbeat / 2
-                }
-                Need::AnyVoter => true,
+        let (peer, beacon) = (Peer::from(voter), &offer.beacon);
+        let is_primary = beacon.primary == Some(voter);
+        let offered = distance(cx, peer, beacon.distance(), is_primary);
+        if let Some(source) = self.source(peer) {
+            source.children = Some(offer.children);
+        }
+        if !offer.current {
+            return false;
+        }
+        if self.is_searching(cx) {
+            // Its feed may only be stalled, which asking again would not cure.
+            if (self.main.as_ref()).is_some_and(|main| {
+                main.peer == peer && main.is_alive(cx) && !main.has_lost_its_way(cx)
+            }) {
+                return false;
             }
+            // A new primary is ready before its standbys are, so they get one more round.
+            let primary = beacon
+                .primary
+                .map(|primary| distance(cx, primary.into(), Duration::ZERO, true));
+            let is_measured = beacon
+                .primary
+                .and_then(|primary| cx.peers.round_trip(primary))
+                .is_some();
+            let is_makeshift = is_primary || (is_measured && Some(offered) > primary);
+            return !is_makeshift
+                || cx
+                    .now
+                    .since(*self.makeshift_offered_at.get_or_insert(cx.now))
+                    >= cx.tuning.heartbeat / 2;
+        }
+        let Some(main) = self
+            .main
+            .as_ref()
+            .filter(|main| main.is_voter() && main.works(cx))
+        else {
+            return false;
+        };
+        let is_vacant = self
+            .second
+            .as_ref()
+            .is_none_or(|second| second.is_troubled(cx));
+        let is_nearer = offered + DISTANCE_MARGIN < main.distance(cx);
+        ![self.main(), self.second()].contains(&Some(peer))
+            && self.invitation.is_none()
+            && cx.peers.round_trip(peer).is_some()
+            && (is_nearer || (is_vacant && suits_second_place(cx, main, offered, is_primary)))
     }
 
     pub fn advance(
@@ -167,31 +164,30 @@ impl Upstream {
         roster_version: u64,
         end: u64,
     ) {
-        let need = self.need(cx);
-        self.searching_since =
-            (need == Need::AnyVoter).then(|| self.searching_since.unwrap_or(cx.now));
-        self.primary_offered_at.take_if(|_| need != Need::AnyVoter);
-        let period = match need {
+        self.order_sources(cx);
+        let is_searching = self.is_searching(cx);
+        self.searching_since = is_searching.then(|| self.searching_since.unwrap_or(cx.now));
+        self.makeshift_offered_at.take_if(|_| !is_searching);
+        let period = match &self.main {
             // Hundreds of edges may be waiting for a world to be founded.
-            Need::AnyVoter if self.has_searched(cx, cx.tuning.contact_timeout) => {
+            _ if self.has_searched(cx, cx.tuning.contact_timeout) => {
                 Some(cx.tuning.election_timeout)
             }
-            Need::AnyVoter | Need::OtherStandby => Some(cx.tuning.heartbeat),
+            _ if is_searching => Some(cx.tuning.heartbeat),
             // An edge that misses a replacement may soon know no voter that is left.
             _ if self.beacon.roster_version > roster_version => Some(cx.tuning.heartbeat),
-            Need::Nothing => None,
-            Need::IdlerStandby => self.is_time_to_compare(cx).then_some(Duration::ZERO),
-            Need::Standby => Some(cx.tuning.patience()),
+            Some(main) if main.is_voter() => Some(self.review_after),
+            _ => None,
         };
-        if let Some(source) = &self.source
-            && let Some(heard_at) = source.heard_at(cx)
-        {
-            cx.is_due(heard_at + source.silence_max(cx));
+        if let Some(main) = &self.main {
+            main.wake_when_overdue(cx);
         }
         if let Some(period) = period
             && self.sought_at.is_none_or(|at| cx.is_due(at + period))
         {
             self.sought_at = Some(cx.now);
+            self.review_after = cx.tuning.patience() / 2 + cx.jitter(cx.tuning.patience());
+            self.sources().for_each(|source| source.children = None);
             // The first standby to answer is taken, so the order spreads the edges over them.
             let mut voters: Vec<_> = contacts.members().iter().map(|member| member.id).collect();
             cx.rng.shuffle(&mut voters);
@@ -209,13 +205,36 @@ impl Upstream {
         }
     }
 
-    /// Edges that compared at the same moment would all move.
-    fn is_time_to_compare(&mut self, cx: &mut Context) -> bool {
-        let is_time = cx.now >= self.next_comparison && self.beacon.children > 1;
-        if is_time {
-            self.next_comparison = cx.now + cx.jitter(2 * cx.tuning.patience());
+    /// Makes the better source the main one, and keeps the other only if it is nearly as good.
+    fn order_sources(&mut self, cx: &mut Context) {
+        let Some(second) = &self.second else { return };
+        let is_better = |main: &Source| {
+            let (its, ours) = (second.distance(cx), main.distance(cx));
+            let is_idler = (second.children.zip(main.children))
+                .is_some_and(|(its, ours)| its < ours.saturating_sub(1));
+            main.is_troubled(cx)
+                || its + DISTANCE_MARGIN < ours
+                || (is_idler && its < ours + DISTANCE_MARGIN / 2)
+        };
+        if second.works(cx) && self.main.as_ref().is_none_or(is_better) {
+            std::mem::swap(&mut self.main, &mut self.second);
+            for source in self.sources() {
+                source.children = None;
+                source.report_at_once();
+            }
+            self.beacon = (self.main.as_ref())
+                .and_then(|main| main.beacon.clone())
+                .expect("it works");
         }
-        is_time
+        let main = self.main.as_ref().filter(|main| main.works(cx));
+        let is_useless = |second: &mut Source| {
+            let suits =
+                |main| suits_second_place(cx, main, second.distance(cx), second.is_primary());
+            second.is_gone(cx) || (second.works(cx) && main.is_some_and(|main| !suits(main)))
+        };
+        if let Some(second) = self.second.take_if(is_useless) {
+            part_from(cx, second.peer);
+        }
     }
 
     fn ask(&self, cx: &mut Context, peer: Peer, after: u64) {
@@ -223,49 +242,32 @@ impl Upstream {
             peer,
             Message::Follow {
                 after,
+                is_main: self.second() != Some(peer),
                 relay_address: self.relay_address.clone(),
             },
         );
     }
 
+    /// Takes a voter for which [`Upstream::would_take`] holds.
     pub fn follow(&mut self, cx: &mut Context, peer: Peer, after: u64) {
-        if self.source() != Some(peer) {
-            self.leave(cx);
-        }
-        self.adopt(cx, peer);
-        self.ask(cx, peer, after);
-    }
-
-    fn adopt(&mut self, cx: &mut Context, peer: Peer) {
-        self.next_comparison = cx.now + cx.jitter(2 * cx.tuning.patience());
-        self.primary_offered_at = None;
-        self.announced = None;
-        self.source = Some(Source {
-            peer,
-            heard_at: Some(cx.now),
-            sound_at: cx.now,
-            has_fed: false,
-            rewound_at: None,
-        });
-    }
-
-    /// Whether to tell `peer` of the gap that its message has shown.
-    pub fn should_rewind(&mut self, cx: &Context, peer: Peer) -> bool {
-        let Some(source) = self.source.as_mut().filter(|source| source.peer == peer) else {
-            return false;
+        let replaced = if self.is_searching(cx) {
+            self.withdraw(cx);
+            self.second.take_if(|second| second.peer == peer);
+            self.announced = None;
+            self.makeshift_offered_at = None;
+            self.main.replace(Source::new(cx, peer))
+        } else {
+            self.second.replace(Source::new(cx, peer))
         };
-        source.heard_at = Some(cx.now);
-        // Every message behind a lost one shows the same gap.
-        let is_news = !cx.is_recent(source.rewound_at, source.silence_max(cx));
-        if is_news {
-            source.rewound_at = Some(cx.now);
+        if let Some(replaced) = replaced.filter(|replaced| replaced.peer != peer) {
+            part_from(cx, replaced.peer);
         }
-        is_news
+        self.ask(cx, peer, after);
     }
 
     pub fn leave(&mut self, cx: &mut Context) {
         self.withdraw(cx);
-        if let Some(source) = self.source.take() {
+        for source in self.main.take().into_iter().chain(self.second.take()) {
             part_from(cx, source.peer);
         }
     }
@@ -284,15 +286,18 @@ impl Upstream {
 
     /// Gives up on a peer that cannot feed this edge.
     pub fn abandon(&mut self, cx: &mut Context, peer: Peer) {
-        if self.source() == Some(peer) {
-            self.leave(cx);
-        } else if self.is_invited_by(peer) {
+        if self.is_invited_by(peer) || self.main() == Some(peer) {
             self.withdraw(cx);
+        }
+        for place in [&mut self.main, &mut self.second] {
+            if place.take_if(|source| source.peer == peer).is_some() {
+                part_from(cx, peer);
+            }
         }
     }
 
     pub fn redirected(&mut self, cx: &mut Context, from: Peer, edge: EdgeId, address: String) {
-        if self.source() == Some(from)
+        if self.main() == Some(from)
             && self.invitation.is_none()
             && edge != self.id
             && from != edge.into()
@@ -309,79 +314,85 @@ impl Upstream {
         }
     }
 
-    /// Takes note of a feed message, and returns whether it came from the source.
-    pub fn accept(&mut self, cx: &mut Context, from: Peer, beacon: Beacon) -> bool {
+    /// Takes note of a feed message that ends at `last`. Returns whether it came from a source.
+    pub fn accept(
+        &mut self,
+        cx: &mut Context,
+        from: Peer,
+        beacon: Beacon,
+        last: u64,
+        bytes: usize,
+    ) -> bool {
         if beacon.path.contains(&self.id) || beacon.path.len() >= DEPTH_MAX {
             self.abandon(cx, from);
             return false;
         }
-        if self.is_invited_by(from) && is_sound(&beacon) {
-            self.invitation = None;
-            self.leave(cx);
-            self.adopt(cx, from);
+        if self.is_invited_by(from) && beacon.is_sound() {
+            self.consider_relay(cx, from, &beacon);
         }
-        let Some(source) = self.source.as_mut().filter(|source| source.peer == from) else {
-            return false;
-        };
-        source.heard_at = Some(cx.now);
-        source.has_fed = true;
-        if is_sound(&beacon) {
-            source.sound_at = cx.now;
+        if self.main() == Some(from) {
+            self.beacon = beacon.clone();
         }
-        self.beacon = beacon;
-        true
+        let source = self.source(from);
+        source
+            .map(|source| source.fed(cx, beacon, last, bytes))
+            .is_some()
     }
 
-    /// Whether the last accepted beacon showed a new way to the primary.
-    pub fn take_route_change(&mut self) -> bool {
-        let route = self.source().zip(self.beacon.route);
+    /// Moves to the relay once its link is measured, unless that would be a detour. Then the
+    /// invitation runs out, and the main source names another.
+    fn consider_relay(&mut self, cx: &mut Context, relay: Peer, beacon: &Beacon) {
+        let Some(hop) = cx.peers.round_trip(relay) else {
+            return;
+        };
+        let present = self
+            .main
+            .as_ref()
+            .map(|main| main.round_trip_to_primary(cx));
+        if present.is_none_or(|present| hop + beacon.distance() <= nearly(present)) {
+            self.invitation = None;
+            self.leave(cx);
+            self.main = Some(Source::new(cx, relay));
+        }
+    }
+
+    /// Whether there is a new way to the primary.
+    pub fn take_route_change(&mut self, cx: &Context) -> bool {
+        let main = self.main.as_ref().filter(|main| main.is_alive(cx));
+        let route = main.and_then(|main| Some((main.peer, main.beacon.as_ref()?.route?)));
         route.is_some() && std::mem::replace(&mut self.announced, route) != route
     }
 
     /// While it has not, inputs may be dropped: sessions send theirs again once it has.
     pub fn has_announced_route(&self) -> bool {
-        self.announced.is_some()
+        self.announced
+            .is_some_and(|(peer, _)| Some(peer) == self.main())
     }
 
     pub fn link_up(&mut self, cx: &mut Context, peer: Peer, end: u64) {
-        if self.source() == Some(peer) {
-            self.announced = None;
+        self.announced.take_if(|(main, _)| *main == peer);
+        if self.source(peer).is_some() || self.is_invited_by(peer) {
             self.ask(cx, peer, end);
-        } else if self.is_invited_by(peer) {
-            self.ask(cx, peer, end);
-        } else if matches!(peer, Peer::Voter(_)) && self.need(cx) == Need::AnyVoter {
+        } else if matches!(peer, Peer::Voter(_)) && self.is_searching(cx) {
             cx.send(peer, Message::Seek);
         }
     }
 
     pub fn link_down(&mut self, peer: Peer) {
-        if let Some(source) = self.source.as_mut().filter(|source| source.peer == peer) {
-            source.heard_at = None;
-            self.announced = None;
+        self.announced.take_if(|(main, _)| *main == peer);
+        if let Some(source) = self.source(peer) {
+            source.link_down();
         }
     }
 }
 
-impl Source {
-    /// Bytes of an unfinished message count.
-    fn heard_at(&self, cx: &Context) -> Option<Moment> {
-        self.heard_at
-            .and(self.heard_at.max(cx.peers.arriving_at(self.peer)))
-    }
-
-    /// A lost packet silences a link for a round trip or two.
-    fn silence_max(&self, cx: &Context) -> Duration {
-        cx.tuning.overdue() + 2 * cx.peers.round_trip(self.peer).unwrap_or_default()
-    }
-
-    fn is_alive(&self, cx: &Context) -> bool {
-        let limit = self.silence_max(cx) + cx.tuning.election_timeout - cx.tuning.heartbeat / 2;
-        cx.is_recent(self.heard_at(cx), limit)
-    }
+/// The longest way that is still about as good as one of this length.
+fn nearly(distance: Duration) -> Duration {
+    distance + distance / 8 + 2 * DISTANCE_MARGIN
 }
 
-fn is_sound(beacon: &Beacon) -> bool {
-    beacon.route.is_some() && !beacon.lagging
+fn suits_second_place(cx: &Context, main: &Source, distance: Duration, is_primary: bool) -> bool {
+    !is_primary && distance <= nearly(main.distance(cx))
 }
 
 fn part_from(cx: &mut Context, peer: Peer) {

@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use worldkeep_schema::Moment;
+
 use crate::context::Context;
 use crate::throughput::Throughput;
 use crate::wire::Report;
@@ -17,37 +19,51 @@ pub(super) struct Flight {
     window: usize,
 }
 
-/// The last index and the weight of each.
 #[derive(Default)]
 struct Messages {
-    each: VecDeque<(u64, usize)>,
+    each: VecDeque<Sent>,
     bytes: usize,
 }
 
+#[derive(Clone, Copy)]
+struct Sent {
+    last: u64,
+    bytes: usize,
+    at: Moment,
+}
+
 impl Messages {
-    fn push(&mut self, last: u64, bytes: usize) {
-        self.each.push_back((last, bytes));
-        self.bytes += bytes;
+    fn push(&mut self, sent: Sent) {
+        self.each.push_back(sent);
+        self.bytes += sent.bytes;
     }
 
-    fn pop_through(&mut self, index: u64) -> Option<(u64, usize)> {
-        (self.each.pop_front_if(|(last, _)| *last <= index))
-            .inspect(|(_, bytes)| self.bytes -= bytes)
+    fn pop_through(&mut self, index: u64) -> Option<Sent> {
+        (self.each.pop_front_if(|sent| sent.last <= index)).inspect(|sent| self.bytes -= sent.bytes)
     }
 }
 
 impl Flight {
-    pub fn sent(&mut self, last: u64, bytes: usize) {
-        self.on_link.push(last, bytes);
+    pub fn sent(&mut self, at: Moment, last: u64, bytes: usize) {
+        self.on_link.push(Sent { last, bytes, at });
     }
 
+    /// Returns how long the newest message took, if this acknowledges any.
+    ///
     /// An edge that serves may queue a heartbeat's worth on its link, and any other a quarter of
     /// that. So where the two kinds share a narrow link, the queue of the first shrinks the window
     /// of the second to its least.
-    pub fn reported(&mut self, cx: &Context, report: &Report, round_trip: Duration) {
-        while let Some((last, bytes)) = self.on_link.pop_through(report.arrived) {
-            self.arrivals.add(cx.now, bytes as u64);
-            self.at_edge.push(last, bytes);
+    pub fn reported(
+        &mut self,
+        cx: &Context,
+        report: &Report,
+        round_trip: Duration,
+    ) -> Option<Duration> {
+        let mut took = None;
+        while let Some(sent) = self.on_link.pop_through(report.arrived) {
+            self.arrivals.add(cx.now, sent.bytes as u64);
+            self.at_edge.push(sent);
+            took = Some(cx.now.since(sent.at));
         }
         if report.has_gap {
             self.on_link = Messages::default();
@@ -56,12 +72,21 @@ impl Flight {
         let divisor = if report.serving { 1 } else { 4 };
         let span = 2 * round_trip + cx.tuning.heartbeat / divisor;
         let least = cx.tuning.entry_bytes_max / divisor as usize;
-        self.window = least + self.arrivals.within(cx.now, span) as usize;
+        self.window = least.max(self.arrivals.within(cx.now, span) as usize);
+        took
+    }
+
+    /// The size at which the next message takes no further entry.
+    pub fn message_bytes(&self, cx: &Context) -> usize {
+        let most = cx.tuning.entry_bytes_max;
+        self.window
+            .saturating_sub(self.on_link.bytes)
+            .clamp(most / 4, most)
     }
 
     /// One message may always be on the link.
     pub fn has_room(&self, cx: &Context) -> bool {
-        self.on_link.bytes <= self.window
+        self.on_link.bytes < self.window.max(1)
             && self.on_link.bytes + self.at_edge.bytes < cx.tuning.window_bytes
     }
 }

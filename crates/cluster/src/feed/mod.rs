@@ -5,6 +5,7 @@
 //! until they have moved. That rule alone builds the tree and repairs it.
 
 mod flight;
+mod second_copy;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -18,6 +19,10 @@ use crate::log::{Log, Read, weight};
 use crate::wire::{self, Beacon, Message, Payload, Place, Report};
 use crate::{EdgeId, Lane};
 use flight::Flight;
+use second_copy::SecondCopy;
+
+/// Edges whose round trips are in one band of this width count as equally near.
+const BAND: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(crate) struct Feed {
@@ -32,6 +37,7 @@ struct Child {
     /// The last index sent.
     sent: u64,
     flight: Flight,
+    second_copy: SecondCopy,
     /// Its last turn was cut short by the disk or its window, so it goes on without waiting for a
     /// round: the pace is there to save small messages, and these are full.
     is_behind: bool,
@@ -41,6 +47,8 @@ struct Child {
     heard_at: Moment,
     told_at: Option<Moment>,
     redirected_at: Option<Moment>,
+    /// When this node last went from being its second source to its main one.
+    promoted_at: Option<Moment>,
 }
 
 /// An encoded message, shared by all the children that stand at the same index.
@@ -52,15 +60,25 @@ struct Parcel {
 }
 
 impl Feed {
+    /// The edges whose main source this is.
+    fn own(&self) -> impl Iterator<Item = &Child> {
+        self.children.values().filter(|child| child.report.is_main)
+    }
+
     pub fn children(&self) -> usize {
-        self.children.len()
+        self.own().count()
+    }
+
+    pub fn second_copies(&self, cx: &Context) -> usize {
+        let fed = self
+            .children
+            .values()
+            .filter(|child| child.takes_entries(cx));
+        fed.count() - self.children()
     }
 
     pub fn descendants(&self) -> u32 {
-        let below = self
-            .children
-            .values()
-            .map(|child| child.report.descendants.saturating_add(1));
+        let below = (self.own()).map(|child| child.report.descendants.saturating_add(1));
         below.fold(0, u32::saturating_add)
     }
 
@@ -70,11 +88,14 @@ impl Feed {
         cx: &Context,
         edge: EdgeId,
         after: u64,
+        is_main: bool,
         relay_address: Option<String>,
     ) {
         let child = self.children.entry(edge).or_insert_with(|| Child {
             sent: after,
             flight: Flight::default(),
+            second_copy: SecondCopy::default(),
+            promoted_at: None,
             is_behind: false,
             report: Report::default(),
             relay_address,
@@ -84,19 +105,28 @@ impl Feed {
             redirected_at: None,
         });
         child.sent = child.sent.max(after);
+        child.report.is_main = is_main;
         (child.heard_at, child.told_at, child.redirected_at) = (cx.now, None, None);
     }
 
-    pub fn report(&mut self, cx: &Context, edge: EdgeId, report: Report) {
+    pub fn report(&mut self, cx: &mut Context, edge: EdgeId, report: Report) {
         if let Some(child) = self.children.get_mut(&edge) {
             child.sent = match report.has_gap {
-                true => report.arrived,
-                // A report that came late may have set it back.
-                false => child.sent.max(report.arrived),
+                true => report.end,
+                // The other source may have been quicker.
+                false => child.sent.max(report.end),
             };
             child.heard_at = cx.now;
             let round_trip = cx.peers.round_trip(edge).unwrap_or_default();
-            child.flight.reported(cx, &report, round_trip);
+            let took = child.flight.reported(cx, &report, round_trip);
+            // An edge that wants no copy acknowledges at its leisure. The queue of a main feed
+            // counts, since the two sources may change places.
+            if let Some(took) = took.filter(|_| report.wants_copy) {
+                child.second_copy.acknowledged(cx, took, round_trip);
+            }
+            if report.is_main && !child.report.is_main {
+                child.promoted_at = Some(cx.now);
+            }
             child.report = report;
         }
     }
@@ -137,9 +167,10 @@ impl Feed {
         let is_round =
             owes_beacon || (self.children.values().any(has_news) && cx.is_due(self.next_round));
         if is_round {
-            self.next_round = cx.now
-                + Duration::from_secs(self.children.len() as u64)
-                    / cx.tuning.feed_messages_per_second;
+            let (own, copies) = (self.children(), self.second_copies(cx));
+            let turns = own.max((own + copies).div_ceil(2));
+            self.next_round =
+                cx.now + Duration::from_secs(turns as u64) / cx.tuning.feed_messages_per_second;
         }
         let mut parcel = None;
         self.children.retain(|edge, child| {
@@ -148,21 +179,28 @@ impl Feed {
         });
     }
 
-    /// Points surplus children at the smallest subtrees. Those with the most below them stay, so
-    /// that the tree does not deepen when an orphaned branch returns.
+    /// Points surplus children at the smallest subtrees. The nearest stay, and of those the ones with
+    /// the most below them, so that the tree does not deepen when an orphaned branch returns.
     fn shed(&mut self, cx: &mut Context, fanout: usize) {
-        if self.children.len() <= fanout {
+        if self.children() <= fanout {
             return;
         }
         let is_moving = |child: &Child| cx.is_recent(child.redirected_at, cx.tuning.patience());
+        // It goes back by itself if its other source was only stalled.
+        let is_guest = |child: &Child| cx.is_recent(child.promoted_at, 2 * cx.tuning.patience());
         let mut settled: Vec<_> = self
             .children
             .iter_mut()
-            .filter(|(_, child)| child.report.current && !is_moving(child))
+            .filter(|(_, child)| child.report.is_main && child.report.current)
+            .filter(|(_, child)| !is_moving(child) && !is_guest(child))
             .collect();
-        settled.sort_by_key(|(_, child)| {
+        let band = |cx: &Context, edge: EdgeId| {
+            cx.peers.round_trip(edge).unwrap_or_default().as_micros() / BAND.as_micros()
+        };
+        settled.sort_by_key(|(edge, child)| {
             (
                 child.relay_address.is_none(),
+                band(cx, **edge),
                 Reverse(child.report.descendants),
                 child.joined_at,
             )
@@ -171,7 +209,7 @@ impl Feed {
             return;
         };
         for (edge, child) in surplus {
-            // An edge that could not reach its last target gets a random one.
+            // An edge that could not reach its last target, or found it a detour, gets a random one.
             let retrying = child.redirected_at.is_some();
             let relays = kept
                 .iter_mut()
@@ -195,8 +233,12 @@ impl Feed {
 }
 
 impl Child {
+    fn takes_entries(&self, cx: &Context) -> bool {
+        self.report.is_main || (self.report.wants_copy && self.second_copy.is_allowed(cx))
+    }
+
     fn wants_entries(&self, cx: &Context, durable: u64) -> bool {
-        self.sent < durable && self.flight.has_room(cx)
+        self.sent < durable && self.takes_entries(cx) && self.flight.has_room(cx)
     }
 
     fn wants_beacon(&self, cx: &Context) -> bool {
@@ -217,7 +259,7 @@ impl Child {
             let after = self.sent;
             let parcel = match shared {
                 Some(parcel) if parcel.after == after => parcel,
-                _ => match log.read(after + 1, durable, cx.tuning.entry_bytes_max) {
+                _ => match log.read(after + 1, durable, self.flight.message_bytes(cx)) {
                     Read::Entries(entries) => shared.insert(Parcel {
                         after,
                         last: after + entries.len() as u64,
@@ -241,10 +283,10 @@ impl Child {
             };
             cx.send_encoded(edge.into(), Lane::Bulk, parcel.message.clone());
             self.sent = parcel.last;
-            self.flight.sent(parcel.last, parcel.weight);
+            self.flight.sent(cx.now, parcel.last, parcel.weight);
             self.told_at = Some(cx.now);
         }
-        self.is_behind = self.sent < durable;
+        self.is_behind = self.sent < durable && self.takes_entries(cx);
         if self.wants_beacon(cx) {
             let Some(after) = log.position(self.sent.min(durable)) else {
                 cx.send(edge, Message::TooOld);

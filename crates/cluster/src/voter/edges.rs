@@ -2,11 +2,12 @@
 
 use super::consensus::{Consensus, Contact};
 use super::{Phase, Voter};
+use crate::EdgeId;
 use crate::context::Context;
+use crate::inputs::Bundle;
 use crate::roster::Roster;
-use crate::uptake::Tally;
-use crate::wire::{Beacon, Extent, Message, Offer, Place, Received};
-use crate::{EdgeId, Effect};
+use crate::uptake::{Tally, send_progress};
+use crate::wire::{Beacon, Extent, Message, Offer, Payload, Place, Received};
 
 impl Voter {
     pub(super) fn pass_inputs(&mut self, cx: &mut Context) {
@@ -30,18 +31,20 @@ impl Voter {
         }
         if primary == id {
             self.tally.advance(cx, self.reporter.take(), durable);
-            self.inputs
-                .take()
-                .for_each(|inputs| cx.emit(Effect::Inputs(inputs)));
+            self.inputs.deliver(cx);
         } else {
             // Two standbys can afford more packets than hundreds of edges.
-            let has_sent = self.inputs.flush(
-                cx,
-                primary.into(),
-                Message::Inputs,
-                cx.tuning.input_interval / 16,
-            );
-            self.reporter.flush(cx, primary.into(), has_sent);
+            let bundles = self.inputs.take_due(cx, cx.tuning.input_interval / 16);
+            let progress = self.reporter.take_due(cx, !bundles.is_empty());
+            for Bundle {
+                parts, contents, ..
+            } in bundles
+            {
+                cx.send_with(primary, Message::Inputs(contents), Payload::Joined(&parts));
+            }
+            if !progress.is_empty() {
+                send_progress(cx, primary.into(), progress);
+            }
         }
     }
 
@@ -52,18 +55,24 @@ impl Voter {
             || (self.route).is_none_or(|contact| cx.is_due(contact.at + cx.tuning.overdue()))
     }
 
-    pub(super) fn feed_edges(&mut self, cx: &mut Context) {
+    fn beacon(&self, cx: &mut Context) -> Beacon {
         let (primary, durable) = (self.primary_id(cx), self.durable());
-        let beacon = Beacon {
+        let distance = primary.and_then(|primary| cx.peers.round_trip(primary));
+        Beacon {
             route: primary.map(|_| self.inputs.stamp()),
             lagging: self.is_poor_source(cx),
             term: self.store.term(),
             primary,
             tip: self.route.map_or(0, |contact| contact.commit).max(durable),
             roster_version: self.store.roster().map_or(0, Roster::version),
-            children: self.feed.children() as u32,
+            distance_micros: distance.unwrap_or_default().as_micros() as u32,
+            alone_millis: self.release.alone_millis(cx),
             path: Vec::new(),
-        };
+        }
+    }
+
+    pub(super) fn feed_edges(&mut self, cx: &mut Context) {
+        let (beacon, durable) = (self.beacon(cx), self.durable());
         self.feed.advance(
             cx,
             &self.store.log,
@@ -84,13 +93,14 @@ impl Voter {
             }
             Message::Follow {
                 after,
+                is_main,
                 relay_address,
             } => {
-                self.feed.follow(cx, edge, after, relay_address);
+                self.feed.follow(cx, edge, after, is_main, relay_address);
             }
             Message::Report(report) => {
                 self.feed.report(cx, edge, report);
-                self.inputs.push(received.payload);
+                self.inputs.push_from_edge(edge, &report, received.payload);
             }
             Message::Progress(progress) => self.reporter.push(cx, progress),
             Message::Leave => {
@@ -127,9 +137,8 @@ impl Voter {
             current: self.primary_id(cx).is_some()
                 && self.release.is_serving()
                 && !self.is_poor_source(cx),
-            is_primary: self.phase.primary_mut().is_some(),
+            beacon: self.beacon(cx),
             children: self.feed.children() as u32,
-            has_room: self.feed.children() < cx.tuning.voter_fanout,
             base: self.store.log.base().index,
             durable: Place((self.store.log.position(self.durable())).unwrap_or_default()),
             checkpoint: self

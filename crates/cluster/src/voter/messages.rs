@@ -72,6 +72,7 @@ impl Voter {
             return Ok(());
         };
         self.heard_at.insert(from, cx.now);
+        self.release.accompanied(cx, 0);
         let is_between_holders = self.hear_stamp(cx, from, stamp);
         if let Message::Claim(claim) = message {
             self.hear_claim(cx, from, stamp, claim);
@@ -121,8 +122,10 @@ impl Voter {
                 self.hear_raft(cx, from, term, &message, &payload)?
             }
             // Passing them on again could send them round in a circle.
-            (Message::Inputs, Phase::Running(consensus)) if consensus.primary().is_some() => {
-                self.inputs.push(payload)
+            (Message::Inputs(contents), Phase::Running(consensus))
+                if consensus.primary().is_some() =>
+            {
+                self.inputs.push_from_standby(contents, payload)
             }
             (Message::Progress(progress), Phase::Running(consensus))
                 if consensus.primary().is_some() =>

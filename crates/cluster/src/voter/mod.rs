@@ -372,6 +372,8 @@ impl Voter {
                 })
                 .collect(),
             source: None,
+            second_source: None,
+            second_copies: self.feed.second_copies(cx),
             children: self.feed.children(),
             descendants: self.feed.descendants().into(),
             round_trips: cx.peers.round_trips(cx.now),

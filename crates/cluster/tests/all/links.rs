@@ -173,3 +173,180 @@ fn the_writer_hears_of_a_narrow_feed_and_of_how_far_away_the_edges_are() {
         assert!(cluster.process(primary).uptake.unwrap().index < before + 4);
     }
 }
+
+/// Edges with clients, once they have found their places.
+fn add_edges(cluster: &mut Cluster, edges: &[Name]) {
+    edges.iter().for_each(|edge| cluster.start(*edge));
+    give_clients(cluster, edges);
+    cluster.settle();
+    cluster.run_loaded(ms(4_000));
+}
+
+fn edge_names(count: u32) -> Vec<Name> {
+    (FIRST_EDGE..FIRST_EDGE + count).collect()
+}
+
+/// Each edge in turn submits a call, one in every millisecond.
+fn play(cluster: &mut Cluster, bytes: u32, duration: Duration) {
+    for edge in cluster
+        .edges()
+        .into_iter()
+        .cycle()
+        .take(duration.as_millis() as usize)
+    {
+        cluster.submit(edge, bytes);
+        cluster.run(ms(1));
+    }
+}
+
+/// Of the calls since the last time that this was asked.
+fn p99(cluster: &mut Cluster) -> Duration {
+    let mut latencies = std::mem::take(&mut cluster.latencies);
+    latencies.sort();
+    latencies[latencies.len() * 99 / 100]
+}
+
+fn second_copies(cluster: &Cluster) -> usize {
+    VOTERS
+        .map(|voter| cluster.status(voter).second_copies)
+        .iter()
+        .sum()
+}
+
+#[test]
+fn a_standby_that_pauses_is_not_felt_and_no_call_runs_twice() {
+    let mut cluster = Cluster::new(8, Tuning::default(), 0);
+    add_edges(&mut cluster, &edge_names(4));
+    let standby = cluster.roles()[1];
+    cluster.settle();
+    cluster.latencies.clear();
+    let before = cluster.referee.records();
+    play(&mut cluster, 50, ms(1_000));
+    cluster.run(ms(20));
+    assert_eq!(cluster.referee.records() - before, 1_000);
+    for _ in 0..3 {
+        cluster.pause(standby, cluster.now + ms(500));
+        play(&mut cluster, 50, ms(3_000));
+    }
+    let longest = cluster.latencies.iter().max().unwrap();
+    assert!(*longest < ms(12), "{longest:?}");
+}
+
+#[test]
+fn lost_packets_on_a_long_link_are_hidden_by_the_second_copy() {
+    let mut cluster = Cluster::new(9, Tuning::default(), 0);
+    cluster.network.separate(&VOTERS, &edge_names(4), ms(80));
+    add_edges(&mut cluster, &edge_names(4));
+    cluster.network.packet_loss = 0.0002;
+    play(&mut cluster, 2_300, ms(2_000));
+    cluster.latencies.clear();
+    play(&mut cluster, 2_300, ms(10_000));
+    let p99 = p99(&mut cluster);
+    assert!(p99 < ms(95), "{p99:?}");
+}
+
+#[test]
+fn the_second_copy_gives_way_on_a_narrow_link_and_comes_back() {
+    let mut cluster = Cluster::new(10, Tuning::default(), 0);
+    add_edges(&mut cluster, &edge_names(8));
+    assert_eq!(second_copies(&cluster), 8);
+    // One copy for each of four edges fills nine tenths of it.
+    narrow(&mut cluster, 4_800_000);
+    play(&mut cluster, 1_000, ms(3_000));
+    assert_eq!(second_copies(&cluster), 0);
+    assert!(cluster.round_trip(FIRST_EDGE) < ms(20));
+    play(&mut cluster, 1_000, ms(12_000));
+    assert!(cluster.latencies.iter().all(|latency| *latency < ms(300)));
+    cluster.network.uplinks.clear();
+    cluster.run_until(ms(40_000), "all have a second copy", |cluster| {
+        second_copies(cluster) == 8
+    });
+}
+
+#[test]
+fn edges_are_fed_by_the_voters_that_are_near_them() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::new(seed, Tuning::default(), 0);
+        let edges = edge_names(8);
+        add_edges(&mut cluster, &edges);
+        let [primary, near, far] = cluster.roles();
+        let (here, there) = edges.split_at(6);
+        let (here, there) = ([here, &[primary, near]].concat(), [there, &[far]].concat());
+        cluster.network.separate(&here, &there, ms(60));
+        cluster.run_loaded(ms(14_000));
+        for (side, voter) in [(&here, near), (&there, far)] {
+            for edge in side.iter().filter(|name| **name >= FIRST_EDGE) {
+                assert_eq!(cluster.source(*edge), Some(voter), "seed {seed}");
+                assert_eq!(cluster.status(*edge).second_source, None);
+            }
+        }
+        cluster.kill(near);
+        cluster.run_loaded(ms(300));
+        assert_eq!(cluster.source(here[0]), Some(primary), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_near_edge_is_never_fed_through_a_far_one() {
+    for seed in 0..4 {
+        let deep = Tuning {
+            voter_fanout: 2,
+            fanout: 2,
+            ..Tuning::default()
+        };
+        let mut cluster = Cluster::new(seed, deep, 0);
+        let edges = edge_names(16);
+        let (far, near) = edges.split_at(8);
+        cluster
+            .network
+            .separate(far, &[near, &VOTERS].concat(), ms(80));
+        add_edges(&mut cluster, far);
+        near.iter().for_each(|edge| cluster.start(*edge));
+        for _ in 0..200 {
+            cluster.run_loaded(ms(50));
+            let mut sources = near.iter().filter_map(|edge| cluster.source(*edge));
+            assert!(sources.all(|source| !far.contains(&source)), "seed {seed}");
+        }
+        assert!(
+            VOTERS
+                .iter()
+                .all(|voter| cluster.status(*voter).children <= 2)
+        );
+    }
+}
+
+#[test]
+fn nodes_that_are_cut_off_send_their_clients_away_soon_but_not_for_a_stall() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(seed, Tuning::default(), 0);
+        let edges = edge_names(6);
+        add_edges(&mut cluster, &edges);
+        // A zone with the primary or a standby and two edges, or one edge alone.
+        let zone = match seed as usize % 4 {
+            3 => vec![edges[0]],
+            role => vec![cluster.roles()[role], edges[0], edges[1]],
+        };
+        let rest = Vec::from_iter(cluster.up().into_iter().filter(|name| !zone.contains(name)));
+        let pairs = zone
+            .iter()
+            .flat_map(|one| rest.iter().map(|other| (*one, *other)));
+        let cuts = Vec::from_iter(pairs.flat_map(|(one, other)| [(one, other), (other, one)]));
+        for (lasts, is_long) in [(800, false), (1_150, true)] {
+            cluster.network.cuts.extend(&cuts);
+            for _ in 0..lasts / 10 {
+                cluster.run_loaded(ms(10));
+                assert!(rest.iter().all(|name| cluster.is_serving(*name)));
+            }
+            assert!(
+                zone.iter().all(|name| cluster.is_serving(*name) != is_long),
+                "seed {seed}"
+            );
+            cluster.network.cuts.clear();
+            for _ in 0..200 {
+                cluster.run_loaded(ms(10));
+                assert!(is_long || zone.iter().all(|name| cluster.is_serving(*name)));
+            }
+        }
+        cluster.settle();
+    }
+}

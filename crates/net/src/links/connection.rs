@@ -17,6 +17,9 @@ const QUIET_MAX: Duration = Duration::from_millis(400);
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// Past this, further messages are dropped. Replication's own windows are well below it.
 const QUEUED_BYTES_MAX: usize = 48 << 20;
+/// CUBIC cannot carry a feed over a long link that loses anything. BBR can, but all but stops for
+/// 200 ms once its measure of the link is 10 s old. Started afresh, it never is.
+const BBR_RESTART_PERIOD: Duration = Duration::from_secs(5);
 const STAGING_BYTES_KEPT: usize = 512 << 10;
 
 pub(super) struct Connection {
@@ -32,6 +35,8 @@ pub(super) struct Connection {
     partial: Vec<u8>,
     heard_at: Instant,
     written_at: Instant,
+    /// `None` on a control lane, and where the system does not allow BBR.
+    bbr_started_at: Option<Instant>,
 }
 
 impl Connection {
@@ -46,7 +51,9 @@ impl Connection {
         }: Established,
     ) -> Self {
         let (staged, partial) = Default::default();
+        let has_bbr = lane == Lane::Bulk && wire.control_congestion("bbr").is_ok();
         Self {
+            bbr_started_at: has_bbr.then_some(now),
             peer,
             run,
             lane,
@@ -78,6 +85,14 @@ impl Connection {
     }
 
     pub fn write(&mut self, now: Instant, scratch: &mut Scratch) -> io::Result<()> {
+        if self
+            .bbr_started_at
+            .is_some_and(|at| now - at >= BBR_RESTART_PERIOD)
+        {
+            self.wire.control_congestion("reno")?;
+            self.wire.control_congestion("bbr")?;
+            self.bbr_started_at = Some(now);
+        }
         if self.staged.is_empty() && now - self.written_at >= QUIET_MAX {
             self.stage(&[]);
         }

@@ -1,0 +1,70 @@
+//! What an edge sends to its sources: calls, acknowledgements and progress.
+
+use std::time::Duration;
+
+use super::Edge;
+use crate::context::Context;
+use crate::uptake::send_progress;
+use crate::wire::{Payload, Report};
+
+impl Edge {
+    /// The acknowledgement rides with the rest, or goes alone when it is due.
+    pub(super) fn report(&mut self, cx: &mut Context, current: bool) {
+        let (Some(main), Some(released)) = (self.upstream.main(), self.release.released()) else {
+            self.reporter.take();
+            return self.inputs.discard();
+        };
+        let end = self.log.end().index;
+        (self.reporter).fed_at(cx.peers.arriving_at(main).unwrap_or_default());
+        (self.reporter).advance(cx, self.id.into(), &self.release, end);
+        if !self.upstream.has_announced_route() {
+            // The source has yet to show that it has this edge's history.
+            self.inputs.discard();
+        }
+        // Answering the feed keeps a source's incoming messages as few as its outgoing ones, and
+        // lets each carry TCP's acknowledgement of the other.
+        let interval = match self.is_fed {
+            true => Duration::ZERO,
+            false => cx.tuning.input_interval,
+        };
+        let bundles = self.inputs.take_due(cx, interval);
+        self.is_fed &= bundles.is_empty();
+        let progress = self.reporter.take_due(cx, !bundles.is_empty());
+        let report = Report {
+            end,
+            released,
+            serving: self.release.is_serving(),
+            descendants: self.feed.descendants(),
+            current,
+            wants_copy: cx.tuning.takes_second_copy
+                && (self.reporter.has_clients() || self.feed.children() > 0),
+            ..Report::default()
+        };
+        let released_bytes = self.release.emitted_bytes();
+        for source in self.upstream.sources() {
+            let is_main = source.peer == main;
+            let report = Report { is_main, ..report };
+            // The second source too must first show that it has this edge's history.
+            let takes_calls = is_main || (report.wants_copy && source.beacon.is_some());
+            let mut has_reported = false;
+            for bundle in &bundles {
+                if is_main || (takes_calls && bundle.bytes() <= cx.tuning.entry_bytes_max) {
+                    let (inputs_number, inputs) = (bundle.number, Payload::Joined(&bundle.parts));
+                    let report = Report {
+                        inputs_number,
+                        ..report
+                    };
+                    source.report(cx, report, released_bytes, inputs);
+                    has_reported = true;
+                }
+            }
+            let has_progress = takes_calls && !progress.is_empty();
+            if has_progress {
+                send_progress(cx, source.peer, progress.clone());
+            }
+            if !has_reported && (has_progress || source.is_owed_report(cx, released_bytes)) {
+                source.report(cx, report, released_bytes, Payload::None);
+            }
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! One node that feeds this edge: whether it works, how far away it is, and what it is owed.
+
+use std::time::Duration;
+
+use worldkeep_schema::Moment;
+
+use crate::Peer;
+use crate::context::Context;
+use crate::wire::{Beacon, Message, Payload, Report};
+
+/// Ways to the primary that differ by less than this count as equally long.
+pub(super) const DISTANCE_MARGIN: Duration = Duration::from_millis(4);
+/// The primary has better things to do, so it counts as this much further away.
+const PRIMARY_TOLL: Duration = Duration::from_millis(10);
+
+pub(super) struct Source {
+    pub peer: Peer,
+    /// `None` until it has fed this edge.
+    pub beacon: Option<Beacon>,
+    /// How many edges have it as their main source, from its answer to the latest search.
+    pub children: Option<u32>,
+    /// `None` once its link has broken.
+    heard_at: Option<Moment>,
+    /// When it last had a route and was not lagging.
+    sound_at: Moment,
+    gap_found_at: Option<Moment>,
+    has_gap_to_report: bool,
+    /// The last index that came on this link, and the bytes that came since the last report.
+    arrived: u64,
+    arrived_bytes: usize,
+    /// The gate's total of bytes at the last report.
+    released_bytes: u64,
+    next_report: Moment,
+}
+
+/// What it costs to be fed by `peer`, whose own round trip to the primary is `onward`.
+///
+/// That part counts for a little less, so that an edge beside a far voter stays with it, and the
+/// feed crosses the long link once.
+pub(super) fn distance(cx: &Context, peer: Peer, onward: Duration, is_primary: bool) -> Duration {
+    let toll = PRIMARY_TOLL * u32::from(is_primary);
+    cx.peers.round_trip(peer).unwrap_or_default() + onward * 3 / 4 + toll
+}
+
+impl Source {
+    pub fn new(cx: &Context, peer: Peer) -> Self {
+        Self {
+            peer,
+            beacon: None,
+            children: None,
+            heard_at: Some(cx.now),
+            sound_at: cx.now,
+            gap_found_at: None,
+            has_gap_to_report: false,
+            arrived: 0,
+            arrived_bytes: 0,
+            released_bytes: 0,
+            next_report: cx.now,
+        }
+    }
+
+    pub fn is_voter(&self) -> bool {
+        matches!(self.peer, Peer::Voter(_))
+    }
+
+    pub fn is_primary(&self) -> bool {
+        let primary = self.beacon.as_ref().and_then(|beacon| beacon.primary);
+        primary.map(Peer::from) == Some(self.peer)
+    }
+
+    pub fn distance(&self, cx: &Context) -> Duration {
+        let onward = self.beacon.as_ref().map(Beacon::distance);
+        distance(cx, self.peer, onward.unwrap_or_default(), self.is_primary())
+    }
+
+    /// The round trip to the primary by this source.
+    pub fn round_trip_to_primary(&self, cx: &Context) -> Duration {
+        let onward = self.beacon.as_ref().map(Beacon::distance);
+        cx.peers.round_trip(self.peer).unwrap_or_default() + onward.unwrap_or_default()
+    }
+
+    pub fn fed(&mut self, cx: &Context, beacon: Beacon, last: u64, bytes: usize) {
+        self.heard_at = Some(cx.now);
+        if beacon.is_sound() {
+            self.sound_at = cx.now;
+        }
+        self.beacon = Some(beacon);
+        self.arrived = last;
+        self.arrived_bytes += bytes;
+    }
+
+    pub fn found_gap(&mut self, cx: &Context) {
+        self.heard_at = Some(cx.now);
+        // Every message behind a lost one shows the same gap.
+        if !cx.is_recent(self.gap_found_at, self.silence_max(cx)) {
+            (self.gap_found_at, self.has_gap_to_report) = (Some(cx.now), true);
+        }
+    }
+
+    pub fn link_down(&mut self) {
+        self.heard_at = None;
+    }
+
+    /// Bytes of an unfinished message count.
+    fn heard_at(&self, cx: &Context) -> Option<Moment> {
+        (self.heard_at).and(self.heard_at.max(cx.peers.arriving_at(self.peer)))
+    }
+
+    /// A lost packet silences a link for a round trip or two.
+    fn silence_max(&self, cx: &Context) -> Duration {
+        cx.tuning.overdue() + 2 * cx.peers.round_trip(self.peer).unwrap_or_default()
+    }
+
+    pub fn wake_when_overdue(&self, cx: &mut Context) {
+        if let Some(heard_at) = self.heard_at(cx) {
+            cx.is_due(heard_at + self.silence_max(cx));
+        }
+    }
+
+    /// Whether it may still have this edge on its list.
+    pub fn is_alive(&self, cx: &Context) -> bool {
+        let limit = self.silence_max(cx) + cx.tuning.election_timeout - cx.tuning.heartbeat / 2;
+        cx.is_recent(self.heard_at(cx), limit)
+    }
+
+    pub fn is_gone(&self, cx: &Context) -> bool {
+        !cx.is_recent(
+            self.heard_at(cx),
+            self.silence_max(cx) + cx.tuning.patience() / 2,
+        )
+    }
+
+    pub fn has_lost_its_way(&self, cx: &Context) -> bool {
+        // A relay in trouble mends its own way up. Leaving at once would send whole branches to
+        // the voters in every failover.
+        let grace = cx.tuning.patience() * u32::from(!self.is_voter());
+        self.beacon
+            .as_ref()
+            .is_some_and(|beacon| !beacon.is_sound())
+            && cx.now.since(self.sound_at) >= grace
+    }
+
+    pub fn is_troubled(&self, cx: &Context) -> bool {
+        match self.beacon {
+            None => !self.is_alive(cx),
+            Some(_) => {
+                self.has_lost_its_way(cx) || !cx.is_recent(self.heard_at(cx), self.silence_max(cx))
+            }
+        }
+    }
+
+    pub fn works(&self, cx: &Context) -> bool {
+        self.beacon.is_some() && !self.is_troubled(cx)
+    }
+
+    pub fn report_at_once(&mut self) {
+        self.next_report = Moment::default();
+    }
+
+    /// Whether a report must go, though there is nothing for it to ride with.
+    pub fn is_owed_report(&self, cx: &Context, released_bytes: u64) -> bool {
+        self.has_gap_to_report
+            || self.arrived_bytes >= cx.tuning.entry_bytes_max / 4
+            || released_bytes - self.released_bytes >= cx.tuning.window_bytes as u64 / 4
+            || cx.now >= self.next_report
+    }
+
+    /// Adds to `report` what is about this link.
+    pub fn report(
+        &mut self,
+        cx: &mut Context,
+        report: Report,
+        released_bytes: u64,
+        inputs: Payload<'_>,
+    ) {
+        let report = Report {
+            arrived: self.arrived,
+            has_gap: std::mem::take(&mut self.has_gap_to_report),
+            ..report
+        };
+        cx.send_with(self.peer, Message::Report(report), inputs);
+        (self.released_bytes, self.arrived_bytes) = (released_bytes, 0);
+        self.next_report = cx.now + 2 * cx.tuning.heartbeat;
+    }
+}
