@@ -15,6 +15,14 @@ pub(crate) const TICK: Duration = Duration::from_millis(150);
 /// What a migration puts in the second edition's extra column.
 pub(crate) const RANK: u32 = 7;
 
+/// Few enough that all their retries fit in the writer's allowance.
+pub(crate) const SWEEPS_MAX: u64 = 20;
+pub(crate) const SWEEP_ROWS: u32 = 2;
+/// A sweep's second step, and then the call at its end, miss their deadlines for this long each.
+/// So they succeed by their second retry.
+pub(crate) const SLOW_SPELL: Duration = Duration::from_millis(300);
+pub(crate) const TOO_SLOW: &str = "too slow";
+
 pub(crate) fn identity(player: u8) -> Identity {
     Identity([player; 16])
 }
@@ -22,7 +30,7 @@ pub(crate) fn identity(player: u8) -> Identity {
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum Edition {
     Plain,
-    /// Accounts have one more column.
+    /// Accounts have one more column, and a sweep one more parameter.
     Ranked,
 }
 
@@ -67,6 +75,8 @@ pub enum Step {
     /// Cancels the oldest such timer.
     Douse,
     StartTicking,
+    /// Starts a job that pays every account one coin.
+    Sweep,
     /// Touches a row, a counter, a timer and an event, and then fails.
     Spoil {
         panics: bool,
@@ -75,11 +85,29 @@ pub enum Step {
 
 #[derive(Clone, Copy, Debug, Codec, PartialEq)]
 pub(crate) enum Tag {
-    Played { serial: u64 },
-    Burned { fuse: u64 },
-    Ticked { due: Timestamp },
-    Connected { player: u8 },
-    Disconnected { player: u8 },
+    Played {
+        serial: u64,
+    },
+    Burned {
+        fuse: u64,
+    },
+    Ticked {
+        due: Timestamp,
+    },
+    /// A step of a pass, and the last account that it paid.
+    Swept {
+        pass: u64,
+        last: u32,
+    },
+    SweepEnded {
+        pass: u64,
+    },
+    Connected {
+        player: u8,
+    },
+    Disconnected {
+        player: u8,
+    },
 }
 
 macro_rules! edition {
@@ -90,6 +118,7 @@ macro_rules! edition {
             #[table(public)]
             pub struct Account {
                 #[key]
+                #[unique(ordered)]
                 pub id: u32,
                 pub gold: u64,
                 #[index]
@@ -167,6 +196,12 @@ macro_rules! edition {
                         ensure!(cx.next_id::<Account>() == 1, "ticking already");
                         cx.every(TICK, &Tick {});
                     }
+                    Step::Sweep => {
+                        let pass = cx.next_id::<Owner>();
+                        ensure!(pass <= SWEEPS_MAX, "swept enough");
+                        cx.at(cx.now(), &Sweep { pass, began: cx.now(), $($extra: RANK)? });
+                        return Ok(pass);
+                    }
                     Step::Spoil { panics } => spoil(cx, panics)?,
                 }
                 Ok(0)
@@ -211,6 +246,23 @@ macro_rules! edition {
                 credit(cx, 0, 1)
             }
 
+            #[job(Account::ID, rows = 2, then = EndSweep)]
+            fn sweep(cx: &Context, account: Account, pass: u64, began: Timestamp, $(#[default(RANK)] $extra: u32)?) {
+                $(assert_eq!($extra, RANK);)?
+                cx.set_tag(Tag::Swept { pass, last: account.id }.to_bytes());
+                cx.update(&Account { gold: account.gold + 1, ..account });
+                assert!(account.id != 3 || began + SLOW_SPELL <= cx.now(), "{TOO_SLOW}");
+            }
+
+            #[call(timer)]
+            fn end_sweep(cx: &Context, pass: u64, began: Timestamp, $(#[default(RANK)] $extra: u32)?) -> Result<()> {
+                $(assert_eq!($extra, RANK);)?
+                cx.set_tag(Tag::SweepEnded { pass }.to_bytes());
+                credit(cx, 0, 1)?;
+                assert!(began + SLOW_SPELL * 2 <= cx.now(), "{TOO_SLOW}");
+                Ok(())
+            }
+
             fn found(cx: &Context) -> Result<()> {
                 for id in 0..ACCOUNTS {
                     cx.insert(&Account { id, gold: STARTING_GOLD, zone: id as i32, $($extra: RANK)? });
@@ -239,7 +291,7 @@ macro_rules! edition {
 
             module! {
                 tables: [Account, Owner, Item, Fuse, Shout],
-                calls: [Play, Burn, Tick],
+                calls: [Play, Burn, Tick, Sweep, EndSweep],
                 init: found,
                 migrate: celebrate,
                 connect: arrive,

@@ -119,6 +119,11 @@ impl Simulation {
             "timers have not fired: {:?}",
             model.fuses
         );
+        wait_until!(
+            model.sweeps.is_empty(),
+            "passes have not ended: {:?}",
+            model.sweeps
+        );
         for identity in 1..IDENTITIES {
             let is_here = self
                 .present_players()

@@ -6,7 +6,10 @@ use worldkeep_schema::{Codec, Identity, Reader, Timestamp};
 
 use super::{Verdict, broken, check};
 use crate::agenda::millis;
-use crate::game::{ACCOUNTS, Edition, IDENTITIES, ITEMS_MAX, RANK, STARTING_GOLD, Step, TICK, Tag};
+use crate::game::{
+    ACCOUNTS, Edition, IDENTITIES, ITEMS_MAX, RANK, STARTING_GOLD, SWEEP_ROWS, SWEEPS_MAX, Step,
+    TICK, Tag,
+};
 
 /// A row of any table, or an event.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -99,6 +102,9 @@ pub(crate) struct Model {
     /// Each fuse's account, and when it is due.
     pub fuses: BTreeMap<u64, (u32, Timestamp)>,
     fuses_made: u64,
+    /// How many accounts each unfinished pass has paid.
+    pub sweeps: BTreeMap<u64, u32>,
+    sweeps_made: u64,
     /// When the last tick was due, or ticking began.
     pub last_tick: Option<Timestamp>,
     /// The events of the transaction under way.
@@ -164,7 +170,12 @@ impl Model {
             }
             Step::Douse => return self.fuses.pop_first().map(|_| 1),
             Step::StartTicking if self.last_tick.is_none() => self.last_tick = Some(now),
-            Step::StartTicking | Step::Spoil { .. } => return None,
+            Step::Sweep if self.sweeps_made < SWEEPS_MAX => {
+                self.sweeps_made += 1;
+                self.sweeps.insert(self.sweeps_made, 0);
+                return Some(self.sweeps_made);
+            }
+            Step::StartTicking | Step::Sweep | Step::Spoil { .. } => return None,
         }
         Some(0)
     }
@@ -193,6 +204,25 @@ impl Model {
                     Once,
                     last.is_some_and(|last| last + TICK <= due),
                     "the tick of {due:?} follows that of {last:?}"
+                );
+                self.gold[0] += 1;
+            }
+            Tag::Swept { pass, last } => {
+                let paid = self.sweeps.insert(pass, last + 1);
+                let step = paid.map_or(0..0, |paid| paid..ACCOUNTS.min(paid + SWEEP_ROWS));
+                check!(
+                    Once,
+                    step.clone().next_back() == Some(last),
+                    "pass {pass} reached account {last} after paying {paid:?}"
+                );
+                step.for_each(|account| self.gold[account as usize] += 1);
+            }
+            Tag::SweepEnded { pass } => {
+                let paid = self.sweeps.remove(&pass);
+                check!(
+                    Once,
+                    paid == Some(ACCOUNTS),
+                    "pass {pass} ended after paying {paid:?}"
                 );
                 self.gold[0] += 1;
             }

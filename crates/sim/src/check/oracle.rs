@@ -246,6 +246,12 @@ impl Oracle {
             .is_some_and(|published| !published.rewritten.is_empty())
         {
             tally.add("migrations");
+            if self.replica.runs().any(|run| run.place.is_some()) {
+                tally.add("migrations in mid-pass");
+            }
+        }
+        if applied.offset.is_some() && self.replica.runs().any(|run| run.attempts > 0) {
+            tally.add("commits before a retry");
         }
         let commit = self.compare(applied)?;
         if let Some(offset) = applied.offset {

@@ -1,5 +1,6 @@
 //! Machines, and the processes that start and stop on them.
 
+mod deadlines;
 mod network;
 mod process;
 mod sockets;
@@ -172,7 +173,8 @@ impl Simulation {
                     .fold(NativeCompiler::new(), |all, edition| {
                         all.with(edition.module())
                     });
-                Parts::voter(id, &config, storage, Arc::new(compiler), &tokens)
+                let compiler = Arc::new(deadlines::Deadlines(compiler));
+                Parts::voter(id, &config, storage, compiler, &tokens)
                     .map(|(parts, voter)| (parts, Some(voter)))
             }
         };

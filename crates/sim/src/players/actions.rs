@@ -125,9 +125,12 @@ impl Simulation {
             allow_data_loss: false,
             dry_run: false,
         };
-        let consent = (!self.agenda.one_in(4)).then(|| "account.rank".into());
+        let consent = match self.agenda.one_in(4) {
+            true => &[][..],
+            false => &["account.rank", "timers:sweep.rank", "timers:end_sweep.rank"],
+        };
         self.client(number)
-            .publish_with_consent(publish, Vec::from_iter(consent))
+            .publish_with_consent(publish, consent.iter().map(|&name| name.into()).collect())
             .expect("a running client takes modules");
     }
 
@@ -233,6 +236,7 @@ fn draw_step(agenda: &mut Agenda, ticks: bool) -> Step {
             panics: agenda.one_in(4),
         },
         17 if ticks => Step::StartTicking,
+        18 => Step::Sweep,
         _ => Step::Pay {
             to: account,
             amount: agenda.random.u64(..80),
