@@ -81,6 +81,9 @@ pub struct Status {
     pub clients: u64,
     pub connections_refused: u64,
     pub requests: u64,
+    /// The clients whose frames go by datagram now.
+    pub clients_on_datagrams: u64,
+    pub datagrams_sent: u64,
     pub frames_sent: u64,
     pub frame_bytes_sent: u64,
     /// How long the oldest waiting frame has been held.

@@ -1,5 +1,7 @@
 //! Gathers a node's status from its threads.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use worldkeep_admin::{Role, Status, VoterStatus};
 use worldkeep_cluster as cluster;
 use worldkeep_engine::ShardStatus;
@@ -44,6 +46,7 @@ impl Node {
         let shards: Vec<_> = shards.collect();
 
         let (committed, outcome_bytes, timer_delay, (runs, failures), held) = committed.await;
+        let datagram_counts = router.datagram_counts.iter();
         let mut status = Status {
             id: self.config.id,
             version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -68,6 +71,13 @@ impl Node {
             resumes: committed.resumes,
             snapshots: committed.snapshots,
             clients: self.client_count() as u64,
+            clients_on_datagrams: datagram_counts
+                .clone()
+                .map(|counts| counts.clients.load(Relaxed))
+                .sum(),
+            datagrams_sent: datagram_counts
+                .map(|counts| counts.sent.load(Relaxed))
+                .sum(),
             connections_refused: self.admission.refused(),
             cpu_seconds: process::cpu_time().as_secs_f64(),
             rss_bytes: process::resident_bytes(),

@@ -148,6 +148,15 @@ fn play_goes_on_through_loss_a_firewall_and_a_change_of_address() {
     trouble.lock().unwrap().has_moved = true;
     player.buy(10);
     assert_eq!(world.sales(0, "stall"), player.bought);
+    let counted = || {
+        world
+            .cluster
+            .admin(0)
+            .status()
+            .unwrap()
+            .clients_on_datagrams
+    };
+    assert_eq!(counted(), 1);
 }
 
 #[test]

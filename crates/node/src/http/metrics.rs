@@ -136,6 +136,8 @@ fn plain_metrics(status: &Status) -> Vec<(&'static str, &'static str, f64)> {
         ("clients", "Open WebSocket connections.", status.clients as f64),
         ("connections_refused_total", "Connections over a limit.", status.connections_refused as f64),
         ("requests_total", "Requests from this node's clients.", status.requests as f64),
+        ("clients_on_datagrams", "Clients whose frames go by datagram now.", status.clients_on_datagrams as f64),
+        ("datagrams_sent_total", "Datagrams to clients, copies included.", status.datagrams_sent as f64),
         ("frames_sent_total", "Frames written to clients.", status.frames_sent as f64),
         ("frame_sent_bytes_total", "Payload written to clients.", status.frame_bytes_sent as f64),
         ("frame_hold_seconds", "How long the oldest waiting frame has been held.", status.frame_hold_seconds),

@@ -15,7 +15,7 @@ use worldkeep_net::{Established, Links, Mailbox};
 use worldkeep_schema::Codec;
 use worldkeep_state::Input;
 
-use super::sessions::ToSessions;
+use super::sessions::{DatagramCounts, ToSessions};
 use super::slack::Slack;
 use super::{Address, Letter};
 use crate::module_log::ModuleLog;
@@ -31,6 +31,8 @@ pub(crate) struct Router {
     pub voter: VoterAddresses,
     pub module_log: ModuleLog,
     pub slack: Slack,
+    /// One for each session thread.
+    pub datagram_counts: Vec<Arc<DatagramCounts>>,
     next_token: AtomicU64,
     replies: Mutex<HashMap<u64, Reply>>,
 }
@@ -59,6 +61,7 @@ impl Router {
             replica,
             committed: Mailbox::new(),
             slack: Slack::new(shards.len()),
+            datagram_counts: shards.iter().map(|_| Arc::default()).collect(),
             shards,
             voter,
             module_log,

@@ -4,6 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
@@ -18,7 +20,17 @@ pub(crate) const THREADS_MAX: usize = 64;
 /// Timers are rounded up to this, so that one wake-up serves many.
 const TICK_MICROS: u64 = 2000;
 
+/// One thread's figures, for the node's status.
+#[derive(Default)]
+#[repr(align(64))]
+pub(crate) struct DatagramCounts {
+    /// The clients whose frames go by datagram now.
+    pub clients: AtomicU64,
+    pub sent: AtomicU64,
+}
+
 pub(super) struct Datagrams {
+    counts: Arc<DatagramCounts>,
     socket: UdpSocket,
     thread: u8,
     pub is_readable: bool,
@@ -36,12 +48,20 @@ pub(super) struct ClientPath {
     pub path: Path<SocketAddr>,
     /// Its earliest entry among the timers.
     timer: Option<Moment>,
+    /// Set while it is counted among the clients on datagrams.
+    counted_in: Option<Arc<DatagramCounts>>,
 }
 
 impl Datagrams {
-    pub fn new(mut socket: UdpSocket, thread: usize, registry: &Registry) -> io::Result<Self> {
+    pub fn new(
+        mut socket: UdpSocket,
+        thread: usize,
+        counts: Arc<DatagramCounts>,
+        registry: &Registry,
+    ) -> io::Result<Self> {
         registry.register(&mut socket, TOKEN, Interest::READABLE)?;
         Ok(Self {
+            counts,
             socket,
             thread: thread as u8,
             is_readable: false,
@@ -62,7 +82,14 @@ impl Datagrams {
             to_client: random_bytes(),
         };
         let path = Path::to_client(now, &keys, random_bytes());
-        (Box::new(ClientPath { path, timer: None }), keys)
+        (
+            Box::new(ClientPath {
+                path,
+                timer: None,
+                counted_in: None,
+            }),
+            keys,
+        )
     }
 
     /// The next datagram, its source, and the key of the socket that it claims to belong to.
@@ -116,6 +143,10 @@ impl Datagrams {
             wake = client.path.next_wake(has_room);
         }
         let result = output.result;
+        if client.path.uses_datagrams() != client.counted_in.is_some() && !client.uncount() {
+            self.counts.clients.fetch_add(1, Ordering::Relaxed);
+            client.counted_in = Some(Arc::clone(&self.counts));
+        }
         let wake = wake.map(|wake| Moment(wake.0.max(now.0 + 1).next_multiple_of(TICK_MICROS)));
         if let Some(wake) = wake.filter(|&wake| client.timer.is_none_or(|timer| wake < timer)) {
             client.timer = Some(wake);
@@ -125,7 +156,19 @@ impl Datagrams {
     }
 }
 
+impl Drop for ClientPath {
+    fn drop(&mut self) {
+        self.uncount();
+    }
+}
+
 impl ClientPath {
+    /// Returns whether it was counted.
+    fn uncount(&mut self) -> bool {
+        let counts = self.counted_in.take();
+        counts.is_some_and(|counts| counts.clients.fetch_sub(1, Ordering::Relaxed) > 0)
+    }
+
     /// Returns false for an entry that an earlier one has replaced.
     pub fn takes_timer(&mut self, due: Moment) -> bool {
         self.timer.take_if(|timer| *timer == due).is_some()
@@ -147,6 +190,7 @@ impl Carriers<SocketAddr> for Output<'_> {
 
     #[inline]
     fn send_datagram(&mut self, to: SocketAddr) {
+        self.datagrams.counts.sent.fetch_add(1, Ordering::Relaxed);
         // A datagram that the kernel refuses is one more that is lost.
         _ = self.datagrams.socket.send_to(&self.datagrams.outgoing, to);
     }

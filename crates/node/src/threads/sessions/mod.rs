@@ -21,7 +21,7 @@ use crate::clock;
 use crate::process::{self, Priority};
 use clients::Clients;
 use datagrams::Datagrams;
-pub(crate) use datagrams::THREADS_MAX as DATAGRAM_THREADS_MAX;
+pub(crate) use datagrams::{DatagramCounts, THREADS_MAX as DATAGRAM_THREADS_MAX};
 
 const EVENTS_PER_TURN: usize = 512;
 
@@ -73,7 +73,8 @@ pub(crate) fn spawn(
 ) -> io::Result<()> {
     let (mailbox, mut courier) = (Arc::clone(&router.shards[number]), Courier::new(router));
     let router = Arc::clone(router);
-    let datagrams = udp.map(|socket| Datagrams::new(socket, number, poll.registry()));
+    let counts = Arc::clone(&router.datagram_counts[number]);
+    let datagrams = udp.map(|socket| Datagrams::new(socket, number, counts, poll.registry()));
     let mut clients = Clients::new(poll.registry().try_clone()?, datagrams.transpose()?);
     process::spawn(format!("sessions-{number}"), Priority::Normal, move || {
         let (mut letters, mut post) = (Vec::new(), Post::new());
