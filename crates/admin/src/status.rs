@@ -11,8 +11,6 @@ pub struct Status {
     pub role: Role,
     pub version: String,
     pub pid: u32,
-    /// Where the node found the world's keys, on its own machine.
-    pub keys: String,
     /// Differs in every run of the node.
     pub boot: u32,
     pub uptime_seconds: f64,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use serde_json::json;
-use worldkeep_admin::{Api, ApiError, Fleet, ModuleLine};
+use worldkeep_admin::{Api, ApiError, Fleet, FleetError, ModuleLine};
 
 use crate::target::Target;
 use crate::terminal::{output_is_closed, print_table, printable_line, progress};
@@ -116,7 +116,11 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
 /// The token travels after the `#`, which a browser sends to no server.
 pub fn console(target: &Target) -> Result<()> {
     let fleet = target.fleet()?;
-    let node = fleet.voter().unwrap_or(&fleet.nodes[0]);
+    let node = match fleet.voter() {
+        // The page would reach nodes that have turned this command away.
+        Err(FleetError::Api(error @ ApiError::Refused { status: 421, .. })) => bail!(error),
+        voter => voter.unwrap_or(&fleet.nodes[0]),
+    };
     let nodes: String = fleet
         .nodes
         .iter()

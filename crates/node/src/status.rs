@@ -52,9 +52,6 @@ impl Node {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             boot: self.boot,
             pid: std::process::id(),
-            keys: (std::path::absolute(&self.config.keys).unwrap_or_default())
-                .display()
-                .to_string(),
             uptime_seconds: self.started.elapsed().as_secs_f64(),
             draining: self.is_draining(),
             leaving: self.is_leaving(),

@@ -110,6 +110,7 @@ fn a_command_in_a_copy_of_a_game_does_not_reach_the_originals_cluster() {
 
     let publish = ["publish", "shop.wasm"];
     fails(program(&publish).current_dir(&copy), "is a copy");
+    fails(program(&["console"]).current_dir(&copy), "is a copy");
     assert_eq!(cluster.admin(0).status().unwrap().offset, 0);
     succeeds(program(&publish).current_dir(&original));
     succeeds(program(&publish).args(["--node", &url]).current_dir(&copy));
