@@ -30,12 +30,17 @@ const EVICTIONS_MAX = 2;
  * client with that save has run a call on it.
  */
 const SAVE_AGE_MAX_MS = 30 * 60_000;
-const TEMPORARY: readonly wire.Refusal["tag"][] = ["Overloaded", "OverBudget", "DiskFull", "MemoryFull"];
+const TEMPORARY: readonly wire.Refusal["tag"][] = [
+  "Overloaded",
+  "OverBudget",
+  "DiskFull",
+  "MemoryFull",
+];
 /** Gives a publish its types. */
 export const PUBLISH = new CallDef<undefined, string, string>("", [], "string", "string");
 
 export interface Finished<V = unknown, E = unknown> {
-  /** `0-0` for a call that was saved before it had an ID. */
+  /** `0-0` for a call that was saved, or refused in a pause, before it had an ID. */
   readonly request: wire.RequestId;
   /** The program's own number for the call, or 0. */
   readonly label: number;
@@ -43,7 +48,7 @@ export interface Finished<V = unknown, E = unknown> {
 }
 
 export interface PendingCall<V = unknown, E = unknown> {
-  /** Known at once, or when the client is welcomed on a stream. */
+  /** Known at once, or when the client is welcomed on a stream or a pause ends. */
   readonly request: wire.RequestId | null;
   /** Rejects only if the client stops first. The call is then cancelled, but may have run. */
   readonly finished: Promise<Finished<V, E>>;
@@ -99,7 +104,7 @@ class Pending implements PendingCall {
 
   finish(outcome: Outcome): Finished {
     const { label } = this;
-    let finished: Finished = { request: this.request ?? "", label, outcome };
+    let finished: Finished = { request: this.request ?? "0-0", label, outcome };
     // A cancellation is of the ID, whoever sent it.
     const isCancelled = outcome.kind === "refused" && outcome.refusal.tag === "Cancelled";
     if (this.intent === "ReportUnknown") {
@@ -122,6 +127,11 @@ export class Calls {
   stream: { readonly world: string; readonly stream: bigint } | null = null;
   /** How often another connection has taken the stream over. */
   evictions = 0;
+  /**
+   * The end of the pause that a node has asked for. New calls get no number meanwhile, so they can
+   * be refused here, which costs the world nothing.
+   */
+  pausedUntil: number | null = null;
   /** Whose the token is, if a node has said so. */
   private identity: string | null = null;
   /** That of the latest Welcome. */
@@ -174,11 +184,38 @@ export class Calls {
     const call = new Pending(definition, work, label);
     call.owner = this.identity;
     this.adapt(call);
-    if (this.stream && this.nextSequence && !this.isLeaving) {
-      call.assign(this.stream.stream, this.nextSequence++, this.epoch);
-    }
+    this.endPauseIfOver();
+    this.number(call);
     this.pending.push(call);
     return call;
+  }
+
+  private number(call: Pending): void {
+    if (this.stream && this.nextSequence && !this.isLeaving && this.pausedUntil === null) {
+      call.assign(this.stream.stream, this.nextSequence++, this.epoch);
+    }
+  }
+
+  /** Whether a pause keeps some calls from getting a number. */
+  get holdsSome(): boolean {
+    return this.pausedUntil !== null && this.pending.at(-1)?.sequence === null;
+  }
+
+  /** The calls that have not been refused by then are sent after all. */
+  endPauseIfOver(): void {
+    if (this.pausedUntil === null || performance.now() < this.pausedUntil) return;
+    this.pausedUntil = null;
+    for (const call of this.pending) if (!call.sequence) this.number(call);
+  }
+
+  /** Calls finish in order, so one without a number waits for those before it. */
+  nextRefused(): Finished | undefined {
+    this.endPauseIfOver();
+    const call = this.pending[0];
+    if (call?.sequence !== null) return undefined;
+    this.pending.shift();
+    const tag = call.intent === "Run" ? "Overloaded" : "Cancelled";
+    return call.finish(decodeOutcome({ tag: "Refused", value: { tag } }, call.definition.codecs));
   }
 
   save(history: wire.HistoryMark | null): string {
@@ -224,6 +261,7 @@ export class Calls {
     this.settled = settled;
     this.acknowledged = Math.max(this.acknowledged, acknowledged);
     this.expected = acknowledged + 1;
+    this.pausedUntil = null;
 
     const highest = this.pending.findLast((call) => call.sequence)?.sequence ?? 0;
     let next = Math.max(nextSequence, highest + 1);

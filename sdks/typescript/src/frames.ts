@@ -183,6 +183,9 @@ export class FrameReader {
       case "ChangeRefused":
         state.subscriptions.answer(new QueryError(message.value));
         break;
+      case "Pause":
+        state.calls.pausedUntil = performance.now() + message.value.millis;
+        break;
       case "Term":
         state.history.enterTerm(message.value);
         break;

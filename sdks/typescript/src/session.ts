@@ -37,6 +37,8 @@ const SECOND_LOOK_MS = 50;
 /** A handshake is two or three round trips, and each loss on a long link costs several. */
 const HANDSHAKES_OF_PATIENCE = 6;
 const LINK_PATIENCE_MAX_MS = 6000;
+/** Keeps a program that calls again on each refusal from spinning. */
+const REFUSAL_DELAY_MS = 20;
 /** A node drops a client that has sent nothing for this long. */
 const CLIENT_SILENCE_MAX_MS = 90_000;
 
@@ -57,6 +59,7 @@ export class Session {
   /** The same by the time of day, which goes on while the machine sleeps. */
   private sentOn = 0;
   private timer: ReturnType<typeof setTimeout> | undefined;
+  private pauseTimer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
     private readonly state: State,
@@ -259,11 +262,25 @@ export class Session {
   private flush(): void {
     if (this.status !== "live" || this.dropIfOfNoUse()) return;
     const { subscriptions, calls, questions } = this.state;
+    calls.endPauseIfOver();
+    if (calls.holdsSome) this.pauseTimer ??= setTimeout(() => this.refuseHeld(), REFUSAL_DELAY_MS);
     const messages = [];
     for (const source of [subscriptions, calls, questions]) {
       for (let message = source.next(); message; message = source.next()) messages.push(message);
     }
     if (messages.length > 0) this.send(messages);
+  }
+
+  private refuseHeld(): void {
+    const { calls, events } = this.state;
+    this.pauseTimer = undefined;
+    // A listener may make more calls, or end the connection.
+    for (let left = calls.length; left > 0 && this.status === "live"; left--) {
+      const call = calls.nextRefused();
+      if (!call) break;
+      events.emit("finished", call);
+    }
+    this.flush();
   }
 
   /**
@@ -303,6 +320,8 @@ export class Session {
     this.closing = false;
     if (frames) frames.abandoned = true;
     this.pacer?.clear();
+    clearTimeout(this.pauseTimer);
+    this.pauseTimer = undefined;
     this.state.subscriptions.disconnected();
     if (socket?.terminate) socket.terminate();
     else socket?.close();

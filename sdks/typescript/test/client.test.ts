@@ -297,3 +297,23 @@ test("a message in parts takes effect with its last one", async (context) => {
   }
   assert.equal(client.cache.offset, 300);
 });
+
+test("a pause refuses new calls in order and without a number", async (context) => {
+  const { socket, client } = await live(context);
+  const pause = (millis: number) => new Frame(10).message({ tag: "Pause", value: { millis } });
+  const start = () => client.send(pay, { amount: 1 }).finished;
+  const calls = [start()];
+  assert.deepEqual(await sequences(socket), [1]);
+  socket.receive(pause(60_000));
+  calls.push(start(), start());
+  const order: string[] = [];
+  client.on("finished", ({ request }) => order.push(request));
+  socket.receive(new Frame(10).outcome(1, { tag: "Refused", value: { tag: "Overloaded" } }));
+  const outcome = { kind: "refused", refusal: { tag: "Overloaded" }, temporary: true };
+  assert.deepEqual((await Promise.all(calls))[2]?.outcome, outcome);
+  assert.deepEqual([order, await sequences(socket)], [["1-1", "0-0", "0-0"], []]);
+
+  start().catch(() => {});
+  socket.receive(pause(0));
+  assert.deepEqual(await sequences(socket), [2]);
+});

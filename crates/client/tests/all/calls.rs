@@ -225,3 +225,32 @@ fn a_call_with_8_bit_integers_is_converted_for_a_world_with_wider_ones() {
     let results = Vec::from_iter(results.map(|call| call.result::<SmallPay>().ok()));
     assert_eq!(results, [Some(-3), None]);
 }
+
+#[test]
+fn a_pause_refuses_new_calls_in_order_and_without_a_number() {
+    let mut harness = Harness::live(config());
+    let wait = |harness: &mut Harness, millis| {
+        harness.now = harness.now + std::time::Duration::from_millis(millis);
+        sequences(harness)
+    };
+    pay(&mut harness, 1);
+    assert_eq!(sequences(&mut harness), [1]);
+    harness.receive(Frame::from(10).message(ServerMessage::Pause { millis: 500 }));
+    pay(&mut harness, 2);
+    assert!(wait(&mut harness, 0).is_empty() && wait(&mut harness, 100).is_empty());
+    assert_eq!(finished(&harness), []);
+
+    harness.receive(Frame::from(10).transaction(1, &[]).committed());
+    assert!(wait(&mut harness, 0).is_empty() && wait(&mut harness, 20).is_empty());
+    assert_eq!(
+        finished(&harness),
+        [(1, 1, Some(Offset(11))), (2, 0, None), (3, 0, None)]
+    );
+    let refused = Some(Outcome::Refused(Refusal::Overloaded));
+    assert_eq!(harness.seen.finished[2].outcome, refused);
+
+    wait(&mut harness, 370);
+    pay(&mut harness, 1);
+    assert!(wait(&mut harness, 0).is_empty());
+    assert_eq!(wait(&mut harness, 10), [2]);
+}

@@ -4,6 +4,7 @@ mod inbound;
 mod news;
 mod outbox;
 mod pacer;
+mod pause;
 mod reads;
 mod requests;
 mod sweep;

@@ -172,6 +172,17 @@ impl Shard {
                 frame.transaction(*offset, tag).extend_from_slice(ops);
             }
             (News::Progress(offset), Phase::Live(_)) => frame.progress(*offset),
+            (News::Outcome { sequence, outcome }, Phase::Live(session))
+                if *outcome == Outcome::Refused(Refusal::Overloaded) && !connection.admin =>
+            {
+                let (requests, is_told) = (&mut session.requests, session.is_extended);
+                let pause = requests.settle_overloaded(now, *sequence, is_told, &mut self.uplink);
+                if let Some(pause) = pause.filter(|_| is_told) {
+                    let millis = pause.as_millis() as u32;
+                    frame.message(&ServerMessage::Pause { millis });
+                }
+                ops::write_outcome(frame.items(), *sequence, outcome);
+            }
             (News::Outcome { sequence, outcome }, Phase::Live(session)) => {
                 session.requests.settle(now, *sequence, &mut self.uplink);
                 if *outcome == Outcome::Refused(Refusal::OverBudget) {

@@ -3,6 +3,7 @@
 //! A request that was passed on is never refused here, since it may have run. It is kept and sent
 //! again until its outcome commits. Refusals are passed on too, and become final the same way.
 
+use super::pause::Pause;
 use crate::messages::CallWindow;
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -45,6 +46,7 @@ pub(super) struct Requests {
     /// Set by a refusal for being over budget. New requests then wait for [`Requests::retry`], so
     /// that a client in a tight loop cannot fill the log with refusals.
     throttled: bool,
+    pause: Pause,
 }
 
 /// Whether a message changed anything.
@@ -90,6 +92,7 @@ impl Requests {
             window,
             waiting_since: Moment(0),
             throttled: false,
+            pause: Pause::default(),
         }
     }
 
@@ -141,7 +144,7 @@ impl Requests {
         self.pending.extend(encoded);
         let size = encoded.len();
         self.sizes.push_back(size as u32);
-        if self.sent + 1 < self.sizes.len() || !self.take_place() {
+        if self.sent + 1 < self.sizes.len() || !self.take_place(now) {
             inputs.truncate(start);
         }
         uplink.pending_bytes += size;
@@ -173,10 +176,32 @@ impl Requests {
     }
 
     /// Forgets a request whose outcome has committed. Those from before the Welcome are not here.
+    #[inline]
     pub fn settle(&mut self, now: Moment, sequence: u64, uplink: &mut Uplink) {
-        if sequence <= self.settled {
-            return;
+        if sequence > self.settled {
+            self.pause.note_run();
+            self.forget(now, sequence, uplink);
         }
+    }
+
+    /// The same for a call that there was no room for. Returns the pause that this starts.
+    pub fn settle_overloaded(
+        &mut self,
+        now: Moment,
+        sequence: u64,
+        is_told: bool,
+        uplink: &mut Uplink,
+    ) -> Option<Duration> {
+        if sequence <= self.settled {
+            return None;
+        }
+        let seed = self.stream.0.rotate_left(20) ^ sequence;
+        let pause = self.pause.note_refusal(now, is_told, seed);
+        self.forget(now, sequence, uplink);
+        pause
+    }
+
+    fn forget(&mut self, now: Moment, sequence: u64, uplink: &mut Uplink) {
         assert_eq!(sequence, self.settled + 1, "outcomes commit in sequence");
         let size = self
             .sizes
@@ -188,15 +213,16 @@ impl Requests {
         self.waiting_since = now;
         (self.sent, self.sent_bytes) = (self.sent - 1, self.sent_bytes - size as usize);
         self.free_places(self.sent.min(1));
-        self.send_from(self.sent_bytes, uplink);
+        self.send_from(now, self.sent_bytes, uplink);
     }
 
     /// Counts the next request as passed on, if it may be. A player's connections share the room
     /// that one has, so that more of them cannot queue more ahead of the other players' calls.
     #[inline]
-    fn take_place(&mut self) -> bool {
+    fn take_place(&mut self, now: Moment) -> bool {
         let count = |taken: u32| (u64::from(taken) < REQUESTS_IN_FLIGHT_MAX).then_some(taken + 1);
         let has_place = !self.throttled
+            && self.pause.lets_pass(now, self.sent)
             && (self.window.as_ref().filter(|_| self.sent > 0))
                 .is_none_or(|window| window.fetch_update(Relaxed, Relaxed, count).is_ok());
         if has_place {
@@ -215,8 +241,11 @@ impl Requests {
 
     /// Passes on the requests that have a place or can get one, from this byte of `pending` on.
     #[inline]
-    fn send_from(&mut self, start: usize, uplink: &mut Uplink) {
-        while self.sent < self.sizes.len() && self.take_place() {}
+    fn send_from(&mut self, now: Moment, start: usize, uplink: &mut Uplink) {
+        while self.sent < self.sizes.len() && self.take_place(now) {}
+        if self.sent == self.sizes.len() {
+            self.pause.caught_up();
+        }
         if start < self.sent_bytes {
             (uplink.inputs()).extend(self.pending.range(start..self.sent_bytes));
         }
@@ -226,10 +255,12 @@ impl Requests {
         self.throttled = true;
     }
 
-    /// Sends what was throttled or has waited too long, and gives back memory that is not in use.
+    /// Sends what was held back or has waited too long, and gives back memory that is not in use.
     pub fn retry(&mut self, now: Moment, after: Duration, uplink: &mut Uplink) {
         if self.throttled || now.since(self.waiting_since) >= after {
             self.resend(now, uplink);
+        } else {
+            self.send_from(now, self.sent_bytes, uplink);
         }
         if self.is_idle() {
             self.pending.shrink_to(256);
@@ -239,7 +270,7 @@ impl Requests {
     pub fn resend(&mut self, now: Moment, uplink: &mut Uplink) {
         self.waiting_since = now;
         self.throttled = false;
-        self.send_from(0, uplink);
+        self.send_from(now, 0, uplink);
     }
 
     pub fn abandon(&mut self, uplink: &mut Uplink) {

@@ -29,7 +29,7 @@ fn resuming(stream: StreamId, offset: Offset) -> Hello {
     }
 }
 
-fn join_with(rig: &mut Rig, hello: Hello, history: Option<HistoryMark>, settled: u64) -> Peer {
+pub fn join_with(rig: &mut Rig, hello: Hello, history: Option<HistoryMark>, settled: u64) -> Peer {
     let peer = rig.connect();
     let extension = HelloExtension {
         history,

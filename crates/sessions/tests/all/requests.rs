@@ -1,3 +1,4 @@
+use crate::history::join_with;
 use crate::rig::{NOTES, Peer, Rig, WORLD, hello};
 use worldkeep_protocol::*;
 use worldkeep_schema::{Outcome, Refusal, RequestId};
@@ -182,4 +183,32 @@ fn however_often_requests_are_sent_again_they_leave_in_pieces_that_a_link_takes(
     let sizes: Vec<usize> = output.inputs.iter().map(|piece| piece.len()).collect();
     assert!(sizes.iter().sum::<usize>() > 8 * 64 * 60_000);
     assert!(sizes.iter().all(|&size| size < 8 << 20), "{sizes:?}");
+}
+
+#[test]
+fn a_client_that_is_refused_again_is_paused_and_held_to_it() {
+    let mut rig = Rig::new(Config {
+        request_bytes_max: 0,
+        ..Config::default()
+    });
+    let (old, new) = (
+        rig.join(hello(1, &[])),
+        join_with(&mut rig, hello(2, &[]), None, 0),
+    );
+    let call_in_vain = |rig: &mut Rig, peer| {
+        rig.request(peer, rig.writing(1, vec![1; 4000]));
+        rig.run_ms(10);
+    };
+    let pauses = |rig: &Rig, peer| {
+        let is_pause = |message: &&_| matches!(message, ServerMessage::Pause { .. });
+        rig.heard(peer).messages.iter().filter(is_pause).count()
+    };
+    call_in_vain(&mut rig, new);
+    assert_eq!(pauses(&rig, new), 0, "one refusal costs no other call");
+    for peer in [old, new] {
+        (0..200).for_each(|_| call_in_vain(&mut rig, peer));
+        let refusals = rig.heard(peer).outcomes.len();
+        assert!((3..40).contains(&refusals), "{refusals}");
+    }
+    assert!(pauses(&rig, old) == 0 && pauses(&rig, new) > 0);
 }

@@ -120,6 +120,10 @@ impl Oracle {
         self.outcomes.get(&request)
     }
 
+    pub fn was_sent(&self, call: u64) -> bool {
+        (self.asks.values()).any(|ask| matches!(ask, Ask::Play { serial, .. } if *serial == call))
+    }
+
     pub fn ask(&self, request: RequestId) -> Option<&Ask> {
         self.asks.get(&request)
     }

@@ -238,6 +238,17 @@ impl Witness {
 
     fn finished(&mut self, finished: &Finished, oracle: &Oracle, tally: &mut Tally) -> Verdict {
         let Finished { request, label, .. } = *finished;
+        if request.sequence == 0
+            && let Some(Outcome::Refused(_)) = finished.outcome
+        {
+            tally.add("calls refused by their client in a pause");
+            check!(
+                Once,
+                !oracle.was_sent(label),
+                "call {label} was sent, and refused by its client"
+            );
+            return Ok(());
+        }
         if request.sequence == 0 {
             tally.add("calls saved before they had an ID");
             check!(
