@@ -295,6 +295,7 @@ impl Edge {
                 cx,
                 &self.contacts,
                 self.roster.as_ref().map_or(0, Roster::version),
+                Duration::from_millis(self.release.alone_millis(cx).into()),
                 end,
             );
         }

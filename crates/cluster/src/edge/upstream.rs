@@ -162,6 +162,7 @@ impl Upstream {
         cx: &mut Context,
         contacts: &Contacts,
         roster_version: u64,
+        alone: Duration,
         end: u64,
     ) {
         self.order_sources(cx);
@@ -174,6 +175,8 @@ impl Upstream {
                 Some(cx.tuning.election_timeout)
             }
             _ if is_searching => Some(cx.tuning.heartbeat),
+            // It may be only its relay that is cut off, and then its clients can stay.
+            _ if alone > cx.tuning.alone_max / 2 => Some(cx.tuning.election_timeout),
             // An edge that misses a replacement may soon know no voter that is left.
             _ if self.beacon.roster_version > roster_version => Some(cx.tuning.heartbeat),
             Some(main) if main.is_voter() => Some(self.review_after),

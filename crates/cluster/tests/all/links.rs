@@ -12,6 +12,14 @@ fn narrow(cluster: &mut Cluster, bytes_per_second: u32) {
     cluster.network.uplinks = VOTERS.map(|voter| (voter, bytes_per_second)).into();
 }
 
+fn deep_tree() -> Tuning {
+    Tuning {
+        voter_fanout: 2,
+        fanout: 2,
+        ..Tuning::default()
+    }
+}
+
 fn import(cluster: &mut Cluster, megabytes: u32) {
     for _ in 0..5 * megabytes {
         cluster.submit(cluster.roles()[0], 200_000);
@@ -78,7 +86,7 @@ fn edges_that_join_leave_a_narrow_link_to_those_that_serve() {
     catch_up(&mut cluster, ms(5_000));
 }
 
-fn give_clients(cluster: &mut Cluster, nodes: &[Name]) {
+pub fn give_clients(cluster: &mut Cluster, nodes: &[Name]) {
     (nodes.iter()).for_each(|node| cluster.inject(*node, Event::HasClients(true)));
 }
 
@@ -96,11 +104,6 @@ fn stall_apps(cluster: &mut Cluster, nodes: &[Name], duration: Duration) {
 
 #[test]
 fn the_writer_hears_what_three_quarters_of_the_nodes_with_clients_have_applied() {
-    let deep = Tuning {
-        voter_fanout: 2,
-        fanout: 2,
-        ..Tuning::default()
-    };
     // Nodes with clients, how many of them are slow, and whether that must hold the writer.
     for (nodes, slow, holds) in [
         (1, 1, true),
@@ -109,7 +112,7 @@ fn the_writer_hears_what_three_quarters_of_the_nodes_with_clients_have_applied()
         (8, 2, false),
         (8, 3, true),
     ] {
-        let mut cluster = Cluster::new(4, deep.clone(), 12);
+        let mut cluster = Cluster::new(4, deep_tree(), 12);
         let edges = cluster.edges();
         give_clients(&mut cluster, &edges[..nodes]);
         cluster.run_loaded(ms(2_000));
@@ -289,12 +292,7 @@ fn edges_are_fed_by_the_voters_that_are_near_them() {
 #[test]
 fn a_near_edge_is_never_fed_through_a_far_one() {
     for seed in 0..4 {
-        let deep = Tuning {
-            voter_fanout: 2,
-            fanout: 2,
-            ..Tuning::default()
-        };
-        let mut cluster = Cluster::new(seed, deep, 0);
+        let mut cluster = Cluster::new(seed, deep_tree(), 0);
         let edges = edge_names(16);
         let (far, near) = edges.split_at(8);
         cluster
@@ -349,4 +347,25 @@ fn nodes_that_are_cut_off_send_their_clients_away_soon_but_not_for_a_stall() {
         }
         cluster.settle();
     }
+}
+
+#[test]
+fn an_edge_keeps_its_clients_when_its_relay_loses_the_voters() {
+    let mut cluster = Cluster::new(11, deep_tree(), 0);
+    add_edges(&mut cluster, &edge_names(8));
+    let relays = cluster.edges().into_iter();
+    let relay = relays
+        .max_by_key(|edge| cluster.status(*edge).children)
+        .unwrap();
+    assert!(cluster.status(relay).children > 0);
+    let cuts = VOTERS
+        .iter()
+        .flat_map(|voter| [(*voter, relay), (relay, *voter)]);
+    cluster.network.cuts.extend(cuts);
+    for _ in 0..300 {
+        cluster.run_loaded(ms(10));
+        let mut others = cluster.edges().into_iter().filter(|edge| *edge != relay);
+        assert!(others.all(|edge| cluster.is_serving(edge)));
+    }
+    assert!(!cluster.is_serving(relay));
 }

@@ -7,6 +7,7 @@ use worldkeep_cluster::{Counters, Tuning};
 
 use crate::edges::depth;
 use crate::harness::{Cluster, FIRST_EDGE, Name, ms};
+use crate::links::give_clients;
 use crate::voters::failover_times;
 
 const CALLS_PER_MILLISECOND: u32 = 60;
@@ -30,7 +31,9 @@ fn deepest(cluster: &Cluster) -> usize {
 /// Prints one table row: what one second of calls, spread over the edges, costs each kind of node.
 fn measure_feed(label: &str, tuning: Tuning, edges: u32) {
     let mut cluster = Cluster::new(1, tuning, edges);
-    cluster.run(ms(3_000));
+    let edge_names = cluster.edges();
+    give_clients(&mut cluster, &edge_names);
+    cluster.run(ms(6_000));
     let before: Vec<_> = cluster
         .up()
         .into_iter()
