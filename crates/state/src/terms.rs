@@ -72,6 +72,11 @@ impl World {
         (self.terms.starts.last()).is_none_or(|start| stream > start.last_stream)
     }
 
+    /// Whether the stream is known to be from `term` or a later one.
+    pub fn has_issued_since(&self, term: u64, stream: StreamId) -> bool {
+        (self.terms.starts.iter()).any(|start| start.term >= term && stream > start.last_stream)
+    }
+
     pub(crate) fn begin_term(&mut self, term: u64) -> Result<Step, RecordError> {
         let skipped = xxh3_64(&term.to_le_bytes()) % SKIPPED_STREAMS_LIMIT;
         let last_stream = (self.position.last_stream.0.checked_add(skipped))

@@ -66,3 +66,30 @@ fn neither_a_cache_nor_a_request_id_carries_over_into_the_new_history() {
     game.wait_until(|client| tills(client) == 3).unwrap();
     assert!(was_told.load(Ordering::Relaxed));
 }
+
+#[test]
+fn a_stream_that_went_back_gives_no_erased_id_to_another_call() {
+    let mut world = World::start(options());
+    let worker = world.player(0, "worker");
+    let [ahead, level] = [(); 2].map(|()| open_stream(&worker));
+    let buy = |world: &World, node, id: String| {
+        let worker = world.player(node, "worker");
+        worker.call_as(Some(&id), "buy", json!(["stall"]))
+    };
+    let kept = buy(&world, 0, ahead(1)).unwrap();
+    restart_all(&mut world, take_snapshot);
+    for sequence in 2..=4 {
+        buy(&world, 0, ahead(sequence)).unwrap();
+    }
+    restart_all(&mut world, put_back);
+
+    for (node, sequence) in [(0, 5), (0, 2), (1, 2), (1, 3), (2, 4), (2, 5)] {
+        let answer = buy(&world, node, ahead(sequence)).unwrap();
+        assert_eq!(
+            (&answer["outcome"], &answer["code"]),
+            (&json!("gone"), &json!("stream_gone"))
+        );
+    }
+    assert_eq!(buy(&world, 1, ahead(1)).unwrap(), kept);
+    assert_eq!(buy(&world, 1, level(1)).unwrap()["value"], 2);
+}

@@ -17,6 +17,7 @@ use worldkeep_schema::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::erased_ids::{END_MARK, end_if_older};
 use super::error::{Answer, Json};
 use super::extract::{Caller, JsonBody, Options};
 use super::session::{PATIENCE, Session};
@@ -137,6 +138,9 @@ impl Asked<'_> {
 
     /// The answer for an ID that an earlier request may have used.
     fn judge(self, id: RequestId, (found, origin): (Found, Origin), schema: &Schema) -> Json {
+        if origin.mark == END_MARK {
+            return ended(id);
+        }
         // A cancellation is of the ID, whatever call it was meant for. The mark is 0 if the request
         // is from release 0.1.0, or has no outcome.
         let is_of_any_call =
@@ -167,16 +171,33 @@ impl Gateway {
             (Err(error), None) => return Err(error),
         };
         let id = id.unwrap_or(session.next_request());
-        let mut answer = attempt(&mut session, id, asked).await;
+        let mut answer = self.attempt(&mut session, id, asked).await;
         if session.was_superseded && stream.is_some() {
             session = Session::open(&self.node, &caller.token, stream)
                 .await
                 .map_err(|error| unknown(id, &error))?;
-            answer = attempt(&mut session, id, asked).await;
+            answer = self.attempt(&mut session, id, asked).await;
         }
         let answer = answer?;
         self.pool.put(caller, stream, session);
         answer
+    }
+
+    /// After the outer error the session is of no further use. The inner one is the request's.
+    async fn attempt(
+        &self,
+        session: &mut Session,
+        id: RequestId,
+        asked: Asked<'_>,
+    ) -> Result<Answer, HttpError> {
+        let first_term = self.first_term.note(session);
+        if id.sequence > session.next_sequence && !session.has_ended {
+            end_if_older(&self.node, session, first_term).await?;
+        }
+        if id.sequence >= session.next_sequence && session.has_ended {
+            return Ok(Ok(ended(id)));
+        }
+        run_or_look_up(session, id, asked).await
     }
 
     async fn session_for(
@@ -232,8 +253,7 @@ impl Gateway {
     }
 }
 
-/// After the outer error the session is of no further use. The inner one is the request's.
-async fn attempt(
+async fn run_or_look_up(
     session: &mut Session,
     id: RequestId,
     asked: Asked<'_>,
@@ -303,12 +323,18 @@ fn out_of_order(id: RequestId, next: RequestId) -> HttpError {
     HttpError::new(
         StatusCode::CONFLICT,
         "out_of_order",
-        format!(
-            "request {id} cannot run before {next}; if {next} has had an outcome, the world has \
-             gone back to a backup or a snapshot, so do not give that ID to another call"
-        ),
+        format!("request {id} cannot run before {next}"),
     )
     .with("next_request_id", next.to_string())
+}
+
+fn ended(id: RequestId) -> Json {
+    let message = format!(
+        "the stream has ended, since a request skipped IDs that a restore or a rollback may have \
+         erased; request {id} will not run now, but may have if it was sent before"
+    );
+    let error = HttpError::new(StatusCode::GONE, "stream_gone", message);
+    as_outcome(id, "gone", error)
 }
 
 pub(super) fn unknown(id: RequestId, cause: &HttpError) -> HttpError {

@@ -42,7 +42,10 @@ pub(super) async fn health(State(gateway): Shared) -> Answer {
         *alive = Some((Instant::now(), answered));
     }
     match *alive {
-        Some((_, true)) => Json::ok(json!({ "healthy": true })),
+        Some((_, true)) => {
+            let world = gateway.node.replica_status().await.world;
+            Json::ok(json!({ "healthy": true, "world": world.map(|it| it.to_string()) }))
+        }
         _ => Err(HttpError::unavailable(
             "a thread of this node does not respond",
         )),

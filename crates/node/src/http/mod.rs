@@ -9,6 +9,7 @@ mod body_room;
 mod calls;
 mod console;
 mod directory;
+mod erased_ids;
 mod error;
 mod extract;
 mod founding;
@@ -60,6 +61,7 @@ struct Gateway {
     node: Arc<Node>,
     pool: Pool,
     probe: Probe,
+    first_term: erased_ids::FirstTerm,
     freshness: Freshness,
     large_answers: LargeAnswers,
     check_successor: SuccessorCheck,
@@ -76,6 +78,7 @@ pub(crate) async fn serve(
     let gateway = Arc::new(Gateway {
         pool: Pool::new(&node),
         probe: Probe::default(),
+        first_term: Default::default(),
         freshness: Freshness::default(),
         large_answers: LargeAnswers::default(),
         check_successor,

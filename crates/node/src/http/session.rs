@@ -17,6 +17,7 @@ use worldkeep_schema::limits::{KEPT_OUTCOME_BYTES_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{Codec, DecodeError, Offset, Outcome, Reader, RequestId, Schema, StreamId};
 
 use super::HttpError;
+use super::erased_ids::END_MARK;
 use crate::node::Node;
 use crate::threads::sessions::ToSessions;
 use crate::threads::{Address, Letter};
@@ -45,6 +46,11 @@ pub(super) struct Session {
     pub next_sequence: u64,
     /// It ended because another connection took its stream.
     pub was_superseded: bool,
+    /// The stream takes no more requests. See [`erased_ids`](super::erased_ids).
+    pub has_ended: bool,
+    /// The latest term when it opened, and how many images the node had loaded.
+    pub term: u64,
+    pub restores: u64,
 }
 
 enum Heard {
@@ -89,6 +95,9 @@ impl Session {
             stream: StreamId(0),
             next_sequence: 0,
             was_superseded: false,
+            has_ended: false,
+            term: 0,
+            restores: replica.counters.restores,
         };
         let resume = stream.map(|stream| Resume {
             world,
@@ -267,7 +276,9 @@ impl Session {
 
     fn hear(&mut self, message: Box<ServerMessage>, offset: &mut Offset) {
         match *message {
-            ServerMessage::ExtendedWelcome(welcome, _) => {
+            ServerMessage::ExtendedWelcome(welcome, extension) => {
+                self.has_ended = extension.marks.last() == Some(&END_MARK);
+                self.term = extension.term;
                 (self.stream, self.next_sequence) = (welcome.stream, welcome.next_sequence);
                 self.acknowledged = welcome.acknowledged;
             }
