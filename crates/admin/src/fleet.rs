@@ -43,11 +43,16 @@ pub type Progress<'a> = &'a mut dyn FnMut(&str);
 impl Fleet {
     /// Asks all nodes at once.
     pub fn statuses(&self) -> Vec<Result<Status, ApiError>> {
+        self.ask_all(Api::status)
+    }
+
+    /// Asks them all at once.
+    pub fn ask_all<T: Send>(&self, ask: impl Fn(&Api) -> T + Sync) -> Vec<T> {
         std::thread::scope(|scope| {
             let asking: Vec<_> = self
                 .nodes
                 .iter()
-                .map(|node| scope.spawn(|| node.status()))
+                .map(|node| scope.spawn(|| ask(node)))
                 .collect();
             asking
                 .into_iter()
@@ -58,8 +63,13 @@ impl Fleet {
 
     /// A restored world has the old one's keys and voters' numbers, so a list can mix the two.
     pub fn check_one_world(&self, statuses: &[Result<Status, ApiError>]) -> Result<(), FleetError> {
-        let mut worlds = (self.nodes.iter().zip(statuses))
-            .filter_map(|(node, status)| Some((node.url(), status.as_ref().ok()?.world.as_ref()?)));
+        self.check_same(statuses.iter().map(|status| status.as_ref().ok()?.world.clone()))
+    }
+
+    /// `worlds` has each node's world, in order, where that is known.
+    pub fn check_same(&self, worlds: impl IntoIterator<Item = Option<String>>) -> Result<(), FleetError> {
+        let mut worlds = (self.nodes.iter().zip(worlds))
+            .filter_map(|(node, world)| Some((node.url(), world?)));
         if let Some((first, world)) = worlds.next()
             && let Some((other, _)) = worlds.find(|(_, other)| *other != world)
         {

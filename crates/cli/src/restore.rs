@@ -122,9 +122,7 @@ impl Restore {
 }
 
 pub fn open(target: &Target) -> Result<()> {
-    let fleet = target.fleet()?;
-    fleet.check_one_world(&fleet.statuses())?;
-    ready_node(fleet)?.post::<Value>("/v1/admin/open", &json!({}))?;
+    ready_node(target.fleet()?)?.post::<Value>("/v1/admin/open", &json!({}))?;
     show!("the world is open");
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use serde_json::Value;
-use worldkeep_admin::{Api, Fleet, LocalCluster};
+use worldkeep_admin::{Api, Fleet, FleetError, LocalCluster};
 use worldkeep_auth::AUTHORITY_CERTIFICATE_FILE;
 
 pub const DEFAULT_KEYS: &str = ".worldkeep/keys";
@@ -98,8 +98,20 @@ pub fn remember_nodes(keys: &Path, urls: &[String]) -> Result<()> {
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
+/// It asks `/health`, since only administrators may see a node's status.
+fn check_one_world(fleet: &Fleet) -> Result<(), FleetError> {
+    let world = |node: &Api| {
+        let health = node.with_timeout(Duration::from_secs(2)).get::<Value>("/health");
+        Some(health.ok()?["world"].as_str()?.to_owned())
+    };
+    fleet.check_same(fleet.ask_all(world))
+}
+
 /// The first node that commits. With a single node, its own answer to the request says the most.
 pub fn ready_node(fleet: Fleet) -> Result<Api> {
+    if fleet.nodes.len() > 1 {
+        check_one_world(&fleet)?;
+    }
     let mut problems = Vec::new();
     for node in &fleet.nodes {
         let probe = || {

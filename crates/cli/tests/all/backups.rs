@@ -265,8 +265,13 @@ fn a_list_of_nodes_from_two_worlds_does_not_pass_for_one_cluster() {
     let (_directory, file) = backup_place();
     succeeds(&mut backup(&world, &file));
     let (restored, _directory) = restore(&world, &file, &[]);
-    for name in ["status", "purge", "hand-over", "open", "rolling-restart"] {
-        let mut command = at(&restored, &[name]);
+    let commands = ["status", "purge", "hand-over", "open", "rolling-restart"].map(|name| vec![name]);
+    let requests = [
+        vec!["call", "buy", r#"["stall"]"#],
+        vec!["query", "SELECT * FROM till", "--as", "ann"],
+    ];
+    for arguments in commands.into_iter().chain(requests) {
+        let mut command = at(&restored, &arguments);
         for node in [restored.admin(1), world.cluster.admin(2)] {
             command.args(["--node", node.url()]);
         }
