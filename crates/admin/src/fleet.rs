@@ -63,13 +63,20 @@ impl Fleet {
 
     /// A restored world has the old one's keys and voters' numbers, so a list can mix the two.
     pub fn check_one_world(&self, statuses: &[Result<Status, ApiError>]) -> Result<(), FleetError> {
-        self.check_same(statuses.iter().map(|status| status.as_ref().ok()?.world.clone()))
+        self.check_same(
+            statuses
+                .iter()
+                .map(|status| status.as_ref().ok()?.world.clone()),
+        )
     }
 
     /// `worlds` has each node's world, in order, where that is known.
-    pub fn check_same(&self, worlds: impl IntoIterator<Item = Option<String>>) -> Result<(), FleetError> {
-        let mut worlds = (self.nodes.iter().zip(worlds))
-            .filter_map(|(node, world)| Some((node.url(), world?)));
+    pub fn check_same(
+        &self,
+        worlds: impl IntoIterator<Item = Option<String>>,
+    ) -> Result<(), FleetError> {
+        let mut worlds =
+            (self.nodes.iter().zip(worlds)).filter_map(|(node, world)| Some((node.url(), world?)));
         if let Some((first, world)) = worlds.next()
             && let Some((other, _)) = worlds.find(|(_, other)| *other != world)
         {

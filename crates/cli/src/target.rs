@@ -101,7 +101,9 @@ pub fn remember_nodes(keys: &Path, urls: &[String]) -> Result<()> {
 /// It asks `/health`, since only administrators may see a node's status.
 fn check_one_world(fleet: &Fleet) -> Result<(), FleetError> {
     let world = |node: &Api| {
-        let health = node.with_timeout(Duration::from_secs(2)).get::<Value>("/health");
+        let health = node
+            .with_timeout(Duration::from_secs(2))
+            .get::<Value>("/health");
         Some(health.ok()?["world"].as_str()?.to_owned())
     };
     fleet.check_same(fleet.ask_all(world))

@@ -265,7 +265,8 @@ fn a_list_of_nodes_from_two_worlds_does_not_pass_for_one_cluster() {
     let (_directory, file) = backup_place();
     succeeds(&mut backup(&world, &file));
     let (restored, _directory) = restore(&world, &file, &[]);
-    let commands = ["status", "purge", "hand-over", "open", "rolling-restart"].map(|name| vec![name]);
+    let commands =
+        ["status", "purge", "hand-over", "open", "rolling-restart"].map(|name| vec![name]);
     let requests = [
         vec!["call", "buy", r#"["stall"]"#],
         vec!["query", "SELECT * FROM till", "--as", "ann"],

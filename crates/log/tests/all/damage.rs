@@ -327,6 +327,13 @@ fn any_mangling_recovers_pieces_of_logs_that_the_disk_once_held() {
         for piece in recovered.stranded.iter().chain([&recovered.entries]) {
             assert!(history.iter().any(|model| model.holds(piece)), "{seed}");
         }
+        // A log may end where no sync did only if it says that it was longer.
+        let knows_of_more = recovered.lost_through > recovered.last();
+        let was_whole_log = |model: &crate::harness::Model| model.has_the_entries_of(recovered);
+        assert!(
+            recovered.entries.is_empty() || knows_of_more || history.iter().any(was_whole_log),
+            "{seed}: {recovered:?}"
+        );
     }
 }
 

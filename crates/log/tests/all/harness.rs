@@ -176,7 +176,7 @@ impl Model {
         entries.iter().all(|entry| term(entry) == Some(&entry.term))
     }
 
-    fn has_the_entries_of(&self, recovered: &Recovered) -> bool {
+    pub fn has_the_entries_of(&self, recovered: &Recovered) -> bool {
         recovered.last() == self.last() && self.holds(&recovered.entries)
     }
 

@@ -26,7 +26,9 @@ impl FirstTerm {
     pub fn note(&self, session: &Session) -> u64 {
         let mut first = self.0.lock().expect("a panic ends the process");
         let kept = first.filter(|(restores, _)| *restores >= session.restores);
-        first.insert(kept.unwrap_or((session.restores, session.term))).1
+        first
+            .insert(kept.unwrap_or((session.restores, session.term)))
+            .1
     }
 }
 
