@@ -4,7 +4,6 @@ use super::Committed;
 use super::history::proved_offset;
 use super::members::Stage;
 use super::reads::Work;
-use super::schemas::Schemas;
 use crate::messages::{News, Notice};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Offset, Outcome, Reader, RequestId, StreamId};
@@ -88,11 +87,10 @@ impl Committed {
         }
         if self.applied.published.is_some() {
             self.retries.hurry_all(self.now);
-            let schemas = Schemas::of(loaded.world.schema());
-            if schemas != loaded.schemas {
+            let schemas = &mut loaded.schemas;
+            if schemas.change_to(loaded.world.schema()) {
                 let (players, admins) = (schemas.players.item.clone(), schemas.admins.item.clone());
                 release.notices.push(Notice::Schema { players, admins });
-                loaded.schemas = schemas;
             }
         }
         for (viewer, eviction) in evicted {

@@ -56,8 +56,11 @@ impl Asked {
                 Err(close_reason(views, error))
             }
             _ if self.may_suspend => {
-                let (rows, left_out) =
+                let (mut rows, left_out) =
                     views.snapshot_what_fits(world, viewer, principal, queries, deltas);
+                if let Some(from) = from.filter(|_| !views.was_cut_short()) {
+                    views.add_missed_events(world, viewer, from, &mut rows);
+                }
                 Ok(Start::Snapshot(rows, left_out))
             }
             _ => match views.subscribe(world, viewer, principal, &self.wanted, deltas) {

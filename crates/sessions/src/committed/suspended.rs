@@ -6,7 +6,7 @@ use crate::messages::{News, Release};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use worldkeep_protocol::{QueryChange, QueryError, QueryId, ServerMessage};
-use worldkeep_schema::{Moment, Principal};
+use worldkeep_schema::{Moment, Offset, Principal};
 use worldkeep_views::{LONG_HOLD_SHARE, TIME_PER_ROW, Viewer};
 
 const PAUSE_MIN: Duration = Duration::from_secs(1);
@@ -122,10 +122,23 @@ impl Committed {
 
     /// Sends a snapshot of what can be served of a client's queries, without those of `unwanted`.
     pub(super) fn resnapshot_what_fits(&mut self, viewer: Viewer, unwanted: &[QueryId]) {
+        self.send_what_fits(viewer, unwanted, false);
+    }
+
+    /// If the client `missed_latest`, the snapshot has that transaction's events.
+    pub(super) fn send_what_fits(
+        &mut self,
+        viewer: Viewer,
+        unwanted: &[QueryId],
+        missed_latest: bool,
+    ) {
         let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
         let release = &mut self.releases.open;
-        let (rows, left_out) =
+        let (mut rows, left_out) =
             views.resnapshot_what_fits(world, viewer, unwanted, &mut release.deltas);
+        if missed_latest {
+            views.add_missed_events(world, viewer, Offset(world.offset().0 - 1), &mut rows);
+        }
         self.retries.announce(self.now, release, viewer, left_out);
         self.snapshots += 1;
         send_block(release, viewer, world.offset(), true, rows);

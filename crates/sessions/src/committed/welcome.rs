@@ -55,6 +55,17 @@ impl Committed {
         }
 
         let release = &mut self.releases.open;
+        let schema = if principal.admin {
+            &schemas.admins
+        } else {
+            &schemas.players
+        };
+        // Only a client of release 0.1.0 gives values by position.
+        if extension.is_none() && ![0, schema.hash].contains(&hello.schema_hash) {
+            let earlier = schemas.earlier(hello.schema_hash);
+            (views.check_meanings(earlier, principal, &hello.queries))
+                .map_err(|error| close_reason(views, error))?;
+        }
         let asked = Asked::new(hello.queries, extension.as_ref())?;
         let start = asked.start(
             views,
@@ -99,11 +110,6 @@ impl Committed {
                 window,
             },
         );
-        let schema = if principal.admin {
-            &schemas.admins
-        } else {
-            &schemas.players
-        };
         if schema.hash != hello.schema_hash {
             release.tell(viewer, News::Items(schema.item.clone()));
         }
@@ -160,7 +166,7 @@ impl Committed {
             .get(viewer)
             .is_some_and(|member| member.may_suspend)
         {
-            return self.resnapshot_what_fits(viewer, &[]);
+            return self.send_what_fits(viewer, &[], true);
         }
         let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
         let release = &mut self.releases.open;

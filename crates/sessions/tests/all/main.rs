@@ -1,6 +1,7 @@
 //! A shard, committed state and a writer, driven at the level of frames with a clock that the
 //! tests move. Faults of the cluster around them are the simulator's job.
 
+mod armoury;
 mod bad_input;
 mod game;
 mod history;

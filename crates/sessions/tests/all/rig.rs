@@ -1,4 +1,4 @@
-use crate::game;
+use crate::{armoury, game};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -140,9 +140,13 @@ impl Rig {
         rig.committed.load(WORLD, World::new());
         rig.committed.set_serving(true);
         rig.writer.lead(rig.clock, 1);
-        let admin = rig.join(hello(0, &[]));
-        let module = native_module(&game::MODULE).to_vec();
-        rig.request(
+        rig.publish(native_module(&game::MODULE).to_vec());
+        rig
+    }
+
+    pub fn publish(&mut self, module: Vec<u8>) {
+        let admin = self.join(hello(0, &[]));
+        self.request(
             admin,
             Action::Publish(Publish {
                 module,
@@ -150,13 +154,12 @@ impl Rig {
                 dry_run: false,
             }),
         );
-        rig.run_ms(5);
+        self.run_ms(5);
         assert!(matches!(
-            rig.heard(admin).outcomes[..],
+            self.heard(admin).outcomes[..],
             [Outcome::Committed { .. }]
         ));
-        rig.hang_up(admin);
-        rig
+        self.hang_up(admin);
     }
 
     pub fn begin_term(&mut self, term: u64) {
@@ -296,6 +299,9 @@ impl Rig {
                 Effect::Compile(module) => {
                     let logic = NativeCompiler::new()
                         .with(&game::MODULE)
+                        .with(&armoury::first::MODULE)
+                        .with(&armoury::shouting::MODULE)
+                        .with(&armoury::reordered::MODULE)
                         .compile(module.bytes());
                     self.writer
                         .compiled(module.digest(), logic.map_err(|error| error.to_string()));

@@ -1,9 +1,10 @@
 //! A standing query that cannot be served is suspended, and comes back when it can.
 
-use crate::game;
 use crate::rig::{NOTES, Peer, Rig, hello};
+use crate::{armoury, game};
+use worldkeep_logic::native_module;
 use worldkeep_protocol::*;
-use worldkeep_schema::Codec;
+use worldkeep_schema::{Codec, Reader, Value};
 use worldkeep_sessions::{Config, ViewsConfig};
 
 const FIRST_NOTE: &str = "SELECT * FROM note WHERE id = 0";
@@ -137,4 +138,120 @@ fn a_query_can_be_dropped_however_large_it_has_grown_and_never_comes_back() {
         story(&rig, peer),
         ["snapshot", "without [0]", "snapshot", "rows"]
     );
+}
+
+const SHOUTS: &str = "SELECT * FROM shout";
+
+fn shouting() -> Rig {
+    let views = ViewsConfig {
+        rows_max: 10,
+        ..ViewsConfig::default()
+    };
+    let mut rig = Rig::with_views(Config::default(), views);
+    rig.publish(native_module(&armoury::shouting::MODULE).to_vec());
+    rig
+}
+
+fn shout(rig: &mut Rig, loudness: u64, notes: u32) {
+    let writer = rig.join(hello(2, &[]));
+    let call = rig
+        .world()
+        .schema()
+        .call_named("shout_and_fill")
+        .unwrap()
+        .id;
+    let arguments = (loudness, notes).to_bytes();
+    rig.request(writer, Action::Call { call, arguments });
+    rig.run_ms(3);
+}
+
+/// The snapshots must hold no rows.
+fn shouts_in_snapshots(rig: &Rig, peer: Peer) -> Vec<u64> {
+    let mut shouts = Vec::new();
+    for message in rig.heard(peer).messages {
+        if let ServerMessage::Piece(piece) = message {
+            let mut reader = Reader::new(&piece);
+            while !reader.is_empty() {
+                assert!(matches!(
+                    ops::read_item(&mut reader),
+                    Ok(ops::Item::Event(_))
+                ));
+                shouts.push(u64::decode(&mut reader).unwrap());
+            }
+        }
+    }
+    shouts
+}
+
+#[test]
+fn the_commit_that_suspends_a_query_still_brings_the_others_their_events_once() {
+    let mut rig = shouting();
+    let loud = "SELECT * FROM shout WHERE loudness > 5";
+    let both = join(&mut rig, &[NOTES, SHOUTS, loud], HelloExtension::default());
+    let quiet = "SELECT * FROM shout WHERE loudness < 5";
+    let other = join(&mut rig, &[NOTES, quiet], HelloExtension::default());
+    shout(&mut rig, 7, 11);
+    assert_eq!(story(&rig, both), ["snapshot", "without [0]", "snapshot"]);
+    assert_eq!(shouts_in_snapshots(&rig, both), [7]);
+    assert!(shouts_in_snapshots(&rig, other).is_empty());
+}
+
+#[test]
+fn a_resume_that_one_query_spoils_still_brings_the_others_their_events() {
+    let mut rig = shouting();
+    let first = join(&mut rig, &[NOTES, SHOUTS], HelloExtension::default());
+    shout(&mut rig, 1, 0);
+    rig.run_ms(100);
+    let heard = rig.heard(first);
+    rig.hang_up(first);
+    for (loudness, notes) in [(2, 0), (3, 11), (4, 0)] {
+        shout(&mut rig, loudness, notes);
+    }
+    let resume = Some(Resume {
+        world: heard.welcome().world,
+        stream: heard.welcome().stream,
+        acknowledged: 0,
+        offset: Some(heard.offset),
+    });
+    let (peer, hello) = (
+        rig.connect(),
+        Hello {
+            resume,
+            ..hello(1, &[NOTES, SHOUTS])
+        },
+    );
+    rig.send(
+        peer,
+        &ClientMessage::ExtendedHello(hello, HelloExtension::default()),
+    );
+    rig.run_ms(3);
+    assert_eq!(story(&rig, peer), ["without [0]", "snapshot"]);
+    assert_eq!(shouts_in_snapshots(&rig, peer), [2, 3, 4]);
+}
+
+#[test]
+fn an_old_client_that_missed_a_publish_keeps_a_positional_value_only_if_it_means_the_same() {
+    let mut rig = Rig::new(Config::default());
+    rig.publish(native_module(&armoury::first::MODULE).to_vec());
+    let first = rig.join(hello(1, &[]));
+    let ServerMessage::Schema { hash, .. } = rig.heard(first).messages[1] else {
+        panic!("the schema follows the Welcome");
+    };
+    let come_back = |rig: &mut Rig, schema_hash, kind: Value| {
+        let mut hello = Hello {
+            schema_hash,
+            ..hello(1, &["SELECT * FROM item WHERE kind = :kind"])
+        };
+        hello.queries[0].1.parameters.push(("kind".into(), kind));
+        let peer = rig.join(hello);
+        story(rig, peer)
+    };
+    let sword = || Value::Enum(0, Box::new(Value::Struct(Vec::new())));
+    rig.publish(native_module(&armoury::shouting::MODULE).to_vec());
+    assert_eq!(come_back(&mut rig, hash, sword()), ["snapshot"]);
+    let unknown = hash + 1;
+    assert_eq!(come_back(&mut rig, unknown, sword()), ["closed"]);
+    rig.publish(native_module(&armoury::reordered::MODULE).to_vec());
+    assert_eq!(come_back(&mut rig, hash, sword()), ["closed"]);
+    assert_eq!(come_back(&mut rig, unknown, "Sword".into()), ["snapshot"]);
 }

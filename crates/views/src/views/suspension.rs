@@ -6,13 +6,14 @@
 use super::{Subscribed, Views};
 use crate::audience::{Rows, Subscription, blame};
 use crate::budget::Budget;
+use crate::plans::Plans;
 use crate::{Deltas, Viewer};
 use hashbrown::HashSet;
 use std::collections::VecDeque;
-use worldkeep_protocol::{Query, QueryError, QueryId, TableShape};
-use worldkeep_query::too_large;
-use worldkeep_schema::Principal;
+use worldkeep_protocol::{FRAME_BYTES_MAX, Query, QueryError, QueryErrorKind, QueryId, TableShape};
+use worldkeep_query::{Catalog, too_large};
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
+use worldkeep_schema::{Offset, Principal, Schema};
 use worldkeep_state::World;
 
 /// How many requests' worth of work may go into adding queries one at a time. A query that can
@@ -87,6 +88,87 @@ impl Views {
         left_out.extend(untried.iter().map(|(id, _)| blame(*id, outgrown.clone())));
         self.suspend(viewer, &[earlier, untried].concat());
         (snapshot, left_out)
+    }
+
+    /// Adds to a viewer's fresh snapshot the events that its queries matched after `from`, unless
+    /// the history has lost them or they cost too much. So one query's trouble spares the others.
+    pub fn add_missed_events(
+        &mut self,
+        world: &World,
+        viewer: Viewer,
+        from: Offset,
+        snapshot: &mut Subscribed,
+    ) {
+        let (principal, mut queries) =
+            (self.audience.queries_of(viewer)).expect("a viewer that was added");
+        let mut plans = self.audience.plans_of(viewer);
+        let holds_events = |table| self.past.catalog.table(table).holds_events();
+        queries.retain(|_| plans.next().is_some_and(|plan| holds_events(plan.table())));
+        drop(plans);
+        if queries.is_empty() {
+            return;
+        }
+        let was_cut_short = self.cut_short;
+        let set = self.request(principal, |views, budget| {
+            views.prepare(principal, &queries, budget)
+        });
+        self.cut_short = was_cut_short;
+        let Ok(mut set) = set else {
+            return;
+        };
+        let mut missed = self.replay(world, principal, &set, from);
+        // One of these may be at fault itself. Finding it is cheap only for a single commit.
+        if missed.is_none() && set.len() > 1 && from.next() == world.offset() {
+            set.retain(|one| {
+                (self.replay(world, principal, std::slice::from_ref(one), from)).is_some()
+            });
+            missed = self.replay(world, principal, &set, from);
+        }
+        let events = Vec::from_iter(missed.into_iter().flatten().flat_map(|(.., ops)| ops));
+        if snapshot.ops.len() + events.len() <= FRAME_BYTES_MAX {
+            snapshot.ops.extend(events);
+        }
+    }
+
+    /// Refuses a query whose values are given by position, if they meant something else under
+    /// `earlier`, the schema that its client last saw, or if that schema is not known.
+    pub fn check_meanings(
+        &mut self,
+        earlier: Option<&Schema>,
+        principal: Principal,
+        queries: &[(QueryId, Query)],
+    ) -> Result<(), QueryError> {
+        let is_positional =
+            |query: &Query| (query.parameters.iter()).any(|(_, value)| value.is_positional());
+        let mut positional = queries
+            .iter()
+            .filter(|(_, query)| is_positional(query))
+            .peekable();
+        let Some((first, _)) = positional.peek() else {
+            return Ok(());
+        };
+        let Some(earlier) = earlier.map(Catalog::new) else {
+            let problem = "the schema has changed, and a value that is given by position may mean something else now";
+            return Err(QueryError {
+                query: Some(*first),
+                kind: QueryErrorKind::Invalid,
+                reason: problem.into(),
+            });
+        };
+        self.request(principal, |views, budget| {
+            let mut earlier_plans = Plans::default();
+            positional.try_for_each(|(id, query)| {
+                let text = (query.text.as_str(), principal.admin);
+                let checked = views
+                    .plans
+                    .get(&views.past.catalog, text, budget)
+                    .and_then(|now| {
+                        let then = earlier_plans.get(&earlier, text, budget)?;
+                        now.plan.check_meaning(&then.plan, &query.parameters)
+                    });
+                checked.map_err(|error| blame(*id, error))
+            })
+        })
     }
 
     /// Gives a viewer that was added queries of which its cache has no rows.
