@@ -51,8 +51,8 @@ struct Pending {
     may_have_run: bool,
     /// A save has it under its number, so its types must stay those of the save.
     saved: Cell<bool>,
-    /// When it was first found waiting for a connection, with its number in a save.
-    saved_since: Option<Moment>,
+    /// No save from before this has its number.
+    saved_since: Cell<Option<Moment>>,
     /// The outcome under its number is another request's.
     id_taken: bool,
     intent: Intent,
@@ -83,6 +83,11 @@ pub(crate) struct Calls {
     manual_acknowledge: bool,
     /// The outcome that this connection brings next.
     expected: u64,
+    /// Whether the calls that finish now go to `unseen`.
+    withholds: bool,
+    /// Finished calls, in order, whose outcomes the program has yet to be handed. Saves keep them,
+    /// and they are not acknowledged.
+    unseen: VecDeque<(Ticket, SavedRequest)>,
 }
 
 impl Calls {
@@ -117,7 +122,24 @@ impl Calls {
     }
 
     pub fn acknowledge(&mut self) {
-        self.acknowledged = self.settled;
+        self.acknowledged = self.acknowledged.max(self.seen());
+    }
+
+    /// The program has had every outcome up to here.
+    fn seen(&self) -> u64 {
+        let first = (self.unseen.iter()).find(|(_, call)| call.sequence > 0);
+        first.map_or(self.settled, |(_, call)| call.sequence - 1)
+    }
+
+    /// It has no effect unless the program acknowledges by hand.
+    #[cfg(feature = "net")]
+    pub fn withhold_outcomes(&mut self, withholds: bool) {
+        self.withholds = withholds && self.manual_acknowledge;
+    }
+
+    #[cfg(feature = "net")]
+    pub fn handed_over(&mut self, is_handed_over: impl Fn(Ticket) -> bool) {
+        self.unseen.retain(|(ticket, _)| !is_handed_over(*ticket));
     }
 
     pub fn push(&mut self, ticket: Ticket, label: u64, work: Work) {
@@ -132,7 +154,7 @@ impl Calls {
             owner_unknown: false,
             may_have_run: false,
             saved: Cell::new(false),
-            saved_since: None,
+            saved_since: Cell::new(None),
             id_taken: false,
             intent: Intent::Run,
             work,
@@ -216,14 +238,21 @@ impl Calls {
         self.pending.iter_mut().for_each(Pending::cancel);
     }
 
-    pub fn save(&self, history: Option<HistoryMark>) -> Saved {
+    /// `now` may be earlier than the true time, which only makes a call doubtful sooner.
+    pub fn save(&self, now: Moment, history: Option<HistoryMark>) -> Saved {
+        for call in self.pending.iter().filter(|call| call.sequence.is_some()) {
+            call.saved_since.update(|since| since.or(Some(now)));
+        }
+        let unseen = self.unseen.iter().map(|(_, call)| call.clone());
+        let mut requests = Vec::from_iter(unseen.chain(self.pending.iter().map(Pending::save)));
+        requests.sort_by_key(|call| call.sequence == 0);
         let (world, stream) = self.stream.unwrap_or((WorldId([0; 16]), NO_STREAM));
         Saved {
             world,
             stream,
-            settled: self.settled,
+            settled: self.seen(),
             history,
-            requests: self.pending.iter().map(Pending::save).collect(),
+            requests,
         }
     }
 
@@ -358,18 +387,11 @@ impl Calls {
         Ok(Some(self.finish(call, Some(outcome))))
     }
 
-    /// A connection has failed or ended. Saving has no clock, so saves are timed from here.
-    pub fn disconnected(&mut self, now: Moment) {
-        let numbered = (self.pending.iter_mut()).filter(|call| call.sequence.is_some());
-        for call in numbered.filter(|call| call.saved.get()) {
-            call.saved_since.get_or_insert(now);
-        }
-    }
-
     /// Once the stream is gone: the next request that may have run on it.
     pub fn next_in_doubt(&mut self, now: Moment) -> Option<Finished> {
         let call = self.pending.pop_front_if(|call| {
-            call.may_have_run || (call.saved_since).is_some_and(|at| now.since(at) > SAVE_AGE_MAX)
+            call.may_have_run
+                || (call.saved_since.get()).is_some_and(|at| now.since(at) > SAVE_AGE_MAX)
         })?;
         Some(self.finish(call, None))
     }
@@ -378,16 +400,25 @@ impl Calls {
     pub fn lose_stream(&mut self) {
         let mut pending = std::mem::take(&mut self.pending);
         for call in &mut pending {
-            (call.sequence, call.saved_since) = (None, None);
+            (call.sequence, call.saved_since) = (None, Cell::new(None));
+        }
+        let mut unseen = std::mem::take(&mut self.unseen);
+        for (_, call) in &mut unseen {
+            (call.sequence, call.intent) = (0, Intent::ReportUnknown);
         }
         *self = Calls {
             pending,
+            unseen,
+            withholds: self.withholds,
             identity: self.identity,
             ..Calls::new(None, self.manual_acknowledge)
         };
     }
 
-    fn finish(&self, call: Pending, outcome: Option<Outcome>) -> Finished {
+    fn finish(&mut self, call: Pending, outcome: Option<Outcome>) -> Finished {
+        if self.withholds {
+            self.unseen.push_back((call.ticket, call.save()));
+        }
         let mut finished = Finished {
             ticket: call.ticket,
             label: call.label,
@@ -457,7 +488,7 @@ impl Pending {
             owner_unknown: false,
             may_have_run: sequence.is_some(),
             saved: Cell::new(true),
-            saved_since: None,
+            saved_since: Cell::new(None),
             id_taken: false,
             intent: match (sequence, saved.intent) {
                 (None, Intent::Run) => Intent::ReportUnknown,

@@ -68,7 +68,7 @@ pub(super) struct Session {
     wish: Option<Wish>,
     must_disconnect: bool,
     listening: bool,
-    heard_at: Moment,
+    pub heard_at: Moment,
     /// How long after `heard_at` the node is given up.
     patience: Duration,
     /// When to connect, or to send a heartbeat.
@@ -176,6 +176,12 @@ impl Client {
         if !matches!(self.session.phase, Phase::Opening | Phase::Closing) {
             self.session.heard_at = now;
         }
+    }
+
+    /// The program is about to use the client. After a long pause this tells a new save from an old
+    /// one, whose calls another process may have run.
+    pub fn note_time(&mut self, now: Moment) {
+        self.rest.used_at = now;
     }
 
     /// While the driver is not reading, the node's silence is not held against it.
@@ -357,7 +363,6 @@ impl Client {
         (self.session.held_over, self.session.pause, self.rest.block) = (None, None, None);
         (self.rest.parts, self.rest.link_patience) = Default::default();
         self.rest.queries.disconnected();
-        self.rest.calls.disconnected(now);
 
         let node = self.node();
         match self.recover(now, &reason, handler) {

@@ -26,7 +26,7 @@ use worldkeep_protocol::{
 };
 use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX};
 use worldkeep_schema::{
-    Call, Codec, Identity, Offset, RequestId, Schema, StreamId, Value, WorldId,
+    Call, Codec, Identity, Moment, Offset, RequestId, Schema, StreamId, Value, WorldId,
 };
 
 /// Takes a client's events. It may read the cache and make requests.
@@ -59,6 +59,7 @@ struct Rest {
     /// Why the client last stopped.
     reason: Reason,
     last_ticket: u64,
+    used_at: Moment,
     changes: Changes,
     nodes: Arc<[String]>,
     token: String,
@@ -93,6 +94,7 @@ impl Client {
         let calls = Calls::new(config.saved, config.manual_acknowledge);
         let rest = Rest {
             last_ticket: calls.len() as u64,
+            used_at: Moment(0),
             calls,
             queries: Queries::default(),
             questions: Questions::default(),
@@ -370,7 +372,13 @@ impl Client {
     /// What [`Config::saved`] needs to settle the pending calls in another process. It is never
     /// `None`. A call that has no [`Client::request_id`] yet finishes there as unknown.
     pub fn save(&self) -> Option<Saved> {
-        Some(self.rest.calls.save(self.history_mark()))
+        let now = self.rest.used_at.max(self.session.heard_at);
+        Some(self.rest.calls.save(now, self.history_mark()))
+    }
+
+    #[cfg(feature = "net")]
+    pub(crate) fn calls_mut(&mut self) -> &mut Calls {
+        &mut self.rest.calls
     }
 
     fn history_mark(&self) -> Option<HistoryMark> {

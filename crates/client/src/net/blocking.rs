@@ -30,7 +30,7 @@ pub struct Connection {
     pool: Pool,
     id: ClientId,
     timeout: Duration,
-    listener: Listener,
+    listener: Option<Listener>,
     /// Why the client is offline, if it is.
     last_failure: Option<String>,
     held: HeldEvents,
@@ -62,7 +62,7 @@ impl Connection {
             id: pool.add(client, options)?,
             pool,
             timeout,
-            listener: Box::new(|_, _| {}),
+            listener: None,
             last_failure: None,
             held: HeldEvents::default(),
             finished: BTreeMap::new(),
@@ -75,7 +75,7 @@ impl Connection {
 
     /// Sees every event as it happens, even while a request waits.
     pub fn on_event(&mut self, listener: impl FnMut(&mut Client, &Event<'_>) + Send + 'static) {
-        self.listener = Box::new(listener);
+        self.listener = Some(Box::new(listener));
     }
 
     pub fn client(&self) -> &Client {
@@ -185,6 +185,9 @@ impl Connection {
     pub fn wait(&mut self, ticket: Ticket) -> Result<Finished, Error> {
         if let Some(finished) = self.finished.remove(&ticket) {
             self.held.withdraw(ticket);
+            self.client_mut()
+                .calls_mut()
+                .handed_over(|call| call == ticket);
             return Ok(finished);
         }
         if !self.client().is_pending(ticket) {
@@ -195,6 +198,9 @@ impl Connection {
             _ => None,
         });
         self.finished.remove(&ticket);
+        self.client_mut()
+            .calls_mut()
+            .handed_over(|call| call == ticket);
         finished
     }
 
@@ -230,11 +236,16 @@ impl Connection {
     ) -> Result<(), Error> {
         let left = self.time_left(started)?;
         let mut held = std::mem::take(&mut self.held);
+        let is_unwatched = self.listener.is_none();
+        self.client_mut()
+            .calls_mut()
+            .withhold_outcomes(is_unwatched);
         let polled = self.poll_pool(left, |_, event| {
             if !take(&event) {
                 held.push(event);
             }
         });
+        self.client_mut().calls_mut().withhold_outcomes(false);
         self.held = held;
         polled
     }
@@ -336,7 +347,9 @@ impl Connection {
                     }
                     _ => {}
                 }
-                listener(client, &event);
+                if let Some(listener) = listener {
+                    listener(client, &event);
+                }
                 handler(client, event);
             },
         ))

@@ -91,6 +91,7 @@ impl HeldEvents {
     /// Hands the oldest over, unless it was withdrawn. There must be one.
     pub fn deliver(&mut self, client: &mut Client, handler: &mut impl crate::Handler) {
         let Some((held, bytes)) = self.events.pop_front() else {
+            client.calls_mut().handed_over(|_| true);
             return handler(client, Event::Missed(std::mem::take(&mut self.missed)));
         };
         self.bytes -= bytes;
@@ -110,7 +111,12 @@ impl HeldEvents {
                 bytes,
             }),
             Held::Finished(ref finished) => match self.finished.remove(&finished.ticket) {
-                true => Event::Finished(finished),
+                true => {
+                    client
+                        .calls_mut()
+                        .handed_over(|call| call == finished.ticket);
+                    Event::Finished(finished)
+                }
                 false => return,
             },
             Held::QueryRefused(ticket, ref error) => Event::QueryRefused { ticket, error },

@@ -151,7 +151,11 @@ impl Pool {
 
     /// What is asked of the client goes out at the next [`Pool::poll`] or [`Pool::flush`].
     pub fn client_mut(&mut self, id: ClientId) -> &mut Client {
-        &mut self.touch(id).client
+        self.read_clock();
+        let now = self.shared.now;
+        let client = &mut self.touch(id).client;
+        client.note_time(now);
+        client
     }
 
     /// Whether the client's calls go by datagram now, and not by its WebSocket.

@@ -300,3 +300,25 @@ fn a_guests_renewal_does_not_replace_a_token_that_was_set_meanwhile() {
     harness.receive(Frame::from(0).message(message));
     assert_eq!(harness.client.token(), "an account's");
 }
+
+#[test]
+fn a_save_is_as_old_as_its_making_however_long_the_process_was_frozen() {
+    for saves_first in [true, false] {
+        let mut harness = paying();
+        let save = |harness: &mut Harness, now: bool| {
+            harness.client.note_time(harness.now);
+            now.then(|| harness.client.save())
+        };
+        save(&mut harness, saves_first);
+        harness.now = harness.now + Duration::from_hours(2);
+        save(&mut harness, !saves_first);
+        harness.cut();
+        harness.greet();
+        close_with(&mut harness, CloseReason::StreamGone);
+        let mut greeting = epoch(1);
+        greeting.stream = 2;
+        greeting.meet(&mut harness);
+        assert_eq!(actions(&mut harness).is_empty(), saves_first);
+        assert_eq!(harness.seen.finished.len(), usize::from(saves_first));
+    }
+}

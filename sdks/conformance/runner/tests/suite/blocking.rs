@@ -114,3 +114,33 @@ fn what_comes_while_a_request_waits_is_kept() {
     assert_eq!((inserted, finished), (vec![1, 2, 3], vec![tickets[1]]));
     wait_once(&mut world, tickets[1]);
 }
+
+#[test]
+fn an_outcome_that_waits_for_a_poll_is_still_saved_and_is_not_acknowledged() {
+    let (cluster, mut world) = published();
+    let open = |id| Open {
+        id,
+        gold: 0,
+        zone: 0,
+    };
+    world.client_mut().call_labelled(&open(1), 9).unwrap();
+    world.call(&open(2)).unwrap();
+    let mut config = Config::new(cluster.urls()).token(cluster.admin_token());
+    (config.saved, config.manual_acknowledge) = (world.client().save(), true);
+    world.client_mut().acknowledge();
+    world.close().unwrap();
+
+    let mut next = Connection::connect_with(config, SocketOptions::default(), PATIENCE).unwrap();
+    next.call(&open(3)).unwrap();
+    assert_eq!(next.client().save().unwrap().requests.len(), 1);
+    let mut finished = Vec::new();
+    let polled = next.poll(Duration::ZERO, |_, event| {
+        if let Event::Finished(call) = event {
+            finished.push((call.label, call.result::<Open>().is_ok()));
+        }
+    });
+    polled.unwrap();
+    assert_eq!(finished, [(9, true)]);
+    let saved = next.client().save().unwrap();
+    assert_eq!((saved.settled, saved.requests.len()), (4, 0));
+}
