@@ -1,6 +1,7 @@
 //! Makes one call under a request ID that is known before it is sent, so that a lost answer can
 //! be asked for again.
 
+use std::io::{self, Write};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ use crate::terminal::{printable_line, progress};
 
 /// The exit status of a command whose request may have run.
 const OUTCOME_UNKNOWN: i32 = 3;
+/// The exit status of a call that committed, but whose answer could not be written.
+const COMMITTED_UNWRITTEN: i32 = 4;
 /// Longer than a node waits for the primary.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// After this the ID is shown, since an impatient user may end the command.
@@ -77,4 +80,19 @@ fn leaves_doubt(error: &ApiError, is_repeat: bool) -> bool {
 pub fn exit_in_doubt(message: &str) -> ! {
     progress(&format!("error: {}", printable_line(message)));
     std::process::exit(OUTCOME_UNKNOWN)
+}
+
+/// Unlike `show!` it never exits with 1, which would say that the call changed nothing.
+pub fn show(json: &Value) -> io::Result<()> {
+    match writeln!(io::stdout(), "{}", printable_line(&json.to_string())) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        written => written,
+    }
+}
+
+pub fn exit_unwritten(error: &io::Error) -> ! {
+    progress(&format!(
+        "error: the call committed, but its answer cannot be written: {error}"
+    ));
+    std::process::exit(COMMITTED_UNWRITTEN)
 }

@@ -107,12 +107,13 @@ impl Call {
         let arguments = parse_json(&self.arguments)?;
         let answer = call::settle(self.asker.fleet()?, self.request_id, &self.name, &arguments)?;
         let committed = answer["outcome"] == "committed";
+        let mut written = Ok(());
         if self.asker.json {
-            show!("{}", printable_line(&answer.to_string()));
+            written = call::show(&answer);
         } else if committed {
             progress(&format!("committed at offset {}", answer["offset"]));
             match answer.get("value") {
-                Some(value) => show!("{}", printable_line(&value.to_string())),
+                Some(value) => written = call::show(value),
                 None => progress("its value cannot be shown, since the call's types have changed"),
             }
         }
@@ -122,6 +123,9 @@ impl Call {
         }
         if !committed {
             bail!(printable_line(message));
+        }
+        if let Err(error) = written {
+            call::exit_unwritten(&error);
         }
         Ok(())
     }

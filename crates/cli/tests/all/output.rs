@@ -103,3 +103,25 @@ fn following_the_log_fails_when_its_token_expires() {
     let status = eventually("the command to end", || follow.0.try_wait().unwrap());
     assert_eq!(status.code(), Some(1));
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_full_disk_does_not_make_a_committed_call_look_failed() {
+    let world = World::start(options());
+    let code = |arguments| {
+        let full = std::fs::File::options()
+            .write(true)
+            .open("/dev/full")
+            .unwrap();
+        world
+            .command(arguments)
+            .stdout(full)
+            .output()
+            .unwrap()
+            .status
+            .code()
+    };
+    assert_eq!(code(&["call", "buy", r#"["stall"]"#]), Some(4));
+    assert_eq!(code(&["call", "buy", r#"["stall"]"#, "--json"]), Some(4));
+    assert_eq!(code(&["call", "buy", r#"[""]"#, "--json"]), Some(1));
+}

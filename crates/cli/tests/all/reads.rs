@@ -82,3 +82,12 @@ fn a_key_that_is_given_twice_is_refused() {
     fails(&mut world.command(&["call", "buy", twice]), "given twice");
     fails(&mut world.command(&["query", TILLS, twice]), "given twice");
 }
+
+#[test]
+fn a_number_is_not_rounded_into_the_range_of_an_integer() {
+    let world = World::start(options());
+    let text = "SELECT * FROM till WHERE sales > :least";
+    world.run(&["query", text, r#"{"least": -9223372036854775808}"#]);
+    let below = ["query", text, r#"{"least": -9223372036854775809}"#];
+    fails(&mut world.command(&below), "out of range");
+}

@@ -132,6 +132,13 @@ fn parameter(json: &JsonValue) -> Result<Value, String> {
         JsonValue::String(_) => (Type::String, json),
         JsonValue::Number(number) if number.is_u64() => (Type::U64, json),
         JsonValue::Number(number) if number.is_i64() => (Type::I64, json),
+        // The whole numbers just below the least `i64` round to it, and would match its rows.
+        JsonValue::Number(number) if number.as_f64() == Some(i64::MIN as f64) => {
+            return Err(format!(
+                "it is out of range, or would be rounded to {}",
+                i64::MIN
+            ));
+        }
         JsonValue::Number(_) => (Type::F64, json),
         JsonValue::Array(items) => {
             return (items.iter().map(parameter).collect::<Result<_, _>>()).map(Value::List);
