@@ -137,6 +137,52 @@ fn votes_given_to_another_run_do_not_count() {
     assert_eq!(cluster.referee.terms_led(), terms_led);
 }
 
+/// These votes have the right term and incarnations, so the nonce is the only guard.
+#[test]
+fn a_vote_counts_only_with_the_candidates_nonce() {
+    let mut cluster = idle_cluster(3);
+    let candidate = cluster.roles()[1];
+    let votes = cluster.record(|cluster| {
+        make_candidate(cluster, candidate);
+        cluster.deafen(candidate);
+        cluster.run(ms(10));
+    });
+    // A vote ends with its nonce, and one byte that says whether it is granted.
+    let mut altered = votes.clone();
+    for (_, _, message) in &mut altered {
+        let mut bytes = message.to_vec();
+        let in_nonce = bytes.len() - 3;
+        bytes[in_nonce] ^= 1;
+        *message = bytes.into();
+    }
+    for (sent, role) in [(altered, Role::Candidate), (votes, Role::Primary)] {
+        cluster.replay(&sent, candidate);
+        cluster.run(ms(5));
+        assert_eq!(cluster.status(candidate).role, role);
+    }
+}
+
+/// These heartbeats are for the voter's present incarnation, so the challenge is the only guard.
+#[test]
+fn a_heartbeat_from_before_a_voter_had_recovered_does_not_make_it_serve() {
+    let mut cluster = idle_cluster(5);
+    let [primary, standby, _] = cluster.roles();
+    cluster.kill(standby);
+    cluster.network.delay = ms(20);
+    let heartbeats = cluster.record(|cluster| {
+        cluster.start(standby);
+        cluster.run_until(ms(2_000), "recovery", |cluster| {
+            cluster.status(standby).role == Role::Standby
+        });
+    });
+    cluster.isolate(primary);
+    cluster.replay(&heartbeats, standby);
+    cluster.run(ms(20));
+    assert!(!cluster.is_serving(standby));
+    cluster.network.cuts.clear();
+    cluster.settle();
+}
+
 #[test]
 fn an_old_heartbeat_does_not_make_a_restarted_voter_serve() {
     let mut cluster = idle_cluster(5);

@@ -102,6 +102,48 @@ fn a_backup_of_the_erased_history_is_not_told_that_it_has_caught_up() {
     }
 }
 
+/// The voters' first answers name positions that the new history will not reach. With the small
+/// tuning the edge also has an image of the erased history.
+#[test]
+fn a_backup_that_began_before_a_rollback_does_not_wait_for_ever() {
+    const TOKEN: u64 = u64::MAX;
+    for (seed, tuning) in (0..8).zip([Tuning::default(), tiny()].into_iter().cycle()) {
+        let mut cluster = Cluster::new(seed, tuning, 0);
+        let put_back = snapshot_all(&mut cluster);
+        for _ in 0..3 {
+            cluster.settle();
+            restart_voters(&mut cluster, |_| {});
+        }
+        cluster.settle();
+        cluster.run_loaded(ms(1_000));
+        let delay = std::mem::replace(&mut cluster.network.delay, ms(10));
+        cluster.start(FIRST_EDGE);
+        cluster.process(FIRST_EDGE).replica.catch_up(TOKEN);
+        cluster.run_until(ms(1_000), "an image", |cluster| {
+            cluster.status(FIRST_EDGE).counters.restores == 1
+        });
+        cluster.run(ms(5));
+        cluster.isolate(FIRST_EDGE);
+        cluster.run(ms(15));
+        assert!(!cluster.replies.contains_key(&TOKEN));
+
+        cluster.network.delay = delay;
+        restart_voters(&mut cluster, put_back);
+        cluster.machine(FIRST_EDGE).may_stop = true;
+        cluster.round_trip(1);
+        let durable = cluster.status(1).durable;
+        cluster.network.cuts.clear();
+        cluster.run_until(ms(20_000), "an end to the wait", |cluster| {
+            !cluster.is_up(FIRST_EDGE) || cluster.replies.contains_key(&TOKEN)
+        });
+        if cluster.is_up(FIRST_EDGE) {
+            let status = cluster.status(FIRST_EDGE);
+            assert_eq!(status.log_end.term, cluster.status(1).log_end.term);
+            assert!(status.released >= durable);
+        }
+    }
+}
+
 /// Returns a cluster that was rolled back, and voter 3's disk from a later term of the erased history.
 fn with_erased_disk(seed: u64) -> (Cluster, MemoryDisk) {
     let mut cluster = Cluster::new(seed, tiny(), 0);
