@@ -342,6 +342,9 @@ impl Edge {
             }
         }
         if let Some((token, survey)) = &mut self.catching_up {
+            if survey.is_outdated() {
+                *survey = Survey::new(cx, self.release.boundary());
+            }
             let reached = self.release.released().map(|_| self.release.boundary());
             if survey
                 .confirmed_bound()
@@ -378,6 +381,10 @@ impl Edge {
             cx.send(download.source(), Message::Leave);
             self.upstream.search_afresh();
             self.seeking_oldest = None;
+            // The image may be of another history than the survey, and the caller judges that.
+            if let Some((token, _)) = self.catching_up {
+                self.catch_up(cx, token);
+            }
             self.bootstrap = None;
         } else if download.has_failed(cx) {
             self.bootstrap = None;

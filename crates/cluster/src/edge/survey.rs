@@ -19,7 +19,10 @@ pub(super) struct Survey {
     known: Position,
     next_ask: Moment,
     first_answer_at: Option<Moment>,
+    /// Each voter's first.
     answers: BTreeMap<VoterId, Extent>,
+    /// A voter's log has since ended before its first answer, as after a rollback.
+    is_outdated: bool,
 }
 
 impl Survey {
@@ -30,14 +33,14 @@ impl Survey {
             next_ask: cx.now,
             first_answer_at: None,
             answers: BTreeMap::new(),
+            is_outdated: false,
         }
     }
 
-    /// Asks the voters that have not answered, now and then.
+    /// Asks the voters now and then, also those that have answered.
     pub fn ask(&mut self, cx: &mut Context, roster: &Roster) {
         if cx.tick(&mut self.next_ask, cx.tuning.election_timeout) {
-            let voters = Seat::all().filter_map(|seat| roster.voter(seat));
-            for voter in voters.filter(|voter| !self.answers.contains_key(voter)) {
+            for voter in Seat::all().filter_map(|seat| roster.voter(seat)) {
                 cx.send(voter, Message::AskExtent { nonce: self.nonce });
             }
         }
@@ -46,8 +49,13 @@ impl Survey {
     pub fn answered(&mut self, cx: &Context, voter: VoterId, extent: Extent) {
         if extent.nonce == self.nonce {
             self.first_answer_at.get_or_insert(cx.now);
-            self.answers.entry(voter).or_insert(extent);
+            let first = self.answers.entry(voter).or_insert(extent);
+            self.is_outdated |= extent.end.0 < first.end.0;
         }
+    }
+
+    pub fn is_outdated(&self) -> bool {
+        self.is_outdated
     }
 
     /// A position at or after every entry that was durable when the survey began.
