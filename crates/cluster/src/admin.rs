@@ -125,6 +125,9 @@ pub struct Counters {
     /// Messages that were malformed, or came from another world or a removed voter.
     pub messages_refused: u64,
     pub syncs: u64,
+    /// The time for which a sync was under way, and the syncs that took 10 ms or more.
+    pub sync_time: Duration,
+    pub slow_syncs: u64,
     /// Elections in which this voter stood, pre-votes not counted.
     pub elections: u64,
     pub checkpoints: u64,

@@ -38,6 +38,12 @@ impl Seat {
     pub fn others(self) -> impl Iterator<Item = Seat> {
         Seat::all().filter(move |seat| *seat != self)
     }
+
+    /// The seat that is neither this one nor `other`.
+    pub fn third(self, other: Seat) -> Seat {
+        let third = self.others().find(|seat| *seat != other);
+        third.expect("there are three seats")
+    }
 }
 
 impl From<Member> for Holder {

@@ -95,6 +95,11 @@ pub(crate) enum Message {
     Ping(TimeQuestion),
     Pong(TimeQuestion),
 
+    /// Between running voters. A ping may be padded, and both wait in line with the entries.
+    BulkPing(u64),
+    BulkPong(u64),
+    Checkup(Checkup),
+
     Claim(Claim),
     /// Asks a voter for the checksums of its state at these places.
     AskChecksums(Vec<Place>),
@@ -192,6 +197,29 @@ pub(crate) struct Health {
     pub fit: bool,
     pub disk_low: bool,
     pub disk_stalled: bool,
+}
+
+/// What a running voter has measured of itself.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) struct Checkup {
+    pub sync_micros: u32,
+    /// How long a commit would take if it were the primary.
+    pub commit_micros: Option<u32>,
+    /// Whether a queue on its links adds to that.
+    pub is_queued: bool,
+    /// Whether its link to the third voter has just carried several times the log's rate.
+    pub has_wide_link: bool,
+    /// The least for which it would take over.
+    pub asks: Gain,
+}
+
+/// How much quicker commits would be under another primary.
+#[derive(Clone, Copy, Debug, Codec, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) enum Gain {
+    None,
+    Small,
+    Large,
+    Unattainable,
 }
 
 /// Comes back with the answer, which shows the asker how old that can be.
@@ -359,6 +387,8 @@ impl Message {
                 message: Raft::Append { .. } | Raft::Commit(_) | Raft::Synced { .. },
                 ..
             }
+            | Message::BulkPing(_)
+            | Message::BulkPong(_)
             | Message::Copied(_)
             | Message::Inputs(_)
             | Message::Chunk { .. }

@@ -8,6 +8,7 @@ use raft::StateRole;
 use worldkeep_log::{Entry, Position};
 use worldkeep_schema::{DecodeError, Moment};
 
+use super::commit_times::CommitTimes;
 use super::election::ElectionTimer;
 use super::library::Library;
 use super::outbox::Outbox;
@@ -281,6 +282,9 @@ impl Consensus {
             deposed.stop_leading(cx);
             self.contact = None;
             self.timer.restart(cx);
+            if deposed.is_in_haste() {
+                self.timer.hold_back(cx);
+            }
         }
         if is_primary && self.primary.is_none() {
             self.primary = Some(Primary::new(cx, store, self.seat));
@@ -290,14 +294,14 @@ impl Consensus {
     }
 
     /// Acts on the time and on what the disk has synced. `checkpoint` is for standbys far behind.
-    pub fn advance(&mut self, cx: &mut Context, store: &mut Store, checkpoint: Option<Manifest>) {
+    pub fn advance(&mut self, cx: &mut Context, store: &mut Store, checkpoint: Option<Manifest>, times: &CommitTimes) {
         if let Some(durable) = self.shortcut.durable(store) {
             self.library.learn_commit(&store.log, durable);
         }
         match &mut self.primary {
             Some(primary) if primary.is_spent(cx) => self.library.step_down(cx, store),
             Some(primary) => {
-                primary.hand_over_if_unfit(cx, store, &self.library);
+                primary.hand_over_if_unfit(cx, store, &self.library, times);
                 primary.append_proposals(cx, store, &mut self.library);
                 self.seat
                     .others()

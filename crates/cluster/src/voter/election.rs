@@ -13,6 +13,8 @@ use crate::roster::Seat;
 pub(super) struct ElectionTimer {
     seat: Seat,
     deadline: Moment,
+    /// A primary that gave up because it was slow may have the longest log, and would win again.
+    held_back_until: Moment,
     /// The primary that was last heard, and until when requests to replace it are ignored.
     primary: Option<Seat>,
     lease_until: Moment,
@@ -31,6 +33,7 @@ impl ElectionTimer {
         let mut timer = Self {
             seat,
             deadline: cx.now,
+            held_back_until: cx.now,
             primary: None,
             lease_until: cx.now,
             attempts: 0,
@@ -44,6 +47,10 @@ impl ElectionTimer {
 
     pub fn restart(&mut self, cx: &mut Context) {
         self.deadline = cx.now + cx.tuning.election_timeout + cx.jitter(cx.tuning.election_timeout);
+    }
+
+    pub fn hold_back(&mut self, cx: &Context) {
+        self.held_back_until = cx.now + cx.tuning.patience();
     }
 
     /// 0 for the standby that stands first when `primary` fails, and 1 for the other.
@@ -128,6 +135,6 @@ impl ElectionTimer {
             self.deadline = self.deadline.max(cx.now + allowance);
         }
         let retry = cx.tuning.heartbeat + cx.jitter(cx.tuning.heartbeat);
-        !store.is_stalled(cx) && cx.tick(&mut self.deadline, retry)
+        !store.is_stalled(cx) && cx.is_due(self.held_back_until) && cx.tick(&mut self.deadline, retry)
     }
 }

@@ -1,7 +1,7 @@
 //! Hands a voter's messages to the part that they are for, and keeps out voters without a seat.
 
 use bytes::Bytes;
-use worldkeep_schema::{DecodeError, WorldId};
+use worldkeep_schema::{DecodeError, Moment, WorldId};
 
 use super::recovery::successors;
 use super::store::{Ban, Lineage};
@@ -82,7 +82,19 @@ impl Voter {
             return Ok(());
         }
         self.clocks.heard(cx, from);
+        let seat = self.store.roster().and_then(|roster| roster.seat(from));
         match (message, &mut self.phase) {
+            (Message::BulkPing(sent_at), _) => cx.send(from, Message::BulkPong(sent_at)),
+            (Message::BulkPong(sent_at), _) => {
+                if let Some(seat) = seat {
+                    (self.commit_times).hear_pong(cx, &self.store, seat, Moment(sent_at));
+                }
+            }
+            (Message::Checkup(checkup), _) => {
+                if let Some(seat) = seat {
+                    self.commit_times.hear_checkup(cx, seat, checkup);
+                }
+            }
             (Message::AskChecksums(places), _) => {
                 self.release.checksums.answer(cx, from.into(), places)
             }

@@ -5,6 +5,7 @@ mod chunks;
 mod claim;
 mod clocks;
 mod commands;
+mod commit_times;
 mod consensus;
 mod disk;
 mod edges;
@@ -14,6 +15,7 @@ mod loss;
 mod messages;
 mod other_history;
 mod outbox;
+mod placement;
 mod primary;
 mod purge;
 mod recovery;
@@ -23,6 +25,7 @@ mod shortcut;
 mod store;
 mod stranded;
 mod supply;
+mod sync_gap;
 mod translate;
 
 use std::collections::BTreeMap;
@@ -44,7 +47,9 @@ use claim::Claims;
 pub use clocks::CLOCK_ERROR_MAX;
 use clocks::Clocks;
 use commands::Pending;
+use commit_times::CommitTimes;
 use consensus::{Consensus, Contact};
+use placement::Placement;
 use primary::Primary;
 use purge::Purges;
 use recovery::Recovery;
@@ -74,6 +79,8 @@ pub(crate) struct Voter {
 
     contacts: Contacts,
     clocks: Clocks,
+    commit_times: CommitTimes,
+    placement: Placement,
     denials: other_history::Denials,
     started_at: Moment,
     heard_at: BTreeMap<VoterId, Moment>,
@@ -144,6 +151,8 @@ impl Voter {
             next_space_check: cx.now,
             contacts,
             clocks: Clocks::default(),
+            commit_times: CommitTimes::default(),
+            placement: Placement::default(),
             denials: BTreeMap::new(),
             started_at: cx.now,
             heard_at: BTreeMap::new(),
@@ -239,6 +248,7 @@ impl Voter {
         }
         self.advance_command(cx);
         self.advance_claims(cx);
+        self.place_primary(cx);
         self.agree(cx);
         self.store.flush(cx);
         self.release_entries(cx);
@@ -275,7 +285,8 @@ impl Voter {
                 disk_low,
                 disk_stalled,
             });
-            consensus.advance(cx, &mut self.store, self.checkpoints.manifest(cx));
+            let checkpoint = self.checkpoints.manifest(cx);
+            consensus.advance(cx, &mut self.store, checkpoint, &self.commit_times);
         }
     }
 

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use worldkeep_log::Position;
 use worldkeep_schema::Moment;
 
+use super::commit_times::CommitTimes;
 use super::library::Library;
 use super::seat_change::SeatChange;
 use super::store::Store;
@@ -42,6 +43,8 @@ enum Duty {
         to: Seat,
         until: Moment,
         next_ask: Moment,
+        /// From then on the successor is called though it lacks entries that are not durable.
+        level_by: Option<Moment>,
     },
 }
 
@@ -172,7 +175,7 @@ impl Primary {
         }
         let may_append = store.is_all_synced() && self.packer.is_between_proposals();
         self.seat_change.advance(cx, store, library, may_append);
-        if !store.is_all_synced() {
+        if !store.is_all_synced() || !store.is_sync_due(cx) {
             return;
         }
         while self.in_flight_bytes < cx.tuning.window_bytes
@@ -200,12 +203,26 @@ impl Primary {
                 to,
                 until: cx.now + cx.tuning.patience(),
                 next_ask: cx.now,
+                level_by: None,
             };
         }
     }
 
+    /// For a primary whose links may take long to bring the successor level. The calls in the
+    /// entries that are dropped are sent again.
+    pub fn hand_over_at_once(&mut self, cx: &mut Context, to: Seat) {
+        self.hand_over(cx, to);
+        if let Duty::HandingOver { level_by, .. } = &mut self.duty {
+            *level_by = Some(cx.now + 2 * cx.tuning.heartbeat);
+        }
+    }
+
+    pub fn is_in_haste(&self) -> bool {
+        matches!(self.duty, Duty::HandingOver { level_by: Some(_), .. })
+    }
+
     /// No commit can do without this disk, so when it is stuck or full, the other two take over.
-    pub fn hand_over_if_unfit(&mut self, cx: &mut Context, store: &Store, library: &Library) {
+    pub fn hand_over_if_unfit(&mut self, cx: &mut Context, store: &Store, library: &Library, times: &CommitTimes) {
         let is_stalled = match self.duty {
             Duty::Leading => store.is_stalled(cx),
             // Where all disks are this slow, nobody would ever get to lead.
@@ -214,19 +231,23 @@ impl Primary {
             }
             Duty::HandingOver { .. } => return,
         };
-        if !(is_stalled || store.disk_low) || self.active(cx).count() < VOTERS - 1 {
+        if !(is_stalled || store.disk_low) {
             return;
         }
+        let hears_both = self.active(cx).count() == VOTERS - 1;
         // A standby may be behind, or have stopped serving, because of this very disk. So a hung
         // one waits for no standby to be fit, and a full one only for its successor.
         let successor = if is_stalled {
-            let working = self.active(cx).filter(|(_, health)| !health.disk_stalled);
+            // It may reach the standby that this voter does not.
+            let has_standby = |seat| times.of(cx, seat).is_some_and(|time| time < cx.tuning.patience());
+            let working = (self.active(cx))
+                .filter(|(seat, health)| !health.disk_stalled && (hears_both || has_standby(*seat)));
             let best = working.max_by_key(|(seat, health)| (health.fit, library.matched(*seat)));
             best.map(|(seat, _)| seat)
         } else {
             let has_room = |(_, health): (Seat, Health)| !health.disk_low && !health.disk_stalled;
             self.best_successor(cx, library)
-                .filter(|_| self.is_leading() && self.active(cx).all(has_room))
+                .filter(|_| self.is_leading() && hears_both && self.active(cx).all(has_room))
         };
         if let Some(successor) = successor {
             tracing::warn!(
@@ -244,10 +265,10 @@ impl Primary {
         store: &Store,
         library: &Library,
     ) -> Option<Seat> {
-        let Duty::HandingOver { to, next_ask, .. } = &mut self.duty else {
+        let Duty::HandingOver { to, next_ask, level_by, .. } = &mut self.duty else {
             return None;
         };
-        let is_ready = library.matched(*to) == store.log.end().index;
+        let is_ready = library.matched(*to) == store.log.end().index || level_by.is_some_and(|by| cx.is_due(by));
         (is_ready && cx.tick(next_ask, cx.tuning.heartbeat)).then_some(*to)
     }
 

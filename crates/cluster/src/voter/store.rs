@@ -10,6 +10,7 @@ use worldkeep_log::{Entry, Job, Position, Recovered};
 use worldkeep_schema::{Codec, Moment, Reader, WorldId};
 
 use super::stranded::Stranded;
+use super::sync_gap::SyncGap;
 use crate::context::Context;
 use crate::incarnation::Incarnations;
 use crate::log::Log;
@@ -17,6 +18,9 @@ use crate::roster::{Roster, Seat};
 use crate::{ConfigError, VoterId};
 
 const FORMAT: u8 = 2;
+/// A sync tells of the disk's speed for this long after it has ended.
+const SYNC_AGE_MAX: Duration = Duration::from_millis(250);
+const SLOW_SYNC: Duration = Duration::from_millis(10);
 
 /// A vote for nobody, which cannot be given again.
 pub(super) const VOTE_SPENT: u64 = u64::MAX;
@@ -102,6 +106,9 @@ pub(super) struct Store {
     syncs: VecDeque<Sync>,
     synced_index: u64,
     last_sync_took: Duration,
+    last_sync_ended: Option<Moment>,
+    gap: SyncGap,
+    next_sync: Moment,
 }
 
 pub(super) fn to_stored(value: &impl Codec) -> bytes::Bytes {
@@ -162,6 +169,9 @@ impl Store {
             syncs: VecDeque::new(),
             synced_index: disk.last().index,
             last_sync_took: Duration::ZERO,
+            last_sync_ended: None,
+            gap: SyncGap::default(),
+            next_sync: cx.now,
         };
         // After damage, or a crash just behind a checkpoint, the metadata can be the older.
         if let Some(checkpoint) = &disk.checkpoint {
@@ -318,9 +328,15 @@ impl Store {
         cx.disk(Job::Prune { through });
     }
 
+    /// Whether the disk's ration allows a sync now.
+    pub fn is_sync_due(&self, cx: &mut Context) -> bool {
+        cx.is_due(self.next_sync)
+    }
+
     /// Asks for a sync of all changes so far, and for the entries that readers missed.
     pub fn flush(&mut self, cx: &mut Context) {
-        if self.requested < self.latest {
+        if self.requested < self.latest && self.is_sync_due(cx) {
+            self.next_sync = cx.now + self.sync_gap(cx);
             self.requested = self.latest;
             self.syncs.push_back(Sync {
                 ticket: self.latest,
@@ -335,7 +351,17 @@ impl Store {
         self.log.fetch_missed(cx);
     }
 
-    pub fn synced(&mut self, cx: &Context, token: u64) {
+    pub fn synced(&mut self, cx: &mut Context, token: u64) {
+        // The disk does the syncs that wait for it as one, and reports them together.
+        if let Some(oldest) = self.syncs.front().filter(|sync| sync.ticket.0 <= token)
+            && let previous = self.last_sync_ended.replace(cx.now)
+            && previous != Some(cx.now)
+        {
+            let took = cx.now.since(oldest.started.max(previous.unwrap_or_default()));
+            self.gap.synced(cx.now, took);
+            cx.counters.sync_time += took;
+            cx.counters.slow_syncs += u64::from(took >= SLOW_SYNC);
+        }
         while let Some(sync) = self.syncs.pop_front_if(|sync| sync.ticket.0 <= token) {
             self.synced = sync.ticket;
             self.synced_index = self.synced_index.max(sync.index);
@@ -374,6 +400,17 @@ impl Store {
 
     pub fn last_sync_took(&self) -> Duration {
         self.last_sync_took
+    }
+
+    pub fn sync_gap(&self, cx: &Context) -> Duration {
+        self.gap.at(cx.now)
+    }
+
+    /// How long this disk keeps an entry waiting. Zero while it is idle.
+    pub fn sync_time(&self, cx: &Context) -> Duration {
+        let is_recent = cx.is_recent(self.last_sync_ended, SYNC_AGE_MAX);
+        let last = is_recent.then(|| self.last_sync_took + self.sync_gap(cx) / 2);
+        self.waited(cx).max(last.unwrap_or_default())
     }
 
     /// How long the disk has owed an answer. A read counts, since no sync need follow it.

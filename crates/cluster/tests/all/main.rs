@@ -11,6 +11,7 @@ mod harness;
 mod links;
 mod measurements;
 mod operations;
+mod placement;
 mod restarts;
 mod rollbacks;
 mod seats;

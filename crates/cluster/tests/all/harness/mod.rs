@@ -5,6 +5,7 @@ mod faults;
 mod load;
 mod network;
 mod process;
+mod ration;
 mod referee;
 
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ use worldkeep_schema::{Moment, WorldId};
 pub use app::State;
 use network::Network;
 use process::Process;
+pub use ration::Ration;
 use referee::Referee;
 
 /// A voter's id, that plus [`TWIN`] for a second machine with the same id, or an edge's number from [`FIRST_EDGE`].
@@ -77,6 +79,7 @@ pub struct Cluster {
 pub struct Machine {
     pub disk: MemoryDisk,
     pub disk_latency: Duration,
+    pub disk_ration: Option<Ration>,
     pub wall_skew_micros: i64,
     pub disk_stalled_until: Moment,
     pub app_stalled_until: Moment,

@@ -21,6 +21,8 @@ pub struct Network {
     pub delay: Duration,
     /// Limits each bulk connection.
     pub bytes_per_second: Option<u32>,
+    /// Limits each bulk connection to or from these nodes.
+    pub narrow_nodes: BTreeMap<Name, u32>,
     /// Added to every hop between these two nodes, each way.
     distances: BTreeMap<(Name, Name), Duration>,
     /// Limits, in bytes a second, what a node sends to all edges together.
@@ -71,7 +73,9 @@ impl Network {
             return Delivery::default();
         }
         let time_at = |rate: u32| Duration::from_secs(bytes as u64) / rate;
-        let transfer = match (lane, self.bytes_per_second) {
+        let narrow = [from, to].map(|end| self.narrow_nodes.get(&end).copied());
+        let rate = narrow.into_iter().chain([self.bytes_per_second]).flatten().min();
+        let transfer = match (lane, rate) {
             (Lane::Bulk, Some(rate)) => time_at(rate),
             _ => Duration::ZERO,
         };

@@ -235,7 +235,11 @@ impl Cluster {
                     .machine(name)
                     .disk_latency
                     .mul_f64(0.5 + self.rng.f64());
-                let done = (self.now + took).max(self.machine(name).disk_stalled_until);
+                let (now, machine) = (self.now, self.machine(name));
+                let syncs = jobs.iter().any(|job| matches!(job, Job::Sync { .. }));
+                let ration = machine.disk_ration.as_mut().filter(|_| syncs);
+                let start = ration.map_or(now, |ration| ration.take(now));
+                let done = (start + took).max(machine.disk_stalled_until);
                 self.schedule(done, name, Happening::DiskWork(lane, jobs));
             }
         }

@@ -1,0 +1,183 @@
+//! How long a commit would take with this voter as the primary, and with each of the others.
+//!
+//! Every running voter times its disk and its bulk connections, and tells the other two. So a standby
+//! has a figure without leading, and the primary's own is made in the same way.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use worldkeep_schema::Moment;
+
+use super::store::Store;
+use crate::VOTERS;
+use crate::context::Context;
+use crate::roster::Seat;
+use crate::wire::{Checkup, Gain, Message, Payload};
+
+pub(super) const PERIOD: Duration = Duration::from_millis(100);
+/// A checkup counts for this long.
+const CHECKUP_AGE_MAX: Duration = Duration::from_millis(350);
+/// Means are taken over about this many periods.
+const MEAN_PERIODS: u32 = 10;
+/// A round trip that is this much longer than the link has waited in a queue.
+const QUEUE_MIN: Duration = Duration::from_millis(5);
+const TEST_BYTES: usize = 256 << 10;
+/// How long the result of a link's test counts.
+const TEST_AGE_MAX: Duration = Duration::from_secs(3);
+/// A primary sends the log twice. The rest is a margin, so that equal links never pass.
+const TEST_MARGIN: f64 = 8.0;
+
+#[derive(Default)]
+pub(super) struct CommitTimes {
+    links: [Link; VOTERS],
+    next_round: Moment,
+    /// The latest figure, and the mean of the recent ones. `None` while no other voter is heard.
+    own: Option<(Duration, Duration)>,
+    is_queued: bool,
+    /// The total of the log's bytes in each of the last rounds.
+    log_bytes: VecDeque<u64>,
+}
+
+#[derive(Default)]
+struct Link {
+    checkup: Option<(Checkup, Moment)>,
+    queued_at: Option<Moment>,
+    /// When the last ping that has come back was sent, and how long it took.
+    last_pong: Option<(Moment, Duration)>,
+    /// When the padded ping was sent that has not come back.
+    test_sent_at: Option<Moment>,
+    next_test: Moment,
+    passed_test_at: Option<Moment>,
+}
+
+impl Link {
+    fn checkup(&self, cx: &Context) -> Option<Checkup> {
+        let (checkup, at) = self.checkup?;
+        cx.is_recent(Some(at), CHECKUP_AGE_MAX).then_some(checkup)
+    }
+
+    /// The next ping's wait counts as soon as it is the longer.
+    fn round_trip(&self, cx: &Context) -> Option<Duration> {
+        let (sent_at, took) = self.last_pong?;
+        Some(took.max(cx.now.since(sent_at + PERIOD)))
+    }
+}
+
+fn beyond_length(cx: &Context, store: &Store, seat: Seat, round_trip: Duration) -> Duration {
+    let voter = store.roster().and_then(|roster| roster.voter(seat));
+    let length = voter.and_then(|voter| cx.peers.round_trip(voter));
+    round_trip.saturating_sub(length.unwrap_or_default())
+}
+
+impl CommitTimes {
+    pub fn hear_checkup(&mut self, cx: &Context, from: Seat, checkup: Checkup) {
+        let link = &mut self.links[from.0];
+        if link.checkup(cx).is_none() {
+            // No pings were sent meanwhile, so their absence is no delay.
+            link.last_pong = None;
+        }
+        link.checkup = Some((checkup, cx.now));
+        link.queued_at = checkup.is_queued.then_some(cx.now).or(link.queued_at);
+    }
+
+    pub fn hear_pong(&mut self, cx: &Context, store: &Store, from: Seat, sent_at: Moment) {
+        let (took, log_rate) = (cx.now.since(sent_at), self.log_bytes_per_second());
+        let link = &mut self.links[from.0];
+        if link.test_sent_at.take_if(|test| *test == sent_at).is_some() {
+            let sending = beyond_length(cx, store, from, took).as_secs_f64();
+            let has_passed = TEST_MARGIN * log_rate * sending <= TEST_BYTES as f64;
+            link.passed_test_at = has_passed.then_some(cx.now);
+            // Tests use a tenth of a narrow link at most.
+            link.next_test = cx.now + (9 * took).max(5 * PERIOD);
+        } else if link.last_pong.is_none_or(|(last, _)| last < sent_at) {
+            link.last_pong = Some((sent_at, took));
+        }
+    }
+
+    fn log_bytes_per_second(&self) -> f64 {
+        let ends = self.log_bytes.front().zip(self.log_bytes.back());
+        let periods = self.log_bytes.len().max(2) as u32 - 1;
+        ends.map_or(0.0, |(first, last)| (last - first) as f64) / (periods * PERIOD).as_secs_f64()
+    }
+
+    /// Returns whether a round was due, and so whether there are new figures.
+    pub fn advance(&mut self, cx: &mut Context, store: &Store, log_bytes: u64, asks: Gain) -> bool {
+        let Some(own) = store.seat() else {
+            return false;
+        };
+        if !cx.tick(&mut self.next_round, PERIOD) {
+            return false;
+        }
+        self.log_bytes.push_back(log_bytes);
+        if self.log_bytes.len() > MEAN_PERIODS as usize {
+            self.log_bytes.pop_front();
+        }
+        self.measure(cx, store, own);
+        for seat in own.others() {
+            let Some(voter) = store.roster().and_then(|roster| roster.voter(seat)) else {
+                continue;
+            };
+            let third = own.third(seat);
+            let highest = self.own.map(|(latest, mean)| latest.max(mean));
+            let checkup = Checkup {
+                sync_micros: store.sync_time(cx).as_micros() as u32,
+                commit_micros: highest.map(|time| time.as_micros().min(u32::MAX.into()) as u32),
+                is_queued: self.is_queued,
+                has_wide_link: cx.is_recent(self.links[third.0].passed_test_at, TEST_AGE_MAX),
+                asks,
+            };
+            cx.send(voter, Message::Checkup(checkup));
+            if self.links[seat.0].checkup(cx).is_none() {
+                continue;
+            }
+            cx.send(voter, Message::BulkPing(cx.now.0));
+            // A link is idle until its voter leads, so its round trip alone would flatter it.
+            let is_needed = cx.is_recent(self.links[third.0].queued_at, TEST_AGE_MAX);
+            let link = &mut self.links[seat.0];
+            if is_needed && cx.now >= link.next_test {
+                // Its time tells it from the plain ping.
+                let sent_at = Moment(cx.now.0.saturating_sub(1));
+                (link.test_sent_at, link.next_test) = (Some(sent_at), cx.now + 3 * TEST_AGE_MAX);
+                let padding = [Bytes::from(vec![0; TEST_BYTES])];
+                cx.send_with(voter, Message::BulkPing(sent_at.0), Payload::Joined(&padding));
+            }
+        }
+        true
+    }
+
+    fn measure(&mut self, cx: &Context, store: &Store, own: Seat) {
+        let with_standby = |seat: Seat| {
+            let link = &self.links[seat.0];
+            let (checkup, round_trip) = link.checkup(cx).zip(link.round_trip(cx))?;
+            let theirs = round_trip + Duration::from_micros(checkup.sync_micros.into());
+            Some((theirs, beyond_length(cx, store, seat, round_trip)))
+        };
+        let best = own.others().filter_map(with_standby).min();
+        let own_sync = store.sync_time(cx);
+        self.is_queued = best.is_some_and(|(theirs, queue)| queue > QUEUE_MIN && theirs > own_sync);
+        self.own = best.map(|(theirs, _)| {
+            let latest = theirs.max(own_sync);
+            let mean = self.own.map_or(latest, |(_, mean)| mean);
+            (latest, (mean * (MEAN_PERIODS - 1) + latest) / MEAN_PERIODS)
+        });
+    }
+
+    /// The lower of this voter's figures, while the others give their higher, so that noise favours
+    /// the primary.
+    pub fn own(&self) -> Option<Duration> {
+        self.own.map(|(latest, mean)| latest.min(mean))
+    }
+
+    /// `None` if that voter is not heard, or has no standby.
+    pub fn of(&self, cx: &Context, seat: Seat) -> Option<Duration> {
+        let micros = self.links[seat.0].checkup(cx)?.commit_micros?;
+        Some(Duration::from_micros(micros.into()))
+    }
+
+    /// The least gain for which that voter would take over, if its figure would hold under load.
+    pub fn gain_asked_by(&self, cx: &Context, seat: Seat) -> Option<Gain> {
+        let checkup = self.links[seat.0].checkup(cx)?;
+        (checkup.has_wide_link || !self.is_queued).then_some(checkup.asks)
+    }
+}

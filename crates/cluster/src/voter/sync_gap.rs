@@ -1,0 +1,58 @@
+//! Finds how often a rationed disk can sync.
+//!
+//! Such a disk is quick until its allowance is spent, and then stalls until it gets more. Syncs that
+//! are kept just far enough apart carry the same entries in larger groups, and meet no stall.
+
+use std::time::Duration;
+
+use worldkeep_schema::Moment;
+
+/// A sync has stalled if it took this long, and several times as long as is usual.
+const STALL_MIN: Duration = Duration::from_millis(8);
+const STALL_FACTOR: u32 = 4;
+/// Stalls that take less than one part in so many of the time are left alone.
+const STALL_SHARE: u32 = 100;
+/// Stalls with fewer syncs between them are one disturbance, and show no rate.
+const SYNCS_MIN: u32 = 4;
+/// Bounds what it costs to mistake other stalls for a ration.
+const GAP_MAX: Duration = Duration::from_millis(8);
+/// The gap shrinks to nothing in this time, slowly at first, in case the ration has been raised.
+const LIFETIME: Duration = Duration::from_secs(120);
+
+#[derive(Default)]
+pub(super) struct SyncGap {
+    usual: Duration,
+    /// When the last stall ended, and how many syncs have ended since.
+    last_stall: Option<(Moment, u32)>,
+    /// The gap, and when it was found.
+    found: (Duration, Moment),
+}
+
+impl SyncGap {
+    /// The least time from the start of one sync to that of the next.
+    pub fn at(&self, now: Moment) -> Duration {
+        let (gap, found_at) = self.found;
+        let age = now.since(found_at).div_duration_f64(LIFETIME).min(1.0);
+        gap.mul_f64(1.0 - age * age)
+    }
+
+    pub fn synced(&mut self, now: Moment, took: Duration) {
+        let has_stalled = took >= STALL_MIN.max(STALL_FACTOR * self.usual);
+        // The limit keeps a stall from passing for usual, and lets a disk that stays slow do so.
+        self.usual = (7 * self.usual + took.min(2 * self.usual + STALL_MIN / 8)) / 8;
+        if let Some((_, syncs)) = &mut self.last_stall {
+            *syncs = syncs.saturating_add(1);
+        }
+        if !has_stalled {
+            return;
+        }
+        // The allowance was spent at both ends, so what lies between was all that the disk gives.
+        if let Some((last, syncs)) = self.last_stall.replace((now, 0)) {
+            let gap = now.since(last) / syncs * 5 / 4;
+            let is_frequent = now.since(last) <= STALL_SHARE * took;
+            if is_frequent && syncs >= SYNCS_MIN && gap <= GAP_MAX.min(took / 2) {
+                self.found = (gap.max(self.at(now)), now);
+            }
+        }
+    }
+}
