@@ -10,7 +10,7 @@ use bytes::Bytes;
 use worldkeep_schema::Moment;
 
 use super::store::Store;
-use crate::VOTERS;
+use crate::{VOTERS, VoterId};
 use crate::context::Context;
 use crate::roster::Seat;
 use crate::wire::{Checkup, Gain, Message, Payload};
@@ -22,7 +22,10 @@ const CHECKUP_AGE_MAX: Duration = Duration::from_millis(350);
 const MEAN_PERIODS: u32 = 10;
 /// A round trip that is this much longer than the link has waited in a queue.
 const QUEUE_MIN: Duration = Duration::from_millis(5);
-const TEST_BYTES: usize = 256 << 10;
+/// A link is tested once the primary's queue has stood for so many periods, with a second of the log
+/// at its rate in those. So a link that is as narrow as the primary's is kept busy for no longer.
+const RATE_PERIODS: u32 = 4;
+const TEST_BYTES_MAX: u64 = 256 << 10;
 /// How long the result of a link's test counts.
 const TEST_AGE_MAX: Duration = Duration::from_secs(3);
 /// A primary sends the log twice. The rest is a margin, so that equal links never pass.
@@ -42,11 +45,12 @@ pub(super) struct CommitTimes {
 #[derive(Default)]
 struct Link {
     checkup: Option<(Checkup, Moment)>,
-    queued_at: Option<Moment>,
+    /// When it first and last said that it has a queue.
+    queued: Option<(Moment, Moment)>,
     /// When the last ping that has come back was sent, and how long it took.
     last_pong: Option<(Moment, Duration)>,
-    /// When the padded ping was sent that has not come back.
-    test_sent_at: Option<Moment>,
+    /// When the padded ping was sent that has not come back, and how long it may take to send.
+    test: Option<(Moment, Duration)>,
     next_test: Moment,
     passed_test_at: Option<Moment>,
 }
@@ -78,15 +82,17 @@ impl CommitTimes {
             link.last_pong = None;
         }
         link.checkup = Some((checkup, cx.now));
-        link.queued_at = checkup.is_queued.then_some(cx.now).or(link.queued_at);
+        (link.queued).take_if(|(_, last)| !cx.is_recent(Some(*last), TEST_AGE_MAX));
+        if checkup.is_queued {
+            link.queued = Some((link.queued.map_or(cx.now, |(first, _)| first), cx.now));
+        }
     }
 
     pub fn hear_pong(&mut self, cx: &Context, store: &Store, from: Seat, sent_at: Moment) {
-        let (took, log_rate) = (cx.now.since(sent_at), self.log_bytes_per_second());
+        let took = cx.now.since(sent_at);
         let link = &mut self.links[from.0];
-        if link.test_sent_at.take_if(|test| *test == sent_at).is_some() {
-            let sending = beyond_length(cx, store, from, took).as_secs_f64();
-            let has_passed = TEST_MARGIN * log_rate * sending <= TEST_BYTES as f64;
+        if let Some((_, allowed)) = link.test.take_if(|(test, _)| *test == sent_at) {
+            let has_passed = beyond_length(cx, store, from, took) <= allowed;
             link.passed_test_at = has_passed.then_some(cx.now);
             // Tests use a tenth of a narrow link at most.
             link.next_test = cx.now + (9 * took).max(5 * PERIOD);
@@ -95,10 +101,25 @@ impl CommitTimes {
         }
     }
 
-    fn log_bytes_per_second(&self) -> f64 {
+    /// A link is idle until its voter leads, so its round trip alone would flatter it.
+    fn test_link(&mut self, cx: &mut Context, voter: VoterId, seat: Seat, third: Seat) {
+        let is_needed = self.links[third.0].queued.is_some_and(|(first, last)| {
+            cx.is_recent(Some(last), CHECKUP_AGE_MAX) && last.since(first) >= RATE_PERIODS * PERIOD
+        });
+        let link = &mut self.links[seat.0];
+        if !is_needed || cx.now < link.next_test {
+            return;
+        }
         let ends = self.log_bytes.front().zip(self.log_bytes.back());
-        let periods = self.log_bytes.len().max(2) as u32 - 1;
-        ends.map_or(0.0, |(first, last)| (last - first) as f64) / (periods * PERIOD).as_secs_f64()
+        let logged = ends.map_or(0, |(first, last)| last - first);
+        let rate = (logged as f64 / (RATE_PERIODS * PERIOD).as_secs_f64()).max(1.0);
+        let bytes = (rate as u64).min(TEST_BYTES_MAX);
+        let allowed = Duration::from_secs_f64(bytes as f64 / rate / TEST_MARGIN);
+        // Its time tells it from the plain ping.
+        let sent_at = Moment(cx.now.0.saturating_sub(1));
+        (link.test, link.next_test) = (Some((sent_at, allowed)), cx.now + 3 * TEST_AGE_MAX);
+        let padding = [Bytes::from(vec![0; bytes as usize])];
+        cx.send_with(voter, Message::BulkPing(sent_at.0), Payload::Joined(&padding));
     }
 
     /// Returns whether a round was due, and so whether there are new figures.
@@ -110,7 +131,7 @@ impl CommitTimes {
             return false;
         }
         self.log_bytes.push_back(log_bytes);
-        if self.log_bytes.len() > MEAN_PERIODS as usize {
+        if self.log_bytes.len() > RATE_PERIODS as usize + 1 {
             self.log_bytes.pop_front();
         }
         self.measure(cx, store, own);
@@ -132,16 +153,7 @@ impl CommitTimes {
                 continue;
             }
             cx.send(voter, Message::BulkPing(cx.now.0));
-            // A link is idle until its voter leads, so its round trip alone would flatter it.
-            let is_needed = cx.is_recent(self.links[third.0].queued_at, TEST_AGE_MAX);
-            let link = &mut self.links[seat.0];
-            if is_needed && cx.now >= link.next_test {
-                // Its time tells it from the plain ping.
-                let sent_at = Moment(cx.now.0.saturating_sub(1));
-                (link.test_sent_at, link.next_test) = (Some(sent_at), cx.now + 3 * TEST_AGE_MAX);
-                let padding = [Bytes::from(vec![0; TEST_BYTES])];
-                cx.send_with(voter, Message::BulkPing(sent_at.0), Payload::Joined(&padding));
-            }
+            self.test_link(cx, voter, seat, third);
         }
         true
     }
@@ -175,9 +187,14 @@ impl CommitTimes {
         Some(Duration::from_micros(micros.into()))
     }
 
-    /// The least gain for which that voter would take over, if its figure would hold under load.
+    /// The least gain for which that voter would take over.
     pub fn gain_asked_by(&self, cx: &Context, seat: Seat) -> Option<Gain> {
-        let checkup = self.links[seat.0].checkup(cx)?;
-        (checkup.has_wide_link || !self.is_queued).then_some(checkup.asks)
+        Some(self.links[seat.0].checkup(cx)?.asks)
+    }
+
+    /// Whether that voter's figure would hold under this one's load.
+    pub fn would_hold(&self, cx: &Context, seat: Seat) -> bool {
+        let checkup = self.links[seat.0].checkup(cx);
+        !self.is_queued || checkup.is_some_and(|checkup| checkup.has_wide_link)
     }
 }

@@ -75,7 +75,8 @@ impl Placement {
             Gain::None if is_idle => self.evidence.saturating_sub(PERIOD / 20),
             Gain::None => self.evidence.saturating_sub(2 * PERIOD),
         };
-        self.evidence >= EVIDENCE_NEEDED
+        self.evidence = self.evidence.min(EVIDENCE_NEEDED);
+        self.evidence == EVIDENCE_NEEDED
     }
 }
 
@@ -101,11 +102,13 @@ impl Voter {
         // Between two that are about equal, the one with more of the log wins its election sooner.
         let best = offers.min_by_key(|(seat, theirs)| {
             let steps = theirs.as_micros() / SMALL_GAIN.as_micros();
-            (steps, std::cmp::Reverse(consensus.library().matched(*seat)))
+            let matched = consensus.library().matched(*seat);
+            (!times.would_hold(cx, *seat), steps, std::cmp::Reverse(matched))
         });
         let found = best.map_or(Gain::None, |(_, theirs)| gain(own, theirs));
         if (self.placement).weigh(found, self.store.sync_time(cx).is_zero())
             && let Some(((seat, theirs), primary)) = best.zip(consensus.primary_mut())
+            && times.would_hold(cx, seat)
         {
             tracing::warn!(here = ?own, there = ?theirs, "handing over to a voter where commits are quicker");
             self.placement.resign(cx, false);
