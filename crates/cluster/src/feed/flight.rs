@@ -17,6 +17,7 @@ pub(super) struct Flight {
     arrivals: Throughput,
     /// How many bytes may be on the link.
     window: usize,
+    is_serving: bool,
 }
 
 #[derive(Default)]
@@ -69,6 +70,7 @@ impl Flight {
             self.on_link = Messages::default();
         }
         while self.at_edge.pop_through(report.released).is_some() {}
+        self.is_serving = report.serving;
         let divisor = if report.serving { 1 } else { 4 };
         let span = 2 * round_trip + cx.tuning.heartbeat / divisor;
         let least = cx.tuning.entry_bytes_max / divisor as usize;
@@ -79,9 +81,9 @@ impl Flight {
     /// The size at which the next message takes no further entry.
     pub fn message_bytes(&self, cx: &Context) -> usize {
         let most = cx.tuning.entry_bytes_max;
-        self.window
-            .saturating_sub(self.on_link.bytes)
-            .clamp(most / 4, most)
+        // Entries that arrive together look like a quicker link, and would widen the window further.
+        let room = self.window.saturating_sub(self.on_link.bytes);
+        room.clamp(most / 4, if self.is_serving { most } else { most / 4 })
     }
 
     /// One message may always be on the link.

@@ -10,10 +10,10 @@ use bytes::Bytes;
 use worldkeep_schema::Moment;
 
 use super::store::Store;
-use crate::{VOTERS, VoterId};
 use crate::context::Context;
 use crate::roster::Seat;
 use crate::wire::{Checkup, Gain, Message, Payload};
+use crate::{VOTERS, VoterId};
 
 pub(super) const PERIOD: Duration = Duration::from_millis(100);
 /// A checkup counts for this long.
@@ -119,7 +119,11 @@ impl CommitTimes {
         let sent_at = Moment(cx.now.0.saturating_sub(1));
         (link.test, link.next_test) = (Some((sent_at, allowed)), cx.now + 3 * TEST_AGE_MAX);
         let padding = [Bytes::from(vec![0; bytes as usize])];
-        cx.send_with(voter, Message::BulkPing(sent_at.0), Payload::Joined(&padding));
+        cx.send_with(
+            voter,
+            Message::BulkPing(sent_at.0),
+            Payload::Joined(&padding),
+        );
     }
 
     /// Returns whether a round was due, and so whether there are new figures.

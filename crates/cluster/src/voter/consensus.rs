@@ -294,7 +294,13 @@ impl Consensus {
     }
 
     /// Acts on the time and on what the disk has synced. `checkpoint` is for standbys far behind.
-    pub fn advance(&mut self, cx: &mut Context, store: &mut Store, checkpoint: Option<Manifest>, times: &CommitTimes) {
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        store: &mut Store,
+        checkpoint: Option<Manifest>,
+        times: &CommitTimes,
+    ) {
         if let Some(durable) = self.shortcut.durable(store) {
             self.library.learn_commit(&store.log, durable);
         }

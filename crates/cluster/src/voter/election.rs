@@ -135,6 +135,8 @@ impl ElectionTimer {
             self.deadline = self.deadline.max(cx.now + allowance);
         }
         let retry = cx.tuning.heartbeat + cx.jitter(cx.tuning.heartbeat);
-        !store.is_stalled(cx) && cx.is_due(self.held_back_until) && cx.tick(&mut self.deadline, retry)
+        !store.is_stalled(cx)
+            && cx.is_due(self.held_back_until)
+            && cx.tick(&mut self.deadline, retry)
     }
 }

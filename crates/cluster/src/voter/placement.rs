@@ -103,7 +103,11 @@ impl Voter {
         let best = offers.min_by_key(|(seat, theirs)| {
             let steps = theirs.as_micros() / SMALL_GAIN.as_micros();
             let matched = consensus.library().matched(*seat);
-            (!times.would_hold(cx, *seat), steps, std::cmp::Reverse(matched))
+            (
+                !times.would_hold(cx, *seat),
+                steps,
+                std::cmp::Reverse(matched),
+            )
         });
         let found = best.map_or(Gain::None, |(_, theirs)| gain(own, theirs));
         if (self.placement).weigh(found, self.store.sync_time(cx).is_zero())

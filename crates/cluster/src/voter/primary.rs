@@ -218,11 +218,23 @@ impl Primary {
     }
 
     pub fn is_in_haste(&self) -> bool {
-        matches!(self.duty, Duty::HandingOver { level_by: Some(_), .. })
+        matches!(
+            self.duty,
+            Duty::HandingOver {
+                level_by: Some(_),
+                ..
+            }
+        )
     }
 
     /// No commit can do without this disk, so when it is stuck or full, the other two take over.
-    pub fn hand_over_if_unfit(&mut self, cx: &mut Context, store: &Store, library: &Library, times: &CommitTimes) {
+    pub fn hand_over_if_unfit(
+        &mut self,
+        cx: &mut Context,
+        store: &Store,
+        library: &Library,
+        times: &CommitTimes,
+    ) {
         let is_stalled = match self.duty {
             Duty::Leading => store.is_stalled(cx),
             // Where all disks are this slow, nobody would ever get to lead.
@@ -239,9 +251,14 @@ impl Primary {
         // one waits for no standby to be fit, and a full one only for its successor.
         let successor = if is_stalled {
             // It may reach the standby that this voter does not.
-            let has_standby = |seat| times.of(cx, seat).is_some_and(|time| time < cx.tuning.patience());
-            let working = (self.active(cx))
-                .filter(|(seat, health)| !health.disk_stalled && (hears_both || has_standby(*seat)));
+            let has_standby = |seat| {
+                times
+                    .of(cx, seat)
+                    .is_some_and(|time| time < cx.tuning.patience())
+            };
+            let working = (self.active(cx)).filter(|(seat, health)| {
+                !health.disk_stalled && (hears_both || has_standby(*seat))
+            });
             let best = working.max_by_key(|(seat, health)| (health.fit, library.matched(*seat)));
             best.map(|(seat, _)| seat)
         } else {
@@ -265,10 +282,17 @@ impl Primary {
         store: &Store,
         library: &Library,
     ) -> Option<Seat> {
-        let Duty::HandingOver { to, next_ask, level_by, .. } = &mut self.duty else {
+        let Duty::HandingOver {
+            to,
+            next_ask,
+            level_by,
+            ..
+        } = &mut self.duty
+        else {
             return None;
         };
-        let is_ready = library.matched(*to) == store.log.end().index || level_by.is_some_and(|by| cx.is_due(by));
+        let is_ready = library.matched(*to) == store.log.end().index
+            || level_by.is_some_and(|by| cx.is_due(by));
         (is_ready && cx.tick(next_ask, cx.tuning.heartbeat)).then_some(*to)
     }
 

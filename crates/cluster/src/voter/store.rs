@@ -357,7 +357,9 @@ impl Store {
             && let previous = self.last_sync_ended.replace(cx.now)
             && previous != Some(cx.now)
         {
-            let took = cx.now.since(oldest.started.max(previous.unwrap_or_default()));
+            let took = cx
+                .now
+                .since(oldest.started.max(previous.unwrap_or_default()));
             self.gap.synced(cx.now, took);
             cx.counters.sync_time += took;
             cx.counters.slow_syncs += u64::from(took >= SLOW_SYNC);

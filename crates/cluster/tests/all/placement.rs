@@ -48,7 +48,10 @@ fn a_primary_whose_disk_hangs_while_a_link_is_cut_is_replaced() {
         if seed % 2 == 0 {
             std::mem::swap(&mut near, &mut cut);
         }
-        cluster.network.cuts.extend([(primary, cut), (cut, primary)]);
+        cluster
+            .network
+            .cuts
+            .extend([(primary, cut), (cut, primary)]);
         cluster.run_loaded(ms(1_000 * seed));
         cluster.machine(primary).disk_stalled_until = cluster.now + ms(60_000);
         assert_replaced(&mut cluster, primary, near, 50);
@@ -114,7 +117,9 @@ fn the_primary_stays_where_no_other_voter_is_healthier() {
         |cluster| (1..=3).for_each(|voter| cluster.machine(voter).disk_latency = ms(400)),
         |cluster| {
             let [_, standbys @ ..] = cluster.roles();
-            standbys.iter().for_each(|voter| cluster.machine(*voter).disk_latency = ms(100));
+            standbys
+                .iter()
+                .for_each(|voter| cluster.machine(*voter).disk_latency = ms(100));
         },
     ];
     for (seed, condition) in (0..).zip(conditions) {

@@ -74,7 +74,11 @@ impl Network {
         }
         let time_at = |rate: u32| Duration::from_secs(bytes as u64) / rate;
         let narrow = [from, to].map(|end| self.narrow_nodes.get(&end).copied());
-        let rate = narrow.into_iter().chain([self.bytes_per_second]).flatten().min();
+        let rate = narrow
+            .into_iter()
+            .chain([self.bytes_per_second])
+            .flatten()
+            .min();
         let transfer = match (lane, rate) {
             (Lane::Bulk, Some(rate)) => time_at(rate),
             _ => Duration::ZERO,
