@@ -5,13 +5,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, lookup_host};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use worldkeep_cluster::{Lane, Peer};
 
 use super::handshake::{Credentials, Run};
+use super::lookup::Lookup;
 use crate::Wire;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -80,21 +81,29 @@ impl Connector {
     /// Keeps both lanes to `peer` connected, until the result is dropped.
     pub fn dial(&self, peer: Peer, address: &str) -> JoinSet<()> {
         let mut tasks = JoinSet::new();
-        for lane in [Lane::Control, Lane::Bulk] {
-            tasks.spawn_on(
-                keep_dialling(Arc::clone(&self.shared), peer, lane, address.to_owned()),
-                &self.runtime,
+        let (shared, address) = (Arc::clone(&self.shared), address.to_owned());
+        let task = async move {
+            let lookup = Lookup::default();
+            tokio::join!(
+                lookup.keep_asking(|| async { Ok(lookup_host(&address).await?.collect()) }),
+                keep_dialling(&shared, peer, Lane::Control, &address, &lookup),
+                keep_dialling(&shared, peer, Lane::Bulk, &address, &lookup),
             );
-        }
+        };
+        tasks.spawn_on(task, &self.runtime);
         tasks
     }
 }
 
-async fn keep_dialling(shared: Arc<Shared>, peer: Peer, lane: Lane, address: String) {
+async fn keep_dialling(shared: &Shared, peer: Peer, lane: Lane, address: &str, lookup: &Lookup) {
     let mut pause = REDIAL_MIN;
     let mut complaints = Complaints::default();
     loop {
-        match in_time(shared.credentials.dial(peer, lane, &address)).await {
+        let dial = async {
+            let addresses = lookup.addresses().await?;
+            in_time(shared.credentials.dial(peer, lane, &addresses)).await
+        };
+        match dial.await.inspect_err(|_| lookup.doubt()) {
             Ok((run, wire)) => {
                 let (redial, broken) = oneshot::channel();
                 (shared.deliver)(Established {

@@ -38,8 +38,13 @@ pub(super) struct Credentials {
 }
 
 impl Credentials {
-    pub async fn dial(&self, expected: Peer, lane: Lane, address: &str) -> io::Result<(Run, Wire)> {
-        let socket = TcpStream::connect(address).await?;
+    pub async fn dial(
+        &self,
+        expected: Peer,
+        lane: Lane,
+        addresses: &[SocketAddr],
+    ) -> io::Result<(Run, Wire)> {
+        let socket = TcpStream::connect(addresses).await?;
         socket.set_nodelay(true)?;
         let mut stream = if self.must_encrypt(socket.peer_addr()?) {
             let connector = TlsConnector::from(self.tls.dial.clone());

@@ -9,6 +9,7 @@
 mod connection;
 mod connector;
 mod handshake;
+mod lookup;
 
 use std::collections::HashMap;
 use std::io;
