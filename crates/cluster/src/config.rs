@@ -74,8 +74,6 @@ pub struct Tuning {
     pub voter_fanout: usize,
     /// The same for an edge, whose packets are mostly needed for its clients.
     pub fanout: usize,
-    /// Whether an edge with clients has its second source send the feed too.
-    pub takes_second_copy: bool,
     /// How many feed messages a node sends in a second, to all its edges together. Second copies
     /// may take as many again.
     pub feed_messages_per_second: u32,
@@ -99,7 +97,6 @@ impl Default for Tuning {
             checkpoint_log_bytes: 64 * MIB as u64,
             voter_fanout: 32,
             fanout: 6,
-            takes_second_copy: true,
             feed_messages_per_second: 8_000,
             input_interval: Duration::from_millis(4),
         }

@@ -36,8 +36,7 @@ impl Edge {
             serving: self.release.is_serving(),
             descendants: self.feed.descendants(),
             current,
-            wants_copy: cx.tuning.takes_second_copy
-                && (self.reporter.has_clients() || self.feed.children() > 0),
+            wants_copy: self.reporter.has_clients() || self.feed.children() > 0,
             ..Report::default()
         };
         let released_bytes = self.release.emitted_bytes();

@@ -72,7 +72,9 @@ impl Flight {
         while self.at_edge.pop_through(report.released).is_some() {}
         self.is_serving = report.serving;
         let divisor = if report.serving { 1 } else { 4 };
-        let span = 2 * round_trip + cx.tuning.heartbeat / divisor;
+        // A lost packet stops arrivals for a round trip or two, which must not close the window.
+        let round_trips = if report.serving { 4 } else { 2 };
+        let span = round_trips * round_trip + cx.tuning.heartbeat / divisor;
         let least = cx.tuning.entry_bytes_max / divisor as usize;
         self.window = least.max(self.arrivals.within(cx.now, span) as usize);
         took
