@@ -160,9 +160,8 @@ fn engine_config(config: &NodeConfig) -> worldkeep_engine::Config {
     let shards = session_threads(config);
     let seed = u64::from_le_bytes(random_bytes());
     let mut engine = worldkeep_engine::Config::new(cluster_config(config), shards as u16, seed);
-    if let Some(frames) = config.clients.frames_per_second_max {
-        engine.sessions.frames_per_second = frames.div_ceil(shards as u64);
-    }
+    let frames = config.clients.frames_per_second_max.unwrap_or(u64::MAX);
+    engine.sessions.frames_per_second = frames.div_ceil(shards as u64);
     if let Some(hold) = config.clients.frame_hold_max_ms {
         engine.sessions.hold_max = std::time::Duration::from_millis(hold);
     }

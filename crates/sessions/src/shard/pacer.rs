@@ -4,6 +4,10 @@
 //! room in the budget that is at once. Without, the queue grows, and so does each frame in it,
 //! until the two rates meet: no controller has to guess a holding time. `hold_max` overrides the
 //! budget, and a caller's own result skips the queue.
+//!
+//! The budget follows from what a frame is measured to cost. Frames may take a small share of the
+//! thread's time at once, and more the longer they have waited: a few milliseconds, which no player
+//! can see, save many frames, while a long wait is worth the whole thread.
 
 use super::outbox::OpenFrame;
 use crate::Config;
@@ -16,12 +20,25 @@ const BURST: Duration = Duration::from_millis(4);
 /// The least sleep while waiting for budget, so that frames leave in groups.
 const TICK: Duration = Duration::from_millis(1);
 
+/// The share of its time that a thread may spend on frames that have not waited.
+const SHARE_AT_ONCE: f32 = 0.2;
+/// How long they must have waited for it to spend all.
+const HOLD_FOR_ALL: Duration = Duration::from_millis(12);
+/// A frame's cost is averaged over about this many.
+const COST_FRAMES: f32 = 2000.0;
+/// A thread that was put aside in the middle of a write says nothing of the next frames.
+const COST_NANOS_MAX: f32 = 50_000.0;
+
 pub(super) struct Pacer {
     held: VecDeque<Held>,
     urgent: VecDeque<Entry>,
     held_turn: bool,
     hold_max: Duration,
+    /// By the operator's limit.
+    nanos_per_frame_min: u64,
     nanos_per_frame: u64,
+    /// Zero until the driver has measured it.
+    cost_nanos: f32,
     /// The budget is spent up to this time, in nanoseconds.
     spent_until: u64,
 }
@@ -39,12 +56,15 @@ struct Held {
 
 impl Pacer {
     pub fn new(config: &Config) -> Self {
+        let nanos_per_frame = 1_000_000_000 / config.frames_per_second.max(1);
         Pacer {
             held: VecDeque::new(),
             urgent: VecDeque::new(),
             held_turn: false,
             hold_max: config.hold_max,
-            nanos_per_frame: 1_000_000_000 / config.frames_per_second.max(1),
+            nanos_per_frame_min: nanos_per_frame,
+            nanos_per_frame,
+            cost_nanos: 0.0,
             spent_until: 0,
         }
     }
@@ -97,6 +117,17 @@ impl Pacer {
     pub fn spend(&mut self, now: Moment) {
         let (now, burst) = (now.0 * 1000, BURST.as_nanos() as u64);
         self.spent_until = (self.spent_until.max(now) + self.nanos_per_frame).min(now + 2 * burst);
+    }
+
+    /// Sets the budget anew, after `frames` were written in `took`.
+    pub fn learn_cost(&mut self, now: Moment, frames: usize, took: Duration) {
+        let cost = (took.as_nanos() as f32 / frames as f32).min(COST_NANOS_MAX);
+        self.cost_nanos += (cost - self.cost_nanos) * frames as f32 / COST_FRAMES;
+        let waited = self.hold(now).div_duration_f32(HOLD_FOR_ALL);
+        let share = SHARE_AT_ONCE + (1.0 - SHARE_AT_ONCE) * waited;
+        self.nanos_per_frame = self
+            .nanos_per_frame_min
+            .max((self.cost_nanos / share) as u64);
     }
 
     /// When [`Pacer::next`] will have something.

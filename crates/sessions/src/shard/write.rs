@@ -12,7 +12,9 @@ const PREFETCHED_LINES_MAX: usize = 8;
 
 impl Shard {
     /// Writes frames that are due. Call [`Shard::poll`] afterwards: there may be more.
-    pub fn flush(&mut self, now: Moment, sockets: &mut impl Sockets) {
+    /// Returns how many it wrote.
+    pub fn flush(&mut self, now: Moment, sockets: &mut impl Sockets) -> usize {
+        let frames_before = self.status.frames;
         for _ in 0..FRAMES_PER_FLUSH {
             let Some(slot) = self.pacer.next(now, &mut self.frames) else {
                 break;
@@ -26,6 +28,14 @@ impl Shard {
                 sockets.close(ConnectionId(slot));
             }
             self.forget_socket(slot);
+        }
+        (self.status.frames - frames_before) as usize
+    }
+
+    /// A flush that began at `start` has written this many frames. The packet budget follows that.
+    pub fn learn_cost(&mut self, start: Moment, now: Moment, frames: usize) {
+        if frames > 0 {
+            self.pacer.learn_cost(now, frames, now.since(start));
         }
     }
 

@@ -48,6 +48,29 @@ fn over_the_budget_frames_grow_and_none_waits_past_the_limit() {
 }
 
 #[test]
+fn the_budget_follows_what_a_frame_costs() {
+    // 100,000 frames a second would show each transaction at once.
+    for (cost_micros, frames_expected) in [(1, 1000..1001), (10, 250..450), (40, 90..200)] {
+        let mut rig = Rig::new(Config {
+            frames_per_second: u64::MAX,
+            ..Config::default()
+        });
+        rig.frame_cost = Duration::from_micros(cost_micros);
+        let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, 100));
+        (0..1000).for_each(|_| rig.write(author, 1, 8));
+        rig.run_ms(36);
+        for watcher in watchers {
+            assert_eq!(rig.heard(watcher).transactions.len(), 1000);
+            let frames = rig.wire(watcher).frames.len() - 2;
+            assert!(
+                frames_expected.contains(&frames),
+                "{frames} frames at {cost_micros} µs"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_stalled_reader_catches_up_with_every_transaction() {
     let mut rig = Rig::new(Config::default());
     let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, 2));

@@ -23,6 +23,8 @@ pub struct Rig {
     pub has_primary: bool,
     /// While set, durable records gather here, as for a node that is paused.
     pub unapplied: Option<Vec<u8>>,
+    /// What the shard is told that writing a frame took.
+    pub frame_cost: Duration,
 }
 
 /// One connection, as its client sees it. Numbered apart from ids, which are reused.
@@ -136,6 +138,7 @@ impl Rig {
             wires: Wires::default(),
             has_primary: true,
             unapplied: None,
+            frame_cost: Duration::ZERO,
         };
         rig.committed.load(WORLD, World::new());
         rig.committed.set_serving(true);
@@ -279,7 +282,9 @@ impl Rig {
             self.shard.release(now, &release);
         }
         self.wires.now = now;
-        self.shard.flush(now, &mut self.wires);
+        let frames = self.shard.flush(now, &mut self.wires);
+        let written = now + self.frame_cost * frames as u32;
+        self.shard.learn_cost(now, written, frames);
     }
 
     fn run_writer(&mut self, inputs: impl IntoIterator<Item = bytes::Bytes>) {

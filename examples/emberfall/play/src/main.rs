@@ -104,7 +104,7 @@ struct Run {
     /// Session threads for each node.
     #[arg(long, value_name = "N")]
     node_threads: Option<NonZero<usize>>,
-    /// The packet budget of all nodes together. By default, what their CPUs can write.
+    /// The packet budget of all nodes together. By default each node sets its own.
     #[arg(long, value_name = "N")]
     frames_per_second: Option<NonZero<u64>>,
     /// The longest that a node holds a frame to stay within that budget.

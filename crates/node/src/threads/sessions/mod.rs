@@ -108,7 +108,8 @@ pub(crate) fn spawn(
                 }
             }
             clients.now = clock::now();
-            part.sessions.flush(clients.now, &mut clients);
+            let frames = part.sessions.flush(clients.now, &mut clients);
+            part.sessions.learn_cost(clients.now, clock::now(), frames);
         }
     })
 }

@@ -28,9 +28,6 @@ const SOCKET_SHARE: f64 = 0.75;
 const OPEN_FILES_ASSUMED_MAX: u64 = 20_000;
 /// Few enough for a crowd, where each player hears of every call.
 const PLAYERS_PER_BOT_THREAD: usize = 150;
-/// What a fast core writes to loopback sockets, with the fan-out that fills those frames. A slower
-/// one writes what it can.
-const FRAMES_PER_CORE_SECOND: u64 = 150_000;
 
 /// How to lay a run out on this machine. What is `None` is chosen to fit.
 #[derive(Clone, Debug, Default)]
@@ -73,17 +70,17 @@ impl Servers {
 #[derive(Clone, Copy)]
 struct Share {
     threads: usize,
-    frames_per_second: u64,
+    frames_per_second: Option<u64>,
 }
 
 impl Share {
     fn of(cores: usize, hosts: usize, layout: &Layout) -> Share {
         // The rest runs the calls, and keeps every node's copy of the world.
         let for_sessions = (cores * 3).div_ceil(4);
-        let frames = for_sessions as u64 * FRAMES_PER_CORE_SECOND;
         Share {
             threads: (layout.node_threads).unwrap_or(for_sessions.div_ceil(hosts)),
-            frames_per_second: (layout.frames_per_second.unwrap_or(frames)).div_ceil(hosts as u64),
+            frames_per_second: (layout.frames_per_second)
+                .map(|frames| frames.div_ceil(hosts as u64)),
         }
     }
 }
@@ -224,7 +221,7 @@ fn start_servers(
     let hold_ms = layout.hold_ms;
     let configure = move |node: usize, config: &mut NodeConfig| {
         (config.clients.tls, config.peers.tls) = (tls, tls);
-        config.clients.frames_per_second_max = Some(share.frames_per_second);
+        config.clients.frames_per_second_max = share.frames_per_second;
         config.clients.frame_hold_max_ms = hold_ms;
         let Some(switchboard) = &relays else { return };
         for (voter, peer) in config
