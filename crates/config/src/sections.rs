@@ -19,7 +19,7 @@ pub struct Clients {
     pub connections_max: usize,
     /// Applies to every address but loopback.
     pub connections_per_address_max: usize,
-    /// The kernel's send buffer for each client, which Linux doubles.
+    /// What the kernel may hold for each client and not have sent yet.
     pub send_buffer_bytes: usize,
     /// How many frames a second the node aims to write at most. Frames are held longer to stay under it.
     pub frames_per_second_max: Option<u64>,

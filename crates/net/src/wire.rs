@@ -75,9 +75,14 @@ impl Wire {
         )
     }
 
-    /// Bounds what the kernel holds for a peer that does not read.
+    /// Bounds what the kernel holds for a peer that does not read. On Linux, bytes that are on their
+    /// way do not count, so a long link can still be filled.
     pub fn limit_send_buffer(&self, bytes: usize) -> io::Result<()> {
-        socket2::SockRef::from(&self.socket).set_send_buffer_size(bytes)
+        let socket = socket2::SockRef::from(&self.socket);
+        #[cfg(target_os = "linux")]
+        return socket.set_tcp_notsent_lowat(bytes as u32);
+        #[cfg(not(target_os = "linux"))]
+        socket.set_send_buffer_size(bytes)
     }
 
     /// Chooses TCP's congestion control by name. A change also starts it afresh.

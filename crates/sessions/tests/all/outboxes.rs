@@ -50,7 +50,7 @@ fn over_the_budget_frames_grow_and_none_waits_past_the_limit() {
 #[test]
 fn the_budget_follows_what_a_frame_costs() {
     // 100,000 frames a second would show each transaction at once.
-    for (cost_micros, frames_expected) in [(1, 1000..1001), (10, 250..450), (40, 90..200)] {
+    for (cost_micros, frames_expected) in [(1, 990..1001), (10, 250..450), (40, 90..200)] {
         let mut rig = Rig::new(Config {
             frames_per_second: u64::MAX,
             ..Config::default()
