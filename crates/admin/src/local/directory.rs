@@ -16,11 +16,20 @@ const OWN_AUTHORITY_FILE: &str = "local-ca.pem";
 const SPARED_KEYS: &str = "old-keys";
 const FIRST_NODE_FILE: &str = "voter1/node.toml";
 
-pub(super) fn lock(directory: &Path) -> Result<File, LocalError> {
+pub(super) struct Lock(File);
+
+impl Drop for Lock {
+    /// Closing is not enough: a process that another thread is starting has a copy of the file.
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
+}
+
+pub(super) fn lock(directory: &Path) -> Result<Lock, LocalError> {
     fs::create_dir_all(directory)?;
     let file = File::create(directory.join(LOCK_FILE))?;
     match file.try_lock() {
-        Ok(()) => Ok(file),
+        Ok(()) => Ok(Lock(file)),
         Err(TryLockError::WouldBlock) => Err(LocalError::InUse(directory.to_owned())),
         Err(TryLockError::Error(error)) => Err(error.into()),
     }
@@ -105,4 +114,19 @@ fn names_in(directory: &Path) -> io::Result<Vec<String>> {
     }
     let names = fs::read_dir(directory)?.map(|it| Ok(it?.file_name().to_string_lossy().into()));
     names.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lock_ends_although_a_new_process_still_has_its_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let held = lock(directory.path()).unwrap();
+        let _inherited = held.0.try_clone().unwrap();
+        assert!(matches!(lock(directory.path()), Err(LocalError::InUse(_))));
+        drop(held);
+        assert!(lock(directory.path()).is_ok());
+    }
 }

@@ -6,7 +6,6 @@ mod directory;
 mod options;
 mod waiting;
 
-use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
@@ -68,7 +67,7 @@ pub struct LocalCluster {
     directory: PathBuf,
     voters: Vec<Peer>,
     ports: Vec<ReservedPort>,
-    _lock: File,
+    _lock: directory::Lock,
     _temporary: Option<tempfile::TempDir>,
 }
 
