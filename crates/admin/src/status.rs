@@ -40,7 +40,7 @@ pub struct Status {
     pub streams: u64,
     /// The outcomes that those streams keep.
     pub outcome_bytes: u64,
-    /// About the memory that one copy of the world takes, and the most that the voters allow.
+    /// About what the world takes of a voter's memory, and the most that the voters allow.
     pub world_bytes: u64,
     pub world_bytes_max: u64,
     /// Up to ten, the largest first.
@@ -135,7 +135,7 @@ impl Role {
     }
 }
 
-/// About the memory that a table takes with its indexes, in one copy of the world.
+/// About what a table and its indexes take of a voter's memory.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct TableSize {
     pub name: String,

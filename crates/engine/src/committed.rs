@@ -3,6 +3,7 @@
 use crate::restore::Restorer;
 use crate::{Config, Mail, Part, Post, ToCommitted, ToReplica, ToShard};
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 use worldkeep_cluster::{DurableBatch, Event, ImageId, Mark, Restore};
 use worldkeep_schema::{Clock, Codec, Moment};
@@ -30,6 +31,9 @@ pub struct CommittedPart {
     has_clients: bool,
     /// When the batches since the last poll began to be applied, if they held a job's step.
     stepping_since: Option<Moment>,
+    /// When the migration that is arriving began to, and the same for the last that was applied.
+    migrating_since: Option<Moment>,
+    last_migration_began: Option<Moment>,
     /// A node that is catching up has no players whom a job could delay.
     is_serving: bool,
 }
@@ -49,6 +53,8 @@ impl CommittedPart {
             marks: VecDeque::new(),
             has_clients: false,
             stepping_since: None,
+            migrating_since: None,
+            last_migration_began: None,
             is_serving: false,
         }
     }
@@ -59,6 +65,11 @@ impl CommittedPart {
 
     pub fn status(&self) -> CommittedStatus {
         self.committed.status()
+    }
+
+    /// When the latest publish began to hold up this node's clients, after holding the writer.
+    pub fn last_migration_began(&self) -> Option<Moment> {
+        self.last_migration_began
     }
 
     fn restore(&mut self, step: Restore, post: &mut Post) {
@@ -91,6 +102,7 @@ impl CommittedPart {
     /// Returns whether the whole batch is applied.
     fn apply(&mut self, now: Moment, batch: &DurableBatch, post: &mut Post) -> bool {
         let runs = self.world().map(World::runs_checksum);
+        let schema = self.world().map(|world| Arc::as_ptr(world.schema()));
         let records = &batch.records()[self.applied_bytes..];
         match self.committed.apply_while_room(records) {
             Ok(bytes) => self.applied_bytes += bytes,
@@ -99,6 +111,14 @@ impl CommittedPart {
         if self.is_serving && runs != self.world().map(World::runs_checksum) {
             self.stepping_since.get_or_insert(now);
         }
+        let began = self.migrating_since.unwrap_or(now);
+        if schema != self.world().map(|world| Arc::as_ptr(world.schema())) {
+            self.last_migration_began = Some(began);
+        }
+        self.migrating_since = self
+            .world()
+            .is_some_and(World::is_migrating)
+            .then_some(began);
         self.applied_bytes == batch.records().len()
     }
 

@@ -91,7 +91,7 @@ pub(crate) struct Bridge<'a, 'w> {
     transaction: Option<&'a mut Transaction<'w>>,
     binding: &'a Binding,
     log: &'a mut Log,
-    pub limits: &'static Limits,
+    pub limits: &'a Limits,
     pub first_scan: Option<Subject>,
 }
 
@@ -101,7 +101,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
         transaction: Option<&'a mut Transaction<'w>>,
         binding: &'a Binding,
         log: &'a mut Log,
-        limits: &'static Limits,
+        limits: &'a Limits,
     ) -> Self {
         Bridge {
             transaction,

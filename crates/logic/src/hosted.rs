@@ -29,6 +29,7 @@ pub(crate) struct Hosted<R> {
     /// Sorted.
     jobs: Vec<CallId>,
     first_scan: Option<Subject>,
+    migration_limits: Limits,
     log: Log,
     input: Vec<u8>,
 }
@@ -46,6 +47,7 @@ pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileE
         binding,
         jobs: Vec::new(),
         first_scan: None,
+        migration_limits: limits::MIGRATION,
         log,
         input: Vec::new(),
     }))
@@ -79,6 +81,10 @@ impl<R: Runtime> Logic for Hosted<R> {
         self.first_scan
     }
 
+    fn limit_migrations(&mut self, limits: Limits) {
+        self.migration_limits = limits;
+    }
+
     fn reset(&mut self) {
         self.runtime.reset();
     }
@@ -108,7 +114,10 @@ impl<R: Runtime> Logic for Hosted<R> {
             Some(transaction),
             &self.binding,
             &mut self.log,
-            limits_of(entry),
+            match entry {
+                abi::Entry::Hook(Hook::Init | Hook::Migrate) => &self.migration_limits,
+                _ => &limits::CALL,
+            },
         );
         let answer = self.runtime.enter(&self.input, &mut bridge);
         self.first_scan = bridge.first_scan;
@@ -131,7 +140,7 @@ impl<R: Runtime> Logic for Hosted<R> {
         self.input.clear();
         entry.encode(&mut self.input);
         self.input.extend_from_slice(row);
-        let mut bridge = Bridge::new(None, &self.binding, &mut self.log, limits_of(entry));
+        let mut bridge = Bridge::new(None, &self.binding, &mut self.log, &self.migration_limits);
         let answer = self.runtime.enter(&self.input, &mut bridge);
         self.log.end_entry(|| name_of(&self.description, entry));
         let answer = answer.map_err(|fault| fault.to_string())?;
@@ -145,14 +154,6 @@ impl<R: Runtime> Logic for Hosted<R> {
 
     fn take_log(&mut self) -> Vec<LogLine> {
         std::mem::take(&mut self.log.lines)
-    }
-}
-
-#[inline]
-fn limits_of(entry: abi::Entry) -> &'static Limits {
-    match entry {
-        abi::Entry::Hook(Hook::Init | Hook::Migrate) | abi::Entry::Convert(_) => &limits::MIGRATION,
-        _ => &limits::CALL,
     }
 }
 

@@ -42,6 +42,9 @@ pub trait Logic: Send {
     /// module. Needed before the first [`invoke`](Logic::invoke), and after each publish.
     fn bind(&mut self, schema: &Schema);
 
+    /// For the init and migrate hooks and for conversions, from now on.
+    fn limit_migrations(&mut self, limits: limits::Limits);
+
     /// Makes the next entry find the module's statics as they start. The native host cannot.
     fn reset(&mut self);
 

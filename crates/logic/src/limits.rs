@@ -20,11 +20,21 @@ pub const CALL: Limits = Limits {
 };
 
 /// For the init and migrate hooks and for conversions. These exist only so that a publish ends.
+/// A world that has less memory left gives them [less](for_migration).
 pub const MIGRATION: Limits = Limits {
     time: Duration::from_secs(60),
     memory_bytes: 3 << 30,
     scan_bytes: 1 << 30,
 };
+
+/// For a migration that may take this much of a voter's memory.
+pub fn for_migration(room_bytes: usize) -> Limits {
+    Limits {
+        memory_bytes: (room_bytes / 2).clamp(CALL.memory_bytes, MIGRATION.memory_bytes),
+        scan_bytes: (room_bytes / 8).clamp(CALL.scan_bytes, MIGRATION.scan_bytes),
+        ..MIGRATION
+    }
+}
 
 /// For starting a module and reading its description.
 pub const DESCRIPTION: Limits = Limits {

@@ -8,13 +8,14 @@ use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::time::sleep;
 use worldkeep_admin::TableSize;
 use worldkeep_cluster::Role;
-use worldkeep_state::{COPIES_ON_A_VOTER, Input, World};
+use worldkeep_state::{Input, World, memory_of};
 
 use crate::node::Node;
 use crate::threads::visit;
 
 const MIB: u64 = 1 << 20;
-/// For the program, the module, and the buffers of the log, the links and the clients.
+/// For the program, the module, and the buffers of the log, the links and the clients. A large
+/// machine leaves more, since the allocator's waste grows with the world.
 const OTHER_USES_BYTES: u64 = 512 * MIB;
 /// Each instance of a module reserves over 4 GiB of addresses, and there can be three.
 const SANDBOX_ADDRESS_BYTES: u64 = 13 << 30;
@@ -44,16 +45,16 @@ fn usable_bytes() -> u64 {
 }
 
 fn world_bytes_max(usable_bytes: u64) -> u64 {
-    (usable_bytes - OTHER_USES_BYTES.min(usable_bytes / 2)) / COPIES_ON_A_VOTER as u64
+    usable_bytes - OTHER_USES_BYTES.clamp(usable_bytes / 8, usable_bytes / 2)
 }
 
 /// The largest first.
 pub(crate) fn largest_tables(world: &World) -> Vec<TableSize> {
     let mut tables = Vec::from_iter(world.store().tables().filter(|table| !table.is_empty()));
-    tables.sort_by_key(|table| std::cmp::Reverse(table.size_bytes()));
+    tables.sort_by_key(|table| std::cmp::Reverse(memory_of(table)));
     let sizes = tables.iter().take(TABLES_SHOWN_MAX).map(|table| TableSize {
         name: table.def().name.clone(),
-        bytes: table.size_bytes() as u64,
+        bytes: memory_of(table) as u64,
     });
     sizes.collect()
 }

@@ -28,8 +28,8 @@ impl Node {
         });
         let memory = visit(&router.committed, |committed| {
             committed.world().map(|world| {
-                let limit = world.size_bytes_max().unwrap_or(0);
-                (world.size_bytes(), limit, largest_tables(world))
+                let limit = world.memory_limit().map_or(0, |limit| limit.full);
+                (world.memory_bytes(), limit, largest_tables(world))
             })
         });
         let memory_refusals =

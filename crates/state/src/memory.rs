@@ -1,4 +1,4 @@
-//! How much memory a world takes, how much it may take, and what a transaction adds.
+//! How much of a voter's memory a world takes, how much it may take, and what a transaction adds.
 //!
 //! Each voter's limit is one of the engine's counters. So a primary also keeps to the limit of a
 //! voter that is down, which could otherwise never catch up.
@@ -10,14 +10,38 @@ use std::collections::BTreeMap;
 use worldkeep_schema::{CallId, Codec, TableId};
 use worldkeep_store::Table;
 
-/// A voter keeps two copies of the world. It needs room for a third, since a checkpoint holds on to
-/// the rows that change while it is written.
-pub const COPIES_ON_A_VOTER: usize = 3;
+/// The world is nearly full when less than one part in this many of its limit is left.
+const RESERVE_SHARE: usize = 8;
+/// A table is large if it takes more than one part in this many of the limit.
+const LARGE_SHARE: usize = 16;
+/// However full the world is, a publish may add one part in this many of the limit.
+const PUBLISH_SHARE_MIN: usize = 256;
 
 /// The least of the voters' limits. A voter's own has its number after this name.
 const LIMIT: &[u8] = b"memory";
 /// That counter's key, encoded ahead since the writer asks in every turn.
 const LIMIT_KEY: &[u8] = b"\x01\x06memory";
+
+/// About what a table takes of a voter's memory.
+pub fn memory_of(table: &Table) -> usize {
+    on_a_voter(table.size_bytes(), table.row_bytes())
+}
+
+/// A voter keeps two copies of the world. Its checkpoints also hold on to what changes while they
+/// are written, which may be everything.
+fn on_a_voter(copy_bytes: usize, encoded_bytes: usize) -> usize {
+    2 * copy_bytes + encoded_bytes
+}
+
+/// The sizes of a world, in a voter's memory, at which it is treated differently.
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryLimit {
+    /// From here on, the world as a whole may not grow.
+    pub full: usize,
+    /// From here on, what is large may not grow.
+    pub nearly_full: usize,
+    pub large: usize,
+}
 
 /// What a transaction has done to the size of one table.
 #[derive(Clone, Copy, Debug)]
@@ -49,28 +73,42 @@ impl Sizes {
     fn note(&mut self, table: &Table) {
         let id = table.def().id;
         if self.before.iter().all(|&(each, ..)| each != id) {
-            self.before.push((id, table.size_bytes(), table.len()));
+            self.before.push((id, memory_of(table), table.len()));
         }
     }
 }
 
 impl World {
-    /// About the memory that one copy takes. It takes a pass over the tables, not over their rows.
-    pub fn size_bytes(&self) -> usize {
-        let tables: usize = self.store.tables().map(Table::size_bytes).sum();
+    /// About what it takes of a voter's memory. It takes a pass over the tables, but not the rows.
+    pub fn memory_bytes(&self) -> usize {
+        let tables: usize = self.store.tables().map(memory_of).sum();
         let module = self.module.as_ref().map_or(0, |it| it.bytes().len());
-        tables + self.stream_bytes() + module
+        tables + self.stream_memory_bytes() + on_a_voter(module, 0)
     }
 
-    /// The streams, with the outcomes that they keep.
-    pub fn stream_bytes(&self) -> usize {
-        self.streams.size_bytes()
+    /// The part of that which is streams, with the outcomes that they keep.
+    pub fn stream_memory_bytes(&self) -> usize {
+        on_a_voter(self.streams.size_bytes(), self.streams.kept_bytes())
     }
 
-    /// The most that every voter can hold, once one of them has said so.
+    /// From what every voter can hold, once one of them has said so.
     #[inline]
-    pub fn size_bytes_max(&self) -> Option<usize> {
-        Some(self.counter_with_key(LIMIT_KEY) as usize).filter(|&limit| limit > 0)
+    pub fn memory_limit(&self) -> Option<MemoryLimit> {
+        let full = self.counter_with_key(LIMIT_KEY) as usize;
+        (full > 0).then_some(MemoryLimit {
+            full,
+            nearly_full: full - full / RESERVE_SHARE,
+            large: full / LARGE_SHARE,
+        })
+    }
+
+    /// How much memory a publish may take, even for a moment.
+    pub fn room_for_publish(&self) -> usize {
+        self.memory_limit().map_or(usize::MAX, |limit| {
+            let left_until = |size: usize| size.saturating_sub(self.memory_bytes());
+            let of_reserve = left_until(limit.full).min(limit.large);
+            (left_until(limit.nearly_full).max(of_reserve)).max(limit.full / PUBLISH_SHARE_MIN)
+        })
     }
 
     /// By the voter's number.
@@ -116,7 +154,7 @@ impl Transaction<'_> {
             let table = self.world.known_table(id);
             Growth {
                 table,
-                bytes: table.size_bytes() as isize - bytes as isize,
+                bytes: memory_of(table) as isize - bytes as isize,
                 rows: table.len() as isize - rows as isize,
                 timer: sizes.last_timer.filter(|_| id == TIMERS),
             }

@@ -22,6 +22,12 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 /// How much of a module or a migration one record or one chunk of an image carries.
 pub const PIECE_BYTES_MAX: usize = 256 << 10;
 
+/// About the memory that a voter needs to write rows in one go: the rows in both copies of the
+/// world, the means to undo them, and their logged form, of which it holds up to five copies.
+pub fn memory_to_write(rows: usize, row_bytes: usize) -> usize {
+    rows * 256 + row_bytes * 8
+}
+
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct Module {
     digest: [u8; 16],
@@ -147,7 +153,7 @@ pub(crate) struct Replaced {
 }
 
 impl World {
-    /// Migrates, then lets `hook` write under the new schema with no limit on size.
+    /// Migrates, then lets `hook` write under the new schema as much as memory allows.
     ///
     /// On success, returns the bytes to log as [`Cause::Piece`]s. The caller then commits an empty
     /// transaction for [`Cause::Publish`] under the same `undo`; pieces commute with the migration,
@@ -160,6 +166,8 @@ impl World {
     ) -> Result<Vec<u8>, String> {
         let mut bytes = migration.bytes;
         None::<TableId>.encode(&mut bytes);
+        // The tables that it replaces are kept until it is durable.
+        let (room, before) = (self.room_for_publish(), self.memory_bytes());
         let mut transaction = self.begin(undo);
         transaction.world.pending.size_bytes_max = usize::MAX;
         let installed = transaction
@@ -169,6 +177,8 @@ impl World {
             RecordError::Mismatch(problem) => problem,
             other => other.to_string(),
         })?;
+        let taken = transaction.world.memory_bytes().saturating_sub(before) + bytes.len() * 8;
+        transaction.world.pending.room_bytes = Some(room.saturating_sub(taken));
         hook(&mut transaction)?;
         transaction.keep_changes(&mut bytes);
         Ok(bytes)

@@ -2,7 +2,7 @@
 
 use crate::memory::Sizes;
 use crate::record::{op, write_op};
-use crate::{Ending, Found, TransactionError, Undo};
+use crate::{Ending, Found, TransactionError, Undo, memory_to_write};
 use hashbrown::HashTable;
 use std::ops::Range;
 use worldkeep_schema::short::{append, same};
@@ -40,6 +40,8 @@ pub(crate) struct Pending {
     pub(crate) committed_endings: Vec<Ending>,
     size_bytes: usize,
     pub(crate) size_bytes_max: usize,
+    /// For a migration, whose size is bounded by memory alone: how much it may take.
+    pub(crate) room_bytes: Option<usize>,
     pub(crate) index_key: Vec<u8>,
     pub(crate) buffer: Vec<u8>,
 }
@@ -72,6 +74,7 @@ impl Pending {
         self.tag.clear();
         self.found.clear();
         self.sizes.is_watching = false;
+        self.room_bytes = None;
         self.endings.clear();
         (self.size_bytes, self.size_bytes_max) = (0, size_bytes_max);
     }
@@ -164,6 +167,13 @@ impl Pending {
         if bytes > self.size_bytes_max - self.size_bytes {
             return Err(TransactionError::TooLarge {
                 limit: self.size_bytes_max,
+            });
+        }
+        if let Some(room) = self.room_bytes
+            && memory_to_write(self.touched.len(), self.size_bytes + bytes) > room
+        {
+            return Err(TransactionError::NoMemory {
+                room_mib: room >> 20,
             });
         }
         self.size_bytes += bytes;

@@ -34,6 +34,8 @@ pub enum TransactionError {
          a row that is updated or deleted counts whole"
     )]
     TooLarge { limit: usize },
+    #[error("it writes more than fits in the {room_mib} MiB of memory that the voters have left")]
+    NoMemory { room_mib: usize },
     #[error("a tag has at most {TAG_BYTES_MAX} bytes")]
     TagTooLong,
     #[error("one call may end the sessions of at most {ENDINGS_MAX} players")]

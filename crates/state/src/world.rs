@@ -126,6 +126,11 @@ impl World {
         self.staged.module.as_ref()
     }
 
+    /// Whether the staged module's migration has begun to arrive.
+    pub fn is_migrating(&self) -> bool {
+        self.staged.module.is_some() && !self.staged.pieces.is_empty()
+    }
+
     /// Whether a publish was begun and has not ended.
     pub fn has_staged(&self) -> bool {
         self.staged.module.is_some() || !self.staged.pieces.is_empty()

@@ -56,6 +56,11 @@ impl Index {
         }
     }
 
+    /// Whether it differs from `def` in nothing but its name.
+    pub(crate) fn serves_as(&self, def: &IndexDef) -> bool {
+        (&self.def.columns, self.def.kind, self.def.unique) == (&def.columns, def.kind, def.unique)
+    }
+
     /// An index of all the table's rows, or `None` if it is unique and two of them clash.
     pub(crate) fn build(def: IndexDef, table: Indexed<'_>) -> Option<Self> {
         let (mut index, mut key) = (Index::new(def), Vec::new());

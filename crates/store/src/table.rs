@@ -23,6 +23,7 @@ pub struct Table {
     indexes: Vec<Index>,
     /// The sum of the rows' hashes.
     row_sum: u64,
+    row_bytes: usize,
     /// The rows that are too long to lie in their slots.
     long_row_bytes: usize,
     scratch: Vec<u8>,
@@ -56,6 +57,7 @@ impl Table {
             by_key: SlotIndex::default(),
             indexes: def.indexes.iter().cloned().map(Index::new).collect(),
             row_sum: 0,
+            row_bytes: 0,
             long_row_bytes: 0,
             scratch: Vec::new(),
             def,
@@ -102,6 +104,11 @@ impl Table {
             .map(|index| index.size_bytes(self.len()));
         let slot_bytes = size_of::<SmallBytes>() + SlotIndex::ENTRY_BYTES;
         self.len() * slot_bytes + self.long_row_bytes + indexes.sum::<usize>()
+    }
+
+    /// The rows alone, as they are encoded.
+    pub fn row_bytes(&self) -> usize {
+        self.row_bytes
     }
 
     /// How many slots a scan visits: a quarter more than there are rows at most, and about 1,000.
@@ -291,6 +298,7 @@ impl Table {
     pub fn insert(&mut self, row: &[u8]) -> SlotId {
         let slot = self.rows.insert(SmallBytes::new(row));
         self.row_sum = self.row_sum.wrapping_add(xxh3_64(row));
+        self.row_bytes += row.len();
         self.long_row_bytes += SmallBytes::heap_bytes(row.len());
         self.by_key
             .insert(self.layout.key(row, &mut self.scratch), slot);
@@ -311,6 +319,7 @@ impl Table {
             .wrapping_sub(xxh3_64(stored))
             .wrapping_add(xxh3_64(row));
         if stored.len() != row.len() {
+            self.row_bytes = self.row_bytes + row.len() - stored.len();
             self.long_row_bytes += SmallBytes::heap_bytes(row.len());
             self.long_row_bytes -= SmallBytes::heap_bytes(stored.len());
         }
@@ -328,6 +337,7 @@ impl Table {
         self.row_sum = self.row_sum.wrapping_sub(xxh3_64(&row));
         self.by_key
             .remove(self.layout.key(&row, &mut self.scratch), slot);
+        self.row_bytes -= row.len();
         self.long_row_bytes -= SmallBytes::heap_bytes(row.len());
         while self.rows.is_sparse() {
             self.shorten();
@@ -368,6 +378,11 @@ impl Table {
         self.indexes.iter_mut().for_each(Index::catch_up);
     }
 
+    /// Whether [`Table::redefine`] would find this index ready, under any name.
+    pub fn has_index(&self, def: &IndexDef) -> bool {
+        self.indexes.iter().any(|index| index.serves_as(def))
+    }
+
     /// Takes a new definition under which the rows and their keys have the same bytes, and builds
     /// the indexes that are new. Returns the name of a new unique index that has duplicates; the
     /// table must then be redefined without it before anything else.
@@ -378,13 +393,7 @@ impl Table {
         self.indexed_mask = columns_of(def.indexes.iter());
         self.unique_mask = columns_of(def.indexes.iter().filter(|index| index.unique));
         for wanted in &def.indexes {
-            let same = |index: &Index| {
-                IndexDef {
-                    name: wanted.name.clone(),
-                    ..index.def.clone()
-                } == *wanted
-            };
-            let mut index = match old.iter().position(same) {
+            let mut index = match old.iter().position(|index| index.serves_as(wanted)) {
                 Some(position) => old.swap_remove(position),
                 None => Index::build(wanted.clone(), self.indexed()).unwrap_or_else(|| {
                     violated.get_or_insert_with(|| wanted.name.clone());

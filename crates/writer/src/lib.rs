@@ -33,6 +33,7 @@ mod turns;
 mod window;
 
 pub use config::WriterConfig;
+pub use publish::with_wait_on_node;
 pub use stats::{CallCost, Stats};
 pub use timer_errors::TimerErrors;
 

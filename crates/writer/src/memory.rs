@@ -6,14 +6,10 @@
 
 use crate::Writer;
 use worldkeep_schema::Refusal;
-use worldkeep_state::{Growth, Transaction, World};
+use worldkeep_state::{Growth, Transaction, World, memory_of};
 
-/// The world is nearly full when less than one part in this many of its room is left.
-const RESERVE_SHARE: usize = 8;
-/// A table is large if it takes more than one part in this many of the room.
-const LARGE_SHARE: usize = 16;
 /// Rows grow by less than this in the course of play, as when a number gains a digit.
-const SLIGHT_BYTES: isize = 256;
+const SLIGHT_BYTES: isize = 1024;
 /// A stream may always keep this much of outcomes, and any that are as short as a refusal.
 const KEPT_BYTES_MIN: usize = 4 << 10;
 const SHORT_REPLY_BYTES: usize = 64;
@@ -41,14 +37,14 @@ pub(crate) struct Memory {
 impl Memory {
     /// Once in a slice is enough, since a slice adds a few megabytes at most.
     pub(crate) fn measure(&mut self, world: &World) {
-        let Some(limit) = world.size_bytes_max() else {
+        let Some(limit) = world.memory_limit() else {
             return self.level = Level::Roomy;
         };
-        self.large_bytes = limit / LARGE_SHARE;
-        self.streams_are_large = world.stream_bytes() > self.large_bytes;
-        self.level = match world.size_bytes() {
-            size if size >= limit => Level::Full,
-            size if size >= limit - limit / RESERVE_SHARE => Level::NearlyFull,
+        self.large_bytes = limit.large;
+        self.streams_are_large = world.stream_memory_bytes() > self.large_bytes;
+        self.level = match world.memory_bytes() {
+            size if size >= limit.full => Level::Full,
+            size if size >= limit.nearly_full => Level::NearlyFull,
             _ => {
                 self.last_refusal = None;
                 Level::Roomy
@@ -85,7 +81,7 @@ impl Memory {
         }
         let barred = growth.filter(|each| {
             let is_slight = each.rows <= 0 && each.bytes < SLIGHT_BYTES;
-            self.level == Level::Full || (each.table.size_bytes() > self.large_bytes && !is_slight)
+            self.level == Level::Full || (memory_of(each.table) > self.large_bytes && !is_slight)
         });
         match barred.max_by_key(|each| each.bytes) {
             Some(most) => self.refuse(name_of(most, transaction.world())),
@@ -108,6 +104,11 @@ impl Memory {
             Level::NearlyFull if !self.streams_are_large => Ok(()),
             _ => self.refuse("the streams of requests".into()),
         }
+    }
+
+    /// So few that they take little of the room that is left, or of the time for jobs.
+    pub(crate) fn waiting_runs_max(&self) -> usize {
+        (self.large_bytes / 2048).min(10_000)
     }
 
     fn refuse(&mut self, name: String) -> Result<(), Refusal> {

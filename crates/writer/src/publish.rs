@@ -10,6 +10,7 @@ use crate::calls::{Ticket, check_size, shortened};
 use crate::intake::Waiting;
 use crate::modules::Compiled;
 use std::collections::BTreeSet;
+use std::time::Duration;
 use worldkeep_logic::migration::{self, Plan};
 use worldkeep_protocol::{Origin, Publish, consent};
 use worldkeep_schema::limits::{MODULE_BYTES_MAX, PLAN_BYTES_MAX};
@@ -17,6 +18,19 @@ use worldkeep_schema::{Codec, Outcome, Principal, Refusal};
 use worldkeep_state::{Cause, Module, PIECE_BYTES_MAX, Undo, write_kept};
 
 const PARKED_BYTES_MAX: usize = 2 * MODULE_BYTES_MAX;
+
+const HELD_WRITER: &str = "The writer was held for ";
+
+/// A publish's outcome is logged before any node has applied the migration, so it can tell only of
+/// the writer. This puts in what calls waited in all, on a node that took `applying`.
+pub fn with_wait_on_node(report: &str, applying: Duration) -> String {
+    let restated = report.strip_prefix(HELD_WRITER).and_then(|rest| {
+        let (held, plan) = rest.split_once(" ms.")?;
+        let waited = held.parse::<f64>().ok()? + applying.as_secs_f64() * 1e3;
+        Some(format!("Calls were held for {waited:.1} ms.{plan}"))
+    });
+    restated.unwrap_or_else(|| report.to_owned())
+}
 
 pub(crate) struct Publishing {
     ticket: Ticket,
@@ -157,7 +171,8 @@ impl Writer {
         }
         self.end_publish();
         self.track_modules();
-        self.end_turn();
+        let took = self.end_turn();
+        (self.lead.sessions).allow_for_migration(self.ledger.now, took);
     }
 
     fn end_publish(&mut self) {
@@ -179,7 +194,7 @@ impl Writer {
         self.record_pieces(&migration);
         self.stopwatch.lap();
         let held = self.stopwatch.elapsed().as_secs_f64() * 1e3;
-        let report = format!("Calls were held for {held:.1} ms.\n{plan}");
+        let report = format!("{HELD_WRITER}{held:.1} ms.\n{plan}");
         let offset = self.world().offset().next();
         let committed = Outcome::Committed {
             offset,

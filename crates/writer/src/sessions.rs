@@ -24,9 +24,13 @@ const SWEEP_SLICE_PERIOD: Duration = Duration::from_millis(1);
 /// A longer gap between polls means that the writer could not hear the nodes.
 const LEASE_STEP_MAX: Duration = Duration::from_secs(1);
 
+/// For the writer itself, and then for a node that is three times as slow.
+const MIGRATION_TIMES_MAX: u32 = 4;
+
 #[derive(Default)]
 pub(crate) struct Sessions {
-    leading_since: Moment,
+    /// Every session has a whole grace period from this moment.
+    grace_from: Moment,
     /// For how long this primary has been listening.
     lease_clock: Duration,
     /// When each node was last heard, on the lease clock. Others count as heard at its start.
@@ -45,7 +49,7 @@ fn over_limit(refusal: Refusal) -> CloseReason {
 impl Sessions {
     pub(crate) fn new(now: Moment) -> Self {
         Sessions {
-            leading_since: now,
+            grace_from: now,
             sweep_due: now + SWEEP_PERIOD,
             ..Sessions::default()
         }
@@ -53,6 +57,13 @@ impl Sessions {
 
     pub(crate) fn advance(&mut self, passed: Duration) {
         self.lease_clock += passed.min(LEASE_STEP_MAX);
+    }
+
+    /// A node is silent while it applies a migration, which takes it about as long as the writer.
+    pub(crate) fn allow_for_migration(&mut self, began: Moment, took: Duration) {
+        if took > LEASE_STEP_MAX {
+            self.grace_from = self.grace_from.max(began + took * MIGRATION_TIMES_MAX);
+        }
     }
 
     fn renew(&mut self, node_boot: u64) {
@@ -288,15 +299,11 @@ impl Writer {
     #[inline]
     fn has_expired(&self, session: &Session) -> bool {
         let (sessions, grace) = (&self.lead.sessions, self.config.grace);
+        let is_over =
+            |away: Duration| away.min(self.ledger.now.since(sessions.grace_from)) >= grace;
         match session.status {
-            Status::Attached => sessions.silence(session.attachment.node_boot) >= grace,
-            Status::Lingering(since) => {
-                self.ledger
-                    .time
-                    .since(since)
-                    .min(self.ledger.now.since(sessions.leading_since))
-                    >= grace
-            }
+            Status::Attached => is_over(sessions.silence(session.attachment.node_boot)),
+            Status::Lingering(since) => is_over(self.ledger.time.since(since)),
             Status::Ended(since) => self.ledger.time.since(since) >= self.config.retention,
         }
     }

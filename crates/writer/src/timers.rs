@@ -25,8 +25,6 @@ const NOBODY: Principal = Principal {
     admin: false,
 };
 
-const RUNS_WAITING_FOR_MEMORY_MAX: usize = 10_000;
-
 /// Why a timer's call did not commit.
 pub(crate) enum Undone {
     Failure(Failure),
@@ -130,7 +128,7 @@ impl Writer {
     fn put_off(&mut self, mut timer: Timer, refusal: &Refusal) {
         let now = self.ledger.time;
         let skips_ticks = timer.repeat.is_some() && !timer.catches_up();
-        if !skips_ticks && self.world().run_count() < RUNS_WAITING_FOR_MEMORY_MAX {
+        if !skips_ticks && self.world().run_count() < self.memory.waiting_runs_max() {
             return self.wait_for_memory(Run::new(timer, now), refusal);
         }
         let later = now + FAILURE_PAUSE;
@@ -152,6 +150,16 @@ impl Writer {
         });
         let logic = self.modules.logic().expect("timers wait for logic");
         let (mut transaction, batch) = self.ledger.begin();
+        // A run is larger than the timer that it was, and must not pay for more than that would.
+        if self.memory.is_short()
+            && !logic.is_job(timer.call)
+            && transaction.world().run(timer.id).is_some()
+        {
+            let restored = transaction
+                .cancel(timer.id)
+                .and_then(|_| transaction.put_timer(timer));
+            restored.expect("one timer fits in a transaction");
+        }
         self.memory.watch(&mut transaction);
         prepare(&mut transaction, timer).expect("one timer fits in a transaction");
         logic

@@ -1,6 +1,6 @@
 //! Plans the step from the world's schema to a new module's.
 //!
-//! Planning changes nothing and reads no row. The plan gives the new schema with stable ids and
+//! Planning changes nothing and reads only a sample of rows. The plan gives the new schema with stable ids and
 //! says what will happen. Applying it changes the world whole or not at all.
 //!
 //! Tables, columns, fields and variants are matched by name, never by position. No automatic
@@ -9,6 +9,7 @@
 mod calls;
 mod chained_jobs;
 mod conversions;
+mod memory;
 mod names;
 mod recode;
 mod report;
@@ -19,11 +20,11 @@ mod visibility;
 pub use chained_jobs::describe_running;
 pub use report::Step;
 
-use crate::{Context, Description, Entry, Failure, Hook, Logic};
+use crate::{Context, Description, Entry, Failure, Hook, Logic, limits};
 use std::collections::{BTreeMap, BTreeSet};
 use tables::Rewrite;
 use worldkeep_schema::{Codec, Schema, TableId};
-use worldkeep_state::{Migration, Run, Transaction, Undo, World};
+use worldkeep_state::{Migration, Run, Transaction, Undo, World, memory_to_write};
 
 /// Counters of how many ids were ever given out. A late request or an old timer must never reach
 /// another call under its id. Tables' own counters have two-byte names, so these do not clash.
@@ -45,6 +46,8 @@ pub struct Plan {
     added_tables: Vec<TableId>,
     /// The timers, runs and failures that change, as they are to be.
     timers: Vec<(timers::State, Run)>,
+    /// How much of a voter's memory it may take.
+    room_bytes: usize,
 }
 
 /// Leaves the world as it is. The error says what the module must add for a plan to exist.
@@ -63,12 +66,14 @@ pub fn plan(world: &World, running: &Description, module: &Description) -> Resul
         conversions_published: published.collect(),
         added_tables: Vec::new(),
         timers: Vec::new(),
+        room_bytes: world.room_for_publish(),
     };
     tables::plan(world, running, module, &mut plan)?;
     let tables = plan.schema.tables.iter();
     (plan.conversions_published)
         .extend(tables.flat_map(|table| conversions::counters(module, table)));
     calls::plan(world, running, module, &mut plan)?;
+    memory::check(world, &plan)?;
     Ok(plan)
 }
 
@@ -84,6 +89,7 @@ impl Plan {
     ) -> Result<Vec<u8>, String> {
         // The module may have run before, and if this fails it may be the one that carries on.
         logic.reset();
+        logic.limit_migrations(limits::for_migration(self.room_bytes));
         self.migrate(world, undo, logic, context)
             .inspect_err(|_| logic.reset())
     }
@@ -118,13 +124,16 @@ impl Plan {
 
     fn convert_rows(&self, world: &World, logic: &mut dyn Logic) -> Result<Migration, String> {
         let mut migration = Migration::new(&self.schema);
-        let mut row = Vec::new();
+        let (mut row, mut needed) = (Vec::new(), 0);
         for (&id, rewrite) in &self.rewrites {
             let table = world.table(id).expect("the plan was made for this world");
             migration.rewrite(id, table.len());
             for old_row in table.rows() {
                 rewrite.convert(old_row, logic, &mut row)?;
                 migration.push_row(&row);
+                // Only code can make a row larger than the plan foresaw.
+                needed += memory_to_write(1, row.len());
+                self.check_room(needed, || format!("rewriting `{}`", table.def().name))?;
             }
         }
         Ok(migration)

@@ -320,6 +320,15 @@ impl Rewrite {
         }
     }
 
+    /// The new row, if that takes none of the module's code and the row fits.
+    pub fn recoded(&self, old_row: &[u8]) -> Option<Vec<u8>> {
+        let (Method::Recode(recode), mut row) = (&self.method, Vec::new()) else {
+            return None;
+        };
+        recode.apply(&mut Reader::new(old_row), &mut row).ok()?;
+        self.check(&row).ok().map(|()| row)
+    }
+
     /// Replaces `out` with a valid new row.
     pub fn convert(
         &self,

@@ -6,7 +6,7 @@ use super::recode::{Recode, Source};
 use std::collections::BTreeMap;
 use worldkeep_module::abi::Subject;
 use worldkeep_schema::{CallDef, CallId, Codec, Reader, Schema};
-use worldkeep_state::{Place, Run, Transaction, TransactionError, World};
+use worldkeep_state::{Place, Run, Transaction, TransactionError, World, memory_to_write};
 
 /// What an old call becomes.
 pub(super) struct Successor<'a> {
@@ -51,7 +51,7 @@ pub(super) fn plan(
         .chain(world.runs().map(|run| (State::UnderWay, run)))
         .chain(world.failures().map(|run| (State::Failed, run)));
 
-    let mut counts = BTreeMap::<CallId, Counts>::new();
+    let (mut counts, mut needed) = (BTreeMap::<CallId, Counts>::new(), 0);
     for (mut state, mut run) in all {
         let (old, before) = (
             run.timer.call,
@@ -75,6 +75,11 @@ pub(super) fn plan(
             _ => state = State::Cancelled,
         }
         if matches!(state, State::Ended | State::Cancelled) || before.as_ref() != Some(&run) {
+            needed += 2 * size_of::<Run>() + memory_to_write(1, run.timer.arguments.len());
+            plan.check_room(needed, || {
+                let name = world.call(old).map_or("", |call| &call.name);
+                format!("changing all the timers of `{name}` at once")
+            })?;
             plan.timers.push((state, run));
         }
     }

@@ -14,17 +14,17 @@ const TABLE_ELEMENTS_MAX: usize = 1 << 20;
 
 pub(super) struct Meter {
     ticker: Ticker,
-    limits: &'static Limits,
+    limits: Limits,
     /// The thread's CPU time at this entry's first tick.
     ticking: Option<(Duration, Demand)>,
     memory_bytes: usize,
 }
 
 impl Meter {
-    pub fn new(ticker: Ticker, limits: &'static Limits) -> Self {
+    pub fn new(ticker: Ticker, limits: &Limits) -> Self {
         Meter {
             ticker,
-            limits,
+            limits: *limits,
             ticking: None,
             memory_bytes: 0,
         }
@@ -36,8 +36,8 @@ impl Meter {
     }
 
     #[inline]
-    pub fn begin(&mut self, limits: &'static Limits) {
-        self.limits = limits;
+    pub fn begin(&mut self, limits: &Limits) {
+        self.limits = *limits;
         self.ticking = None;
     }
 

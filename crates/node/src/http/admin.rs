@@ -17,6 +17,8 @@ use super::calls::{refusal_error, unknown};
 use super::error::{Answer, Json};
 use super::extract::{Admin, JsonBody, Options, read_body};
 use super::{Gateway, HttpError, Shared};
+use crate::clock;
+use crate::threads::visit;
 
 /// Every voter compiles the module, and a migration may rewrite every row.
 const PUBLISH_PATIENCE: Duration = Duration::from_secs(170);
@@ -74,9 +76,14 @@ pub(super) async fn publish(
     match outcome {
         Outcome::Committed { offset, value } => {
             tracing::info!(offset = offset.0, by = %caller.principal.identity, "published a module");
-            Json::ok(
-                json!({ "offset": offset.0, "report": String::from_bytes(&value).unwrap_or_default() }),
-            )
+            let arrived = clock::now();
+            let began = visit(&gateway.node.router.committed, |it| {
+                it.last_migration_began()
+            });
+            let applying = began.await.map(|began| arrived.since(began));
+            let report = String::from_bytes(&value).unwrap_or_default();
+            let report = worldkeep_writer::with_wait_on_node(&report, applying.unwrap_or_default());
+            Json::ok(json!({ "offset": offset.0, "report": report }))
         }
         Outcome::Refused(Refusal::DryRun(plan)) => Json::ok(json!({ "report": plan })),
         Outcome::Refused(refusal) => Err(refusal_error(&refusal)),

@@ -45,7 +45,7 @@ fn render(status: &Status) -> String {
     family(
         &mut text,
         "table_bytes",
-        "The memory of the ten largest tables, in one copy of the world.",
+        "What each of the ten largest tables takes of a voter's memory.",
         tables,
     );
     let each_call = |value: fn(&CallCost) -> f64| {
@@ -118,7 +118,7 @@ fn plain_metrics(status: &Status) -> Vec<(&'static str, &'static str, f64)> {
         ("term", "The term of the newest primary known.", status.term as f64),
         ("offset", "The last commit applied here.", status.offset as f64),
         ("rows", "Rows in committed state.", status.rows as f64),
-        ("world_bytes", "The memory of one copy of the world.", status.world_bytes as f64),
+        ("world_bytes", "What the world takes of a voter's memory.", status.world_bytes as f64),
         ("world_max_bytes", "The size past which the world may not grow.", status.world_bytes_max as f64),
         ("memory_refusals_total", "Calls, firings and logins refused for want of memory.", status.memory_refusals as f64),
         ("streams", "Streams of requests, each with the outcomes that it keeps.", status.streams as f64),

@@ -44,6 +44,10 @@ impl Logic for Deadlines<Box<dyn Logic>> {
         self.0.bind(schema);
     }
 
+    fn limit_migrations(&mut self, limits: worldkeep_logic::limits::Limits) {
+        self.0.limit_migrations(limits);
+    }
+
     fn reset(&mut self) {
         self.0.reset();
     }

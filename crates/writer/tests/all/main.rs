@@ -4,6 +4,7 @@ mod games;
 mod hold;
 mod load;
 mod memory;
+mod migrations;
 mod publishing;
 mod requests;
 mod rig;

@@ -4,7 +4,7 @@ use worldkeep_schema::{Outcome, Refusal};
 use worldkeep_state::Input;
 use worldkeep_writer::WriterConfig;
 
-const LIMIT: usize = 2 << 20;
+const LIMIT: usize = 6 << 20;
 
 pub mod game {
     use worldkeep_module::prelude::*;
@@ -109,7 +109,7 @@ fn fill(rig: &mut Rig, client: &mut Client) -> u64 {
 fn near_the_limit_the_large_table_stops_growing_and_the_game_goes_on() {
     let (mut rig, mut player) = limited_to(LIMIT);
     let next = fill(&mut rig, &mut player);
-    assert!((LIMIT * 7 / 8..LIMIT * 8 / 9).contains(&rig.committed.size_bytes()));
+    assert!((LIMIT * 7 / 8..LIMIT * 8 / 9).contains(&rig.committed.memory_bytes()));
     let rows = rig.committed.store().checksum();
     assert_eq!(
         put(&mut rig, &mut player, next, 0),
@@ -165,7 +165,7 @@ fn the_least_limit_holds_through_a_failover_until_its_voter_is_replaced() {
     rig.fail_over(0);
     set_limit(&mut rig, 3, 4 * LIMIT, &[1, 2, 3]);
     let next = fill(&mut rig, &mut player);
-    assert!(rig.committed.size_bytes() < LIMIT);
+    assert!(rig.committed.memory_bytes() < LIMIT);
     set_limit(&mut rig, 3, 4 * LIMIT, &[1, 3, 4]);
     assert!(is_committed(&put(&mut rig, &mut player, next, 10_000)));
 }
@@ -192,10 +192,10 @@ fn a_timer_that_finds_no_memory_waits_for_it() {
 #[test]
 fn timers_that_set_more_timers_are_stopped_and_named() {
     for repeats in [true, false] {
-        let (mut rig, mut player) = limited_to(16 * LIMIT);
+        let (mut rig, mut player) = limited_to(4 * LIMIT);
         rig.ask(&mut player, rig.call("breed", repeats));
         rig.run_for(millis(2500), millis(100));
-        assert!(rig.committed.size_bytes() < 16 * LIMIT);
+        assert!(rig.committed.memory_bytes() < 4 * LIMIT);
         let timers = rig.committed.timer_count();
         rig.run_for(millis(1000), millis(100));
         assert_eq!(
@@ -221,5 +221,5 @@ fn outcomes_that_nobody_acknowledges_count_too() {
         }
     }
     assert_eq!(last, Some(full("the streams of requests")));
-    assert!(rig.committed.size_bytes() < LIMIT);
+    assert!(rig.committed.memory_bytes() < LIMIT);
 }

@@ -167,6 +167,8 @@ impl Rig {
             .with(&second::MODULE)
             .with(&third::MODULE)
             .with(&crate::memory::game::MODULE);
+        let compiler =
+            (crate::migrations::MODULES.iter()).fold(compiler, |all, module| all.with(module));
         for (writer, term) in [
             (&mut self.primary, self.term),
             (&mut self.standby, self.term + 1),

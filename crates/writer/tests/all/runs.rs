@@ -83,6 +83,8 @@ thread_local!(static RESETS: std::cell::Cell<u32> = const { std::cell::Cell::new
 struct Slow(Box<dyn Logic>, &'static AtomicU32);
 
 impl Logic for Slow {
+    fn limit_migrations(&mut self, _: worldkeep_logic::limits::Limits) {}
+
     fn set_apart(&mut self, apart: bool) {
         self.0.set_apart(apart);
     }

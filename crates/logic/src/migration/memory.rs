@@ -1,0 +1,71 @@
+//! Refuses a plan for which the voters lack the memory, before any of it is carried out.
+
+use super::Plan;
+use worldkeep_schema::TableDef;
+use worldkeep_state::{SlotId, Table, World, memory_of};
+
+/// A sample is this many runs of as many neighbours, since neighbours often share an index's keys.
+const SAMPLE_RUNS: u32 = 32;
+
+pub(super) fn check(world: &World, plan: &Plan) -> Result<(), String> {
+    let mut needed = 0;
+    for new in &plan.schema.tables {
+        if let Some(table) = world.table(new.id).filter(|table| !table.is_empty()) {
+            needed += memory_for(table, new, plan);
+            plan.check_room(needed, || format!("changing `{}`", new.name))?;
+        }
+    }
+    Ok(())
+}
+
+/// The old table and indexes stay until the new ones take over.
+fn memory_for(table: &Table, new: &TableDef, plan: &Plan) -> usize {
+    let old = table.def();
+    let rewrite = plan.rewrites.get(&new.id);
+    if rewrite.is_none() && new.indexes == old.indexes {
+        return 0;
+    }
+    let sample = sample_of(table);
+    let scaled = |def: &TableDef, rows: &[Vec<u8>]| {
+        let mut small = Table::new(def.clone());
+        rows.iter().for_each(|row| _ = small.insert(row));
+        memory_of(&small) * table.len() / rows.len().max(1)
+    };
+    let Some(rewrite) = rewrite else {
+        let mut both = old.clone();
+        let added = new.indexes.iter().filter(|index| !table.has_index(index));
+        both.indexes.extend(added.cloned());
+        return scaled(&both, &sample) - scaled(old, &sample);
+    };
+    let recoded = sample.iter().map(|row| rewrite.recoded(row));
+    match recoded.collect::<Option<Vec<_>>>() {
+        // The sample overrates an index's groups, but does so for the old and the new alike.
+        Some(rows) => (memory_of(table) + scaled(new, &rows)).saturating_sub(scaled(old, &sample)),
+        None => memory_of(table),
+    }
+}
+
+fn sample_of(table: &Table) -> Vec<Vec<u8>> {
+    let stride = (table.slot_count() / SAMPLE_RUNS).max(SAMPLE_RUNS);
+    let slots = (0..SAMPLE_RUNS).flat_map(|run| run * stride..run * stride + SAMPLE_RUNS);
+    let rows = slots.filter_map(|slot| table.row_if_any(SlotId(slot)));
+    rows.map(<[u8]>::to_vec).collect()
+}
+
+impl Plan {
+    pub(super) fn check_room(
+        &self,
+        needed: usize,
+        what: impl FnOnce() -> String,
+    ) -> Result<(), String> {
+        if needed <= self.room_bytes {
+            return Ok(());
+        }
+        Err(format!(
+            "{} needs {} MiB of each voter's memory or more, and {} MiB are left",
+            what(),
+            needed.div_ceil(1 << 20),
+            self.room_bytes >> 20
+        ))
+    }
+}
