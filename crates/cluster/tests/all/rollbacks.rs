@@ -4,6 +4,7 @@ use worldkeep_cluster::{Fatal, Tuning};
 use worldkeep_log::MemoryDisk;
 
 use crate::harness::{Cluster, FIRST_EDGE, ms, tiny};
+use crate::restarts::make_candidate;
 
 const VOTERS: [u32; 3] = [1, 2, 3];
 
@@ -193,6 +194,45 @@ fn a_disk_of_the_erased_history_is_kept_out_while_there_is_no_primary() {
         cluster.run(ms(1_000));
         cluster.machine(3).disk = erased;
         assert_is_kept_out(&mut cluster);
+
+        cluster.machine(3).disk = MemoryDisk::default();
+        cluster.start(3);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_disk_of_the_erased_history_is_kept_out_however_far_it_has_pruned_and_the_others_lag() {
+    for (seed, lags) in (0..8).zip([false, true].into_iter().cycle()) {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        let put_back = snapshot_all(&mut cluster);
+        for _ in 0..4 {
+            cluster.settle();
+            restart_voters(&mut cluster, |_| {});
+        }
+        cluster.settle();
+        if !lags {
+            cluster.run_loaded(ms(3_000));
+            cluster.settle();
+        }
+        let erased = cluster.machine(3).disk.copy();
+        restart_voters(&mut cluster, put_back);
+        cluster.settle();
+        if lags {
+            // Voter 1 misses a term, so only voter 2 will have the latest commits.
+            if cluster.leader() != Some(1) {
+                make_candidate(&mut cluster, 1);
+                cluster.settle();
+            }
+            cluster.kill(1);
+            cluster.round_trip(2);
+        }
+        restart_voters(&mut cluster, |cluster| {
+            cluster.machine(3).disk = erased;
+            cluster.machine(3).may_stop = true;
+        });
+        cluster.run(ms(5_000));
+        assert_eq!(cluster.machine(3).fatal, Some(Fatal::DiskOfOtherHistory));
 
         cluster.machine(3).disk = MemoryDisk::default();
         cluster.start(3);
