@@ -238,6 +238,8 @@ pub(crate) struct Answer {
     pub end: Place,
     /// How far the log went before damage, if the voter has yet to recover from that.
     pub lost_through: Place,
+    /// A committed entry of the latest term in which it has seen one.
+    pub landmark: Place,
 }
 
 #[derive(Clone, Debug, Codec)]

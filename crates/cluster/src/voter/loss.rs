@@ -16,6 +16,7 @@ pub(super) struct Holding {
     pub term: u64,
     pub end: Position,
     pub lost_through: Position,
+    pub landmark: Position,
 }
 
 #[derive(Clone, Eq, PartialEq)]

@@ -231,6 +231,7 @@ impl Voter {
                     term: self.store.term(),
                     end,
                     lost_through: Place(self.store.lost_through()),
+                    landmark: Place(self.store.landmarks().last()),
                 }),
             );
         }

@@ -10,6 +10,7 @@ mod consensus;
 mod disk;
 mod edges;
 mod election;
+mod landmarks;
 mod library;
 mod loss;
 mod messages;
@@ -302,7 +303,9 @@ impl Voter {
         if let Some(contact) = contact.filter(|new| self.route.is_none_or(|old| new.at > old.at)) {
             self.release.sight(cx, contact.commit);
         }
-        self.release.advance(cx, &self.store.log, self.durable());
+        let durable = self.durable();
+        self.store.note_committed(cx, durable);
+        self.release.advance(cx, &self.store.log, durable);
         if let Some(roster) = self.release.take_roster() {
             self.adopt_roster(cx, roster);
         }

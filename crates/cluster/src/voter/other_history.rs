@@ -3,7 +3,7 @@
 //! After all disks have gone back to a snapshot, a copy from before that may end in a later term
 //! than the others have reached. Raft would take it for the best log. But that term's primary would
 //! have needed the vote of one of them, so two running voters that know nothing of it prove it foreign.
-//! Without a primary they may only lag, and then the proof is an entry that both hold and it lacks.
+//! Without a primary they may only lag, and then the proof is that it lacks a commit of each.
 
 use std::collections::BTreeMap;
 
@@ -11,10 +11,9 @@ use worldkeep_log::Position;
 
 use super::Voter;
 use super::loss::Holding;
-use super::store::Ban;
+use super::store::{Ban, Store};
 use crate::context::Context;
 use crate::incarnation::Stamp;
-use crate::log::Log;
 use crate::wire::Message;
 use crate::{VOTERS, VoterId};
 
@@ -24,8 +23,8 @@ pub(super) type Denials = BTreeMap<VoterId, u64>;
 /// A log that ends in a term which the other two voters have not reached.
 pub(super) struct Outlier {
     pub voter: VoterId,
-    /// Both of them held this within its own term, so every later primary of their history had it.
-    shared: Position,
+    /// An entry that each of them knows to be committed, so every later primary of its history had it.
+    committed: [Position; 2],
 }
 
 impl Outlier {
@@ -33,21 +32,23 @@ impl Outlier {
         let mut holdings = <[Holding; VOTERS]>::try_from(holdings).ok()?;
         holdings.sort_by_key(|holding| holding.end);
         let [shortest, middle, best] = holdings;
-        let shared = shortest.end;
-        // A voter that makes up for a loss has copied its entries, and its votes are forgotten.
+        // A voter that makes up for a loss has forgotten its votes.
         let vouches =
-            |it: Holding| it.term == shared.term && it.lost_through == Position::default();
-        (vouches(shortest) && vouches(middle) && best.end.term > shared.term).then_some(Outlier {
+            |it: Holding| it.term < best.end.term && it.lost_through == Position::default();
+        // An entry that both held within its own term is committed, even if neither knows it.
+        let is_shared = [shortest, middle].map(|it| it.term) == [shortest.end.term; 2];
+        (vouches(shortest) && vouches(middle)).then_some(Outlier {
             voter: best.voter,
-            shared,
+            committed: match is_shared {
+                true => [shortest.end; 2],
+                false => [shortest.landmark, middle.landmark],
+            },
         })
     }
 
-    /// Only its own voter can tell, and not if it has pruned that far in a later term.
-    pub fn is_foreign(&self, log: &Log) -> bool {
-        let base = log.base();
-        let may_be_pruned = base.index > self.shared.index && base.term >= self.shared.term;
-        !log.holds(self.shared) && !may_be_pruned
+    /// Only its own voter can tell. One witness is too few, since that may be the foreign one.
+    pub fn is_foreign(&self, store: &Store) -> bool {
+        (self.committed.iter()).all(|entry| store.landmarks().rule_out(&store.log, *entry))
     }
 }
 

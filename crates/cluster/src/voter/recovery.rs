@@ -228,17 +228,19 @@ impl Recovery {
             term: answer.term,
             end: answer.end.0,
             lost_through: answer.lost_through.0,
+            landmark: answer.landmark.0,
         });
         let own = Holding {
             voter: store.id(),
             term: store.term(),
             end: store.log.end(),
             lost_through: store.lost_through(),
+            landmark: store.landmarks().last(),
         };
         let holdings = Vec::from_iter(theirs.chain([own]));
         if let Some(outlier) = Outlier::find(&holdings) {
             let is_own = outlier.voter == own.voter;
-            if is_own && outlier.is_foreign(&store.log) {
+            if is_own && outlier.is_foreign(store) {
                 store.set_ban(cx, Ban::OtherHistory);
                 return self.ask_again(cx, store);
             } else if !is_own && !self.checked.contains(&outlier.voter) {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use worldkeep_log::{Entry, Job, Position, Recovered};
 use worldkeep_schema::{Codec, Moment, Reader, WorldId};
 
+use super::landmarks::Landmarks;
 use super::stranded::Stranded;
 use super::sync_gap::SyncGap;
 use crate::context::Context;
@@ -34,6 +35,7 @@ struct Metadata {
     vote: u64,
     incarnations: Incarnations,
     ban: Option<Ban>,
+    landmarks: Landmarks,
 }
 
 /// Why no process may run on a disk again.
@@ -56,6 +58,7 @@ impl Metadata {
             vote: 0,
             incarnations: Incarnations::default(),
             ban: None,
+            landmarks: Landmarks::default(),
         }
     }
 
@@ -173,6 +176,7 @@ impl Store {
             gap: SyncGap::default(),
             next_sync: cx.now,
         };
+        store.metadata.landmarks.forget_lost(&store.log);
         // After damage, or a crash just behind a checkpoint, the metadata can be the older.
         if let Some(checkpoint) = &disk.checkpoint {
             store.learn(cx, from_stored(&checkpoint.metadata)?);
@@ -246,6 +250,17 @@ impl Store {
             self.incarnations_ticket = self.write_metadata(cx);
         }
         is_news
+    }
+
+    pub fn landmarks(&self) -> &Landmarks {
+        &self.metadata.landmarks
+    }
+
+    /// This writes once in each term. Nothing waits for that, so it goes with the next sync.
+    pub fn note_committed(&mut self, cx: &mut Context, index: u64) {
+        if self.metadata.landmarks.extend(&self.log, index) {
+            cx.disk(Job::Metadata(to_stored(&self.metadata)));
+        }
     }
 
     pub fn set_ban(&mut self, cx: &mut Context, ban: Ban) {

@@ -4,7 +4,6 @@ use worldkeep_cluster::{Fatal, Tuning};
 use worldkeep_log::MemoryDisk;
 
 use crate::harness::{Cluster, FIRST_EDGE, ms, tiny};
-use crate::restarts::make_candidate;
 
 const VOTERS: [u32; 3] = [1, 2, 3];
 
@@ -215,22 +214,29 @@ fn a_disk_of_the_erased_history_is_kept_out_however_far_it_has_pruned_and_the_ot
             cluster.run_loaded(ms(3_000));
             cluster.settle();
         }
-        let erased = cluster.machine(3).disk.copy();
+        let (erased, erased_referee) = (cluster.machine(3).disk.copy(), cluster.referee.clone());
         restart_voters(&mut cluster, put_back);
         cluster.settle();
         if lags {
             // Voter 1 misses a term, so only voter 2 will have the latest commits.
-            if cluster.leader() != Some(1) {
-                make_candidate(&mut cluster, 1);
-                cluster.settle();
-            }
+            let term = cluster.status(1).term;
             cluster.kill(1);
+            cluster.isolate(2);
+            cluster.run(ms(2_000));
+            cluster.network.cuts.clear();
             cluster.round_trip(2);
+            assert!(cluster.status(2).term > term);
         }
-        restart_voters(&mut cluster, |cluster| {
-            cluster.machine(3).disk = erased;
-            cluster.machine(3).may_stop = true;
-        });
+        VOTERS.into_iter().for_each(|voter| cluster.kill(voter));
+        cluster.machine(3).disk = erased;
+        cluster.machine(3).may_stop = true;
+        // It first loads its own checkpoint, without serving, which only that history can judge.
+        let referee = std::mem::replace(&mut cluster.referee, erased_referee);
+        cluster.start(3);
+        cluster.run(ms(100));
+        assert!(!cluster.is_serving(3));
+        cluster.referee = referee;
+        (1..=2).for_each(|voter| cluster.start(voter));
         cluster.run(ms(5_000));
         assert_eq!(cluster.machine(3).fatal, Some(Fatal::DiskOfOtherHistory));
 

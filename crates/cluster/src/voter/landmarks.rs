@@ -1,0 +1,82 @@
+//! Committed positions that a voter remembers on disk, also once its log is pruned: the entries on
+//! both sides of each change of term. They tell whether any other position is of the same history.
+
+use worldkeep_log::Position;
+use worldkeep_schema::Codec;
+
+use crate::log::Log;
+use crate::wire::Place;
+
+/// Two for each term. They are written again with every vote.
+const LANDMARKS_MAX: usize = 64;
+
+/// Oldest first.
+#[derive(Clone, Debug, Default, Codec)]
+pub(super) struct Landmarks(Vec<Place>);
+
+impl Landmarks {
+    pub fn last(&self) -> Position {
+        self.0.last().map_or(Position::default(), |place| place.0)
+    }
+
+    /// Takes note that `log` is committed up to this index. Returns whether that was news.
+    pub fn extend(&mut self, log: &Log, committed: u64) -> bool {
+        let (known, count) = (self.last(), self.0.len());
+        let mut next = log.position(committed);
+        while let Some(Position { term, index }) = next.filter(|it| it.term > known.term) {
+            let term = term - 1;
+            next = log.last_possible_match(Position { term, index });
+            let first = next.and_then(|before| log.position(before.index + 1));
+            self.0.push(Place(first.unwrap_or(log.base())));
+            self.0.extend(next.filter(|it| *it > known).map(Place));
+        }
+        self.0[count..].reverse();
+        let is_news = self.0.len() > count;
+        self.0.drain(..self.0.len().saturating_sub(LANDMARKS_MAX));
+        is_news
+    }
+
+    /// Entries that damage has taken may yet be given up by an operator.
+    pub fn forget_lost(&mut self, log: &Log) {
+        self.0.retain(|place| log.covers(place.0));
+    }
+
+    /// Whether `log` surely never had this position. Terms only rise along one history.
+    pub fn rule_out(&self, log: &Log, other: Position) -> bool {
+        let mut own = self.0.iter().map(|place| place.0).chain([log.base()]);
+        !log.covers(other)
+            || own.any(|own| {
+                own.index <= other.index && own.term > other.term
+                    || own.index >= other.index && own.term < other.term
+            })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pruned_log_still_tells_its_own_positions_from_all_others() {
+        let terms = [1, 1, 3, 5, 5, 5, 8, 8];
+        let at = |term, index| Position { term, index };
+        let entries = Vec::from_iter(
+            terms
+                .into_iter()
+                .zip(1..)
+                .map(|(term, index)| at(term, index)),
+        );
+        for commits in [&[8][..], &[1, 2, 3, 4, 5, 6, 7, 8], &[5, 8]] {
+            let mut log = Log::of(Position::default(), &entries);
+            let mut landmarks = Landmarks::default();
+            for committed in commits {
+                landmarks.extend(&log, *committed);
+            }
+            log.prune(8);
+            assert_eq!(landmarks.last(), at(8, 7));
+            for other in (1..10).flat_map(|term| (1..10).map(move |index| at(term, index))) {
+                assert_eq!(landmarks.rule_out(&log, other), !entries.contains(&other));
+            }
+        }
+    }
+}
