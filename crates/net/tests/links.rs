@@ -165,8 +165,17 @@ fn a_link_that_goes_silent_is_noticed_and_dialled_again() {
     run_until(&mut ends, both_up);
     generation.fetch_add(1, Ordering::SeqCst);
     run_until(&mut ends, |ends| ends[1].downs > 0 && both_up(ends));
+    let downs = ends[1].downs;
     ends[1].links.send(ONE, Lane::Bulk, b"again");
-    run_until(&mut ends, |ends| ends[0].messages == [b"again"]);
+    // One lane may be back before the other is found silent. A loss is then reported as a second break.
+    run_until(&mut ends, |ends| {
+        !ends[0].messages.is_empty() || (ends[1].downs > downs && both_up(ends))
+    });
+    ends[1].links.send(ONE, Lane::Bulk, b"last");
+    run_until(&mut ends, |ends| {
+        ends[0].messages == [&b"again"[..], b"last"]
+            || (ends[1].downs > downs && ends[0].messages == [b"last"])
+    });
 
     ends[1].links.hang_up(ONE);
     run_until(&mut ends, |ends| ends.iter().all(|end| !end.is_up));
