@@ -131,10 +131,10 @@ struct Coordinate {
     /// An edge's file, which says where the voters and the world's keys are.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// A node that you will take down during the run. It is scored as a fault.
-    #[arg(long, value_name = "URL")]
-    lose: Option<String>,
-    /// That node is lost no earlier than this many seconds into the first phase.
+    /// Nodes that you will take down together during the run. That is scored as one fault.
+    #[arg(long, value_name = "URL,...", value_delimiter = ',')]
+    lose: Vec<String>,
+    /// Those nodes are lost no earlier than this many seconds into the first phase.
     #[arg(long, value_name = "SECONDS", default_value_t = 0, requires = "lose")]
     lose_after: u32,
 }
@@ -202,14 +202,15 @@ fn coordinate(arguments: &Coordinate) -> Result<bool> {
         lose_after,
     } = arguments;
     let after = std::time::Duration::from_secs((*lose_after).into());
-    let loss = lose.clone().map(|node| Loss {
-        node,
+    let has_fault = !lose.is_empty();
+    let loss = has_fault.then(|| Loss {
+        nodes: lose.clone(),
         after,
         primary: false,
     });
     let script = Script {
         loss,
-        ..common.script(lose.is_some())?
+        ..common.script(has_fault)?
     };
     let edge = NodeConfig::load(config).with_context(|| config.display().to_string())?;
     let listener = conduct::listen_for_workers(*listen)?;
@@ -230,7 +231,7 @@ fn coordinate(arguments: &Coordinate) -> Result<bool> {
             listener,
             workers: workers.get(),
         };
-        common.conclude(&conduct::play(&stage, &script, None)?, lose.is_some())
+        common.conclude(&conduct::play(&stage, &script, None)?, has_fault)
     })
 }
 

@@ -26,13 +26,14 @@ pub struct Script {
     pub loss: Option<Loss>,
 }
 
-/// A node that someone else will take down during the run.
+/// Nodes that someone else will take down together during the run.
 #[derive(Clone, Debug, Codec)]
 pub struct Loss {
-    /// Its URL.
-    pub node: String,
-    /// From the start of the first phase. It is lost at this time or later.
+    /// Their URLs.
+    pub nodes: Vec<String>,
+    /// From the start of the first phase. They are lost at this time or later.
     pub after: Duration,
+    /// Whether the primary is among them.
     pub primary: bool,
 }
 

@@ -270,15 +270,12 @@ impl<'a> Squad<'a> {
                         Some(Timeline::new(&self.briefing.plan.workload, start));
                     self.next_progress = start + PROGRESS_PERIOD;
                     if let Some(loss) = &self.briefing.loss {
-                        let node = self
-                            .briefing
-                            .config
-                            .nodes
-                            .iter()
-                            .position(|node| *node == loss.node);
+                        let urls = &self.briefing.config.nodes;
+                        let nodes =
+                            (0..urls.len()).filter(|node| loss.nodes.contains(&urls[*node]));
                         self.troubles.lookout = Some(Lookout {
                             from: start + loss.after,
-                            node,
+                            nodes: nodes.collect(),
                             primary: loss.primary,
                         });
                     }

@@ -8,7 +8,6 @@ use super::scorer::Scorer;
 use crate::wire::{Notice, Recovery};
 use crate::workload::Phase;
 use fastrand::Rng;
-use std::ops::Range;
 use std::time::Duration;
 use worldkeep_client::{Conditions, Status};
 use worldkeep_schema::Timestamp;
@@ -30,16 +29,16 @@ pub struct Troubles {
 }
 
 /// Watches for a fault of which no notice will come.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Lookout {
     pub from: Timestamp,
-    /// `None` if no bot connects to it.
-    pub node: Option<usize>,
+    /// Those to which bots connect.
+    pub nodes: Vec<usize>,
     pub primary: bool,
 }
 
 struct Fault {
-    nodes: Range<usize>,
+    nodes: Vec<usize>,
     at: Option<Timestamp>,
     cut_off: bool,
     /// The hit nodes' bots that are not live again yet, and when the last of the others was.
@@ -171,25 +170,25 @@ impl Troubles {
 
     /// Takes the last delivery before a silence for the time of the fault.
     fn look_out(&mut self, roster: &mut Roster) {
-        let Some(Lookout { node, primary, .. }) = self
-            .lookout
-            .filter(|lookout| lookout.from <= roster.scorer.now)
+        let Some(Lookout { nodes, primary, .. }) =
+            (self.lookout.clone()).filter(|lookout| lookout.from <= roster.scorer.now)
         else {
             return;
         };
         if self.fault.is_none() {
-            self.expect(node.map_or(0..0, |node| node..node + 1), false, roster);
+            self.expect(nodes.clone(), false, roster);
         }
         let has_victims = self
             .fault
             .as_ref()
             .is_some_and(|fault| !fault.victims.is_empty());
         let scorer = &mut roster.scorer;
-        let at = match node {
-            _ if primary => scorer.last_heard.iter().copied().max().unwrap_or_default(),
-            Some(node) if has_victims => scorer.last_heard[node],
-            _ => return,
-        };
+        if !primary && !has_victims {
+            return;
+        }
+        let heard = scorer.last_heard.iter().enumerate();
+        let silenced = heard.filter(|(node, _)| primary || nodes.contains(node));
+        let at = silenced.map(|(_, at)| *at).max().unwrap_or_default();
         if scorer.now.since(at) > LOST_AFTER && scorer.tally_at(scorer.now).is_some() {
             if primary {
                 scorer.start_outage(at);
@@ -208,7 +207,7 @@ impl Troubles {
                     primary,
                 },
                 _,
-            ) => self.expect(first as usize..end as usize, primary, roster),
+            ) => self.expect((first as usize..end as usize).collect(), primary, roster),
             (Notice::Hit { at, cut_off }, Some(fault)) => {
                 (fault.at, fault.cut_off) = (Some(at), cut_off);
                 roster.scorer.fault_struck(at);
@@ -228,7 +227,7 @@ impl Troubles {
         (0..roster.bots.len()).for_each(|bot| self.rewire(bot, roster));
     }
 
-    fn expect(&mut self, nodes: Range<usize>, primary: bool, roster: &mut Roster) {
+    fn expect(&mut self, nodes: Vec<usize>, primary: bool, roster: &mut Roster) {
         self.finish(&mut roster.scorer);
         roster.scorer.expect_fault();
         if primary {

@@ -19,6 +19,7 @@ use crate::wire::{FromWorker, Loss, Machine, PlayResults, Progress, Script, ToWo
 use anyhow::{Context, Result, bail, ensure};
 use crew::Crew;
 use recorder::Recorder;
+use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -166,8 +167,8 @@ pub fn play(
         (finished, faults, usage.collect::<Vec<_>>())
     });
     let ((results, machines), mut faults) = (finished?, faults?);
-    if let Some((node, fault)) = lost {
-        apis.remove(node);
+    if let Some((nodes, fault)) = lost {
+        nodes.iter().rev().for_each(|node| drop(apis.remove(*node)));
         faults.push(fault);
     }
     let agreement = monitor::wait_for_agreement(&apis);
@@ -189,16 +190,30 @@ pub fn play(
     })
 }
 
-/// Finds the node that is to be lost, and notes whether it is the primary.
-fn expect_loss(loss: &mut Loss, nodes: &[String], roles: &[Role]) -> Result<(usize, Fault)> {
-    let node = nodes.iter().position(|node| *node == loss.node);
-    let node = node.with_context(|| format!("{} is not among --nodes", loss.node))?;
-    loss.primary = roles[node] == Role::Primary;
+/// Finds the nodes that are to be lost, and notes whether the primary is among them.
+fn expect_loss(
+    loss: &mut Loss,
+    nodes: &[String],
+    roles: &[Role],
+) -> Result<(BTreeSet<usize>, Fault)> {
+    let find = |url: &String| {
+        let node = nodes.iter().position(|node| node == url);
+        node.with_context(|| format!("{url} is not among --nodes"))
+    };
+    let lost = loss
+        .nodes
+        .iter()
+        .map(find)
+        .collect::<Result<BTreeSet<_>>>()?;
+    let gravest = (lost.iter().map(|node| roles[*node]))
+        .max_by_key(|role| (*role == Role::Primary, *role != Role::Edge))
+        .context("no node is named to be lost")?;
+    loss.primary = gravest == Role::Primary;
     Ok((
-        node,
+        lost,
         Fault {
             kind: "external",
-            role: roles[node].name(),
+            role: gravest.name(),
             at: loss.after,
             serving_after: None,
         },

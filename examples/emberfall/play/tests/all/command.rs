@@ -158,6 +158,22 @@ fn a_node_that_is_lost_from_outside_is_scored_as_a_fault() {
 }
 
 #[test]
+fn several_nodes_that_are_lost_together_are_scored_as_one_fault() {
+    let mut cluster = LocalCluster::start(LocalOptions::for_tests().edges(1)).unwrap();
+    let lost = [3, cluster.primary().unwrap()];
+    let urls = lost.map(|node| cluster.urls()[node].clone()).join(",");
+    let options = ["--lose", &urls, "--lose-after", "5"];
+    let report = coordinate(&mut cluster, 15, &options, |cluster| {
+        lost.into_iter().for_each(|node| cluster.pause(node))
+    });
+    let [fault] = &report["faults"].as_array().unwrap()[..] else {
+        panic!("{}", report["faults"]);
+    };
+    assert_eq!(fault["role"], "primary");
+    assert!(fault["caches_live_ms"].as_f64().unwrap() < 1e9, "{fault}");
+}
+
+#[test]
 fn a_socket_that_the_workload_drops_as_the_run_ends_is_not_a_healthy_disconnect() {
     let directory = tempfile::tempdir().unwrap();
     let workload = crate::steady(2)
