@@ -33,6 +33,25 @@ pub(crate) struct Commit {
     pub shouts: Vec<Row>,
 }
 
+/// An edge may have been sent batches that no node had released when all disks went back.
+struct ErasedEnd {
+    world: World,
+    /// The end of the best log that the disks still hold.
+    kept: Position,
+    terms: BTreeSet<u64>,
+}
+
+fn follow(world: &mut World, batch: &DurableBatch) -> Verdict<u64> {
+    if let Err(error) = world.apply_batch(batch.records(), &mut Applied::default()) {
+        let position = batch.position();
+        broken!(
+            Ordered,
+            "{position:?} does not follow the erased history: {error}"
+        );
+    }
+    Ok(world.checksum())
+}
+
 pub(crate) struct Oracle {
     pub syncs: Syncs,
     pub model: Model,
@@ -43,6 +62,7 @@ pub(crate) struct Oracle {
     batches: BTreeMap<u64, (DurableBatch, u64)>,
     /// The batches that a rollback took away, each with the checksum after it. Edges may hold them.
     erased: Option<BTreeMap<Position, u64>>,
+    erased_end: Option<ErasedEnd>,
     commits: Vec<Commit>,
     asks: BTreeMap<RequestId, Ask>,
     outcomes: BTreeMap<RequestId, Outcome>,
@@ -62,6 +82,7 @@ impl Oracle {
             world_id: None,
             batches: BTreeMap::new(),
             erased: None,
+            erased_end: None,
             commits: vec![Commit::default()],
             asks: BTreeMap::new(),
             outcomes: BTreeMap::new(),
@@ -73,7 +94,7 @@ impl Oracle {
     }
 
     /// Starts again from the batches that the disks still hold.
-    pub fn roll_back(&mut self, is_kept: impl Fn(Position) -> bool) {
+    pub fn roll_back(&mut self, kept: Position, is_kept: impl Fn(Position) -> bool) {
         let old = std::mem::replace(self, Oracle::new());
         (self.syncs, self.asks) = (old.syncs, old.asks);
         (self.primaries, self.leaders) = (old.primaries, old.leaders);
@@ -86,6 +107,11 @@ impl Oracle {
             }
         }
         self.erased = Some(erased);
+        self.erased_end = Some(ErasedEnd {
+            world: old.replica,
+            kept,
+            terms: self.leaders.clone(),
+        });
     }
 
     pub fn has_rolled_back(&self) -> bool {
@@ -201,6 +227,15 @@ impl Oracle {
         );
         let position = batch.position();
         if self.erased_checksum(position).is_some() {
+            return Ok(());
+        }
+        if let Some(end) = &mut self.erased_end
+            && position > end.kept
+            && end.terms.contains(&position.term)
+        {
+            self.syncs.check_durable(position)?;
+            let checksum = follow(&mut end.world, batch)?;
+            (self.erased.get_or_insert_default()).insert(position, checksum);
             return Ok(());
         }
         if let Some((_, (known, _))) = self.batches.range(position.index..).next() {

@@ -55,8 +55,9 @@ impl Simulation {
         });
         let kept = logs.max_by_key(|log| log.last()).expect("three disks");
         let offset_before = self.oracle.offset();
-        (self.oracle)
-            .roll_back(|batch| batch.index <= kept.base.index || kept.entries.contains(&batch));
+        (self.oracle).roll_back(kept.last(), |batch| {
+            batch.index <= kept.base.index || kept.entries.contains(&batch)
+        });
         let has_erased = self.oracle.offset() < offset_before;
         self.agenda
             .tally
