@@ -27,5 +27,7 @@ pub use founding::Founding;
 pub use json::read_json;
 pub use local::{LocalCluster, LocalError, LocalOptions};
 pub use process::ReservedPort;
-pub use status::{CallCost, ModuleLine, Role, Status, TableSize, TimerErrors, VoterStatus};
+pub use status::{
+    CallCost, LinkStatus, ModuleLine, Role, Status, TableSize, TimerErrors, VoterStatus,
+};
 pub use worldkeep_protocol::consent;

@@ -30,6 +30,13 @@ pub struct Status {
     pub voters: Vec<VoterStatus>,
     /// Edges fed through this node.
     pub edges: u64,
+    /// Edges to which this voter sends a second copy of the feed.
+    pub second_copies: u64,
+    /// The nodes that feed this edge, the main one first.
+    pub sources: Vec<String>,
+    pub links: Vec<LinkStatus>,
+    /// From hearing of a commit until the session threads have what it means for clients.
+    pub lag_seconds: f64,
 
     /// The last commit applied here. `checksum` and `rows` are of that same instant.
     pub offset: u64,
@@ -149,6 +156,15 @@ pub struct VoterStatus {
     pub address: String,
     /// On the primary: the log position that this voter has synced.
     pub synced: Option<u64>,
+}
+
+/// A link to another node that is in use.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct LinkStatus {
+    /// Such as `voter 2`.
+    pub peer: String,
+    /// The shortest of the last 10 s.
+    pub round_trip_seconds: f64,
 }
 
 /// Something that game logic logged, from `/v1/admin/logs`.

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use worldkeep_admin::{Role, Status, VoterStatus};
+use worldkeep_admin::{LinkStatus, Role, Status, VoterStatus};
 use worldkeep_cluster as cluster;
 use worldkeep_engine::ShardStatus;
 use worldkeep_writer::{CallCost, Stats, TimerErrors};
@@ -105,6 +105,11 @@ fn of_replica(replica: cluster::Status) -> Status {
         address: voter.member.address,
         synced: voter.synced,
     };
+    let link = |(peer, round_trip): &(cluster::Peer, std::time::Duration)| LinkStatus {
+        peer: peer.to_string(),
+        round_trip_seconds: round_trip.as_secs_f64(),
+    };
+    let sources = replica.source.iter().chain(&replica.second_source);
     Status {
         role: match replica.role {
             cluster::Role::Recovering => Role::Recovering,
@@ -120,6 +125,10 @@ fn of_replica(replica: cluster::Status) -> Status {
         waiting_for: replica.waiting_for,
         voters: replica.voters.into_iter().map(voter).collect(),
         edges: replica.descendants,
+        second_copies: replica.second_copies as u64,
+        sources: sources.map(|source| source.to_string()).collect(),
+        links: replica.round_trips.iter().map(link).collect(),
+        lag_seconds: replica.lag.as_secs_f64(),
         log_end: replica.log_end.index,
         log_durable: replica.durable,
         log_released: replica.released,

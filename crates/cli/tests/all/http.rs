@@ -310,6 +310,8 @@ fn metrics_count_calls() {
     let text = |api: Api| String::from_utf8(api.get_bytes("/metrics").unwrap()).unwrap();
     let public = text(world.stranger(0));
     assert!(public.contains("\nworldkeep_offset 2\n"));
+    assert!(public.contains("\nworldkeep_lag_seconds "));
+    assert!(public.contains("\nworldkeep_link_round_trip_seconds{peer=\"voter 2\"} "));
     for store in ["streams", "outcome_bytes", "history_bytes"] {
         let (_, value) = public.split_once(&format!("\nworldkeep_{store} ")).unwrap();
         assert!(!value.starts_with('0'), "{store}");

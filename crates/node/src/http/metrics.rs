@@ -40,6 +40,14 @@ fn render(status: &Status) -> String {
         "On the primary: log entries that a voter has not synced.",
         behind,
     );
+    let links = (status.links.iter())
+        .map(|link| (format!("{{peer={:?}}}", link.peer), link.round_trip_seconds));
+    family(
+        &mut text,
+        "link_round_trip_seconds",
+        "The shortest round trip to another node in the last 10 s.",
+        links,
+    );
     let tables = (status.largest_tables.iter())
         .map(|table| (format!("{{table={:?}}}", table.name), table.bytes as f64));
     family(
@@ -128,6 +136,8 @@ fn plain_metrics(status: &Status) -> Vec<(&'static str, &'static str, f64)> {
         ("timer_failures", "Failed timers and passes that are kept.", status.timer_failures as f64),
         ("history_bytes", "Past commits kept for clients that resume.", status.history_bytes as f64),
         ("edges", "Edges fed through this node.", status.edges as f64),
+        ("second_copies", "Edges to which this voter sends a second copy of the feed.", status.second_copies as f64),
+        ("lag_seconds", "From hearing of a commit until the session threads have it.", status.lag_seconds),
         ("elections_total", "Elections in which this voter stood.", status.elections as f64),
         ("syncs_total", "Syncs of the log.", status.syncs as f64),
         ("checkpoints_total", "Checkpoints written.", status.checkpoints as f64),
