@@ -72,9 +72,10 @@ impl World {
         (self.terms.starts.last()).is_none_or(|start| stream > start.last_stream)
     }
 
-    /// Whether the stream is known to be from `term` or a later one.
+    /// Whether the stream is known to be from `term` or a later one. The terms' numbers cannot
+    /// tell, since a restored world counts afresh.
     pub fn has_issued_since(&self, term: u64, stream: StreamId) -> bool {
-        (self.terms.starts.iter()).any(|start| start.term >= term && stream > start.last_stream)
+        (self.terms.starts.iter()).any(|start| start.term == term && stream > start.last_stream)
     }
 
     pub(crate) fn begin_term(&mut self, term: u64) -> Result<Step, RecordError> {

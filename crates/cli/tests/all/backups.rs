@@ -258,6 +258,32 @@ fn a_purge_takes_the_past_off_every_voter_or_names_the_one_that_it_missed() {
     world.cluster.wait_until_agreed().unwrap();
 }
 
+/// The restored world counts its terms afresh, so the old world's are the higher.
+#[test]
+fn a_worker_that_is_ahead_of_a_restored_world_loses_its_stream() {
+    let mut world = World::start(options());
+    for _ in 0..2 {
+        let primary = world.cluster.primary().unwrap();
+        let mut hand_over = program(&["hand-over", "--node", world.cluster.admin(primary).url()]);
+        succeeds(hand_over.arg("--keys").arg(world.cluster.keys()));
+        eventually("another primary", || {
+            world.cluster.primary().ok().filter(|it| *it != primary)
+        });
+    }
+    let worker = world.player(0, "worker");
+    let id = crate::http::open_stream(&worker);
+    let (_directory, file) = backup_place();
+    succeeds(&mut backup(&world, &file));
+    worker.call_as(Some(&id(1)), "buy", json!([TILL])).unwrap();
+
+    let (restored, _directory) = restore(&world, &file, &[]);
+    let worker = (restored.admin(0)).with_token(&world.cluster.player_token("worker"));
+    for sequence in [2, 1] {
+        let answer = worker.call_as(Some(&id(sequence)), "buy", json!([TILL]));
+        assert_eq!(answer.unwrap()["code"], "stream_gone");
+    }
+}
+
 /// After a restore onto new machines, the old world's nodes have the same keys and numbers.
 #[test]
 fn a_list_of_nodes_from_two_worlds_does_not_pass_for_one_cluster() {
