@@ -18,6 +18,9 @@ const SHARE_WITH_ROOM: u32 = 10;
 const MEMORY: Duration = Duration::from_secs(16);
 /// and by this much at most.
 const LAG_MAX: Duration = Duration::from_millis(25);
+/// So many of the inputs behind a sender's first count as if they had run. At the start of a surge,
+/// nothing else tells those who ask for much from those who do not.
+const FOLLOWERS_COUNTED: usize = 3;
 const ACCOUNTS_KEPT_MIN: usize = 256;
 
 pub(crate) struct Lines<K> {
@@ -29,12 +32,14 @@ pub(crate) struct Lines<K> {
     order: BTreeMap<Place, K>,
     places_taken: u64,
     size_bytes: usize,
+    /// What an input is taken to cost before it has run.
+    pub(crate) expected_cost: Duration,
 }
 
 struct Account {
     allowance: Allowance,
-    /// Whether the sender has been refused since it last had a turn.
-    was_refused: bool,
+    /// Since the sender last had a turn.
+    refusals: u8,
 }
 
 /// When the sender's allowance is full, and then the order of arrival.
@@ -73,6 +78,7 @@ impl<K> Default for Lines<K> {
             order: BTreeMap::new(),
             places_taken: 0,
             size_bytes: 0,
+            expected_cost: Duration::ZERO,
         }
     }
 }
@@ -102,7 +108,7 @@ impl<K: Copy + Eq + Hash> Lines<K> {
     }
 
     /// Whether an input may run as it comes: its sender is not overdrawn, and has used less than
-    /// all who wait. That is never so for a sender who waits, so its inputs keep their order.
+    /// all who wait.
     #[inline]
     pub(crate) fn is_prompt(&self, sender: K) -> bool {
         let allowance = self.allowance(sender);
@@ -115,13 +121,15 @@ impl<K: Copy + Eq + Hash> Lines<K> {
     pub(crate) fn charge(&mut self, sender: K, cost: Duration) {
         let (clock, account) = (self.clock, self.account(sender));
         account.allowance.spend(clock, cost);
-        account.was_refused = false;
+        account.refusals = 0;
     }
 
-    /// Only the first refusal after a turn is charged, or the sender might never get another.
+    /// Only the second refusal after a turn is charged. One can happen to anyone, and a sender who
+    /// was charged for all might never get another turn.
     pub(crate) fn charge_refusal(&mut self, sender: K, cost: Duration) {
         let (clock, account) = (self.clock, self.account(sender));
-        if !std::mem::replace(&mut account.was_refused, true) {
+        account.refusals = account.refusals.saturating_add(1);
+        if account.refusals == 2 {
             account.allowance.spend(clock, cost);
         }
     }
@@ -134,7 +142,7 @@ impl<K: Copy + Eq + Hash> Lines<K> {
         }
         self.accounts.entry(sender).or_insert(Account {
             allowance: account(1),
-            was_refused: false,
+            refusals: 0,
         })
     }
 
@@ -146,7 +154,7 @@ impl<K: Copy + Eq + Hash> Lines<K> {
     pub(crate) fn push(&mut self, sender: K, input: &[u8], since: Duration) {
         if !self.has_line(sender) {
             let line = Line {
-                place: self.take_place(sender),
+                place: self.take_place(sender, 0),
                 inputs: VecDeque::new(),
                 own_time: Duration::ZERO,
             };
@@ -159,6 +167,9 @@ impl<K: Copy + Eq + Hash> Lines<K> {
             since,
             own_time_before: line.own_time,
         });
+        if (1..=FOLLOWERS_COUNTED).contains(&(line.inputs.len() - 1)) {
+            self.end_turn(sender, Duration::ZERO);
+        }
     }
 
     /// Begins the turn of the sender who has used least.
@@ -170,9 +181,10 @@ impl<K: Copy + Eq + Hash> Lines<K> {
         Some(sender)
     }
 
-    /// The sender who has used most.
+    /// The sender who has used most, unless that is nothing and it asks for one input only.
     pub(crate) fn last(&self) -> Option<K> {
-        self.order.last_key_value().map(|(_, &sender)| sender)
+        let (&(full_at, _), &sender) = self.order.last_key_value()?;
+        (full_at > self.clock).then_some(sender)
     }
 
     /// Zero if the sender has no line.
@@ -200,15 +212,17 @@ impl<K: Copy + Eq + Hash> Lines<K> {
         let mut line = self.lines.remove(&sender).expect("its turn had begun");
         self.order.remove(&line.place);
         if !line.inputs.is_empty() {
-            line.place = self.take_place(sender);
+            line.place = self.take_place(sender, line.inputs.len() - 1);
             line.own_time += took;
             self.lines.insert(sender, line);
         }
     }
 
-    fn take_place(&mut self, sender: K) -> Place {
+    fn take_place(&mut self, sender: K, followers: usize) -> Place {
         self.places_taken += 1;
-        let place = (self.full_at(self.allowance(sender)), self.places_taken);
+        let expected = self.expected_cost * followers.min(FOLLOWERS_COUNTED) as u32;
+        let full_at = self.full_at(self.allowance(sender)) + expected * SHARE_CLOCK_SCALE;
+        let place = (full_at, self.places_taken);
         self.order.insert(place, sender);
         place
     }

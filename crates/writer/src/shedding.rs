@@ -13,7 +13,7 @@ use worldkeep_schema::Moment;
 const CHECK_PERIOD: Duration = Duration::from_millis(25);
 /// The last in line are refused at once until none has been for this long.
 const OVERLOAD_LASTS: Duration = Duration::from_secs(1);
-/// A refusal is charged as this many average calls, since it stands for those that its client
+/// A spell of refusals is charged as this many average calls, since it stands for those that its client
 /// then holds back. Otherwise all would look alike who get all that they are let have.
 const REFUSAL_CALLS: u32 = 4;
 
@@ -21,7 +21,7 @@ const REFUSAL_CALLS: u32 = 4;
 pub(crate) struct Shedding {
     /// On the load clock.
     checked_at: Duration,
-    /// Whether the last check found a round too long. One alone may follow a mere standstill.
+    /// Whether the last check found a wait or a round too long. One alone may follow a mere standstill.
     was_too_long: bool,
     overloaded_until: Moment,
 }
@@ -33,17 +33,19 @@ impl Writer {
             return;
         }
         let (now, mean_cost) = (self.ledger.now, self.lead.load.mean_cost());
+        self.lead.turns.players().expected_cost = mean_cost;
         // The time that one call of each waiting player takes.
         let round = |writer: &mut Writer| mean_cost * writer.lead.turns.players().len() as u32;
         let (load_clock, wait_max) = (self.lead.load.clock(), self.config.wait_max);
         if load_clock - self.lead.shedding.checked_at >= CHECK_PERIOD {
-            let is_too_long = round(self) > wait_max;
+            let late = (self.lead.turns.players()).waiting_longer_than(wait_max, load_clock);
+            let is_too_long = !late.is_empty() || round(self) > wait_max;
             let shedding = &mut self.lead.shedding;
             shedding.checked_at = load_clock;
             if std::mem::replace(&mut shedding.was_too_long, is_too_long) && is_too_long {
                 shedding.overloaded_until = now + OVERLOAD_LASTS;
             }
-            for player in (self.lead.turns.players()).waiting_longer_than(wait_max, load_clock) {
+            for player in late {
                 while self.lead.turns.players().wait(player, load_clock) > wait_max {
                     self.refuse_first(player, mean_cost);
                 }

@@ -11,8 +11,8 @@ use worldkeep_schema::Moment;
 /// How much queue is allowed, beyond twice the time that the way takes when it is empty.
 const QUEUE_TIME: Duration = Duration::from_millis(50);
 const BYTES_MIN: u64 = 32 << 10;
-/// A burst may be this many windows, until it is this much later than on an empty way.
-const BURST_WINDOWS: u64 = 16;
+/// A burst may add this much, until it is this much later than on an empty way.
+const BURST_BYTES: u64 = 128 << 10;
 const BURST_TIME: Duration = Duration::from_millis(30);
 
 /// Positions are counts of the bytes that the writer has written in its term.
@@ -97,7 +97,7 @@ impl Window {
         };
         let lately = (self.progress.front()).map_or(0, |&(_, from)| self.applied - from);
         let may_burst = !is_crowded && now.since(oldest.at) < delay + BURST_TIME;
-        let windows = if may_burst { BURST_WINDOWS } else { 1 };
-        self.written - self.applied > windows * lately.max(BYTES_MIN)
+        let burst = if may_burst { BURST_BYTES } else { 0 };
+        self.written - self.applied > lately.max(BYTES_MIN) + burst
     }
 }

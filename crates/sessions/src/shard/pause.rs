@@ -8,11 +8,12 @@ use std::time::Duration;
 use worldkeep_schema::Moment;
 
 const PAUSE_MIN: Duration = Duration::from_millis(25);
+const PAUSE_FIRST: Duration = Duration::from_millis(500);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// A refusal that comes this long after the last pause starts none.
 const CALM_AFTER: Duration = Duration::from_secs(1);
 /// So many calls, and as many as ran since the last pause, may have crossed the news of this one.
-const CROSSING_CALLS: u32 = 4;
+const CROSSING_CALLS: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Pause {
@@ -33,16 +34,21 @@ impl Pause {
     /// Returns the length of the pause that this refusal starts, if any. Pauses grow while no call
     /// runs between them, and shrink while several do. `seed` keeps clients out of step.
     pub fn note_refusal(&mut self, now: Moment, is_told: bool, seed: u64) -> Option<Duration> {
-        let length = match self.span {
-            // Calls that were on their way together are refused together.
-            Some((start, end)) if now < end.max(start + PAUSE_MIN) => return None,
+        let longest = match self.span {
+            Some((_, end)) if now < end => return None,
+            // Calls that were on their way together are refused together. That is reason enough to
+            // ask for a pause, though not to hold calls unasked.
+            Some((start, _)) if now < start + PAUSE_MIN && is_told => Some(PAUSE_FIRST),
+            Some((start, _)) if now < start + PAUSE_MIN => return None,
             Some((start, end)) if now.since(end) < CALM_AFTER => {
-                let length = now.since(start) * 3 / self.ran.saturating_add(1);
-                let percent = 50 + (seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32 % 51;
-                Some(PAUSE_MIN.max(length.min(PAUSE_MAX) * percent / 100))
+                Some(now.since(start) * 3 / self.ran.saturating_add(1))
             }
             _ => None,
         };
+        let percent = 50 + (seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32 % 51;
+        let length = longest.map(|longest| PAUSE_MIN.max(longest.min(PAUSE_MAX) * percent / 100));
+        // The client is told whole milliseconds, and must not begin again too soon.
+        let length = length.map(|length| Duration::from_millis(length.as_millis() as u64));
         self.span = Some((now, now + length.unwrap_or_default()));
         let ran = std::mem::take(&mut self.ran);
         self.crossing = u32::from(is_told) * CROSSING_CALLS.saturating_add(ran);

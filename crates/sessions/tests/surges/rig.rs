@@ -1,0 +1,223 @@
+//! A writer, committed state, a shard and the Rust client, in simulated time.
+
+use crate::game::{self, SPENT};
+use crate::way::{Batch, Part, Speed};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+use worldkeep_client::{Client, CloseReason, Effect as ClientEffect, Event, Finished};
+use worldkeep_logic::{Compiler, NativeCompiler, native_module};
+use worldkeep_protocol::Publish;
+use worldkeep_schema::{Clock, Identity, Moment, Principal, Timestamp, WorldId};
+use worldkeep_sessions::{
+    Authenticator, Committed, CommittedOutput, Config, ConnectionId, Sent, Shard, ShardOutput,
+    SignedIn, Sockets, ViewsConfig,
+};
+use worldkeep_state::World;
+use worldkeep_writer::{Effect, Writer, WriterConfig};
+
+pub const STEP: Duration = Duration::from_millis(1);
+const REPORT_PERIOD_MICROS: u64 = 10_000;
+const TERM: u64 = 1;
+
+pub struct Rig {
+    pub now: Moment,
+    /// By connection. The first is the administrator.
+    pub clients: Vec<Client>,
+    pub finished: Vec<(usize, Finished)>,
+    writer: Writer,
+    writer_free_at: Moment,
+    committed: Committed,
+    shard: Shard,
+    disk: Part,
+    feed: Part,
+    views: Part,
+    distance: Duration,
+    proposed: u64,
+    applied: u64,
+    reports: VecDeque<(Moment, u64)>,
+}
+
+struct Frames(Vec<(ConnectionId, Vec<u8>)>);
+
+impl Sockets for Frames {
+    fn send(&mut self, connection: ConnectionId, frame: &[u8]) -> Sent {
+        self.0.push((connection, frame.to_vec()));
+        Sent::Done
+    }
+
+    fn close(&mut self, connection: ConnectionId) {
+        panic!("{connection:?} was dropped");
+    }
+}
+
+struct Positions;
+
+impl Authenticator for Positions {
+    fn sign_in(&self, token: &str, _: Timestamp) -> Result<SignedIn, CloseReason> {
+        let position: u128 = token.parse().unwrap();
+        let (identity, admin) = (Identity(position.to_le_bytes()), position == 0);
+        Ok(SignedIn {
+            principal: Principal { identity, admin },
+            new_token: None,
+        })
+    }
+}
+
+fn clock_at(now: Moment) -> Clock {
+    let wall = Timestamp(now.0 as i64);
+    Clock { now, wall }
+}
+
+fn noting(position: usize, all: &mut Vec<(usize, Finished)>) -> impl FnMut(&mut Client, Event<'_>) {
+    move |_, event| match event {
+        Event::Finished(call) => all.push((position, call.clone())),
+        Event::Disconnected { reason, .. } => panic!("player {position} left: {reason}"),
+        _ => {}
+    }
+}
+
+impl Rig {
+    pub fn new(players: usize, [disk, feed, views]: [Speed; 3]) -> Self {
+        let client = |position: usize| {
+            Client::new(worldkeep_client::Config::new(["node"]).token(position.to_string()))
+        };
+        let mut rig = Rig {
+            now: Moment(0),
+            clients: (0..=players).map(client).collect(),
+            finished: Vec::new(),
+            writer: Writer::new(WriterConfig {
+                stopwatch: Some(|| SPENT.get()),
+                cpu_clock: None,
+                ..WriterConfig::default()
+            }),
+            writer_free_at: Moment(0),
+            committed: Committed::new(Config::default(), ViewsConfig::default(), 1),
+            shard: Shard::new(0, Config::default(), Arc::new(Positions)),
+            disk: Part::new(disk),
+            feed: Part::new(feed),
+            views: Part::new(views),
+            distance: feed.delay,
+            proposed: 0,
+            applied: 0,
+            reports: VecDeque::new(),
+        };
+        rig.committed.load(WorldId::default(), World::new());
+        rig.committed.set_serving(true);
+        rig.writer.lead(clock_at(rig.now), TERM);
+        let publish = Publish {
+            module: native_module(&game::MODULE).to_vec(),
+            allow_data_loss: false,
+            dry_run: false,
+        };
+        rig.clients[0].publish(publish).unwrap();
+        while rig.finished.is_empty() || !rig.clients.iter().all(Client::is_synced) {
+            rig.step();
+        }
+        rig.finished.clear();
+        rig
+    }
+
+    pub fn commits(&self) -> u64 {
+        self.committed.world().unwrap().offset().0
+    }
+
+    pub fn step(&mut self) {
+        let now = self.now;
+        self.run_clients();
+        let (mut from_shard, mut from_committed) =
+            (ShardOutput::default(), CommittedOutput::default());
+        self.shard.poll(now, &mut from_shard);
+        (from_shard.asks.into_iter()).for_each(|ask| self.committed.ask(now, ask));
+        (from_shard.inputs.into_iter())
+            .for_each(|inputs| self.writer.inputs(clock_at(now), inputs));
+
+        let proposed = self.run_writer();
+        let durable = self.disk.run(now, STEP, proposed);
+        for batch in &durable {
+            self.writer.durable(&batch.records, TERM).unwrap();
+            self.writer.durable_at(now, batch.index);
+        }
+        for batch in self.views.run(now, STEP, self.feed.run(now, STEP, durable)) {
+            self.committed.apply(&batch.records).unwrap();
+            self.applied = batch.index;
+        }
+        if now.0.is_multiple_of(REPORT_PERIOD_MICROS) {
+            self.reports.push_back((now + self.distance, self.applied));
+        }
+        while let Some((_, index)) = self.reports.pop_front_if(|report| report.0 <= now) {
+            self.writer.applied_at(now, index, 2 * self.distance);
+        }
+
+        self.committed.poll(now, &mut from_committed);
+        if let Some(inputs) = from_committed.inputs {
+            self.writer.inputs(clock_at(now), inputs);
+        }
+        if let Some(release) = from_committed.release {
+            self.shard.release(now, &release);
+        }
+        let mut frames = Frames(Vec::new());
+        while {
+            let before = frames.0.len();
+            self.shard.flush(now, &mut frames);
+            frames.0.len() > before
+        } {}
+        for (ConnectionId(slot), frame) in frames.0 {
+            let mut handler = noting(slot as usize, &mut self.finished);
+            self.clients[slot as usize].received(now, &frame, &mut handler);
+        }
+        self.now = now + STEP;
+    }
+
+    fn run_clients(&mut self) {
+        for (position, client) in self.clients.iter_mut().enumerate() {
+            let connection = ConnectionId(position as u32);
+            while let Some(effect) =
+                client.poll(self.now, &mut noting(position, &mut self.finished))
+            {
+                match effect {
+                    ClientEffect::Connect { .. } => {
+                        assert_eq!(self.shard.connected(self.now), connection);
+                        client.connected(self.now);
+                    }
+                    ClientEffect::Send(bytes) => {
+                        self.shard.received(clock_at(self.now), connection, &bytes)
+                    }
+                    ClientEffect::Disconnect => unreachable!("the handler has panicked"),
+                }
+            }
+        }
+    }
+
+    fn run_writer(&mut self) -> Vec<Batch> {
+        let mut batches = Vec::new();
+        let mut has_work = true;
+        while has_work && self.writer_free_at < self.now + STEP {
+            let (start, spent) = (self.writer_free_at.max(self.now), SPENT.get());
+            let before = self.writer.stats().committed;
+            has_work = (self.writer.poll(clock_at(start))).is_some_and(|wake| wake <= start);
+            self.writer_free_at = start + (SPENT.get() - spent);
+            let mut commits = (self.writer.stats().committed - before) as u32;
+            while let Some(effect) = self.writer.next_effect() {
+                match effect {
+                    Effect::Propose { batch, .. } => {
+                        self.proposed += 1;
+                        batches.push(Batch {
+                            index: self.proposed,
+                            records: batch,
+                            commits: std::mem::take(&mut commits),
+                        });
+                    }
+                    Effect::Compile(module) => {
+                        let logic = NativeCompiler::new()
+                            .with(&game::MODULE)
+                            .compile(module.bytes());
+                        (self.writer).compiled(module.digest(), logic.map_err(|error| error.0));
+                    }
+                    Effect::Log(_) => {}
+                }
+            }
+        }
+        batches
+    }
+}
