@@ -11,7 +11,8 @@ use crate::context::Context;
 
 /// A message that takes this much longer than the link's round trip has met a queue.
 const QUEUE_MIN: Duration = Duration::from_millis(20);
-/// A queue stands if every message has met one for this long, and two round trips.
+/// A queue stands if every message has met one for this long, and for the eight round trips
+/// that TCP may need to gather speed.
 const STANDING_MIN: Duration = Duration::from_millis(100);
 const REST_MIN: Duration = Duration::from_secs(4);
 const REST_MAX: Duration = Duration::from_secs(128);
@@ -35,7 +36,7 @@ impl SecondCopy {
             return;
         }
         let since = *self.queued_since.get_or_insert(cx.now);
-        if cx.now.since(since) >= STANDING_MIN + 2 * round_trip {
+        if cx.now.since(since) >= STANDING_MIN + 8 * round_trip {
             let was_long_ago = cx.now.since(self.rests_until) > REST_MAX;
             self.rest = match was_long_ago {
                 true => REST_MIN,
