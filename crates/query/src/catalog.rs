@@ -1,7 +1,9 @@
 //! A schema, prepared for planning: its tables' layouts, indexes and rules.
 
 use crate::error::Result;
-use crate::{Key, Plan, Scalar, parse};
+use crate::rule::Rule;
+use crate::{Key, Plan, Scalar, parse, plan};
+use std::sync::Arc;
 use worldkeep_protocol::TableShape;
 use worldkeep_schema::{
     ColumnMask, IndexKind, Reader, RowLayout, Schema, SchemaError, TableDef, TableId, TableKind,
@@ -19,6 +21,7 @@ pub struct Table {
     definition: TableDef,
     layout: RowLayout,
     paths: Vec<Path>,
+    rule: Option<Result<Arc<Rule>>>,
     rule_columns: ColumnMask,
 }
 
@@ -37,7 +40,7 @@ pub struct Path {
 pub fn check_rules(schema: &Schema) -> std::result::Result<(), SchemaError> {
     let catalog = Catalog::new(schema);
     for table in catalog.tables() {
-        catalog.plan_rule(table).transpose().map_err(|error| {
+        table.rule().map_err(|error| {
             SchemaError(format!(
                 "table `{}`: visibility rule: {error}",
                 table.name()
@@ -57,22 +60,26 @@ impl Catalog {
             catalog.tables[id] = Some(Table::new(definition));
         }
         for definition in &schema.tables {
-            if let Some(Ok(plan)) = catalog.plan_rule(catalog.table(definition.id)) {
-                let table = catalog.tables[usize::from(definition.id.0)].as_mut();
-                table.expect("just added").rule_columns = plan.filtered_columns();
-            }
+            let Visibility::Rule(text) = &definition.visibility else {
+                continue;
+            };
+            let rule = Rule::new(&catalog, catalog.table(definition.id), text).map(Arc::new);
+            let table = catalog.tables[usize::from(definition.id.0)].as_mut();
+            let table = table.expect("just added");
+            table.rule_columns = rule.as_ref().map_or(ColumnMask(0), |rule| rule.columns());
+            table.rule = Some(rule);
         }
         catalog
     }
 
     /// An administrator's plan ignores the rules, so plans must not be shared across `admin`.
     pub fn plan(&self, text: &str, admin: bool) -> Result<Plan> {
-        Plan::new(self, parse::query(self, text, admin)?)
-    }
-
-    fn plan_rule(&self, table: &Table) -> Option<Result<Plan>> {
-        let ruled = matches!(table.definition.visibility, Visibility::Rule(_));
-        ruled.then(|| self.plan(&format!("SELECT * FROM \"{}\"", table.name()), false))
+        let reader = if admin {
+            plan::Reader::Admin
+        } else {
+            plan::Reader::Player
+        };
+        Plan::new(self, parse::query(self, text, admin)?, reader)
     }
 
     #[inline]
@@ -108,6 +115,7 @@ impl Table {
             definition: definition.clone(),
             layout: definition.layout(),
             paths: key.into_iter().chain(indexes).collect(),
+            rule: None,
             rule_columns: ColumnMask::default(),
         }
     }
@@ -142,6 +150,11 @@ impl Table {
 
     pub fn paths(&self) -> &[Path] {
         &self.paths
+    }
+
+    /// An error if the table has a rule that cannot be enforced.
+    pub(crate) fn rule(&self) -> Result<Option<Arc<Rule>>> {
+        self.rule.clone().transpose()
     }
 
     /// The columns that the visibility rule restricts.
@@ -210,8 +223,14 @@ impl Table {
     }
 
     /// Whether knowing `columns` narrows a search through some index.
-    pub(crate) fn is_indexed_by(&self, columns: ColumnMask) -> bool {
+    pub fn is_indexed_by(&self, columns: ColumnMask) -> bool {
         self.paths.iter().any(|path| path.known_prefix(columns) > 0)
+    }
+
+    /// Whether some index narrows a search by `column`, if `others` are known too.
+    pub(crate) fn finds_by(&self, column: usize, others: ColumnMask) -> bool {
+        let known = ColumnMask(others.0 | 1 << column);
+        (self.paths.iter()).any(|p| p.columns[..p.known_prefix(known)].contains(&(column as u16)))
     }
 
     /// Whether at most one row has any given values in `columns`.

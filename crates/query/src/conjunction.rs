@@ -25,7 +25,7 @@ pub(crate) fn multiply_out(
     let check = |atoms| match atoms <= atoms_max {
         true => Ok(()),
         false => Err(too_large(format!(
-            "with its rules added and its ORs multiplied out, the query has over {ATOMS_MAX} conditions"
+            "with its ORs multiplied out, the query has over {ATOMS_MAX} conditions"
         ))),
     };
     let mut result = vec![Conjunction::default()];

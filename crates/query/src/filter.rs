@@ -10,7 +10,7 @@ use worldkeep_schema::{ColumnMask, TableId};
 /// The encoded values of some columns, in the table's order.
 pub type Key = SmallVec<[u8; 16]>;
 
-/// The rows of one table that pass a filter and have a partner through each link.
+/// The rows of one table that pass a filter and each link.
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
 pub struct Selection {
     pub filter: Filter,
@@ -23,6 +23,15 @@ pub struct Link {
     /// The selected table's columns, each with the partner's column that must equal it.
     pub on: Box<[(usize, usize)]>,
     pub filter: Filter,
+    pub kind: LinkKind,
+}
+
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+pub struct LinkKind {
+    /// A row passes if it has no partner, rather than if it has one.
+    pub negated: bool,
+    /// Whether a visibility rule wrote it, so that its partners may be hidden from the viewer.
+    pub of_rule: bool,
 }
 
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
@@ -94,6 +103,29 @@ impl Test {
 }
 
 impl Filter {
+    /// Every row of `table`.
+    pub fn all(table: TableId) -> Filter {
+        Filter {
+            table,
+            equal: ColumnMask(0),
+            key: Key::new(),
+            tests: Box::default(),
+        }
+    }
+
+    /// No row of `table`.
+    pub(crate) fn none(table: TableId) -> Filter {
+        let never = Test::Columns {
+            left: 0,
+            comparison: Comparison::Less,
+            right: 0,
+        };
+        Filter {
+            tests: [never].into(),
+            ..Filter::all(table)
+        }
+    }
+
     #[inline]
     pub fn matches(&self, table: &Table, row: &[u8]) -> bool {
         self.matches_key(table, row) && self.passes_tests(table, row)

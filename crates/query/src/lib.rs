@@ -1,10 +1,10 @@
 //! Turns a query's text into the sets of rows that it means. `docs/queries.md` is the manual.
 //!
-//! This takes two steps. [`Catalog::plan`] runs once for each text: it parses the query, adds the
-//! visibility rule of every table that it reads, and splits the condition at its `OR`s.
-//! [`Plan::bind`] runs for each viewer: it reads the few rows that the query follows (its
-//! [`Anchors`]) and returns [`Selection`]s, which hold only constants. A selection therefore means
-//! the same rows whoever asked for it, and can be shared without a thought for permissions.
+//! This takes two steps. [`Catalog::plan`] runs once for each text: it parses the query, and splits
+//! the condition at its `OR`s. [`Plan::bind`] runs for each viewer: it reads the few rows that the
+//! query follows (its [`Anchors`]), narrows each table by its visibility rule, and returns
+//! [`Selection`]s, which hold only constants. A selection therefore means the same rows whoever
+//! asked for it, and can be shared without a thought for permissions.
 //!
 //! Whatever cannot be answered exactly is refused with the reason.
 
@@ -16,14 +16,15 @@ mod filter;
 mod order;
 mod parse;
 mod plan;
+mod rule;
 mod scalar;
 mod tree;
 
-pub use bind::{AnchorRows, Anchors, Bound, SELECTIONS_MAX};
+pub use bind::{AnchorRows, Anchors, Bound, HiddenSearch, Meter, SELECTIONS_MAX};
 pub use catalog::{Catalog, Path, Table, check_rules};
 pub use conjunction::ATOMS_MAX;
 pub use error::too_large;
-pub use filter::{Filter, Key, Link, Selection, Test};
+pub use filter::{Filter, Key, Link, LinkKind, Selection, Test};
 pub use order::{Order, SortColumn};
 pub use plan::Plan;
 pub use scalar::{Comparison, Scalar};

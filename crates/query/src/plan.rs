@@ -6,17 +6,20 @@
 //! - A *link* is joined to the target by indexed equality and stays in the selection, so that all
 //!   who watch it share the work. This suits joins of many rows to many.
 //!
-//! The tables that a rule joins are placed first, as anchors before the table that has the rule or
-//! as its links. So a table's step yields only rows that the viewer may see, and nothing that the
-//! player wrote is ever tried on, or follows from, a hidden row.
+//! A subquery after `IN` becomes a link too, unless it yields only a few values or the viewer's own.
+//!
+//! Visibility rules are planned apart, and binding narrows each step by its table's rule. So a step
+//! yields only rows that the viewer may see, and nothing that the player wrote follows from any other.
 
 use crate::conjunction::{ATOMS_MAX, multiply_out, size};
 use crate::error::{Result, unsupported};
+use crate::rule::Rule;
 use crate::scalar::{is_float, present_type};
-use crate::tree::{Atom, Body, Condition, Parameter, Statement, Term};
+use crate::tree::{Atom, Body, Condition, Parameter, Set, Statement, Term};
 use crate::{Catalog, Comparison, Order, Table, Test};
 use std::collections::BTreeSet;
-use worldkeep_schema::{ColumnMask, TableId};
+use std::sync::Arc;
+use worldkeep_schema::{ColumnMask, TableId, Type};
 
 #[derive(Debug)]
 pub struct Plan {
@@ -25,12 +28,33 @@ pub struct Plan {
     tables_read: Vec<TableId>,
     order: Option<Order>,
     atoms: usize,
+    reader: Reader,
+    hides_rows: bool,
+    /// Of the tables that it names. A rule has none, and nor has an administrator's query.
+    rules: Vec<(TableId, Arc<Rule>)>,
     pub(crate) limit: Option<Term>,
     pub(crate) branches: Vec<Branch>,
-    pub(crate) subqueries: Vec<(Vec<Branch>, Term)>,
+    pub(crate) subqueries: Vec<Subquery>,
     pub(crate) parameters: Vec<Parameter>,
     /// As in [`Statement::quoted_names`].
     pub(crate) quoted_names: BTreeSet<String>,
+}
+
+/// Whose query it is. Only a player's is subject to rules.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum Reader {
+    Player,
+    Admin,
+    Rule,
+}
+
+#[derive(Debug)]
+pub(crate) struct Subquery {
+    pub branches: Vec<Branch>,
+    pub output: Term,
+    /// The table and the column of its output, if that can be the far side of a link. The last
+    /// anchor of each branch then holds the partners.
+    pub partners: Option<(TableId, usize)>,
 }
 
 /// Conditions that must all hold.
@@ -41,7 +65,7 @@ pub(crate) struct Branch {
     pub anchors: Vec<Anchor>,
     /// A subquery has none: all its tables are anchors.
     pub target: Option<Step>,
-    /// The target's. Those of its rule come first.
+    /// The target's.
     pub links: Vec<LinkStep>,
 }
 
@@ -58,8 +82,8 @@ pub(crate) struct Step {
 pub(crate) struct Anchor {
     pub source: usize,
     pub step: Step,
-    /// Those of its rule.
-    pub links: Vec<LinkStep>,
+    /// Whether its rows are picked by a unique key, or by `:viewer`.
+    pub is_narrow: bool,
     /// Conditions that no filter can hold, tried on each row.
     pub checks: Vec<Atom>,
     /// The columns whose values are needed.
@@ -73,7 +97,17 @@ pub(crate) struct LinkStep {
 }
 
 impl Plan {
-    pub(crate) fn new(catalog: &Catalog, statement: Statement) -> Result<Plan> {
+    pub(crate) fn new(catalog: &Catalog, statement: Statement, reader: Reader) -> Result<Plan> {
+        let bodies = statement.subqueries.iter().map(|subquery| &subquery.body);
+        let named = std::iter::once(&statement.body).chain(bodies);
+        let named = BTreeSet::from_iter(named.flat_map(|body| body.sources.iter().copied()));
+        let (mut rules, mut tables_read) = (Vec::new(), Vec::from_iter(named.clone()));
+        for id in named.into_iter().filter(|_| reader == Reader::Player) {
+            if let Some(rule) = catalog.table(id).rule()? {
+                tables_read.extend(rule.plan.tables_read());
+                rules.push((id, rule));
+            }
+        }
         let mut atoms_left = ATOMS_MAX;
         let mut plan = |body: &Body, target: Option<usize>, output| {
             let conjunctions = multiply_out(&body.predicate, atoms_left)?;
@@ -81,38 +115,112 @@ impl Plan {
             let tables: Vec<_> = body.sources.iter().map(|&id| catalog.table(id)).collect();
             let branches = conjunctions.into_iter().map(|conjunction| Planner {
                 tables: &tables,
+                rules: &rules,
                 atoms: conjunction.atoms,
                 undecided: conjunction.joined & !target.map_or(0, |target| 1 << target),
                 target,
                 known: 0,
-                with_links: 0,
             });
-            branches
-                .map(|planner| planner.branch(&body.rules, output))
-                .collect::<Result<Vec<_>>>()
+            (branches.map(|planner| planner.branch(output))).collect::<Result<Vec<_>>>()
         };
         let branches = plan(&statement.body, Some(statement.target), None)?;
         let mut subqueries = Vec::new();
-        let mut tables_read = statement.body.sources.clone();
         for subquery in &statement.subqueries {
             let branches = plan(&subquery.body, None, Some(&subquery.output))?;
-            subqueries.push((branches, subquery.output.clone()));
-            tables_read.extend(&subquery.body.sources);
+            subqueries.push(Subquery {
+                partners: partners_of(catalog, &rules, &branches, &subquery.output),
+                output: subquery.output.clone(),
+                branches,
+            });
         }
         let table = statement.body.sources[statement.target];
         let ordered = !statement.order.is_empty();
-        Ok(Plan {
+        let mut plan = Plan {
             table,
             columns: statement.columns,
             tables_read,
             atoms: ATOMS_MAX - atoms_left,
+            reader,
+            hides_rows: false,
+            rules,
             order: ordered.then(|| Order::new(catalog.table(table), &statement.order)),
             limit: statement.limit,
             branches,
             subqueries,
             parameters: statement.parameters,
             quoted_names: statement.quoted_names,
-        })
+        };
+        plan.hides_rows = plan.branches.iter().any(|branch| {
+            let mut tables = plan.linked_tables(catalog, branch).chain([table]);
+            tables.any(|table| plan.rule(table).is_some())
+        });
+        Ok(plan)
+    }
+
+    /// Whether finding the rows that it returns may meet rows that the viewer must not know of.
+    #[inline]
+    pub fn hides_rows(&self) -> bool {
+        self.hides_rows
+    }
+
+    #[inline]
+    pub fn has_rules(&self) -> bool {
+        !self.rules.is_empty()
+    }
+
+    #[inline]
+    pub(crate) fn rule(&self, table: TableId) -> Option<&Rule> {
+        rule_of(&self.rules, table)
+    }
+
+    /// The subquery of a condition on `column` of `near`, if a link can stand for it. Also whether
+    /// the condition is negated.
+    pub(crate) fn as_link(
+        &self,
+        catalog: &Catalog,
+        (near, column): (TableId, usize),
+        condition: &Condition,
+    ) -> Option<(usize, bool)> {
+        let (subquery, negated) = self.as_search(catalog, condition)?;
+        let near = catalog.table(near);
+        let ty = near.column_type(column);
+        // A rule's link is shared by all, so it is worth a pass over the table when it changes.
+        let finds_rows = near.holds_events() || near.is_indexed_by(ColumnMask(1 << column));
+        let is_exact = !(is_float(present_type(ty)) || negated && is_optional(ty));
+        (is_exact && (finds_rows || self.reader == Reader::Rule)).then_some((subquery, negated))
+    }
+
+    /// The same if a search of the subquery's table for one value can stand for it.
+    pub(crate) fn as_search(
+        &self,
+        catalog: &Catalog,
+        condition: &Condition,
+    ) -> Option<(usize, bool)> {
+        let &Condition::In {
+            set: Set::Subquery(subquery),
+            negated,
+        } = condition
+        else {
+            return None;
+        };
+        let (far, column) = self.subqueries[subquery].partners?;
+        // One NULL among its values would decide for every row.
+        (!(negated && is_optional(catalog.table(far).column_type(column))))
+            .then_some((subquery, negated))
+    }
+
+    /// The tables that a branch's target is linked to, by joins or by subqueries.
+    pub(crate) fn linked_tables(
+        &self,
+        catalog: &Catalog,
+        branch: &Branch,
+    ) -> impl Iterator<Item = TableId> {
+        let conditions = branch.target.iter().flat_map(|step| &step.conditions);
+        let subqueries = conditions.filter_map(|(column, condition)| {
+            let (subquery, _) = self.as_link(catalog, (self.table, *column), condition)?;
+            Some(self.subqueries[subquery].partners?.0)
+        });
+        (branch.links.iter().map(|link| link.step.table)).chain(subqueries)
     }
 
     /// The table whose rows are returned.
@@ -134,7 +242,7 @@ impl Plan {
         self.order.as_ref()
     }
 
-    /// Its conditions, with its rules added and its `OR`s multiplied out.
+    /// Its conditions, with its `OR`s multiplied out.
     pub fn atoms(&self) -> usize {
         self.atoms
     }
@@ -144,42 +252,69 @@ impl Plan {
         // A list such as `1,2,3` makes a term of every two bytes.
         self.atoms * size_of::<Branch>() + text_length / 2 * size_of::<Term>()
     }
+}
 
-    pub(crate) fn filtered_columns(&self) -> ColumnMask {
-        let targets = self.branches.iter().flat_map(|branch| &branch.target);
-        let conditions = targets.flat_map(|step| &step.conditions);
-        ColumnMask(conditions.fold(0, |mask, (column, _)| mask | 1 << column))
+fn is_optional(ty: &Type) -> bool {
+    matches!(ty, Type::Option(_))
+}
+
+#[inline]
+fn rule_of(rules: &[(TableId, Arc<Rule>)], table: TableId) -> Option<&Rule> {
+    (rules.iter()).find_map(|(other, rule)| (*other == table).then_some(&**rule))
+}
+
+/// See [`Subquery::partners`].
+fn partners_of(
+    catalog: &Catalog,
+    rules: &[(TableId, Arc<Rule>)],
+    branches: &[Branch],
+    output: &Term,
+) -> Option<(TableId, usize)> {
+    let Term::Column(column) = output else {
+        return None;
+    };
+    let lasts = branches.iter().map(|branch| branch.anchors.last());
+    let lasts: Vec<&Anchor> = lasts.collect::<Option<_>>()?;
+    let table = catalog.table(lasts.first()?.step.table);
+    let can_be_partners = |last: &&Anchor| {
+        last.source == column.source
+            && last.checks.is_empty()
+            && table.finds_by(column.position, last.step.fixed())
+    };
+    let is_link = lasts.iter().all(can_be_partners)
+        && !lasts.iter().all(|last| last.is_narrow)
+        && !is_float(present_type(table.column_type(column.position)))
+        && rule_of(rules, table.id()).is_none_or(|rule| !rule.has_joins);
+    is_link.then_some((table.id(), column.position))
+}
+
+impl Step {
+    /// The columns that must equal a constant, or one of several.
+    pub fn fixed(&self) -> ColumnMask {
+        let fixing = self.conditions.iter().filter(|(_, c)| c.is_fixing());
+        ColumnMask(fixing.fold(0, |mask, (column, _)| mask | 1 << column))
     }
 }
 
 /// Plans one branch, using up its atoms.
 struct Planner<'a> {
     tables: &'a [&'a Table],
+    rules: &'a [(TableId, Arc<Rule>)],
     atoms: Vec<&'a Atom>,
     target: Option<usize>,
     /// The sources of this branch that have no part yet, one bit each.
     undecided: u32,
     /// The anchors so far.
     known: u32,
-    /// The sources whose rules link to others. A link has no links, so they cannot be one.
-    with_links: u32,
-}
-
-/// The parts of the tables that one source's rule joins.
-#[derive(Default)]
-struct Guard {
-    anchors: Vec<Anchor>,
-    links: Vec<LinkStep>,
 }
 
 impl Branch {
     /// Tells each anchor which of its columns are needed.
     fn note_uses(&mut self, output: Option<&Term>) {
         let anchors = self.anchors.iter();
-        let links = (anchors.clone().flat_map(|anchor| &anchor.links)).chain(&self.links);
         let steps = (anchors.clone().map(|anchor| &anchor.step))
             .chain(&self.target)
-            .chain(links.map(|link| &link.step));
+            .chain(self.links.iter().map(|link| &link.step));
         let operands = (steps.flat_map(|step| &step.conditions)).filter_map(|(_, c)| c.operand());
         let checked = (anchors.flat_map(|anchor| &anchor.checks)).flat_map(Atom::terms);
         let mut used = Vec::new();
@@ -194,27 +329,13 @@ impl Branch {
 }
 
 impl<'a> Planner<'a> {
-    fn branch(mut self, rules: &[(usize, u32)], output: Option<&Term>) -> Result<Branch> {
+    fn branch(mut self, output: Option<&Term>) -> Result<Branch> {
         let checks = self.take_atoms(0).into_iter().cloned().collect();
-        let mut guards = Vec::from_iter(self.tables.iter().map(|_| Guard::default()));
-        for &(source, joined) in rules {
-            guards[source] = self.guard(source, joined)?;
+        let mut anchors = Vec::new();
+        while let Some(source) = self.next_anchor() {
+            anchors.push(self.anchor(source));
         }
-        let mut followed = Vec::new();
-        while let Some(source) = self.next_anchor(u32::MAX, self.target) {
-            let guard = std::mem::take(&mut guards[source]);
-            followed.extend(guard.anchors);
-            followed.push(self.anchor(source, guard.links));
-        }
-        let (mut anchors, mut links) = (Vec::new(), Vec::new());
-        for guard in guards {
-            anchors.extend(guard.anchors);
-            links.extend(guard.links);
-        }
-        anchors.extend(followed);
-        if let Some(target) = self.target {
-            links.extend(self.links(u32::MAX, target)?);
-        }
+        let links = self.target.map_or(Ok(Vec::new()), |t| self.links(t))?;
         let target = self.target.map(|t| self.filter_step(t)).transpose()?;
         assert!(self.atoms.is_empty(), "every condition has its place");
         let mut branch = Branch {
@@ -227,34 +348,25 @@ impl<'a> Planner<'a> {
         Ok(branch)
     }
 
-    /// Places the sources that the rule of `guarded` joins, as if `guarded` were the target.
-    fn guard(&mut self, guarded: usize, joined: u32) -> Result<Guard> {
-        let mut anchors = Vec::new();
-        while let Some(source) = self.next_anchor(joined, Some(guarded)) {
-            anchors.push(self.anchor(source, Vec::new()));
-        }
-        let links = self.links(joined, guarded)?;
-        self.with_links |= u32::from(!links.is_empty()) << guarded;
-        Ok(Guard { anchors, links })
-    }
-
-    fn anchor(&mut self, source: usize, links: Vec<LinkStep>) -> Anchor {
+    fn anchor(&mut self, source: usize) -> Anchor {
+        let is_narrow = self.tables[source].is_identified_by(self.fixed(source))
+            || !self.viewers(source).is_empty();
         let (step, checks) = self.step(source);
         self.known |= 1 << source;
         self.undecided &= !(1 << source);
         Anchor {
             source,
             step,
-            links,
+            is_narrow,
             checks,
             used: ColumnMask(0),
         }
     }
 
-    /// Links to `near` those of `among` that did not become anchors.
-    fn links(&mut self, among: u32, near: usize) -> Result<Vec<LinkStep>> {
+    /// Links to `near` the sources that did not become anchors.
+    fn links(&mut self, near: usize) -> Result<Vec<LinkStep>> {
         let mut links = Vec::new();
-        for source in self.undecided(among) {
+        for source in self.undecided() {
             let on = (self.link_columns(near, source)).expect("all others are anchors");
             let both = 1 << source | 1 << near;
             self.atoms.retain(|atom| atom.sources() != both);
@@ -265,15 +377,15 @@ impl<'a> Planner<'a> {
         Ok(links)
     }
 
-    fn undecided(&self, among: u32) -> Vec<usize> {
-        let is_open = |source: &usize| (self.undecided & among) >> source & 1 == 1;
+    fn undecided(&self) -> Vec<usize> {
+        let is_open = |source: &usize| self.undecided >> source & 1 == 1;
         (0..self.tables.len()).filter(is_open).collect()
     }
 
     /// A table with one matching row at most, or only the viewer's own; else the most searchable of
-    /// those that cannot be links of `near`.
-    fn next_anchor(&self, among: u32, near: Option<usize>) -> Option<usize> {
-        let sources = self.undecided(among);
+    /// those that cannot be links of the target.
+    fn next_anchor(&self) -> Option<usize> {
+        let (sources, near) = (self.undecided(), self.target);
         let few = |&&source: &&usize| {
             let table = self.tables[source];
             table.is_identified_by(self.fixed(source)) || table.is_indexed_by(self.viewers(source))
@@ -296,7 +408,12 @@ impl<'a> Planner<'a> {
             Condition::In { negated, .. } => !negated,
             _ => false,
         });
-        ColumnMask(fixing.fold(0, |mask, (column, _)| mask | 1 << column))
+        let by_rule = self.rule(source).map_or(0, |rule| rule.fixed().0);
+        ColumnMask(fixing.fold(by_rule, |mask, (column, _)| mask | 1 << column))
+    }
+
+    fn rule(&self, source: usize) -> Option<&Rule> {
+        rule_of(self.rules, self.tables[source].id())
     }
 
     /// The columns of `source` that must equal `:viewer`.
@@ -304,12 +421,14 @@ impl<'a> Planner<'a> {
         let conditions = self.atoms.iter().filter_map(|atom| atom.about(source));
         let own =
             conditions.filter(|(_, c)| *c == Condition::Compare(Comparison::Equal, Term::Viewer));
-        ColumnMask(own.fold(0, |mask, (column, _)| mask | 1 << column))
+        let by_rule = self.rule(source).map_or(0, |rule| rule.viewers.0);
+        ColumnMask(own.fold(by_rule, |mask, (column, _)| mask | 1 << column))
     }
 
     /// How `source` joins `target`, if it can be its link.
     fn link_columns(&self, target: usize, source: usize) -> Option<Box<[(usize, usize)]>> {
-        if self.with_links >> source & 1 == 1 {
+        // A link has no links of its own.
+        if self.rule(source).is_some_and(|rule| rule.has_joins) {
             return None;
         }
         let (near, far) = (self.tables[target], self.tables[source]);

@@ -1,4 +1,4 @@
-//! A query after its names and types are resolved, its rules added and its `NOT`s pushed down.
+//! A query after its names and types are resolved and its `NOT`s pushed down.
 
 use crate::scalar::{Operator, is_float, present_type};
 use crate::{Comparison, Scalar, SortColumn};
@@ -20,12 +20,10 @@ pub(crate) struct Statement {
     pub quoted_names: BTreeSet<String>,
 }
 
-/// `FROM`, with every `ON`, `WHERE` and rule in one predicate.
+/// `FROM`, with every `ON` and `WHERE` in one predicate.
 #[derive(PartialEq)]
 pub(crate) struct Body {
     pub sources: Vec<TableId>,
-    /// Each source that has a rule, with the sources that its rule joins, one bit each.
-    pub rules: Vec<(usize, u32)>,
     pub predicate: Predicate,
 }
 
@@ -161,6 +159,16 @@ impl Term {
 }
 
 impl Condition {
+    /// Whether it leaves a column only listed values.
+    pub fn is_fixing(&self) -> bool {
+        matches!(
+            self,
+            Condition::Compare(Comparison::Equal, _)
+                | Condition::Null { negated: false }
+                | Condition::In { negated: false, .. }
+        )
+    }
+
     pub fn operand(&self) -> Option<&Term> {
         match self {
             Condition::Compare(_, term) => Some(term),

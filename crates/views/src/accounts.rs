@@ -5,6 +5,7 @@
 //! a reserve that fills so slowly that such delays stay out of their 99th percentile.
 //!
 //! A player pays for its own views' moves, and for the topics and groups that it alone holds.
+//! Work on rows that may be hidden from it is counted, but never billed.
 //! Time is the world's, so a node that is catching up charges what a live one does.
 
 use crate::budget::{Limits, TIME_PER_ROW};
@@ -23,7 +24,7 @@ pub const BRIEF_HOLD: Duration = Duration::from_millis(1);
 pub const LONG_HOLD_SHARE: u32 = 500;
 pub const BRIEF_WORK: usize = BRIEF_HOLD.div_duration_f64(TIME_PER_ROW).round() as usize;
 
-/// The share also grows with each written row, by this much divided among the viewers, within these
+/// The share also grows with each row written to a public table, and at least with each commit, by this much divided among the viewers, within these
 /// bounds. So a player may always see every commit, and a few players may use the whole thread.
 const WORK_PER_WRITTEN_ROW: usize = 2048;
 const WORK_PER_WRITTEN_ROW_BOUNDS: (usize, usize) = (8, 128);
@@ -62,6 +63,7 @@ pub(crate) struct Accounts {
     earned_by_rows: u64,
     earning: u64,
     until_sample: Cell<isize>,
+    unbilled: Cell<usize>,
     books: RefCell<Books>,
     /// In this commit, and how many of them [`Accounts::next_stopped`] has given.
     stopped: RefCell<Vec<(Payer, Stop)>>,
@@ -121,6 +123,7 @@ impl Accounts {
             earned_by_rows: 0,
             earning: 0,
             until_sample: Cell::new(SAMPLE_WORK as isize),
+            unbilled: Cell::new(0),
             books: RefCell::new(Books {
                 gaps: Rng::with_seed(0),
                 gaps_total: SAMPLE_WORK,
@@ -151,7 +154,22 @@ impl Accounts {
         }
     }
 
-    /// All the work so far, whoever paid.
+    #[inline]
+    pub fn count_unbilled(&self, work: usize) {
+        self.unbilled.set(self.unbilled.get() + work);
+    }
+
+    /// All the work so far, billed or not.
+    pub fn work(&self) -> usize {
+        self.charged() + self.unbilled.get()
+    }
+
+    /// What each player has earned since time began.
+    pub fn earned(&self) -> u64 {
+        earned(self.time, TIME_SHARE) + self.earned_by_rows
+    }
+
+    /// The work that was billed, whoever paid.
     pub fn charged(&self) -> usize {
         self.books.borrow().gaps_total - self.until_sample.get() as usize
     }
@@ -205,7 +223,7 @@ impl Accounts {
             work += SAMPLE_WORK as u64;
         }
         let Some(payer) = payer else { return };
-        let share = earned(self.time, TIME_SHARE) + self.earned_by_rows;
+        let share = self.earned();
         let reserve = earned(self.time, LONG_HOLD_SHARE);
         if books.debts.len() >= books.tidy_at {
             (books.debts).retain(|_, debt| debt.share > share || debt.reserve > reserve);

@@ -1,6 +1,6 @@
 //! Bounds on what one client can make a node read and hold, and what each kind of work counts for.
 
-use crate::read::HiddenWork;
+use crate::read::{HiddenWork, PREPAID_ROWS_MAX};
 use std::cell::Cell;
 use std::time::Duration;
 use worldkeep_protocol::QueryError;
@@ -63,6 +63,8 @@ pub struct Limits {
     pub history_bytes_max: usize,
     /// The small topics' rows that are kept encoded, for the next view that moves there.
     pub encoded_bytes_max: usize,
+    /// The rows that rankings keep in order for want of an index, all together.
+    pub ordered_rows_max: usize,
 }
 
 impl Default for Limits {
@@ -80,6 +82,7 @@ impl Default for Limits {
             resume_work_max: 100_000,
             history_bytes_max: 32 << 20,
             encoded_bytes_max: 32 << 20,
+            ordered_rows_max: 500_000,
         }
     }
 }
@@ -117,7 +120,7 @@ impl Budget {
     }
 
     pub fn exhaust(&self) {
-        self.spend(self.left() + 1);
+        self.spend(self.left() + usize::from(!self.is_exhausted()));
     }
 
     /// Once exhausted it stays so, since a scan may have ended early.
@@ -147,7 +150,19 @@ impl Budget {
 
     /// What a request is charged, which tells nothing of any one hidden row.
     pub fn charge(&self) -> usize {
-        self.spent.get() + self.hidden.as_ref().map_or(0, HiddenWork::rough_excess)
+        let hidden = self.hidden.as_ref().filter(|hidden| hidden.done() > 0);
+        let excess = hidden.map_or(0, |hidden| hidden.rough_excess(self.spent.get()));
+        // Where exactly a refused read stopped depends on the order in which it met its rows.
+        let overshoot = self
+            .spent
+            .get()
+            .saturating_sub(self.limit.get().saturating_add(1));
+        self.spent.get() - overshoot % PREPAID_ROWS_MAX + excess
+    }
+
+    /// What it is charged without any of the work that was done apart.
+    pub fn open_charge(&self) -> usize {
+        self.spent.get()
     }
 
     pub fn left(&self) -> usize {
@@ -161,11 +176,15 @@ impl Budget {
     }
 
     pub fn check(&self) -> Result<(), QueryError> {
-        match self.is_exhausted() {
-            false => Ok(()),
-            true => Err(too_large(format!(
-                "answering would take longer than reading {} rows; narrow the query or add an index",
-                self.limit.get()
+        Budget::check_work(self.spent.get(), self.limit.get())
+    }
+
+    #[inline]
+    pub fn check_work(work: usize, limit: usize) -> Result<(), QueryError> {
+        match work <= limit {
+            true => Ok(()),
+            false => Err(too_large(format!(
+                "answering would take longer than reading {limit} rows; narrow the query or add an index"
             ))),
         }
     }

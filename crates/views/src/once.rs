@@ -3,20 +3,34 @@
 use crate::audience::at_most;
 use crate::budget::work;
 use crate::encoder::Encoder;
-use crate::read::{Snapshot, Start};
+use crate::read::{Snapshot, Start, conceal_order};
 use hashbrown::HashSet;
 use worldkeep_protocol::{Query, QueryError, Rows};
-use worldkeep_query::{AnchorRows, Anchors, Plan, Selection};
+use worldkeep_query::{AnchorRows, Anchors, HiddenSearch, Meter, Plan, Selection};
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_schema::{ColumnMask, Identity};
 
 impl<'a> Anchors<'a> for Snapshot<'a, '_> {
-    fn read(&mut self, selection: Selection, _: ColumnMask) -> Result<AnchorRows<'a>, QueryError> {
-        self.anchor_rows(&selection)
+    fn read(
+        &mut self,
+        selection: Selection,
+        _: ColumnMask,
+        meter: Meter,
+    ) -> Result<AnchorRows<'a>, QueryError> {
+        let rows = self.on(meter, |snapshot| snapshot.rows_of(&selection));
+        self.budget.check().map(|()| rows)
     }
 
-    fn charge(&mut self, steps: usize) {
-        self.budget.spend(steps);
+    fn charge(&mut self, steps: usize, meter: Meter) {
+        self.budget.spend_on(meter, steps);
+    }
+
+    fn prepay(&mut self, search: &HiddenSearch) -> Result<(), QueryError> {
+        Snapshot::prepay(*self, search)
+    }
+
+    fn close_rule(&mut self) -> Result<(), QueryError> {
+        self.budget.close_rule()
     }
 }
 
@@ -27,7 +41,7 @@ pub(crate) fn answer(
 ) -> Result<Rows, QueryError> {
     let catalog = snapshot.catalog;
     let bound = plan.bind(catalog, &query.parameters, viewer, &mut snapshot)?;
-    let limit = bound.limit.map_or(usize::MAX, |(limit, _)| limit);
+    let limit = (bound.limit.as_ref()).map_or(usize::MAX, |(limit, _)| *limit);
     let table = catalog.table(plan.table());
     let (encoder, mut rows, mut count) = (Encoder::new(table, plan.columns()), Vec::new(), 0);
     let bytes_max = snapshot.budget.bytes_max();
@@ -37,7 +51,25 @@ pub(crate) fn answer(
         count += 1;
         count < limit && rows.len() <= bytes_max
     };
-    if let Some(order) = plan.order() {
+    if plan.hides_rows() {
+        // Neither which rows come nor their order may show where rows are stored.
+        let order = plan
+            .order()
+            .or(bound.limit.as_ref().map(|(_, order)| order));
+        let found = snapshot.on(Meter::Hidden, |apart| match order {
+            Some(order) => apart.first_rows(bound.selections.iter(), order, Start::First, limit),
+            None => {
+                let mut found =
+                    Vec::from_iter(bound.selections.iter().flat_map(|s| apart.rows_of(s)));
+                conceal_order(&mut found);
+                found.dedup();
+                found
+            }
+        });
+        if snapshot.budget.spend(found.len()) {
+            found.into_iter().all(write);
+        }
+    } else if let Some(order) = plan.order() {
         let first = snapshot.first_rows(bound.selections.iter(), order, Start::First, limit);
         first.into_iter().all(write);
     } else {

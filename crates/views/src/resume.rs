@@ -3,13 +3,14 @@
 //! The replay is the live code on an audience of one, reading the world as it was, so it is exact
 //! for every shape of query. It visits only the commits that touch that viewer's topics.
 
-use crate::accounts::Accounts;
+use crate::accounts::{Accounts, BRIEF_WORK};
 use crate::audience::{Audience, Request, Rows, Subscription};
 use crate::budget::Budget;
 use crate::read::Snapshot;
 use crate::topics::Subject;
 use crate::{Deltas, Fanout, Limits, Viewer};
 use std::collections::BTreeSet;
+use worldkeep_query::Meter;
 use worldkeep_schema::limits::OUTBOX_BYTES_MAX;
 use worldkeep_schema::{Offset, Principal};
 
@@ -22,6 +23,8 @@ const ALLOWANCE_PER_COMMIT: usize = 16;
 const BURST: usize = 10;
 /// Any resume may take this much, since a snapshot of a few hundred rows and sending it cost as much.
 const WORK_MIN: usize = 6000;
+
+const VIEWER: Viewer = Viewer { shard: 0, slot: 0 };
 
 /// An offset, its tag, and the viewer's operations.
 pub type Transaction = (Offset, Vec<u8>, Vec<u8>);
@@ -86,32 +89,59 @@ pub(crate) fn replay(
         ..limits
     });
     let request = Request {
-        viewer: Viewer { shard: 0, slot: 0 },
+        viewer: VIEWER,
         principal,
         payer: None,
         drop: &[],
         set,
         rows: Rows::Ignore,
     };
-    let (steps, changed) = deltas.record(|deltas| audience.change(start, request, deltas));
-    changed.ok()?;
+    // Its prices are for reading rows, which a replay does not, so they must not decide the outcome.
+    let binding = Budget::new(
+        limits
+            .request_work_max
+            .min(BRIEF_WORK.max(start.budget.left())),
+    );
+    let (steps, changed) =
+        deltas.record(|deltas| audience.change(start.spending(&binding), request, deltas));
+    start.budget.spend_on(Meter::Hidden, binding.spent());
+    start.budget.prepay(0, binding.spent());
     fanout.run(&deltas, steps, |_, _| {});
+    let commits = (start.world.offset().0 - start.offset.0) as usize;
+    let rent = audience.rent(VIEWER).saturating_mul(commits);
+    start.budget.prepay(rent.min(start.budget.left() + 1), 0);
+    // The history mixes hidden rows with all others, so only what the client gets is charged for.
+    let missed = changed.ok().and_then(|_| {
+        start.on(Meter::Hidden, |apart| {
+            run(apart, start.budget, (audience, fanout), &limits)
+        })
+    });
+    missed.filter(|_| !start.budget.is_exhausted())
+}
+
+fn run(
+    start: Snapshot,
+    charged: &Budget,
+    (mut audience, mut fanout): (Audience, Fanout),
+    limits: &Limits,
+) -> Option<Vec<Transaction>> {
+    let mut deltas = Deltas::default();
     let (mut pending, mut missed, mut bytes) = (BTreeSet::new(), Vec::new(), 0);
-    let accounts = Accounts::new(&limits);
+    let accounts = Accounts::new(limits);
     note_commits(start, &audience, &mut pending);
     while let Some(offset) = pending.pop_first() {
-        if start.budget.is_exhausted() {
+        if start.budget.is_exhausted() || charged.is_exhausted() {
             return None;
         }
         let (tag, changes) = start.history.commit(offset, start.catalog);
         let work = CHANGE_WORK * changes.clone().count().saturating_sub(1);
         deltas.clear();
-        let (after, charged) = ((start.at(offset), &accounts), accounts.charged());
+        let (after, work_before) = ((start.at(offset), &accounts), accounts.work());
         let (steps, ()) = deltas.record(|deltas| audience.commit(after, changes, deltas));
         let mut ops = Vec::new();
         fanout.run(&deltas, steps, |_, more| ops.extend_from_slice(more));
         let rebound = std::mem::take(&mut audience.work);
-        start.budget.spend(work + accounts.charged() - charged);
+        start.budget.spend(work + accounts.work() - work_before);
         bytes += ops.len() + tag.len();
         if !audience.evicted.is_empty() || bytes > OUTBOX_BYTES_MAX / 2 {
             return None;
@@ -120,6 +150,7 @@ pub(crate) fn replay(
             note_commits(start.at(offset), &audience, &mut pending);
         }
         if !ops.is_empty() {
+            charged.prepay(CHANGE_WORK, 0);
             missed.push((offset, tag.to_vec(), ops));
         }
     }

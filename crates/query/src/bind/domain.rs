@@ -15,6 +15,7 @@ const ORDERED_CELLS_MAX: i128 = 121;
 
 type Values = SmallVec<[Scalar; 3]>;
 
+#[derive(Clone)]
 pub(super) struct Domain {
     /// If set, no other value is admitted. Sorted and distinct.
     listed: Option<Values>,
@@ -70,6 +71,17 @@ impl Domain {
         } else if !values.is_empty() {
             self.not_null();
             self.excluded.extend(values.iter().cloned());
+        }
+    }
+
+    fn intersect(&mut self, other: &Domain) {
+        self.raise(other.low.clone());
+        if other.high != Unbounded {
+            self.lower(other.high.clone());
+        }
+        self.excluded.extend(other.excluded.iter().cloned());
+        if let Some(listed) = &other.listed {
+            self.keep_only(listed.clone());
         }
     }
 
@@ -166,17 +178,48 @@ fn greatest_integer(high: &Bound<Scalar>) -> i128 {
 }
 
 /// The constrained columns of one table, ascending.
+#[derive(Clone)]
 pub(super) struct Domains<'t> {
     pub table: &'t Table,
     pub columns: SmallVec<[(usize, Domain); 2]>,
 }
 
 impl Domains<'_> {
-    pub fn settle(&mut self) {
+    /// Keeps the domains settled, but lists no further windows.
+    pub fn intersect(&mut self, other: &Domains) {
+        for (column, domain) in &other.columns {
+            let ty = self.table.column_type(*column);
+            let both = self.of(*column);
+            both.intersect(domain);
+            both.settle(ty);
+        }
+    }
+
+    pub fn of(&mut self, column: usize) -> &mut Domain {
+        let position = self.columns.partition_point(|(other, _)| *other < column);
+        if (self.columns.get(position)).is_none_or(|(other, _)| *other != column) {
+            self.columns
+                .insert(position, (column, Domain::everything()));
+        }
+        &mut self.columns[position].1
+    }
+
+    pub fn listed(&self) -> ColumnMask {
+        let listed = self.columns.iter().filter(|(_, d)| d.listed.is_some());
+        ColumnMask(listed.fold(0, |mask, (column, _)| mask | 1 << column))
+    }
+
+    pub fn listed_values(&self) -> usize {
+        let lists = self.columns.iter().flat_map(|(_, domain)| &domain.listed);
+        lists.map(Values::len).sum()
+    }
+
+    /// `to_be_listed` are columns that will be fixed later, each taken as having one value.
+    pub fn settle(&mut self, to_be_listed: ColumnMask) {
         for (column, domain) in &mut self.columns {
             domain.settle(self.table.column_type(*column));
         }
-        self.list_windows();
+        self.list_windows(ColumnMask(self.listed().0 | to_be_listed.0));
     }
 
     /// How many filters these make at most, and roughly the bytes of the largest.
@@ -241,9 +284,7 @@ impl Domains<'_> {
     }
 
     /// Turns narrow ranges of integers into lists, if that lets an index find them as cells.
-    fn list_windows(&mut self) {
-        let listed = self.columns.iter().filter(|(_, d)| d.listed.is_some());
-        let listed = ColumnMask(listed.fold(0, |mask, (column, _)| mask | 1 << column));
+    fn list_windows(&mut self, listed: ColumnMask) {
         if self.table.is_identified_by(listed) {
             return;
         }
@@ -264,7 +305,10 @@ impl Domains<'_> {
         let (mut cells, mut windows): (i128, SmallVec<[usize; 4]>) = (1, SmallVec::new());
         for column in path.columns.iter().map(|&column| usize::from(column)) {
             let Some((_, domain)) = self.columns.iter().find(|(at, _)| *at == column) else {
-                return false;
+                match listed.contains(column) {
+                    true => continue,
+                    false => return false,
+                }
             };
             let width = match (
                 &domain.listed,

@@ -2,23 +2,34 @@
 
 mod arguments;
 mod domain;
+mod permits;
+mod step;
 
 pub(crate) use arguments::scalar_of;
+pub use permits::HiddenSearch;
 
 use crate::error::{Result, invalid, too_large};
-use crate::plan::{Anchor, Branch, LinkStep, Step};
+use crate::plan::{Anchor, Branch};
 use crate::tree::{Atom, Condition, Overflow, Set, Term};
-use crate::{Catalog, Filter, Link, Order, Plan, Scalar, Selection, Table};
+use crate::{Catalog, Order, Plan, Scalar, Selection, Table};
 use arguments::Arguments;
-use domain::{Domain, Domains};
+use domain::Domain;
+use permits::Permits;
 use smallvec::SmallVec;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::rc::Rc;
+use step::{Join, Purpose};
 use worldkeep_protocol::QueryError;
-use worldkeep_schema::{ColumnMask, Identity, Type, Value};
+use worldkeep_schema::{ColumnMask, Identity, TableId, Type, Value};
 
 /// The most selections that one query may bind to.
 pub const SELECTIONS_MAX: usize = 4096;
 /// Bounds the time and the memory of one binding. A step is about one value handled.
 const STEPS_MAX: usize = 100_000;
+/// What rules multiply a query out into is hidden, so it is held to a far wider limit.
+const HIDDEN_STEPS_MAX: usize = 16 * STEPS_MAX;
+/// Keeping a row that is followed, and sorting it among the others.
+const STEPS_PER_ANCHOR_ROW: usize = 3;
 /// Selections are compared in pairs, to drop those within another, only if they are this few.
 const PRUNED_MAX: usize = 32;
 /// A cell and its neighbours.
@@ -26,14 +37,36 @@ const SELECTIONS_EXPECTED: usize = 9;
 
 pub type AnchorRows<'r> = SmallVec<[&'r [u8]; 2]>;
 
-/// Where a binding reads the rows that it follows.
+/// What a piece of work may show, and so how it is charged.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Meter {
+    /// It depends only on the query and on rows that the viewer may see.
+    Open,
+    /// It depends on the query and on hidden rows. Its price was paid beforehand.
+    Hidden,
+    /// It depends on a rule, the viewer and hidden rows, but not on the query.
+    Rule,
+}
+
+/// Where a binding reads the rows that it follows, and pays for its work.
 pub trait Anchors<'r> {
     /// The rows of `selection`. The binding stands until a row enters or leaves them, or one of
     /// them changes in a column of `used`.
-    fn read(&mut self, selection: Selection, used: ColumnMask) -> Result<AnchorRows<'r>>;
+    fn read(
+        &mut self,
+        selection: Selection,
+        used: ColumnMask,
+        meter: Meter,
+    ) -> Result<AnchorRows<'r>>;
 
     /// Hears of the work that binding took, in values handled, whether or not it succeeded.
-    fn charge(&mut self, steps: usize);
+    fn charge(&mut self, steps: usize, meter: Meter);
+
+    /// Hears of a search before it is made or returned.
+    fn prepay(&mut self, search: &HiddenSearch) -> Result<()>;
+
+    /// Hears that the work on [`Meter::Rule`] since the last call was all for one rule.
+    fn close_rule(&mut self) -> Result<()>;
 }
 
 /// What a query means to one viewer at one offset.
@@ -43,6 +76,8 @@ pub struct Bound {
     pub selections: Vec<Selection>,
     /// `LIMIT`, and the order in which it applies: the key's, if the query gave none.
     pub limit: Option<(usize, Order)>,
+    /// Stands for the values that it follows in visible rows. Zero if it reads no table with a rule.
+    pub fingerprint: u64,
 }
 
 fn too_many_selections() -> QueryError {
@@ -60,24 +95,15 @@ impl Plan {
         viewer: Identity,
         anchors: &mut dyn Anchors<'r>,
     ) -> Result<Bound> {
-        anchors.charge(parameters.len());
+        anchors.charge(parameters.len(), Meter::Open);
         let arguments = &self.arguments(parameters)?;
-        let mut binder = Binder {
-            catalog,
-            arguments,
-            viewer,
-            anchors,
-            subqueries: Vec::with_capacity(self.subqueries.len()),
-            rows: SmallVec::new(),
-            steps: 0,
-            scratch: Vec::new(),
-        };
+        let mut binder = Binder::new(catalog, (self, arguments), viewer, anchors, Meter::Open);
         let bound = self.bind_with(&mut binder);
-        binder.anchors.charge(binder.steps);
+        binder.finish();
         bound
     }
 
-    fn bind_with(&self, binder: &mut Binder) -> Result<Bound> {
+    fn bind_with<'a>(&'a self, binder: &mut Binder<'a, '_, '_>) -> Result<Bound> {
         let table = binder.catalog.table(self.table());
         let limit = (self.limit.as_ref().map(|limit| binder.limit(limit))).transpose()?;
         let limit = limit.map(|n| {
@@ -88,22 +114,32 @@ impl Plan {
                     .unwrap_or_else(|| Order::new(table, &[])),
             )
         });
-        for (branches, output) in &self.subqueries {
-            let mut values = Vec::new();
-            binder.branches(branches, &mut |binder, _| {
-                values.push(binder.value(output)?);
-                Ok(())
-            })?;
-            binder.subqueries.push(values);
-        }
-        let mut selections = Vec::with_capacity(SELECTIONS_EXPECTED);
-        binder.branches(&self.branches, &mut |binder, branch| {
-            binder.select(branch, &mut selections)
+        let (mut selections, mut count) = (Vec::with_capacity(SELECTIONS_EXPECTED), 0);
+        let purpose = Purpose::Rows {
+            is_hidden: self.hides_rows(),
+            is_sorted: limit.is_some() || self.order().is_some(),
+        };
+        binder.branches(&self.branches, 0, &mut |binder, branch| {
+            let target = branch.target.as_ref().expect("not a subquery");
+            let conditions = binder.conditions(target, &branch.links, purpose)?;
+            count += binder
+                .select(conditions, purpose, |found| selections.push(found))?
+                .count;
+            match count <= SELECTIONS_MAX {
+                true => Ok(()),
+                false => Err(too_many_selections()),
+            }
         })?;
-        if self.branches.len() > 1 && selections.len() <= PRUNED_MAX {
+        let rule = self.rule(self.table());
+        let may_overlap = self.branches.len() > 1 || rule.is_some_and(|r| r.shapes.len() > 1);
+        if may_overlap && selections.len() <= PRUNED_MAX {
             prune(&mut selections, table);
         }
-        Ok(Bound { selections, limit })
+        Ok(Bound {
+            selections,
+            limit,
+            fingerprint: binder.followed.as_ref().map_or(0, Hasher::finish),
+        })
     }
 }
 
@@ -122,134 +158,204 @@ fn weight(values: &[Scalar]) -> usize {
     values.iter().map(Scalar::bytes).sum::<usize>() / size_of::<Scalar>()
 }
 
-struct Binder<'a, 'r> {
+struct Binder<'a, 'b, 'r> {
     catalog: &'a Catalog,
+    plan: &'a Plan,
     arguments: &'a Arguments,
     viewer: Identity,
-    anchors: &'a mut dyn Anchors<'r>,
-    /// The values of those evaluated so far.
-    subqueries: Vec<Vec<Scalar>>,
+    anchors: &'b mut dyn Anchors<'r>,
+    /// [`Meter::Rule`] if the plan is a rule's.
+    meter: Meter,
+    /// The subqueries that have been needed so far, as values or as partners.
+    values: SmallVec<[(usize, Vec<Scalar>); 2]>,
+    partners: Vec<(usize, Join)>,
+    /// The rules that have been needed so far.
+    permits: SmallVec<[BoundRule<'a>; 2]>,
     /// The current row of each anchor so far, with its source.
     rows: SmallVec<[(usize, &'a Table, &'r [u8]); 4]>,
+    followed: Option<DefaultHasher>,
     steps: usize,
+    hidden_steps: usize,
     scratch: Vec<u8>,
 }
 
-type Found<'f, 'a, 'r> = dyn FnMut(&mut Binder<'a, 'r>, &Branch) -> Result<()> + 'f;
+/// A table, whether its rule could have links, and what that came to.
+type BoundRule<'a> = ((TableId, bool), Rc<Permits<'a>>);
 
-impl<'a, 'r> Binder<'a, 'r> {
-    /// Calls `found` for each branch and each combination of its anchors' rows.
-    fn branches(&mut self, branches: &[Branch], found: &mut Found<'_, 'a, 'r>) -> Result<()> {
+type Found<'f, 'a, 'b, 'r> = dyn FnMut(&mut Binder<'a, 'b, 'r>, &'a Branch) -> Result<()> + 'f;
+
+impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
+    fn new(
+        catalog: &'a Catalog,
+        (plan, arguments): (&'a Plan, &'a Arguments),
+        viewer: Identity,
+        anchors: &'b mut dyn Anchors<'r>,
+        meter: Meter,
+    ) -> Self {
+        Binder {
+            catalog,
+            plan,
+            arguments,
+            viewer,
+            anchors,
+            meter,
+            values: SmallVec::new(),
+            partners: Vec::new(),
+            permits: SmallVec::new(),
+            rows: SmallVec::new(),
+            followed: plan.has_rules().then(DefaultHasher::new),
+            steps: 0,
+            hidden_steps: 0,
+            scratch: Vec::new(),
+        }
+    }
+
+    fn finish(&mut self) {
+        self.anchors.charge(self.steps, self.meter);
+        if self.hidden_steps > 0 {
+            self.anchors.charge(self.hidden_steps, Meter::Hidden);
+        }
+    }
+
+    /// Calls `found` for each branch and each combination of its anchors' rows, leaving out the
+    /// last `unread` anchors.
+    fn branches(
+        &mut self,
+        branches: &'a [Branch],
+        unread: usize,
+        found: &mut Found<'_, 'a, 'b, 'r>,
+    ) -> Result<()> {
         for branch in branches {
             if self.all_hold(&branch.checks)? {
-                self.follow(branch, &branch.anchors, found)?;
+                self.follow(
+                    branch,
+                    &branch.anchors[..branch.anchors.len() - unread],
+                    found,
+                )?;
             }
         }
         Ok(())
     }
 
+    /// The same for a subquery, whose sources are numbered afresh.
+    fn subquery(
+        &mut self,
+        subquery: usize,
+        unread: usize,
+        found: &mut Found<'_, 'a, 'b, 'r>,
+    ) -> Result<()> {
+        let around = std::mem::take(&mut self.rows);
+        let result = self.branches(&self.plan.subqueries[subquery].branches, unread, found);
+        self.rows = around;
+        result
+    }
+
     fn follow(
         &mut self,
-        branch: &Branch,
-        anchors: &[Anchor],
-        found: &mut Found<'_, 'a, 'r>,
+        branch: &'a Branch,
+        anchors: &'a [Anchor],
+        found: &mut Found<'_, 'a, 'b, 'r>,
     ) -> Result<()> {
         let Some((anchor, rest)) = anchors.split_first() else {
             return found(self, branch);
         };
         let table = self.catalog.table(anchor.step.table);
-        let mut selections = SmallVec::<[Selection; 1]>::new();
-        self.selections(&anchor.step, &anchor.links, |found| selections.push(found))?;
-        for selection in selections {
-            let mut rows = self.anchors.read(selection, anchor.used)?;
-            // Rows that agree in every column that is used would only repeat each other.
-            rows.sort_by_cached_key(|row| table.key_of(row, anchor.used));
-            rows.dedup_by_key(|row| table.key_of(row, anchor.used));
-            for row in rows {
-                self.spend(1)?;
-                self.rows.push((anchor.source, table, row));
-                if self.all_hold(&anchor.checks)? {
-                    self.follow(branch, rest, found)?;
-                }
-                self.rows.pop();
+        let conditions = self.conditions(&anchor.step, &[], Purpose::ANCHOR)?;
+        for row in self.read(conditions, anchor.used)? {
+            self.spend(1)?;
+            self.rows.push((anchor.source, table, row));
+            if self.all_hold(&anchor.checks)? {
+                self.follow(branch, rest, found)?;
             }
+            self.rows.pop();
         }
         Ok(())
     }
 
-    fn select(&mut self, branch: &Branch, selections: &mut Vec<Selection>) -> Result<()> {
-        let target = branch.target.as_ref().expect("not a subquery");
-        self.selections(target, &branch.links, |found| selections.push(found))?;
-        match selections.len() <= SELECTIONS_MAX {
-            true => Ok(()),
-            false => Err(too_many_selections()),
-        }
-    }
-
-    fn selections(
+    /// Follows the rows that pass `conditions`, and returns one for each set of values in `used`.
+    fn read(
         &mut self,
-        step: &Step,
-        links: &[LinkStep],
-        mut give: impl FnMut(Selection),
-    ) -> Result<()> {
-        if links.is_empty() {
-            return self.filters(step, |filter| give(filter.into()));
+        conditions: step::Conditions<'a>,
+        used: ColumnMask,
+    ) -> Result<AnchorRows<'r>> {
+        let table = conditions.domains.table;
+        let mut selections = SmallVec::<[Selection; 1]>::new();
+        let selected = self.select(conditions, Purpose::ANCHOR, |found| selections.push(found))?;
+        let meter = if selected.is_hidden {
+            Meter::Hidden
+        } else {
+            self.meter
+        };
+        let mut rows = AnchorRows::new();
+        for selection in selections {
+            rows.extend(self.anchors.read(selection, used, meter)?);
         }
-        let mut selections: Vec<Selection> = Vec::new();
-        self.filters(step, |filter| selections.push(filter.into()))?;
-        for link in links {
-            let mut partners = Vec::new();
-            self.filters(&link.step, |filter| partners.push(filter))?;
-            for selection in std::mem::take(&mut selections) {
-                for filter in partners.iter().cloned() {
-                    let on = link.on.clone();
-                    let linked = Selection {
-                        filter: selection.filter.clone(),
-                        links: [&selection.links[..], &[Link { on, filter }]]
-                            .concat()
-                            .into(),
-                    };
-                    self.spend(linked.bytes() / size_of::<Scalar>())?;
-                    selections.push(linked);
-                }
-            }
+        if rows.len() > 1 {
+            rows.sort_by_cached_key(|row| (table.key_of(row, used), *row));
+            // In how many ways a rule shows a row is not to be charged for.
+            rows.dedup();
         }
-        selections.into_iter().for_each(give);
-        Ok(())
-    }
-
-    fn filters(&mut self, step: &Step, give: impl FnMut(Filter)) -> Result<()> {
-        let table = self.catalog.table(step.table);
-        let columns = SmallVec::new();
-        let mut domains = Domains { table, columns };
-        for conditions in step.conditions.chunk_by(|left, right| left.0 == right.0) {
-            let mut domain = Domain::everything();
-            for (_, condition) in conditions {
-                self.narrow(&mut domain, condition)?;
-            }
-            domains.columns.push((conditions[0].0, domain));
+        self.anchors
+            .charge(rows.len() * STEPS_PER_ANCHOR_ROW, self.meter);
+        rows.dedup_by_key(|row| table.key_of(row, used));
+        if let Some(followed) = &mut self.followed {
+            rows.len().hash(followed);
+            (rows.iter().flat_map(|row| table.values(row, used))).for_each(|v| followed.write(v));
         }
-        domains.settle();
-        let (count, bytes_each) = domains.measure(&step.tests);
-        if count > SELECTIONS_MAX {
-            return Err(too_many_selections());
-        }
-        self.spend(1 + count * bytes_each.div_ceil(size_of::<Scalar>()))?;
-        if count > 0 {
-            domains.for_each_filter(&step.tests, &mut self.scratch, give);
-        }
-        Ok(())
+        Ok(rows)
     }
 
     fn all_hold(&mut self, atoms: &[Atom]) -> Result<bool> {
         for atom in atoms {
-            let mut domain = Domain::everything();
-            self.narrow(&mut domain, &atom.condition)?;
-            if !domain.admits(&self.value(&atom.subject)?) {
+            let subject = self.value(&atom.subject)?;
+            let holds = match self.plan.as_search(self.catalog, &atom.condition) {
+                Some((subquery, negated)) if !subject.is_null() => {
+                    self.yields(subquery, subject)? != negated
+                }
+                _ => {
+                    let mut domain = Domain::everything();
+                    self.narrow(&mut domain, &atom.condition)?;
+                    domain.admits(&subject)
+                }
+            };
+            if !holds {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// Searches a subquery for one value, so that only the rows with that value are followed.
+    fn yields(&mut self, subquery: usize, value: Scalar) -> Result<bool> {
+        let (_, column) = self.plan.subqueries[subquery]
+            .partners
+            .expect("an indexed column");
+        let mut is_found = false;
+        self.subquery(subquery, 1, &mut |binder, branch| {
+            let last = branch.anchors.last().expect("the partners");
+            let mut conditions = binder.conditions(&last.step, &[], Purpose::ANCHOR)?;
+            conditions
+                .domains
+                .of(column)
+                .inside(std::slice::from_ref(&value));
+            is_found |= !binder.read(conditions, ColumnMask(0))?.is_empty();
+            Ok(())
+        })?;
+        Ok(is_found)
+    }
+
+    /// Evaluates a subquery unless that has been done, and returns its position in `values`.
+    fn evaluate(&mut self, subquery: usize) -> Result<usize> {
+        if let Some(known) = self.values.iter().position(|(n, _)| *n == subquery) {
+            return Ok(known);
+        }
+        let (output, mut values) = (&self.plan.subqueries[subquery].output, Vec::new());
+        self.subquery(subquery, 0, &mut |binder, _| {
+            values.push(binder.value(output)?);
+            Ok(())
+        })?;
+        self.values.push((subquery, values));
+        Ok(self.values.len() - 1)
     }
 
     fn narrow(&mut self, domain: &mut Domain, condition: &Condition) -> Result<()> {
@@ -261,7 +367,10 @@ impl<'a, 'r> Binder<'a, 'r> {
             Condition::In { set, negated } => {
                 let listed;
                 let values = match set {
-                    Set::Subquery(subquery) => &self.subqueries[*subquery],
+                    Set::Subquery(subquery) => {
+                        let position = self.evaluate(*subquery)?;
+                        &self.values[position].1
+                    }
                     Set::List(terms) => {
                         listed = self.list(terms)?;
                         &listed
@@ -321,8 +430,12 @@ impl<'a, 'r> Binder<'a, 'r> {
     }
 
     fn spend(&mut self, steps: usize) -> Result<()> {
-        self.steps += steps;
-        match self.steps <= STEPS_MAX {
+        let (spent, limit) = match self.meter {
+            Meter::Hidden => (&mut self.hidden_steps, HIDDEN_STEPS_MAX),
+            Meter::Open | Meter::Rule => (&mut self.steps, STEPS_MAX),
+        };
+        *spent += steps;
+        match *spent <= limit {
             true => Ok(()),
             false => Err(too_large(
                 "the query's joins, lists and subqueries yield too many values; \

@@ -1,4 +1,4 @@
-//! Resolves a parsed `SELECT` against the schema, and adds the rule of every table that it reads.
+//! Resolves a parsed `SELECT` or a visibility rule against the schema.
 
 mod predicate;
 mod scope;
@@ -7,13 +7,13 @@ mod tokens;
 
 pub(crate) use term::VIEWER;
 
-use crate::Catalog;
 use crate::error::{Result, invalid, too_large, unsupported};
 use crate::tree::{Body, Kind, Parameter, Predicate, Statement, Subquery, Term};
+use crate::{Catalog, Table};
 use scope::{Author, Scope, Source};
 use sqlparser::ast::{self, Expr, JoinConstraint, JoinOperator, SelectItem};
 use std::collections::BTreeSet;
-use worldkeep_schema::{TableId, Visibility};
+use worldkeep_schema::TableId;
 
 const SUBQUERIES_MAX: usize = 32;
 
@@ -24,22 +24,12 @@ struct Resolver<'c> {
     quoted_names: BTreeSet<String>,
     /// The sources of the body that is being resolved.
     joined: Vec<TableId>,
-    /// As in [`Body::rules`].
-    rules: Vec<(usize, u32)>,
     depth: usize,
 }
 
 pub(crate) fn query(catalog: &Catalog, text: &str, admin: bool) -> Result<Statement> {
     let query = tokens::parse(text, |parser| parser.parse_query())?;
-    let mut resolver = Resolver {
-        catalog,
-        subqueries: Vec::new(),
-        parameters: Vec::new(),
-        quoted_names: BTreeSet::new(),
-        joined: Vec::new(),
-        rules: Vec::new(),
-        depth: 0,
-    };
+    let mut resolver = Resolver::new(catalog);
     let select = select_of(&query)?;
     let (scope, body) =
         resolver.body(select, if admin { Author::Admin } else { Author::Player })?;
@@ -62,6 +52,36 @@ pub(crate) fn query(catalog: &Catalog, text: &str, admin: bool) -> Result<Statem
         subqueries: resolver.subqueries,
         parameters: resolver.parameters,
         quoted_names: resolver.quoted_names,
+    })
+}
+
+/// The rule of `table` as a query for the rows that it shows.
+pub(crate) fn rule(catalog: &Catalog, table: &Table, text: &str) -> Result<Statement> {
+    let rule = tokens::parse(text, |parser| parser.parse_expr())?;
+    let scope = Scope {
+        sources: vec![Source {
+            alias: table.name().to_owned(),
+            position: 0,
+            table,
+        }],
+        author: Author::Rule,
+        outer: None,
+    };
+    let mut resolver = Resolver::new(catalog);
+    resolver.joined.push(table.id());
+    let predicate = resolver.predicate(&rule, false, &scope)?;
+    Ok(Statement {
+        body: Body {
+            sources: resolver.joined,
+            predicate,
+        },
+        target: 0,
+        columns: table.all_columns(),
+        order: Vec::new(),
+        limit: None,
+        subqueries: resolver.subqueries,
+        parameters: Vec::new(),
+        quoted_names: BTreeSet::new(),
     })
 }
 
@@ -96,13 +116,22 @@ fn join_condition(join: &ast::Join) -> Result<Option<&Expr>> {
 }
 
 impl<'c> Resolver<'c> {
+    fn new(catalog: &'c Catalog) -> Self {
+        Resolver {
+            catalog,
+            subqueries: Vec::new(),
+            parameters: Vec::new(),
+            quoted_names: BTreeSet::new(),
+            joined: Vec::new(),
+            depth: 0,
+        }
+    }
+
     fn body(&mut self, select: &ast::Select, author: Author) -> Result<(Scope<'c>, Body)> {
         let around = std::mem::take(&mut self.joined);
-        let rules_around = std::mem::take(&mut self.rules);
         let (scope, predicate) = self.join(select, author, None)?;
         let body = Body {
             sources: std::mem::replace(&mut self.joined, around),
-            rules: std::mem::replace(&mut self.rules, rules_around),
             predicate,
         };
         Ok((scope, body))
@@ -132,11 +161,6 @@ impl<'c> Resolver<'c> {
         for condition in conditions {
             parts.push(self.predicate(condition, false, &scope)?);
         }
-        if author == Author::Player {
-            for source in &scope.sources {
-                parts.extend(self.rule(source)?);
-            }
-        }
         Ok((scope, Predicate::All(parts)))
     }
 
@@ -144,26 +168,6 @@ impl<'c> Resolver<'c> {
     fn exists(&mut self, query: &ast::Query, outer: &Scope<'c>) -> Result<Predicate> {
         let (scope, predicate) = self.join(subselect_of(query)?, outer.author, Some(outer))?;
         scope.check_events(None).map(|()| predicate)
-    }
-
-    fn rule(&mut self, source: &Source<'c>) -> Result<Option<Predicate>> {
-        let Visibility::Rule(text) = &source.table.definition().visibility else {
-            return Ok(None);
-        };
-        let scope = Scope {
-            sources: vec![Source {
-                alias: source.table.name().to_owned(),
-                ..*source
-            }],
-            author: Author::Rule,
-            outer: None,
-        };
-        let rule = tokens::parse(text, |parser| parser.parse_expr())?;
-        let first = self.joined.len();
-        let predicate = self.predicate(&rule, false, &scope)?;
-        let added = (1 << self.joined.len()) - (1 << first);
-        self.rules.push((source.position, added));
-        Ok(Some(predicate))
     }
 
     /// Resolves a subquery in a scope of its own. `output` resolves what it returns.
@@ -187,7 +191,7 @@ impl<'c> Resolver<'c> {
         match position < SUBQUERIES_MAX {
             true => Ok(position),
             false => Err(too_large(format!(
-                "the query and its rules have over {SUBQUERIES_MAX} subqueries"
+                "the query has over {SUBQUERIES_MAX} subqueries"
             ))),
         }
     }

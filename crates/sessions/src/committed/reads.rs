@@ -49,7 +49,7 @@ impl Committed {
         self.players.next(self.now)
     }
 
-    /// Keeps `work` brief if its player has no reserve. Returns what it cost.
+    /// Keeps `work` brief if its player has no reserve. Returns what it cost, charged or not.
     pub(super) fn on_account_of(
         &mut self,
         viewer: Viewer,
@@ -58,13 +58,14 @@ impl Committed {
         let member = self.members.get(viewer).expect("work ends with its member");
         let principal = member.principal;
         let is_brief = self.players.must_be_brief(self.now, principal);
-        let rows_before = self.views().work();
+        let (rows_before, charged_before) = (self.views().work(), self.views().charged());
         self.views().set_brief(is_brief);
         work(self, principal);
         self.views().set_brief(false);
-        let cost = COST_PER_REQUEST + TIME_PER_ROW * (self.views().work() - rows_before) as u32;
-        self.players.charge(self.now, principal, cost);
-        cost
+        let time = |rows: usize| COST_PER_REQUEST + TIME_PER_ROW * rows as u32;
+        let charge = time(self.views().charged() - charged_before);
+        self.players.charge(self.now, principal, charge);
+        time(self.views().work() - rows_before)
     }
 
     pub(super) fn views(&mut self) -> &mut Views {

@@ -16,8 +16,13 @@ const BRIEF: &str = "SELECT id FROM note LIMIT 12000";
 /// No index helps, so it reads every note, and counts for 5 ms.
 const LONG: &str = "SELECT * FROM note WHERE text = X'ffff'";
 
+/// Rankings have no room to keep their own order, so one without an index is costly.
 fn rig_with_notes(count: u32) -> Rig {
-    let mut rig = Rig::new(Config::default());
+    let views = worldkeep_sessions::ViewsConfig {
+        ordered_rows_max: 0,
+        ..Default::default()
+    };
+    let mut rig = Rig::with_views(Config::default(), views);
     let author = rig.join(hello(ADMIN, &[]));
     let call = rig.world().schema().call_named("fill").unwrap().id;
     for first in (0..count).step_by(1000) {

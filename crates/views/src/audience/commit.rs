@@ -2,9 +2,9 @@
 
 use super::matching::Matching;
 use super::routing::{Hit, Router, merge};
-use super::shift::Shift;
+use super::shift::{HiddenTables, Shift};
 use super::subscription::distinct;
-use super::{Audience, Subscription, TopicIds, WatcherId, held};
+use super::{Audience, TopicIds, WatcherId, held, rent_of};
 use crate::accounts::{Accounts, Stop};
 use crate::budget::{Budget, work};
 use crate::deltas::{Sides, Span, Step, TopicId};
@@ -18,6 +18,10 @@ use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_state::Change;
 use worldkeep_store::{CacheLine, SlotId};
 
+/// How many requests' worth of binding hidden rows may cause for one viewer, ahead of its share,
+/// before it is billed after all. Only a costly query whose permissions keep changing gets there.
+const UNBILLED_REQUESTS_MAX: u64 = 8;
+
 type Shifts = Vec<(WatcherId, Shift)>;
 /// Watchers, each with an anchor of its own that changed.
 type Disturbed = SmallVec<[(WatcherId, TopicId); 4]>;
@@ -25,21 +29,33 @@ type Disturbed = SmallVec<[(WatcherId, TopicId); 4]>;
 impl Audience {
     /// False only if the change cannot matter to any viewer. On one of many edges, most do not.
     #[inline]
-    pub fn may_concern(&self, catalog: &Catalog, accounts: &Accounts, change: &Change) -> bool {
+    pub fn may_concern(&self, catalog: &Catalog, change: &Change) -> bool {
         let (interest, table) = (
             self.topics.interest(change.table),
             catalog.table(change.table),
         );
-        let may_have = |&id: &GroupId| {
-            let group = &self.topics[id];
-            accounts.charge(work::SEARCH, || group.holders.payer());
-            group.may_have(table, change)
-        };
+        let may_have = |&id: &GroupId| self.topics[id].may_have(table, change);
         let is_followed = |id: &GroupId| self.topics[*id].is_followed_in(change) && may_have(id);
         !interest.linking.is_empty()
             || interest.selecting.iter().any(may_have)
             || interest.anchors.iter().any(is_followed)
-            || accounts.has_stopped_any()
+    }
+
+    /// Bills what [`Audience::commit`] would for a change that concerns nobody. A hidden row in the
+    /// same commit decides which of the two runs.
+    #[inline]
+    pub fn charge_unconcerned(&self, accounts: &Accounts, change: &Change) {
+        let interest = self.topics.interest(change.table);
+        let anchors =
+            (interest.anchors.iter()).filter(|id| self.topics[**id].is_followed_in(change));
+        for group in anchors
+            .chain(&interest.selecting)
+            .map(|&id| &self.topics[id])
+        {
+            if !group.is_guarded {
+                accounts.charge(work::SEARCH, || group.holders.payer());
+            }
+        }
     }
 
     /// `after` is the world that `changes` led to. Its budget is for following shared links; each
@@ -61,7 +77,7 @@ impl Audience {
         }
         let mut matching = Matching::new(router, std::mem::take(&mut self.hits));
         matching.broken_groups = broken_groups;
-        matching.run(&mut self.topics, changes, self.limits.commit_work_max);
+        matching.run(&mut self.topics, changes, &self.limits);
         let overgrown = self.count(after.catalog, &matching);
         if overgrown
             || accounts.has_stopped_any()
@@ -99,6 +115,7 @@ impl Audience {
         broken_groups: &mut SmallVec<[GroupId; 2]>,
     ) -> Disturbed {
         let mut anchors = SmallVec::<[TopicId; 4]>::new();
+        router.unlist_stopped(&mut self.topics);
         for change in changes {
             for &id in &self.topics.interest(change.table).anchors {
                 let group = &self.topics[id];
@@ -149,31 +166,63 @@ impl Audience {
         let old = held(&watcher.subscriptions);
         // They arrive while the queries are bound.
         old.iter().for_each(|&topic| self.topics.prefetch(topic));
-        let budget = Budget::new(self.limits.commit_work_max);
-        let follows = |s: &&mut Subscription| {
+        let (mut hidden, mut billed, mut bound) = (HiddenTables::default(), 0, Ok(()));
+        for subscription in &mut watcher.subscriptions {
             let is_disturbed = |&topic: &TopicId| anchors.binary_search(&(id, topic)).is_ok();
-            s.topics.iter().any(is_disturbed)
-        };
-        let bound = (watcher.subscriptions.iter_mut().filter(follows)).try_for_each(|s| {
-            s.bind(
-                router.after.spending(&budget),
-                &mut self.topics,
-                watcher.principal.identity,
-            )
-        });
+            let is_disturbed = subscription.topics.iter().any(is_disturbed)
+                && bound.is_ok()
+                && router.accounts.stop_of(payer).is_none();
+            hidden.add(subscription, is_disturbed);
+            if !is_disturbed {
+                continue;
+            }
+            let (before, work_left) = (
+                subscription.fingerprint(),
+                self.limits.commit_work_max - billed,
+            );
+            // What a request could bind must not fail because a hidden row has it bound again.
+            let budget = Budget::new(before.map_or(work_left, |_| self.limits.request_work_max));
+            let after = router.after.spending(&budget);
+            bound = subscription.bind(after, &mut self.topics, watcher.principal.identity);
+            hidden.add(subscription, true);
+            if before.is_none() || before != subscription.fingerprint() || bound.is_err() {
+                router.charge(&budget, budget.charge(), payer);
+                billed += budget.charge();
+                bound = bound.and(Budget::check_work(billed, self.limits.commit_work_max));
+            } else {
+                let earned = router.accounts.earned();
+                watcher.rebound_until = watcher.rebound_until.max(earned) + budget.spent() as u64;
+                let unbilled_max = UNBILLED_REQUESTS_MAX * self.limits.request_work_max as u64;
+                let is_too_much = watcher.rebound_until - earned > unbilled_max;
+                router.charge(&budget, if is_too_much { budget.spent() } else { 0 }, payer);
+            }
+        }
         let new = held(&watcher.subscriptions);
-        router.charge(&budget, payer);
-        (router.accounts).charge(new.len() * work::HELD_TOPIC, || payer);
+        self.rents.set(id, payer, rent_of(&watcher.subscriptions));
         self.rehold(id, &old, &new, deltas);
+        let subscriptions = &self.watchers[SlotId(id)].subscriptions;
         let checked = bound
-            .and_then(|()| self.check_topic_count(&new))
-            .and_then(|()| self.check_held_bytes(&self.watchers[SlotId(id)].subscriptions));
-        if let Err(error) = checked {
-            self.evict(id, Eviction::TooLarge(error), deltas);
-            return None;
+            .and_then(|()| self.check_held_bytes(subscriptions))
+            .and_then(|()| self.count_topics(subscriptions));
+        match checked {
+            Ok(_) if billed == 0 => {}
+            Ok(count) => router.accounts.charge(count * work::HELD_TOPIC, || payer),
+            Err(error) => {
+                self.evict(id, Eviction::TooLarge(error), deltas);
+                return None;
+            }
         }
         let [old, new]: [TopicIds; 2] = [old, new].map(|held| self.watched(&held).collect());
-        (old != new).then_some((id, Shift { old, new }))
+        let shuffle = self.next_shuffle(router.after);
+        (old != new).then_some((
+            id,
+            Shift {
+                old,
+                new,
+                hidden,
+                shuffle,
+            },
+        ))
     }
 
     /// Keeps the selections' row counts, and drops their encoded rows. Returns whether one grew past the limit.
@@ -281,15 +330,16 @@ impl Audience {
                 &own_hits(shift, &by_topic),
                 &mut deltas.ops,
             );
+            let moved_start = deltas.ops.len();
             shift.write_moved_rows(
                 after.spending(&budget),
                 &mut self.topics,
                 &touched,
                 (&mut deltas.ops, SNAPSHOT_BYTES_MAX),
             );
-            router.charge(&budget, payer);
+            let copying = (deltas.ops.len() - moved_start) / work::BYTES_PER_ROW;
+            router.charge(&budget, budget.charge() + copying, payer);
             let bytes = deltas.ops.len() - start;
-            (router.accounts).charge(bytes / work::BYTES_PER_ROW, || payer);
             match (budget.check()).and_then(|()| self.check_size(principal, &shift.new, bytes)) {
                 Ok(()) if router.accounts.stop_of(payer).is_none() => {
                     deltas.steps.push(Step::Own {

@@ -3,16 +3,17 @@
 //! The affected rows are those that it wrote, those joined to them through a link, and those that
 //! a ranking's boundary passes over. No other row enters or leaves any topic.
 
+use super::joining::Unindexed;
 use super::routing::{Hit, Router, merge};
-use crate::accounts::{Holders, Payer};
+use crate::Limits;
+use crate::accounts::Payer;
 use crate::budget::{Budget, work};
 use crate::deltas::{Sides, TopicId};
-use crate::read::Snapshot;
-use crate::topics::{Boundary, Fit, Group, GroupId, Role, Subject, Topics};
+use crate::topics::{Boundary, GroupId, Role, Topics};
 use foldhash::fast::FixedState;
 use hashbrown::HashSet;
 use smallvec::SmallVec;
-use worldkeep_query::{Filter, Table};
+use worldkeep_query::Filter;
 use worldkeep_schema::{ColumnMask, TableId};
 use worldkeep_state::Change;
 
@@ -31,6 +32,9 @@ pub(super) struct Matching<'a, 'b> {
     /// The stored rows that have been matched. Filled only if rows that were not written may be.
     known: HashSet<(TableId, &'a [u8]), FixedState>,
     feeds_hit: bool,
+    /// The searches that rules' links have caused. Many groups may have one rule.
+    pub joined_by_rules: HashSet<Filter, FixedState>,
+    pub unindexed: Vec<Unindexed>,
 }
 
 impl<'a, 'b> Matching<'a, 'b> {
@@ -45,18 +49,20 @@ impl<'a, 'b> Matching<'a, 'b> {
             broken_rankings: Vec::new(),
             known: HashSet::default(),
             feeds_hit: false,
+            joined_by_rules: HashSet::default(),
+            unindexed: Vec::new(),
         }
     }
 
-    /// Each ranking may take `ranking_work_max`.
     #[inline]
     pub fn run(
         &mut self,
         topics: &mut Topics,
         changes: impl Iterator<Item = Change<'a>> + Clone,
-        ranking_work_max: usize,
+        limits: &Limits,
     ) {
         let mut linked = false;
+        self.router.unlist_stopped(topics);
         for change in changes.clone() {
             linked |= !topics.interest(change.table).linking.is_empty();
             self.add(topics, change);
@@ -77,8 +83,11 @@ impl<'a, 'b> Matching<'a, 'b> {
                 );
             }
         }
+        if !self.unindexed.is_empty() {
+            self.add_unindexed(topics, limits.commit_work_max);
+        }
         if self.feeds_hit {
-            self.rank(topics, ranking_work_max);
+            self.rank(topics, limits);
         }
     }
 
@@ -100,16 +109,16 @@ impl<'a, 'b> Matching<'a, 'b> {
     }
 
     /// Adds a stored row for `payer`'s sake, unless it has been matched already.
-    fn add_unwritten(
+    pub fn add_unwritten(
         &mut self,
         topics: &mut Topics,
         (table, row): (TableId, &'a [u8]),
         payer: Option<Payer>,
+        is_guarded: bool,
     ) {
         let Router {
             accounts, after, ..
         } = self.router;
-        accounts.charge(work::UNWRITTEN_ROW, || payer);
         if accounts.stop_of(payer).is_none() && self.known.insert((table, row)) {
             (after.budget).raise(payer.map_or(0, |_| LINK_WORK_PER_ROW));
             let change = Change {
@@ -118,83 +127,38 @@ impl<'a, 'b> Matching<'a, 'b> {
                 new: Some(row),
                 columns: ColumnMask(0),
             };
+            self.router.is_free = is_guarded;
             self.add(topics, change);
+            self.router.is_free = false;
         }
-    }
-
-    fn add_joined(&mut self, topics: &mut Topics, id: GroupId, change: &Change) {
-        let (group, after) = (&topics[id], self.router.after);
-        let (near, far) = (
-            after.catalog.table(group.form.table),
-            after.catalog.table(change.table),
-        );
-        (self.router.accounts).charge(work::SEARCH, || group.holders.payer());
-        let mut joined_rows = Vec::new();
-        for (position, link) in group.search().links.iter().enumerate() {
-            let joined_on = link
-                .on
-                .iter()
-                .any(|&(_, column)| change.columns.contains(column));
-            let matters = joined_on || change.columns.intersects(group.tested[1 + position]);
-            if link.table != change.table || !matters || near.holds_events() {
-                continue;
-            }
-            for partner in change.old.into_iter().chain(change.new) {
-                let payer = match group.search().driver == Some(position) {
-                    true => self.payer_for(topics, group, (far, partner)),
-                    false => Some(group.holders.payer()),
-                };
-                let on = link.on.iter().map(|&(near, far)| (far, near));
-                if let Some(payer) = payer
-                    && let Some(joined) = Filter::joining(near, (far, partner), on)
-                {
-                    self.router.follow_links(payer, after, |after: Snapshot| {
-                        joined_rows.extend(after.scan(&joined).map(|row| (row, payer)));
-                    });
-                }
-            }
-        }
-        for (row, payer) in joined_rows {
-            self.add_unwritten(topics, (near.id(), row), payer);
-        }
-        if after.budget.is_exhausted() {
-            self.broken_groups.push(id);
-        }
-    }
-
-    /// Who pays for the topics that may join through `partner`. `None` if there are no such topics.
-    fn payer_for(
-        &self,
-        topics: &Topics,
-        group: &Group,
-        (far, partner): (&Table, &[u8]),
-    ) -> Option<Option<Payer>> {
-        let mut payers = Holders::default();
-        group.near(far, partner, |topic, fit| {
-            let payer = topics[topic].holders.payer();
-            self.router.accounts.charge(work::SEARCH, || payer);
-            if fit != Fit::No {
-                payers.add(payer);
-            }
-        });
-        (!payers.is_empty()).then(|| payers.payer())
     }
 
     /// Moves the boundaries, then replaces the hits on feeds with hits on their rankings.
-    fn rank(&mut self, topics: &mut Topics, work_max: usize) {
+    fn rank(&mut self, topics: &mut Topics, limits: &Limits) {
         let mut boundaries_before = Vec::new();
+        // A ranking that must be read again would cost as much in its viewers' snapshots.
+        let mut shared_work_left = limits.request_work_max.max(limits.commit_work_max);
         for hits in self
             .ranking_hits(topics)
             .chunk_by(|left, right| left.topic == right.topic)
         {
-            let (ranking, budget) = (hits[0].topic, Budget::new(work_max));
-            let payer = topics[ranking].holders.payer();
-            if self.router.accounts.stop_of(payer).is_none() {
-                boundaries_before.extend(self.move_boundary(topics, hits, &budget));
-                self.router.settle(&budget, payer);
-                if payer.is_none() && budget.is_exhausted() {
-                    self.broken_rankings.push(ranking);
-                }
+            let (ranking, payer) = (hits[0].topic, topics[hits[0].topic].holders.payer());
+            if self.router.accounts.stop_of(payer).is_some() {
+                continue;
+            }
+            let own_work = limits.commit_work_max.min(hits.len() * LINK_WORK_PER_ROW);
+            let budget = Budget::new(match payer {
+                Some(_) => limits.commit_work_max,
+                None => own_work + shared_work_left,
+            });
+            let contest = &topics[ranking].ranking().expect("a ranking").contest;
+            let is_guarded = (contest.feeds.iter()).any(|&feed| topics.group_of(feed).is_guarded);
+            boundaries_before.extend(self.move_boundary(topics, hits, (&budget, is_guarded)));
+            self.router.settle(&budget, payer, is_guarded);
+            if payer.is_none() {
+                shared_work_left = budget.left().min(shared_work_left);
+                self.broken_rankings
+                    .extend(budget.is_exhausted().then_some(ranking));
             }
         }
         let ranked = self.ranking_hits(topics).into_iter().map(|hit| {
@@ -222,7 +186,8 @@ impl<'a, 'b> Matching<'a, 'b> {
                 let (topic, ranking) = (TopicId(ranking), &topics[TopicId(ranking)]);
                 let (group, payer) = (ranking.group, ranking.holders.payer());
                 if self.router.accounts.stop_of(payer).is_none() {
-                    self.router.accounts.charge(work::RANKED_ROW, || payer);
+                    self.router
+                        .charge_for(&topics[hit.group], work::RANKED_ROW, || payer);
                     hits.push(Hit {
                         topic,
                         group,
@@ -247,8 +212,8 @@ impl<'a, 'b> Matching<'a, 'b> {
             row.is_some_and(|row| boundary.admits(table, order, row))
         };
         Sides::new(
-            hit.sides.before() && admits(before.unwrap_or(&ranking.boundary), change.old),
-            hit.sides.after() && admits(&ranking.boundary, change.new),
+            hit.sides.before() && admits(before.unwrap_or(&ranking.standing.boundary), change.old),
+            hit.sides.after() && admits(&ranking.standing.boundary, change.new),
         )
     }
 
@@ -257,39 +222,40 @@ impl<'a, 'b> Matching<'a, 'b> {
         &mut self,
         topics: &mut Topics,
         hits: &[Hit],
-        budget: &Budget,
+        (budget, is_guarded): (&Budget, bool),
     ) -> Option<(TopicId, Boundary)> {
         let id = hits[0].topic;
         let growth: i32 = hits
             .iter()
             .map(|&hit| self.within(topics, hit, None).growth())
             .sum();
-        if growth == 0 || topics[id].born == self.router.after.offset {
+        let (after, payer) = (self.router.after, topics[id].holders.payer());
+        if topics[id].born == after.offset {
             return None;
         }
-        let ranking = topics[id].ranking()?;
         let count = topics[id].row_count?.saturating_add_signed(growth) as usize;
-        let (snapshot, feeds) = (
-            self.router.after.spending(budget),
-            topics.feeds(&ranking.contest),
-        );
-        let standing = ranking
-            .contest
-            .settle(snapshot, feeds, (&ranking.boundary, count));
-        if budget.is_exhausted() {
-            return None;
+        let changes = hits.iter().map(|hit| {
+            let Change { old, new, .. } = self.rows[hit.row as usize];
+            [
+                old.filter(|_| hit.sides.before()),
+                new.filter(|_| hit.sides.after()),
+            ]
+        });
+        let (before, crossed) =
+            topics.with_standing((after.spending(budget), id), |standing, field| {
+                let table = after.catalog.table(field.contest.table);
+                standing.note((table, &field.contest.order), changes);
+                let before = (growth != 0).then(|| standing.boundary.clone());
+                (before, standing.settle(field, count))
+            });
+        let before = before.filter(|_| !budget.is_exhausted())?;
+        let contest = &topics[id].ranking()?.contest;
+        let (table, limit) = (contest.table, contest.limit);
+        topics[id].row_count = Some(limit.min(count + crossed.len()) as u32);
+        (self.router).charge_piece(crossed.len() * work::UNWRITTEN_ROW, payer, is_guarded);
+        for row in crossed {
+            self.add_unwritten(topics, (table, row), payer, is_guarded);
         }
-        let (table, payer) = (ranking.contest.table, topics[id].holders.payer());
-        for row in standing.crossed {
-            self.add_unwritten(topics, (table, row), payer);
-        }
-        topics[id].row_count = Some(standing.row_count as u32);
-        let Subject::Ranking(ranking) = &mut topics[id].subject else {
-            return None;
-        };
-        Some((
-            id,
-            std::mem::replace(&mut ranking.boundary, standing.boundary),
-        ))
+        Some((id, before))
     }
 }

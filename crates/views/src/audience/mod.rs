@@ -1,7 +1,9 @@
 //! The viewers, their queries, and the topics that they hold.
 
 mod commit;
+mod joining;
 mod matching;
+mod rent;
 mod routing;
 mod shift;
 mod subscription;
@@ -17,8 +19,9 @@ use crate::topics::{Role, Topics};
 use crate::{Deltas, Eviction, Limits, Viewer};
 use hashbrown::hash_map::Entry;
 use hashbrown::{HashMap, HashSet};
+use rent::{Rents, rent_of};
 use routing::Hit;
-use shift::Shift;
+use shift::{HiddenTables, Shift};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use subscription::distinct;
@@ -36,6 +39,8 @@ pub(crate) struct Audience {
     limits: Limits,
     watchers: Slab<Watcher>,
     by_viewer: HashMap<Viewer, WatcherId>,
+    rents: Rents,
+    shuffles: u64,
     /// Kept for its capacity.
     hits: Vec<Hit>,
 }
@@ -53,6 +58,8 @@ struct Watcher {
     suspended: Box<[(QueryId, Box<[u8]>)]>,
     /// It holds no topics, and its cache is stale.
     evicted: bool,
+    /// Its share has paid for the bindings that hidden rows caused once it has earned this much.
+    rebound_until: u64,
 }
 
 /// What a change of queries does about the rows that enter and leave.
@@ -80,12 +87,14 @@ type Shapes = BTreeMap<TableId, ColumnMask>;
 impl Audience {
     pub fn new(limits: Limits) -> Audience {
         Audience {
-            topics: Topics::new(limits.encoded_bytes_max),
+            topics: Topics::new(&limits),
             evicted: Vec::new(),
             work: 0,
             limits,
             watchers: Slab::default(),
             by_viewer: HashMap::new(),
+            rents: Rents::default(),
+            shuffles: 0,
             hits: Vec::new(),
         }
     }
@@ -150,6 +159,16 @@ impl Audience {
         let current = self.watcher(request.viewer);
         let old = current.map_or(TopicIds::new(), |watcher| held(&watcher.subscriptions));
         let (kept, mut subscriptions) = merge(current, &request)?;
+        let current_rebound = current.map_or(0, |watcher| watcher.rebound_until);
+        let (mut hidden, mut old_count) = (HiddenTables::default(), 0);
+        for (n, earlier) in current.iter().flat_map(|w| &w.subscriptions).enumerate() {
+            let mut staying = subscriptions[..kept.min(n + 1)].iter().rev();
+            hidden.add(
+                earlier,
+                earlier.fingerprint().is_some() && !staying.any(|s| s.id == earlier.id),
+            );
+            old_count += earlier.topic_count();
+        }
         let is_named = |id| request.drop.contains(id) || request.set.iter().any(|s| s.id == *id);
         let suspended = current.iter().flat_map(|watcher| &watcher.suspended);
         let suspended = Box::from_iter(suspended.filter(|(id, _)| !is_named(id)).cloned());
@@ -163,12 +182,13 @@ impl Audience {
         let shapes = shapes_of(snapshot.catalog, &subscriptions)?;
         for next in kept..subscriptions.len() {
             subscriptions[next].bind(snapshot, &mut self.topics, request.principal.identity)?;
+            hidden.add(&subscriptions[next], false);
             self.check_bytes(held_bytes(&subscriptions[..=next]) + suspended_bytes)?;
         }
         let new = held(&subscriptions);
-        (snapshot.budget).spend((old.len() + new.len()) * work::HELD_TOPIC + subscriptions.len());
-        self.check_topic_count(&new)?;
-        let mut ops = Vec::new();
+        let new_count = self.count_topics(&subscriptions)?;
+        (snapshot.budget).spend((old_count + new_count) * work::HELD_TOPIC + subscriptions.len());
+        let (mut ops, shuffle) = (Vec::new(), self.next_shuffle(snapshot));
         if request.rows != Rows::Ignore {
             // The client itself drops a table that it no longer has in the same shape.
             let stays = |topic: &TopicId| {
@@ -182,6 +202,8 @@ impl Audience {
                     .filter(|topic| request.rows == Rows::Send && stays(topic))
                     .collect(),
                 new: self.watched(&new).collect(),
+                hidden,
+                shuffle,
             };
             let out = (&mut ops, snapshot.budget.bytes_max());
             match request.rows {
@@ -196,6 +218,7 @@ impl Audience {
             }
             self.check_size(request.principal, &shift.new, ops.len())?;
         }
+        let rent = rent_of(&subscriptions);
         let watcher = Watcher {
             viewer: request.viewer,
             principal: request.principal,
@@ -203,11 +226,19 @@ impl Audience {
             subscriptions: subscriptions.into(),
             suspended,
             evicted: false,
+            rebound_until: current_rebound,
         };
         let id = self.put(watcher);
+        self.rents.set(id, request.payer, rent);
         self.rehold(id, &old, &new, deltas);
         let shape = |(&table, &columns)| snapshot.catalog.table(table).shape(columns);
         Ok((ops, shapes.iter().map(shape).collect()))
+    }
+
+    /// See [`Shift::shuffle`]. No player knows the checksum, and a simulation can repeat it.
+    fn next_shuffle(&mut self, snapshot: Snapshot) -> u64 {
+        self.shuffles += 1;
+        fastrand::Rng::with_seed(snapshot.world.checksum() ^ self.shuffles).u64(..)
     }
 
     fn watcher(&self, viewer: Viewer) -> Option<&Watcher> {
@@ -273,6 +304,7 @@ impl Audience {
         subscriptions
             .iter_mut()
             .for_each(|s| s.topics = SmallVec::new());
+        self.rents.set(id, None, 0);
         self.rehold(id, &old, &[], deltas);
     }
 
@@ -303,12 +335,16 @@ impl Audience {
         )
     }
 
-    fn check_topic_count(&self, topics: &[TopicId]) -> Result<(), QueryError> {
-        at_most(
-            topics.len(),
-            self.limits.topics_max,
-            "separate keys and ranges",
-        )
+    /// Checks the limit on topics, and returns at least what they count as.
+    fn count_topics(&self, subscriptions: &[Subscription]) -> Result<usize, QueryError> {
+        let mut count = subscriptions.iter().map(Subscription::topic_count).sum();
+        if count > self.limits.topics_max {
+            let open = subscriptions.iter().filter(|s| s.fingerprint().is_none());
+            let all = TopicIds::from_iter(open.flat_map(|s| s.topics.iter().copied()));
+            count -= all.len();
+            count += distinct(all).len();
+        }
+        at_most(count, self.limits.topics_max, "separate keys and ranges").map(|()| count)
     }
 
     fn check_size(

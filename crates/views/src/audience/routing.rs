@@ -1,9 +1,11 @@
 //! Finds the topics of one group that have a row, and charges those who hold them.
+//!
+//! A group that reads a table with a rule is not charged for, since the row may be hidden.
 
 use crate::accounts::{Accounts, Payer, Stop};
 use crate::budget::{Budget, work};
 use crate::deltas::{Sides, TopicId};
-use crate::read::Snapshot;
+use crate::read::{PREPAID_ROWS_MAX, Snapshot};
 use crate::topics::{Fit, Group, GroupId, Topics};
 use std::cell::Cell;
 use worldkeep_query::Filter;
@@ -29,6 +31,8 @@ pub(super) struct Router<'a, 'b> {
     link_work_max: usize,
     /// Done outside the shared budget.
     pub work: Cell<usize>,
+    /// Set while a row is routed for a reason that may be hidden.
+    pub is_free: bool,
 }
 
 impl<'a, 'b> Router<'a, 'b> {
@@ -39,6 +43,7 @@ impl<'a, 'b> Router<'a, 'b> {
             accounts,
             link_work_max: after.budget.left(),
             work: Cell::new(0),
+            is_free: false,
         }
     }
 
@@ -51,7 +56,7 @@ impl<'a, 'b> Router<'a, 'b> {
         hits: &mut Vec<Hit>,
     ) {
         let (group, first) = (&topics[id], hits.len());
-        (self.accounts).charge(work::SEARCH, || group.holders.payer());
+        self.charge_for(group, work::SEARCH, || group.holders.payer());
         let mut find = |snapshot, value, sides| {
             self.for_each_topic(snapshot, (topics, group), value, |topic| {
                 hits.push(Hit {
@@ -94,9 +99,9 @@ impl<'a, 'b> Router<'a, 'b> {
         let mut check = |topic: TopicId, fit: Fit| {
             let payer = || topics[topic].holders.payer();
             if fit == Fit::No {
-                self.accounts.charge(work::SEARCH, payer);
+                self.charge_for(group, work::SEARCH, payer);
             } else if fit == Fit::Sure || self.selects(snapshot, topics, topic, row) {
-                self.accounts.charge(work::HIT, payer);
+                self.charge_for(group, work::HIT, payer);
                 visit(topic);
             }
         };
@@ -105,7 +110,7 @@ impl<'a, 'b> Router<'a, 'b> {
         };
         let far = snapshot.catalog.table(link.table);
         if let Some(joined) = Filter::joining(far, (table, row), link.on.iter().copied()) {
-            self.follow_links(group.holders.payer(), snapshot, |snapshot| {
+            self.follow_links((group, group.holders.payer()), snapshot, |snapshot| {
                 (snapshot.scan(&joined)).for_each(|partner| group.near(far, partner, &mut check));
             });
         }
@@ -119,12 +124,13 @@ impl<'a, 'b> Router<'a, 'b> {
         row: &[u8],
     ) -> bool {
         let (selection, payer) = (topics[id].selection(), topics[id].holders.payer());
-        (self.accounts).charge(selection.filter.work(row), || payer);
+        let group = topics.group_of(id);
+        self.charge_for(group, selection.filter.work(row), || payer);
         if selection.links.is_empty() {
             return snapshot.selects(selection, row);
         }
         let mut selects = false;
-        self.follow_links(payer, snapshot, |snapshot| {
+        self.follow_links((group, payer), snapshot, |snapshot| {
             selects = snapshot.selects(selection, row);
         });
         selects
@@ -134,7 +140,7 @@ impl<'a, 'b> Router<'a, 'b> {
     /// It is left undone once that player is stopped.
     pub fn follow_links(
         &self,
-        payer: Option<Payer>,
+        (group, payer): (&Group, Option<Payer>),
         snapshot: Snapshot<'a, '_>,
         follow: impl FnOnce(Snapshot<'a, '_>),
     ) {
@@ -146,20 +152,49 @@ impl<'a, 'b> Router<'a, 'b> {
         }
         let budget = Budget::new(self.link_work_max);
         follow(snapshot.spending(&budget));
-        self.settle(&budget, Some(payer));
+        self.settle(&budget, Some(payer), group.is_guarded);
     }
 
     /// Charges for a piece of the matching, and stops its payer if it could not be finished.
-    pub fn settle(&self, budget: &Budget, payer: Option<Payer>) {
-        self.charge(budget, payer);
+    pub fn settle(&self, budget: &Budget, payer: Option<Payer>, is_guarded: bool) {
+        self.work.set(self.work.get() + budget.spent());
+        self.charge_piece(budget.spent(), payer, is_guarded);
         if let Some(payer) = payer.filter(|_| budget.is_exhausted()) {
             self.accounts.stop(payer, Stop::TooLarge);
         }
     }
 
-    pub fn charge(&self, budget: &Budget, payer: Option<Payer>) {
+    /// For following one link or moving one boundary. If hidden rows may have a part in that, it is
+    /// billed only as far as it is long, which keeps a player from holding the thread for free.
+    pub fn charge_piece(&self, work: usize, payer: Option<Payer>, is_guarded: bool) {
+        let free = if is_guarded || self.is_free {
+            work.min(PREPAID_ROWS_MAX)
+        } else {
+            0
+        };
+        self.accounts.count_unbilled(free);
+        self.accounts.charge(work - free, || payer);
+    }
+
+    /// Counts the work of `budget`, and bills `price` for it.
+    pub fn charge(&self, budget: &Budget, price: usize, payer: Option<Payer>) {
         self.work.set(self.work.get() + budget.spent());
-        self.accounts.charge(budget.spent(), || payer);
+        self.accounts
+            .count_unbilled(budget.spent().saturating_sub(price));
+        self.accounts.charge(price, || payer);
+    }
+
+    pub fn count_unbilled(&self, work: usize) {
+        self.work.set(self.work.get() + work);
+        self.accounts.count_unbilled(work);
+    }
+
+    #[inline]
+    pub fn charge_for(&self, group: &Group, work: usize, payer: impl FnOnce() -> Option<Payer>) {
+        match group.is_guarded || self.is_free {
+            true => self.accounts.count_unbilled(work),
+            false => self.accounts.charge(work, payer),
+        }
     }
 
     /// Keeps the next rows from paying for the topics of players who were just stopped.

@@ -1,11 +1,11 @@
 //! The rows that enter and leave when a viewer's topics change.
 
-use super::{TopicIds, lacking};
+use super::{Subscription, TopicIds, lacking};
 use crate::deltas::TopicId;
-use crate::read::{Snapshot, Start};
+use crate::read::{Snapshot, conceal_order};
 use crate::topics::{ENCODED_BYTES_MAX, Fit, GroupId, Subject, Topics};
 use smallvec::SmallVec;
-use worldkeep_query::Table;
+use worldkeep_query::{Meter, Table};
 use worldkeep_schema::TableId;
 
 /// The rows of this many topics are fetched side by side, before any is read.
@@ -15,6 +15,40 @@ const PREFETCHED_TOPICS_MAX: usize = 32;
 pub(super) struct Shift {
     pub old: TopicIds,
     pub new: TopicIds,
+    pub hidden: HiddenTables,
+    /// Draws the order in which topics are written. That of their ids would show which were made.
+    pub shuffle: u64,
+}
+
+/// The tables whose topics depend on hidden rows. They are read apart, and only the rows that
+/// enter and leave are charged for.
+#[derive(Default)]
+pub(super) struct HiddenTables {
+    tables: SmallVec<[TableId; 8]>,
+    /// The work that the queries' prices have paid for.
+    covered: usize,
+}
+
+impl HiddenTables {
+    /// `is_read` is whether the query's rows may be read, without being paid for again.
+    #[inline]
+    pub fn add(&mut self, subscription: &Subscription, is_read: bool) {
+        if let Some((table, covered)) = subscription.hidden_reading() {
+            self.covered += if is_read { covered } else { 0 };
+            if !self.tables.contains(&table) {
+                self.tables.push(table);
+            }
+        }
+    }
+
+    #[inline]
+    fn meter(&self, table: TableId) -> Meter {
+        if self.tables.contains(&table) {
+            Meter::Hidden
+        } else {
+            Meter::Open
+        }
+    }
 }
 
 /// A viewer's topics on one table, old and new, arranged to tell which of them have a row.
@@ -26,6 +60,12 @@ struct Overlaps {
 }
 
 impl Shift {
+    #[inline]
+    fn turn_of(&self, topic: TopicId) -> (u64, TopicId) {
+        let turn = fastrand::Rng::with_seed(self.shuffle ^ u64::from(topic.0)).u64(..);
+        (turn, topic)
+    }
+
     /// Writes deletes and inserts, and counts the rows of the added topics. It leaves out the rows
     /// of `touched`, which is sorted. Every other row must be in the same topics as it was before.
     /// It gives up once it has written more than `room` bytes.
@@ -37,11 +77,13 @@ impl Shift {
         (out, room): (&mut Vec<u8>, usize),
     ) {
         let bytes_max = out.len() + room;
+        snapshot.budget.prepay(0, self.hidden.covered);
         let mut known: SmallVec<[(TableId, Overlaps); 4]> = SmallVec::new();
         let removed = lacking(&self.old, &self.new).map(|topic| (topic, false));
         let added = lacking(&self.new, &self.old).map(|topic| (topic, true));
-        let moved: SmallVec<[_; PREFETCHED_TOPICS_MAX]> = removed.chain(added).collect();
+        let mut moved: SmallVec<[_; PREFETCHED_TOPICS_MAX]> = removed.chain(added).collect();
         prefetch(snapshot, topics, &moved);
+        moved.sort_unstable_by_key(|&(topic, added)| (added, self.turn_of(topic)));
         for (topic, added) in moved {
             let table = topics.group_of(topic).form.table;
             let position = known.iter().position(|(id, _)| *id == table);
@@ -49,14 +91,27 @@ impl Shift {
                 known.push((table, self.overlaps(topics, table)));
                 known.len() - 1
             });
-            let overlaps = &known[position].1;
+            let (overlaps, meter) = (&known[position].1, self.hidden.meter(table));
             if let Some(ops) = topics.encoded(topic, added).filter(|_| overlaps.are_none()) {
                 out.extend_from_slice(ops);
                 let rows = topics[topic].row_count.expect("encoded rows were counted");
-                snapshot.budget.spend(1 + rows as usize);
+                snapshot
+                    .budget
+                    .spend(usize::from(meter == Meter::Open) + rows as usize);
             } else {
                 let besides = (overlaps, rows_of(touched, table));
-                self.write_stored_rows(snapshot, topics, (topic, added), besides, (out, bytes_max));
+                let written = snapshot.on(meter, |snapshot| {
+                    self.write_stored_rows(
+                        snapshot,
+                        topics,
+                        (topic, added),
+                        besides,
+                        (out, bytes_max),
+                    )
+                });
+                snapshot
+                    .budget
+                    .spend(if meter == Meter::Open { 0 } else { written });
             }
             if snapshot.budget.is_exhausted() || out.len() > bytes_max {
                 return;
@@ -65,14 +120,15 @@ impl Shift {
     }
 
     /// Reads one topic that is added or removed. If that ends in time, the topic keeps what was found.
-    fn write_stored_rows(
+    /// Returns how many rows it wrote.
+    fn write_stored_rows<'a>(
         &self,
-        snapshot: Snapshot,
+        snapshot: Snapshot<'a, '_>,
         topics: &mut Topics,
         (topic, added): (TopicId, bool),
         (overlaps, touched): (&Overlaps, &[(TableId, &[u8])]),
         (out, bytes_max): (&mut Vec<u8>, usize),
-    ) {
+    ) -> usize {
         let group = topics.group_of(topic);
         let (table, encoder) = (snapshot.catalog.table(group.form.table), group.encoder());
         let write = |row, is_insert, out: &mut Vec<u8>| match is_insert {
@@ -86,28 +142,45 @@ impl Shift {
         };
         let reports = |other: TopicId| {
             staying.binary_search(&other).is_ok()
-                || other < topic && moving.binary_search(&other).is_ok()
+                || self.turn_of(other) < self.turn_of(topic) && moving.binary_search(&other).is_ok()
         };
         let alone = overlaps.are_none();
         // A topic that nobody holds is about to be dropped, or may be one player's own rows.
-        let mut keeps = alone && !topics[topic].holders.is_empty();
+        let conceals = self.hidden.meter(table.id()) == Meter::Hidden;
+        let mut keeps =
+            alone && !topics[topic].holders.is_empty() && (conceals || !group.is_guarded);
+        let mut written = 0;
         let (start, mut count, mut kept) = (out.len(), 0, SmallVec::<[&[u8]; 64]>::new());
-        for_each_row(snapshot, topics, topic, |row| {
+        let visit = |row: &'a [u8]| {
             count += 1;
             let is_touched = touched
                 .binary_search_by(|(_, other)| (*other).cmp(row))
                 .is_ok();
             if !is_touched && (alone || !overlaps.any(snapshot, topics, (table, row), reports)) {
                 write(row, added, out);
+                written += 1;
             }
             keeps &= !is_touched && out.len() - start <= ENCODED_BYTES_MAX;
             if keeps {
                 kept.push(row);
             }
             out.len() <= bytes_max
-        });
+        };
+        if conceals {
+            let mut rows = SmallVec::<[_; 64]>::new();
+            for_each_row(snapshot, topics, topic, |row| {
+                rows.push(row);
+                true
+            });
+            if !snapshot.budget.is_exhausted() {
+                conceal_order(&mut rows);
+                rows.into_iter().all(visit);
+            }
+        } else {
+            for_each_row(snapshot, topics, topic, visit);
+        }
         if snapshot.budget.is_exhausted() || out.len() > bytes_max {
-            return;
+            return written;
         }
         if keeps {
             let end = out.len();
@@ -120,6 +193,7 @@ impl Shift {
             out.truncate(end);
         }
         topics[topic].row_count = Some(count);
+        written
     }
 
     /// Counts the rows of those new topics that have not been counted.
@@ -127,9 +201,12 @@ impl Shift {
         for &topic in &self.new {
             if topics[topic].row_count.is_none() {
                 let mut count = 0;
-                for_each_row(snapshot, topics, topic, |_| {
-                    count += 1;
-                    true
+                let meter = self.hidden.meter(topics.group_of(topic).form.table);
+                snapshot.on(meter, |snapshot| {
+                    for_each_row(snapshot, topics, topic, |_| {
+                        count += 1;
+                        true
+                    })
                 });
                 topics[topic].row_count = Some(count).filter(|_| !snapshot.budget.is_exhausted());
             }
@@ -172,10 +249,29 @@ impl Overlaps {
         (table, row): (&Table, &[u8]),
         wanted: impl Fn(TopicId) -> bool,
     ) -> bool {
+        // The work depends on the order of the topics, so all but a fixed amount is done apart.
+        let found = snapshot.on(Meter::Hidden, |apart| {
+            self.search(apart, topics, (table, row), wanted)
+        });
+        let price = self.exact.len() + if found { 0 } else { self.others.len() / 2 };
+        snapshot.budget.prepay(price, 2 * price);
+        found
+    }
+
+    fn search(
+        &self,
+        snapshot: Snapshot,
+        topics: &Topics,
+        (table, row): (&Table, &[u8]),
+        wanted: impl Fn(TopicId) -> bool,
+    ) -> bool {
         let has_row = |topic: TopicId| match &topics[topic].subject {
             Subject::Selection(selection) => snapshot.selects(selection, row),
             Subject::Ranking(ranking) => {
-                ranking.boundary.admits(table, &ranking.contest.order, row)
+                ranking
+                    .standing
+                    .boundary
+                    .admits(table, &ranking.contest.order, row)
                     && (topics.feeds(&ranking.contest)).any(|feed| snapshot.selects(feed, row))
             }
         };
@@ -234,13 +330,7 @@ fn for_each_row<'a>(
             }
         }
         Subject::Ranking(ranking) => {
-            let contest = &ranking.contest;
-            let rows = snapshot.first_rows(
-                topics.feeds(contest),
-                &contest.order,
-                Start::First,
-                contest.limit,
-            );
+            let rows = topics.with_field(snapshot, &ranking.contest, |f| ranking.standing.rows(f));
             rows.into_iter().all(visit);
         }
     }

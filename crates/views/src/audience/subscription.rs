@@ -1,15 +1,18 @@
 //! One standing query of one viewer, and the topics that it comes to.
 
 use super::TopicIds;
+use super::rent::Tries;
 use crate::deltas::TopicId;
 use crate::plans::Prepared;
 use crate::read::Snapshot;
 use crate::topics::{Contest, Role, Topics};
+use foldhash::quality::FixedState;
 use smallvec::{Array, SmallVec};
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use worldkeep_protocol::{Query, QueryError, QueryId};
-use worldkeep_query::{AnchorRows, Anchors, Selection};
-use worldkeep_schema::{Codec, ColumnMask, DecodeError, Identity, Reader, Value};
+use worldkeep_query::{AnchorRows, Anchors, Bound, Filter, HiddenSearch, Meter, Selection};
+use worldkeep_schema::{Codec, ColumnMask, DecodeError, Identity, Reader, TableId, Value};
 
 /// The places of this many topics are fetched side by side, before any is looked up.
 const FORESEEN_MAX: usize = 32;
@@ -25,6 +28,18 @@ pub(crate) struct Subscription {
     /// Those that it watches and those that it follows. Sorted and distinct.
     pub topics: SmallVec<[TopicId; 10]>,
     topic_bytes: u32,
+    guarded: Option<Box<Guarded>>,
+}
+
+/// What stands for the topics of a query that reads a table with a rule, which are hidden.
+#[derive(Clone, Default)]
+struct Guarded {
+    topic_count: usize,
+    tries: SmallVec<[Tries; 2]>,
+    /// The work of reading its rows, which has been paid for.
+    covered: usize,
+    /// As in [`Bound::fingerprint`].
+    fingerprint: u64,
 }
 
 /// Makes a topic of whatever a binding reads.
@@ -33,6 +48,7 @@ struct Follower<'a, 'b, 't> {
     topics: &'t mut Topics,
     found: TopicIds,
     bytes: usize,
+    guarded: Guarded,
 }
 
 impl Subscription {
@@ -44,6 +60,7 @@ impl Subscription {
             parameters: query.parameters.to_bytes()[..].into(),
             topics: SmallVec::new(),
             topic_bytes: 0,
+            guarded: None,
         }
     }
 
@@ -67,6 +84,30 @@ impl Subscription {
         self.prepared.bytes() + self.parameters.len() + self.topic_bytes as usize
     }
 
+    /// What its topics count as.
+    #[inline]
+    pub fn topic_count(&self) -> usize {
+        (self.guarded.as_ref()).map_or(self.topics.len(), |guarded| guarded.topic_count)
+    }
+
+    /// `None` unless it reads a table with a rule. It changes with the visible rows that it follows.
+    #[inline]
+    pub fn fingerprint(&self) -> Option<u64> {
+        self.guarded.as_ref().map(|guarded| guarded.fingerprint)
+    }
+
+    #[inline]
+    pub fn tries(&self) -> &[Tries] {
+        self.guarded.as_ref().map_or(&[], |guarded| &guarded.tries)
+    }
+
+    /// Its table, if finding its rows may meet hidden ones, and the work that its price covered.
+    #[inline]
+    pub fn hidden_reading(&self) -> Option<(TableId, usize)> {
+        let (guarded, plan) = (self.guarded.as_ref()?, &self.prepared.plan);
+        plan.hides_rows().then(|| (plan.table(), guarded.covered))
+    }
+
     /// Replaces its topics, holding and releasing none. Unchanged on an error.
     pub fn bind(
         &mut self,
@@ -79,53 +120,95 @@ impl Subscription {
             topics,
             found: TopicIds::new(),
             bytes: 0,
+            guarded: Guarded::default(),
         };
+        let covered_before = snapshot.budget.covered();
         let bound = self.find_topics(&mut follower, viewer);
         bound.map_err(|error| blame(self.id, error))?;
-        self.topic_bytes = follower.bytes as u32;
+        self.topic_bytes = follower.bytes.try_into().unwrap_or(u32::MAX);
         self.topics = distinct(follower.found)[..].into();
+        if self.prepared.plan.has_rules() {
+            follower.guarded.covered = snapshot.budget.covered() - covered_before;
+            **self.guarded.get_or_insert_default() = follower.guarded;
+        }
         Ok(())
     }
 
     fn find_topics(&self, follower: &mut Follower, viewer: Identity) -> Result<(), QueryError> {
         let (plan, snapshot) = (&self.prepared.plan, follower.snapshot);
-        follower.charge(self.parameters.len() / DECODED_BYTES_PER_STEP);
-        let bound = plan.bind(snapshot.catalog, &self.parameters(), viewer, follower)?;
-        match bound.limit {
-            None => follower.add_all(Role::Rows(plan.columns()), bound.selections),
+        (snapshot.budget).spend(self.parameters.len() / DECODED_BYTES_PER_STEP);
+        let Bound {
+            selections,
+            limit,
+            fingerprint,
+        } = plan.bind(snapshot.catalog, &self.parameters(), viewer, follower)?;
+        follower.guarded.fingerprint = fingerprint;
+        let meter = if plan.hides_rows() {
+            Meter::Hidden
+        } else {
+            Meter::Open
+        };
+        snapshot.on(meter, |snapshot| match limit {
+            None => follower.add_all((snapshot, meter), Role::Rows(plan.columns()), selections),
             Some((0, _)) => {}
             Some((limit, order)) => {
                 let first = follower.found.len();
-                follower.add_all(Role::Feed, bound.selections);
-                snapshot.budget.check()?;
+                follower.add_all((snapshot, meter), Role::Feed, selections);
                 let contest = Contest {
                     table: plan.table(),
                     feeds: distinct(TopicIds::from(&follower.found[first..]))[..].into(),
                     order,
                     limit,
                 };
-                let ranking = follower.topics.ranking(snapshot, plan.columns(), contest)?;
-                follower.found.push(ranking);
+                if !snapshot.budget.is_exhausted() {
+                    let ranking = follower.topics.ranking(snapshot, plan.columns(), contest);
+                    follower.found.extend(ranking);
+                }
             }
-        }
+        });
         snapshot.budget.check()
     }
 }
 
 impl Follower<'_, '_, '_> {
-    fn add(&mut self, role: Role, selection: Selection) {
-        self.bytes += selection.bytes();
-        (self.found).push(self.topics.selection(self.snapshot, role, selection));
+    #[inline]
+    fn add(&mut self, (snapshot, meter): (Snapshot, Meter), role: Role, selection: Selection) {
+        if meter == Meter::Open {
+            self.bytes += selection.bytes();
+            self.guarded.topic_count += 1;
+        }
+        (self.found).push(self.topics.selection(snapshot, role, selection));
     }
 
     /// Stops once the budget is exhausted.
-    fn add_all(&mut self, role: Role, selections: Vec<Selection>) {
+    fn add_all(&mut self, on: (Snapshot, Meter), role: Role, selections: Vec<Selection>) {
         for selection in selections.iter().take(FORESEEN_MAX) {
             self.topics.foresee(role, selection);
         }
-        let budget = self.snapshot.budget;
-        for selection in selections.into_iter().take_while(|_| budget.spend(1)) {
-            self.add(role, selection);
+        for selection in selections.into_iter().take_while(|_| on.0.budget.spend(1)) {
+            self.add(on, role, selection);
+        }
+    }
+
+    /// Follows the partners of the rows that pass a selection's own filter.
+    fn add_partners(&mut self, on: (Snapshot, Meter), selection: &Selection) {
+        let (snapshot, filter) = (on.0, &selection.filter);
+        let table = snapshot.catalog.table(filter.table);
+        let only_row = (table.is_identified_by(filter.equal)).then(|| snapshot.scan(filter).next());
+        for link in &selection.links {
+            let far = snapshot.catalog.table(link.filter.table);
+            let partners = match only_row {
+                None => Some(link.filter.clone()),
+                Some(row) => row
+                    .and_then(|row| Filter::joining(far, (table, row), link.on.iter().copied()))
+                    .map(|joined| Filter {
+                        tests: link.filter.tests.clone(),
+                        ..joined.with_key_of(&link.filter, far)
+                    }),
+            };
+            if let Some(partners) = partners {
+                self.add(on, anchor(link.columns().1, on.1), partners.into());
+            }
         }
     }
 }
@@ -133,23 +216,65 @@ impl Follower<'_, '_, '_> {
 impl<'a> Anchors<'a> for Follower<'a, '_, '_> {
     fn read(
         &mut self,
-        selection: Selection,
+        mut selection: Selection,
         mut used: ColumnMask,
+        meter: Meter,
     ) -> Result<AnchorRows<'a>, QueryError> {
-        let rows = self.snapshot.anchor_rows(&selection)?;
-        // All the partners are followed, since following some would show which rows are hidden.
-        for link in &selection.links {
-            let (near, far) = link.columns();
-            used.0 |= near.0;
-            self.add(Role::Anchor(far), link.filter.clone().into());
-        }
-        self.add(Role::Anchor(used), selection);
-        Ok(rows)
+        let rows = self.snapshot.on(meter, |snapshot| {
+            let rows = snapshot.rows_of(&selection);
+            if !selection.links.is_empty() {
+                self.add_partners((snapshot, meter), &selection);
+                (selection.links.iter()).for_each(|link| used.0 |= link.columns().0.0);
+                let table = snapshot.catalog.table(selection.filter.table);
+                // Its partners change with the row, even while it has none.
+                if table.is_identified_by(selection.filter.equal) {
+                    selection.links = Box::default();
+                }
+            }
+            self.add((snapshot, meter), anchor(used, meter), selection);
+            rows
+        });
+        self.snapshot.budget.check().map(|()| rows)
     }
 
-    fn charge(&mut self, steps: usize) {
-        self.snapshot.budget.spend(steps);
+    fn charge(&mut self, steps: usize, meter: Meter) {
+        self.snapshot.budget.spend_on(meter, steps);
     }
+
+    fn prepay(&mut self, search: &HiddenSearch) -> Result<(), QueryError> {
+        let count = search.filters.len() * search.copies;
+        self.guarded.topic_count += count;
+        self.bytes += count * search.bytes;
+        let is_exact = search.tests == 0 && search.links.is_empty();
+        let hasher = FixedState::default();
+        for filter in &search.filters[..if is_exact { 1 } else { search.filters.len() }] {
+            let ranges = filter
+                .ranges()
+                .fold(0, |mask: u128, range| mask | 1 << range.0);
+            let form = (
+                filter.table,
+                filter.equal,
+                search.rule_columns,
+                ranges,
+                search.links,
+            );
+            self.guarded.tries.push(Tries {
+                form: hasher.hash_one(form) as u32,
+                key: hasher.hash_one(&filter.key) as u32,
+                count: if is_exact { 0 } else { search.copies as u32 },
+            });
+        }
+        self.snapshot.prepay(search)
+    }
+
+    fn close_rule(&mut self) -> Result<(), QueryError> {
+        self.snapshot.budget.close_rule()
+    }
+}
+
+fn anchor(used: ColumnMask, meter: Meter) -> Role {
+    let is_hidden = meter != Meter::Open;
+    Role::Anchor { used, is_hidden }
 }
 
 pub(crate) fn blame(query: QueryId, error: QueryError) -> QueryError {

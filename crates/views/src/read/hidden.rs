@@ -1,30 +1,41 @@
 //! Keeps rows that may be hidden out of what a reader is charged, and out of its refusals.
 //!
 //! A search that may pass over such rows is paid for beforehand, at a price that depends only on
-//! the query and on its tables' rough sizes. Afterwards only the rows that it found are charged.
-//! On a small table the price covers all that the search can cost. On a large one the rest must be
-//! bounded too, so it has a limit of its own, which is drawn at random: no query can then be padded
-//! until one row tips it over.
+//! the query and on its tables' rough sizes. It then runs apart, and only the rows that it returns
+//! are charged. On a small table the price covers all that the search can cost. On a large one the
+//! rest must be bounded too, so it has a limit of its own, which is drawn at random: no query can
+//! then be padded until one row tips it over.
 
-use super::Snapshot;
+use super::{Snapshot, path};
 use crate::budget::{Budget, work};
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use std::cell::{Cell, RefCell};
-use worldkeep_query::{Filter, Key, Path, Selection};
+use worldkeep_protocol::QueryError;
+use worldkeep_query::{Filter, HiddenSearch, Key, Meter};
 use worldkeep_schema::{ColumnMask, TableId};
 
-/// A price covers this many rows at most.
-const PREPAID_ROWS_MAX: usize = 1024;
+/// A price covers this many rows at most. As much work is never charged for at all.
+pub(crate) const PREPAID_ROWS_MAX: usize = 1024;
 /// Smaller tables all count as this large.
 const ROUGH_ROWS_MIN: usize = 16;
+/// Of each selection. It covers making its topic, which mostly exists already.
+const SELECTION_PRICE: usize = work::LOOKUP + 4;
+const SELECTION_COVER: usize = 2 * work::TOPIC;
+/// Of binding a rule, unless that takes more than [`PREPAID_ROWS_MAX`].
+const RULE_PRICE: usize = 64;
 
 /// One budget's work on rows that may be hidden.
+#[derive(Default)]
 pub(crate) struct HiddenWork {
     /// Makes the limit differ between two requests at one offset.
     salt: u64,
     prepaid: Cell<usize>,
+    /// The work that the prices stand for.
+    covered: Cell<usize>,
     done: Cell<usize>,
+    /// On the rule that is being bound.
+    rule: Cell<usize>,
     /// Searches under different keys of an index meet different rows, so one payment covers them
     /// all. Each further search under the same key needs another.
     indexes: RefCell<HashMap<(TableId, Option<usize>), Searches, FixedState>>,
@@ -39,14 +50,17 @@ struct Searches {
     price: usize,
 }
 
+/// Within a factor of two of `work`.
+fn rough(work: usize) -> usize {
+    work.next_power_of_two() * 3 / 4
+}
+
 impl HiddenWork {
     #[inline]
     pub fn new(salt: u64) -> HiddenWork {
         HiddenWork {
             salt,
-            prepaid: Cell::new(0),
-            done: Cell::new(0),
-            indexes: RefCell::default(),
+            ..HiddenWork::default()
         }
     }
 
@@ -60,123 +74,192 @@ impl HiddenWork {
         self.done.get()
     }
 
-    /// What the prices did not cover, to within a factor of two.
-    pub fn rough_excess(&self) -> usize {
-        let excess = self.done().saturating_sub(self.prepaid());
-        excess.next_power_of_two() * 3 / 4
+    #[inline]
+    pub fn covered(&self) -> usize {
+        self.covered.get()
     }
 
-    /// Notes a search, and returns what is owed for it.
-    fn owed(&self, index: (TableId, Option<usize>), key: Key, price: usize) -> usize {
+    /// What the prices did not cover. `charged` includes the rows that were found, and so covers
+    /// finding them.
+    #[inline]
+    pub fn rough_excess(&self, charged: usize) -> usize {
+        let covered = PREPAID_ROWS_MAX + self.covered() + 2 * (charged - self.prepaid());
+        rough(self.done().saturating_sub(covered))
+    }
+
+    /// Notes `copies` searches, and returns what is owed for them.
+    fn owed(
+        &self,
+        index: (TableId, Option<usize>),
+        key: Key,
+        copies: usize,
+        price: usize,
+    ) -> usize {
         let mut indexes = self.indexes.borrow_mut();
         let searches = indexes.entry(index).or_default();
         let paid = searches.repeats * searches.price;
         let count = searches.by_key.entry(key).or_default();
-        *count += 1;
+        *count += copies;
         searches.repeats = searches.repeats.max(*count);
         searches.price = searches.price.max(price);
         searches.repeats * searches.price - paid
     }
 }
 
-impl<'a> Snapshot<'a, '_> {
-    /// Whether reading `selection` may meet a row that the reader must learn nothing of.
+impl Budget {
+    /// Pays `price` for `covered` work that will be done apart.
+    pub fn prepay(&self, price: usize, covered: usize) {
+        if let Some(hidden) = &self.hidden {
+            hidden.prepaid.set(hidden.prepaid() + price);
+            hidden.covered.set(hidden.covered() + covered);
+            self.spend(price);
+        }
+    }
+
+    /// The work that has been paid for so far.
     #[inline]
-    pub(super) fn may_hide(self, selection: &Selection) -> bool {
-        let is_public = |filter: &Filter| self.catalog.table(filter.table).is_public();
-        self.budget.hidden.is_some() && !selection.filters().all(is_public)
+    pub fn covered(&self) -> usize {
+        self.hidden.as_ref().map_or(0, HiddenWork::covered)
     }
 
-    /// Pays for one search for `selection`, which finds the rows of `start` through one of `paths`.
-    pub(super) fn prepay<'p>(
-        self,
-        selection: &Selection,
-        start: &Filter,
-        paths: impl Iterator<Item = Option<&'p Path>>,
-    ) {
-        let hidden = self.budget.hidden.as_ref().expect("a reader with rules");
-        let (least, most) = self.work_for_each_row(selection);
-        // Testing a row costs by its width, which no rough size bounds.
-        let has_tests = selection.filters().any(|filter| !filter.tests.is_empty());
-        if !has_tests && least == most && self.finds_one(&selection.filter, ColumnMask(0)) {
-            return self.pay(hidden, work::LOOKUP + most);
+    #[inline]
+    pub fn spend_on(&self, meter: Meter, work: usize) {
+        match (meter, &self.hidden) {
+            (Meter::Open, _) | (_, None) => drop(self.spend(work)),
+            (Meter::Hidden, Some(hidden)) => hidden.done.set(hidden.done() + work),
+            (Meter::Rule, Some(hidden)) => hidden.rule.set(hidden.rule.get() + work),
         }
-        let partners = (selection.links.iter())
-            .map(|link| self.rough_rows(&link.filter) * (work::LOOKUP + link.filter.work(&[])));
-        let whole = self.rough_rows(&selection.filter) * most + partners.sum::<usize>();
-        let price = match has_tests {
-            true => PREPAID_ROWS_MAX * least,
-            false => whole.min(PREPAID_ROWS_MAX * least),
+    }
+
+    /// Charges for binding one rule. No query can add to that work, so none can measure it finely.
+    pub fn close_rule(&self) -> Result<(), QueryError> {
+        if let Some(hidden) = &self.hidden {
+            let work = hidden.rule.take();
+            hidden.done.set(hidden.done() + work);
+            self.prepay(
+                if work > PREPAID_ROWS_MAX {
+                    rough(work)
+                } else {
+                    RULE_PRICE
+                },
+                work,
+            );
+        }
+        self.check()
+    }
+}
+
+impl<'a> Snapshot<'a, '_> {
+    /// Runs `read` with its work on `meter`. If that runs out, this budget is exhausted too.
+    #[inline]
+    pub fn on<T>(self, meter: Meter, read: impl FnOnce(Snapshot<'a, '_>) -> T) -> T {
+        let Some(hidden) = self.budget.hidden.as_ref().filter(|_| meter != Meter::Open) else {
+            return read(self);
         };
-        let table = self.catalog.table(start.table);
-        self.pay(hidden, work::LOOKUP);
-        for path in paths {
-            let known = path.map_or(&[][..], |p| &p.columns[..p.known_prefix(start.equal)]);
-            let values = (known.iter()).filter_map(|&column| start.value_of(table, column.into()));
-            let index = (start.table, path.and_then(|path| path.index));
-            let owed = hidden.owed(index, values.flatten().copied().collect(), price);
-            self.pay(hidden, owed);
-        }
-    }
-
-    /// Pays for following the links of one row that is at hand.
-    pub(super) fn prepay_links(self, selection: &Selection) {
-        let hidden = self.budget.hidden.as_ref().expect("a reader with rules");
-        self.pay(hidden, self.work_for_each_row(selection).0);
-    }
-
-    fn pay(self, hidden: &HiddenWork, price: usize) {
-        hidden.prepaid.set(hidden.prepaid() + price);
-        self.budget.spend(price);
-    }
-
-    /// Runs `read` apart from the budget. It returns how many rows it found and has charged for.
-    pub(super) fn read_apart(self, read: impl FnOnce(Snapshot<'a, '_>) -> usize) {
-        let hidden = self.budget.hidden.as_ref().expect("a reader with rules");
-        if self.budget.is_exhausted() {
-            return;
-        }
         let limit = self.budget.limit();
-        let surely_allowed = hidden.prepaid().saturating_add(limit);
+        let surely_allowed = (PREPAID_ROWS_MAX + hidden.covered()).saturating_add(limit);
         let most = surely_allowed.saturating_add(limit);
-        let apart = Budget::with(most.saturating_sub(hidden.done()), None);
-        let found = read(self.spending(&apart));
-        (hidden.done).set(hidden.done() + apart.spent().saturating_sub(found));
+        let left = most.saturating_sub(hidden.done() + hidden.rule.get());
+        let apart = Budget::with(if self.budget.is_exhausted() { 0 } else { left }, None);
+        let result = read(self.spending(&apart));
+        self.budget.spend_on(meter, apart.spent());
         // No player knows the checksum, and a simulation can repeat it.
         let drawn =
             || fastrand::Rng::with_seed(self.world.checksum() ^ hidden.salt).usize(..=limit);
         let beyond = hidden.done().saturating_sub(surely_allowed);
-        if apart.is_exhausted() || beyond > 0 && beyond > drawn() {
+        if apart.is_exhausted() && !self.budget.is_exhausted() || beyond > 0 && beyond > drawn() {
             self.budget.exhaust();
         }
+        result
     }
 
-    /// The work of trying one row, if each link finds its partner at once, and if none does.
-    fn work_for_each_row(self, selection: &Selection) -> (usize, usize) {
-        let own = selection.filter.work(&[]);
-        (selection.links.iter()).fold((own, own), |(least, most), link| {
-            let partners = match self.finds_one(&link.filter, link.columns().1) {
-                true => 1,
-                false => self.rough_rows(&link.filter),
-            };
-            let each = link.filter.work(&[]);
-            (
-                least + work::LOOKUP + each,
-                most + work::LOOKUP + partners * each,
-            )
-        })
-    }
-
-    /// Whether a unique key picks `filter`'s row, once `joined` columns are known too.
-    fn finds_one(self, filter: &Filter, joined: ColumnMask) -> bool {
-        (self.catalog.table(filter.table)).is_identified_by(ColumnMask(filter.equal.0 | joined.0))
-    }
-
-    fn rough_rows(self, filter: &Filter) -> usize {
-        let table = self.catalog.table(filter.table);
-        match table.holds_events() {
-            true => 0,
-            false => (self.stored(table).len().next_power_of_two()).max(ROUGH_ROWS_MIN),
+    /// Pays for making the selections of `search`, and for reading them.
+    pub fn prepay(self, search: &HiddenSearch) -> Result<(), QueryError> {
+        let Some(hidden) = &self.budget.hidden else {
+            return Ok(());
+        };
+        let count = search.filters.len() * search.copies;
+        let links = search.links.len() * work::LOOKUP;
+        (self.budget).prepay(
+            count * (SELECTION_PRICE + links),
+            count * (SELECTION_COVER + links) * search.spare,
+        );
+        let table = self.catalog.table(search.filters[0].table);
+        // Only its form is used, to tell which indexes the real searches may take.
+        let form = Filter {
+            equal: ColumnMask(search.filters[0].equal.0 | search.rule_columns.0),
+            ..search.filters[0].clone()
+        };
+        let price = self.price_of_passing(search, &form);
+        let mut owed = 0;
+        for path in path::candidates(table, &form).filter(|_| price > 0) {
+            let known = path.map_or(&[][..], |p| &p.columns[..p.known_prefix(form.equal)]);
+            for filter in search.filters {
+                let values = known
+                    .iter()
+                    .filter_map(|&c| filter.value_of(table, c.into()));
+                let index = (form.table, path.and_then(|path| path.index));
+                owed += hidden.owed(
+                    index,
+                    values.flatten().copied().collect(),
+                    search.copies,
+                    price,
+                );
+            }
         }
+        let sorting = if search.is_sorted {
+            work::SORTED_ROW + 2
+        } else {
+            0
+        };
+        self.budget
+            .prepay(owed, owed * (1 + sorting) * search.spare);
+        self.budget.check()
+    }
+
+    /// Of the rows that one search may meet and not return.
+    fn price_of_passing(self, search: &HiddenSearch, form: &Filter) -> usize {
+        let table = self.catalog.table(form.table);
+        let is_one = table.is_identified_by(form.equal);
+        let is_plain = search.tests == 0 && search.links.is_empty();
+        if table.holds_events()
+            || is_plain && (is_one || !search.is_sorted && path::is_keyed(table, form))
+        {
+            return 0;
+        }
+        let least = 1 + search.tests / 3 + search.links.len() * (work::LOOKUP + 1);
+        // Testing a row costs by its width, which no rough size bounds.
+        if search.tests > 0 {
+            return PREPAID_ROWS_MAX * least;
+        }
+        let crowded = search.links.iter().filter(|(_, is_unique)| !is_unique);
+        let partners: usize = crowded.map(|&(far, _)| self.rough_rows(far)).sum();
+        let rows = if is_one {
+            1
+        } else {
+            self.rough_rows(form.table)
+        };
+        (rows * (least + partners)).min(PREPAID_ROWS_MAX * least)
+    }
+
+    pub fn rough_rows(self, table: TableId) -> usize {
+        let stored = self.stored(self.catalog.table(table));
+        stored.len().next_power_of_two().max(ROUGH_ROWS_MIN)
+    }
+}
+
+/// Puts rows in an order that shows nothing of where they are stored, which hidden rows affect.
+pub(crate) fn conceal_order(rows: &mut [&[u8]]) {
+    if rows.len() < 2 {
+        return;
+    }
+    let leading = |row: &[u8]| {
+        row.first_chunk()
+            .map_or(0, |bytes| u64::from_be_bytes(*bytes))
+    };
+    match rows.len() <= PREPAID_ROWS_MAX {
+        true => rows.sort_unstable(),
+        // Most comparisons then need not wait for a row.
+        false => rows.sort_by_cached_key(|row| (row.len() >= 8, leading(row), *row)),
     }
 }

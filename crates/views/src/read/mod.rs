@@ -4,7 +4,7 @@ mod hidden;
 mod ordered;
 mod path;
 
-pub(crate) use hidden::HiddenWork;
+pub(crate) use hidden::{HiddenWork, PREPAID_ROWS_MAX, conceal_order};
 pub(crate) use ordered::{Place, Start};
 
 use crate::budget::{Budget, work};
@@ -13,7 +13,6 @@ use hashbrown::HashSet;
 use path::Stored;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
-use worldkeep_protocol::QueryError;
 use worldkeep_query::{AnchorRows, Catalog, Filter, Link, Selection, Table};
 use worldkeep_schema::Offset;
 use worldkeep_state::World;
@@ -65,14 +64,13 @@ impl<'a, 'b> Snapshot<'a, 'b> {
         self.scan_both(filter, None)
     }
 
-    /// The rows that a binding follows. They are paid for here, with the sort that comes next.
-    pub fn anchor_rows(self, selection: &Selection) -> Result<AnchorRows<'a>, QueryError> {
+    pub fn rows_of(self, selection: &Selection) -> AnchorRows<'a> {
         let mut rows = AnchorRows::new();
         self.for_each(selection, |row| {
             rows.push(row);
-            self.budget.spend(work::SORTED_ROW)
+            true
         });
-        self.budget.check().map(|()| rows)
+        rows
     }
 
     /// A hint that `filters` are about to be scanned. The look-ups come close together, so that the
@@ -91,7 +89,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
     }
 
     /// Finds rows by `filter`, and returns those that also pass `also`.
-    fn scan_both<'f>(self, filter: &'f Filter, also: Option<&'f Filter>) -> Scan<'a, 'f>
+    pub fn scan_both<'f>(self, filter: &'f Filter, also: Option<&'f Filter>) -> Scan<'a, 'f>
     where
         'b: 'f,
     {
@@ -135,32 +133,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
     /// Visits each row of `selection` once, until `visit` returns false.
     #[inline]
     pub fn for_each(self, selection: &Selection, mut visit: impl FnMut(&'a [u8]) -> bool) {
-        let link = path::best_link(self.catalog, selection);
-        let start = link.map_or(&selection.filter, |link| &link.filter);
-        let table = self.catalog.table(start.table);
-        if !self.may_hide(selection) || path::finds_only_its_rows(table, selection) {
-            return self.search(selection, link, visit);
-        }
-        self.prepay(selection, start, path::candidates(table, start));
-        self.read_apart(|apart| {
-            let mut found = 0;
-            apart.search(selection, link, |row| {
-                found += 1;
-                self.budget.spend(1) && visit(row)
-            });
-            found
-        });
-    }
-
-    /// Starts from the partners of `link`, if it is given.
-    #[inline]
-    fn search(
-        self,
-        selection: &Selection,
-        link: Option<&Link>,
-        mut visit: impl FnMut(&'a [u8]) -> bool,
-    ) {
-        let Some(link) = link else {
+        let Some(link) = self.best_link(selection) else {
             let linked = |row: &&[u8]| self.is_linked(selection, row);
             self.scan(&selection.filter).filter(linked).all(visit);
             return;
@@ -184,19 +157,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
     #[inline]
     pub fn selects(self, selection: &Selection, row: &[u8]) -> bool {
         let table = self.catalog.table(selection.filter.table);
-        if !selection.filter.matches(table, row) {
-            return false;
-        }
-        if selection.links.is_empty() || !self.may_hide(selection) {
-            return self.is_linked(selection, row);
-        }
-        let mut is_linked = false;
-        self.prepay_links(selection);
-        self.read_apart(|apart| {
-            is_linked = apart.is_linked(selection, row);
-            0
-        });
-        is_linked
+        selection.filter.matches(table, row) && self.is_linked(selection, row)
     }
 
     #[inline]
@@ -206,6 +167,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
             Filter::joining(far, (table, row), link.on.iter().copied())
                 .map(|joined| joined.with_key_of(&link.filter, far))
                 .is_some_and(|joined| self.scan_both(&joined, Some(&link.filter)).next().is_some())
+                != link.kind.negated
         })
     }
 

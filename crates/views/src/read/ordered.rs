@@ -11,6 +11,11 @@ use worldkeep_query::{Filter, Order, Path, Selection, SortColumn, Table};
 
 /// Fewer rows are not worth cutting down before the end.
 const UNCUT_ROWS_MAX: usize = 256;
+/// Rows that lie in no useful order are offered this many at a time, from the better end. Those of
+/// a log would otherwise each displace the one before.
+const RUN_ROWS: usize = 16 << 10;
+/// Making a short key and comparing it takes no longer than waiting for the next row.
+const FREE_KEY_BYTES: usize = 16;
 
 /// A position in an order. The row need not exist any more.
 #[derive(Clone, Debug)]
@@ -110,32 +115,87 @@ impl<'a> Snapshot<'a, '_> {
             Start::After(row) => (Some(row), false),
         };
         let start_key = start_row.map_or(Vec::new(), |row| order.sort_key(table, row));
-        let (mut key, may_hide) = (Vec::new(), self.may_hide(selection));
+        let mut key = Vec::new();
         let mut offer = |row: &'a [u8]| {
             key.clear();
             order.write_sort_key(table, row, &mut key);
             let wanted = key > start_key || inclusive && key == start_key;
-            // Which rows are kept depends on the order of storage, which hidden rows affect.
-            let kept = wanted && leaders.offer(&key, row) || may_hide;
-            let work = order.columns().len().div_ceil(2) + key.len() / work::BYTES_PER_ROW;
+            let kept = wanted && leaders.offer(&key, row);
+            let work = match key.len() <= FREE_KEY_BYTES && order.columns().len() <= 2 && !kept {
+                true => 0,
+                false => order.columns().len().div_ceil(2) + key.len() / work::BYTES_PER_ROW,
+            };
             (self.budget).spend(work + usize::from(kept) * work::SORTED_ROW);
             wanted
         };
-        let from_link = path::best_link(self.catalog, selection).is_some();
-        let Some(walk) = Walk::best(table, filter, order).filter(|_| !from_link) else {
-            return self.for_each(selection, |row| {
-                offer(row);
-                true
-            });
-        };
-        if !may_hide {
+        if let Some(walk) = self.best_walk(selection, order, count) {
             return self.walk(&walk, selection, (start_row, count), offer);
         }
-        self.prepay(selection, filter, std::iter::once(Some(walk.path)));
-        self.read_apart(|apart| {
-            apart.walk(&walk, selection, (start_row, count), offer);
-            0
+        let mut run = Vec::new();
+        let mut offer_run = |run: &mut Vec<&'a [u8]>| {
+            if let [first, .., last] = run[..]
+                && order.sort_key(table, last) < order.sort_key(table, first)
+            {
+                run.reverse();
+            }
+            for row in run.drain(..) {
+                offer(row);
+            }
+        };
+        self.for_each(selection, |row| {
+            run.push(row);
+            if run.len() == RUN_ROWS {
+                offer_run(&mut run);
+            }
+            true
         });
+        offer_run(&mut run);
+    }
+
+    /// The index to walk for `count` rows, unless sorting all that another search finds is cheaper.
+    fn best_walk(self, selection: &Selection, order: &Order, count: usize) -> Option<Walk<'a>> {
+        let (filter, table) = (
+            &selection.filter,
+            self.catalog.table(selection.filter.table),
+        );
+        let walk = Walk::best(table, filter, order)?;
+        let (merit, narrowest) = path::best(table, filter);
+        if merit.ranged && narrowest.is_some_and(|path| path.index != walk.path.index) {
+            // If the range has n of the table's rows, a walk passes `rows / n` for each that it takes.
+            let even = (self.stored(table).len().saturating_mul(count) / work::SORTED_ROW).isqrt();
+            let most = even.min(self.budget.left() / work::LOOKUP);
+            if self
+                .count_candidates(filter, most)
+                .is_ok_and(|rows| rows <= even)
+            {
+                return None;
+            }
+        }
+        self.best_link(selection).is_none().then_some(walk)
+    }
+
+    /// Whether an index leads from any row of `selection` straight to the next in `order`.
+    pub fn can_step(self, selection: &Selection, order: &Order) -> bool {
+        let (filter, table) = (
+            &selection.filter,
+            self.catalog.table(selection.filter.table),
+        );
+        let is_direct = |walk: Walk| {
+            let ranged = walk
+                .path
+                .columns
+                .get(walk.known_columns)
+                .map(|&c| usize::from(c));
+            let covered = filter
+                .ranges()
+                .filter(|range| Some(range.0) == ranged)
+                .count();
+            walk.complete
+                && walk.known_columns == filter.equal.0.count_ones() as usize
+                && covered == filter.tests.len()
+        };
+        table.is_identified_by(filter.equal)
+            || selection.links.is_empty() && Walk::best(table, filter, order).is_some_and(is_direct)
     }
 
     /// Offers rows in the index's order until `count` were wanted, and then those tied with the last.

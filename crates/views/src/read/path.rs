@@ -1,13 +1,17 @@
 //! Chooses the index through which to find a filter's rows.
 
+use super::Snapshot;
+use crate::budget::work;
 use smallvec::SmallVec;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
-use worldkeep_query::{Catalog, Filter, Link, Path, Scalar, Selection, Table};
+use worldkeep_query::{Filter, Link, Path, Scalar, Selection, Table};
 use worldkeep_schema::{ColumnMask, Reader};
 use worldkeep_state::{Rows, Table as StoredTable};
 
 /// A hash index with this few rows under the key beats a range of unknown size.
 const FEW_ROWS: usize = 256;
+/// A range is counted this far, to choose the side of a link to start from.
+const COUNTED_ROWS_MAX: usize = 256;
 pub(super) const READ_AHEAD_ROWS: usize = 64;
 
 /// Stored rows, among which are all those of a filter.
@@ -34,7 +38,7 @@ pub(super) struct ReadAhead<'a> {
 pub(super) struct Merit {
     pub unique: bool,
     pub known_columns: usize,
-    ranged: bool,
+    pub ranged: bool,
     /// It narrows by a column of the visibility rule, so it passes over fewer hidden rows.
     guarded: bool,
 }
@@ -107,18 +111,50 @@ pub(super) fn best<'t>(table: &'t Table, filter: &Filter) -> (Merit, Option<&'t 
     useful.max_by_key(|(merit, _)| *merit).unwrap_or_default()
 }
 
-/// The link from which to start, if that beats starting from the selected table.
-#[inline]
-pub(super) fn best_link<'s>(catalog: &Catalog, selection: &'s Selection) -> Option<&'s Link> {
-    let merit = |filter: &Filter| best(catalog.table(filter.table), filter).0;
-    let link = selection
-        .links
-        .iter()
-        .max_by_key(|link| merit(&link.filter))?;
-    (merit(&link.filter) > merit(&selection.filter)).then_some(link)
+impl Snapshot<'_, '_> {
+    /// The link from which to start, if that beats starting from the selected table.
+    #[inline]
+    pub(super) fn best_link(self, selection: &Selection) -> Option<&Link> {
+        let near = self.catalog.table(selection.filter.table);
+        let merit = |filter: &Filter| best(self.catalog.table(filter.table), filter).0;
+        let links = selection.links.iter();
+        let usable =
+            links.filter(|link| !link.kind.negated && near.is_indexed_by(link.columns().0));
+        let link = usable.max_by_key(|link| merit(&link.filter))?;
+        let own = self.count_candidates(&selection.filter, COUNTED_ROWS_MAX);
+        let partners = self.count_candidates(&link.filter, COUNTED_ROWS_MAX);
+        let is_better = match (own, partners) {
+            (Ok(own), Ok(partners) | Err(partners)) if own <= partners => false,
+            (Ok(own) | Err(own), Ok(partners)) if partners * work::LOOKUP < own => true,
+            _ => merit(&link.filter) > merit(&selection.filter),
+        };
+        is_better.then_some(link)
+    }
+
+    /// How many rows a scan of `filter` meets. A range is counted as far as `most`, which is then
+    /// the error.
+    pub(super) fn count_candidates(self, filter: &Filter, most: usize) -> Result<usize, usize> {
+        let table = self.catalog.table(filter.table);
+        match open(self.stored(table), table, filter).0 {
+            Stored::One(_) => Ok(1),
+            Stored::Scattered(rows, _) => Ok(rows.size_hint().0),
+            Stored::All(_) => Ok(self.stored(table).len()),
+            Stored::Ranged(rows, _) | Stored::Forward(rows) | Stored::Backward(rows) => {
+                let count = rows.take(most).count();
+                self.budget.spend(count / 4);
+                if count < most { Ok(count) } else { Err(most) }
+            }
+        }
+    }
+
+    /// At least as many rows as a scan of `filter` meets.
+    pub fn rows_to_pass(self, filter: &Filter) -> usize {
+        (self.count_candidates(filter, COUNTED_ROWS_MAX))
+            .unwrap_or_else(|_| self.stored(self.catalog.table(filter.table)).len())
+    }
 }
 
-fn is_keyed(merit: Merit, filter: &Filter) -> bool {
+fn has_whole_key(merit: Merit, filter: &Filter) -> bool {
     merit.known_columns == filter.equal.0.count_ones() as usize
 }
 
@@ -128,7 +164,7 @@ fn rivals<'t>(
     filter: &Filter,
     (merit, best): (Merit, &Path),
 ) -> impl Iterator<Item = &'t Path> + use<'t> {
-    let is_unbeatable = merit.unique || is_keyed(merit, filter) && !merit.ranged;
+    let is_unbeatable = merit.unique || has_whole_key(merit, filter) && !merit.ranged;
     let (index, equal) = (best.index, filter.equal);
     table.paths().iter().filter(move |other| {
         !is_unbeatable && !other.ordered && other.index != index && other.is_covered_by(equal)
@@ -147,11 +183,10 @@ pub(super) fn candidates<'t>(
     std::iter::once(path).chain(others.into_iter().flatten().map(Some))
 }
 
-/// Whether a search for `selection` of `table` meets no other row.
+/// Whether a search for `filter` meets only rows with its key.
 #[inline]
-pub(super) fn finds_only_its_rows(table: &Table, selection: &Selection) -> bool {
-    let filter = &selection.filter;
-    selection.links.is_empty() && filter.tests.is_empty() && is_keyed(best(table, filter).0, filter)
+pub(super) fn is_keyed(table: &Table, filter: &Filter) -> bool {
+    has_whole_key(best(table, filter).0, filter)
 }
 
 /// Also returns whether all the rows have the filter's key.
@@ -174,7 +209,7 @@ pub(super) fn open<'a>(
         true => KeyRange::new(table, path, filter).rows(stored, index),
         false => stored.lookup(index, &hash_key(table, path, filter)),
     };
-    let mut keyed = is_keyed(merit, filter);
+    let mut keyed = has_whole_key(merit, filter);
     for (other, index) in rivals(table, filter, (merit, path)).filter_map(|p| Some((p, p.index?))) {
         let fewer = stored.lookup(index, &hash_key(table, other, filter));
         if fewer.size_hint().0 < rows.size_hint().1.unwrap_or(FEW_ROWS) {

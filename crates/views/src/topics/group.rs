@@ -9,11 +9,13 @@ use crate::FlatMap;
 use crate::accounts::Holders;
 use crate::deltas::TopicId;
 use crate::encoder::Encoder;
+use foldhash::fast::FixedState;
 use foldhash::quality::RandomState;
+use hashbrown::HashMap;
 use smallvec::SmallVec;
 use std::hash::BuildHasher;
 use std::ops::Bound;
-use worldkeep_query::{Catalog, Filter, Link, Scalar, Selection, Table};
+use worldkeep_query::{Catalog, Filter, Link, LinkKind, Scalar, Selection, Table};
 use worldkeep_schema::{ColumnMask, TableId};
 use worldkeep_state::Change;
 use worldkeep_store::{Slab, SlotId};
@@ -31,7 +33,11 @@ pub(crate) enum Role {
     /// Viewers get these columns of its rows.
     Rows(ColumnMask),
     /// Viewers are bound again when these columns of its rows change.
-    Anchor(ColumnMask),
+    Anchor {
+        used: ColumnMask,
+        /// Whether hidden rows may decide that they follow it.
+        is_hidden: bool,
+    },
     /// Rankings choose from its rows.
     Feed,
 }
@@ -62,6 +68,7 @@ pub(crate) struct Search {
 pub(crate) struct Join {
     pub table: TableId,
     pub on: Box<[(usize, usize)]>,
+    pub kind: LinkKind,
 }
 
 pub(crate) struct Group {
@@ -70,12 +77,16 @@ pub(crate) struct Group {
     /// Every column that any topic has tested, of its own table and then of each link's.
     pub tested: SmallVec<[ColumnMask; 1]>,
     pub topic_count: usize,
+    /// Whether it reads a table whose rows may be hidden from its holders.
+    pub is_guarded: bool,
     /// Of all its topics.
     pub holders: Holders,
     /// By the code of each key.
     buckets: FlatMap<Bucket>,
     trees: Slab<Boxes>,
     hasher: RandomState,
+    /// For each link but the driver, its filters and how many topics have each.
+    link_filters: Vec<HashMap<Filter, usize, FixedState>>,
 }
 
 #[derive(Clone, Copy)]
@@ -145,7 +156,7 @@ impl Form {
 impl Search {
     fn of(selection: &Selection) -> Search {
         let narrowness = |filter: &Filter| (filter.equal.0.count_ones(), filter.ranges().count());
-        let links = selection.links.iter().enumerate();
+        let links = (selection.links.iter().enumerate()).filter(|(_, link)| !link.kind.negated);
         let driver = (links.max_by_key(|(_, link)| narrowness(&link.filter)))
             .filter(|(_, link)| narrowness(&link.filter) > narrowness(&selection.filter));
         let filter = driver.map_or(&selection.filter, |(_, link)| &link.filter);
@@ -159,6 +170,7 @@ impl Search {
         let join = |link: &Link| Join {
             table: link.filter.table,
             on: link.on.clone(),
+            kind: link.kind,
         };
         Search {
             links: selection.links.iter().map(join).collect(),
@@ -186,8 +198,18 @@ impl Search {
 
 impl Group {
     pub fn new(catalog: &Catalog, form: Form) -> Group {
-        let links = form.search.as_ref().map_or(0, |search| search.links.len());
+        let joins = form.search.as_ref().map_or(&[][..], |search| &search.links);
+        let mut tables = joins.iter().map(|join| join.table).chain([form.table]);
+        let links = joins.len();
         Group {
+            is_guarded: matches!(
+                form.role,
+                Role::Anchor {
+                    is_hidden: true,
+                    ..
+                }
+            ) || !tables.all(|table| catalog.table(table).is_public()),
+            link_filters: vec![HashMap::default(); links],
             encoder: match form.role {
                 Role::Rows(columns) => Some(Encoder::new(catalog.table(form.table), columns)),
                 _ => None,
@@ -217,6 +239,7 @@ impl Group {
         for (tested, filter) in self.tested.iter_mut().zip(selection.filters()) {
             tested.0 |= filter.columns().0;
         }
+        self.count_link_filters(selection, 1);
         let (code, extent) = (self.code(selection), self.search().extent(selection));
         let tree = match self.buckets.get(code) {
             None => return self.buckets.insert(code, Bucket::One(topic)),
@@ -232,6 +255,7 @@ impl Group {
     }
 
     pub fn remove(&mut self, topic: TopicId, selection: &Selection) {
+        self.count_link_filters(selection, -1);
         let code = self.code(selection);
         if let Bucket::Many(tree) = self.buckets.get(code).expect("an indexed topic") {
             self.trees[tree].remove(topic);
@@ -241,6 +265,25 @@ impl Group {
             self.trees.remove(tree);
         }
         self.buckets.remove(code);
+    }
+
+    #[inline]
+    fn count_link_filters(&mut self, selection: &Selection, change: isize) {
+        for (position, link) in selection.links.iter().enumerate() {
+            if self.search().driver != Some(position) {
+                let filters = &mut self.link_filters[position];
+                let count = filters.entry(link.filter.clone()).or_default();
+                *count = count.strict_add_signed(change);
+                if *count == 0 {
+                    filters.remove(&link.filter);
+                }
+            }
+        }
+    }
+
+    /// Of a link that is not the driver.
+    pub fn link_filters(&self, position: usize) -> impl ExactSizeIterator<Item = &Filter> {
+        self.link_filters[position].keys()
     }
 
     #[inline]
@@ -306,7 +349,7 @@ impl Group {
     /// Whether its followers are bound to any of these columns.
     #[inline]
     pub fn uses(&self, columns: ColumnMask) -> bool {
-        matches!(self.form.role, Role::Anchor(used) if columns.intersects(used))
+        matches!(self.form.role, Role::Anchor { used, .. } if columns.intersects(used))
     }
 
     #[inline]

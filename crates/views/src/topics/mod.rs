@@ -6,12 +6,14 @@
 mod boxes;
 mod encoded;
 mod group;
+mod kept_order;
 mod ranking;
 
 pub(crate) use encoded::ENCODED_BYTES_MAX;
 pub(crate) use group::{Fit, Group, Role};
-pub(crate) use ranking::{Boundary, Contest, Ranking};
+pub(crate) use ranking::{Boundary, Contest, Field, Ranking, Standing};
 
+use crate::Limits;
 use crate::accounts::{Holders, Payer};
 use crate::budget::work;
 use crate::deltas::TopicId;
@@ -22,7 +24,6 @@ use hashbrown::{DefaultHashBuilder, HashMap};
 use smallvec::SmallVec;
 use std::hash::{BuildHasher, Hash};
 use std::ops::{Index, IndexMut};
-use worldkeep_protocol::QueryError;
 use worldkeep_query::{Catalog, Selection};
 use worldkeep_schema::{ColumnMask, Offset, TableId};
 use worldkeep_store::{Slab, SlotId, SlotIndex};
@@ -41,6 +42,8 @@ pub(crate) struct Topics {
     interests: Vec<Interest>,
     maybe_unheld: Vec<TopicId>,
     freshness: Freshness,
+    /// How many more rows rankings may keep in order.
+    ordered_room: usize,
 }
 
 type TopicHash = [u8; 8];
@@ -117,20 +120,16 @@ impl Topic {
 }
 
 impl Topics {
-    pub fn new(encoded_bytes_max: usize) -> Topics {
+    pub fn new(limits: &Limits) -> Topics {
         Topics {
-            freshness: Freshness::new(encoded_bytes_max),
+            freshness: Freshness::new(limits.encoded_bytes_max),
+            ordered_room: limits.ordered_rows_max,
             ..Topics::default()
         }
     }
 
     pub fn len(&self) -> usize {
         self.topics.len()
-    }
-
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.topics.is_empty()
     }
 
     pub fn group_count(&self) -> usize {
@@ -160,6 +159,42 @@ impl Topics {
 
     pub fn feeds<'t>(&'t self, contest: &'t Contest) -> impl Iterator<Item = &'t Selection> {
         contest.feeds.iter().map(|&feed| self[feed].selection())
+    }
+
+    /// Lends `read` what a ranking is read from.
+    pub fn with_field<'a, T>(
+        &self,
+        snapshot: Snapshot<'a, '_>,
+        contest: &Contest,
+        read: impl FnOnce(&Field<'a, '_, '_>) -> T,
+    ) -> T {
+        read(&Field {
+            snapshot,
+            contest,
+            feeds: &SmallVec::<[_; 4]>::from_iter(self.feeds(contest)),
+            room: self.ordered_room,
+        })
+    }
+
+    /// Lends `change` where a ranking stands.
+    pub fn with_standing<'a, T>(
+        &mut self,
+        (snapshot, id): (Snapshot<'a, '_>, TopicId),
+        change: impl FnOnce(&mut Standing, &Field<'a, '_, '_>) -> T,
+    ) -> T {
+        let mut standing = self.replace_standing(id, Standing::default());
+        let contest = &self[id].ranking().expect("a ranking").contest;
+        let result = self.with_field(snapshot, contest, |field| change(&mut standing, field));
+        self.replace_standing(id, standing);
+        result
+    }
+
+    fn replace_standing(&mut self, id: TopicId, standing: Standing) -> Standing {
+        let Subject::Ranking(ranking) = &mut self.topics[id.slot()].subject else {
+            unreachable!("only a ranking stands anywhere")
+        };
+        self.ordered_room = self.ordered_room + ranking.standing.capacity() - standing.capacity();
+        std::mem::replace(&mut ranking.standing, standing)
     }
 
     /// A hint that this topic is about to be held, released or counted.
@@ -204,33 +239,34 @@ impl Topics {
         topic
     }
 
-    /// Fails if the snapshot's budget runs out.
+    /// `None` if the snapshot's budget runs out.
     pub fn ranking(
         &mut self,
         snapshot: Snapshot,
         columns: ColumnMask,
         contest: Contest,
-    ) -> Result<TopicId, QueryError> {
+    ) -> Option<TopicId> {
         let role = Role::Rows(columns);
         let hash = self.hash(role, &contest);
         let same =
             |subject: &Subject| matches!(subject, Subject::Ranking(r) if r.contest == contest);
         if let Some(known) = self.find(hash, role, same) {
-            return Ok(known);
+            return Some(known);
         }
-        let standing = contest.open(snapshot, self.feeds(&contest));
-        snapshot.budget.check()?;
+        let (standing, row_count) = self.with_field(snapshot, &contest, Standing::open);
+        snapshot.budget.check().ok()?;
+        self.ordered_room -= standing.capacity();
         let form = Form {
             table: contest.table,
             role,
             search: None,
         };
-        let (feeds, boundary) = (contest.feeds.clone(), standing.boundary);
-        let subject = Subject::Ranking(Box::new(Ranking { contest, boundary }));
+        let feeds = contest.feeds.clone();
+        let subject = Subject::Ranking(Box::new(Ranking { contest, standing }));
         let topic = self.add(snapshot, Some(hash), form, subject);
-        self[topic].row_count = Some(standing.row_count as u32);
+        self[topic].row_count = Some(row_count as u32);
         (feeds.iter()).for_each(|&feed| self[feed].followers.push(topic.0));
-        Ok(topic)
+        Some(topic)
     }
 
     /// A watcher holds a topic once at most.
@@ -239,7 +275,7 @@ impl Topics {
         let group = &mut self.groups[topic.group.slot()];
         topic.holders.add(payer);
         group.holders.add(payer);
-        if let Role::Anchor(_) = group.form.role {
+        if let Role::Anchor { .. } = group.form.role {
             topic.followers.push(watcher);
         }
     }
@@ -249,7 +285,7 @@ impl Topics {
         let group = &mut self.groups[topic.group.slot()];
         topic.holders.remove(payer);
         group.holders.remove(payer);
-        if let Role::Anchor(_) = group.form.role {
+        if let Role::Anchor { .. } = group.form.role {
             topic.unfollow(watcher);
         }
         if topic.holders.is_empty() {
@@ -362,6 +398,7 @@ impl Topics {
         self.unlist(id);
         self.drop_encoded(id);
         let topic = self.topics.remove(id.slot());
+        self.ordered_room += topic.ranking().map_or(0, |r| r.standing.capacity());
         for &feed in topic.ranking().iter().flat_map(|r| &r.contest.feeds) {
             self[feed].unfollow(id.0);
             self.maybe_unheld.push(feed);
@@ -392,7 +429,7 @@ impl Topics {
         let own = self.interest_mut(form.table);
         match form.role {
             // Its partners are anchors of their own.
-            Role::Anchor(_) => return visit(&mut own.anchors),
+            Role::Anchor { .. } => return visit(&mut own.anchors),
             Role::Rows(_) | Role::Feed => visit(&mut own.selecting),
         }
         for link in &search.links {

@@ -33,6 +33,8 @@ pub struct Views {
     brief: bool,
     cut_short: bool,
     work: usize,
+    /// Of replays, which pass hidden rows. Only the allowance of all resumes bounds it.
+    uncharged: usize,
 }
 
 /// With the world, all that is needed to read it.
@@ -119,6 +121,7 @@ impl Views {
             brief: false,
             cut_short: false,
             work: 0,
+            uncharged: 0,
         }
     }
 
@@ -136,20 +139,26 @@ impl Views {
     #[inline]
     fn write_commit(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
         (self.past.history).append(world.offset(), applied.tag(), changes_of(applied));
-        if self.audience.topics.is_empty() {
+        if self.audience.len() == 0 {
             return;
         }
-        let written = applied.changes().len() + applied.events().len();
-        (self.accounts).begin_commit(world.time(), written, self.audience.len());
-        let concerns =
-            |change| (self.audience).may_concern(&self.past.catalog, &self.accounts, &change);
-        if changes_of(applied).any(concerns) {
-            self.route(world, applied, written, deltas);
+        let (catalog, mut public_rows, mut concerns) = (&self.past.catalog, 0, false);
+        for change in changes_of(applied) {
+            public_rows += usize::from(catalog.table(change.table).is_public());
+            concerns = concerns || self.audience.may_concern(catalog, &change);
         }
+        (self.accounts).begin_commit(world.time(), public_rows.max(1), self.audience.len());
+        self.audience.collect_rent(world.offset(), &self.accounts);
+        if concerns || self.accounts.has_stopped_any() {
+            return self.route(world, applied, deltas);
+        }
+        let charge = |change| self.audience.charge_unconcerned(&self.accounts, &change);
+        changes_of(applied).for_each(charge);
     }
 
     #[inline(never)]
-    fn route(&mut self, world: &World, applied: &Applied, written: usize, deltas: &mut Deltas) {
+    fn route(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
+        let written = applied.changes().len() + applied.events().len();
         let budget = Budget::new(self.limits.commit_work_max + written * LINK_WORK_PER_ROW);
         let after = (self.past.latest(world, &budget), &self.accounts);
         self.audience.commit(after, changes_of(applied), deltas);
@@ -322,7 +331,17 @@ impl Views {
     /// The rows read so far. Its growth over a call, times [`TIME_PER_ROW`](crate::TIME_PER_ROW), is
     /// what that call cost, by which a caller can pace requests without a clock.
     pub fn work(&self) -> usize {
+        self.charged() + self.uncharged
+    }
+
+    /// The same without what a request's player must not be charged for.
+    pub fn charged(&self) -> usize {
         self.work + self.audience.work
+    }
+
+    /// What standing queries have been billed for commits, in rows, whoever paid.
+    pub fn billed(&self) -> usize {
+        self.accounts.charged()
     }
 
     pub fn statistics(&self) -> Statistics {
@@ -415,7 +434,8 @@ impl Views {
         self.allowance.spend(world.offset(), work_max, |budget| {
             let start = self.past.latest(world, budget).at(from);
             let missed = resume::replay(start, self.limits, principal, set.to_vec());
-            self.work += budget.spent();
+            self.work += budget.open_charge();
+            self.uncharged += budget.spent().saturating_sub(budget.open_charge());
             missed
         })
     }

@@ -12,9 +12,14 @@ const ABUSER: u32 = 1;
 const BYSTANDER: u32 = 2;
 
 /// Units lie in one zone. The bystander watches the one that moves, and many others one that rests.
+/// Rankings have no room to keep their own order.
 fn stage(limits: Limits) -> Stage {
     let unit = numbers("unit", "id x y zone").ordered("x").hashed("zone");
     let zone = numbers("zone", "id owner").hashed("owner");
+    let limits = Limits {
+        ordered_rows_max: 0,
+        ..limits
+    };
     let mut stage = Stage::limited(schema([unit, zone]), limits);
     stage.fill("unit", UNITS, |n| row![n, n, 5, 0]);
     stage

@@ -1,10 +1,12 @@
 //! Queries that are built to find out about a hidden row learn nothing of it.
 
 use crate::row;
-use crate::stage::{Stage, identity};
+use crate::stage::{Stage, identity, principal};
 use crate::tables::{Table, numbers, schema, table};
-use worldkeep_protocol::Query;
+use std::time::Duration;
+use worldkeep_protocol::{Query, QueryChange, QueryId};
 use worldkeep_schema::{Type, Value};
+use worldkeep_views::{Deltas, Eviction, Viewer};
 
 const IS_MEMBER: &str =
     "EXISTS (SELECT 1 FROM member m WHERE m.channel = message.channel AND m.who = :viewer)";
@@ -123,4 +125,74 @@ fn a_wide_hidden_row_cannot_be_counted_until_it_shows() {
         let [found, missing] = [1, 2].map(|id| stage.ask(1, Query::new(text).bind("guess", id)));
         assert_eq!(found, missing);
     }
+}
+
+#[test]
+fn a_guess_at_who_is_banned_or_has_blocked_the_viewer_changes_no_refusal_and_no_charge() {
+    let probe = "SELECT * FROM shout WHERE author = :guess AND id IN (:some) AND mood IN (:some)";
+    let columns = [("author", Type::U32), ("who", Type::Identity)];
+    for condition in ["", "WHERE who = :viewer"] {
+        let rule = format!("author NOT IN (SELECT author FROM banned {condition})");
+        let shout = numbers("shout", "id author mood").rule(&rule);
+        let mut stage = Stage::new(schema([table("banned", &columns).private(), shout]));
+        stage.put("banned", row![7, identity(1)]);
+        for count in [1, 1, 30, 70] {
+            let [banned, other] = [7, 8].map(|guess: u32| {
+                let query = Query::new(probe)
+                    .bind("guess", guess)
+                    .bind("some", list(count));
+                drop(stage.ask(2, query.clone())); // The first pays for the plan.
+                let mut answer = None;
+                let work = stage.work(|stage| answer = Some(stage.ask(1, query)));
+                (answer, work)
+            });
+            assert_eq!(banned, other, "{rule}");
+        }
+    }
+}
+
+#[test]
+fn the_order_of_answers_and_snapshots_shows_no_hidden_row() {
+    let seen = [0, 1].map(|shown_first| {
+        let card = numbers("card", "id shown").rule("shown > 0");
+        let mut stage = Stage::new(schema([card]));
+        // A hidden row leaves a gap before the first visible one, or after it.
+        for id in [[9, 1], [1, 9]][shown_first] {
+            stage.put("card", row![id, u32::from(id == 1)]);
+        }
+        stage.put("card", row![3, 1]);
+        stage.commit(|writes| writes.delete("card", 9));
+        stage.put("card", row![2, 1]);
+        let change = QueryChange {
+            drop: Vec::new(),
+            set: vec![(QueryId(0), "SELECT * FROM card".into())],
+        };
+        let (viewer, deltas) = (Viewer::default(), &mut Deltas::default());
+        let snapshot = (stage.views).subscribe(&stage.world, viewer, principal(1), &change, deltas);
+        let texts = ["SELECT * FROM card", "SELECT * FROM card LIMIT 1"];
+        (texts.map(|text| stage.ask(1, text)), snapshot.unwrap().ops)
+    });
+    assert_eq!(seen[0], seen[1]);
+}
+
+#[test]
+fn a_hidden_row_that_keeps_changing_does_not_decide_who_is_overdrawn() {
+    let evicted_at = |ranges: u32, pin: u32| {
+        let safe = numbers("safe", "id pin shown")
+            .ordered("pin")
+            .rule("shown > 0");
+        let mut stage = Stage::new(schema([safe]));
+        for n in 0..ranges {
+            let query = Query::new("SELECT * FROM safe WHERE pin < :n").bind("n", 1000 + n);
+            stage.set(1, n, query).unwrap();
+        }
+        (0..5000).find(|n| {
+            stage.pass(Duration::from_micros(20));
+            stage.put("safe", row![1, pin + n % 2, 0]);
+            stage.evicted == [(1, Eviction::Overdrawn)]
+        })
+    };
+    assert_eq!([evicted_at(60, 5), evicted_at(60, 9000)], [None, None]);
+    assert!(evicted_at(500, 5).is_some());
+    assert_eq!(evicted_at(500, 5), evicted_at(500, 9000));
 }

@@ -241,14 +241,15 @@ fn paced_reads(stage: &mut Stage) -> Result<()> {
 }
 
 fn costly_subscription(stage: &mut Stage) -> Result<()> {
-    const TOP: &str = "SELECT * FROM grain WHERE id < 15000 ORDER BY weight DESC LIMIT 1";
+    const WIDE: &str = "SELECT g.* FROM grain g JOIN grain one ON g.weight = one.weight + 7 \
+        WHERE one.id = 0 AND g.id < 15000";
     const ONE: &str = "SELECT * FROM grain WHERE id = 0";
     let (player, other) = (new_player(stage), new_player(stage));
     let target = &stage.cluster.target;
     let mut admin = field(target)?;
-    let costly = Session::greet(target, &watching(&player, TOP))?;
+    let costly = Session::greet(target, &watching(&player, WIDE))?;
     let mut bystander = Session::greet(target, &watching(&other, ONE))?;
-    // Each time that the first grain drops out of the top, all must be ranked again.
+    // Each time that the first grain changes, all must be read again.
     let sow = admin.schema.calls["sow"];
     let toggles = (admin.sequence + 1..).take(200).flat_map(|sequence| {
         let arguments = Writer::default().numbers(&[0, 1, sequence % 2 * 2]);

@@ -4,6 +4,7 @@
 
 mod generate;
 mod sqlite;
+mod two_histories;
 mod two_worlds;
 
 use crate::cache::{Cache, Rows};

@@ -10,17 +10,17 @@ use worldkeep_protocol::{Query, QueryError};
 use worldkeep_schema::{Schema, TableDef, TableKind, Value, Visibility};
 use worldkeep_views::Limits;
 
-const PLAYER: u32 = 1;
+pub const PLAYER: u32 = 1;
 /// With the most rows that a world adds, every table has the same rough size in both.
 const SHARED_ROWS: usize = 8;
 const OWN_ROWS_MAX: usize = 8;
 
 /// What a player can tell of a request.
-type Seen = (Result<Vec<String>, QueryError>, usize);
+pub type Seen = (Result<Vec<String>, QueryError>, usize);
 
 /// Whether a rule decides what is visible in `table`, and no rule's subquery reads it. What those
 /// yield is the player's permission, which the two worlds must share.
-fn is_only_guarded(schema: &Schema, table: &TableDef) -> bool {
+pub fn is_only_guarded(schema: &Schema, table: &TableDef) -> bool {
     let reads = |other: &TableDef| match &other.visibility {
         Visibility::Rule(rule) => rule.contains(&format!(" {} ", table.name)),
         _ => false,
@@ -77,7 +77,7 @@ fn world(schema: &Schema, limits: Limits, shared: u64, own: u64) -> (Stage, usiz
     (stage, count)
 }
 
-fn ask_and_subscribe(stage: &mut Stage, query: &Query) -> [Seen; 2] {
+pub fn ask_and_subscribe(stage: &mut Stage, query: &Query) -> [Seen; 2] {
     let (mut asked, mut subscribed) = (Ok(Vec::new()), Ok(Vec::new()));
     let asking = stage.work(|stage| asked = stage.ask(PLAYER, query.clone()));
     let subscribing = stage.work(|stage| {

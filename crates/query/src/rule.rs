@@ -1,0 +1,92 @@
+//! A table's visibility rule, planned once as a query for the rows that it shows.
+
+use crate::error::Result;
+use crate::plan::{Branch, Reader};
+use crate::scalar::{is_float, present_type};
+use crate::tree::{Condition, Term};
+use crate::{Catalog, Comparison, Plan, Table, parse};
+use worldkeep_schema::{ColumnMask, TableId};
+
+#[derive(Debug)]
+pub(crate) struct Rule {
+    pub plan: Plan,
+    /// One for each of the plan's branches.
+    pub shapes: Vec<Shape>,
+    /// Whether it has a link that no list of values could replace.
+    pub has_joins: bool,
+    /// The columns that must equal `:viewer`.
+    pub viewers: ColumnMask,
+}
+
+/// What one branch of a rule adds to a search, whatever the rows are that it reads.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Shape {
+    pub equal: ColumnMask,
+    pub tests: usize,
+    /// Each link's table, and whether a row has one partner there at most.
+    pub links: Vec<(TableId, bool)>,
+}
+
+impl Rule {
+    pub fn new(catalog: &Catalog, table: &Table, text: &str) -> Result<Rule> {
+        let plan = Plan::new(catalog, parse::rule(catalog, table, text)?, Reader::Rule)?;
+        let viewers = plan.branches.iter().map(|branch| {
+            let is_viewer = Condition::Compare(Comparison::Equal, Term::Viewer);
+            let conditions = branch.target.iter().flat_map(|step| &step.conditions);
+            let own = conditions.filter(|(_, condition)| *condition == is_viewer);
+            own.fold(0, |mask, (column, _)| mask | 1 << column)
+        });
+        Ok(Rule {
+            shapes: Vec::from_iter(plan.branches.iter().map(|b| Shape::of(catalog, &plan, b))),
+            has_joins: plan.branches.iter().any(|branch| !branch.links.is_empty()),
+            viewers: ColumnMask(viewers.reduce(|all, next| all & next).unwrap_or(0)),
+            plan,
+        })
+    }
+
+    /// The columns that every branch fixes.
+    pub fn fixed(&self) -> ColumnMask {
+        let masks = self.shapes.iter().map(|shape| shape.equal.0);
+        ColumnMask(masks.reduce(|all, next| all & next).unwrap_or(0))
+    }
+
+    /// The columns that any branch restricts.
+    pub fn columns(&self) -> ColumnMask {
+        let targets = self.plan.branches.iter().flat_map(|branch| &branch.target);
+        let conditions = targets.flat_map(|step| &step.conditions);
+        ColumnMask(conditions.fold(0, |mask, (column, _)| mask | 1 << column))
+    }
+}
+
+impl Shape {
+    fn of(catalog: &Catalog, plan: &Plan, branch: &Branch) -> Shape {
+        let step = branch.target.as_ref().expect("not a subquery");
+        let mut shape = Shape {
+            tests: step.tests.len(),
+            ..Shape::default()
+        };
+        let link = |far, known| (far, catalog.table(far).is_identified_by(ColumnMask(known)));
+        for (column, condition) in &step.conditions {
+            let ty = present_type(catalog.table(step.table).column_type(*column));
+            if let Some((subquery, _)) = plan.as_link(catalog, (step.table, *column), condition) {
+                let (far, output) = plan.subqueries[subquery].partners.expect("a link");
+                shape.links.push(link(far, 1 << output));
+            } else if condition.is_fixing() && !is_float(ty) {
+                shape.equal.0 |= 1 << column;
+            } else {
+                shape.tests += 1;
+            }
+        }
+        for joined in &branch.links {
+            let known = (joined.on.iter()).fold(joined.step.fixed().0, |m, on| m | 1 << on.1);
+            shape.links.push(link(joined.step.table, known));
+            shape.tests += joined
+                .step
+                .conditions
+                .iter()
+                .filter(|c| !c.1.is_fixing())
+                .count();
+        }
+        shape
+    }
+}

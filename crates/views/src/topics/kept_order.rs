@@ -1,0 +1,121 @@
+//! The first rows of a ranking that no index has in order, and some more to take their places.
+
+use crate::read::{Snapshot, Start};
+use smallvec::SmallVec;
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included, Unbounded};
+use worldkeep_query::{Filter, Key, Order, Selection, Table};
+use worldkeep_schema::ColumnMask;
+
+/// A row with a longer key makes the order too large to keep.
+const KEY_BYTES_MAX: usize = 128;
+/// One spare row is kept for this many candidates, so each departure pays for reading as many.
+const CANDIDATES_PER_SPARE_ROW: usize = 256;
+const SPARE_ROWS_BOUNDS: (usize, usize) = (64, 2048);
+
+type SortKey = SmallVec<[u8; 24]>;
+
+pub(crate) struct KeptOrder {
+    /// The primary key of every candidate up to `horizon`.
+    keys: BTreeMap<SortKey, Key>,
+    /// `None` lies past every row.
+    horizon: Option<SortKey>,
+    capacity: usize,
+}
+
+fn key_mask(table: &Table) -> ColumnMask {
+    ColumnMask::of(&table.definition().key)
+}
+
+impl KeptOrder {
+    /// How many rows to keep for a ranking of `limit` among about `candidates`.
+    pub fn capacity_for(limit: usize, candidates: usize) -> usize {
+        let (least, most) = SPARE_ROWS_BOUNDS;
+        limit + (candidates / CANDIDATES_PER_SPARE_ROW).clamp(least, most)
+    }
+
+    /// Also returns the rows that it read, which are the first `capacity`.
+    pub fn read<'a, 's>(
+        snapshot: Snapshot<'a, '_>,
+        (table, order): (&Table, &Order),
+        feeds: impl Iterator<Item = &'s Selection>,
+        capacity: usize,
+    ) -> (Option<KeptOrder>, Vec<&'a [u8]>) {
+        let rows = snapshot.first_rows(feeds, order, Start::First, capacity);
+        let mut kept = KeptOrder {
+            keys: BTreeMap::new(),
+            horizon: None,
+            capacity,
+        };
+        let fits = rows.iter().all(|row| kept.insert((table, order), row));
+        kept.horizon = (rows.get(capacity - 1)).map(|last| order.sort_key(table, last).into());
+        (fits.then_some(kept), rows)
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.capacity
+    }
+
+    pub fn remove(&mut self, (table, order): (&Table, &Order), row: &[u8]) {
+        self.keys.remove(&order.sort_key(table, row)[..]);
+    }
+
+    /// Takes a new candidate. Returns false if the order can no longer be kept.
+    pub fn insert(&mut self, (table, order): (&Table, &Order), row: &[u8]) -> bool {
+        let sort_key = SortKey::from_slice(&order.sort_key(table, row));
+        let fits = sort_key.len() <= KEY_BYTES_MAX;
+        if self.horizon.as_ref().is_some_and(|last| sort_key > *last) {
+            return true;
+        }
+        self.keys
+            .insert(sort_key, table.key_of(row, key_mask(table)));
+        fits
+    }
+
+    pub fn trim(&mut self) {
+        if self.keys.len() > self.capacity {
+            (self.capacity..self.keys.len()).for_each(|_| drop(self.keys.pop_last()));
+            self.horizon = self.keys.last_key_value().map(|(last, _)| last.clone());
+        }
+    }
+
+    /// The first `count` rows after `place`, or from the start. `None` if they are not all kept.
+    pub fn after<'a>(
+        &self,
+        (snapshot, table): (Snapshot<'a, '_>, &Table),
+        place: Option<&[u8]>,
+        count: usize,
+    ) -> Option<Vec<&'a [u8]>> {
+        let keys = (self.keys).range::<[u8], _>((place.map_or(Unbounded, Excluded), Unbounded));
+        let rows = fetch(snapshot, table, keys.take(count));
+        (rows.len() == count || self.horizon.is_none()).then_some(rows)
+    }
+
+    /// The last `count` rows up to `place`, or of all, backward.
+    pub fn back_from<'a>(
+        &self,
+        (snapshot, table): (Snapshot<'a, '_>, &Table),
+        place: Option<&[u8]>,
+        count: usize,
+    ) -> Vec<&'a [u8]> {
+        let keys = (self.keys).range::<[u8], _>((Unbounded, place.map_or(Unbounded, Included)));
+        fetch(snapshot, table, keys.rev().take(count))
+    }
+}
+
+fn fetch<'a, 'k>(
+    snapshot: Snapshot<'a, '_>,
+    table: &Table,
+    entries: impl Iterator<Item = (&'k SortKey, &'k Key)>,
+) -> Vec<&'a [u8]> {
+    let row = |(_, key): (_, &Key)| {
+        let filter = Filter {
+            table: table.id(),
+            equal: key_mask(table),
+            key: key.clone(),
+            tests: Box::default(),
+        };
+        snapshot.scan(&filter).next()
+    };
+    entries.filter_map(row).collect()
+}

@@ -1,0 +1,87 @@
+//! A ranking costs by the rows that it moves, whether or not an index has its order.
+
+use crate::row;
+use crate::stage::Stage;
+use crate::tables::{numbers, schema};
+use fastrand::Rng;
+use std::collections::BTreeSet;
+
+#[test]
+fn the_latest_lines_of_a_long_chat_need_no_ordered_index() {
+    let mut stage = Stage::new(schema([numbers("chat", "id channel").hashed("channel")]));
+    stage.fill("chat", 250_000, |n| row![n, 1]);
+    let latest = "SELECT * FROM chat WHERE channel = 1 ORDER BY id DESC LIMIT 50";
+    stage.set(1, 0, latest).unwrap();
+    assert!(stage.work(|stage| stage.set(2, 0, latest).unwrap()) < 1000);
+    for n in 250_000..253_000 {
+        assert!(stage.work(|stage| stage.put("chat", row![n, 1])) < 50);
+        assert_eq!(stage.told(1), format!("+chat {n} 1, -chat {} 1", n - 50));
+    }
+    assert!(stage.work(|stage| stage.commit(|writes| writes.delete("chat", 252_999))) < 50);
+    assert_eq!(stage.told(2), "+chat 252949 1, -chat 252999 1");
+}
+
+#[test]
+fn a_queue_is_read_again_only_when_its_spare_rows_run_out() {
+    let mut stage = Stage::new(schema([numbers("job", "id")]));
+    stage.fill("job", 20_000, |n| row![n]);
+    stage
+        .set(1, 0, "SELECT * FROM job ORDER BY id LIMIT 5")
+        .unwrap();
+    stage
+        .set(2, 0, "SELECT * FROM job ORDER BY id LIMIT 5")
+        .unwrap();
+    let work = stage.work(|stage| {
+        for n in 0..2000 {
+            stage.commit(|writes| writes.delete("job", n));
+            assert_eq!(stage.told(1), format!("+job {}, -job {n}", n + 5));
+        }
+    });
+    assert!(work < 2000 * 400, "{work}");
+}
+
+/// The oracle's tables are too small to have rows beyond the spare ones.
+#[test]
+fn a_kept_order_agrees_with_sorting_while_scores_and_ties_change() {
+    let mut rng = Rng::with_seed(1);
+    let mut stage = Stage::new(schema([numbers("hero", "id level xp").ordered("level")]));
+    stage.fill("hero", 400, |n| row![n, 60, n % 50]);
+    let top = "SELECT * FROM hero ORDER BY level DESC, xp DESC LIMIT 10";
+    let mut leaders = stage.ask(2, top).unwrap();
+    (1..3).for_each(|client| stage.set(client, 0, top).unwrap());
+    for _ in 0..3000 {
+        let leader: u32 = leaders[0].split(' ').nth(1).unwrap().parse().unwrap();
+        stage.commit(|writes| {
+            writes.put("hero", row![leader, 60 - rng.u32(..2), rng.u32(..30)]);
+            let others = (0..rng.usize(..4)).map(|_| (rng.u32(..400), rng.u32(..35)));
+            Vec::from_iter(others)
+                .into_iter()
+                .for_each(|(id, xp)| writes.put("hero", row![id, 60, xp]));
+        });
+        leaders = stage.ask(3, top).unwrap();
+        let ids = leaders
+            .iter()
+            .map(|leader| leader.split(' ').nth(1).unwrap());
+        let listed = format!(
+            "SELECT * FROM hero WHERE id IN ({})",
+            Vec::from_iter(ids).join(",")
+        );
+        stage.set(4, 0, listed.as_str()).unwrap();
+        let rows = |client| BTreeSet::from_iter(stage.caches[&client].rows());
+        assert_eq!(rows(1), rows(4));
+    }
+}
+
+#[test]
+fn a_narrow_range_is_sorted_and_a_wide_one_is_walked_in_order() {
+    let profile = numbers("profile", "id name power")
+        .ordered("name")
+        .ordered("power");
+    let mut stage = Stage::new(schema([profile]));
+    stage.fill("profile", 100_000, |n| row![n, n, n * 7919 % 100_003]);
+    for (range, count) in [("BETWEEN 500 AND 509", 10), ("> 9", 20)] {
+        let text = format!("SELECT * FROM profile WHERE name {range} ORDER BY power DESC LIMIT 20");
+        let work = stage.work(|stage| assert_eq!(stage.ask(1, &*text).unwrap().len(), count));
+        assert!(work < 1000, "{work} for {range}");
+    }
+}

@@ -1,0 +1,47 @@
+# Binding rules apart from queries
+
+## The problem
+
+Three leaks were left after [hidden rows were kept out of refusals](hidden-rows.md). A rule was multiplied out with the
+query, and its subqueries became constants, so `author = :guess AND id IN (70 values) AND mood IN (70 values)` was refused
+unless the guess was on the ban list. A commit billed a standing query for the hidden rows that it tried. And rows came in
+the order of storage, where a hidden row leaves a gap.
+
+## The decision
+
+A rule is now planned once for its table, and bound for the viewer by itself, into permits. Work runs on one of three meters:
+
+- **Open**, for what follows from the query and visible rows. Prices and limits use only this: a step counts as its own keys and
+  ranges, as if every guess held.
+- **Rule**, for binding a rule. No query adds to it, so it can be rounded without anyone padding it up to a threshold.
+- **Hidden**, for the step within each permit, and for reading it. The price covers it on small tables.
+
+In commits, groups that read a table with a rule bill nothing. That alone would let one client have 500 ranges tried against
+every hidden row for free, so a client that could try a row over 64 times pays rent for each commit. Offsets are public, so
+rent shows nothing. A replay runs wholly apart, and only the node's allowance for resumes bounds it.
+
+## Options that were thought through, and not built
+
+- Every rule's subquery as a link, the viewer's own included. Nothing would be a constant, but each member of a channel would
+  have a topic of its own.
+- Routing a changed row through the rule first, and through a viewer's queries only if it is visible. It needs no rent and is
+  exact, but nests a group of topics under each permit, which for a player's own rows is a group for each player.
+- Letting 16 permits cost as one, like the smallest rough size of a table. A player with 16 could then make 65,000 topics
+  within the limit of 4,096. It is four, and the number shows roughly above that.
+
+## What the test of two histories found
+
+It gives two worlds different hidden writes and the same visible ones, and compares answers, charges, bills, evictions and
+resumes. Each of these was a wrong guess of mine:
+
+- A window was listed as cells only once the rule had fixed the index's other column, so the real selections outnumbered the
+  counted ones a hundredfold. Each side now lists its own windows, and the intersection lists none.
+- I billed a player's join when a visible partner changed. But whether it mattered depended on which permit showed it.
+- I charged a replay roughly for work beyond a price. Even for public tables that work passes hidden rows in the history.
+- Rounding the sum of a rule's branches let a branch of constants pad the others. Each is rounded by itself.
+
+One leak was found by reasoning only: topics were written in the order of their ids, which a guess that makes a topic disturbs.
+They are now shuffled.
+
+The test gives replays a limit that they cannot reach. With the real one, a replay near it succeeded in one world and not in the
+other, at the 248th seed. The manual lists that, with the other rough amounts that still show.
