@@ -8,7 +8,7 @@ use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::time::sleep;
 use worldkeep_admin::TableSize;
 use worldkeep_cluster::Role;
-use worldkeep_state::{Input, World, memory_of};
+use worldkeep_state::{Input, World, drafted_table, memory_of};
 
 use crate::node::Node;
 use crate::threads::visit;
@@ -53,7 +53,10 @@ pub(crate) fn largest_tables(world: &World) -> Vec<TableSize> {
     let mut tables = Vec::from_iter(world.store().tables().filter(|table| !table.is_empty()));
     tables.sort_by_key(|table| std::cmp::Reverse(memory_of(table)));
     let sizes = tables.iter().take(TABLES_SHOWN_MAX).map(|table| TableSize {
-        name: table.def().name.clone(),
+        name: match drafted_table(table.def().id) {
+            Some(_) => format!("{} (draft)", table.def().name),
+            None => table.def().name.clone(),
+        },
         bytes: memory_of(table) as u64,
     });
     sizes.collect()

@@ -29,6 +29,7 @@ const ROWS: u8 = 5;
 const STREAMS: u8 = 6;
 const END: u8 = 7;
 const TERMS: u8 = 16;
+const DRAFT: u8 = 20;
 
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct ImageId(u64);
@@ -45,9 +46,23 @@ struct Image {
     /// Chunks that go out next, as their kind and their content.
     ready: VecDeque<(u8, Bytes)>,
     /// The tables not read to their end yet, the current one last.
-    tables: Vec<TableId>,
+    tables: Vec<(TableId, Source)>,
     streams_left: bool,
     checksum: u64,
+}
+
+/// Where a table is now.
+#[derive(Debug)]
+enum Source {
+    Store(TableId),
+    /// A migration has taken it out of the world.
+    Kept(Box<Table>),
+}
+
+impl Image {
+    fn position_of(&self, table: TableId) -> Option<usize> {
+        (self.tables.iter()).position(|(_, source)| matches!(source, Source::Store(id) if *id == table))
+    }
 }
 
 impl ImageId {
@@ -61,17 +76,33 @@ impl Images {
         self.open.iter().map(|image| image.id)
     }
 
-    /// Reads all that open images still need of a table that a migration is removing.
-    pub(crate) fn rescue(&mut self, table: &mut Table) {
+    /// Reads all that open images still need of a table that a migration is removing. If one
+    /// `may_keep` the table, it does so instead, and the table is not returned.
+    pub(crate) fn rescue(&mut self, mut table: Table, may_keep: bool) -> Option<Table> {
         let id = table.def().id;
-        for image in &mut self.open {
-            let mut more = image.tables.contains(&id);
+        let readers = (self.open.iter_mut()).filter_map(|image| Some((image.position_of(id)?, image)));
+        let mut readers = Vec::from_iter(readers);
+        let keeper = readers.pop_if(|_| may_keep);
+        for (position, image) in readers {
+            let (named, mut more) = (image.tables.remove(position).0, true);
             while more {
-                let mut content = id.to_bytes();
+                let mut content = named.to_bytes();
                 more = table.read_capture(image.id.capture(), PIECE_BYTES_MAX, &mut content);
                 image.ready.push_back((ROWS, content.into()));
             }
-            image.tables.retain(|&each| each != id);
+        }
+        let Some((position, image)) = keeper else {
+            return Some(table);
+        };
+        image.tables[position].1 = Source::Kept(Box::new(table));
+        None
+    }
+
+    pub(crate) fn follow_table(&mut self, from: TableId, to: TableId) {
+        for image in &mut self.open {
+            if let Some(position) = image.position_of(from) {
+                image.tables[position].1 = Source::Store(to);
+            }
         }
     }
 }
@@ -85,6 +116,8 @@ impl World {
         self.schema().encode(&mut header);
         let mut ready = VecDeque::from([(HEADER, header.into())]);
         ready.extend(self.terms.to_bytes().map(|terms| (TERMS, terms.into())));
+        let drafts = self.draft_definitions();
+        ready.extend(drafts.iter().map(|def| (DRAFT, def.to_bytes().into())));
         for (kind, module) in [(MODULE, &self.module), (STAGED_MODULE, &self.staged.module)] {
             let Some(bytes) = module.as_ref().map(Module::bytes) else {
                 continue;
@@ -105,7 +138,7 @@ impl World {
         let mut tables = Vec::new();
         for table in self.store.tables_mut().filter(|table| !table.is_empty()) {
             table.begin_capture(id.capture());
-            tables.push(table.def().id);
+            tables.push((table.def().id, Source::Store(table.def().id)));
         }
         self.streams.slab.begin_capture(id.capture());
         let checksum = self.checksum();
@@ -126,12 +159,12 @@ impl World {
         let mut chunk = Vec::new();
         if let Some((kind, content)) = image.ready.pop_front() {
             chunk = [&[kind], &content[..]].concat();
-        } else if let Some(&table) = image.tables.last() {
-            (ROWS, table).encode(&mut chunk);
-            let table = self
-                .store
-                .table_mut(table)
-                .expect("removed tables are rescued");
+        } else if let Some((named, source)) = image.tables.last_mut() {
+            (ROWS, *named).encode(&mut chunk);
+            let table = match source {
+                Source::Store(id) => self.store.table_mut(*id).expect("removed tables are rescued"),
+                Source::Kept(table) => table,
+            };
             if !table.read_capture(id.capture(), bytes_max, &mut chunk) {
                 image.tables.pop();
             }
@@ -211,6 +244,7 @@ impl ImageLoader {
                 world.staged.module = Some(Module::new(world.staged.take_pieces()));
             }
             (TERMS, Some(world)) => world.terms = Terms::new(Codec::decode(&mut reader)?),
+            (DRAFT, Some(world)) => (world.add_draft(&Codec::decode(&mut reader)?)).map_err(inconsistent)?,
             (ROWS, Some(world)) => load_rows(world, &mut reader)?,
             (STREAMS, Some(world)) => load_streams(world, &mut reader)?,
             (END, Some(world)) if reader.varint()? == world.checksum() => self.complete = true,

@@ -6,6 +6,7 @@
 //! `docs/records.md` specifies both formats.
 
 mod applied;
+mod drafts;
 mod ending;
 mod found;
 mod hold;
@@ -30,6 +31,7 @@ mod undo;
 mod world;
 
 pub use applied::{Applied, Change, Published};
+pub use drafts::drafted_table;
 pub use ending::Ending;
 pub use found::{Found, Hints, RowPlace};
 pub use image::{ImageChecker, ImageError, ImageId, ImageLoader};

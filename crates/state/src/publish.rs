@@ -2,8 +2,10 @@
 //!
 //! A migration is logged as its result: the new schema, all rows of the tables that it rewrites,
 //! and the changes that the module's hook made after that. So replay needs no logic. It travels in
-//! pieces that change nothing by themselves, and one small record makes it all take effect.
+//! pieces that change nothing by themselves, and one small record makes it all take effect. The
+//! rows of a large table come ahead of it, as a [draft](crate::drafts).
 
+use crate::drafts::draft_of;
 use crate::record::mismatch;
 use crate::transaction::{check_row, load_row};
 use crate::undo::Step;
@@ -128,7 +130,7 @@ pub struct Migration {
 }
 
 impl Migration {
-    /// Tables that keep their id keep their rows, unless they are rewritten.
+    /// Tables that keep their id keep their rows, unless they are rewritten or have a draft.
     pub fn new(schema: &Schema) -> Self {
         Migration {
             bytes: schema.to_bytes(),
@@ -150,6 +152,8 @@ impl Migration {
 pub(crate) struct Replaced {
     catalog: Catalog,
     tables: Vec<Table>,
+    /// The tables whose drafts took their place.
+    drafted: Vec<TableId>,
 }
 
 impl World {
@@ -172,7 +176,7 @@ impl World {
         transaction.world.pending.size_bytes_max = usize::MAX;
         let installed = transaction
             .world
-            .install(&mut Reader::new(&bytes), &mut transaction.undo.steps);
+            .install(&mut Reader::new(&bytes), Some(&mut transaction.undo.steps));
         installed.map_err(|error| match error {
             RecordError::Mismatch(problem) => problem,
             other => other.to_string(),
@@ -187,13 +191,17 @@ impl World {
     pub(crate) fn replay_migration(&mut self, applied: &mut Applied) -> Result<(), RecordError> {
         let bytes = self.staged.take_pieces();
         let mut reader = Reader::new(&bytes);
-        applied.published = Some(self.install(&mut reader, &mut Vec::new())?);
+        applied.published = Some(self.install(&mut reader, None)?);
         self.apply_operations(&mut reader, applied)?;
         Ok(reader.finish()?)
     }
 
-    pub(crate) fn apply_staging(&mut self, cause: &Cause<'_>) -> Result<Step, RecordError> {
-        let before = (self.module.clone(), self.staged.clone());
+    pub(crate) fn apply_staging(&mut self, cause: &Cause<'_>, for_undo: bool) -> Result<Step, RecordError> {
+        let drafts = match cause {
+            Cause::Piece(_) => Vec::new(),
+            _ => self.end_preparations(for_undo),
+        };
+        let before = (self.module.clone(), self.staged.clone(), drafts);
         match cause {
             Cause::Piece(piece) => self.staged.push(piece),
             Cause::Stage => self.staged.module = Some(Module::new(self.staged.take_pieces())),
@@ -209,13 +217,24 @@ impl World {
     fn install(
         &mut self,
         reader: &mut Reader<'_>,
-        steps: &mut Vec<Step>,
+        steps: Option<&mut Vec<Step>>,
     ) -> Result<Published, RecordError> {
         let schema = Schema::decode(reader)?;
         schema.validate().map_err(mismatch)?;
         let built = build_tables(&schema, reader)?;
         let old = self.schema().clone();
-        let rewritten: Vec<TableId> = built.iter().map(|table| table.def().id).collect();
+        let mut rewritten: Vec<TableId> = built.iter().map(|table| table.def().id).collect();
+        let mut drafted = Vec::new();
+        for draft in self.draft_definitions() {
+            match schema.table(draft.id) {
+                _ if rewritten.contains(&draft.id) => {}
+                Some(new) if *new == draft => drafted.push(draft.id),
+                _ => return Err(mismatch(format!("the draft of `{}` does not fit", draft.name))),
+            }
+        }
+        // Replicas keep their tables in different orders.
+        drafted.sort_unstable();
+        rewritten.extend(&drafted);
         let mut dropped = Vec::new();
         for def in old.tables.iter().filter(|def| !rewritten.contains(&def.id)) {
             match schema.table(def.id) {
@@ -228,10 +247,13 @@ impl World {
         let tables = rewritten
             .iter()
             .chain(&dropped)
-            .filter_map(|&id| self.take_table(id))
+            .filter_map(|&id| self.take_table(id, steps.is_some()))
             .collect();
         let catalog = mem::replace(&mut self.catalog, Catalog::new(schema));
-        steps.push(Step::Migrated(Box::new(Replaced { catalog, tables })));
+        drafted.iter().for_each(|&id| self.move_table(draft_of(id), id));
+        if let Some(steps) = steps {
+            steps.push(Step::Migrated(Box::new(Replaced { catalog, tables, drafted })));
+        }
         built.into_iter().for_each(|table| self.store.add(table));
         self.define_tables()
             .map_or(Ok(()), |problem| Err(mismatch(problem)))?;
@@ -244,10 +266,11 @@ impl World {
 
     pub(crate) fn undo_migration(&mut self, replaced: Replaced) {
         let undone = mem::replace(&mut self.catalog, replaced.catalog);
+        (replaced.drafted.iter()).for_each(|&id| self.move_table(id, draft_of(id)));
         for id in undone.schema.tables.iter().map(|def| def.id) {
             let was_replaced = replaced.tables.iter().any(|table| table.def().id == id);
             if was_replaced || self.schema().table(id).is_none() {
-                self.take_table(id);
+                self.take_table(id, true);
             }
         }
         replaced
@@ -277,10 +300,10 @@ impl World {
         problem
     }
 
-    fn take_table(&mut self, id: TableId) -> Option<Table> {
-        let mut table = self.store.remove(id)?;
-        self.images.rescue(&mut table);
-        Some(table)
+    /// Unless it is wanted `for_undo`, an open image may keep the table, which spares a copy.
+    pub(crate) fn take_table(&mut self, id: TableId, for_undo: bool) -> Option<Table> {
+        let table = self.store.remove(id)?;
+        self.images.rescue(table, !for_undo)
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::{Attachment, Session};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{
-    CallId, Codec, DecodeError, Reader, RequestId, StreamId, TableId, Timestamp, write_bytes,
+    CallId, Codec, DecodeError, IndexDef, Reader, RequestId, StreamId, TableDef, TableId, Timestamp, write_bytes,
     write_varint,
 };
 
@@ -48,7 +48,7 @@ pub enum Cause<'a> {
     Piece(&'a [u8]),
     /// The pieces so far are the next module.
     Stage,
-    /// Drops the staged module and the pieces.
+    /// Drops the staged module, the pieces, and all that was prepared for it.
     Unstage,
     /// The staged module takes over, and the pieces since are its migration.
     Publish {
@@ -58,6 +58,14 @@ pub enum Cause<'a> {
     },
     /// A primary's first record. It also skips some stream IDs.
     Term(u64),
+    /// Begins a hidden table, which is to replace the one with this id at the publish.
+    Draft(Box<TableDef>),
+    /// One of the steps in which each node builds an index that the staged module adds.
+    Index {
+        table: TableId,
+        index: Box<IndexDef>,
+        steps_left: u32,
+    },
 }
 
 const TIME: u8 = 1;
@@ -72,6 +80,8 @@ const STAGE: u8 = 9;
 const UNSTAGE: u8 = 10;
 const PUBLISH: u8 = 11;
 const TERM: u8 = 16;
+const DRAFT: u8 = 20;
+const INDEX: u8 = 21;
 const TAKES_OFFSET: u8 = 0x80;
 
 impl<'a> Cause<'a> {
@@ -102,6 +112,14 @@ impl<'a> Cause<'a> {
                 write_bytes(out, bytes);
             }
             Cause::Term(term) => (TERM, *term).encode(out),
+            Cause::Draft(def) => {
+                out.push(DRAFT);
+                def.encode(out);
+            }
+            Cause::Index { table, index, steps_left } => {
+                (INDEX, *table, *steps_left).encode(out);
+                index.encode(out);
+            }
             Cause::Stage => out.push(STAGE),
             Cause::Unstage => out.push(UNSTAGE),
             &Cause::Publish {
@@ -141,6 +159,12 @@ impl<'a> Cause<'a> {
             FORGET => Cause::Forget(Codec::decode(reader)?),
             PIECE => Cause::Piece(reader.bytes()?),
             TERM => Cause::Term(reader.varint()?),
+            DRAFT => Cause::Draft(Box::new(Codec::decode(reader)?)),
+            INDEX => Cause::Index {
+                table: Codec::decode(reader)?,
+                steps_left: Codec::decode(reader)?,
+                index: Box::new(Codec::decode(reader)?),
+            },
             STAGE => Cause::Stage,
             UNSTAGE => Cause::Unstage,
             PUBLISH => {

@@ -3,7 +3,7 @@
 use crate::publish::{Replaced, Staged};
 use crate::terms::Terms;
 use crate::world::Position;
-use crate::{Module, Session, Stream, World};
+use crate::{Module, Session, Stream, Table, World};
 use std::ops::Range;
 use worldkeep_schema::short::append;
 use worldkeep_schema::{StreamId, TableId};
@@ -30,7 +30,10 @@ pub(crate) enum Step {
     Issued(StreamId),
     SessionChanged(Box<Session>),
     Forgotten(Box<Stream>),
-    Modules(Box<(Option<Module>, Staged)>),
+    /// With the drafts that were dropped.
+    Modules(Box<(Option<Module>, Staged, Vec<Table>)>),
+    Drafted(TableId),
+    Indexed(TableId),
     Migrated(Box<Replaced>),
     TermBegun(Box<Terms>),
 }
@@ -95,7 +98,13 @@ impl World {
                 Step::Issued(stream) => drop(self.streams.remove(stream)),
                 Step::SessionChanged(before) => drop(self.streams.set_session(*before)),
                 Step::Forgotten(stream) => self.streams.insert(*stream),
-                Step::Modules(before) => (self.module, self.staged) = *before,
+                Step::Modules(before) => {
+                    let drafts;
+                    (self.module, self.staged, drafts) = *before;
+                    drafts.into_iter().for_each(|draft| self.store.add(draft));
+                }
+                Step::Drafted(table) => self.undo_preparation(table, true),
+                Step::Indexed(table) => self.undo_preparation(table, false),
                 Step::TermBegun(before) => self.terms = *before,
                 Step::Migrated(replaced) => self.undo_migration(*replaced),
             }

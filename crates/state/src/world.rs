@@ -308,14 +308,15 @@ impl World {
                 Step::Forgotten(Box::new(forgotten))
             }
             Cause::Term(term) => self.begin_term(term)?,
-            Cause::Piece(_) | Cause::Stage | Cause::Unstage => self.apply_staging(cause)?,
+            Cause::Piece(_) | Cause::Stage | Cause::Unstage => self.apply_staging(cause, undo.is_some())?,
+            Cause::Draft(_) | Cause::Index { .. } => self.apply_preparation(cause, undo.is_some())?,
             Cause::Publish {
                 request,
                 acknowledged,
                 outcome,
             } => {
                 self.end_request(request, acknowledged, outcome, undo.as_deref_mut())?;
-                self.apply_staging(cause)?
+                self.apply_staging(cause, undo.is_some())?
             }
         };
         if let Some(undo) = undo {

@@ -13,6 +13,7 @@ mod segment;
 mod slab;
 mod slot_index;
 mod small_bytes;
+mod spare;
 mod table;
 
 pub use cache_line::{Burst, CacheLine};
@@ -20,7 +21,7 @@ pub use capture::{CaptureId, Captured};
 pub use index::Rows;
 pub use slab::{Slab, SlotId};
 pub use slot_index::{KeyHash, SlotIndex};
-pub use table::{Refiling, Table};
+pub use table::{IndexProgress, Refiling, Table};
 
 use worldkeep_schema::TableId;
 

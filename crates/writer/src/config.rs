@@ -29,6 +29,8 @@ pub struct WriterConfig {
     pub retention: Duration,
     /// Streams that are in use or retained. Guests and large holders are refused new ones sooner.
     pub streams_max: usize,
+    /// A migration works on this many rows between calls, or at once if it has no more.
+    pub migration_step_rows: u32,
 }
 
 impl Default for WriterConfig {
@@ -44,6 +46,7 @@ impl Default for WriterConfig {
             grace: Duration::from_secs(10),
             retention: Duration::from_secs(3600),
             streams_max: 4_000_000,
+            migration_step_rows: 256,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use std::collections::VecDeque;
+use worldkeep_logic::migration::Records;
 use worldkeep_schema::{Moment, Timestamp};
 use worldkeep_state::{Cause, RecordError, Transaction, Undo, World};
 
@@ -132,5 +133,15 @@ impl Ledger {
         }
         self.ahead_bytes = 0;
         self.proposals.clear();
+    }
+}
+
+impl Records for Ledger {
+    fn world(&mut self) -> &mut World {
+        &mut self.world
+    }
+
+    fn begin(&mut self) -> (Transaction<'_>, &mut Vec<u8>) {
+        Ledger::begin(self)
     }
 }

@@ -260,6 +260,7 @@ impl Writer {
             self.take_steps();
         }
         self.carry_out_endings();
+        self.prepare_publish();
         self.ledger.world.catch_up_indexes();
         self.ledger.close();
         self.collect_log();
@@ -323,6 +324,7 @@ impl Writer {
         [
             self.next_timer_wake(),
             self.next_step_wake(),
+            self.next_preparation_wake(),
             self.next_sessions_wake(),
         ]
         .into_iter()

@@ -1,17 +1,22 @@
 //! Publishing a module.
 //!
 //! The module is first staged through the log, so that every voter compiles it while calls go on.
-//! When the primary's copy is ready, the migration runs and the module takes over at one offset.
+//! When the primary's copy is ready, large tables and indexes are prepared, also while calls go on.
+//! Then the rest of the migration runs, and the module takes over at one offset.
 //! Only then does the request get its outcome; if the primary changes before that, the session
 //! sends the request again and it starts over.
+
+mod preparing;
 
 use crate::Writer;
 use crate::calls::{Ticket, check_size, shortened};
 use crate::intake::Waiting;
-use crate::modules::Compiled;
+use crate::modules::{Compiled, Modules};
+use preparing::Preparing;
 use std::collections::BTreeSet;
 use std::time::Duration;
-use worldkeep_logic::migration::{self, Plan};
+use worldkeep_logic::migration::{self, Plan, Preparation};
+use worldkeep_logic::{Context, Logic};
 use worldkeep_protocol::{Origin, Publish, consent};
 use worldkeep_schema::limits::{MODULE_BYTES_MAX, PLAN_BYTES_MAX};
 use worldkeep_schema::{Codec, Outcome, Principal, Refusal};
@@ -43,6 +48,7 @@ pub(crate) struct Publishing {
     is_new: bool,
     /// The stream's later requests, which wait for this one.
     parked: Vec<u8>,
+    preparing: Option<Preparing>,
 }
 
 impl Publishing {
@@ -107,6 +113,7 @@ impl Writer {
             dry_run,
             is_new: true,
             parked,
+            preparing: None,
         });
     }
 
@@ -150,8 +157,9 @@ impl Writer {
             // An earlier primary left this behind.
             return self.world().has_staged();
         };
+        let is_prepared = publishing.preparing.as_ref().is_none_or(Preparing::is_over);
         self.sender_in_turn(publishing.ticket).is_none()
-            || !matches!(
+            || is_prepared && !matches!(
                 self.modules.get(publishing.module.digest()),
                 Some(Compiled::Pending)
             )
@@ -161,15 +169,19 @@ impl Writer {
         if !self.publish_is_due() {
             return;
         }
-        if let Some(publishing) = self.lead.publishing.take() {
-            if self.sender_in_turn(publishing.ticket).is_some()
-                && let Err(refusal) = self.activate(&publishing)
-            {
-                self.refuse(publishing.ticket, None, refusal);
+        if let Some(mut publishing) = self.lead.publishing.take() {
+            let preparing = publishing.preparing.take();
+            if self.sender_in_turn(publishing.ticket).is_some() {
+                match self.go_on_publishing(&publishing, preparing) {
+                    Ok(preparing) => publishing.preparing = preparing,
+                    Err(refusal) => self.refuse(publishing.ticket, None, refusal),
+                }
             }
             self.lead.publishing = Some(publishing);
         }
-        self.end_publish();
+        if (self.lead.publishing.as_ref()).is_none_or(|it| it.preparing.is_none()) {
+            self.end_publish();
+        }
         self.track_modules();
         let took = self.end_turn();
         (self.lead.sessions).allow_for_migration(self.ledger.now, took);
@@ -188,10 +200,30 @@ impl Writer {
         }
     }
 
-    fn activate(&mut self, publishing: &Publishing) -> Result<(), Refusal> {
+    /// Publishes, unless the migration must be prepared first.
+    fn go_on_publishing(&mut self, publishing: &Publishing, preparing: Option<Preparing>) -> Result<Option<Preparing>, Refusal> {
+        let prepared = preparing.map(Preparing::finish).transpose()?;
+        let context = self.context(publishing.publisher);
+        let mut plan = self.plan(publishing, &context)?;
+        let report = publishing.approve(&plan)?;
+        let logic = ready(&mut self.modules, publishing)?;
+        match prepared {
+            Some(prepared) => prepared.hand_over(&mut plan),
+            None => match Preparation::begin(plan, self.config.migration_step_rows, &mut self.ledger, logic) {
+                Ok(work) => return Ok(Some(Preparing::new(work))),
+                Err(small) => plan = *small,
+            },
+        }
         let mut undo = Undo::default();
-        let (migration, plan) = self.migrate(publishing, &mut undo)?;
-        self.record_pieces(&migration);
+        let migrated = plan.apply(&mut self.ledger.world, &mut undo, logic, &context);
+        self.log.extend(logic.take_log());
+        self.activate(publishing, &migrated.map_err(bad_module)?, &report, undo);
+        Ok(None)
+    }
+
+    /// Logs a migration that has been applied under `undo`, and whose plan is this.
+    fn activate(&mut self, publishing: &Publishing, migration: &[u8], plan: &str, undo: Undo) {
+        self.record_pieces(migration);
         self.stopwatch.lap();
         let held = self.stopwatch.elapsed().as_secs_f64() * 1e3;
         let report = format!("{HELD_WRITER}{held:.1} ms.\n{plan}");
@@ -218,33 +250,17 @@ impl Writer {
         );
         self.stats.committed += 1;
         self.lead.logging_publish = true;
-        Ok(())
     }
 
-    /// Returns the migration as it is logged, and its plan in words.
-    fn migrate(
-        &mut self,
-        publishing: &Publishing,
-        undo: &mut Undo,
-    ) -> Result<(Vec<u8>, String), Refusal> {
-        let bad = |problem: String| Refusal::BadModule(shortened(problem));
-        let context = self.context(publishing.publisher);
+    fn plan(&mut self, publishing: &Publishing, context: &Context) -> Result<Plan, Refusal> {
         self.modules.forget_binding();
         let running = (self.modules.logic())
-            .map(|logic| migration::describe_running(&mut self.ledger.world, logic, &context))
+            .map(|logic| migration::describe_running(&mut self.ledger.world, logic, context))
             .unwrap_or_default();
-        let logic = match self.modules.get(publishing.module.digest()) {
-            Some(Compiled::Ready(logic)) => &mut **logic,
-            Some(Compiled::Failed(problem)) => return Err(bad(problem.clone())),
-            Some(Compiled::Pending) | None => unreachable!("the publish is due"),
-        };
-        let world = &mut self.ledger.world;
-        let plan = migration::plan(world, &running, logic.description()).map_err(bad)?;
-        worldkeep_query::check_rules(&plan.schema).map_err(|error| bad(error.0))?;
-        let report = publishing.approve(&plan)?;
-        let migrated = plan.apply(world, undo, logic, &context);
-        self.log.extend(logic.take_log());
-        Ok((migrated.map_err(bad)?, report))
+        let module = ready(&mut self.modules, publishing)?.description();
+        let plan = migration::plan(&self.ledger.world, &running, module).map_err(bad_module)?;
+        worldkeep_query::check_rules(&plan.schema).map_err(|error| bad_module(error.0))?;
+        Ok(plan)
     }
 
     fn record_pieces(&mut self, bytes: &[u8]) {
@@ -252,4 +268,16 @@ impl Writer {
             self.ledger.record(&Cause::Piece(piece));
         }
     }
+}
+
+fn ready<'a>(modules: &'a mut Modules, publishing: &Publishing) -> Result<&'a mut dyn Logic, Refusal> {
+    match modules.get(publishing.module.digest()) {
+        Some(Compiled::Ready(logic)) => Ok(&mut **logic),
+        Some(Compiled::Failed(problem)) => Err(bad_module(problem.clone())),
+        Some(Compiled::Pending) | None => unreachable!("the publish is due"),
+    }
+}
+
+fn bad_module(problem: String) -> Refusal {
+    Refusal::BadModule(shortened(problem))
 }

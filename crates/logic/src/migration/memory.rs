@@ -10,7 +10,9 @@ const SAMPLE_RUNS: u32 = 32;
 pub(super) fn check(world: &World, plan: &Plan) -> Result<(), String> {
     let mut needed = 0;
     for new in &plan.schema.tables {
-        if let Some(table) = world.table(new.id).filter(|table| !table.is_empty()) {
+        if let Some(table) = world.table(new.id).filter(|table| !table.is_empty())
+            && world.draft(new.id).is_none()
+        {
             needed += memory_for(table, new, plan);
             plan.check_room(needed, || format!("changing `{}`", new.name))?;
         }
@@ -22,7 +24,8 @@ pub(super) fn check(world: &World, plan: &Plan) -> Result<(), String> {
 fn memory_for(table: &Table, new: &TableDef, plan: &Plan) -> usize {
     let old = table.def();
     let rewrite = plan.rewrites.get(&new.id);
-    if rewrite.is_none() && new.indexes == old.indexes {
+    let added = (new.indexes.iter()).filter(|index| table.index_progress(index).is_none());
+    if rewrite.is_none() && added.clone().next().is_none() {
         return 0;
     }
     let sample = sample_of(table);
@@ -33,7 +36,6 @@ fn memory_for(table: &Table, new: &TableDef, plan: &Plan) -> usize {
     };
     let Some(rewrite) = rewrite else {
         let mut both = old.clone();
-        let added = new.indexes.iter().filter(|index| !table.has_index(index));
         both.indexes.extend(added.cloned());
         return scaled(&both, &sample) - scaled(old, &sample);
     };

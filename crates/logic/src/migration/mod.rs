@@ -11,6 +11,7 @@ mod chained_jobs;
 mod conversions;
 mod memory;
 mod names;
+mod preparation;
 mod recode;
 mod report;
 mod tables;
@@ -18,6 +19,7 @@ mod timers;
 mod visibility;
 
 pub use chained_jobs::describe_running;
+pub use preparation::{Preparation, Records};
 pub use report::Step;
 
 use crate::{Context, Description, Entry, Failure, Hook, Logic, limits};
@@ -48,6 +50,8 @@ pub struct Plan {
     timers: Vec<(timers::State, Run)>,
     /// How much of a voter's memory it may take.
     room_bytes: usize,
+    /// Any other table that has a draft is replaced by it.
+    drafts_given_up: Vec<TableId>,
 }
 
 /// Leaves the world as it is. The error says what the module must add for a plan to exist.
@@ -66,6 +70,7 @@ pub fn plan(world: &World, running: &Description, module: &Description) -> Resul
         conversions_published: published.collect(),
         added_tables: Vec::new(),
         timers: Vec::new(),
+        drafts_given_up: Vec::new(),
         room_bytes: world.room_for_publish(),
     };
     tables::plan(world, running, module, &mut plan)?;
@@ -125,7 +130,15 @@ impl Plan {
     fn convert_rows(&self, world: &World, logic: &mut dyn Logic) -> Result<Migration, String> {
         let mut migration = Migration::new(&self.schema);
         let (mut row, mut needed) = (Vec::new(), 0);
+        // A table that has been emptied since may need no rewriting, but must not get such a draft.
+        for &id in self.drafts_given_up.iter().filter(|id| !self.rewrites.contains_key(id)) {
+            assert!(world.table(id).is_some_and(|table| table.is_empty()));
+            migration.rewrite(id, 0);
+        }
         for (&id, rewrite) in &self.rewrites {
+            if world.draft(id).is_some() && !self.drafts_given_up.contains(&id) {
+                continue;
+            }
             let table = world.table(id).expect("the plan was made for this world");
             migration.rewrite(id, table.len());
             for old_row in table.rows() {

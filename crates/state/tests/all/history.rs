@@ -160,6 +160,7 @@ impl Primary {
             5 => self.record(&Cause::Time(Timestamp(time))),
             6 => self.record(&Cause::Piece(b"abandoned")),
             7 => self.publish(request, acknowledged),
+            8 | 9 => self.prepare(),
             _ => self.call(request, acknowledged),
         }
     }
@@ -221,18 +222,62 @@ impl Primary {
         self.rows = rows;
     }
 
+    /// Stages a module, or works on an index or a draft for the one that is staged.
+    fn prepare(&mut self) {
+        if self.world.staged_module().is_none() {
+            let module = self.rng.u64(..).to_bytes();
+            let causes = [Cause::Unstage, Cause::Piece(&module), Cause::Stage];
+            causes.iter().for_each(|cause| self.record(cause));
+        }
+        let id = self.rng.choice(&self.world.schema().tables).unwrap().id;
+        if id == EVENTS {
+            return;
+        }
+        if self.rng.bool() {
+            let kind = [IndexKind::Hash, IndexKind::Ordered][self.rng.usize(..2)];
+            let index = Box::new(table(id, kind).indexes.remove(0));
+            let steps_left = self.rng.u32(..4);
+            return self.record(&Cause::Index { table: id, index, steps_left });
+        }
+        if self.world.draft(id).is_none() {
+            self.record(&Cause::Draft(Box::new(table(id, IndexKind::Hash))));
+        }
+        self.fill_draft(id, &self.rows.clone());
+    }
+
+    fn fill_draft(&mut self, id: TableId, rows: &Rows) {
+        let mut transaction = self.world.begin(&mut self.undo);
+        for key in 120..140u32 {
+            transaction.write_draft(id, &key.to_bytes(), None).unwrap();
+        }
+        for (_, row) in rows.iter().filter(|(key, _)| key.0 == id) {
+            (transaction.write_draft(id, &row.0.to_bytes(), Some(&row.to_bytes()))).unwrap();
+        }
+        transaction.record_drafts(&mut self.batch);
+    }
+
     /// Adds, drops, reindexes and rewrites tables, and sometimes fails in the hook.
     fn publish(&mut self, request: RequestId, acknowledged: u64) {
         let module = self.rng.u64(..).to_bytes();
-        [Cause::Unstage, Cause::Piece(&module), Cause::Stage]
-            .iter()
-            .for_each(|cause| self.record(cause));
+        if self.world.staged_module().is_none() || self.world.is_migrating() {
+            [Cause::Unstage, Cause::Piece(&module), Cause::Stage]
+                .iter()
+                .for_each(|cause| self.record(cause));
+        }
         let (mut schema, mut rows) = (schema(), self.rows.clone());
         for id in (2..5).map(TableId) {
             match self.rng.u8(..3) {
+                _ if self.world.draft(id).is_some() => schema.tables.push(table(id, IndexKind::Hash)),
                 0 => rows.retain(|key, _| key.0 != id),
                 1 => schema.tables.push(table(id, IndexKind::Ordered)),
                 _ => schema.tables.push(table(id, IndexKind::Hash)),
+            }
+        }
+        for id in (0..5).map(TableId) {
+            if self.world.draft(id).is_some() {
+                let drafted = rows.iter_mut().filter(|(key, _)| key.0 == id);
+                drafted.for_each(|(_, row)| row.2.push('?'));
+                self.fill_draft(id, &rows);
             }
         }
         let mut migration = Migration::new(&schema);

@@ -2,10 +2,12 @@
 
 use crate::memory::set_limit;
 use crate::rig::{ADMIN, Client, HOOK_TIME, Rig, publish};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_module::Module;
 use worldkeep_protocol::{Action, Publish};
-use worldkeep_schema::{Codec, Outcome, Refusal};
+use worldkeep_schema::{Codec, Outcome, Reader, Refusal, RequestId};
+use worldkeep_state::{ImageLoader, World};
 use worldkeep_writer::{WriterConfig, with_wait_on_node};
 
 const ROWS: u32 = 20_000;
@@ -22,7 +24,7 @@ macro_rules! game {
             #[call]
             pub fn put(cx: &Context, first: u32, count: u32, kind: u32) {
                 for id in first..first + count {
-                    cx.upsert(&Item { id, owner: id / 30, kind: kind + id, $($extra)* });
+                    cx.upsert(&Item { id, owner: id / 30, kind: kind.wrapping_add(id), $($extra)* });
                 }
             }
 
@@ -61,7 +63,9 @@ game!(
     { migrate: migrate }
 );
 
-pub static MODULES: [&Module; 4] = [
+game!(rekeyed, { #[key] pub kind: u32, pub id: u32, #[index] pub owner: u32 }, {}, {}, {});
+
+pub static MODULES: [&Module; 5] = [&rekeyed::MODULE,
     &plain::MODULE,
     &indexed::MODULE,
     &wider::MODULE,
@@ -146,4 +150,132 @@ fn a_long_migration_logs_nobody_out_and_its_report_counts_the_nodes_too() {
     assert_eq!(rig.committed.online_count(), 2);
     rig.run_seconds(30);
     assert_eq!(rig.committed.online_count(), 0);
+}
+
+/// The kind of each item, from a table whose first three columns are those of the plain game.
+fn kinds(world: &World) -> BTreeMap<u32, u32> {
+    let table = world.table(world.schema().tables[0].id).unwrap();
+    let rows = table.rows().map(|row| {
+        let (id, owner, kind): (u32, u32, u32) = Codec::decode(&mut Reader::new(row)).unwrap();
+        for (position, index) in table.def().indexes.iter().enumerate() {
+            let value = [id, owner, kind][usize::from(index.columns[0])].to_bytes();
+            assert!(table.lookup(position, &value).any(|found| found == row));
+        }
+        (id, kind)
+    });
+    rows.collect()
+}
+
+/// Starts a publish, and stops in the middle of its preparation.
+fn prepare_half(rig: &mut Rig, admin: &mut Client, module: &Module) -> RequestId {
+    let request = rig.start(admin, Action::Publish(publish(module)));
+    let is_half = (0..100).any(|_| rig.poll() && rig.primary.publish_progress() > Some(0.5));
+    assert!(is_half && !rig.outcomes.contains_key(&request));
+    request
+}
+
+#[test]
+fn calls_go_on_while_an_index_is_built_or_a_table_rewritten_and_none_is_lost() {
+    for (seed, module) in (0..20).zip([&indexed::MODULE, &wider::MODULE].iter().cycle()) {
+        let ((mut rig, mut admin), mut rng) = (filled(), fastrand::Rng::with_seed(seed));
+        let (mut player, mut model) = (rig.open(ADMIN, false), kinds(&rig.committed));
+        let request = rig.start(&mut admin, Action::Publish(publish(module)));
+        let (mut calls, mut joiner) = (0, None);
+        while !rig.outcomes.contains_key(&request) {
+            // Removals are many, so that rows move to other slots, and some of them are undone.
+            let (first, count, choice) = (rng.u32(..ROWS), rng.u32(..3000), rng.u8(..4));
+            let kind = rng.u32(1..100) << 20;
+            let action = match choice {
+                0 => rig.call("put", (first, count, kind)),
+                _ => rig.call("remove", (first, count, choice == 1)),
+            };
+            let call = rig.start(&mut player, action);
+            while !rig.outcomes.contains_key(&call) {
+                rig.poll();
+            }
+            for id in first..first + count {
+                match choice {
+                    0 => _ = model.insert(id, kind + id),
+                    1 => {}
+                    _ => _ = model.remove(&id),
+                }
+            }
+            calls += 1;
+            if calls == 5 {
+                joiner = Some((ImageLoader::load(rig.committed.image()).unwrap(), rig.log.len()));
+            }
+        }
+        assert!(matches!(rig.outcomes[&request], Outcome::Committed { .. }) && calls > 5);
+        rig.settle();
+        let (mut joiner, position) = joiner.unwrap();
+        joiner.apply_batch(&rig.log[position..], &mut Default::default()).unwrap();
+        assert_eq!(joiner.checksum(), rig.committed.checksum());
+        for world in [rig.primary.world(), &rig.committed, &joiner] {
+            assert!(kinds(world) == model, "seed {seed}");
+            assert_eq!(world.schema().tables[0].indexes.len(), 2);
+            assert_eq!(world.memory_bytes(), joiner.memory_bytes());
+        }
+    }
+}
+
+#[test]
+fn a_preparation_leaves_nothing_if_it_is_cancelled_or_its_primary_fails() {
+    for module in [&indexed::MODULE, &wider::MODULE] {
+        for survivors in [None, Some(0), Some(1)] {
+            let (mut rig, mut admin) = filled();
+            let (rows, size) = (kinds(&rig.committed), rig.committed.memory_bytes());
+            prepare_half(&mut rig, &mut admin, module);
+            rig.log_runs = false;
+            (0..3).for_each(|_| _ = rig.poll());
+            rig.log_runs = true;
+            match survivors {
+                Some(survivors) => rig.fail_over(survivors),
+                None => rig.send(&admin.detach(true)),
+            }
+            rig.settle();
+            for world in [rig.primary.world(), rig.standby.world(), &rig.committed] {
+                assert!(!world.has_staged() && kinds(world) == rows);
+                assert_eq!(world.memory_bytes(), size);
+            }
+            let mut admin = rig.open(ADMIN, false);
+            let outcome = rig.ask(&mut admin, Action::Publish(publish(module)));
+            assert!(matches!(outcome, Outcome::Committed { .. }) && kinds(&rig.committed) == rows);
+        }
+    }
+}
+
+#[test]
+fn rows_that_come_to_clash_fail_the_publish_and_rows_that_trade_values_do_not() {
+    // Each is a first id, a count, and the first row's kind.
+    let trade = [(0, 1, ROWS - 1), (ROWS - 1, 1, 0), (1, 1, 2), (2, 1, 1)];
+    for module in [&indexed::MODULE, &wider::MODULE] {
+        for (puts, succeeds) in [(&trade[..], true), (&trade[..1], false), (&trade[..3], false)] {
+            let (mut rig, mut admin) = filled();
+            let mut player = rig.open(ADMIN, false);
+            let request = prepare_half(&mut rig, &mut admin, module);
+            for &(first, count, kind) in puts {
+                rig.start(&mut player, rig.call("put", (first, count as u32, kind.wrapping_sub(first))));
+            }
+            rig.settle();
+            match &rig.outcomes[&request] {
+                Outcome::Committed { .. } => assert!(succeeds),
+                Outcome::Refused(Refusal::BadModule(problem)) if !succeeds => {
+                    assert_eq!(problem, "rows of `item` clash in the unique index `kind`");
+                }
+                other => panic!("{other:?}"),
+            }
+            assert_eq!(kinds(&rig.committed)[&0], ROWS - 1);
+        }
+    }
+}
+
+#[test]
+fn a_table_whose_keys_change_is_rewritten_at_once() {
+    let (mut rig, mut admin) = filled();
+    rig.ask(&mut admin, rig.call("put", (7u32, 1u32, ROWS)));
+    let outcome = rig.ask(&mut admin, Action::Publish(publish(&rekeyed::MODULE)));
+    assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
+    let table = rig.committed.table(rig.committed.schema().tables[0].id).unwrap();
+    assert_eq!((table.len(), rig.committed.store().tables().count()), (ROWS as usize, 5));
+    assert!(table.get(&(ROWS + 7).to_bytes()).is_some() && table.get(&[7]).is_none());
 }

@@ -92,6 +92,8 @@ pub struct Rig {
     pub committed: World,
     pub outcomes: BTreeMap<RequestId, Outcome>,
     pub receipts: Vec<Receipt>,
+    /// All durable records.
+    pub log: Vec<u8>,
     pub log_runs: bool,
     pub compiler_runs: bool,
     pub node_lives: bool,
@@ -119,6 +121,7 @@ impl Rig {
             committed: World::new(),
             outcomes: BTreeMap::new(),
             receipts: Vec::new(),
+            log: Vec::new(),
             log_runs: true,
             compiler_runs: true,
             node_lives: true,
@@ -213,6 +216,7 @@ impl Rig {
     /// Makes the oldest proposals durable, joined in one batch.
     pub fn commit(&mut self, count: usize) {
         let records = self.proposed.drain(..count).collect::<Vec<_>>().concat();
+        self.log.extend(&records);
         self.primary.durable(&records, self.term).unwrap();
         self.standby.durable(&records, self.term).unwrap();
         let (mut reader, mut applied) = (Reader::new(&records), Applied::default());

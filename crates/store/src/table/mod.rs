@@ -1,12 +1,17 @@
 //! One table: its rows, its primary key and its secondary indexes.
 
+mod redefinition;
+
+pub use redefinition::IndexProgress;
+
 use crate::groups::Passage;
 use crate::index::{Index, Indexed};
 use crate::slab::PAGE_LENGTH;
 use crate::small_bytes::SmallBytes;
+use crate::spare::Spare;
 use crate::{Burst, CacheLine, CaptureId, KeyHash, Rows, Slab, SlotId, SlotIndex};
 use std::ops::Bound;
-use worldkeep_schema::{ColumnMask, DecodeError, IndexDef, IndexKind, Reader, RowLayout, TableDef};
+use worldkeep_schema::{ColumnMask, DecodeError, IndexDef, IndexKind, Reader, RowLayout, TableDef, write_bytes};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Keys and values to look for may be any bytes; those that are not valid find nothing. Rows to
@@ -21,6 +26,9 @@ pub struct Table {
     rows: Slab<SmallBytes>,
     by_key: SlotIndex,
     indexes: Vec<Index>,
+    spares: Vec<Spare>,
+    /// Each preceded by its length.
+    written_keys: Option<Vec<u8>>,
     /// The sum of the rows' hashes.
     row_sum: u64,
     row_bytes: usize,
@@ -56,6 +64,8 @@ impl Table {
             rows: Slab::default(),
             by_key: SlotIndex::default(),
             indexes: def.indexes.iter().cloned().map(Index::new).collect(),
+            spares: Vec::new(),
+            written_keys: None,
             row_sum: 0,
             row_bytes: 0,
             long_row_bytes: 0,
@@ -95,13 +105,14 @@ impl Table {
         self.rows.is_empty()
     }
 
-    /// About the memory that the rows and indexes take. Once the indexes have caught up, it
-    /// depends only on the rows and the definition, so it is the same on every node.
+    /// About the memory that the rows and indexes take. Once the indexes have caught up, and
+    /// with none being built, it depends only on the rows and the definition.
     pub fn size_bytes(&self) -> usize {
         let indexes = self
             .indexes
             .iter()
             .map(|index| index.size_bytes(self.len()));
+        let indexes = indexes.chain(self.spares.iter().map(Spare::size_bytes));
         let slot_bytes = size_of::<SmallBytes>() + SlotIndex::ENTRY_BYTES;
         self.len() * slot_bytes + self.long_row_bytes + indexes.sum::<usize>()
     }
@@ -297,21 +308,23 @@ impl Table {
     #[inline]
     pub fn insert(&mut self, row: &[u8]) -> SlotId {
         let slot = self.rows.insert(SmallBytes::new(row));
+        self.note_write(row);
         self.row_sum = self.row_sum.wrapping_add(xxh3_64(row));
         self.row_bytes += row.len();
         self.long_row_bytes += SmallBytes::heap_bytes(row.len());
         self.by_key
             .insert(self.layout.key(row, &mut self.scratch), slot);
-        self.update_indexes(slot, ColumnMask::ALL, Index::insert);
+        self.file(slot, ColumnMask::ALL);
         slot
     }
 
     /// `changed` must hold every indexed column in which the rows differ. The key stays the same.
     #[inline]
     pub fn replace(&mut self, slot: SlotId, row: &[u8], changed: ColumnMask) {
-        let refiles = changed.intersects(self.indexed_mask);
+        let refiles = changed.intersects(self.indexed_mask) || !self.spares.is_empty();
+        self.note_write(row);
         if refiles {
-            self.update_indexes(slot, changed, Index::remove);
+            self.unfile(slot, changed);
         }
         let stored = &mut self.rows[slot];
         self.row_sum = self
@@ -325,15 +338,16 @@ impl Table {
         }
         stored.set(row);
         if refiles {
-            self.update_indexes(slot, changed, Index::insert);
+            self.file(slot, changed);
         }
     }
 
     /// Other rows may move to other slots.
     #[inline]
     pub fn remove(&mut self, slot: SlotId) {
-        self.update_indexes(slot, ColumnMask::ALL, Index::remove);
+        self.unfile(slot, ColumnMask::ALL);
         let row = self.rows.remove(slot);
+        self.note_write(&row);
         self.row_sum = self.row_sum.wrapping_sub(xxh3_64(&row));
         self.by_key
             .remove(self.layout.key(&row, &mut self.scratch), slot);
@@ -349,12 +363,12 @@ impl Table {
     fn shorten(&mut self) {
         let last = self.rows.last_occupied();
         if let Some(from) = last {
-            self.update_indexes(from, ColumnMask::ALL, Index::remove);
+            self.unfile(from, ColumnMask::ALL);
         }
         if let Some((from, to)) = last.zip(self.rows.shorten()) {
             let key = self.layout.key(&self.rows[to], &mut self.scratch);
             self.by_key.refile(key, from, to);
-            self.update_indexes(to, ColumnMask::ALL, Index::insert);
+            self.file(to, ColumnMask::ALL);
         }
         let slot_count = self.rows.slot_count();
         if (slot_count as usize).is_multiple_of(PAGE_LENGTH) {
@@ -378,35 +392,6 @@ impl Table {
         self.indexes.iter_mut().for_each(Index::catch_up);
     }
 
-    /// Whether [`Table::redefine`] would find this index ready, under any name.
-    pub fn has_index(&self, def: &IndexDef) -> bool {
-        self.indexes.iter().any(|index| index.serves_as(def))
-    }
-
-    /// Takes a new definition under which the rows and their keys have the same bytes, and builds
-    /// the indexes that are new. Returns the name of a new unique index that has duplicates; the
-    /// table must then be redefined without it before anything else.
-    pub fn redefine(&mut self, def: TableDef) -> Option<String> {
-        let mut old = std::mem::take(&mut self.indexes);
-        let mut violated = None;
-        self.layout = def.layout();
-        self.indexed_mask = columns_of(def.indexes.iter());
-        self.unique_mask = columns_of(def.indexes.iter().filter(|index| index.unique));
-        for wanted in &def.indexes {
-            let mut index = match old.iter().position(|index| index.serves_as(wanted)) {
-                Some(position) => old.swap_remove(position),
-                None => Index::build(wanted.clone(), self.indexed()).unwrap_or_else(|| {
-                    violated.get_or_insert_with(|| wanted.name.clone());
-                    Index::new(wanted.clone())
-                }),
-            };
-            index.def.name.clone_from(&wanted.name);
-            self.indexes.push(index);
-        }
-        self.def = def;
-        violated
-    }
-
     pub fn begin_capture(&mut self, id: CaptureId) {
         self.rows.begin_capture(id);
     }
@@ -420,23 +405,41 @@ impl Table {
         self.rows.end_capture(id);
     }
 
+    /// Puts the row in `slot` into the indexes on the `changed` columns.
+    #[inline]
+    fn file(&mut self, slot: SlotId, changed: ColumnMask) {
+        self.update_indexes(slot, changed, Index::insert, Spare::insert);
+    }
+
+    #[inline]
+    fn unfile(&mut self, slot: SlotId, changed: ColumnMask) {
+        self.update_indexes(slot, changed, Index::remove, Spare::remove);
+    }
+
     #[inline]
     fn update_indexes(
         &mut self,
         slot: SlotId,
         changed: ColumnMask,
         update: impl Fn(&mut Index, Indexed<'_>, SlotId, &mut Vec<u8>),
+        update_spare: fn(&mut Spare, Indexed<'_>, SlotId, &mut Vec<u8>),
     ) {
         let table = Indexed {
             layout: &self.layout,
             rows: &self.rows,
         };
-        for index in self
-            .indexes
-            .iter_mut()
-            .filter(|index| index.mask.intersects(changed))
-        {
+        for index in (self.indexes.iter_mut()).filter(|index| index.mask.intersects(changed)) {
             update(index, table, slot, &mut self.scratch);
+        }
+        for spare in (self.spares.iter_mut()).filter(|it| it.index.mask.intersects(changed)) {
+            update_spare(spare, table, slot, &mut self.scratch);
+        }
+    }
+
+    #[inline]
+    fn note_write(&mut self, row: &[u8]) {
+        if let Some(keys) = &mut self.written_keys {
+            write_bytes(keys, self.layout.key(row, &mut self.scratch));
         }
     }
 

@@ -1,0 +1,206 @@
+//! Builds a plan's large indexes and rewrites its large tables, in steps between which calls go on.
+
+use super::Plan;
+use crate::{Logic, limits};
+use worldkeep_schema::{IndexDef, TableId};
+use worldkeep_state::{Cause, SlotId, Table, Transaction, TransactionError, World};
+
+/// A record of a draft's rows ends once it has this size.
+const RECORD_BYTES: usize = 64 << 10;
+
+/// Where a preparation's records go.
+pub trait Records {
+    fn world(&mut self) -> &mut World;
+
+    /// A transaction, and the batch that its record belongs in.
+    fn begin(&mut self) -> (Transaction<'_>, &mut Vec<u8>);
+}
+
+/// Once it is done, a plan that is made afresh can be applied with no pass over those tables.
+#[derive(Debug)]
+pub struct Preparation {
+    plan: Plan,
+    step_rows: u32,
+    indexes: Vec<(TableId, IndexDef)>,
+    /// Each with the slot from which on its rows are in the draft. A table moves rows only to
+    /// lower slots, so a walk downward misses none.
+    drafts: Vec<(TableId, u32)>,
+    slots_in_all: u64,
+    /// The size of the world at which the plan's room is used up.
+    memory_bytes_max: usize,
+}
+
+/// Why a draft cannot go on.
+enum Halt {
+    /// Rows are kept current by their keys, so such a table is left to be rewritten at once.
+    KeyChanged,
+    Failed(String),
+}
+
+impl Preparation {
+    /// Gives the plan back if it has no more than `step_rows` rows to work on.
+    pub fn begin(plan: Plan, step_rows: u32, records: &mut impl Records, logic: &mut dyn Logic) -> Result<Self, Box<Plan>> {
+        let world = records.world();
+        let (mut indexes, mut drafts, mut at_once) = (Vec::new(), Vec::new(), step_rows as usize);
+        for new in &plan.schema.tables {
+            let Some(table) = world.table(new.id) else { continue };
+            let is_rewritten = plan.rewrites.contains_key(&new.id);
+            let added = (new.indexes.iter()).filter(|index| table.index_progress(index).is_none());
+            if !is_rewritten && added.clone().next().is_none() {
+                continue;
+            }
+            let size = table.len().max(table.row_bytes() * step_rows as usize / RECORD_BYTES);
+            match at_once.checked_sub(size) {
+                Some(left) => at_once = left,
+                None if is_rewritten => drafts.push((new.id, table.slot_count())),
+                None => indexes.extend(added.map(|index| (new.id, index.clone()))),
+            }
+        }
+        if indexes.is_empty() && drafts.is_empty() {
+            return Err(Box::new(plan));
+        }
+        let memory_bytes_max = world.memory_bytes().saturating_add(plan.room_bytes);
+        for &(id, _) in &drafts {
+            let def = plan.schema.table(id).expect("a table of the plan").clone();
+            let (transaction, batch) = records.begin();
+            transaction.record(&Cause::Draft(Box::new(def)), batch);
+        }
+        logic.reset();
+        logic.limit_migrations(limits::for_migration(plan.room_bytes));
+        let mut preparation = Preparation { plan, step_rows, indexes, drafts, slots_in_all: 0, memory_bytes_max };
+        preparation.slots_in_all = preparation.slots_left(records.world());
+        Ok(preparation)
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.indexes.is_empty() && self.drafts.iter().all(|&(_, slots)| slots == 0)
+    }
+
+    /// Readies the plan that was made afresh, which timers and emptied tables may have changed.
+    pub fn hand_over(self, plan: &mut Plan) {
+        assert!(self.is_done() && plan.schema == self.plan.schema);
+        plan.drafts_given_up = self.plan.drafts_given_up;
+    }
+
+    /// From 0 to 1.
+    pub fn progress(&self, world: &World) -> f64 {
+        1.0 - (self.slots_left(world) as f64 / self.slots_in_all as f64).min(1.0)
+    }
+
+    fn slots_left(&self, world: &World) -> u64 {
+        let indexes = (self.indexes.iter()).map(|(id, index)| slots_to_index(table(world, *id), index));
+        let drafts = self.drafts.iter().map(|&(_, slots)| slots);
+        indexes.chain(drafts).map(u64::from).sum()
+    }
+
+    /// Brings what the drafts have in line with their tables. It must follow any call's writes,
+    /// before the next step or the publish.
+    pub fn keep_current(&mut self, records: &mut impl Records, logic: &mut dyn Logic) -> Result<(), String> {
+        for position in (0..self.drafts.len()).rev() {
+            let keys = records.world().take_written_keys(self.drafts[position].0);
+            self.copy_rows(position, keys, records, logic)?;
+        }
+        for &id in &self.plan.drafts_given_up {
+            records.world().take_written_keys(id);
+        }
+        match records.world().memory_bytes() <= self.memory_bytes_max {
+            true => Ok(()),
+            false => Err("the voters' memory ran short while it was prepared".into()),
+        }
+    }
+
+    pub fn step(&mut self, records: &mut impl Records, logic: &mut dyn Logic) -> Result<(), String> {
+        if let Some(position) = self.drafts.iter().position(|&(_, slots)| slots > 0) {
+            let (id, slot) = &mut self.drafts[position];
+            let (table, mut keys, mut bytes) = (table(records.world(), *id), Vec::new(), 0);
+            *slot = table.slot_count().min(*slot);
+            let last = slot.saturating_sub(self.step_rows);
+            while *slot > last && bytes < RECORD_BYTES {
+                *slot -= 1;
+                if let Some(row) = table.row_if_any(SlotId(*slot)) {
+                    keys.push(table.layout().key(row, &mut Vec::new()).to_vec());
+                    bytes += row.len();
+                }
+            }
+            return self.copy_rows(position, keys, records, logic);
+        }
+        self.build_index(records)
+    }
+
+    fn build_index(&mut self, records: &mut impl Records) -> Result<(), String> {
+        let Some(&(id, ref index)) = self.indexes.last() else {
+            return Ok(());
+        };
+        let slots = slots_to_index(table(records.world(), id), index);
+        let cause = Cause::Index { table: id, index: Box::new(index.clone()), steps_left: slots.div_ceil(self.step_rows) };
+        let (transaction, batch) = records.begin();
+        transaction.record(&cause, batch);
+        let progress = table(records.world(), id).index_progress(index).expect("it has begun");
+        if progress.has_clash {
+            return Err(self.clash(id, &index.name));
+        }
+        self.indexes.pop_if(|_| progress.slots_left == 0);
+        Ok(())
+    }
+
+    fn copy_rows(&mut self, position: usize, keys: Vec<Vec<u8>>, records: &mut impl Records, logic: &mut dyn Logic) -> Result<(), String> {
+        let id = self.drafts[position].0;
+        // A row may clash with the stale copy of one that comes later, as when two swap names.
+        let clashed = self.try_rows(id, keys, records, logic).and_then(|clashed| {
+            self.try_rows(id, clashed.into_iter().map(|(key, _)| key).collect(), records, logic)
+        });
+        match clashed {
+            Ok(clashed) => clashed.first().map_or(Ok(()), |(_, index)| Err(self.clash(id, index))),
+            Err(Halt::KeyChanged) => {
+                self.drafts.remove(position);
+                self.plan.drafts_given_up.push(id);
+                Ok(())
+            }
+            Err(Halt::Failed(problem)) => Err(problem),
+        }
+    }
+
+    /// Returns the keys whose rows clashed, each with the index. The draft has no row for those.
+    fn try_rows(&self, id: TableId, keys: Vec<Vec<u8>>, records: &mut impl Records, logic: &mut dyn Logic) -> Result<Vec<(Vec<u8>, String)>, Halt> {
+        let (mut keys, mut clashed) = (keys.into_iter().peekable(), Vec::new());
+        let (mut row, mut scratch) = (Vec::new(), Vec::new());
+        while keys.peek().is_some() {
+            let ((mut transaction, batch), mut bytes) = (records.begin(), 0);
+            while let Some(key) = keys.next_if(|_| bytes < RECORD_BYTES) {
+                let world = transaction.world();
+                let old_row = table(world, id).get(&key);
+                if let Some(old_row) = old_row {
+                    (self.plan.rewrites[&id].convert(old_row, logic, &mut row)).map_err(Halt::Failed)?;
+                    let draft = world.draft(id).expect("it was begun");
+                    if draft.layout().key(&row, &mut scratch) != key {
+                        return Err(Halt::KeyChanged);
+                    }
+                }
+                let new_row = old_row.is_some().then_some(&row[..]);
+                bytes += new_row.unwrap_or(&key).len();
+                if let Err(error) = transaction.write_draft(id, &key, new_row) {
+                    let TransactionError::NotUnique { index, .. } = error else {
+                        return Err(Halt::Failed(error.to_string()));
+                    };
+                    (transaction.write_draft(id, &key, None)).expect("a row can be removed");
+                    clashed.push((key, index));
+                }
+            }
+            transaction.record_drafts(batch);
+        }
+        Ok(clashed)
+    }
+
+    fn clash(&self, id: TableId, index: &str) -> String {
+        let table = &self.plan.schema.table(id).expect("a table of the plan").name;
+        format!("rows of `{table}` clash in the unique index `{index}`")
+    }
+}
+
+fn table(world: &World, id: TableId) -> &Table {
+    world.table(id).expect("the plan was made for this world")
+}
+
+fn slots_to_index(table: &Table, index: &IndexDef) -> u32 {
+    (table.index_progress(index)).map_or(table.slot_count(), |progress| progress.slots_left)
+}

@@ -1,0 +1,112 @@
+//! How a table takes a new definition, and prepares for one without a pause.
+
+use super::{Table, columns_of};
+use crate::index::{Index, Indexed};
+use crate::spare::Spare;
+use std::mem;
+use worldkeep_schema::{IndexDef, Reader, TableDef, TableId};
+
+/// Freeing more than this would hold up the thread that does it for some milliseconds.
+const FREED_IN_PLACE_BYTES_MAX: usize = 4 << 20;
+
+/// How far an index for the table's next definition has come.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct IndexProgress {
+    pub slots_left: u32,
+    /// Whether it is unique, and two of the rows that it has so far agree.
+    pub has_clash: bool,
+}
+
+impl Table {
+    /// `None` unless the table has this index under some name, or has begun to build it.
+    pub fn index_progress(&self, def: &IndexDef) -> Option<IndexProgress> {
+        if self.indexes.iter().any(|index| index.serves_as(def)) {
+            return Some(IndexProgress { slots_left: 0, has_clash: false });
+        }
+        let spare = self.spares.iter().find(|it| it.index.serves_as(def))?;
+        Some(IndexProgress { slots_left: spare.slots_left(self.indexed()), has_clash: spare.has_clash() })
+    }
+
+    /// Does one of the `steps_left` that build a spare index, which [`Table::redefine`] will use.
+    pub fn build_index(&mut self, def: &IndexDef, steps_left: u32) {
+        if self.index_progress(def).is_none() {
+            self.spares.push(Spare::new(def.clone()));
+        }
+        let table = Indexed { layout: &self.layout, rows: &self.rows };
+        if let Some(spare) = self.spares.iter_mut().find(|it| it.index.serves_as(def)) {
+            let slots = spare.slots_left(table).div_ceil(steps_left.max(1));
+            spare.build(table, slots, &mut self.scratch);
+        }
+    }
+
+    /// Takes a new definition under which the rows and their keys have the same bytes, and builds
+    /// what is missing of its indexes. Those that it lacks become spares. Returns the name of a new
+    /// unique index that has duplicates; the table must then be redefined without it before
+    /// anything else.
+    pub fn redefine(&mut self, def: TableDef) -> Option<String> {
+        let (rows, mut violated) = (self.len(), None);
+        (self.spares).extend(self.indexes.drain(..).map(|index| Spare::of(index, rows)));
+        self.layout = def.layout();
+        self.indexed_mask = columns_of(def.indexes.iter());
+        self.unique_mask = columns_of(def.indexes.iter().filter(|index| index.unique));
+        for wanted in &def.indexes {
+            match self.finish_index(wanted) {
+                Some(mut index) => {
+                    index.def.name.clone_from(&wanted.name);
+                    self.indexes.push(index);
+                }
+                None => _ = violated.get_or_insert_with(|| wanted.name.clone()),
+            }
+        }
+        self.def = def;
+        violated
+    }
+
+    fn finish_index(&mut self, def: &IndexDef) -> Option<Index> {
+        let Some(position) = self.spares.iter().position(|it| it.index.serves_as(def)) else {
+            return Index::build(def.clone(), self.indexed());
+        };
+        let mut spare = self.spares.swap_remove(position);
+        spare.build(self.indexed(), u32::MAX, &mut Vec::new());
+        (!spare.has_clash()).then_some(spare.index)
+    }
+
+    /// Starts to note the key of each row that is written, for [`Table::take_written_keys`].
+    pub fn note_written_keys(&mut self) {
+        self.written_keys.get_or_insert_default();
+    }
+
+    /// Since the last time, with repeats. Writes that were undone are among them.
+    pub fn take_written_keys(&mut self) -> Vec<Vec<u8>> {
+        let bytes = self.written_keys.as_mut().map(mem::take).unwrap_or_default();
+        let mut reader = Reader::new(&bytes);
+        std::iter::from_fn(|| reader.bytes().ok().map(<[u8]>::to_vec)).collect()
+    }
+
+    /// Drops the spare indexes, and stops noting keys.
+    pub fn end_preparations(&mut self) {
+        self.written_keys = None;
+        let size_bytes = self.spares.iter().map(Spare::size_bytes).sum();
+        free(mem::take(&mut self.spares), size_bytes);
+    }
+
+    pub fn set_id(&mut self, id: TableId) {
+        self.def.id = id;
+    }
+}
+
+impl Drop for Table {
+    fn drop(&mut self) {
+        let size_bytes = self.size_bytes();
+        let indexes = (mem::take(&mut self.indexes), mem::take(&mut self.spares));
+        free((mem::take(&mut self.rows), mem::take(&mut self.by_key), indexes), size_bytes);
+    }
+}
+
+/// If no thread can be started, the value is dropped here after all.
+fn free(value: impl Send + 'static, size_bytes: usize) {
+    if size_bytes > FREED_IN_PLACE_BYTES_MAX {
+        let thread = std::thread::Builder::new().name("free".into());
+        _ = thread.spawn(move || drop(value));
+    }
+}
