@@ -67,6 +67,9 @@ pub struct PublishOptions {
 }
 
 impl Api {
+    /// How long a node waits for a publish. Giving up cancels it, and a large table takes minutes.
+    pub const PUBLISH_PATIENCE: Duration = Duration::from_secs(6 * 3600);
+
     /// A node refuses a request that has this header, unless it holds its own directory's id.
     pub const DIRECTORY_HEADER: &str = "worldkeep-directory";
 
@@ -209,7 +212,8 @@ impl Api {
     pub fn publish(&self, module: &[u8], options: PublishOptions) -> Result<String, ApiError> {
         let (consent, dry_run) = (options.consent.join(","), options.dry_run);
         let path = format!("/v1/admin/publish?allow_data_loss={consent}&dry_run={dry_run}");
-        let answer: Value = self.post_bytes(&path, module)?;
+        let patient = self.with_timeout(Self::PUBLISH_PATIENCE + self.timeout);
+        let answer: Value = patient.post_bytes(&path, module)?;
         Ok(answer["report"].as_str().unwrap_or_default().to_owned())
     }
 

@@ -56,6 +56,8 @@ pub struct Status {
     pub memory_refusals: u64,
     /// On the primary, the latest reason for one, until the world has room again.
     pub memory_refusal: Option<String>,
+    /// On the primary, from 0 to 1, while a migration's tables and indexes are being prepared.
+    pub publish_progress: Option<f64>,
     /// How long the earliest timer has been due, by this node's wall clock.
     pub timer_delay_seconds: f64,
     /// The rows of `$runs` and of `$failures`.

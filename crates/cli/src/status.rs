@@ -98,6 +98,9 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
         notes.push("its disk is nearly full".into());
     }
     notes.extend(status.memory_refusal.clone());
+    if let Some(progress) = status.publish_progress {
+        notes.push(format!("a publish is {:.0}% prepared", progress * 100.0));
+    }
     match (status.damage_found, status.damage_unrepaired) {
         (0, _) => {}
         (found, 0) => notes.push(format!("damage to its disk was repaired ({found} found)")),

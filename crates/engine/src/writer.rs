@@ -48,6 +48,10 @@ impl WriterPart {
         (count, latest.map(ToString::to_string))
     }
 
+    pub fn publish_progress(&self) -> Option<f64> {
+        self.writer.publish_progress()
+    }
+
     pub fn call_costs(&self) -> Vec<CallCost> {
         self.writer.call_costs()
     }

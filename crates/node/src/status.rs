@@ -32,8 +32,11 @@ impl Node {
                 (world.memory_bytes(), limit, largest_tables(world))
             })
         });
-        let memory_refusals =
-            (self.config.id).map(|_| visit(&router.voter.writer, |it| it.memory_refusals()));
+        let growth = (self.config.id).map(|_| {
+            visit(&router.voter.writer, |it| {
+                (it.memory_refusals(), it.publish_progress())
+            })
+        });
         let writer = self.config.id.map(|_| {
             visit(&router.voter.writer, |writer| {
                 (writer.status(), writer.call_costs(), writer.timer_errors())
@@ -89,8 +92,11 @@ impl Node {
             (status.world_bytes, status.world_bytes_max) = (size as u64, limit as u64);
             status.largest_tables = tables;
         }
-        if let Some(refusals) = memory_refusals {
-            (status.memory_refusals, status.memory_refusal) = refusals.await;
+        if let Some(growth) = growth {
+            (
+                (status.memory_refusals, status.memory_refusal),
+                status.publish_progress,
+            ) = growth.await;
         }
         if let Some(writer) = writer {
             add_writer(&mut status, writer.await);

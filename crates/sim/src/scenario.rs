@@ -96,6 +96,7 @@ fn draw_node(agenda: &mut Agenda) -> Config {
         Duration::from_micros(agenda.pick(&[0, 20, 3_000])),
     ));
     writer.run_ahead_bytes_max = agenda.pick(&[512, 64 << 20]);
+    writer.migration_step_rows = agenda.pick(&[1, 4, 256]);
     writer.queue_bytes_max = agenda.pick(&[4 << 10, 64 << 20]);
     writer.wait_max = millis(agenda.pick(&[200, 200, 200, 5]));
     writer.grace = millis(agenda.pick(&[1_500, 2_500]));

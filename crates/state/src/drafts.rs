@@ -39,7 +39,12 @@ impl World {
     /// The new definitions, with the ids of the tables that they are to replace.
     pub(crate) fn draft_definitions(&self) -> Vec<TableDef> {
         let defs = self.store.tables().map(Table::def);
-        let defs = defs.filter_map(|def| Some(TableDef { id: drafted_table(def.id)?, ..def.clone() }));
+        let defs = defs.filter_map(|def| {
+            Some(TableDef {
+                id: drafted_table(def.id)?,
+                ..def.clone()
+            })
+        });
         defs.collect()
     }
 
@@ -50,14 +55,24 @@ impl World {
 
     pub(crate) fn add_draft(&mut self, def: &TableDef) -> Result<(), RecordError> {
         validate(def.clone())?;
-        if self.table(def.id).is_none() || self.draft(def.id).is_some() || def.kind != TableKind::Rows {
+        if self.table(def.id).is_none()
+            || self.draft(def.id).is_some()
+            || def.kind != TableKind::Rows
+        {
             return Err(mismatch(format!("table {} cannot get a draft", def.id)));
         }
-        self.store.add(Table::new(TableDef { id: draft_of(def.id), ..def.clone() }));
+        self.store.add(Table::new(TableDef {
+            id: draft_of(def.id),
+            ..def.clone()
+        }));
         Ok(())
     }
 
-    pub(crate) fn apply_preparation(&mut self, cause: &Cause<'_>, is_primary: bool) -> Result<Step, RecordError> {
+    pub(crate) fn apply_preparation(
+        &mut self,
+        cause: &Cause<'_>,
+        is_primary: bool,
+    ) -> Result<Step, RecordError> {
         if self.staged.module.is_none() {
             return Err(mismatch("no module is staged"));
         }
@@ -65,11 +80,18 @@ impl World {
             Cause::Draft(def) => {
                 self.add_draft(def)?;
                 if is_primary {
-                    self.store.table_mut(def.id).expect("it has a draft").note_written_keys();
+                    self.store
+                        .table_mut(def.id)
+                        .expect("it has a draft")
+                        .note_written_keys();
                 }
                 Ok(Step::Drafted(def.id))
             }
-            Cause::Index { table, index, steps_left } => {
+            Cause::Index {
+                table,
+                index,
+                steps_left,
+            } => {
                 self.build_index(*table, index, *steps_left)?;
                 Ok(Step::Indexed(*table))
             }
@@ -77,12 +99,25 @@ impl World {
         }
     }
 
-    fn build_index(&mut self, id: TableId, index: &IndexDef, steps_left: u32) -> Result<(), RecordError> {
-        let table = self.table(id).ok_or_else(|| mismatch(format!("there is no table {id}")))?;
+    fn build_index(
+        &mut self,
+        id: TableId,
+        index: &IndexDef,
+        steps_left: u32,
+    ) -> Result<(), RecordError> {
+        let table = self
+            .table(id)
+            .ok_or_else(|| mismatch(format!("there is no table {id}")))?;
         if table.index_progress(index).is_none() {
-            validate(TableDef { indexes: vec![index.clone()], ..table.def().clone() })?;
+            validate(TableDef {
+                indexes: vec![index.clone()],
+                ..table.def().clone()
+            })?;
         }
-        self.store.table_mut(id).expect("it was found").build_index(index, steps_left);
+        self.store
+            .table_mut(id)
+            .expect("it was found")
+            .build_index(index, steps_left);
         Ok(())
     }
 
@@ -90,14 +125,19 @@ impl World {
         if had_draft {
             self.take_table(draft_of(id), true);
         }
-        self.store.table_mut(id).expect("a table to undo").end_preparations();
+        self.store
+            .table_mut(id)
+            .expect("a table to undo")
+            .end_preparations();
     }
 
     /// Returns the drafts that were left, as [`World::take_table`] does.
     pub(crate) fn end_preparations(&mut self, for_undo: bool) -> Vec<Table> {
         self.store.tables_mut().for_each(Table::end_preparations);
         let drafts = self.draft_definitions().into_iter();
-        drafts.filter_map(|def| self.take_table(draft_of(def.id), for_undo)).collect()
+        drafts
+            .filter_map(|def| self.take_table(draft_of(def.id), for_undo))
+            .collect()
     }
 
     /// Open images go on reading it under its old id.
@@ -112,7 +152,12 @@ impl World {
 impl Transaction<'_> {
     /// Inserts or replaces a row of the table's draft, or with `None` makes sure that `key` has none.
     /// The caller keeps the transaction small.
-    pub fn write_draft(&mut self, table: TableId, key: &[u8], row: Option<&[u8]>) -> Result<(), TransactionError> {
+    pub fn write_draft(
+        &mut self,
+        table: TableId,
+        key: &[u8],
+        row: Option<&[u8]>,
+    ) -> Result<(), TransactionError> {
         self.world.pending.size_bytes_max = usize::MAX;
         let id = draft_of(table);
         let Some(row) = row else {

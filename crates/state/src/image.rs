@@ -61,7 +61,8 @@ enum Source {
 
 impl Image {
     fn position_of(&self, table: TableId) -> Option<usize> {
-        (self.tables.iter()).position(|(_, source)| matches!(source, Source::Store(id) if *id == table))
+        (self.tables.iter())
+            .position(|(_, source)| matches!(source, Source::Store(id) if *id == table))
     }
 }
 
@@ -80,7 +81,8 @@ impl Images {
     /// `may_keep` the table, it does so instead, and the table is not returned.
     pub(crate) fn rescue(&mut self, mut table: Table, may_keep: bool) -> Option<Table> {
         let id = table.def().id;
-        let readers = (self.open.iter_mut()).filter_map(|image| Some((image.position_of(id)?, image)));
+        let readers =
+            (self.open.iter_mut()).filter_map(|image| Some((image.position_of(id)?, image)));
         let mut readers = Vec::from_iter(readers);
         let keeper = readers.pop_if(|_| may_keep);
         for (position, image) in readers {
@@ -162,7 +164,10 @@ impl World {
         } else if let Some((named, source)) = image.tables.last_mut() {
             (ROWS, *named).encode(&mut chunk);
             let table = match source {
-                Source::Store(id) => self.store.table_mut(*id).expect("removed tables are rescued"),
+                Source::Store(id) => self
+                    .store
+                    .table_mut(*id)
+                    .expect("removed tables are rescued"),
                 Source::Kept(table) => table,
             };
             if !table.read_capture(id.capture(), bytes_max, &mut chunk) {
@@ -244,7 +249,9 @@ impl ImageLoader {
                 world.staged.module = Some(Module::new(world.staged.take_pieces()));
             }
             (TERMS, Some(world)) => world.terms = Terms::new(Codec::decode(&mut reader)?),
-            (DRAFT, Some(world)) => (world.add_draft(&Codec::decode(&mut reader)?)).map_err(inconsistent)?,
+            (DRAFT, Some(world)) => {
+                (world.add_draft(&Codec::decode(&mut reader)?)).map_err(inconsistent)?
+            }
             (ROWS, Some(world)) => load_rows(world, &mut reader)?,
             (STREAMS, Some(world)) => load_streams(world, &mut reader)?,
             (END, Some(world)) if reader.varint()? == world.checksum() => self.complete = true,

@@ -196,7 +196,11 @@ impl World {
         Ok(reader.finish()?)
     }
 
-    pub(crate) fn apply_staging(&mut self, cause: &Cause<'_>, for_undo: bool) -> Result<Step, RecordError> {
+    pub(crate) fn apply_staging(
+        &mut self,
+        cause: &Cause<'_>,
+        for_undo: bool,
+    ) -> Result<Step, RecordError> {
         let drafts = match cause {
             Cause::Piece(_) => Vec::new(),
             _ => self.end_preparations(for_undo),
@@ -229,7 +233,12 @@ impl World {
             match schema.table(draft.id) {
                 _ if rewritten.contains(&draft.id) => {}
                 Some(new) if *new == draft => drafted.push(draft.id),
-                _ => return Err(mismatch(format!("the draft of `{}` does not fit", draft.name))),
+                _ => {
+                    return Err(mismatch(format!(
+                        "the draft of `{}` does not fit",
+                        draft.name
+                    )));
+                }
             }
         }
         // Replicas keep their tables in different orders.
@@ -250,9 +259,15 @@ impl World {
             .filter_map(|&id| self.take_table(id, steps.is_some()))
             .collect();
         let catalog = mem::replace(&mut self.catalog, Catalog::new(schema));
-        drafted.iter().for_each(|&id| self.move_table(draft_of(id), id));
+        drafted
+            .iter()
+            .for_each(|&id| self.move_table(draft_of(id), id));
         if let Some(steps) = steps {
-            steps.push(Step::Migrated(Box::new(Replaced { catalog, tables, drafted })));
+            steps.push(Step::Migrated(Box::new(Replaced {
+                catalog,
+                tables,
+                drafted,
+            })));
         }
         built.into_iter().for_each(|table| self.store.add(table));
         self.define_tables()

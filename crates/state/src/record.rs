@@ -3,8 +3,8 @@
 use crate::{Attachment, Session};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{
-    CallId, Codec, DecodeError, IndexDef, Reader, RequestId, StreamId, TableDef, TableId, Timestamp, write_bytes,
-    write_varint,
+    CallId, Codec, DecodeError, IndexDef, Reader, RequestId, StreamId, TableDef, TableId,
+    Timestamp, write_bytes, write_varint,
 };
 
 /// A record that the writer cannot have written after the ones before it. The world is left
@@ -116,7 +116,11 @@ impl<'a> Cause<'a> {
                 out.push(DRAFT);
                 def.encode(out);
             }
-            Cause::Index { table, index, steps_left } => {
+            Cause::Index {
+                table,
+                index,
+                steps_left,
+            } => {
                 (INDEX, *table, *steps_left).encode(out);
                 index.encode(out);
             }

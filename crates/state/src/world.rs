@@ -308,8 +308,12 @@ impl World {
                 Step::Forgotten(Box::new(forgotten))
             }
             Cause::Term(term) => self.begin_term(term)?,
-            Cause::Piece(_) | Cause::Stage | Cause::Unstage => self.apply_staging(cause, undo.is_some())?,
-            Cause::Draft(_) | Cause::Index { .. } => self.apply_preparation(cause, undo.is_some())?,
+            Cause::Piece(_) | Cause::Stage | Cause::Unstage => {
+                self.apply_staging(cause, undo.is_some())?
+            }
+            Cause::Draft(_) | Cause::Index { .. } => {
+                self.apply_preparation(cause, undo.is_some())?
+            }
             Cause::Publish {
                 request,
                 acknowledged,

@@ -20,12 +20,20 @@ pub(crate) struct Spare {
 
 impl Spare {
     pub(crate) fn new(def: IndexDef) -> Self {
-        Spare { end: 0, ..Spare::of(Index::new(def), 0) }
+        Spare {
+            end: 0,
+            ..Spare::of(Index::new(def), 0)
+        }
     }
 
     /// For an index that has all the table's rows, none of which clash.
     pub(crate) fn of(index: Index, rows: usize) -> Self {
-        Spare { index, end: u32::MAX, rows, clashes: 0 }
+        Spare {
+            index,
+            end: u32::MAX,
+            rows,
+            clashes: 0,
+        }
     }
 
     pub(crate) fn slots_left(&self, table: Indexed<'_>) -> u32 {

@@ -159,10 +159,11 @@ impl Writer {
         };
         let is_prepared = publishing.preparing.as_ref().is_none_or(Preparing::is_over);
         self.sender_in_turn(publishing.ticket).is_none()
-            || is_prepared && !matches!(
-                self.modules.get(publishing.module.digest()),
-                Some(Compiled::Pending)
-            )
+            || is_prepared
+                && !matches!(
+                    self.modules.get(publishing.module.digest()),
+                    Some(Compiled::Pending)
+                )
     }
 
     pub(crate) fn advance_publish(&mut self) {
@@ -201,7 +202,11 @@ impl Writer {
     }
 
     /// Publishes, unless the migration must be prepared first.
-    fn go_on_publishing(&mut self, publishing: &Publishing, preparing: Option<Preparing>) -> Result<Option<Preparing>, Refusal> {
+    fn go_on_publishing(
+        &mut self,
+        publishing: &Publishing,
+        preparing: Option<Preparing>,
+    ) -> Result<Option<Preparing>, Refusal> {
         let prepared = preparing.map(Preparing::finish).transpose()?;
         let context = self.context(publishing.publisher);
         let mut plan = self.plan(publishing, &context)?;
@@ -209,7 +214,12 @@ impl Writer {
         let logic = ready(&mut self.modules, publishing)?;
         match prepared {
             Some(prepared) => prepared.hand_over(&mut plan),
-            None => match Preparation::begin(plan, self.config.migration_step_rows, &mut self.ledger, logic) {
+            None => match Preparation::begin(
+                plan,
+                self.config.migration_step_rows,
+                &mut self.ledger,
+                logic,
+            ) {
                 Ok(work) => return Ok(Some(Preparing::new(work))),
                 Err(small) => plan = *small,
             },
@@ -270,7 +280,10 @@ impl Writer {
     }
 }
 
-fn ready<'a>(modules: &'a mut Modules, publishing: &Publishing) -> Result<&'a mut dyn Logic, Refusal> {
+fn ready<'a>(
+    modules: &'a mut Modules,
+    publishing: &Publishing,
+) -> Result<&'a mut dyn Logic, Refusal> {
     match modules.get(publishing.module.digest()) {
         Some(Compiled::Ready(logic)) => Ok(&mut **logic),
         Some(Compiled::Failed(problem)) => Err(bad_module(problem.clone())),

@@ -131,7 +131,11 @@ impl Plan {
         let mut migration = Migration::new(&self.schema);
         let (mut row, mut needed) = (Vec::new(), 0);
         // A table that has been emptied since may need no rewriting, but must not get such a draft.
-        for &id in self.drafts_given_up.iter().filter(|id| !self.rewrites.contains_key(id)) {
+        for &id in self
+            .drafts_given_up
+            .iter()
+            .filter(|id| !self.rewrites.contains_key(id))
+        {
             assert!(world.table(id).is_some_and(|table| table.is_empty()));
             migration.rewrite(id, 0);
         }

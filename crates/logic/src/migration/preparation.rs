@@ -39,17 +39,26 @@ enum Halt {
 
 impl Preparation {
     /// Gives the plan back if it has no more than `step_rows` rows to work on.
-    pub fn begin(plan: Plan, step_rows: u32, records: &mut impl Records, logic: &mut dyn Logic) -> Result<Self, Box<Plan>> {
+    pub fn begin(
+        plan: Plan,
+        step_rows: u32,
+        records: &mut impl Records,
+        logic: &mut dyn Logic,
+    ) -> Result<Self, Box<Plan>> {
         let world = records.world();
         let (mut indexes, mut drafts, mut at_once) = (Vec::new(), Vec::new(), step_rows as usize);
         for new in &plan.schema.tables {
-            let Some(table) = world.table(new.id) else { continue };
+            let Some(table) = world.table(new.id) else {
+                continue;
+            };
             let is_rewritten = plan.rewrites.contains_key(&new.id);
             let added = (new.indexes.iter()).filter(|index| table.index_progress(index).is_none());
             if !is_rewritten && added.clone().next().is_none() {
                 continue;
             }
-            let size = table.len().max(table.row_bytes() * step_rows as usize / RECORD_BYTES);
+            let size = table
+                .len()
+                .max(table.row_bytes() * step_rows as usize / RECORD_BYTES);
             match at_once.checked_sub(size) {
                 Some(left) => at_once = left,
                 None if is_rewritten => drafts.push((new.id, table.slot_count())),
@@ -67,7 +76,14 @@ impl Preparation {
         }
         logic.reset();
         logic.limit_migrations(limits::for_migration(plan.room_bytes));
-        let mut preparation = Preparation { plan, step_rows, indexes, drafts, slots_in_all: 0, memory_bytes_max };
+        let mut preparation = Preparation {
+            plan,
+            step_rows,
+            indexes,
+            drafts,
+            slots_in_all: 0,
+            memory_bytes_max,
+        };
         preparation.slots_in_all = preparation.slots_left(records.world());
         Ok(preparation)
     }
@@ -88,14 +104,19 @@ impl Preparation {
     }
 
     fn slots_left(&self, world: &World) -> u64 {
-        let indexes = (self.indexes.iter()).map(|(id, index)| slots_to_index(table(world, *id), index));
+        let indexes =
+            (self.indexes.iter()).map(|(id, index)| slots_to_index(table(world, *id), index));
         let drafts = self.drafts.iter().map(|&(_, slots)| slots);
         indexes.chain(drafts).map(u64::from).sum()
     }
 
     /// Brings what the drafts have in line with their tables. It must follow any call's writes,
     /// before the next step or the publish.
-    pub fn keep_current(&mut self, records: &mut impl Records, logic: &mut dyn Logic) -> Result<(), String> {
+    pub fn keep_current(
+        &mut self,
+        records: &mut impl Records,
+        logic: &mut dyn Logic,
+    ) -> Result<(), String> {
         for position in (0..self.drafts.len()).rev() {
             let keys = records.world().take_written_keys(self.drafts[position].0);
             self.copy_rows(position, keys, records, logic)?;
@@ -109,7 +130,11 @@ impl Preparation {
         }
     }
 
-    pub fn step(&mut self, records: &mut impl Records, logic: &mut dyn Logic) -> Result<(), String> {
+    pub fn step(
+        &mut self,
+        records: &mut impl Records,
+        logic: &mut dyn Logic,
+    ) -> Result<(), String> {
         if let Some(position) = self.drafts.iter().position(|&(_, slots)| slots > 0) {
             let (id, slot) = &mut self.drafts[position];
             let (table, mut keys, mut bytes) = (table(records.world(), *id), Vec::new(), 0);
@@ -132,10 +157,16 @@ impl Preparation {
             return Ok(());
         };
         let slots = slots_to_index(table(records.world(), id), index);
-        let cause = Cause::Index { table: id, index: Box::new(index.clone()), steps_left: slots.div_ceil(self.step_rows) };
+        let cause = Cause::Index {
+            table: id,
+            index: Box::new(index.clone()),
+            steps_left: slots.div_ceil(self.step_rows),
+        };
         let (transaction, batch) = records.begin();
         transaction.record(&cause, batch);
-        let progress = table(records.world(), id).index_progress(index).expect("it has begun");
+        let progress = table(records.world(), id)
+            .index_progress(index)
+            .expect("it has begun");
         if progress.has_clash {
             return Err(self.clash(id, &index.name));
         }
@@ -143,14 +174,27 @@ impl Preparation {
         Ok(())
     }
 
-    fn copy_rows(&mut self, position: usize, keys: Vec<Vec<u8>>, records: &mut impl Records, logic: &mut dyn Logic) -> Result<(), String> {
+    fn copy_rows(
+        &mut self,
+        position: usize,
+        keys: Vec<Vec<u8>>,
+        records: &mut impl Records,
+        logic: &mut dyn Logic,
+    ) -> Result<(), String> {
         let id = self.drafts[position].0;
         // A row may clash with the stale copy of one that comes later, as when two swap names.
         let clashed = self.try_rows(id, keys, records, logic).and_then(|clashed| {
-            self.try_rows(id, clashed.into_iter().map(|(key, _)| key).collect(), records, logic)
+            self.try_rows(
+                id,
+                clashed.into_iter().map(|(key, _)| key).collect(),
+                records,
+                logic,
+            )
         });
         match clashed {
-            Ok(clashed) => clashed.first().map_or(Ok(()), |(_, index)| Err(self.clash(id, index))),
+            Ok(clashed) => clashed
+                .first()
+                .map_or(Ok(()), |(_, index)| Err(self.clash(id, index))),
             Err(Halt::KeyChanged) => {
                 self.drafts.remove(position);
                 self.plan.drafts_given_up.push(id);
@@ -161,7 +205,13 @@ impl Preparation {
     }
 
     /// Returns the keys whose rows clashed, each with the index. The draft has no row for those.
-    fn try_rows(&self, id: TableId, keys: Vec<Vec<u8>>, records: &mut impl Records, logic: &mut dyn Logic) -> Result<Vec<(Vec<u8>, String)>, Halt> {
+    fn try_rows(
+        &self,
+        id: TableId,
+        keys: Vec<Vec<u8>>,
+        records: &mut impl Records,
+        logic: &mut dyn Logic,
+    ) -> Result<Vec<(Vec<u8>, String)>, Halt> {
         let (mut keys, mut clashed) = (keys.into_iter().peekable(), Vec::new());
         let (mut row, mut scratch) = (Vec::new(), Vec::new());
         while keys.peek().is_some() {
@@ -170,7 +220,8 @@ impl Preparation {
                 let world = transaction.world();
                 let old_row = table(world, id).get(&key);
                 if let Some(old_row) = old_row {
-                    (self.plan.rewrites[&id].convert(old_row, logic, &mut row)).map_err(Halt::Failed)?;
+                    (self.plan.rewrites[&id].convert(old_row, logic, &mut row))
+                        .map_err(Halt::Failed)?;
                     let draft = world.draft(id).expect("it was begun");
                     if draft.layout().key(&row, &mut scratch) != key {
                         return Err(Halt::KeyChanged);
@@ -192,7 +243,12 @@ impl Preparation {
     }
 
     fn clash(&self, id: TableId, index: &str) -> String {
-        let table = &self.plan.schema.table(id).expect("a table of the plan").name;
+        let table = &self
+            .plan
+            .schema
+            .table(id)
+            .expect("a table of the plan")
+            .name;
         format!("rows of `{table}` clash in the unique index `{index}`")
     }
 }

@@ -8,6 +8,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::json;
+use worldkeep_admin::Api;
 use worldkeep_cluster::{Command, Member, VoterId};
 use worldkeep_protocol::{Action, Publish};
 use worldkeep_schema::limits::{MODULE_BYTES_MAX, RESULT_BYTES_MAX};
@@ -20,8 +21,6 @@ use super::{Gateway, HttpError, Shared};
 use crate::clock;
 use crate::threads::visit;
 
-/// Every voter compiles the module, and a migration may rewrite every row.
-const PUBLISH_PATIENCE: Duration = Duration::from_secs(170);
 /// Lets the answer to a restart leave before the process does.
 const RESTART_DELAY: Duration = Duration::from_millis(100);
 
@@ -67,7 +66,7 @@ pub(super) async fn publish(
     let action = Action::PublishWithConsent(publish, consent.map(String::from).collect());
     let mut session = gateway.pool.take(&caller, None).await?;
     let id = session.next_request();
-    let outcome = session.request(action, PUBLISH_PATIENCE).await;
+    let outcome = session.request(action, Api::PUBLISH_PATIENCE).await;
     let outcome = outcome.map_err(|error| unknown(id, &error))?;
     // A long plan would leave the stream no room for the outcomes of later calls.
     if outcome.to_bytes().len() <= RESULT_BYTES_MAX {

@@ -10,8 +10,8 @@ use tokio::sync::mpsc::{self, UnboundedReceiver};
 use worldkeep_engine::ShardPart;
 use worldkeep_protocol::ops::{self, Item};
 use worldkeep_protocol::{
-    Action, ClientMessage, CloseReason, Found, Hello, HelloExtension, Origin, Parts, Query,
-    Request, Resume, Rows, ServerMessage, VERSION,
+    Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, CloseReason, Found, Hello, HelloExtension,
+    Origin, Parts, Query, Request, Resume, Rows, ServerMessage, VERSION,
 };
 use worldkeep_schema::limits::{KEPT_OUTCOME_BYTES_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{Codec, DecodeError, Offset, Outcome, Reader, RequestId, Schema, StreamId};
@@ -226,7 +226,8 @@ impl Session {
         patience: Duration,
         pick: impl Fn(Heard) -> Option<T>,
     ) -> Result<T, HttpError> {
-        let deadline = tokio::time::Instant::now() + patience;
+        let start = tokio::time::Instant::now();
+        let (deadline, mut heartbeat) = (start + patience, start + CLIENT_HEARTBEAT_PERIOD);
         loop {
             while let Some(heard) = self.heard.pop_front() {
                 if let Heard::Message(message) = &heard
@@ -239,9 +240,13 @@ impl Session {
                     return Ok(picked);
                 }
             }
-            match tokio::time::timeout_at(deadline, self.frames.recv()).await {
+            match tokio::time::timeout_at(deadline.min(heartbeat), self.frames.recv()).await {
                 Ok(Some(frame)) => self.read(&frame),
                 Ok(None) => return Err(HttpError::unavailable("the session ended")),
+                Err(_) if heartbeat < deadline => {
+                    heartbeat += CLIENT_HEARTBEAT_PERIOD;
+                    self.send(ClientMessage::Acknowledge(self.acknowledged));
+                }
                 Err(_) => return Err(HttpError::unavailable("the primary did not answer in time")),
             }
         }

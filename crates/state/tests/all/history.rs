@@ -237,7 +237,11 @@ impl Primary {
             let kind = [IndexKind::Hash, IndexKind::Ordered][self.rng.usize(..2)];
             let index = Box::new(table(id, kind).indexes.remove(0));
             let steps_left = self.rng.u32(..4);
-            return self.record(&Cause::Index { table: id, index, steps_left });
+            return self.record(&Cause::Index {
+                table: id,
+                index,
+                steps_left,
+            });
         }
         if self.world.draft(id).is_none() {
             self.record(&Cause::Draft(Box::new(table(id, IndexKind::Hash))));
@@ -267,7 +271,9 @@ impl Primary {
         let (mut schema, mut rows) = (schema(), self.rows.clone());
         for id in (2..5).map(TableId) {
             match self.rng.u8(..3) {
-                _ if self.world.draft(id).is_some() => schema.tables.push(table(id, IndexKind::Hash)),
+                _ if self.world.draft(id).is_some() => {
+                    schema.tables.push(table(id, IndexKind::Hash))
+                }
                 0 => rows.retain(|key, _| key.0 != id),
                 1 => schema.tables.push(table(id, IndexKind::Ordered)),
                 _ => schema.tables.push(table(id, IndexKind::Hash)),

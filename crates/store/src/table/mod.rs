@@ -11,7 +11,9 @@ use crate::small_bytes::SmallBytes;
 use crate::spare::Spare;
 use crate::{Burst, CacheLine, CaptureId, KeyHash, Rows, Slab, SlotId, SlotIndex};
 use std::ops::Bound;
-use worldkeep_schema::{ColumnMask, DecodeError, IndexDef, IndexKind, Reader, RowLayout, TableDef, write_bytes};
+use worldkeep_schema::{
+    ColumnMask, DecodeError, IndexDef, IndexKind, Reader, RowLayout, TableDef, write_bytes,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Keys and values to look for may be any bytes; those that are not valid find nothing. Rows to

@@ -21,10 +21,16 @@ impl Table {
     /// `None` unless the table has this index under some name, or has begun to build it.
     pub fn index_progress(&self, def: &IndexDef) -> Option<IndexProgress> {
         if self.indexes.iter().any(|index| index.serves_as(def)) {
-            return Some(IndexProgress { slots_left: 0, has_clash: false });
+            return Some(IndexProgress {
+                slots_left: 0,
+                has_clash: false,
+            });
         }
         let spare = self.spares.iter().find(|it| it.index.serves_as(def))?;
-        Some(IndexProgress { slots_left: spare.slots_left(self.indexed()), has_clash: spare.has_clash() })
+        Some(IndexProgress {
+            slots_left: spare.slots_left(self.indexed()),
+            has_clash: spare.has_clash(),
+        })
     }
 
     /// Does one of the `steps_left` that build a spare index, which [`Table::redefine`] will use.
@@ -32,7 +38,10 @@ impl Table {
         if self.index_progress(def).is_none() {
             self.spares.push(Spare::new(def.clone()));
         }
-        let table = Indexed { layout: &self.layout, rows: &self.rows };
+        let table = Indexed {
+            layout: &self.layout,
+            rows: &self.rows,
+        };
         if let Some(spare) = self.spares.iter_mut().find(|it| it.index.serves_as(def)) {
             let slots = spare.slots_left(table).div_ceil(steps_left.max(1));
             spare.build(table, slots, &mut self.scratch);
@@ -78,7 +87,11 @@ impl Table {
 
     /// Since the last time, with repeats. Writes that were undone are among them.
     pub fn take_written_keys(&mut self) -> Vec<Vec<u8>> {
-        let bytes = self.written_keys.as_mut().map(mem::take).unwrap_or_default();
+        let bytes = self
+            .written_keys
+            .as_mut()
+            .map(mem::take)
+            .unwrap_or_default();
         let mut reader = Reader::new(&bytes);
         std::iter::from_fn(|| reader.bytes().ok().map(<[u8]>::to_vec)).collect()
     }
@@ -99,7 +112,14 @@ impl Drop for Table {
     fn drop(&mut self) {
         let size_bytes = self.size_bytes();
         let indexes = (mem::take(&mut self.indexes), mem::take(&mut self.spares));
-        free((mem::take(&mut self.rows), mem::take(&mut self.by_key), indexes), size_bytes);
+        free(
+            (
+                mem::take(&mut self.rows),
+                mem::take(&mut self.by_key),
+                indexes,
+            ),
+            size_bytes,
+        );
     }
 }
 

@@ -20,7 +20,11 @@ pub(super) struct Preparing {
 
 impl Preparing {
     pub(super) fn new(work: Preparation) -> Self {
-        Preparing { work, steps: Allowance::new(SLICE, STEP_SHARE), failure: None }
+        Preparing {
+            work,
+            steps: Allowance::new(SLICE, STEP_SHARE),
+            failure: None,
+        }
     }
 
     pub(super) fn is_over(&self) -> bool {
@@ -43,7 +47,12 @@ impl Writer {
     }
 
     pub(crate) fn next_preparation_wake(&self) -> Option<Moment> {
-        Some(self.preparing()?.steps.overdrawn_until().max(self.ledger.now))
+        Some(
+            self.preparing()?
+                .steps
+                .overdrawn_until()
+                .max(self.ledger.now),
+        )
     }
 
     /// Comes after all the calls of a slice, so that the drafts are current between slices.
@@ -58,7 +67,11 @@ impl Writer {
     fn take_preparing_steps(&mut self) {
         self.end_turn();
         let publishing = self.lead.publishing.as_mut().expect("it is prepared");
-        let Preparing { work, steps, failure } = publishing.preparing.as_mut().expect("it is prepared");
+        let Preparing {
+            work,
+            steps,
+            failure,
+        } = publishing.preparing.as_mut().expect("it is prepared");
         let Some(Compiled::Ready(logic)) = self.modules.get(publishing.module.digest()) else {
             unreachable!("the module was planned for");
         };
@@ -74,7 +87,10 @@ impl Writer {
         }
         steps.spend(now, took);
         self.log.extend(logic.take_log());
-        *failure = result.err().map(bad_module).or(self.disk_full.then_some(Refusal::DiskFull));
+        *failure = result
+            .err()
+            .map(bad_module)
+            .or(self.disk_full.then_some(Refusal::DiskFull));
         self.end_turn();
     }
 }

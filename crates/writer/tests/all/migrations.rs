@@ -65,7 +65,8 @@ game!(
 
 game!(rekeyed, { #[key] pub kind: u32, pub id: u32, #[index] pub owner: u32 }, {}, {}, {});
 
-pub static MODULES: [&Module; 5] = [&rekeyed::MODULE,
+pub static MODULES: [&Module; 5] = [
+    &rekeyed::MODULE,
     &plain::MODULE,
     &indexed::MODULE,
     &wider::MODULE,
@@ -202,13 +203,18 @@ fn calls_go_on_while_an_index_is_built_or_a_table_rewritten_and_none_is_lost() {
             }
             calls += 1;
             if calls == 5 {
-                joiner = Some((ImageLoader::load(rig.committed.image()).unwrap(), rig.log.len()));
+                joiner = Some((
+                    ImageLoader::load(rig.committed.image()).unwrap(),
+                    rig.log.len(),
+                ));
             }
         }
         assert!(matches!(rig.outcomes[&request], Outcome::Committed { .. }) && calls > 5);
         rig.settle();
         let (mut joiner, position) = joiner.unwrap();
-        joiner.apply_batch(&rig.log[position..], &mut Default::default()).unwrap();
+        joiner
+            .apply_batch(&rig.log[position..], &mut Default::default())
+            .unwrap();
         assert_eq!(joiner.checksum(), rig.committed.checksum());
         for world in [rig.primary.world(), &rig.committed, &joiner] {
             assert!(kinds(world) == model, "seed {seed}");
@@ -249,12 +255,19 @@ fn rows_that_come_to_clash_fail_the_publish_and_rows_that_trade_values_do_not() 
     // Each is a first id, a count, and the first row's kind.
     let trade = [(0, 1, ROWS - 1), (ROWS - 1, 1, 0), (1, 1, 2), (2, 1, 1)];
     for module in [&indexed::MODULE, &wider::MODULE] {
-        for (puts, succeeds) in [(&trade[..], true), (&trade[..1], false), (&trade[..3], false)] {
+        for (puts, succeeds) in [
+            (&trade[..], true),
+            (&trade[..1], false),
+            (&trade[..3], false),
+        ] {
             let (mut rig, mut admin) = filled();
             let mut player = rig.open(ADMIN, false);
             let request = prepare_half(&mut rig, &mut admin, module);
             for &(first, count, kind) in puts {
-                rig.start(&mut player, rig.call("put", (first, count as u32, kind.wrapping_sub(first))));
+                rig.start(
+                    &mut player,
+                    rig.call("put", (first, count as u32, kind.wrapping_sub(first))),
+                );
             }
             rig.settle();
             match &rig.outcomes[&request] {
@@ -275,7 +288,13 @@ fn a_table_whose_keys_change_is_rewritten_at_once() {
     rig.ask(&mut admin, rig.call("put", (7u32, 1u32, ROWS)));
     let outcome = rig.ask(&mut admin, Action::Publish(publish(&rekeyed::MODULE)));
     assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
-    let table = rig.committed.table(rig.committed.schema().tables[0].id).unwrap();
-    assert_eq!((table.len(), rig.committed.store().tables().count()), (ROWS as usize, 5));
+    let table = rig
+        .committed
+        .table(rig.committed.schema().tables[0].id)
+        .unwrap();
+    assert_eq!(
+        (table.len(), rig.committed.store().tables().count()),
+        (ROWS as usize, 5)
+    );
     assert!(table.get(&(ROWS + 7).to_bytes()).is_some() && table.get(&[7]).is_none());
 }
