@@ -77,6 +77,11 @@ impl Feed {
         fed.count() - self.children()
     }
 
+    /// Whether an edge has yet to be sent an entry at or before this index.
+    pub fn needs(&self, index: u64) -> bool {
+        self.children.values().any(|child| child.sent < index)
+    }
+
     pub fn descendants(&self) -> u32 {
         let below = (self.own()).map(|child| child.report.descendants.saturating_add(1));
         below.fold(0, u32::saturating_add)

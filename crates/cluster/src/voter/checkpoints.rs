@@ -245,7 +245,7 @@ impl Checkpoints {
         }
     }
 
-    /// `in_demand`: peers are fetching the newest checkpoint, and will need the log behind it.
+    /// `in_demand`: peers still need the newest checkpoint, or the log before it.
     pub fn advance(&mut self, cx: &mut Context, store: &Store, release: &Release, in_demand: bool) {
         if self.is_due(cx, release, in_demand) {
             self.take_now(cx, store, release);

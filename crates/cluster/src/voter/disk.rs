@@ -101,11 +101,13 @@ impl Voter {
 
     pub(super) fn keep_disk(&mut self, cx: &mut Context) {
         self.uploads.expire(cx);
+        // The next checkpoint would have the log pruned up to the newest.
+        let newest = self.checkpoints.position().unwrap_or_default().index;
         self.checkpoints.advance(
             cx,
             &self.store,
             &self.release,
-            self.uploads.oldest().is_some(),
+            self.uploads.oldest().is_some() || self.feed.needs(newest),
         );
         if cx.tick(&mut self.next_space_check, cx.tuning.patience()) {
             cx.disk(Job::CheckSpace);

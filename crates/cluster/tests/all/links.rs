@@ -369,3 +369,21 @@ fn an_edge_keeps_its_clients_when_its_relay_loses_the_voters() {
     }
     assert!(!cluster.is_serving(relay));
 }
+
+#[test]
+fn a_slow_backup_holds_nobody_back_and_has_the_log_kept_for_it() {
+    let tuning = Tuning {
+        checkpoint_log_bytes: 2 << 20,
+        ..Tuning::default()
+    };
+    let mut cluster = Cluster::new(12, tuning, 1);
+    cluster.run(ms(2_000));
+    narrow(&mut cluster, 1_000_000);
+    for _ in 0..7 {
+        import(&mut cluster, 1);
+        cluster.run(ms(50));
+        assert_eq!(entries_ahead(&mut cluster), 0);
+    }
+    catch_up(&mut cluster, ms(10_000));
+    assert_eq!(cluster.status(FIRST_EDGE).counters.restores, 1);
+}
