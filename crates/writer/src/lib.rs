@@ -243,7 +243,7 @@ impl Writer {
         self.lead.stalled = self.is_too_far_ahead();
         self.lead.logging_publish &= self.lead.stalled;
         if self.lead.stalled || matches!(self.modules.active(), Some(Compiled::Pending)) {
-            return None;
+            return self.lead.window.next_wake(self.ledger.now);
         }
         self.lead.load.end_stall();
         if !std::mem::replace(&mut self.lead.has_begun, true) {

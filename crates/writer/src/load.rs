@@ -12,7 +12,7 @@ pub(crate) const WORK_MAX: Duration = Duration::from_millis(20);
 /// One wait for the log or the nodes counts for no more than this. Longer is a standstill.
 const STALL_MAX: Duration = Duration::from_millis(100);
 /// A call that has waited this long shows that the writer is crowded,
-pub(crate) const CROWDED_WAIT: Duration = Duration::from_millis(50);
+const CROWDED_WAIT: Duration = Duration::from_millis(50);
 /// which it is then taken to be for this long.
 const CROWDING_LASTS: Duration = Duration::from_secs(2);
 /// After each of these, what came before counts half.

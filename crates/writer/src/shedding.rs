@@ -5,7 +5,6 @@
 //! the last in line are refused at once, so that their clients hold back sooner.
 
 use crate::Writer;
-use crate::load::CROWDED_WAIT;
 use crate::turns::{Payer, Turn};
 use std::time::Duration;
 use worldkeep_schema::Moment;
@@ -13,6 +12,8 @@ use worldkeep_schema::Moment;
 const CHECK_PERIOD: Duration = Duration::from_millis(25);
 /// The last in line are refused at once until none has been for this long.
 const OVERLOAD_LASTS: Duration = Duration::from_secs(1);
+/// So many players stay in line that one call of each takes this long.
+const ROUND_KEPT: Duration = Duration::from_millis(75);
 /// A spell of refusals is charged as this many average calls, since it stands for those that its client
 /// then holds back. Otherwise all would look alike who get all that they are let have.
 const REFUSAL_CALLS: u32 = 4;
@@ -52,7 +53,7 @@ impl Writer {
             }
         }
         while now < self.lead.shedding.overloaded_until
-            && round(self) > CROWDED_WAIT
+            && round(self) > ROUND_KEPT
             && let Some(player) = self.lead.turns.players().last()
         {
             self.lead.shedding.overloaded_until = now + OVERLOAD_LASTS;

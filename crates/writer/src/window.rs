@@ -5,6 +5,7 @@
 //! that the way takes, and a little more. The queue then stands before the writer, which can choose.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 use worldkeep_schema::Moment;
 
@@ -14,6 +15,9 @@ const BYTES_MIN: u64 = 32 << 10;
 /// A burst may add this much, until it is this much later than on an empty way.
 const BURST_BYTES: u64 = 128 << 10;
 const BURST_TIME: Duration = Duration::from_millis(30);
+/// A crowded writer fills half of the window at most in this time. If it filled all at once, one sync
+/// would take all, and the disk would then rest until the writer had heard of it.
+const HALF_TIME: Duration = Duration::from_millis(10);
 
 /// Positions are counts of the bytes that the writer has written in its term.
 #[derive(Default)]
@@ -26,11 +30,20 @@ pub(crate) struct Window {
     /// The log indexes of positions that are durable and not applied.
     indexes: VecDeque<(u64, u64)>,
     on_the_way: VecDeque<Slice>,
-    /// When `applied` lately moved on, and from where.
-    progress: VecDeque<(Moment, u64)>,
+    /// The recent moves of `applied`.
+    steps: VecDeque<Step>,
+    stepped_at: Moment,
+    /// When the current [`HALF_TIME`] ends, and the position at its start.
+    half: (Moment, u64),
     /// From writing to hearing that it is applied, with no queue on the way.
     delay: Duration,
     round_trip: Duration,
+}
+
+struct Step {
+    /// From when the way could work on it until it was applied.
+    time: Range<Moment>,
+    positions: Range<u64>,
 }
 
 struct Slice {
@@ -42,6 +55,9 @@ struct Slice {
 
 impl Window {
     pub(crate) fn wrote(&mut self, now: Moment, bytes: usize) {
+        if now >= self.half.0 {
+            self.half = (now + HALF_TIME, self.written);
+        }
         self.written += bytes as u64;
         if self.applied_index.is_some() {
             self.on_the_way.push_back(Slice {
@@ -73,7 +89,12 @@ impl Window {
             self.applied = end;
         }
         if self.applied > before {
-            self.progress.push_back((now, before));
+            let written_at = self.on_the_way.front().map_or(now, |oldest| oldest.at);
+            let start = std::mem::replace(&mut self.stepped_at, now).max(written_at);
+            self.steps.push_back(Step {
+                time: start..now,
+                positions: before..self.applied,
+            });
         }
         let arrived =
             std::iter::from_fn(|| self.on_the_way.pop_front_if(|it| it.end <= self.applied));
@@ -87,17 +108,31 @@ impl Window {
         }
     }
 
+    /// A step that began earlier counts in part. Otherwise one long sync would allow the next.
+    fn applied_since(&mut self, start: Moment) -> u64 {
+        while (self.steps.pop_front_if(|step| step.time.end <= start)).is_some() {}
+        self.steps.front().map_or(0, |Step { time, positions }| {
+            let earlier = start.0.saturating_sub(time.start.0) * (positions.end - positions.start);
+            self.applied - positions.start - earlier / (time.end.0 - time.start.0).max(1)
+        })
+    }
+
     /// A crowded writer gets no burst, since it would use every one.
     pub(crate) fn is_full(&mut self, now: Moment, is_crowded: bool) -> bool {
         let delay = self.delay.max(self.round_trip);
-        let is_old = |&mut (at, _): &mut (Moment, u64)| now.since(at) > QUEUE_TIME + 2 * delay;
-        while self.progress.pop_front_if(is_old).is_some() {}
+        let lately = self.applied_since(now - (QUEUE_TIME + 2 * delay));
         let Some(oldest) = self.on_the_way.front() else {
             return false;
         };
-        let lately = (self.progress.front()).map_or(0, |&(_, from)| self.applied - from);
         let may_burst = !is_crowded && now.since(oldest.at) < delay + BURST_TIME;
         let burst = if may_burst { BURST_BYTES } else { 0 };
-        self.written - self.applied > lately.max(BYTES_MIN) + burst
+        let size = lately.max(BYTES_MIN);
+        self.written - self.applied > size + burst
+            || (is_crowded && now < self.half.0 && self.written - self.half.1 > size / 2)
+    }
+
+    /// When a full window may have room again, though nothing more is applied.
+    pub(crate) fn next_wake(&self, now: Moment) -> Option<Moment> {
+        Some(self.half.0).filter(|&end| now < end && !self.on_the_way.is_empty())
     }
 }
