@@ -285,7 +285,8 @@ impl Writer {
         if !lead.stalled && !is_pending {
             lead.sessions.advance(passed);
         }
-        let stalled = (lead.stalled && !lead.logging_publish).then_some(passed);
+        let is_load = lead.stalled && lead.window.has_queue() && !lead.logging_publish;
+        let stalled = is_load.then_some(passed);
         lead.load
             .advance(self.ledger.now, stalled.unwrap_or_default());
         if !lead.load.is_crowded() {

@@ -12,9 +12,12 @@ use worldkeep_schema::Moment;
 /// How much queue is allowed, beyond twice the time that the way takes when it is empty.
 const QUEUE_TIME: Duration = Duration::from_millis(50);
 const BYTES_MIN: u64 = 32 << 10;
-/// A burst may add this much, until it is this much later than on an empty way.
+/// While there is no sign of a queue, the window may be doubled, and raised by this much at least.
 const BURST_BYTES: u64 = 128 << 10;
-const BURST_TIME: Duration = Duration::from_millis(30);
+/// A record that takes this much longer than on an empty way has met a queue,
+const LATE: Duration = Duration::from_millis(20);
+/// or a standstill, if nothing at all was applied for this long.
+const STANDSTILL: Duration = Duration::from_millis(100);
 /// A crowded writer fills half of the window at most in this time. If it filled all at once, one sync
 /// would take all, and the disk would then rest until the writer had heard of it.
 const HALF_TIME: Duration = Duration::from_millis(10);
@@ -36,8 +39,10 @@ pub(crate) struct Window {
     /// When the current [`HALF_TIME`] ends, and the position at its start.
     half: (Moment, u64),
     /// From writing to hearing that it is applied, with no queue on the way.
-    delay: Duration,
+    delay: Option<Duration>,
     round_trip: Duration,
+    was_late: bool,
+    has_queue: bool,
 }
 
 struct Step {
@@ -63,7 +68,7 @@ impl Window {
             self.on_the_way.push_back(Slice {
                 end: self.written,
                 at: now,
-                is_alone: self.written - self.applied <= BYTES_MIN,
+                is_alone: self.written - self.applied <= 2 * BYTES_MIN,
             });
         }
     }
@@ -88,24 +93,33 @@ impl Window {
         while let Some((_, end)) = (self.indexes).pop_front_if(|it| Some(it.0) <= applied_index) {
             self.applied = end;
         }
-        if self.applied > before {
-            let written_at = self.on_the_way.front().map_or(now, |oldest| oldest.at);
-            let start = std::mem::replace(&mut self.stepped_at, now).max(written_at);
-            self.steps.push_back(Step {
-                time: start..now,
-                positions: before..self.applied,
-            });
+        if self.applied == before {
+            return;
         }
+        let written_at = self.on_the_way.front().map_or(now, |oldest| oldest.at);
+        let start = std::mem::replace(&mut self.stepped_at, now).max(written_at);
+        self.steps.push_back(Step {
+            time: start..now,
+            positions: before..self.applied,
+        });
         let arrived =
             std::iter::from_fn(|| self.on_the_way.pop_front_if(|it| it.end <= self.applied));
+        let Some(Slice { at, is_alone, .. }) = arrived.last() else {
+            return;
+        };
+        let took = now.since(at);
+        let delay = self.delay.map_or(took, |delay| delay.min(took));
         // A slow way can only be told from a narrow one while it is nearly empty.
-        if let Some(Slice { at, is_alone, .. }) = arrived.last() {
-            match now.since(at).checked_sub(self.delay) {
-                None => self.delay = now.since(at),
-                Some(more) if is_alone => self.delay += more / 4,
-                Some(_) => {}
-            }
-        }
+        self.delay = Some(delay + (took - delay) * u32::from(is_alone) / 4);
+        // It may have had to wait for the sync before its own.
+        let is_late = took > delay + delay.saturating_sub(self.round_trip) + LATE;
+        let was_late = std::mem::replace(&mut self.was_late, is_late);
+        self.has_queue = is_late && (was_late || now.since(start) < STANDSTILL);
+    }
+
+    /// Without one, a full window only has yet to grow, or waits out a standstill. Neither is load.
+    pub(crate) fn has_queue(&self) -> bool {
+        self.has_queue
     }
 
     /// A step that began earlier counts in part. Otherwise one long sync would allow the next.
@@ -119,13 +133,13 @@ impl Window {
 
     /// A crowded writer gets no burst, since it would use every one.
     pub(crate) fn is_full(&mut self, now: Moment, is_crowded: bool) -> bool {
-        let delay = self.delay.max(self.round_trip);
+        let delay = self.delay.unwrap_or_default().max(self.round_trip);
         let lately = self.applied_since(now - (QUEUE_TIME + 2 * delay));
-        let Some(oldest) = self.on_the_way.front() else {
+        if self.on_the_way.is_empty() {
             return false;
-        };
-        let may_burst = !is_crowded && now.since(oldest.at) < delay + BURST_TIME;
-        let burst = if may_burst { BURST_BYTES } else { 0 };
+        }
+        let may_burst = !is_crowded && !self.has_queue;
+        let burst = u64::from(may_burst) * lately.max(BURST_BYTES);
         let size = lately.max(BYTES_MIN);
         self.written - self.applied > size + burst
             || (is_crowded && now < self.half.0 && self.written - self.half.1 > size / 2)

@@ -39,6 +39,8 @@ struct Surge {
     room: f64,
     call_micros: u64,
     speeds: [Speed; 3],
+    /// For how long the feed stands still, a second into the surge.
+    standstill: Duration,
 }
 
 #[derive(Clone, Default)]
@@ -75,6 +77,7 @@ impl Surge {
             room,
             call_micros,
             speeds: [disk, feed, views],
+            standstill: Duration::ZERO,
         }
     }
 
@@ -111,6 +114,9 @@ impl Surge {
                     (rig.clients[player].call_labelled(&Act { micros, text }, rig.now.0)).unwrap();
                     pending += 1;
                 }
+            }
+            if rig.now.since(start).as_millis() == (BEFORE as u128 + 1) * 1000 {
+                rig.feed.stand_still_until(rig.now + self.standstill);
             }
             let commits = rig.commits();
             rig.step();
@@ -182,4 +188,34 @@ fn a_narrow_feed_recovers() {
 #[test]
 fn narrow_views_recover() {
     recovers(Narrow::Views);
+}
+
+#[test]
+fn slow_syncs_long_links_and_standstills_get_nobody_refused_while_there_is_room() {
+    let mut refusals = Vec::new();
+    for (sync, distance, standstill) in [
+        (1, 0, 150),
+        (1, 0, 600),
+        (40, 0, 0),
+        (150, 0, 0),
+        (2, 40, 0),
+        (2, 100, 0),
+        (10, 40, 300),
+    ] {
+        let [mut disk, mut feed, views] = [Speed::default(); 3];
+        disk.per_round = Duration::from_millis(sync);
+        feed.delay = Duration::from_millis(distance);
+        let surge = Surge {
+            seconds: 3,
+            times: 8.0,
+            text_bytes: 100,
+            room: f64::INFINITY,
+            call_micros: 3,
+            speeds: [disk, feed, views],
+            standstill: Duration::from_millis(standstill),
+        };
+        let seconds = surge.play(&mut Rng::with_seed(sync));
+        refusals.push(seconds.iter().map(|second| second.refused).sum::<usize>());
+    }
+    assert_eq!(refusals, [0; 7]);
 }

@@ -30,7 +30,7 @@ pub struct Rig {
     committed: Committed,
     shard: Shard,
     disk: Part,
-    feed: Part,
+    pub feed: Part,
     views: Part,
     distance: Duration,
     proposed: u64,

@@ -39,6 +39,10 @@ impl Part {
         }
     }
 
+    pub fn stand_still_until(&mut self, end: Moment) {
+        self.free_at = self.free_at.max(end);
+    }
+
     /// Takes batches, and gives those that it is through with. It must be run every `step`.
     pub fn run(&mut self, now: Moment, step: Duration, batches: Vec<Batch>) -> Vec<Batch> {
         let speed = self.speed;
