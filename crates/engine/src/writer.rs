@@ -52,6 +52,10 @@ impl WriterPart {
         self.writer.publish_progress()
     }
 
+    pub fn nodes_migrate_until(&self) -> Moment {
+        self.writer.nodes_migrate_until()
+    }
+
     pub fn call_costs(&self) -> Vec<CallCost> {
         self.writer.call_costs()
     }

@@ -76,6 +76,11 @@ impl Sessions {
 }
 
 impl Writer {
+    /// Until then, a node that seems stuck may only be applying this writer's long migration.
+    pub fn nodes_migrate_until(&self) -> Moment {
+        self.lead.sessions.grace_from
+    }
+
     pub(crate) fn session_input(&mut self, input: &Input, encoded: &[u8], turn: Turn) {
         if let Input::Alive { node_boot }
         | Input::Open {

@@ -149,6 +149,7 @@ fn a_long_migration_logs_nobody_out_and_its_report_counts_the_nodes_too() {
     rig.node_lives = false;
     rig.run_seconds(30);
     assert_eq!(rig.committed.online_count(), 2);
+    assert!(rig.clock.now < rig.primary.nodes_migrate_until());
     rig.run_seconds(30);
     assert_eq!(rig.committed.online_count(), 0);
 }
