@@ -59,6 +59,8 @@ enum Command {
     Call(requests::Call),
     /// Run a one-off query
     Query(requests::Query),
+    /// Show how a query is answered, what that costs, and the indexes that it lacks
+    Explain(requests::Query),
     /// Run a failed timer again, or cancel one
     #[command(subcommand)]
     Timer(timers::Timer),
@@ -107,6 +109,7 @@ fn main() -> ExitCode {
         Command::Publish(command) => command.run(),
         Command::Call(command) => command.run(),
         Command::Query(command) => command.run(),
+        Command::Explain(command) => command.explain(),
         Command::Timer(command) => command.run(),
         Command::Token(command) => command.run(),
         Command::Status(command) => command.run(),

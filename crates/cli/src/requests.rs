@@ -147,6 +147,24 @@ pub struct Query {
 impl Query {
     pub fn run(self) -> Result<()> {
         let parameters = parse_json(&self.parameters)?;
+        self.ask(parameters)
+    }
+
+    /// Only an administrator may ask, so a player is named in a parameter.
+    pub fn explain(mut self) -> Result<()> {
+        let mut parameters = parse_json(&self.parameters)?;
+        if let Some(player) = self.asker.player.take() {
+            let viewer = Signer::for_players(&self.asker.target.keys)?.identity(&player);
+            let named = parameters
+                .as_object_mut()
+                .context("the parameters must be an object")?;
+            named.insert("viewer".to_owned(), viewer.to_string().into());
+        }
+        self.sql.insert_str(0, "EXPLAIN ");
+        self.ask(parameters)
+    }
+
+    fn ask(self, parameters: Value) -> Result<()> {
         let answer = self
             .asker
             .node()?

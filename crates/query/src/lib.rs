@@ -8,6 +8,7 @@
 //!
 //! Whatever cannot be answered exactly is refused with the reason.
 
+mod advice;
 mod bind;
 mod catalog;
 mod conjunction;

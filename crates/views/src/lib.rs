@@ -13,6 +13,7 @@ mod audience;
 mod budget;
 mod deltas;
 mod encoder;
+mod explain;
 mod fanout;
 mod flat_map;
 mod history;

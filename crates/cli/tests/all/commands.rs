@@ -91,6 +91,13 @@ fn commands_name_what_is_wrong_and_keep_players_text_harmless() {
         "nowhere/admin.key",
     );
     fails(&mut world.command(&["found"]), "already hold a world");
+    let plan = world.run(&[
+        "explain",
+        "SELECT * FROM till WHERE sales = 1",
+        "--as",
+        "ann",
+    ]);
+    assert!(plan.contains("an index on (sales)"), "{plan}");
 
     world.run(&["call", "buy", r#"["\u001b[2Jgotcha"]"#]);
     for output in [

@@ -174,6 +174,17 @@ impl<'a> Snapshot<'a, '_> {
         self.best_link(selection).is_none().then_some(walk)
     }
 
+    /// The index that [`Snapshot::first_rows`] walks for `selection`, unless it sorts.
+    pub fn walked_path(
+        self,
+        selection: &Selection,
+        order: &Order,
+        count: usize,
+    ) -> Option<&'a Path> {
+        self.best_walk(selection, order, count)
+            .map(|walk| walk.path)
+    }
+
     /// Whether an index leads from any row of `selection` straight to the next in `order`.
     pub fn can_step(self, selection: &Selection, order: &Order) -> bool {
         let (filter, table) = (

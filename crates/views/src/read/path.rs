@@ -111,10 +111,15 @@ pub(super) fn best<'t>(table: &'t Table, filter: &Filter) -> (Merit, Option<&'t 
     useful.max_by_key(|(merit, _)| *merit).unwrap_or_default()
 }
 
-impl Snapshot<'_, '_> {
+impl<'a> Snapshot<'a, '_> {
+    /// `None` is the whole table.
+    pub fn searched_path(self, filter: &Filter) -> Option<&'a Path> {
+        best(self.catalog.table(filter.table), filter).1
+    }
+
     /// The link from which to start, if that beats starting from the selected table.
     #[inline]
-    pub(super) fn best_link(self, selection: &Selection) -> Option<&Link> {
+    pub fn best_link(self, selection: &Selection) -> Option<&Link> {
         let near = self.catalog.table(selection.filter.table);
         let merit = |filter: &Filter| best(self.catalog.table(filter.table), filter).0;
         let links = selection.links.iter();

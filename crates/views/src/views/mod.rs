@@ -9,7 +9,7 @@ use crate::history::History;
 use crate::plans::Plans;
 use crate::read::{HiddenWork, Snapshot};
 use crate::resume::{self, Allowance, Transaction};
-use crate::{Deltas, Limits, Steps, Viewer, once, timer_tables};
+use crate::{Deltas, Limits, Steps, Viewer, explain, once, timer_tables};
 use hashbrown::HashSet;
 use std::fmt;
 use std::time::Duration;
@@ -297,6 +297,14 @@ impl Views {
     ) -> Result<protocol::Rows, QueryError> {
         self.request(principal, |views, budget| {
             let snapshot = views.past.latest(world, budget);
+            if let Some(text) = explain::subject_of(&query.text) {
+                return explain::answer(
+                    snapshot,
+                    &views.limits,
+                    principal,
+                    (text, &query.parameters),
+                );
+            }
             if timer_tables::may_be_named(query, principal) {
                 return timer_tables::answer(snapshot, query, principal);
             }

@@ -1,6 +1,7 @@
 mod accounts;
 mod cache;
 mod costs;
+mod explain;
 mod hidden;
 mod limits;
 mod oracle;

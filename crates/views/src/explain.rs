@@ -1,0 +1,368 @@
+//! `EXPLAIN`: how a query would be answered now, what that costs, and the indexes that it lacks.
+//!
+//! The query is bound and read as a player's is, so what is shown is what would happen. It shows
+//! private tables and rules, and is for administrators only.
+
+use crate::budget::{Budget, Limits, TIME_PER_ROW};
+use crate::once;
+use crate::read::Snapshot;
+use worldkeep_protocol::{Query, QueryError, QueryErrorKind, Rows, TableShape};
+use worldkeep_query::{
+    AnchorRows, Anchors, Filter, HiddenSearch, Meter, Order, Path, Plan, Selection, Table,
+};
+use worldkeep_schema::{
+    Codec, ColumnMask, Field, Identity, Principal, TableId, TableKind, Type, Value,
+};
+
+const KEYWORD: &str = "EXPLAIN";
+/// The parameter that names whose view is explained.
+const VIEWER: &str = "viewer";
+
+/// Searches that are made in the same way.
+struct Step {
+    what: &'static str,
+    table: TableId,
+    how: String,
+    lacks: String,
+    searches: usize,
+    rows: Option<usize>,
+}
+
+/// Binds a query, and notes what it reads.
+struct Notes<'a, 'b> {
+    snapshot: Snapshot<'a, 'b>,
+    steps: Vec<Step>,
+}
+
+/// The query that `text` asks to have explained.
+pub(crate) fn subject_of(text: &str) -> Option<&str> {
+    let (word, rest) = text.trim_start().split_once(char::is_whitespace)?;
+    word.eq_ignore_ascii_case(KEYWORD).then_some(rest)
+}
+
+fn invalid(reason: &str) -> QueryError {
+    QueryError {
+        query: None,
+        kind: QueryErrorKind::Invalid,
+        reason: reason.to_owned(),
+    }
+}
+
+pub(crate) fn answer(
+    snapshot: Snapshot,
+    limits: &Limits,
+    principal: Principal,
+    (text, parameters): (&str, &[(String, Value)]),
+) -> Result<Rows, QueryError> {
+    if !principal.admin {
+        return Err(invalid("only an administrator can have a query explained"));
+    }
+    let mut query = Query::new(text);
+    let mut viewer = principal.identity;
+    for (name, value) in parameters {
+        match (name == VIEWER, value) {
+            (false, _) => query.parameters.push((name.clone(), value.clone())),
+            (true, Value::Identity(identity)) => viewer = *identity,
+            (true, Value::String(text)) if let Ok(identity) = text.parse() => viewer = identity,
+            (true, _) => return Err(invalid("`viewer` must be an identity")),
+        }
+    }
+    let catalog = snapshot.catalog;
+    // Only an administrator could ask a query that names a private table.
+    let (plan, budget) = match catalog.plan(text, false) {
+        Ok(plan) => (plan, Budget::new(limits.request_work_max)),
+        Err(_) => (
+            catalog.plan(text, true)?,
+            Budget::with(snapshot.budget.limit(), None),
+        ),
+    };
+    let mut lines = Notes::of(snapshot, (&plan, &query), viewer)?;
+    let cost = match once::answer(snapshot.spending(&budget), (&plan, &query), viewer) {
+        Ok(rows) => {
+            let (work, charge) = (budget.spent(), budget.charge());
+            let (time, limit) = (TIME_PER_ROW * work as u32, budget.limit());
+            format!(
+                "returns {} rows for the work of {work}, about {time:?}; charged {charge}, with a limit of {limit}",
+                rows.count
+            )
+        }
+        Err(error) => format!("refused: {}", error.reason),
+    };
+    snapshot.budget.spend(budget.spent());
+    lines.push(["cost".to_owned(), String::new(), cost, String::new()]);
+    let mut rows = Vec::new();
+    for (number, line) in (1u32..).zip(&lines) {
+        number.encode(&mut rows);
+        line.iter().for_each(|cell| cell.encode(&mut rows));
+    }
+    let texts = ["step", "table", "how", "lacks"].map(|name| Field::new(name, Type::String));
+    Ok(Rows {
+        offset: snapshot.offset,
+        shape: TableShape {
+            table: plan.table(),
+            name: "explain".to_owned(),
+            kind: TableKind::Rows,
+            columns: [Field::new("n", Type::U32)]
+                .into_iter()
+                .chain(texts)
+                .collect(),
+            key: vec![0],
+        },
+        count: lines.len() as u64,
+        rows,
+    })
+}
+
+fn names(table: &Table, columns: impl IntoIterator<Item = usize>) -> String {
+    let name = |column: usize| &table.definition().columns[column].name[..];
+    format!(
+        "({})",
+        Vec::from_iter(columns.into_iter().map(name)).join(", ")
+    )
+}
+
+fn path_name(table: &Table, path: &Path) -> String {
+    let kind = match (path.index, path.ordered) {
+        (None, _) => "the primary key",
+        (_, false) => "the hash index",
+        (_, true) => "the ordered index",
+    };
+    format!(
+        "{kind} {}",
+        names(table, path.columns.iter().map(|&c| c.into()))
+    )
+}
+
+fn equal_columns(table: &Table, filter: &Filter) -> impl Iterator<Item = usize> {
+    (0..table.layout().column_count()).filter(|&column| filter.equal.contains(column))
+}
+
+impl<'a, 'b> Notes<'a, 'b> {
+    /// For each line, its step, table, way and lacking index.
+    fn of(
+        snapshot: Snapshot<'a, 'b>,
+        (plan, query): (&Plan, &Query),
+        viewer: Identity,
+    ) -> Result<Vec<[String; 4]>, QueryError> {
+        let (catalog, steps) = (snapshot.catalog, Vec::new());
+        let mut notes = Notes { snapshot, steps };
+        match plan.bind(catalog, &query.parameters, viewer, &mut notes) {
+            Ok(bound) if bound.selections.is_empty() => {
+                let how =
+                    "nothing: its conditions, its rules or the rows that it follows leave no key";
+                notes.note("returns", plan.table(), how.to_owned(), String::new(), None);
+            }
+            Ok(bound) => {
+                let ranked = bound.limit.as_ref().map(|(limit, order)| (order, *limit));
+                let ranked = ranked.or(plan.order().map(|order| (order, usize::MAX)));
+                for selection in &bound.selections {
+                    notes.note_selection("returns", selection, ranked);
+                }
+            }
+            // The line on cost has the refusal, and the steps so far show why.
+            Err(error) if error.kind == QueryErrorKind::TooLarge => {}
+            Err(error) => return Err(error),
+        }
+        for (table, column) in plan.unindexed_joins(catalog) {
+            let how = "a change to the other side of this join costs by all its rows".to_owned();
+            let lacks = format!("an index on {}", names(catalog.table(table), [column]));
+            notes.note("joins", table, how, lacks, None);
+        }
+        let line = |step: Step| {
+            let how = match (step.rows, step.searches) {
+                (None, _) => step.how,
+                (Some(rows), 1) => format!("{}: up to {rows} rows", step.how),
+                (Some(rows), n) => format!("{}: {n} searches, up to {rows} rows", step.how),
+            };
+            [
+                step.what.to_owned(),
+                catalog.table(step.table).name().to_owned(),
+                how,
+                step.lacks,
+            ]
+        };
+        Ok(notes.steps.into_iter().map(line).collect())
+    }
+
+    fn note(
+        &mut self,
+        what: &'static str,
+        table: TableId,
+        how: String,
+        lacks: String,
+        rows: Option<usize>,
+    ) {
+        let is_same = |step: &&mut Step| (step.what, step.table, &step.how) == (what, table, &how);
+        match self.steps.iter_mut().find(is_same) {
+            Some(step) => {
+                step.searches += 1;
+                step.rows = step.rows.zip(rows).map(|(earlier, more)| earlier + more);
+            }
+            None => self.steps.push(Step {
+                what,
+                table,
+                how,
+                lacks,
+                searches: 1,
+                rows,
+            }),
+        }
+    }
+
+    fn note_selection(
+        &mut self,
+        what: &'static str,
+        selection: &Selection,
+        ranked: Option<(&Order, usize)>,
+    ) {
+        let (snapshot, filter) = (self.snapshot, &selection.filter);
+        let table = snapshot.catalog.table(filter.table);
+        let walked =
+            ranked.and_then(|(order, limit)| snapshot.walked_path(selection, order, limit));
+        let first_link = snapshot.best_link(selection).filter(|_| walked.is_none());
+        if table.holds_events() {
+            self.note(
+                what,
+                filter.table,
+                "events, as they are emitted".to_owned(),
+                String::new(),
+                None,
+            );
+        } else if let Some(path) = walked {
+            self.note(
+                what,
+                filter.table,
+                format!("in the order of {}", path_name(table, path)),
+                String::new(),
+                None,
+            );
+        } else if let Some(link) = first_link {
+            let columns = names(table, link.on.iter().map(|on| on.0));
+            self.note(
+                what,
+                filter.table,
+                format!("by {columns}, for each row that it joins"),
+                String::new(),
+                None,
+            );
+        } else {
+            self.note_search(what, filter);
+        }
+        for link in &selection.links {
+            let what = match (link.kind.of_rule, link.kind.negated) {
+                (false, false) => "joins",
+                (false, true) => "excludes",
+                (true, false) => "rule joins",
+                (true, true) => "rule excludes",
+            };
+            if first_link == Some(link) {
+                self.note_search(what, &link.filter);
+                continue;
+            }
+            let far = snapshot.catalog.table(link.filter.table);
+            let how = format!(
+                "by {}, for each row",
+                names(far, link.on.iter().map(|on| on.1))
+            );
+            self.note(what, far.id(), how, String::new(), None);
+        }
+        if let Some((order, _)) =
+            ranked.filter(|_| walked.is_none() && !table.is_identified_by(filter.equal))
+        {
+            let key = &table.definition().key;
+            let mut sorted = Vec::from_iter(order.columns().iter().map(|sort| sort.column));
+            // An index breaks ties by the key without being asked.
+            if sorted.len() > key.len() && sorted.ends_with(key) {
+                sorted.truncate(sorted.len() - key.len());
+            }
+            let sorted = sorted
+                .into_iter()
+                .map(usize::from)
+                .filter(|&c| !filter.equal.contains(c));
+            let columns = Vec::from_iter(equal_columns(table, filter).chain(sorted));
+            let is_it = |path: &Path| {
+                path.ordered
+                    && path
+                        .columns
+                        .iter()
+                        .map(|&c| usize::from(c))
+                        .eq(columns.iter().copied())
+            };
+            let lacks = match table.paths().iter().any(is_it) {
+                true => String::new(),
+                false => format!("an ordered index on {}", names(table, columns)),
+            };
+            self.note(
+                "sorts",
+                filter.table,
+                "all the rows that it finds".to_owned(),
+                lacks,
+                None,
+            );
+        }
+    }
+
+    fn note_search(&mut self, what: &'static str, filter: &Filter) {
+        let table = self.snapshot.catalog.table(filter.table);
+        let path = self.snapshot.searched_path(filter);
+        let narrows = |column: usize| {
+            path.is_some_and(|path| {
+                let reach = path.known_prefix(filter.equal) + usize::from(path.ordered);
+                path.columns
+                    .iter()
+                    .take(reach)
+                    .any(|&c| usize::from(c) == column)
+            })
+        };
+        let ranged = filter
+            .ranges()
+            .map(|range| range.0)
+            .max_by_key(|&c| narrows(c));
+        let wanted = Vec::from_iter(equal_columns(table, filter).chain(ranged));
+        let is_served = table.is_identified_by(filter.equal) || wanted.iter().all(|&c| narrows(c));
+        let lacks = match (is_served, ranged) {
+            (true, _) => String::new(),
+            (false, None) => format!("an index on {}", names(table, wanted)),
+            (false, Some(_)) => format!("an ordered index on {}", names(table, wanted)),
+        };
+        let how = path.map_or("the whole table".to_owned(), |path| {
+            format!("by {}", path_name(table, path))
+        });
+        self.note(
+            what,
+            filter.table,
+            how,
+            lacks,
+            Some(self.snapshot.rows_to_pass(filter)),
+        );
+    }
+}
+
+impl<'a> Anchors<'a> for Notes<'a, '_> {
+    fn read(
+        &mut self,
+        selection: Selection,
+        used: ColumnMask,
+        meter: Meter,
+    ) -> Result<AnchorRows<'a>, QueryError> {
+        let what = if meter == Meter::Rule {
+            "rule follows"
+        } else {
+            "follows"
+        };
+        self.note_selection(what, &selection, None);
+        self.snapshot.read(selection, used, meter)
+    }
+
+    fn charge(&mut self, steps: usize, meter: Meter) {
+        self.snapshot.charge(steps, meter);
+    }
+
+    fn prepay(&mut self, _: &HiddenSearch) -> Result<(), QueryError> {
+        Ok(())
+    }
+
+    fn close_rule(&mut self) -> Result<(), QueryError> {
+        Ok(())
+    }
+}
