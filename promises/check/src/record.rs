@@ -80,8 +80,22 @@ pub struct History {
     /// Why each connection ended.
     pub closes: Vec<String>,
     pub resumes: usize,
+    /// One for each connection that offered datagrams.
+    pub datagrams: Vec<DatagramCounts>,
     /// Things that the protocol does not allow.
     pub complaints: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DatagramCounts {
+    /// That the node acknowledged, though only datagrams had carried them.
+    pub bytes_sent: u64,
+    /// That came first in a datagram.
+    pub bytes_received: u64,
+    pub early_pieces: u64,
+    pub challenges: u64,
+    /// How often the WebSocket had to take over the client's messages.
+    pub fallbacks: u64,
 }
 
 #[derive(Clone, Debug)]

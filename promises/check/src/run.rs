@@ -3,7 +3,7 @@
 use crate::cluster::{Cluster, node};
 use crate::faults::{Chapter, Stage};
 use crate::load::Load;
-use crate::record::{Cause, Outcome, Record, now};
+use crate::record::{Cause, DatagramCounts, Outcome, Record, now};
 use crate::target::{Target, eventually};
 use crate::verify::{spoil::checks_notice_spoiling, verify};
 use anyhow::{Context, Result, ensure};
@@ -76,6 +76,10 @@ pub fn play(chapter: &Chapter, seed: u64, rounds: u32) -> Result<()> {
         };
         cluster.await_serving()?;
         judge(chapter.name, &record, directory)?;
+        ensure!(
+            datagram_total(&record, |counts| counts.bytes_sent.min(counts.bytes_received)) > 0,
+            "no client played on datagrams"
+        );
         (chapter.epilogue)(&mut cluster, &record)
     })
 }
@@ -171,12 +175,23 @@ fn summary(record: &Record) -> String {
         .map(String::as_str);
     let resumes: usize = record.clients.iter().map(|client| client.resumes).sum();
     format!(
-        "{} commits\n    calls: {}\n    caches: {}, {resumes} resumes\n    connections: {}",
+        "{} commits\n    calls: {}\n    caches: {}, {resumes} resumes\n    connections: {}\n    \
+         datagrams: {} bytes sent, {} received, {} early pieces, {} challenges, {} fallbacks",
         record.journal.len(),
         tally(outcomes),
         tally(steps),
-        tally(closes)
+        tally(closes),
+        datagram_total(record, |counts| counts.bytes_sent),
+        datagram_total(record, |counts| counts.bytes_received),
+        datagram_total(record, |counts| counts.early_pieces),
+        datagram_total(record, |counts| counts.challenges),
+        datagram_total(record, |counts| counts.fallbacks),
     )
+}
+
+fn datagram_total(record: &Record, count: fn(&DatagramCounts) -> u64) -> u64 {
+    let connections = record.clients.iter().flat_map(|client| &client.datagrams);
+    connections.map(count).sum()
 }
 
 fn tally<'a>(kinds: impl Iterator<Item = &'a str>) -> String {

@@ -1,21 +1,54 @@
-//! A WebSocket to one node.
+//! A WebSocket to one node, with or without datagrams beside it.
 
-use anyhow::{Result, anyhow, bail};
+use super::datagrams::Path;
+use super::packet::{Keys, SUBPROTOCOL};
+use super::udp::Udp;
+use anyhow::{Context, Result, anyhow, bail};
+use fastrand::Rng;
 use std::io::{ErrorKind, Write};
 use std::net::{TcpStream, ToSocketAddrs};
+use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
-use tungstenite::{Bytes, Error, Message, WebSocket};
+use tungstenite::{Bytes, ClientRequestBuilder, Error, Message, WebSocket};
+
+/// Marks an error that is the node's breach of the protocol, and not just a lost connection.
+#[derive(Debug)]
+pub struct Breach;
+
+impl std::fmt::Display for Breach {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str("the node broke the rules for datagrams")
+    }
+}
 
 pub struct Socket {
     socket: WebSocket<TcpStream>,
     patience: Duration,
     heard_at: Instant,
     pub last_pong: Option<Bytes>,
+    pub path: Option<Path>,
 }
 
 impl Socket {
     /// The socket fails once the node has been silent for `patience`.
     pub fn open(node: &str, patience: Duration) -> Result<Socket> {
+        Socket::connect(node, patience, None)
+    }
+
+    /// With `is_faulty`, its datagrams meet one fault after another.
+    pub fn open_with_datagrams(node: &str, patience: Duration, is_faulty: bool, rng: &mut Rng) -> Result<Socket> {
+        let mut socket = Socket::connect(node, patience, Some(SUBPROTOCOL))?;
+        let keys = loop {
+            if let Some(message) = socket.poll()? {
+                break Keys::decode(&message)?;
+            }
+        };
+        let udp = Udp::open(socket.socket.get_ref().peer_addr()?, is_faulty, rng.fork())?;
+        socket.path = Some(Path::new(keys, udp, rng.fork()));
+        Ok(socket)
+    }
+
+    fn connect(node: &str, patience: Duration, subprotocol: Option<&str>) -> Result<Socket> {
         let address = node
             .to_socket_addrs()?
             .next()
@@ -24,7 +57,9 @@ impl Socket {
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(patience))?;
         stream.set_write_timeout(Some(patience))?;
-        let (socket, _) = tungstenite::client(format!("ws://{node}/v1/connect"), stream)
+        let request = ClientRequestBuilder::new(format!("ws://{node}/v1/connect").parse()?);
+        let request = subprotocol.into_iter().fold(request, ClientRequestBuilder::with_sub_protocol);
+        let (socket, _) = tungstenite::client(request, stream)
             .map_err(|error| anyhow!("{error}"))?;
         socket
             .get_ref()
@@ -34,11 +69,23 @@ impl Socket {
             patience,
             heard_at: Instant::now(),
             last_pong: None,
+            path: None,
         })
     }
 
     pub fn send(&mut self, message: Vec<u8>) -> Result<()> {
-        Ok(self.socket.send(Message::binary(message))?)
+        let Some(path) = &mut self.path else {
+            return Ok(self.socket.send(Message::binary(message))?);
+        };
+        path.send(&message);
+        self.send_pieces()
+    }
+
+    fn send_pieces(&mut self) -> Result<()> {
+        for piece in self.path.iter_mut().flat_map(|path| path.reliable.drain(..)) {
+            self.socket.send(Message::binary(piece))?;
+        }
+        Ok(())
     }
 
     /// Writes bytes that are framed already, rightly or not.
@@ -48,6 +95,30 @@ impl Socket {
 
     /// Waits a few milliseconds for a frame.
     pub fn poll(&mut self) -> Result<Option<Bytes>> {
+        let Some(path) = &mut self.path else {
+            return self.read();
+        };
+        if let Some(frame) = path.frames.pop_front() {
+            self.heard_at = Instant::now();
+            return Ok(Some(frame.into()));
+        }
+        path.poll().context(Breach)?;
+        // After a failed write there may still be a reason to read.
+        let _ = self.send_pieces();
+        self.socket.get_ref().set_nonblocking(true)?;
+        let read = self.read();
+        self.socket.get_ref().set_nonblocking(false)?;
+        let path = self.path.as_mut().expect("it had one just now");
+        match read {
+            Ok(Some(piece)) => path.take_reliable(&piece).context(Breach)?,
+            _ if !path.frames.is_empty() => {}
+            Ok(None) => await_input([self.socket.get_ref().as_raw_fd(), path.udp.socket.as_raw_fd()]),
+            Err(error) => return Err(error),
+        }
+        Ok(None)
+    }
+
+    fn read(&mut self) -> Result<Option<Bytes>> {
         match self.socket.read() {
             Ok(Message::Binary(frame)) => {
                 self.heard_at = Instant::now();
@@ -69,4 +140,10 @@ impl Socket {
             Err(error) => Err(error.into()),
         }
     }
+}
+
+fn await_input(sockets: [i32; 2]) {
+    let mut sockets = sockets.map(|fd| libc::pollfd { fd, events: libc::POLLIN, revents: 0 });
+    // SAFETY: the array has two entries, and outlives the call.
+    unsafe { libc::poll(sockets.as_mut_ptr(), 2, 5) };
 }

@@ -56,6 +56,7 @@ pub const CHAPTERS: &[Chapter] = &[
         ..chapter("space", disks::ON_SMALL_DISKS)
     },
     chapter("limits", limits::PROBES),
+    chapter("datagrams", limits::datagrams::PROBES),
 ];
 
 pub struct Stage {

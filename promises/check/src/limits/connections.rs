@@ -225,8 +225,8 @@ pub fn lagging(target: &Target, load: &Load) -> Result<()> {
     };
     let before = evictions()?;
     load.set_mix(Mix::Fill);
-    eventually("the slow reader is disconnected", || {
-        (evictions()? > before).then_some(()).context("it is not")
+    eventually("the slow readers on both carriers are disconnected", || {
+        (evictions()? >= before + 2).then_some(()).context("it is not")
     })?;
     load.set_mix(Mix::Play);
     Ok(())

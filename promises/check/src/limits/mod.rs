@@ -2,6 +2,7 @@
 
 mod calls;
 mod connections;
+pub mod datagrams;
 mod frames;
 mod long_calls;
 mod session;

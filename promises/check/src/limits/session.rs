@@ -24,8 +24,11 @@ pub struct Session {
 impl Session {
     /// Connects, and says nothing yet.
     pub fn connect(target: &Target) -> Result<Session> {
-        let socket = Socket::open(&target.nodes[0], STUCK)?;
-        Ok(Session {
+        Socket::open(&target.nodes[0], STUCK).map(Session::on)
+    }
+
+    fn on(socket: Socket) -> Session {
+        Session {
             socket,
             cache: Cache::default(),
             heard: VecDeque::new(),
@@ -33,11 +36,19 @@ impl Session {
             welcome: None,
             schema: Schema::default(),
             sequence: 0,
-        })
+        }
     }
 
     pub fn open(target: &Target, subject: &str) -> Result<Session> {
         Session::greet(target, &Hello::new(&target.token(subject)))
+    }
+
+    /// Its network is good.
+    pub fn open_with_datagrams(target: &Target, subject: &str) -> Result<Session> {
+        let rng = &mut fastrand::Rng::with_seed(0);
+        let socket = Socket::open_with_datagrams(&target.nodes[0], STUCK, false, rng)?;
+        let greeted = Session::on(socket).say_hello(&Hello::new(&target.token(subject)))?;
+        greeted.map_err(|reason| anyhow!("turned away: {reason}"))
     }
 
     /// Waits for the first snapshot.
@@ -47,7 +58,11 @@ impl Session {
 
     /// The inner error is the reason for which the node closed the connection.
     pub fn try_greet(target: &Target, hello: &Hello) -> Result<Result<Session, String>> {
-        let mut session = Session::connect(target)?;
+        Session::connect(target)?.say_hello(hello)
+    }
+
+    fn say_hello(self, hello: &Hello) -> Result<Result<Session, String>> {
+        let mut session = self;
         session.token.clone_from(&hello.token);
         session.send(hello.encode());
         loop {

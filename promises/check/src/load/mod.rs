@@ -14,7 +14,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 
-const PLAYERS: usize = 8;
+/// The first players have only a WebSocket. The others have datagrams too, on a bad network.
+const WEBSOCKET_PLAYERS: usize = 8;
+const PLAYERS: usize = 12;
 
 struct Shared {
     nodes: Mutex<Vec<String>>,
@@ -55,12 +57,15 @@ impl Load {
             newest_commits: Default::default(),
             refusals: AtomicU64::new(0),
         });
-        let mut clients = Vec::new();
-        for number in 0..PLAYERS {
+        let start = |number, rng: &mut Rng| {
             let player = player::Player::new(number, target, shared.clone(), rng.fork());
-            clients.push(thread::spawn(move || player.run()));
-        }
+            thread::spawn(move || player.run())
+        };
+        let mut clients: Vec<_> = (0..WEBSOCKET_PLAYERS).map(|number| start(number, rng)).collect();
         let courier = courier::Courier::new(target, shared.clone(), rng.fork());
+        // Drawing from `rng` itself would change the faults that a seed stands for.
+        let rng = &mut Rng::with_seed(!rng.get_seed());
+        clients.extend((WEBSOCKET_PLAYERS..PLAYERS).map(|number| start(number, rng)));
         clients.push(thread::spawn(move || courier.run()));
         Load { shared, clients }
     }

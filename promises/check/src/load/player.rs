@@ -1,11 +1,11 @@
 //! A WebSocket client that does all that the protocol allows, however awkward: it changes nodes
 //! and queries, forgets its cache, repeats and cancels requests, and writes to old connections.
 
-use super::{Mix, Shared, workload};
+use super::{Mix, Shared, WEBSOCKET_PLAYERS, workload};
 use crate::client::cache::{Cache, Heard};
 use crate::client::inbound::{Found, Message, Schema, Welcome};
 use crate::client::outbound::{self, Hello, Resume};
-use crate::client::socket::Socket;
+use crate::client::socket::{Breach, Socket};
 use crate::client::wire::Writer;
 use crate::record::{Answer, Cause, History, Outcome, Step, Table, View};
 use crate::target::{Target, identity};
@@ -17,9 +17,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-const SLOW_READER: usize = 0;
-/// Those below this number never leave a node of their own accord.
-const STEADY_PLAYERS: usize = 4;
+const SLOW_READERS: [usize; 2] = [0, WEBSOCKET_PLAYERS];
+/// These never leave a node of their own accord.
+const STEADY_PLAYERS: [usize; 7] = [0, 1, 2, 3, 8, 9, 10];
+const PATIENCE: Duration = Duration::from_secs(2);
 const TURN: Duration = Duration::from_millis(15);
 const TEMPORARY: [&str; 5] = [
     "Superseded",
@@ -74,13 +75,13 @@ fn sql(views: &[View]) -> Vec<String> {
 impl Player {
     pub fn new(number: usize, target: &Target, shared: Arc<Shared>, mut rng: Rng) -> Self {
         let name = format!("player-{number}");
-        let views = match number {
-            SLOW_READER => vec![
+        let views = match SLOW_READERS.contains(&number) {
+            true => vec![
                 View::Whole(Table::Ballast),
                 View::Whole(Table::Account),
                 View::Payments,
             ],
-            _ => workload::any_views(&mut rng),
+            false => workload::any_views(&mut rng),
         };
         Player {
             number,
@@ -106,12 +107,25 @@ impl Player {
     pub fn run(mut self) -> History {
         while !self.is_done() {
             let node = self.shared.any_node(&mut self.rng);
-            let Ok(socket) = Socket::open(&node, Duration::from_secs(2)) else {
+            let opened = match self.number < WEBSOCKET_PLAYERS {
+                true => Socket::open(&node, PATIENCE),
+                false => Socket::open_with_datagrams(&node, PATIENCE, true, &mut self.rng),
+            };
+            let Ok(mut socket) = opened else {
                 sleep(Duration::from_millis(30));
                 continue;
             };
-            match self.converse(socket) {
-                Ok(reason) => self.history.closes.push(reason),
+            let ending = self.converse(&mut socket);
+            self.history.datagrams.extend(socket.path.as_ref().map(|path| path.counts));
+            match ending {
+                Ok(reason) => {
+                    if reason == "left" {
+                        self.stale = Some(socket);
+                    } else {
+                        drop(socket);
+                    }
+                    self.history.closes.push(reason);
+                }
                 Err(error) => {
                     self.history
                         .complaints
@@ -122,6 +136,10 @@ impl Player {
             sleep(Duration::from_millis(self.rng.u64(..40)));
         }
         self.history
+    }
+
+    fn is_slow_reader(&self) -> bool {
+        SLOW_READERS.contains(&self.number)
     }
 
     fn is_done(&self) -> bool {
@@ -152,7 +170,7 @@ impl Player {
     }
 
     /// Gives the reason why the connection ended. An error is a breach of the protocol.
-    fn converse(&mut self, mut socket: Socket) -> Result<String> {
+    fn converse(&mut self, socket: &mut Socket) -> Result<String> {
         self.link = Link {
             outbox: self.hello().encode(),
             ..Link::default()
@@ -164,8 +182,10 @@ impl Player {
                 // After a failed write there may still be a reason to read.
                 let _ = socket.send(outbox);
             }
-            let Ok(frame) = socket.poll() else {
-                return Ok("lost".into());
+            let frame = match socket.poll() {
+                Ok(frame) => frame,
+                Err(error) if error.is::<Breach>() => return Err(error),
+                Err(_) => return Ok("lost".into()),
             };
             if let Some(frame) = frame {
                 for heard in self.cache.read_frame(&frame)? {
@@ -177,15 +197,14 @@ impl Player {
             }
             if self.link.ready && turn.elapsed() > TURN {
                 turn = Instant::now();
-                if self.number >= STEADY_PLAYERS && self.rng.u32(..100) == 0 {
-                    self.stale = Some(socket);
+                if !STEADY_PLAYERS.contains(&self.number) && self.rng.u32(..100) == 0 {
                     return Ok("left".into());
                 }
                 self.take_turn()?;
             }
         }
-        // The slow reader vanishes instead, so that its session has to time out.
-        if self.number != SLOW_READER && self.link.ready {
+        // A slow reader vanishes instead, so that its session has to time out.
+        if !self.is_slow_reader() && self.link.ready {
             let _ = socket.send(outbound::goodbye());
             while socket.poll().is_ok() {}
         }
@@ -193,7 +212,7 @@ impl Player {
     }
 
     fn take_turn(&mut self) -> Result<()> {
-        while self.number == SLOW_READER
+        while self.is_slow_reader()
             && self.shared.mix() == Mix::Fill
             && !self.shared.abandoned.load(SeqCst)
         {
@@ -257,7 +276,7 @@ impl Player {
     fn ask_something(&mut self) {
         let (asked, message) = match (self.rng.u32(..60), &self.welcome) {
             _ if self.link.asked.len() > 3 => return,
-            (0, _) if self.number != SLOW_READER => {
+            (0, _) if !self.is_slow_reader() => {
                 let views = workload::any_views(&mut self.rng);
                 let message = outbound::change(8, &sql(&views));
                 (Asked::Change(views), message)
