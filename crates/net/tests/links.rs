@@ -23,6 +23,7 @@ struct End {
     address: SocketAddr,
     is_up: bool,
     downs: usize,
+    connections_made: usize,
     parts: usize,
     messages: Vec<Vec<u8>>,
 }
@@ -61,6 +62,7 @@ fn ends<const N: usize>(names: [Peer; N], encryption: Encryption) -> [End; N] {
             address,
             is_up: false,
             downs: 0,
+            connections_made: 0,
             parts: 0,
             messages: Vec::new(),
         }
@@ -80,6 +82,7 @@ impl End {
             Some(timeout),
             &mut established,
         );
+        self.connections_made += established.len();
         established
             .into_iter()
             .for_each(|link| self.links.adopt(Instant::now(), link));
@@ -164,18 +167,12 @@ fn a_link_that_goes_silent_is_noticed_and_dialled_again() {
     ends[1].links.dial(ONE, relay.to_string());
     run_until(&mut ends, both_up);
     generation.fetch_add(1, Ordering::SeqCst);
-    run_until(&mut ends, |ends| ends[1].downs > 0 && both_up(ends));
-    let downs = ends[1].downs;
+    // One lane may be back before the other is found silent, so both are waited for.
+    run_until(&mut ends, |ends| {
+        ends[1].downs > 0 && both_up(ends) && ends.iter().all(|end| end.connections_made >= 4)
+    });
     ends[1].links.send(ONE, Lane::Bulk, b"again");
-    // One lane may be back before the other is found silent. A loss is then reported as a second break.
-    run_until(&mut ends, |ends| {
-        !ends[0].messages.is_empty() || (ends[1].downs > downs && both_up(ends))
-    });
-    ends[1].links.send(ONE, Lane::Bulk, b"last");
-    run_until(&mut ends, |ends| {
-        ends[0].messages == [&b"again"[..], b"last"]
-            || (ends[1].downs > downs && ends[0].messages == [b"last"])
-    });
+    run_until(&mut ends, |ends| ends[0].messages == [b"again"]);
 
     ends[1].links.hang_up(ONE);
     run_until(&mut ends, |ends| ends.iter().all(|end| !end.is_up));
