@@ -55,6 +55,7 @@ pub const FAULTS: &[Fault] = &[
     ("a checkpoint is damaged", |stage| {
         damage(stage, "checkpoint-", flip_a_byte)
     }),
+    ("two voters come back with empty disks", lose_two_disks),
 ];
 
 pub const ON_SMALL_DISKS: &[Fault] = &[
@@ -163,6 +164,26 @@ fn lose_commits(stage: &mut Stage, keep_old_copy: bool) -> Result<()> {
         "it trusts its disk: {status}"
     );
     Ok(())
+}
+
+/// The primary has every commit, but nobody can know that, so the world waits for consent.
+fn lose_two_disks(stage: &mut Stage) -> Result<()> {
+    let [primary, standbys @ ..] = stage.cluster.roles()?;
+    for voter in standbys.into_iter().chain([primary]) {
+        stage.kill(voter)?;
+    }
+    (standbys.iter()).try_for_each(|&voter| stage.cluster.nodes[voter].wipe())?;
+    stage.cluster.mend()?;
+    stage.outage("nobody had accepted the loss of two disks", 3000..4000);
+    let target = &stage.cluster.target;
+    for voter in VOTERS {
+        eventually("each voter says what it waits for", || {
+            let status = target.status(voter)?;
+            ensure!(status["serving"] == false && status.to_string().contains("accept-loss"), "{status}");
+            Ok(())
+        })?;
+    }
+    target.cli(&["accept-loss", "--accept-risk"]).map(drop)
 }
 
 /// Its very first answer has all that was committed before it started.
