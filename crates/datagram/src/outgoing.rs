@@ -7,6 +7,9 @@ use worldkeep_schema::{Moment, write_bytes};
 
 /// An idle stream keeps no more room than this.
 const IDLE_BYTES_MAX: usize = 2 << 10;
+/// How often a byte may be asked for again, on average. What is not used is saved up to a limit.
+const REPEATS_PER_BYTE: u64 = 4;
+const REPEAT_BYTES_MAX: u64 = 128 << 10;
 
 #[derive(Default)]
 pub(crate) struct Outgoing {
@@ -19,6 +22,8 @@ pub(crate) struct Outgoing {
     flights: VecDeque<Flight>,
     /// How many of the last ones may be owed a copy.
     owed: usize,
+    /// How much the peer may still have sent again.
+    repeat_bytes: u64,
 }
 
 struct Flight {
@@ -65,7 +70,17 @@ impl Outgoing {
     pub fn push(&mut self, message: &[u8]) -> Range<u64> {
         let start = self.end();
         write_bytes(&mut self.kept, message);
+        let earned = REPEATS_PER_BYTE * (self.end() - start);
+        self.repeat_bytes = (self.repeat_bytes + earned).min(REPEAT_BYTES_MAX);
         start..self.end()
+    }
+
+    /// Counts a repeat that the peer has caused, by reporting a gap or by moving. Without a limit,
+    /// a few small packets could have a whole window sent over and over.
+    pub fn may_repeat(&mut self, range: &Range<u64>) -> bool {
+        let left = self.repeat_bytes.checked_sub(range.end - range.start);
+        self.repeat_bytes = left.unwrap_or(0);
+        left.is_some()
     }
 
     /// Forgets all that is kept, and passes over `count` further bytes.

@@ -2,6 +2,7 @@
 
 mod receive;
 mod send;
+mod websocket;
 
 use crate::incoming::Incoming;
 use crate::link_quality::LinkQuality;
@@ -11,6 +12,7 @@ use crate::route::{Challenger, Prober};
 use crate::seal::{Keys, NUMBER_BYTES, Opener, PathId, Sealer};
 use std::ops::Range;
 use std::time::Duration;
+use websocket::WebSocketCheck;
 use worldkeep_schema::Moment;
 
 /// Where a path's output goes. `A` is the type of an address.
@@ -36,6 +38,7 @@ pub struct Path<A> {
     acks: Acks,
     incoming: Incoming,
     opener: Opener,
+    check: WebSocketCheck,
     end: End<A>,
 }
 
@@ -112,6 +115,7 @@ impl<A: Copy + Eq> Path<A> {
             acks: Acks::default(),
             incoming: Incoming::default(),
             opener: Opener::new(receiving_key),
+            check: WebSocketCheck::default(),
             end,
         }
     }

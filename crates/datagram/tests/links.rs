@@ -331,6 +331,28 @@ fn play_goes_on_within_a_second_after_the_address_changes() {
 }
 
 #[test]
+fn a_client_tells_a_dead_websocket_from_a_slow_one() {
+    for is_dead in [false, true] {
+        let mut rig = Rig::new(
+            Link {
+                loss: [0.02; 2],
+                ..GOOD
+            },
+            1,
+        );
+        rig.play(3);
+        rig.link.is_websocket_dead = is_dead;
+        rig.ends[CLIENT].reliable_arrives_at = rig.ms + 30_000;
+        rig.send(CLIENT, 100_000);
+        let found = (0..40).find(|_| {
+            rig.play(1);
+            rig.ends[CLIENT].path.has_websocket_died()
+        });
+        assert_eq!(found, is_dead.then_some(4));
+    }
+}
+
+#[test]
 fn copies_do_not_flood_a_thin_link() {
     let thin = Link {
         bytes_per_ms: Some(6),

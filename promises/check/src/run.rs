@@ -77,7 +77,10 @@ pub fn play(chapter: &Chapter, seed: u64, rounds: u32) -> Result<()> {
         cluster.await_serving()?;
         judge(chapter.name, &record, directory)?;
         ensure!(
-            datagram_total(&record, |counts| counts.bytes_sent.min(counts.bytes_received)) > 0,
+            datagram_total(&record, |counts| counts
+                .bytes_sent
+                .min(counts.bytes_received))
+                > 0,
             "no client played on datagrams"
         );
         (chapter.epilogue)(&mut cluster, &record)

@@ -15,7 +15,7 @@ use crate::world::{PATIENCE, World, eventually, options};
 #[derive(Default)]
 struct Trouble {
     loss_percent: u8,
-    /// Datagrams go on from another port, and the WebSocket falls silent.
+    /// Datagrams go on from another port, and the first WebSocket falls silent.
     has_moved: bool,
 }
 
@@ -30,17 +30,19 @@ fn relay(node: SocketAddr, trouble: &Shared) -> SocketAddr {
     });
     let (address, shared) = (tcp.local_addr().unwrap(), trouble.clone());
     spawn(move || {
-        let (near, far) = (tcp.accept().unwrap().0, TcpStream::connect(node).unwrap());
-        for (from, to) in [(&near, &far), (&far, &near)] {
-            let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
-            let (trouble, mut bytes) = (shared.clone(), [0; 4096]);
-            spawn(move || {
-                while let Ok(length @ 1..) = from.read(&mut bytes) {
-                    if !trouble.lock().unwrap().has_moved {
-                        _ = to.write_all(&bytes[..length]);
+        for (number, near) in tcp.incoming().flatten().enumerate() {
+            let far = TcpStream::connect(node).unwrap();
+            for (from, to) in [(&near, &far), (&far, &near)] {
+                let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                let (trouble, mut bytes) = (shared.clone(), [0; 4096]);
+                spawn(move || {
+                    while let Ok(length @ 1..) = from.read(&mut bytes) {
+                        if number > 0 || !trouble.lock().unwrap().has_moved {
+                            _ = to.write_all(&bytes[..length]);
+                        }
                     }
-                }
-            });
+                });
+            }
         }
     });
     let client = Arc::new(Mutex::new(address));
@@ -115,14 +117,16 @@ impl Player {
     }
 }
 
-#[test]
-fn play_goes_on_through_loss_a_firewall_and_a_change_of_address() {
-    let (world, trouble) = (World::start(options()), Shared::default());
+fn is_on_datagrams(pool: &Pool, id: ClientId) -> bool {
+    pool.client(id).status() == Status::Live && pool.uses_datagrams(id)
+}
+
+fn join(world: &World, trouble: &Shared) -> Player {
     let node = world.cluster.urls()[0]
         .trim_start_matches("ws://")
         .parse()
         .unwrap();
-    let mut config = Config::new([relay(node, &trouble)]).token(world.cluster.player_token("ann"));
+    let mut config = Config::new([relay(node, trouble)]).token(world.cluster.player_token("ann"));
     config.silence_max = PATIENCE;
     let mut pool = Pool::new().unwrap();
     let id = pool
@@ -133,10 +137,38 @@ fn play_goes_on_through_loss_a_firewall_and_a_change_of_address() {
         id,
         bought: 0,
     };
-    let is_on_datagrams =
-        |pool: &Pool, id| pool.client(id).status() == Status::Live && pool.uses_datagrams(id);
     player.poll_until("datagrams", is_on_datagrams);
+    player
+}
 
+#[test]
+fn a_large_call_finds_out_that_the_websocket_has_died() {
+    let (world, trouble) = (World::start(options()), Shared::default());
+    let mut player = join(&world, &trouble);
+    player.buy(3);
+    trouble.lock().unwrap().has_moved = true;
+    player.buy(3);
+    let Player { mut pool, id, .. } = player;
+    let till = vec![Value::String("x".repeat(5000))];
+    pool.client_mut(id).call_dynamic("buy", till).unwrap();
+    let (started, mut reasons) = (std::time::Instant::now(), Vec::new());
+    while pool.client(id).pending_calls() > 0 {
+        assert!(started.elapsed() < PATIENCE, "the call is stuck");
+        let polled = pool.poll(Duration::from_millis(10), |_, _, event| {
+            if let Event::Disconnected { .. } = event {
+                reasons.push(format!("{event:?}"));
+            }
+        });
+        polled.unwrap();
+    }
+    assert!(reasons[0].contains("WebSocket has died"), "{reasons:?}");
+}
+
+#[test]
+fn play_goes_on_through_loss_a_firewall_and_a_change_of_address() {
+    let (world, trouble) = (World::start(options()), Shared::default());
+    let mut player = join(&world, &trouble);
+    let id = player.id;
     trouble.lock().unwrap().loss_percent = 20;
     player.buy(50);
     trouble.lock().unwrap().loss_percent = 100;

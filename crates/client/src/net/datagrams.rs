@@ -130,6 +130,20 @@ impl Datagrams {
         Ok(())
     }
 
+    /// `was_heard` if the WebSocket has just had any byte.
+    #[inline]
+    pub fn check_websocket(&mut self, was_heard: bool) -> io::Result<()> {
+        match &mut self.path {
+            Some(path) if was_heard => path.heard_websocket(),
+            Some(path) if path.has_websocket_died() => {
+                let why = "the WebSocket has died, though datagrams still pass";
+                return Err(io::Error::new(ErrorKind::TimedOut, why));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
     pub fn send(&mut self, message: &[u8], turn: Turn<'_>) {
         let path = self
             .path

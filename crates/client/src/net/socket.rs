@@ -195,7 +195,7 @@ impl Socket {
             sink(Incoming::Message(frame))
         })?;
         if !self.readable && self.link.is_none() {
-            return Ok(false);
+            return datagrams.check_websocket(false).map(|()| false);
         }
         let (mut datagrams, mut taken) = (self.datagrams.take(), Ok(false));
         let heard = self.read_websocket(instant, buffer, &mut |incoming| match (
@@ -218,7 +218,11 @@ impl Socket {
             (other, _) => sink(other),
         });
         self.datagrams = datagrams;
-        taken.and(heard)
+        let heard = taken.and(heard)?;
+        if let Some(datagrams) = &mut self.datagrams {
+            datagrams.check_websocket(heard)?;
+        }
+        Ok(heard)
     }
 
     fn read_websocket(

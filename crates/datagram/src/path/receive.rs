@@ -19,6 +19,7 @@ impl<A: Copy + Eq> Path<A> {
         if piece.0 > self.incoming.position() {
             return Err(Violation::Gap);
         }
+        self.heard_websocket();
         self.take_piece(now, piece, deliver)
     }
 
@@ -48,6 +49,9 @@ impl<A: Copy + Eq> Path<A> {
         }
         if packet.wants_ack {
             self.acks.due = Some(now);
+        }
+        if let Some((position, [])) = packet.piece {
+            self.check.owes_sign = position > self.incoming.position();
         }
         packet
             .piece
@@ -114,6 +118,7 @@ impl<A: Copy + Eq> Path<A> {
             return Err(Violation::FalseAck);
         }
         self.outgoing.acknowledge(ack.position);
+        self.note_answer();
         if !is_newest {
             return Ok(());
         }

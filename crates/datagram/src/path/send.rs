@@ -78,8 +78,9 @@ impl<A: Copy + Eq> Path<A> {
         if self.failure_due().is_some_and(|due| due <= now) {
             self.fail(now, carriers);
         }
+        self.repair(now, carriers);
+        self.check_websocket(now, carriers);
         if let Some(to) = self.route {
-            self.repair(now, to, carriers);
             while has_room
                 && now >= self.sending.copies_after
                 && let Some(range) =
@@ -126,6 +127,7 @@ impl<A: Copy + Eq> Path<A> {
             self.acks.due,
             self.question_due(),
             self.failure_due(),
+            self.check_due(),
         ]
         .into_iter()
         .flatten()
@@ -223,9 +225,15 @@ impl<A: Copy + Eq> Path<A> {
 
     /// Sends all that is kept by the route that has just opened.
     fn relaunch(&mut self, now: Moment, carriers: &mut impl Carriers<A>) {
+        let (to, kept) = (
+            self.route.expect("a route has opened"),
+            self.outgoing.kept(),
+        );
+        if !self.outgoing.may_repeat(&kept) {
+            return self.fail(now, carriers);
+        }
         self.sending.must_relaunch = false;
-        let to = self.route.expect("a route has opened");
-        self.launch(now, self.outgoing.kept(), to, carriers);
+        self.launch(now, kept, to, carriers);
     }
 
     #[inline]
@@ -242,10 +250,10 @@ impl<A: Copy + Eq> Path<A> {
     }
 
     /// Fills the gaps that the peer has reported, but each at most once in a round trip.
-    fn repair(&mut self, now: Moment, to: A, carriers: &mut impl Carriers<A>) {
-        if self.sending.gaps.is_empty() {
+    fn repair(&mut self, now: Moment, carriers: &mut impl Carriers<A>) {
+        let Some(to) = self.route.filter(|_| !self.sending.gaps.is_empty()) else {
             return;
-        }
+        };
         let (kept, (repaired_until, repaired_at)) = (self.outgoing.kept(), self.sending.repaired);
         let is_recent = now.since(repaired_at) < self.quality.round_trip() + ACK_WAIT / 2;
         let mut floor = kept.start.max(if is_recent { repaired_until } else { 0 });
@@ -253,6 +261,9 @@ impl<A: Copy + Eq> Path<A> {
         let times = if self.quality.is_congested() { 1 } else { 2 };
         for gap in std::mem::take(&mut self.sending.gaps) {
             for piece in pieces(gap.start.max(floor)..gap.end.min(kept.end)) {
+                if !self.outgoing.may_repeat(&piece) {
+                    return self.fail(now, carriers);
+                }
                 (floor, self.sending.repaired) = (piece.end, (piece.end, now));
                 (0..times).for_each(|_| self.send_piece(now, piece.clone(), false, to, carriers));
             }
@@ -267,6 +278,7 @@ impl<A: Copy + Eq> Path<A> {
         carriers: &mut impl Carriers<A>,
     ) {
         self.finish(now, carriers);
+        self.start_check(now);
         let mut header = self.outgoing.end().to_bytes();
         let position_bytes = header.len();
         (message.len() as u64).encode(&mut header);
@@ -280,7 +292,7 @@ impl<A: Copy + Eq> Path<A> {
         }
     }
 
-    fn send_piece_reliably(
+    pub(super) fn send_piece_reliably(
         &mut self,
         now: Moment,
         range: Range<u64>,
@@ -294,7 +306,7 @@ impl<A: Copy + Eq> Path<A> {
     }
 
     #[inline]
-    fn send_piece(
+    pub(super) fn send_piece(
         &mut self,
         now: Moment,
         range: Range<u64>,

@@ -170,12 +170,18 @@ impl Path {
     }
 
     fn take_datagram(&mut self, datagram: &[u8]) -> Result<()> {
-        ensure!(datagram.len() <= DATAGRAM_BYTES_MAX, "a datagram is too large");
+        ensure!(
+            datagram.len() <= DATAGRAM_BYTES_MAX,
+            "a datagram is too large"
+        );
         let Some((number, packet)) = self.keys.open(self.highest, datagram)? else {
             return Ok(());
         };
         if let Some(earlier) = self.numbers_seen.insert(number, digest(datagram)) {
-            ensure!(earlier == digest(datagram), "the nonce {number} was used twice");
+            ensure!(
+                earlier == digest(datagram),
+                "the nonce {number} was used twice"
+            );
             return Ok(());
         }
         (self.highest, self.heard_at) = (self.highest.max(number), Instant::now());

@@ -43,7 +43,8 @@ impl Packet {
             out = out.number(*position).raw(bytes);
         }
         if self.is_probe {
-            out.0.resize(DATAGRAM_BYTES_MAX - HEADER_BYTES - TAG_BYTES, 0);
+            out.0
+                .resize(DATAGRAM_BYTES_MAX - HEADER_BYTES - TAG_BYTES, 0);
         }
         out.0
     }

@@ -36,7 +36,12 @@ impl Socket {
     }
 
     /// With `is_faulty`, its datagrams meet one fault after another.
-    pub fn open_with_datagrams(node: &str, patience: Duration, is_faulty: bool, rng: &mut Rng) -> Result<Socket> {
+    pub fn open_with_datagrams(
+        node: &str,
+        patience: Duration,
+        is_faulty: bool,
+        rng: &mut Rng,
+    ) -> Result<Socket> {
         let mut socket = Socket::connect(node, patience, Some(SUBPROTOCOL))?;
         let keys = loop {
             if let Some(message) = socket.poll()? {
@@ -58,9 +63,11 @@ impl Socket {
         stream.set_read_timeout(Some(patience))?;
         stream.set_write_timeout(Some(patience))?;
         let request = ClientRequestBuilder::new(format!("ws://{node}/v1/connect").parse()?);
-        let request = subprotocol.into_iter().fold(request, ClientRequestBuilder::with_sub_protocol);
-        let (socket, _) = tungstenite::client(request, stream)
-            .map_err(|error| anyhow!("{error}"))?;
+        let request = subprotocol
+            .into_iter()
+            .fold(request, ClientRequestBuilder::with_sub_protocol);
+        let (socket, _) =
+            tungstenite::client(request, stream).map_err(|error| anyhow!("{error}"))?;
         socket
             .get_ref()
             .set_read_timeout(Some(Duration::from_millis(10)))?;
@@ -82,7 +89,11 @@ impl Socket {
     }
 
     fn send_pieces(&mut self) -> Result<()> {
-        for piece in self.path.iter_mut().flat_map(|path| path.reliable.drain(..)) {
+        for piece in self
+            .path
+            .iter_mut()
+            .flat_map(|path| path.reliable.drain(..))
+        {
             self.socket.send(Message::binary(piece))?;
         }
         Ok(())
@@ -112,7 +123,10 @@ impl Socket {
         match read {
             Ok(Some(piece)) => path.take_reliable(&piece).context(Breach)?,
             _ if !path.frames.is_empty() => {}
-            Ok(None) => await_input([self.socket.get_ref().as_raw_fd(), path.udp.socket.as_raw_fd()]),
+            Ok(None) => await_input([
+                self.socket.get_ref().as_raw_fd(),
+                path.udp.socket.as_raw_fd(),
+            ]),
             Err(error) => return Err(error),
         }
         Ok(None)
@@ -143,7 +157,11 @@ impl Socket {
 }
 
 fn await_input(sockets: [i32; 2]) {
-    let mut sockets = sockets.map(|fd| libc::pollfd { fd, events: libc::POLLIN, revents: 0 });
+    let mut sockets = sockets.map(|fd| libc::pollfd {
+        fd,
+        events: libc::POLLIN,
+        revents: 0,
+    });
     // SAFETY: the array has two entries, and outlives the call.
     unsafe { libc::poll(sockets.as_mut_ptr(), 2, 5) };
 }

@@ -103,7 +103,10 @@ impl Udp {
 
     /// A good spell follows each fault, or the node would seldom get back to datagrams.
     fn change_fault(&mut self) {
-        if self.spell.is_none_or(|(start, length)| start.elapsed() < length) {
+        if self
+            .spell
+            .is_none_or(|(start, length)| start.elapsed() < length)
+        {
             return;
         }
         self.fault = match self.fault {
@@ -122,7 +125,9 @@ impl Udp {
     fn spoil(&mut self, datagram: Vec<u8>) -> Vec<(Instant, Vec<u8>)> {
         let (now, rng) = (Instant::now(), &mut self.rng);
         let after = |milliseconds| now + Duration::from_millis(milliseconds);
-        let lasted = self.spell.map_or(0, |(start, _)| start.elapsed().as_millis());
+        let lasted = self
+            .spell
+            .map_or(0, |(start, _)| start.elapsed().as_millis());
         match self.fault {
             Fault::Loss if rng.u32(..4) == 0 => vec![],
             Fault::Bursts if lasted % 250 < 120 => vec![],

@@ -179,7 +179,10 @@ fn lose_two_disks(stage: &mut Stage) -> Result<()> {
     for voter in VOTERS {
         eventually("each voter says what it waits for", || {
             let status = target.status(voter)?;
-            ensure!(status["serving"] == false && status.to_string().contains("accept-loss"), "{status}");
+            ensure!(
+                status["serving"] == false && status.to_string().contains("accept-loss"),
+                "{status}"
+            );
             Ok(())
         })?;
     }

@@ -226,7 +226,9 @@ pub fn lagging(target: &Target, load: &Load) -> Result<()> {
     let before = evictions()?;
     load.set_mix(Mix::Fill);
     eventually("the slow readers on both carriers are disconnected", || {
-        (evictions()? >= before + 2).then_some(()).context("it is not")
+        (evictions()? >= before + 2)
+            .then_some(())
+            .context("it is not")
     })?;
     load.set_mix(Mix::Play);
     Ok(())

@@ -62,13 +62,20 @@ fn other_address(target: &Target) -> Result<UdpSocket> {
 }
 
 fn probe() -> Packet {
-    Packet { is_probe: true, ..Packet::default() }
+    Packet {
+        is_probe: true,
+        ..Packet::default()
+    }
 }
 
 /// A probe would be answered, and its piece would end the connection.
 fn fatal(path: &Path) -> Packet {
     let piece = Writer::default().bytes(outbound::goodbye()).0;
-    Packet { piece: Some((path.end(), piece)), wants_ack: true, ..probe() }
+    Packet {
+        piece: Some((path.end(), piece)),
+        wants_ack: true,
+        ..probe()
+    }
 }
 
 fn ensure_unanswered(session: &mut Session, address: &UdpSocket) -> Result<()> {
@@ -108,25 +115,44 @@ fn unproved(target: &Target) -> Result<()> {
     let (mut session, stranger) = (on_datagrams(target, "spoofer")?, other_address(target)?);
     eventually("the new address is challenged", || {
         let own = path(&mut session);
-        let ack = Some(Ack { position: own.position(), ..Ack::default() });
-        let datagram = own.seal(&Packet { ack, wants_ack: true, ..Packet::default() });
+        let ack = Some(Ack {
+            position: own.position(),
+            ..Ack::default()
+        });
+        let datagram = own.seal(&Packet {
+            ack,
+            wants_ack: true,
+            ..Packet::default()
+        });
         stranger.send(&datagram)?;
         let challenges = commit_on_datagrams(&mut session).map(|()| drain(&stranger));
         ensure!(!challenges.as_ref().is_ok_and(Vec::is_empty), "not yet");
         Ok(challenges.and_then(|challenges| {
-            ensure!(challenges.len() == 1 && challenges[0].len() <= datagram.len(), "{challenges:?}");
+            ensure!(
+                challenges.len() == 1 && challenges[0].len() <= datagram.len(),
+                "{challenges:?}"
+            );
             Ok(())
         }))
     })??;
     let own = path(&mut session);
     let response = Some(vec![0; 8]);
-    stranger.send(&own.seal(&Packet { response, ..Packet::default() }))?;
+    stranger.send(&own.seal(&Packet {
+        response,
+        ..Packet::default()
+    }))?;
     (0..10).try_for_each(|_| commit_on_datagrams(&mut session))?;
     let (own, answers) = (path(&mut session), drain(&stranger));
     ensure!(answers.len() <= 1, "a wrong response proved an address");
     for answer in answers {
-        let (_, packet) = own.keys.open(own.highest, &answer)?.context("it is not sealed")?;
-        ensure!(packet.challenge.is_some() && packet.piece.is_none(), "{packet:?}");
+        let (_, packet) = own
+            .keys
+            .open(own.highest, &answer)?
+            .context("it is not sealed")?;
+        ensure!(
+            packet.challenge.is_some() && packet.piece.is_none(),
+            "{packet:?}"
+        );
     }
     Ok(())
 }
@@ -137,12 +163,21 @@ fn reused(target: &Target) -> Result<()> {
         let mut session = on_datagrams(target, &format!("tenant-{}", earlier.len()))?;
         let keys = path(&mut session).keys.clone();
         earlier.push(keys.clone());
-        let old = earlier[..earlier.len() - 1].iter().find(|old| old.path == keys.path);
+        let old = earlier[..earlier.len() - 1]
+            .iter()
+            .find(|old| old.path == keys.path);
         Ok((session, old.context("not yet")?.clone()))
     })?;
-    let mut secrets = Vec::from_iter(earlier.iter().flat_map(|keys| [&keys.to_node, &keys.to_client]));
+    let mut secrets = Vec::from_iter(
+        earlier
+            .iter()
+            .flat_map(|keys| [&keys.to_node, &keys.to_client]),
+    );
     secrets.sort();
-    ensure!(secrets.windows(2).all(|pair| pair[0] != pair[1]), "a key was used twice");
+    ensure!(
+        secrets.windows(2).all(|pair| pair[0] != pair[1]),
+        "a key was used twice"
+    );
     let (own, stranger) = (path(&mut session), other_address(target)?);
     stranger.send(&old.seal(own.packets_sent + 1, &fatal(own)))?;
     ensure_unanswered(&mut session, &stranger)
@@ -153,7 +188,10 @@ fn wrap(target: &Target) -> Result<()> {
     while path(&mut session).highest < 70_000 {
         let own = path(&mut session);
         for _ in 0..100 {
-            let datagram = own.seal(&Packet { wants_ack: true, ..Packet::default() });
+            let datagram = own.seal(&Packet {
+                wants_ack: true,
+                ..Packet::default()
+            });
             own.udp.send(datagram);
         }
         commit_on_datagrams(&mut session)?;
@@ -164,11 +202,18 @@ fn wrap(target: &Target) -> Result<()> {
 fn breaches(target: &Target) -> Result<()> {
     let packets: [fn(&Path) -> Packet; 3] = [
         |own| Packet {
-            ack: Some(Ack { position: own.position() + (1 << 30), ..Ack::default() }),
+            ack: Some(Ack {
+                position: own.position() + (1 << 30),
+                ..Ack::default()
+            }),
             ..Packet::default()
         },
         |own| Packet {
-            ack: Some(Ack { position: own.position(), missing: 0, gaps: vec![(1, 2); 5] }),
+            ack: Some(Ack {
+                position: own.position(),
+                missing: 0,
+                gaps: vec![(1, 2); 5],
+            }),
             ..Packet::default()
         },
         |own| Packet {
@@ -185,7 +230,8 @@ fn breaches(target: &Target) -> Result<()> {
     }
     let mut session = on_datagrams(target, "cheat")?;
     let own = path(&mut session);
-    own.reliable.push(Writer::default().number(own.end() + 1).raw(&[1, 6]).0);
+    own.reliable
+        .push(Writer::default().number(own.end() + 1).raw(&[1, 6]).0);
     session.gets_closed_by(Vec::new(), "Malformed")?;
     on_datagrams(target, "cheat")?.gets_closed_by(vec![0; MESSAGE_BYTES_MAX + 1], "TooLarge")
 }

@@ -61,7 +61,9 @@ impl Load {
             let player = player::Player::new(number, target, shared.clone(), rng.fork());
             thread::spawn(move || player.run())
         };
-        let mut clients: Vec<_> = (0..WEBSOCKET_PLAYERS).map(|number| start(number, rng)).collect();
+        let mut clients: Vec<_> = (0..WEBSOCKET_PLAYERS)
+            .map(|number| start(number, rng))
+            .collect();
         let courier = courier::Courier::new(target, shared.clone(), rng.fork());
         // Drawing from `rng` itself would change the faults that a seed stands for.
         let rng = &mut Rng::with_seed(!rng.get_seed());

@@ -116,7 +116,9 @@ impl Player {
                 continue;
             };
             let ending = self.converse(&mut socket);
-            self.history.datagrams.extend(socket.path.as_ref().map(|path| path.counts));
+            self.history
+                .datagrams
+                .extend(socket.path.as_ref().map(|path| path.counts));
             match ending {
                 Ok(reason) => {
                     if reason == "left" {
