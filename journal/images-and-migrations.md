@@ -23,6 +23,8 @@ a conversion that is not deterministic would split the replicas. So the log hold
 migration's size is that of the tables it rewrites, and that each node holds the old table, the new one and the encoded
 rows at once.
 
+That price is now paid only for small tables and changed keys: see [migrations in steps](migrations-in-steps.md).
+
 One record of that size would hold up replication, so it goes in pieces of 256 KiB that do nothing until a last small
 record. A test fails over after each of a migration's batches and checks that it took effect whole or not at all.
 

@@ -9,6 +9,7 @@ mod damage;
 mod datagrams;
 mod http;
 mod load;
+mod memory;
 mod operations;
 mod other_worlds;
 mod outcomes;

@@ -212,3 +212,34 @@ fn a_client_that_is_refused_again_is_paused_and_held_to_it() {
     }
     assert!(pauses(&rig, old) == 0 && pauses(&rig, new) > 0);
 }
+
+#[test]
+fn a_client_of_the_first_release_is_told_of_full_memory_in_an_outcome_that_it_knows() {
+    let mut rig = Rig::new(Config::default());
+    let plain = rig.join(hello(1, &[]));
+    let extended = crate::history::join_with(&mut rig, hello(2, &[]), None, 0);
+    let hello = coming_back(&rig, plain, 1);
+    rig.limit_memory(1);
+    for peer in [plain, extended] {
+        rig.request(peer, rig.writing(1, vec![1]));
+    }
+    rig.run_ms(3);
+    let refusal = Refusal::MemoryFull("the table `note`".into());
+    let failed = Outcome::Failed(refusal.to_string());
+    assert_eq!(rig.heard(extended).outcomes, [Outcome::Refused(refusal)]);
+    assert_eq!(rig.heard(plain).outcomes, std::slice::from_ref(&failed));
+
+    let again = rig.join(hello);
+    let request = RequestId {
+        stream: rig.heard(again).welcome().stream,
+        sequence: 1,
+    };
+    rig.send(again, &ClientMessage::Lookup(request));
+    rig.run_ms(3);
+    assert_eq!(rig.heard(again).outcomes, std::slice::from_ref(&failed));
+    let found = Found::Outcome(failed);
+    assert_eq!(
+        rig.heard(again).messages.last(),
+        Some(&ServerMessage::Found { request, found })
+    );
+}

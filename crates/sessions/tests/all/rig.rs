@@ -165,6 +165,16 @@ impl Rig {
         self.hang_up(admin);
     }
 
+    pub fn limit_memory(&mut self, size_bytes_max: u64) {
+        let input = worldkeep_state::Input::MemoryLimit {
+            voter: 1,
+            size_bytes_max,
+            voters: Vec::new(),
+        };
+        (self.writer).inputs(self.clock, worldkeep_schema::Codec::to_bytes(&input).into());
+        self.run_ms(3);
+    }
+
     pub fn begin_term(&mut self, term: u64) {
         self.writer.lead(self.clock, term);
         self.run_ms(3);
