@@ -92,6 +92,10 @@ pub struct Status {
     pub lag: Duration,
     pub checkpoint: Option<Position>,
     pub disk_low: bool,
+    /// How far apart this voter keeps its syncs, because its disk is rationed.
+    pub sync_gap: Duration,
+    /// How long a commit takes if this voter is the primary, by its disk and its links.
+    pub commit_time: Option<Duration>,
     /// How far this voter's wall clock is ahead of the nearest other voter's. Negative if behind.
     pub clock_error_micros: i64,
     pub voters: Vec<VoterStatus>,
@@ -113,6 +117,8 @@ pub struct VoterStatus {
     pub member: Member,
     /// On the primary: the index up to which this voter has synced the log.
     pub synced: Option<u64>,
+    /// This node's disk says that it has long been silent, and that restarts can do without it.
+    pub is_out: bool,
 }
 
 /// Totals since the start.

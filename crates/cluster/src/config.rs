@@ -58,6 +58,8 @@ pub struct Tuning {
     pub lag_max: Duration,
     /// A primary whose own sync or read takes this long hands over to a standby.
     pub disk_stall_max: Duration,
+    /// A voter that has answered neither of the others for this long is out until it does.
+    pub silence_max: Duration,
 
     /// Larger batches are split. Also the size at which a message takes no further entry.
     pub entry_bytes_max: usize,
@@ -91,6 +93,7 @@ impl Default for Tuning {
             alone_max: Duration::from_millis(1_100),
             lag_max: Duration::from_secs(30),
             disk_stall_max: Duration::from_secs(2),
+            silence_max: Duration::from_secs(30),
             entry_bytes_max: MIB / 4,
             tail_bytes: 16 * MIB,
             window_bytes: 8 * MIB,

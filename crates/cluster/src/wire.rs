@@ -13,6 +13,7 @@ use worldkeep_schema::{Codec, DecodeError, Reader, Timestamp, WorldId, write_byt
 
 use crate::incarnation::{Incarnation, Stamp};
 use crate::roster::Roster;
+use crate::voter::{Standing, Testimony};
 use crate::{EdgeId, Lane, Peer, VoterId};
 
 /// Terms and indexes are refused from here on, so arithmetic on them cannot overflow.
@@ -99,6 +100,7 @@ pub(crate) enum Message {
     BulkPing(u64),
     BulkPong(u64),
     Checkup(Checkup),
+    View(View),
 
     Claim(Claim),
     /// Asks a voter for the checksums of its state at these places.
@@ -122,8 +124,10 @@ pub(crate) enum Claim {
     Echo {
         nonce: u64,
     },
+    /// `out`: the asker need not wait for that voter's word.
     Free {
         nonce: u64,
+        out: Option<VoterId>,
     },
     Taken {
         nonce: u64,
@@ -199,6 +203,17 @@ pub(crate) struct Health {
     pub disk_stalled: bool,
 }
 
+/// What one running voter says to another of the third.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) struct View {
+    pub standing: Standing,
+    pub finds_silent: bool,
+    pub term: u64,
+    /// The sender's, and the last that it has had from the receiver.
+    pub challenge: u64,
+    pub echo: u64,
+}
+
 /// What a running voter has measured of itself.
 #[derive(Clone, Copy, Debug, Codec)]
 pub(crate) struct Checkup {
@@ -240,6 +255,7 @@ pub(crate) struct Answer {
     pub lost_through: Place,
     /// A committed entry of the latest term in which it has seen one.
     pub landmark: Place,
+    pub testimony: Testimony,
 }
 
 #[derive(Clone, Debug, Codec)]

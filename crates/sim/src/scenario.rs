@@ -21,6 +21,8 @@ pub(crate) struct Scenario {
     pub fault_length_max: Duration,
     /// Whether faults begin before the world is founded.
     pub faults_from_start: bool,
+    /// Whether voters stay away until they are out, for which a short silence is then enough.
+    pub has_absences: bool,
     pub action_gap_max: Duration,
     pub turn_delay_max: Duration,
     pub network_delay_max: Duration,
@@ -35,7 +37,7 @@ pub(crate) struct Scenario {
 impl Scenario {
     pub fn draw(agenda: &mut Agenda) -> Self {
         let fault_odds = agenda.pick(&[1, 2, 4, 8]);
-        Scenario {
+        let mut scenario = Scenario {
             edges: agenda.pick(&[0, 0, 1, 2, 4]),
             players: agenda.random.usize(2..=5),
             storm: millis(agenda.pick(&[2_000, 4_000, 8_000])),
@@ -47,6 +49,7 @@ impl Scenario {
             fault_gap_max: millis(agenda.pick(&[200, 600, 1_500])),
             fault_length_max: millis(agenda.pick(&[300, 1_500, 5_000])),
             faults_from_start: agenda.one_in(6),
+            has_absences: agenda.one_in(5),
             action_gap_max: millis(agenda.pick(&[100, 200, 400, 1_500])),
             turn_delay_max: Duration::from_micros(agenda.pick(&[20, 300, 3_000])),
             network_delay_max: Duration::from_micros(agenda.pick(&[200, 2_000, 15_000])),
@@ -58,7 +61,13 @@ impl Scenario {
                 free_bytes_min: 4 << 10,
             },
             node: draw_node(agenda),
+        };
+        scenario.has_absences &= !scenario.faults.is_empty();
+        if scenario.has_absences {
+            scenario.node.cluster.tuning.silence_max = millis(1_100);
+            scenario.storm *= 2;
         }
+        scenario
     }
 }
 

@@ -26,6 +26,7 @@ pub(crate) enum Phase {
     Storm,
     Calm,
     /// Faults that restart no voter, so that the outage finds nodes behind and elections under way.
+    /// In a run with absences the outage comes first, and the faults restart the other two voters.
     Squall,
     Outage,
 }
@@ -145,7 +146,9 @@ impl Simulation {
             }
             Phase::Squall if is_late => {
                 self.enter(Phase::Outage, self.scenario.fault_length_max + PATIENCE);
-                self.begin_outage();
+                if !self.scenario.has_absences {
+                    self.begin_outage();
+                }
             }
             Phase::Storm | Phase::Squall => {}
             Phase::Calm | Phase::Outage => match self.recovery() {
@@ -158,6 +161,10 @@ impl Simulation {
                 ),
                 Ok(()) if self.phase == Phase::Outage => return Ok(true),
                 Ok(()) if self.agenda.now < self.faults.end => {}
+                Ok(()) if self.scenario.has_absences => {
+                    self.enter(Phase::Squall, millis(6_000));
+                    self.lose_voter_for_good();
+                }
                 Ok(()) if !self.scenario.faults.is_empty() && self.agenda.one_in(2) => {
                     let length = self.agenda.span(millis(5_000));
                     self.enter(Phase::Squall, length);

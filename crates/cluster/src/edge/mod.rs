@@ -414,11 +414,14 @@ impl Edge {
             lag: self.release.lag(cx),
             checkpoint: None,
             disk_low: false,
+            sync_gap: std::time::Duration::ZERO,
+            commit_time: None,
             clock_error_micros: 0,
             voters: voters
                 .map(|member| VoterStatus {
                     member,
                     synced: None,
+is_out: false,
                 })
                 .collect(),
             source: self.upstream.main(),

@@ -3,7 +3,8 @@
 //! 1. It asks the other voters whether the seat is free. One that still hears the holder first has
 //!    that echo the question. An echo proves that two processes are running, and the asker stops.
 //!    Only a holder that has passed the restart rule echoes, so the asker's disk is not needed.
-//! 2. Once all have said yes, it claims the next incarnation, which shuts the earlier run out of
+//! 2. Once all have said yes, save one that is [out](super::absence),
+//!    it claims the next incarnation, which shuts the earlier run out of
 //!    every voter that hears of it.
 //! 3. It waits until one of them has synced the claim. The restart rule then counts only answers
 //!    that were addressed to it, so they cover all that the earlier run helped to commit.
@@ -124,13 +125,14 @@ impl Voter {
             stamp.is_from_holder(from, known),
             stamp.is_for(id, cx.boot, known),
         );
+        let out = self.voter_that_is_out();
         let claims = &mut self.claims;
         let reply = |cx: &mut Context, claim| cx.send(from, Message::Claim(claim));
         match (claim, &mut claims.step) {
             (Claim::Ask { nonce, predecessor }, _) => {
                 let heard_at = claims.holders_heard_at.get(&from).copied();
                 if !cx.is_recent(heard_at, cx.tuning.patience()) {
-                    return reply(cx, Claim::Free { nonce });
+                    return reply(cx, Claim::Free { nonce, out });
                 }
                 reply(cx, Claim::Probe { nonce });
                 // Unless the disk was copied, its lock shows that the holder has ended.
@@ -150,8 +152,9 @@ impl Voter {
                 claims.heirs.remove(&from);
                 reply(cx, Claim::Taken { nonce });
             }
-            (Claim::Free { nonce }, Step::Asking { nonce: asked, free }) if nonce == *asked => {
+            (Claim::Free { nonce, out }, Step::Asking { nonce: asked, free }) if nonce == *asked => {
                 free.insert(from);
+                free.extend(out);
             }
             (Claim::Taken { nonce }, Step::Asking { nonce: asked, .. }) if nonce == *asked => {
                 self.ban(cx, Ban::Twin);
@@ -182,10 +185,11 @@ impl Voter {
     }
 
     pub(super) fn advance_claims(&mut self, cx: &mut Context) {
+        let out = self.voter_that_is_out();
         self.claims.heirs.retain(|voter, &mut (nonce, until)| {
             let is_free = cx.is_due(until);
             if is_free {
-                cx.send(*voter, Message::Claim(Claim::Free { nonce }));
+                cx.send(*voter, Message::Claim(Claim::Free { nonce, out }));
             }
             !is_free
         });

@@ -160,6 +160,7 @@ impl Consensus {
         term > 0
             && match *message {
                 Raft::Vote { nonce, .. } => nonce == self.nonce,
+                Raft::TakeOver => store.unseating_term(self.seat).is_none(),
                 Raft::Appended { index } | Raft::Rejected { index, .. } => {
                     term != store.term() || index <= store.log.end().index
                 }
@@ -313,6 +314,7 @@ impl Consensus {
                     .others()
                     .for_each(|seat| self.library.replicate(cx, store, seat));
             }
+            None if store.unseating_term(self.seat).is_some() => {}
             None if self.timer.is_due(cx, store) => self.library.campaign(cx, store),
             None => {}
         }

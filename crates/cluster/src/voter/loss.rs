@@ -7,7 +7,9 @@
 use worldkeep_log::Position;
 
 use super::checkpoints::FOUNDING;
+use super::store::Store;
 use crate::VoterId;
+use crate::wire::Answer;
 
 /// What one voter says of its disk.
 #[derive(Clone, Copy)]
@@ -17,6 +19,28 @@ pub(super) struct Holding {
     pub end: Position,
     pub lost_through: Position,
     pub landmark: Position,
+}
+
+impl Holding {
+    pub fn own(store: &Store) -> Self {
+        Self {
+            voter: store.id(),
+            term: store.term(),
+            end: store.log.end(),
+            lost_through: store.lost_through(),
+            landmark: store.landmarks().last(),
+        }
+    }
+
+    pub fn of(voter: VoterId, answer: &Answer) -> Self {
+        Self {
+            voter,
+            term: answer.term,
+            end: answer.end.0,
+            lost_through: answer.lost_through.0,
+            landmark: answer.landmark.0,
+        }
+    }
 }
 
 #[derive(Clone, Eq, PartialEq)]

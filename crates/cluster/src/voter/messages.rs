@@ -6,7 +6,7 @@ use worldkeep_schema::{DecodeError, Moment, WorldId};
 use super::recovery::successors;
 use super::store::{Ban, Lineage};
 use super::supply::CopyRequest;
-use super::{Phase, Voter};
+use super::{Phase, Testimony, Voter};
 use crate::context::Context;
 use crate::roster::Roster;
 use crate::wire::{Answer, Message, Place, Raft, Received};
@@ -83,7 +83,15 @@ impl Voter {
         }
         self.clocks.heard(cx, from);
         let seat = self.store.roster().and_then(|roster| roster.seat(from));
+        if let (Message::Answer(_), Some(seat)) = (&message, seat) {
+            self.absences[seat.0].answered(cx);
+        }
         match (message, &mut self.phase) {
+            (Message::View(view), Phase::Running(consensus)) => {
+                if let Some(seat) = seat {
+                    self.absences[consensus.seat().third(seat).0].hear(cx, view);
+                }
+            }
             (Message::BulkPing(sent_at), _) => cx.send(from, Message::BulkPong(sent_at)),
             (Message::BulkPong(sent_at), _) => {
                 if let Some(seat) = seat {
@@ -104,7 +112,7 @@ impl Voter {
             }
             (Message::Time(question, wall), _) => self.clocks.answered(cx, from, question, wall),
             (Message::Answer(answer), Phase::Recovering(recovery)) => {
-                recovery.answered(from, answer.clone(), stamp.unchecked_term == 0);
+                recovery.answered(from, answer.clone());
                 answer
                     .roster
                     .inspect(|roster| self.roster_confirmed(cx, from, roster));
@@ -202,6 +210,7 @@ impl Voter {
         payload: &Bytes,
     ) -> Result<(), DecodeError> {
         let seat = self.store.roster().and_then(|roster| roster.seat(from));
+        let seat = seat.filter(|seat| !self.store.refuses(*seat));
         let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat) else {
             return Ok(());
         };
@@ -232,6 +241,10 @@ impl Voter {
                     end,
                     lost_through: Place(self.store.lost_through()),
                     landmark: Place(self.store.landmarks().last()),
+                    testimony: Testimony {
+                        standings: self.store.standings(),
+                        is_checked: self.phase.consensus().is_some(),
+                    },
                 }),
             );
         }

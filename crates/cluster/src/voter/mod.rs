@@ -1,5 +1,6 @@
 //! A voter: it keeps the log on disk, and is the primary or a standby.
 
+mod absence;
 mod checkpoints;
 mod chunks;
 mod claim;
@@ -41,7 +42,9 @@ use crate::release::Release;
 use crate::roster::Contacts;
 use crate::uptake::{Reporter, Tally};
 use crate::wire::{Health, Message};
-use crate::{Config, ConfigError, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus};
+use crate::{Config, ConfigError, Event, Fatal, Peer, Role, Status, VOTERS, VoterId, VoterStatus};
+use absence::Absence;
+pub(crate) use absence::{Standing, Testimony};
 use checkpoints::Checkpoints;
 use chunks::{Loader, Uploads};
 use claim::Claims;
@@ -79,6 +82,7 @@ pub(crate) struct Voter {
     next_space_check: Moment,
 
     contacts: Contacts,
+    absences: [Absence; VOTERS],
     clocks: Clocks,
     commit_times: CommitTimes,
     placement: Placement,
@@ -151,6 +155,7 @@ impl Voter {
             disk_full: false,
             next_space_check: cx.now,
             contacts,
+            absences: Default::default(),
             clocks: Clocks::default(),
             commit_times: CommitTimes::default(),
             placement: Placement::default(),
@@ -251,6 +256,7 @@ impl Voter {
         self.advance_claims(cx);
         self.place_primary(cx);
         self.agree(cx);
+        self.track_absences(cx);
         self.store.flush(cx);
         self.release_entries(cx);
         self.pass_inputs(cx);
@@ -275,6 +281,7 @@ impl Voter {
             );
             // The checked log holds all that committed before this run began.
             self.release.require(self.store.log.end());
+            self.absences = Default::default();
             self.phase =
                 Phase::Running(Box::new(Consensus::new(cx, &mut self.store, seat, durable)));
         }
@@ -357,6 +364,7 @@ impl Voter {
                 .filter(|consensus| consensus.primary().is_some())
                 .map(|consensus| consensus.library().matched(seat))
         };
+        let out = (self.voter_that_is_out()).filter(|_| self.store.is_lineage_synced());
         let voters = self.contacts.members().iter();
         Status {
             id: self.store.id().into(),
@@ -378,11 +386,14 @@ impl Voter {
             lag: self.release.lag(cx),
             checkpoint: self.checkpoints.position(),
             disk_low: self.store.disk_low,
+            sync_gap: self.store.sync_gap(cx),
+            commit_time: consensus.and(self.commit_times.own()),
             clock_error_micros: self.clocks.error_micros(cx.clock()),
             voters: voters
                 .map(|member| VoterStatus {
                     member: member.clone(),
                     synced: synced(member.id),
+                    is_out: out == Some(member.id),
                 })
                 .collect(),
             source: None,

@@ -70,7 +70,11 @@ fn send(cx: &mut Context, store: &Store, outgoing: Outgoing) {
         message,
         entries,
     } = outgoing;
-    if let Some(voter) = store.roster().and_then(|roster| roster.voter(to)) {
+    let is_past_its_seat = matches!(message, Raft::Append { .. } | Raft::Synced { .. })
+        && store.unseating_term(to).is_some_and(|last| last < term);
+    if let Some(voter) = store.roster().and_then(|roster| roster.voter(to))
+        && !store.refuses(to) && !is_past_its_seat
+    {
         cx.send_with(
             voter,
             Message::Raft { term, message },

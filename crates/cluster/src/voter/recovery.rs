@@ -10,19 +10,20 @@
 //!
 //! Anything that it acknowledged before, a voter that answered still has; any term that it voted
 //! in, one of them has reached. That needs one of them to be a voter still, so the configuration
-//! has a say where the disk may be from before both were replaced.
+//! has a say where the disk may be from before both were replaced. One answer is enough while
+//! the third voter is [out](super::absence).
 
 use bytes::Bytes;
 use worldkeep_log::{Entry, Position};
 use worldkeep_schema::{DecodeError, Moment};
 
-use super::Voter;
+use super::{Standing, Voter};
 use super::checkpoints::Checkpoints;
 use super::loss::{Holding, Loss};
 use super::other_history::Outlier;
 use super::store::{Ban, Store, VOTE_SPENT};
 use crate::context::Context;
-use crate::roster::{Contacts, Roster};
+use crate::roster::{Contacts, Roster, Seat};
 use crate::wire::{self, Answer, Copied, Message, Place, Supply};
 use crate::{CommandError, VoterId};
 
@@ -32,8 +33,6 @@ pub(super) struct Recovery {
     roster: Option<Roster>,
     next_ask: Moment,
     step: Step,
-    /// The voters that had passed this rule when they answered.
-    checked: Vec<VoterId>,
     /// Whether the last full set of answers showed that no voter holds a world.
     nobody_has_a_world: bool,
     /// Whether it showed that there is a world, but that no voter can read a checkpoint of it.
@@ -69,7 +68,6 @@ impl Recovery {
             step: Step::Asking {
                 answers: Vec::new(),
             },
-            checked: Vec::new(),
             nobody_has_a_world: false,
             nobody_has_a_checkpoint: false,
             loss: None,
@@ -122,7 +120,7 @@ impl Recovery {
         self.next_ask = cx.now;
     }
 
-    pub fn answered(&mut self, from: VoterId, answer: Answer, is_checked: bool) {
+    pub fn answered(&mut self, from: VoterId, answer: Answer) {
         // An answer counts only if the voter had shut out whomever this one has.
         if let Step::Asking { answers } = &mut self.step
             && answer.nonce == self.nonce
@@ -130,7 +128,6 @@ impl Recovery {
             && answers.iter().all(|(voter, _)| *voter != from)
         {
             answers.push((from, answer));
-            self.checked.extend(is_checked.then_some(from));
         }
     }
 
@@ -184,8 +181,11 @@ impl Recovery {
 
     fn ask(&mut self, cx: &mut Context, store: &mut Store, contacts: &Contacts) {
         let unanswered = self.unanswered(store, contacts);
-        if unanswered.is_empty() && successors(store, contacts).is_empty() {
-            return self.conclude(cx, store);
+        if successors(store, contacts).is_empty() {
+            let out = self.do_without_one(store, contacts);
+            if out.is_some() || unanswered.is_empty() {
+                return self.conclude(cx, store, out);
+            }
         }
         if cx.tick(&mut self.next_ask, cx.tuning.heartbeat) {
             for voter in unanswered {
@@ -200,7 +200,30 @@ impl Recovery {
         }
     }
 
-    fn conclude(&mut self, cx: &mut Context, store: &mut Store) {
+    /// If one answer is enough, keeps only that, and returns the seat of the voter that is out.
+    fn do_without_one(&mut self, store: &Store, contacts: &Contacts) -> Option<Seat> {
+        let Step::Asking { answers } = &mut self.step else {
+            return None;
+        };
+        let (roster, own_seat, own) = (store.roster()?, store.seat()?, Holding::own(store));
+        let (partner, third) = answers.iter().find_map(|(voter, answer)| {
+            let (third, theirs) = (own_seat.third(roster.seat(*voter)?), Holding::of(*voter, answer));
+            let is_configured = contacts.configured().iter().any(|member| member.id == *voter);
+            // Each term since the third left took both votes. So a log that ends in a term which the
+            // other has not reached is from an erased history, or else the other's disk is old. Only
+            // the third could tell which, and only the third could make up for what both have lost.
+            let is_in_doubt = own.end.term > theirs.term
+                || (theirs.end.term > own.term && !answer.testimony.is_checked)
+                || own.end.max(theirs.end).index == 0
+                || Loss::find(&[own, theirs]).is_some();
+            let is_enough = answer.testimony.excuses(third, store, is_configured) && !is_in_doubt;
+            is_enough.then_some((*voter, third))
+        })?;
+        answers.retain(|(voter, _)| *voter == partner);
+        Some(third)
+    }
+
+    fn conclude(&mut self, cx: &mut Context, store: &mut Store, out: Option<Seat>) {
         let Step::Asking { answers } = &self.step else {
             return;
         };
@@ -223,30 +246,29 @@ impl Recovery {
             .iter()
             .map(|(_, answer)| answer.term)
             .fold(store.term(), u64::max);
-        let theirs = answers.iter().map(|(voter, answer)| Holding {
-            voter: *voter,
-            term: answer.term,
-            end: answer.end.0,
-            lost_through: answer.lost_through.0,
-            landmark: answer.landmark.0,
-        });
-        let own = Holding {
-            voter: store.id(),
-            term: store.term(),
-            end: store.log.end(),
-            lost_through: store.lost_through(),
-            landmark: store.landmarks().last(),
-        };
+        let theirs = answers.iter().map(|(voter, answer)| Holding::of(*voter, answer));
+        let own = Holding::own(store);
+        let testimony = |voter| Some(answers.iter().find(|(from, _)| *from == voter)?.1.testimony);
         let holdings = Vec::from_iter(theirs.chain([own]));
         if let Some(outlier) = Outlier::find(&holdings) {
             let is_own = outlier.voter == own.voter;
             if is_own && outlier.is_foreign(store) {
                 store.set_ban(cx, Ban::OtherHistory);
                 return self.ask_again(cx, store);
-            } else if !is_own && !self.checked.contains(&outlier.voter) {
+            } else if !is_own && !testimony(outlier.voter).is_some_and(|it| it.is_checked) {
                 // Taking its term would destroy the proof.
                 return self.ask_again(cx, store);
             }
+        }
+        let own_seat = store.seat().expect("it has one");
+        for third in own_seat.others() {
+            let partner = store.roster().and_then(|roster| roster.voter(own_seat.third(third)));
+            let standing = match partner.and_then(testimony) {
+                _ if out == Some(third) => Standing::Out,
+                Some(testimony) => testimony.inherited(third),
+                None => Standing::In,
+            };
+            store.set_standing(cx, third, standing);
         }
         self.note_loss(cx, Loss::find(&holdings));
         self.nobody_has_a_checkpoint = false;

@@ -3,8 +3,9 @@
 //! The voter that leaves may hold the second copy of a commit. So the primary holds proposals back,
 //! appends the roster only once the other voter that stays has its whole log, and goes on only when
 //! the roster is in force. Whichever primary commits that entry, and however late, everything before
-//! it is on both voters that stay. Nothing behind it can count on the one that left, since a primary
-//! proposes nothing until it has released all earlier terms.
+//! it is on both voters that stay. Nothing behind it can count on the one that leaves, not even a term's
+//! first entry: a later primary that holds the roster sends that voter no entries, and that voter does
+//! not stand while it holds the roster itself.
 
 use worldkeep_schema::{Codec, Moment};
 

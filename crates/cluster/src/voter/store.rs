@@ -9,13 +9,16 @@ use std::time::Duration;
 use worldkeep_log::{Entry, Job, Position, Recovered};
 use worldkeep_schema::{Codec, Moment, Reader, WorldId};
 
+use super::absence::{Standing, Standings};
 use super::landmarks::Landmarks;
 use super::stranded::Stranded;
 use super::sync_gap::SyncGap;
+use crate::batch::ROSTER;
 use crate::context::Context;
 use crate::incarnation::Incarnations;
 use crate::log::Log;
 use crate::roster::{Roster, Seat};
+use crate::wire::Place;
 use crate::{ConfigError, VoterId};
 
 const FORMAT: u8 = 2;
@@ -36,6 +39,9 @@ struct Metadata {
     incarnations: Incarnations,
     ban: Option<Ban>,
     landmarks: Landmarks,
+    standings: Standings,
+    /// The last roster that was appended before it was in force.
+    logged_roster: Option<(Place, Roster)>,
 }
 
 /// Why no process may run on a disk again.
@@ -59,6 +65,8 @@ impl Metadata {
             incarnations: Incarnations::default(),
             ban: None,
             landmarks: Landmarks::default(),
+            standings: Standings::default(),
+            logged_roster: None,
         }
     }
 
@@ -235,6 +243,7 @@ impl Store {
         };
         if self.lineage() != Some(&merged) {
             cx.world = Some(merged.world);
+            (self.metadata.logged_roster).take_if(|(_, logged)| merged.roster.includes(logged));
             self.metadata.lineage = Some(merged);
             self.lineage_ticket = self.write_metadata(cx);
         }
@@ -263,6 +272,30 @@ impl Store {
         }
     }
 
+    /// The term of a roster in the log, not in force yet, that takes this seat from its voter.
+    pub fn unseating_term(&self, seat: Seat) -> Option<u64> {
+        let (known, (Place(position), logged)) = self.roster().zip(self.metadata.logged_roster.as_ref())?;
+        let unseats = || Roster::merged(Some(known), logged.clone()).voter(seat) != known.voter(seat);
+        (self.log.holds(*position) && unseats()).then_some(position.term)
+    }
+
+    pub fn standings(&self) -> Standings {
+        self.metadata.standings
+    }
+
+    /// Whether no Raft message may pass between this voter and the one in `seat`.
+    pub fn refuses(&self, seat: Seat) -> bool {
+        self.standings().of(seat) != Standing::In
+    }
+
+    /// Like a roster, it is told to nobody until [`Self::is_lineage_synced`].
+    pub fn set_standing(&mut self, cx: &mut Context, seat: Seat, standing: Standing) {
+        if self.standings().of(seat) != standing {
+            self.metadata.standings = self.standings().with(seat, standing);
+            self.lineage_ticket = self.write_metadata(cx);
+        }
+    }
+
     pub fn set_ban(&mut self, cx: &mut Context, ban: Ban) {
         self.metadata.ban = Some(ban);
         self.write_metadata(cx);
@@ -287,6 +320,13 @@ impl Store {
     pub fn append(&mut self, cx: &mut Context, entries: Vec<Entry>) {
         let Some(first) = entries.first() else { return };
         self.unsync_after(first.position.index - 1);
+        if let Some(entry) = entries.iter().rfind(|entry| entry.kind == ROSTER)
+            && let Ok(roster) = Roster::from_bytes(&entry.data)
+            && self.roster().is_some_and(|known| !known.includes(&roster))
+        {
+            self.metadata.logged_roster = Some((Place(entry.position), roster));
+            self.write_metadata(cx);
+        }
         entries
             .iter()
             .for_each(|entry| self.log.append(entry.clone()));

@@ -1,10 +1,12 @@
 //! Random faults under load. `WORLDKEEP_CLUSTER_SEEDS=A..B` runs other seeds.
 
 use std::sync::Mutex;
+use std::time::Duration;
 
 use worldkeep_cluster::{Command, Event, Fatal, Role, Tuning, VoterId};
 use worldkeep_log::{Disk, MemoryDisk};
 
+use crate::absence::has_out;
 use crate::harness::{Cluster, FIRST_EDGE, Name, TWIN, member, ms, tiny};
 use crate::operations::replace;
 
@@ -19,15 +21,30 @@ struct Storm {
     forgetful: Option<Name>,
     /// Whether entries rot on all disks, in place of one disk's losing data.
     rots: bool,
+    /// Whether voters stay away until they are out, and the one that no calm brings back yet.
+    has_absences: bool,
+    absent: Option<Name>,
 }
 
 impl Storm {
     fn new(seed: u64) -> Self {
+        Self::with_silence_max(seed, tiny().silence_max)
+    }
+
+    fn with_absences(seed: u64) -> Self {
+        Self {
+            has_absences: true,
+            ..Self::with_silence_max(seed, ms(1_100))
+        }
+    }
+
+    fn with_silence_max(seed: u64, silence_max: Duration) -> Self {
         let mut rng = fastrand::Rng::with_seed(seed);
         let tuning = Tuning {
             tail_bytes: 1 << rng.u32(8..16),
             window_bytes: 1 << rng.u32(11..16),
             checkpoint_log_bytes: 1 << rng.u32(13..18),
+            silence_max,
             ..tiny()
         };
         Self {
@@ -35,6 +52,8 @@ impl Storm {
             old_disks: Vec::new(),
             forgetful: None,
             rots: false,
+            has_absences: false,
+            absent: None,
         }
     }
 
@@ -202,10 +221,61 @@ impl Storm {
             machine.disk.set_capacity(None);
             self.start(name);
         }
+        self.absent.inspect(|voter| self.cluster.isolate(*voter));
+    }
+
+    /// Sends a voter away, or lets it back. The next strikes often meet the change half done.
+    fn come_or_go(&mut self) {
+        let voter = self.voter();
+        if self.absent.take().is_some() {
+            return self.calm();
+        }
+        self.calm();
+        self.cluster.run_loaded(ms(300));
+        self.absent = Some(voter);
+        self.cluster.isolate(voter);
+        let is_refused_early = self.cluster.rng.bool();
+        for _ in 0..self.cluster.rng.u32(60..200) {
+            let cluster = &mut self.cluster;
+            cluster.run_loaded(ms(10));
+            let mut voters = cluster.voters.iter();
+            if is_refused_early && voters.any(|other| has_out(cluster, *other, voter)) {
+                break;
+            }
+        }
+        for other in self.cluster.voters.clone() {
+            (self.old_disks).push((other, self.cluster.machine(other).disk.copy()));
+        }
+    }
+
+    /// With one voter gone for good, the others restart, lose their disks in turn, and go on.
+    fn go_on_without_a_voter(&mut self) {
+        let gone = self.voter();
+        self.absent = Some(gone);
+        self.cluster.isolate(gone);
+        let pair = Vec::from_iter(self.cluster.voters.iter().copied().filter(|it| *it != gone));
+        for _ in 0..8 {
+            self.cluster.run_until(ms(20_000), "the pair serves", |cluster| {
+                (pair.iter()).all(|it| cluster.is_serving(*it) && has_out(cluster, *it, gone))
+            });
+            self.forgetful = None;
+            self.cluster.round_trip(pair[0]);
+            self.cluster.run_loaded(ms(200));
+            let voter = pair[self.cluster.rng.usize(..2)];
+            match self.cluster.rng.u8(..4) {
+                0 => self.cluster.kill(voter),
+                1 => pair.iter().for_each(|it| self.cluster.cut_power(*it)),
+                _ => self.lose_data(voter),
+            }
+            self.calm();
+        }
     }
 
     fn blow(&mut self, strikes: usize) {
         for _ in 0..strikes {
+            if self.has_absences && self.cluster.rng.u8(..6) == 0 {
+                self.come_or_go();
+            }
             self.strike();
             let cluster = &mut self.cluster;
             let pause = 1 << cluster.rng.u32(1..11);
@@ -217,6 +287,7 @@ impl Storm {
     }
 
     fn end(&mut self) {
+        self.absent = None;
         self.calm();
         self.cluster
             .voters
@@ -232,6 +303,7 @@ impl Storm {
 
     /// Gives a voter that stops at a damaged entry the time to do so, and to start again.
     fn end_despite_restarts(&mut self) {
+        self.absent = None;
         self.calm();
         self.cluster.run(ms(4_100));
         self.end();
@@ -362,6 +434,7 @@ impl Storm {
 
     /// Long enough for whatever is in doubt to be decided.
     fn calm_for_long(&mut self) {
+        self.absent = None;
         for _ in 0..3 {
             self.calm();
             for voter in self.cluster.voters.clone() {
@@ -374,7 +447,10 @@ impl Storm {
 
 /// Returns a summary that differs if the run does.
 fn run(seed: u64) -> (u64, usize, u64) {
-    let mut storm = Storm::new(seed);
+    weather(&mut Storm::new(seed), seed)
+}
+
+fn weather(storm: &mut Storm, seed: u64) -> (u64, usize, u64) {
     storm.blow(80);
     storm.end();
     match seed % 4 {
@@ -407,6 +483,22 @@ fn no_durable_batch_is_lost_to_damage_on_all_disks_or_in_silence_with_two_disks(
             storm.lose_two_disks();
             storm.end();
         }
+    });
+}
+
+#[test]
+fn no_durable_batch_is_lost_while_voters_are_out_and_return() {
+    run_seeds(|seed| {
+        let mut storm = Storm::with_absences(seed);
+        if seed % 5 == 0 {
+            storm.rots = true;
+            storm.blow(60);
+            return storm.end_despite_restarts();
+        }
+        storm.blow(10);
+        storm.end();
+        storm.go_on_without_a_voter();
+        weather(&mut storm, seed);
     });
 }
 

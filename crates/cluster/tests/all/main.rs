@@ -1,5 +1,6 @@
 //! Replicas on simulated networks and disks. Every run checks the rules in `harness::referee`.
 
+mod absence;
 mod backups;
 mod checksums;
 mod clocks;

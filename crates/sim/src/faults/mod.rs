@@ -3,6 +3,7 @@
 //! Faults overlap freely, with one limit, which is the limit of the promises: after a voter's disk
 //! has lost synced data, no other disk loses any until that voter has caught up.
 
+mod absence;
 mod ambush;
 mod disks;
 mod links;
@@ -95,6 +96,8 @@ pub(crate) enum FaultEvent {
     Next,
     /// The next fault of a squall.
     Gust,
+    /// The next restart of a voter while this one is gone for good.
+    RestartWithout(usize),
     Operate,
     CopyDisk,
     /// The second half of [`Fault::Amnesia`].
@@ -131,6 +134,7 @@ pub(crate) struct Faults {
     ambush: Option<ambush::Cue>,
     /// When the last of the faults so far ends.
     pub end: Moment,
+    absence_end: Moment,
     outage: Option<outage::Outage>,
 }
 
@@ -147,6 +151,11 @@ impl Simulation {
             FaultEvent::Next if storms => {
                 self.agenda
                     .within(self.scenario.fault_gap_max, Event::Fault(FaultEvent::Next));
+                if self.scenario.has_absences {
+                    let (machine, length) = (self.victim(), self.agenda.span(millis(1_500)));
+                    self.begin_absence(machine, length);
+                    self.count_absences();
+                }
                 if !self.scenario.faults.is_empty() {
                     let fault = self.agenda.pick(&self.scenario.faults);
                     let length = self.agenda.span(self.scenario.fault_length_max);
@@ -157,6 +166,7 @@ impl Simulation {
                 }
             }
             FaultEvent::Gust if self.phase == Phase::Squall => self.gust(),
+            FaultEvent::RestartWithout(gone) if self.phase == Phase::Squall => self.restart_without(gone),
             FaultEvent::Forget { primary, standby } if storms => self.forget(primary, standby),
             FaultEvent::Strike { fault, machine } if storms => {
                 let length = self.agenda.span(millis(300));
@@ -170,6 +180,7 @@ impl Simulation {
             FaultEvent::StopDraining(machine) => self.set_draining(machine, false),
             FaultEvent::Next
             | FaultEvent::Gust
+            | FaultEvent::RestartWithout(_)
             | FaultEvent::Forget { .. }
             | FaultEvent::Strike { .. }
             | FaultEvent::RollBack(_)

@@ -6,7 +6,7 @@ use super::{Fault, FaultEvent};
 use crate::agenda::Event;
 use crate::simulation::Simulation;
 
-const FOR_GOOD: Duration = Duration::from_secs(3_600);
+pub(super) const FOR_GOOD: Duration = Duration::from_secs(3_600);
 
 pub(super) struct Outage {
     fault: Fault,
@@ -15,7 +15,7 @@ pub(super) struct Outage {
 }
 
 impl Simulation {
-    /// A voter cannot restart while another is down, so here only edges are killed.
+    /// A voter cannot restart soon after another has gone, so here only edges are killed.
     pub(super) fn gust(&mut self) {
         use Fault::*;
         self.agenda

@@ -1,0 +1,216 @@
+//! Lets two voters restart without a third that has long been silent.
+//!
+//! The restart rule needs both other voters, since either may hold the only other copy of a commit.
+//! That ends once two voters, the **pair**, exchange no Raft message with the third, and each holds
+//! every commit. The pair take the third through four standings, which each keeps on its disk:
+//!
+//! - `In`: it takes part.
+//! - `Leaving`: it is refused. Both have to find it silent first.
+//! - `Out`: it is refused, and the restart rule does without it. The primary gets here once both
+//!   refuse the third, are in its term and have synced its log. Its partner follows.
+//! - `Returning`: it is refused, but needed again. It is `In` once neither of the pair has it `Out`.
+//!
+//! So while one of the pair has the third `Out`, the other refuses it, or has yet to pass the restart
+//! rule and will learn to refuse it there. Each step that rests on the partner's word needs word that
+//! was sent after this voter's own last step, and only what is synced is ever told.
+
+use worldkeep_schema::{Codec, Moment};
+
+use super::consensus::Consensus;
+use super::store::Store;
+use super::{Phase, Voter};
+use crate::context::Context;
+use crate::roster::Seat;
+use crate::wire::{Message, View};
+use crate::{VOTERS, VoterId};
+
+#[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
+pub(crate) enum Standing {
+    #[default]
+    In,
+    Leaving,
+    Out,
+    Returning,
+}
+
+/// One voter's standing for each seat.
+#[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
+pub(crate) struct Standings((Standing, Standing, Standing));
+
+impl Standings {
+    pub fn of(self, seat: Seat) -> Standing {
+        <[_; VOTERS]>::from(self.0)[seat.0]
+    }
+
+    pub fn with(self, seat: Seat, standing: Standing) -> Self {
+        let mut all = <[_; VOTERS]>::from(self.0);
+        all[seat.0] = standing;
+        Self(all.into())
+    }
+}
+
+/// What a voter says of the others to one that has restarted.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) struct Testimony {
+    pub standings: Standings,
+    /// It has passed the restart rule, so its disk is not an old one.
+    pub is_checked: bool,
+}
+
+impl Testimony {
+    /// Whether the restart rule can do without `third`, given that `partner` says this.
+    ///
+    /// One of the two disks may be old, and have the third out though it has returned since. So it
+    /// takes a partner that has been checked, or both disks. A configuration that has moved on shows
+    /// both disks to be old.
+    pub(super) fn excuses(self, third: Seat, store: &Store, is_partner_configured: bool) -> bool {
+        let do_both_say_so = store.standings().of(third) == Standing::Out && is_partner_configured;
+        self.standings.of(third) == Standing::Out && (self.is_checked || do_both_say_so)
+    }
+
+    /// The standing that a voter takes for `third` when it has checked its log against all.
+    pub fn inherited(self, third: Seat) -> Standing {
+        match self.standings.of(third) {
+            Standing::In => Standing::In,
+            Standing::Leaving | Standing::Out | Standing::Returning => Standing::Returning,
+        }
+    }
+}
+
+/// What one run, from when it has passed the restart rule, keeps about another seat.
+#[derive(Default)]
+pub(super) struct Absence {
+    /// Who has the seat, and since when this run has watched it.
+    voter: Option<VoterId>,
+    since: Moment,
+    answered_at: Option<Moment>,
+    /// Drawn anew with each step. Zero until the watch begins.
+    challenge: u64,
+    /// What the partner last said, and when.
+    heard: Option<(View, Moment)>,
+    next_message: Moment,
+    /// On the primary: its term, and where its log ended when both were known to refuse the third.
+    level: Option<(u64, u64)>,
+}
+
+impl Absence {
+    fn new(cx: &mut Context, voter: Option<VoterId>) -> Self {
+        Self {
+            voter,
+            since: cx.now,
+            challenge: cx.rng.u64(1..),
+            ..Self::default()
+        }
+    }
+
+    /// An answer shows that messages pass both ways, which is what a restart would need.
+    pub fn answered(&mut self, cx: &Context) {
+        self.answered_at = Some(cx.now);
+    }
+
+    pub fn hear(&mut self, cx: &Context, view: View) {
+        if self.heard.is_none_or(|(last, _)| last.challenge != view.challenge) {
+            self.next_message = cx.now;
+        }
+        self.heard = Some((view, cx.now));
+    }
+
+    /// The partner's word, if it was given since this voter's last step.
+    fn word(&self, cx: &Context) -> Option<View> {
+        let (view, at) = self.heard?;
+        (view.echo == self.challenge && cx.is_recent(Some(at), cx.tuning.patience())).then_some(view)
+    }
+
+    /// Whether this voter is the primary, and both have synced all that the third could have helped
+    /// to commit. A partner in a later term may have committed more with it.
+    fn is_level(&mut self, store: &Store, consensus: &Consensus, partner: Seat, term: u64) -> bool {
+        let Some(primary) = consensus.primary().filter(|primary| primary.term == term) else {
+            return false;
+        };
+        self.level.take_if(|(term, _)| *term != primary.term);
+        let (_, end) = *self.level.get_or_insert((term, store.log.end().index));
+        let library = consensus.library();
+        library.commit().min(library.matched(partner)) >= end
+    }
+}
+
+impl Voter {
+    /// The voter that this one's restart rule could do without, for one that is about to claim its seat.
+    pub(super) fn voter_that_is_out(&self) -> Option<VoterId> {
+        let seat = Seat::all().find(|seat| self.store.standings().of(*seat) == Standing::Out)?;
+        self.store.roster()?.voter(seat)
+    }
+
+    pub(super) fn track_absences(&mut self, cx: &mut Context) {
+        if let Some(own) = self.phase.consensus().map(Consensus::seat) {
+            (own.others()).for_each(|third| self.track_absence(cx, third, own.third(third)));
+        }
+    }
+
+    fn track_absence(&mut self, cx: &mut Context, third: Seat, partner: Seat) {
+        let voter_in = |seat| self.store.roster().and_then(|roster| roster.voter(seat));
+        let (absent, Some(partner_id)) = (voter_in(third), voter_in(partner)) else {
+            // The partner was removed, and can never restart on this voter's word.
+            return self.store.set_standing(cx, third, Standing::In);
+        };
+        let Phase::Running(consensus) = &self.phase else {
+            return;
+        };
+        let (absence, standing) = (&mut self.absences[third.0], self.store.standings().of(third));
+        if absence.challenge == 0 || absence.voter != absent {
+            *absence = Absence::new(cx, absent);
+        }
+        let silent_for = cx.now.since(absence.answered_at.unwrap_or(absence.since));
+        let is_silent = absent.is_some() && silent_for >= cx.tuning.silence_max;
+        let is_back = cx.is_recent(absence.answered_at, cx.tuning.patience());
+        let word = absence.word(cx);
+        let next = match (standing, word.map(|word| word.standing), word) {
+            (Standing::In, Some(Standing::In | Standing::Leaving), Some(word))
+                if is_silent && word.finds_silent =>
+            {
+                Standing::Leaving
+            }
+            (Standing::Leaving | Standing::Out, ..) if is_back => Standing::Returning,
+            (Standing::Leaving | Standing::Out, Some(Standing::Returning), _) => Standing::Returning,
+            (Standing::Out, Some(Standing::In), _) => Standing::Returning,
+            (Standing::Leaving, Some(Standing::In), Some(word)) if !word.finds_silent => {
+                Standing::Returning
+            }
+            (Standing::Leaving, Some(Standing::Out), _) => Standing::Out,
+            (Standing::Leaving, Some(Standing::Leaving), Some(word))
+                if absence.is_level(&self.store, consensus, partner, word.term) =>
+            {
+                Standing::Out
+            }
+            (Standing::Returning, Some(Standing::Returning | Standing::In), _) => Standing::In,
+            _ => standing,
+        };
+        if next != standing {
+            match (next, absent) {
+                (Standing::Out, Some(voter)) => tracing::warn!("{voter} is out until it answers"),
+                (Standing::In, Some(voter)) => tracing::info!("{voter} takes part again"),
+                _ => {}
+            }
+            self.store.set_standing(cx, third, next);
+            (absence.challenge, absence.level) = (cx.rng.u64(1..), None);
+            absence.next_message = cx.now;
+        }
+        let is_asked = absence.heard.is_some_and(|(view, at)| {
+            let is_settled = view.standing == Standing::In && !view.finds_silent;
+            !is_settled && cx.is_recent(Some(at), cx.tuning.patience())
+        });
+        if (next != Standing::In || is_silent || is_asked)
+            && self.store.is_lineage_synced()
+            && cx.tick(&mut absence.next_message, cx.tuning.election_timeout)
+        {
+            let view = View {
+                standing: next,
+                finds_silent: is_silent,
+                term: self.store.term(),
+                challenge: absence.challenge,
+                echo: absence.heard.map_or(0, |(view, _)| view.challenge),
+            };
+            cx.send(partner_id, Message::View(view));
+        }
+    }
+}
