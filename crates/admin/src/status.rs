@@ -81,6 +81,13 @@ pub struct Status {
     pub clock_error_seconds: f64,
     pub elections: u64,
     pub syncs: u64,
+    /// The time for which a sync was under way, and the syncs that took 10 ms or more.
+    pub sync_seconds: f64,
+    pub slow_syncs: u64,
+    /// How far apart a voter keeps its syncs, because its disk is rationed.
+    pub sync_gap_seconds: f64,
+    /// How long a commit takes if this voter is the primary, by its disk and its links.
+    pub commit_seconds: Option<f64>,
     pub checkpoints: u64,
     pub peer_messages_sent: u64,
     pub peer_bytes_sent: u64,
@@ -158,6 +165,9 @@ pub struct VoterStatus {
     pub address: String,
     /// On the primary: the log position that this voter has synced.
     pub synced: Option<u64>,
+    /// It has long been silent, and the answering voter can restart without it.
+    #[serde(default)]
+    pub is_out: bool,
 }
 
 /// A link to another node that is in use.

@@ -97,6 +97,8 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
     if status.disk_low {
         notes.push("its disk is nearly full".into());
     }
+    let out = status.voters.iter().filter(|voter| voter.is_out);
+    notes.extend(out.map(|voter| format!("voter {} is out until it answers", voter.id)));
     notes.extend(status.memory_refusal.clone());
     if let Some(progress) = status.publish_progress {
         notes.push(format!("a publish is {:.0}% prepared", progress * 100.0));

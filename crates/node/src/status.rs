@@ -110,6 +110,7 @@ fn of_replica(replica: cluster::Status) -> Status {
         id: voter.member.id.0,
         address: voter.member.address,
         synced: voter.synced,
+        is_out: voter.is_out,
     };
     let link = |(peer, round_trip): &(cluster::Peer, std::time::Duration)| LinkStatus {
         peer: peer.to_string(),
@@ -146,6 +147,10 @@ fn of_replica(replica: cluster::Status) -> Status {
         clock_error_seconds: replica.clock_error_micros as f64 / 1e6,
         elections: replica.counters.elections,
         syncs: replica.counters.syncs,
+        sync_seconds: replica.counters.sync_time.as_secs_f64(),
+        slow_syncs: replica.counters.slow_syncs,
+        sync_gap_seconds: replica.sync_gap.as_secs_f64(),
+        commit_seconds: replica.commit_time.map(|time| time.as_secs_f64()),
         checkpoints: replica.counters.checkpoints,
         peer_messages_sent: replica.counters.messages_sent,
         peer_bytes_sent: replica.counters.bytes_sent,
