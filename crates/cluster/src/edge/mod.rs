@@ -421,7 +421,7 @@ impl Edge {
                 .map(|member| VoterStatus {
                     member,
                     synced: None,
-is_out: false,
+                    is_out: false,
                 })
                 .collect(),
             source: self.upstream.main(),

@@ -109,7 +109,10 @@ impl Absence {
     }
 
     pub fn hear(&mut self, cx: &Context, view: View) {
-        if self.heard.is_none_or(|(last, _)| last.challenge != view.challenge) {
+        if self
+            .heard
+            .is_none_or(|(last, _)| last.challenge != view.challenge)
+        {
             self.next_message = cx.now;
         }
         self.heard = Some((view, cx.now));
@@ -118,7 +121,8 @@ impl Absence {
     /// The partner's word, if it was given since this voter's last step.
     fn word(&self, cx: &Context) -> Option<View> {
         let (view, at) = self.heard?;
-        (view.echo == self.challenge && cx.is_recent(Some(at), cx.tuning.patience())).then_some(view)
+        (view.echo == self.challenge && cx.is_recent(Some(at), cx.tuning.patience()))
+            .then_some(view)
     }
 
     /// Whether this voter is the primary, and both have synced all that the third could have helped
@@ -156,7 +160,10 @@ impl Voter {
         let Phase::Running(consensus) = &self.phase else {
             return;
         };
-        let (absence, standing) = (&mut self.absences[third.0], self.store.standings().of(third));
+        let (absence, standing) = (
+            &mut self.absences[third.0],
+            self.store.standings().of(third),
+        );
         if absence.challenge == 0 || absence.voter != absent {
             *absence = Absence::new(cx, absent);
         }
@@ -171,7 +178,9 @@ impl Voter {
                 Standing::Leaving
             }
             (Standing::Leaving | Standing::Out, ..) if is_back => Standing::Returning,
-            (Standing::Leaving | Standing::Out, Some(Standing::Returning), _) => Standing::Returning,
+            (Standing::Leaving | Standing::Out, Some(Standing::Returning), _) => {
+                Standing::Returning
+            }
             (Standing::Out, Some(Standing::In), _) => Standing::Returning,
             (Standing::Leaving, Some(Standing::In), Some(word)) if !word.finds_silent => {
                 Standing::Returning

@@ -152,7 +152,9 @@ impl Voter {
                 claims.heirs.remove(&from);
                 reply(cx, Claim::Taken { nonce });
             }
-            (Claim::Free { nonce, out }, Step::Asking { nonce: asked, free }) if nonce == *asked => {
+            (Claim::Free { nonce, out }, Step::Asking { nonce: asked, free })
+                if nonce == *asked =>
+            {
                 free.insert(from);
                 free.extend(out);
             }

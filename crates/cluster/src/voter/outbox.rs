@@ -73,7 +73,8 @@ fn send(cx: &mut Context, store: &Store, outgoing: Outgoing) {
     let is_past_its_seat = matches!(message, Raft::Append { .. } | Raft::Synced { .. })
         && store.unseating_term(to).is_some_and(|last| last < term);
     if let Some(voter) = store.roster().and_then(|roster| roster.voter(to))
-        && !store.refuses(to) && !is_past_its_seat
+        && !store.refuses(to)
+        && !is_past_its_seat
     {
         cx.send_with(
             voter,

@@ -17,11 +17,11 @@ use bytes::Bytes;
 use worldkeep_log::{Entry, Position};
 use worldkeep_schema::{DecodeError, Moment};
 
-use super::{Standing, Voter};
 use super::checkpoints::Checkpoints;
 use super::loss::{Holding, Loss};
 use super::other_history::Outlier;
 use super::store::{Ban, Store, VOTE_SPENT};
+use super::{Standing, Voter};
 use crate::context::Context;
 use crate::roster::{Contacts, Roster, Seat};
 use crate::wire::{self, Answer, Copied, Message, Place, Supply};
@@ -207,8 +207,14 @@ impl Recovery {
         };
         let (roster, own_seat, own) = (store.roster()?, store.seat()?, Holding::own(store));
         let (partner, third) = answers.iter().find_map(|(voter, answer)| {
-            let (third, theirs) = (own_seat.third(roster.seat(*voter)?), Holding::of(*voter, answer));
-            let is_configured = contacts.configured().iter().any(|member| member.id == *voter);
+            let (third, theirs) = (
+                own_seat.third(roster.seat(*voter)?),
+                Holding::of(*voter, answer),
+            );
+            let is_configured = contacts
+                .configured()
+                .iter()
+                .any(|member| member.id == *voter);
             // Each term since the third left took both votes. So a log that ends in a term which the
             // other has not reached is from an erased history, or else the other's disk is old. Only
             // the third could tell which, and only the third could make up for what both have lost.
@@ -246,7 +252,9 @@ impl Recovery {
             .iter()
             .map(|(_, answer)| answer.term)
             .fold(store.term(), u64::max);
-        let theirs = answers.iter().map(|(voter, answer)| Holding::of(*voter, answer));
+        let theirs = answers
+            .iter()
+            .map(|(voter, answer)| Holding::of(*voter, answer));
         let own = Holding::own(store);
         let testimony = |voter| Some(answers.iter().find(|(from, _)| *from == voter)?.1.testimony);
         let holdings = Vec::from_iter(theirs.chain([own]));
@@ -262,7 +270,9 @@ impl Recovery {
         }
         let own_seat = store.seat().expect("it has one");
         for third in own_seat.others() {
-            let partner = store.roster().and_then(|roster| roster.voter(own_seat.third(third)));
+            let partner = store
+                .roster()
+                .and_then(|roster| roster.voter(own_seat.third(third)));
             let standing = match partner.and_then(testimony) {
                 _ if out == Some(third) => Standing::Out,
                 Some(testimony) => testimony.inherited(third),

@@ -274,8 +274,10 @@ impl Store {
 
     /// The term of a roster in the log, not in force yet, that takes this seat from its voter.
     pub fn unseating_term(&self, seat: Seat) -> Option<u64> {
-        let (known, (Place(position), logged)) = self.roster().zip(self.metadata.logged_roster.as_ref())?;
-        let unseats = || Roster::merged(Some(known), logged.clone()).voter(seat) != known.voter(seat);
+        let (known, (Place(position), logged)) =
+            self.roster().zip(self.metadata.logged_roster.as_ref())?;
+        let unseats =
+            || Roster::merged(Some(known), logged.clone()).voter(seat) != known.voter(seat);
         (self.log.holds(*position) && unseats()).then_some(position.term)
     }
 

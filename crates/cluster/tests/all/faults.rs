@@ -255,9 +255,10 @@ impl Storm {
         self.cluster.isolate(gone);
         let pair = Vec::from_iter(self.cluster.voters.iter().copied().filter(|it| *it != gone));
         for _ in 0..8 {
-            self.cluster.run_until(ms(20_000), "the pair serves", |cluster| {
-                (pair.iter()).all(|it| cluster.is_serving(*it) && has_out(cluster, *it, gone))
-            });
+            self.cluster
+                .run_until(ms(20_000), "the pair serves", |cluster| {
+                    (pair.iter()).all(|it| cluster.is_serving(*it) && has_out(cluster, *it, gone))
+                });
             self.forgetful = None;
             self.cluster.round_trip(pair[0]);
             self.cluster.run_loaded(ms(200));

@@ -48,14 +48,19 @@ impl Simulation {
             let faults = [Kill, PowerCut, Blackout, OldDisk, EmptyDisk, DamagedDisk];
             let (fault, length) = (self.agenda.pick(&faults), self.agenda.span(millis(300)));
             if self.inject(fault, voter, length).is_some() {
-                self.agenda.tally.add("restarts without a voter that is gone");
+                self.agenda
+                    .tally
+                    .add("restarts without a voter that is gone");
             }
         }
     }
 
     pub(super) fn count_absences(&mut self) {
         let voters = self.operator.voters;
-        if voters.iter().any(|voter| !self.pair_without(*voter).is_empty()) {
+        if voters
+            .iter()
+            .any(|voter| !self.pair_without(*voter).is_empty())
+        {
             self.agenda.tally.add("faults while a voter is out");
         }
     }

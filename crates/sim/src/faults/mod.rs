@@ -166,7 +166,9 @@ impl Simulation {
                 }
             }
             FaultEvent::Gust if self.phase == Phase::Squall => self.gust(),
-            FaultEvent::RestartWithout(gone) if self.phase == Phase::Squall => self.restart_without(gone),
+            FaultEvent::RestartWithout(gone) if self.phase == Phase::Squall => {
+                self.restart_without(gone)
+            }
             FaultEvent::Forget { primary, standby } if storms => self.forget(primary, standby),
             FaultEvent::Strike { fault, machine } if storms => {
                 let length = self.agenda.span(millis(300));
