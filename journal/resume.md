@@ -41,3 +41,13 @@ When look-ups and new topics came to count for more than one row, and a row for 
 
 The allowance is the node's. One player who resumes costly views within [its share](abuse.md) can use it up, and the others
 then get only the floor.
+
+## A storm lasts longer than the absence
+
+When every client of a busy world reconnected at once, about half got a snapshot. Clients wait for each other, so the last have
+missed several seconds however briefly they were away. With the benchmark's gap raised from 1 s to 4 s, 2,657 of 13,000 resumed.
+Those that passed the floor used up the allowance for failed tries, and then nobody tried.
+
+The floor is now 18,000, and four successes make up for one failure. Of 13,000, 12,997 resume after 4 s. The price is that such a
+resume took 1.3 ms where the fall back to a snapshot took 0.2 (a debug build on a busy machine), so a long storm lasts longer. The
+history also keeps its oldest block while resumes read it, up to four times its size, so that the queue does not outlive it.

@@ -7,7 +7,7 @@
 use crate::budget::Budget;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -20,6 +20,9 @@ const BLOCK_ENTRIES: usize = 8000;
 const BLOCK_BYTES: usize = 480 << 10;
 /// This many changes are read one by one rather than through a chain.
 const UNCHAINED_MAX: usize = 32;
+/// While resumes keep reading its oldest block, the history may grow to this many times its size.
+/// In a storm, clients wait for each other for longer than they were away.
+const STORM_GROWTH: usize = 4;
 const CHAINS_MAX: usize = 64;
 /// Passing over this many changes to other tables is as much work as reading a row.
 const SKIPS_PER_ROW: usize = 32;
@@ -29,6 +32,8 @@ pub(crate) struct History {
     start: Offset,
     blocks: VecDeque<Block>,
     bytes_max: usize,
+    /// The oldest offset that has been read since the last block was opened.
+    wanted: Cell<Option<Offset>>,
 }
 
 #[derive(Default)]
@@ -73,6 +78,7 @@ impl History {
             start,
             blocks: VecDeque::new(),
             bytes_max,
+            wanted: Cell::new(None),
         }
     }
 
@@ -129,8 +135,12 @@ impl History {
     fn open_block(&mut self, first: Offset) {
         let (mut bytes, mut block) = (self.bytes(), Block::default());
         let expected = self.blocks.back().map_or(0, Block::size);
+        let wanted = self.wanted.take();
         while bytes + expected > self.bytes_max
-            && let Some(oldest) = self.blocks.pop_front()
+            && let Some(oldest) = self.blocks.pop_front_if(|oldest| {
+                wanted.is_none_or(|wanted| oldest.end() <= wanted)
+                    || bytes + expected > STORM_GROWTH * self.bytes_max
+            })
         {
             bytes -= oldest.size();
             self.start = Offset(oldest.end().0 - 1);
@@ -178,6 +188,9 @@ impl History {
     ) {
         assert!(offset >= self.start, "offset {offset} is forgotten");
         let from = offset.next();
+        (self.wanted).set(Some(
+            self.wanted.get().map_or(from, |wanted| wanted.min(from)),
+        ));
         for block in self.blocks.iter().rev().take_while(|b| b.end() > from) {
             if !budget.spend(1) {
                 return;

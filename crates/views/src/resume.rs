@@ -21,8 +21,11 @@ const CHANGE_WORK: usize = 12;
 const ALLOWANCE_PER_COMMIT: usize = 16;
 /// How many resumes of the greatest cost can be saved up for.
 const BURST: usize = 10;
-/// Any resume may take this much, since a snapshot of a few hundred rows and sending it cost as much.
-const WORK_MIN: usize = 6000;
+/// Any resume may take this much, which is what a few seconds in a busy place cost. In a storm the
+/// last clients have missed that much, however briefly they were away.
+const WORK_MIN: usize = 18_000;
+/// So many resumes that succeed with [`WORK_MIN`] make up for one that fails.
+const SUCCESSES_PER_FAILURE: usize = 4;
 
 const VIEWER: Viewer = Viewer { shard: 0, slot: 0 };
 
@@ -69,7 +72,9 @@ impl Allowance {
         match (left >= WORK_MIN, &result) {
             (true, _) => self.used += budget.spent(),
             (false, None) => self.wasted += budget.spent(),
-            (false, Some(_)) => {}
+            (false, Some(_)) => {
+                self.wasted = (self.wasted).saturating_sub(WORK_MIN / SUCCESSES_PER_FAILURE);
+            }
         }
         result
     }

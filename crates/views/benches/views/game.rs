@@ -190,6 +190,17 @@ pub fn run() {
         &mut players,
         ("game/resume_13000_at_once", 13_000, 60_000, 1),
     );
+    // Two seconds away, and as long again in the queue behind the others.
+    resumes(
+        &mut bench,
+        &mut players,
+        ("game/resume_13000_after_4_s", 13_000, 240_000, 1),
+    );
+    resumes(
+        &mut bench,
+        &mut players,
+        ("game/resume_13000_after_2_s", 13_000, 120_000, 1),
+    );
 }
 
 fn resumes(

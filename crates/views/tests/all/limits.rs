@@ -194,6 +194,30 @@ fn the_history_is_bounded_and_what_it_forgot_is_not_resumed() {
 }
 
 #[test]
+fn a_storm_resumes_those_who_wait_in_it_although_a_few_fail_and_commits_go_on() {
+    const BYTES: usize = 200_000;
+    let mut stage = limited(|limits| limits.history_bytes_max = BYTES);
+    (0..2500).for_each(|n| stage.put("score", row![n % 8, n]));
+    let resumes = |stage: &mut Stage, client, query| {
+        let resumed = stage.resume(client, &[(QueryId(0), Query::new(query))], Offset(0));
+        resumed.unwrap().is_some()
+    };
+    for client in 10..1010 {
+        (0..5).for_each(|n| stage.put("avatar", row![1, 1, 1, 5 * client + n]));
+        match client % 10 {
+            0 => _ = resumes(&mut stage, client, "SELECT * FROM score"),
+            _ => assert!(
+                resumes(&mut stage, client, "SELECT * FROM score WHERE id = 7"),
+                "{client}"
+            ),
+        }
+    }
+    assert!(stage.views.statistics().history_start == Offset(0));
+    (0..2000).for_each(|n| stage.put("avatar", row![1, 1, 1, n]));
+    assert!(stage.views.statistics().history_bytes < BYTES * 5 / 4);
+}
+
+#[test]
 fn a_storm_of_costly_resumes_falls_back_until_commits_have_paid_for_it() {
     let mut stage = Stage::new(game());
     (0..2000).for_each(|n| stage.put("score", row![1, n]));
