@@ -75,7 +75,9 @@ impl Domain {
     }
 
     fn intersect(&mut self, other: &Domain) {
-        self.raise(other.low.clone());
+        if other.low != Unbounded {
+            self.raise(other.low.clone());
+        }
         if other.high != Unbounded {
             self.lower(other.high.clone());
         }
@@ -198,8 +200,8 @@ impl Domains<'_> {
     pub fn of(&mut self, column: usize) -> &mut Domain {
         let position = self.columns.partition_point(|(other, _)| *other < column);
         if (self.columns.get(position)).is_none_or(|(other, _)| *other != column) {
-            self.columns
-                .insert(position, (column, Domain::everything()));
+            self.columns.push((column, Domain::everything()));
+            self.columns[position..].rotate_right(1);
         }
         &mut self.columns[position].1
     }
@@ -285,7 +287,7 @@ impl Domains<'_> {
 
     /// Turns narrow ranges of integers into lists, if that lets an index find them as cells.
     fn list_windows(&mut self, listed: ColumnMask) {
-        if self.table.is_identified_by(listed) {
+        if self.columns.iter().all(|(_, domain)| domain.listed.is_some()) || self.table.is_identified_by(listed) {
             return;
         }
         let paths = self.table.paths().iter();

@@ -18,7 +18,7 @@ use permits::Permits;
 use smallvec::SmallVec;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
-use step::{Join, Purpose};
+use step::{Conditions, Join, Purpose};
 use worldkeep_protocol::QueryError;
 use worldkeep_schema::{ColumnMask, Identity, TableId, Type, Value};
 
@@ -121,7 +121,8 @@ impl Plan {
         };
         binder.branches(&self.branches, 0, &mut |binder, branch| {
             let target = branch.target.as_ref().expect("not a subquery");
-            let conditions = binder.conditions(target, &branch.links, purpose)?;
+            let conditions = &mut Conditions::new(table);
+ binder.fill(conditions, (target, &branch.links), purpose)?;
             count += binder
                 .select(conditions, purpose, |found| selections.push(found))?
                 .count;
@@ -260,7 +261,8 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
             return found(self, branch);
         };
         let table = self.catalog.table(anchor.step.table);
-        let conditions = self.conditions(&anchor.step, &[], Purpose::ANCHOR)?;
+        let conditions = &mut Conditions::new(table);
+ self.fill(conditions, (&anchor.step, &[]), Purpose::ANCHOR)?;
         for row in self.read(conditions, anchor.used)? {
             self.spend(1)?;
             self.rows.push((anchor.source, table, row));
@@ -275,7 +277,7 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
     /// Follows the rows that pass `conditions`, and returns one for each set of values in `used`.
     fn read(
         &mut self,
-        conditions: step::Conditions<'a>,
+        conditions: &mut Conditions<'a>,
         used: ColumnMask,
     ) -> Result<AnchorRows<'r>> {
         let table = conditions.domains.table;
@@ -333,7 +335,8 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
         let mut is_found = false;
         self.subquery(subquery, 1, &mut |binder, branch| {
             let last = branch.anchors.last().expect("the partners");
-            let mut conditions = binder.conditions(&last.step, &[], Purpose::ANCHOR)?;
+            let conditions = &mut Conditions::new(binder.catalog.table(last.step.table));
+ binder.fill(conditions, (&last.step, &[]), Purpose::ANCHOR)?;
             conditions
                 .domains
                 .of(column)

@@ -45,7 +45,7 @@ pub struct HiddenSearch<'s> {
 }
 
 /// What a rule comes to for one viewer, for each of its branches. A row is visible if it passes any.
-pub(super) type Permits<'a> = SmallVec<[SmallVec<[Conditions<'a>; 1]>; 2]>;
+pub(super) type Permits<'a> = Vec<Vec<Conditions<'a>>>;
 
 fn rough(permits: usize) -> usize {
     permits.next_power_of_two().div_ceil(FREE_PERMITS)
@@ -69,29 +69,34 @@ impl Conditions<'_> {
 impl<'a> Binder<'a, '_, '_> {
     pub(super) fn select_hidden(
         &mut self,
-        own: Conditions<'a>,
+        own: &mut Conditions<'a>,
         purpose: Purpose,
         give: &mut dyn FnMut(Selection),
     ) -> Result<Selected> {
         let Some(rule) = self.plan.rule(own.domains.table.id()) else {
-            let mut own = own;
             own.domains.settle(ColumnMask(0));
-            let selected = self.price(&own, (&NO_RULE, 1), purpose)?;
+            let selected = self.price(own, (&NO_RULE, 1), purpose)?;
             return self
-                .hiding(|binder| binder.multiply(&own, give))
+                .hiding(|binder| binder.multiply(own, give))
                 .map(|()| selected);
         };
         let (all_permits, mut all) = (self.permits(rule, purpose)?, Selected::default());
+        let listed = own.domains.listed();
         for (shape, permits) in rule.shapes.iter().zip(all_permits.iter()) {
             // Each side lists its own windows, so that together they make no more than was counted.
-            let (mut own, mut permits) = (own.clone(), permits.clone());
-            let listed = own.domains.listed();
+            let mut permits = permits.clone();
+            // Listed values stay as they are, so most steps need no copy for each branch.
+            let mut copy;
+            let own = match listed.0.count_ones() as usize == own.domains.columns.len() {
+                true => &mut *own,
+                false => {
+                    copy = own.clone();
+                    &mut copy
+                }
+            };
             own.domains.settle(shape.equal);
-            permits
-                .iter_mut()
-                .for_each(|permit| permit.domains.settle(listed));
-            let selected = self.price(
-                &own,
+            permits.iter_mut().for_each(|permit| permit.domains.settle(listed));
+            let selected = self.price(own,
                 (shape, permits.iter().map(Conditions::count).sum()),
                 purpose,
             )?;
@@ -108,7 +113,7 @@ impl<'a> Binder<'a, '_, '_> {
         }
         Ok(Selected {
             is_hidden: true,
-            equal: ColumnMask(own.domains.listed().0 | rule.fixed().0),
+            equal: ColumnMask(listed.0 | rule.fixed().0),
             ..all
         })
     }
@@ -190,11 +195,11 @@ impl<'a> Binder<'a, '_, '_> {
         let mut binder = Binder::new(self.catalog, plan, self.viewer, self.anchors, Meter::Rule);
         let mut permits = Permits::new();
         let bound = rule.plan.branches.chunks(1).try_for_each(|branch| {
-            let mut found = SmallVec::new();
+            let mut found = Vec::with_capacity(1);
             binder.branches(branch, 0, &mut |binder, branch| {
                 let target = branch.target.as_ref().expect("not a subquery");
-                found.push(binder.conditions(target, &branch.links, purpose)?);
-                Ok(())
+                let permit = found.push_mut(Conditions::new(binder.catalog.table(target.table)));
+ binder.fill(permit, (target, &branch.links), purpose)
             })?;
             permits.push(found);
             Ok(())

@@ -4,7 +4,7 @@ use super::domain::Domains;
 use super::{Binder, Meter, SELECTIONS_MAX, too_many_selections};
 use crate::error::Result;
 use crate::plan::{LinkStep, Step};
-use crate::{Filter, Link, LinkKind, Scalar, Selection, Test};
+use crate::{Filter, Link, LinkKind, Scalar, Selection, Table, Test};
 use smallvec::SmallVec;
 use std::rc::Rc;
 use worldkeep_schema::{ColumnMask, TableId};
@@ -53,6 +53,18 @@ pub(super) struct Selected {
     pub equal: ColumnMask,
 }
 
+impl<'a> Conditions<'a> {
+    #[inline]
+    pub fn new(table: &'a Table) -> Self {
+        let columns = SmallVec::new();
+        Conditions {
+            domains: Domains { table, columns },
+            tests: Vec::new(),
+            joins: Vec::new(),
+        }
+    }
+}
+
 impl Purpose {
     pub const ANCHOR: Purpose = Purpose::Rows {
         is_hidden: false,
@@ -61,14 +73,9 @@ impl Purpose {
 }
 
 impl<'a> Binder<'a, '_, '_> {
-    pub(super) fn conditions(
-        &mut self,
-        step: &Step,
-        links: &[LinkStep],
-        purpose: Purpose,
-    ) -> Result<Conditions<'a>> {
-        let (table, columns) = (self.catalog.table(step.table), SmallVec::new());
-        let (mut domains, mut joins) = (Domains { table, columns }, Vec::new());
+    /// They are large, so they are filled in place.
+    pub(super) fn fill(&mut self, conditions: &mut Conditions<'a>, (step, links): (&Step, &[LinkStep]), purpose: Purpose) -> Result<()> {
+        let Conditions { domains, tests, joins } = conditions;
         for (column, condition) in &step.conditions {
             let link = self
                 .plan
@@ -88,11 +95,8 @@ impl<'a> Binder<'a, '_, '_> {
             let selected = self.add_partners(&link.step, &mut filters)?;
             joins.push(self.join(link.step.table, link.on.clone(), filters, selected));
         }
-        Ok(Conditions {
-            domains,
-            tests: step.tests.clone(),
-            joins,
-        })
+        tests.extend_from_slice(&step.tests);
+        Ok(())
     }
 
     fn join(
@@ -139,7 +143,8 @@ impl<'a> Binder<'a, '_, '_> {
     }
 
     fn add_partners(&mut self, step: &Step, filters: &mut Vec<Filter>) -> Result<Selected> {
-        let conditions = self.conditions(step, &[], Purpose::Partners)?;
+        let conditions = &mut Conditions::new(self.catalog.table(step.table));
+ self.fill(conditions, (step, &[]), Purpose::Partners)?;
         self.select(conditions, Purpose::Partners, |found| {
             filters.push(found.filter)
         })
@@ -148,7 +153,7 @@ impl<'a> Binder<'a, '_, '_> {
     /// Gives selections that together have the rows which pass `conditions` and their table's rule.
     pub(super) fn select(
         &mut self,
-        mut conditions: Conditions<'a>,
+        conditions: &mut Conditions<'a>,
         purpose: Purpose,
         mut give: impl FnMut(Selection),
     ) -> Result<Selected> {
@@ -165,7 +170,7 @@ impl<'a> Binder<'a, '_, '_> {
         }
         let mut selected = Selected::default();
         conditions.domains.settle(ColumnMask(0));
-        self.multiply(&conditions, |found| {
+        self.multiply(conditions, |found| {
             selected.count += 1;
             selected.tests = selected.tests.max(found.filter.tests.len());
             selected.equal = found.filter.equal;

@@ -9,10 +9,11 @@ use crate::Limits;
 use crate::accounts::Payer;
 use crate::budget::{Budget, work};
 use crate::deltas::{Sides, TopicId};
-use crate::topics::{Boundary, GroupId, Role, Topics};
+use crate::topics::{Boundary, GroupId, Move, Role, Topics};
 use foldhash::fast::FixedState;
 use hashbrown::HashSet;
 use smallvec::SmallVec;
+use std::cell::RefCell;
 use worldkeep_query::Filter;
 use worldkeep_schema::{ColumnMask, TableId};
 use worldkeep_state::Change;
@@ -32,6 +33,8 @@ pub(super) struct Matching<'a, 'b> {
     /// The stored rows that have been matched. Filled only if rows that were not written may be.
     known: HashSet<(TableId, &'a [u8]), FixedState>,
     feeds_hit: bool,
+    /// Kept for its capacity.
+    sort_key: RefCell<Vec<u8>>,
     /// The searches that rules' links have caused. Many groups may have one rule.
     pub joined_by_rules: HashSet<Filter, FixedState>,
     pub unindexed: Vec<Unindexed>,
@@ -49,6 +52,7 @@ impl<'a, 'b> Matching<'a, 'b> {
             broken_rankings: Vec::new(),
             known: HashSet::default(),
             feeds_hit: false,
+            sort_key: RefCell::default(),
             joined_by_rules: HashSet::default(),
             unindexed: Vec::new(),
         }
@@ -209,7 +213,7 @@ impl<'a, 'b> Matching<'a, 'b> {
         let (change, order) = (&self.rows[hit.row as usize], &ranking.contest.order);
         let table = self.router.after.catalog.table(change.table);
         let admits = |boundary: &Boundary, row: Option<_>| {
-            row.is_some_and(|row| boundary.admits(table, order, row))
+            row.is_some_and(|row| boundary.admits((table, order), row, &mut self.sort_key.borrow_mut()))
         };
         Sides::new(
             hit.sides.before() && admits(before.unwrap_or(&ranking.standing.boundary), change.old),
@@ -241,14 +245,15 @@ impl<'a, 'b> Matching<'a, 'b> {
                 new.filter(|_| hit.sides.after()),
             ]
         });
-        let (before, crossed) =
+        let Move { from, crossed } =
             topics.with_standing((after.spending(budget), id), |standing, field| {
                 let table = after.catalog.table(field.contest.table);
                 standing.note((table, &field.contest.order), changes);
-                let before = (growth != 0).then(|| standing.boundary.clone());
-                (before, standing.settle(field, count))
+                standing.settle(field, count)
             });
-        let before = before.filter(|_| !budget.is_exhausted())?;
+        if budget.is_exhausted() {
+            return None;
+        }
         let contest = &topics[id].ranking()?.contest;
         let (table, limit) = (contest.table, contest.limit);
         topics[id].row_count = Some(limit.min(count + crossed.len()) as u32);
@@ -256,6 +261,6 @@ impl<'a, 'b> Matching<'a, 'b> {
         for row in crossed {
             self.add_unwritten(topics, (table, row), payer, is_guarded);
         }
-        Some((id, before))
+        Some((id, from?))
     }
 }

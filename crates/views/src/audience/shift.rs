@@ -271,7 +271,7 @@ impl Overlaps {
                 ranking
                     .standing
                     .boundary
-                    .admits(table, &ranking.contest.order, row)
+                    .admits((table, &ranking.contest.order), row, &mut Vec::new())
                     && (topics.feeds(&ranking.contest)).any(|feed| snapshot.selects(feed, row))
             }
         };

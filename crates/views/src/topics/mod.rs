@@ -11,7 +11,7 @@ mod ranking;
 
 pub(crate) use encoded::ENCODED_BYTES_MAX;
 pub(crate) use group::{Fit, Group, Role};
-pub(crate) use ranking::{Boundary, Contest, Field, Ranking, Standing};
+pub(crate) use ranking::{Boundary, Contest, Field, Move, Ranking, Standing};
 
 use crate::Limits;
 use crate::accounts::{Holders, Payer};

@@ -11,6 +11,9 @@ use crate::read::{Place, Snapshot, Start};
 use worldkeep_query::{Order, Selection, Table};
 use worldkeep_schema::TableId;
 
+/// A step along an index takes less work than this for each row.
+const QUICK_WORK_PER_ROW: usize = 32;
+
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
 pub(crate) struct Contest {
     pub table: TableId,
@@ -34,6 +37,16 @@ pub(crate) struct Boundary(Option<Place>);
 pub(crate) struct Standing {
     pub boundary: Boundary,
     kept: Option<KeptOrder>,
+    /// Whether its last step forward was short, so that there is no call to keep an order.
+    is_quick: bool,
+}
+
+/// What moving a boundary did.
+#[derive(Default)]
+pub(crate) struct Move<'a> {
+    pub from: Option<Boundary>,
+    /// The rows that it passed over.
+    pub crossed: Vec<&'a [u8]>,
 }
 
 /// What a ranking is read from.
@@ -46,8 +59,13 @@ pub(crate) struct Field<'a, 'b, 't> {
 }
 
 impl Boundary {
-    pub fn admits(&self, table: &Table, order: &Order, row: &[u8]) -> bool {
-        (self.0.as_ref()).is_none_or(|last| order.sort_key(table, row) <= last.sort_key)
+    /// `key` is only lent as a buffer.
+    pub fn admits(&self, (table, order): (&Table, &Order), row: &[u8], key: &mut Vec<u8>) -> bool {
+        self.0.as_ref().is_none_or(|last| {
+            key.clear();
+            order.write_sort_key(table, row, key);
+            *key <= last.sort_key
+        })
     }
 }
 
@@ -83,7 +101,9 @@ impl Standing {
     /// Reads a ranking afresh, and returns how many rows it has.
     pub fn open(field: &Field) -> (Standing, usize) {
         let mut standing = Standing::default();
-        let row_count = standing.fill(field, 0).len();
+        let row_count = standing.fill(field, 0).crossed.len();
+        // A table that is small now says nothing of later.
+        standing.is_quick = false;
         (standing, row_count)
     }
 
@@ -112,10 +132,9 @@ impl Standing {
     }
 
     /// Moves the boundary, within which `row_count` rows now lie, so that the limit holds again.
-    /// Returns the rows that it passed over.
-    pub fn settle<'a>(&mut self, field: &Field<'a, '_, '_>, row_count: usize) -> Vec<&'a [u8]> {
+    pub fn settle<'a>(&mut self, field: &Field<'a, '_, '_>, row_count: usize) -> Move<'a> {
         let (limit, last) = (field.contest.limit, self.boundary.0.as_ref());
-        let crossed = if row_count > limit {
+        let moved = if row_count > limit {
             let count = row_count - limit + 1;
             let mut crossed = match &self.kept {
                 Some(kept) => {
@@ -127,29 +146,37 @@ impl Standing {
                     field.first_rows(&field.contest.order.reversed(), start, count)
                 }
             };
-            self.boundary = field.boundary_at(crossed.pop());
-            crossed
+            let to = field.boundary_at(crossed.pop());
+            self.move_to(to, crossed)
         } else if row_count < limit && last.is_some() {
             self.fill(field, row_count)
         } else {
-            Vec::new()
+            Move::default()
         };
         self.kept.iter_mut().for_each(KeptOrder::trim);
-        crossed
+        moved
+    }
+
+    fn move_to<'a>(&mut self, to: Boundary, crossed: Vec<&'a [u8]>) -> Move<'a> {
+        let from = Some(std::mem::replace(&mut self.boundary, to));
+        Move { from, crossed }
     }
 
     /// Moves the boundary forward, from the start if there is none.
-    fn fill<'a>(&mut self, field: &Field<'a, '_, '_>, row_count: usize) -> Vec<&'a [u8]> {
+    fn fill<'a>(&mut self, field: &Field<'a, '_, '_>, row_count: usize) -> Move<'a> {
         let (order, count) = (&field.contest.order, field.contest.limit - row_count);
         let (last, table) = (self.boundary.0.as_ref(), field.table());
         let place = last.map(|place| &place.sort_key[..]);
         let kept =
             (self.kept.as_ref()).and_then(|k| k.after((field.snapshot, table), place, count));
         let crossed = kept.unwrap_or_else(|| {
-            let Some(capacity) = field.capacity_to_keep() else {
+            let Some(capacity) = (!self.is_quick).then(|| field.capacity_to_keep()).flatten() else {
                 self.kept = None;
                 let start = last.map_or(Start::First, |place| Start::After(&place.row));
-                return field.first_rows(order, start, count);
+                let left = field.snapshot.budget.left();
+                let rows = field.first_rows(order, start, count);
+                self.is_quick = left - field.snapshot.budget.left() < count * QUICK_WORK_PER_ROW;
+                return rows;
             };
             let (feeds, rows);
             feeds = field.feeds.iter().copied();
@@ -157,7 +184,6 @@ impl Standing {
             rows.into_iter().skip(row_count).take(count).collect()
         });
         let last = crossed.last().copied().filter(|_| crossed.len() == count);
-        self.boundary = field.boundary_at(last);
-        crossed
+        self.move_to(field.boundary_at(last), crossed)
     }
 }
