@@ -18,6 +18,10 @@ impl Plan {
             let table = catalog.table(table);
             !table.holds_events() && !table.is_indexed_by(ColumnMask(1 << column))
         });
+        for subquery in &self.subqueries {
+            // The views keep that index.
+            columns.retain(|&column| subquery.unindexed_partners(catalog) != Some(column));
+        }
         let rules = self
             .tables_read()
             .iter()

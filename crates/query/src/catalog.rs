@@ -3,6 +3,7 @@
 use crate::error::Result;
 use crate::rule::Rule;
 use crate::{Key, Plan, Scalar, parse, plan};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use worldkeep_protocol::TableShape;
 use worldkeep_schema::{
@@ -80,6 +81,17 @@ impl Catalog {
             plan::Reader::Player
         };
         Plan::new(self, parse::query(self, text, admin)?, reader)
+    }
+
+    /// The columns that rules look values up in, and that no index has.
+    pub fn unindexed_rule_columns(&self) -> BTreeSet<(TableId, usize)> {
+        let rules = self
+            .tables()
+            .filter_map(|table| table.rule.as_ref()?.as_ref().ok());
+        let subqueries = rules.flat_map(|rule| &rule.plan.subqueries);
+        subqueries
+            .filter_map(|subquery| subquery.unindexed_partners(self))
+            .collect()
     }
 
     #[inline]

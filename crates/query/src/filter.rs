@@ -28,7 +28,8 @@ pub struct Link {
 
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
 pub struct LinkKind {
-    /// A row passes if it has no partner, rather than if it has one.
+    /// A row passes if it has no partner, rather than if it has one. As after `NOT IN`, any row of
+    /// the filter is then a partner of a NULL.
     pub negated: bool,
     /// Whether a visibility rule wrote it, so that its partners may be hidden from the viewer.
     pub of_rule: bool,
@@ -111,6 +112,18 @@ impl Filter {
             key: Key::new(),
             tests: Box::default(),
         }
+    }
+
+    /// The rows of `table` whose optional `column` is NULL.
+    pub fn null_in(table: &Table, column: usize) -> Option<Filter> {
+        let mut key = Vec::new();
+        Scalar::Null
+            .write(table.column_type(column), &mut key)
+            .then(|| Filter {
+                equal: ColumnMask(1 << column),
+                key: Key::from_slice(&key),
+                ..Filter::all(table.id())
+            })
     }
 
     /// No row of `table`.
@@ -248,6 +261,16 @@ impl Selection {
 }
 
 impl Link {
+    /// The rows of `far` that are partners of `row`, if they pass the filter too. `None` if none is.
+    #[inline]
+    pub fn partners_of(&self, (near, row): (&Table, &[u8]), far: &Table) -> Option<Filter> {
+        let is_null = |&(column, _): &(usize, usize)| near.value(row, column).is_null();
+        let joined = Filter::joining(far, (near, row), self.on.iter().copied()).or_else(|| {
+            (self.kind.negated && self.on.iter().any(is_null)).then(|| Filter::all(far.id()))
+        });
+        Some(joined?.with_key_of(&self.filter, far))
+    }
+
     /// The columns that it joins on: the selected table's, and the partner's.
     pub fn columns(&self) -> (ColumnMask, ColumnMask) {
         let add = |(near, far): (u128, u128), &(own, other): &(usize, usize)| {

@@ -128,7 +128,7 @@ impl Plan {
         for subquery in &statement.subqueries {
             let branches = plan(&subquery.body, None, Some(&subquery.output))?;
             subqueries.push(Subquery {
-                partners: partners_of(catalog, &rules, &branches, &subquery.output),
+                partners: partners_of(catalog, (reader, &rules), &branches, &subquery.output),
                 output: subquery.output.clone(),
                 branches,
             });
@@ -186,7 +186,7 @@ impl Plan {
         let ty = near.column_type(column);
         // A rule's link is shared by all, so it is worth a pass over the table when it changes.
         let finds_rows = near.holds_events() || near.is_indexed_by(ColumnMask(1 << column));
-        let is_exact = !(is_float(present_type(ty)) || negated && is_optional(ty));
+        let is_exact = !is_float(present_type(ty));
         (is_exact && (finds_rows || self.reader == Reader::Rule)).then_some((subquery, negated))
     }
 
@@ -266,7 +266,7 @@ fn rule_of(rules: &[(TableId, Arc<Rule>)], table: TableId) -> Option<&Rule> {
 /// See [`Subquery::partners`].
 fn partners_of(
     catalog: &Catalog,
-    rules: &[(TableId, Arc<Rule>)],
+    (reader, rules): (Reader, &[(TableId, Arc<Rule>)]),
     branches: &[Branch],
     output: &Term,
 ) -> Option<(TableId, usize)> {
@@ -279,13 +279,27 @@ fn partners_of(
     let can_be_partners = |last: &&Anchor| {
         last.source == column.source
             && last.checks.is_empty()
-            && table.finds_by(column.position, last.step.fixed())
+            // The views index a rule's list by themselves.
+            && (reader == Reader::Rule || table.finds_by(column.position, last.step.fixed()))
     };
     let is_link = lasts.iter().all(can_be_partners)
         && !lasts.iter().all(|last| last.is_narrow)
         && !is_float(present_type(table.column_type(column.position)))
         && rule_of(rules, table.id()).is_none_or(|rule| !rule.has_joins);
     is_link.then_some((table.id(), column.position))
+}
+
+impl Subquery {
+    /// Its partners' table and column, if no index of that table finds them.
+    pub fn unindexed_partners(&self, catalog: &Catalog) -> Option<(TableId, usize)> {
+        let mut lasts = self
+            .branches
+            .iter()
+            .filter_map(|branch| branch.anchors.last());
+        self.partners.filter(|&(table, column)| {
+            lasts.any(|last| !catalog.table(table).finds_by(column, last.step.fixed()))
+        })
+    }
 }
 
 impl Step {

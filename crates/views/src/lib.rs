@@ -21,6 +21,7 @@ mod once;
 mod plans;
 mod read;
 mod resume;
+mod rule_indexes;
 mod timer_tables;
 mod topics;
 mod views;

@@ -287,7 +287,12 @@ impl Domains<'_> {
 
     /// Turns narrow ranges of integers into lists, if that lets an index find them as cells.
     fn list_windows(&mut self, listed: ColumnMask) {
-        if self.columns.iter().all(|(_, domain)| domain.listed.is_some()) || self.table.is_identified_by(listed) {
+        if self
+            .columns
+            .iter()
+            .all(|(_, domain)| domain.listed.is_some())
+            || self.table.is_identified_by(listed)
+        {
             return;
         }
         let paths = self.table.paths().iter();

@@ -122,7 +122,7 @@ impl Plan {
         binder.branches(&self.branches, 0, &mut |binder, branch| {
             let target = branch.target.as_ref().expect("not a subquery");
             let conditions = &mut Conditions::new(table);
- binder.fill(conditions, (target, &branch.links), purpose)?;
+            binder.fill(conditions, (target, &branch.links), purpose)?;
             count += binder
                 .select(conditions, purpose, |found| selections.push(found))?
                 .count;
@@ -262,7 +262,7 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
         };
         let table = self.catalog.table(anchor.step.table);
         let conditions = &mut Conditions::new(table);
- self.fill(conditions, (&anchor.step, &[]), Purpose::ANCHOR)?;
+        self.fill(conditions, (&anchor.step, &[]), Purpose::ANCHOR)?;
         for row in self.read(conditions, anchor.used)? {
             self.spend(1)?;
             self.rows.push((anchor.source, table, row));
@@ -336,7 +336,7 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
         self.subquery(subquery, 1, &mut |binder, branch| {
             let last = branch.anchors.last().expect("the partners");
             let conditions = &mut Conditions::new(binder.catalog.table(last.step.table));
- binder.fill(conditions, (&last.step, &[]), Purpose::ANCHOR)?;
+            binder.fill(conditions, (&last.step, &[]), Purpose::ANCHOR)?;
             conditions
                 .domains
                 .of(column)

@@ -95,8 +95,11 @@ impl<'a> Binder<'a, '_, '_> {
                 }
             };
             own.domains.settle(shape.equal);
-            permits.iter_mut().for_each(|permit| permit.domains.settle(listed));
-            let selected = self.price(own,
+            permits
+                .iter_mut()
+                .for_each(|permit| permit.domains.settle(listed));
+            let selected = self.price(
+                own,
                 (shape, permits.iter().map(Conditions::count).sum()),
                 purpose,
             )?;
@@ -199,7 +202,7 @@ impl<'a> Binder<'a, '_, '_> {
             binder.branches(branch, 0, &mut |binder, branch| {
                 let target = branch.target.as_ref().expect("not a subquery");
                 let permit = found.push_mut(Conditions::new(binder.catalog.table(target.table)));
- binder.fill(permit, (target, &branch.links), purpose)
+                binder.fill(permit, (target, &branch.links), purpose)
             })?;
             permits.push(found);
             Ok(())

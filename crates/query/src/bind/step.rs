@@ -74,8 +74,17 @@ impl Purpose {
 
 impl<'a> Binder<'a, '_, '_> {
     /// They are large, so they are filled in place.
-    pub(super) fn fill(&mut self, conditions: &mut Conditions<'a>, (step, links): (&Step, &[LinkStep]), purpose: Purpose) -> Result<()> {
-        let Conditions { domains, tests, joins } = conditions;
+    pub(super) fn fill(
+        &mut self,
+        conditions: &mut Conditions<'a>,
+        (step, links): (&Step, &[LinkStep]),
+        purpose: Purpose,
+    ) -> Result<()> {
+        let Conditions {
+            domains,
+            tests,
+            joins,
+        } = conditions;
         for (column, condition) in &step.conditions {
             let link = self
                 .plan
@@ -144,7 +153,7 @@ impl<'a> Binder<'a, '_, '_> {
 
     fn add_partners(&mut self, step: &Step, filters: &mut Vec<Filter>) -> Result<Selected> {
         let conditions = &mut Conditions::new(self.catalog.table(step.table));
- self.fill(conditions, (step, &[]), Purpose::Partners)?;
+        self.fill(conditions, (step, &[]), Purpose::Partners)?;
         self.select(conditions, Purpose::Partners, |found| {
             filters.push(found.filter)
         })

@@ -7,7 +7,8 @@ use crate::accounts::{Holders, Payer};
 use crate::budget::{Budget, work};
 use crate::read::{Snapshot, conceal_order};
 use crate::topics::{Fit, Group, GroupId, Topics};
-use hashbrown::HashSet;
+use foldhash::fast::FixedState;
+use hashbrown::{HashMap, HashSet};
 use worldkeep_query::{Filter, Key, Table};
 use worldkeep_schema::{ColumnMask, Offset};
 use worldkeep_state::Change;
@@ -24,6 +25,10 @@ pub(super) struct Unindexed {
     keys: HashSet<Key>,
 }
 
+/// Whether the rows with some key have one that passes a filter, both before and after the commit.
+/// Finding out passes all its changes under that key, so it is done once.
+pub(super) type Steady = HashMap<(Filter, Filter), bool, FixedState>;
+
 /// One image of a changed row, as the far side of one link.
 struct Partner<'p> {
     table: &'p Table,
@@ -36,7 +41,7 @@ struct Partner<'p> {
 impl Partner<'_> {
     /// False only if the rows that it joins have a partner in `filter` both before and after the
     /// commit, or neither.
-    fn may_decide(&self, after: Snapshot, filter: &Filter) -> bool {
+    fn may_decide(&self, after: Snapshot, filter: &Filter, known: &mut Steady) -> bool {
         let matches = |row| filter.matches(self.table, row);
         if !matches(self.row) || self.twin.is_some_and(matches) {
             return false;
@@ -46,9 +51,21 @@ impl Partner<'_> {
             return false;
         };
         let peers = peers.with_key_of(filter, self.table);
-        let has_any = |at: Snapshot| at.scan_both(&peers, Some(filter)).next().is_some();
-        self.table.is_identified_by(peers.equal)
-            || !(has_any(after) && has_any(after.at(Offset(after.offset.0 - 1))))
+        let has_any =
+            |at: Snapshot, peers: &Filter| at.scan_both(peers, Some(filter)).next().is_some();
+        let is_steady = |(peers, _): &(Filter, _)| {
+            has_any(after, peers) && has_any(after.at(Offset(after.offset.0 - 1)), peers)
+        };
+        if self.table.is_identified_by(peers.equal) {
+            return true;
+        }
+        let key = (peers, filter.clone());
+        let steady = known.get(&key).copied().unwrap_or_else(|| is_steady(&key));
+        // A search that ended early must not mislead a group with another budget.
+        if !after.budget.is_exhausted() {
+            known.insert(key, steady);
+        }
+        !steady
     }
 }
 
@@ -65,24 +82,38 @@ impl<'a> Matching<'a, '_> {
             if link.table != change.table || !matters || near.holds_events() {
                 continue;
             }
-            for (row, other) in [(change.old, change.new), (change.new, change.old)] {
-                let Some(row) = row else { continue };
+            let images = [(change.old, change.new), (change.new, change.old)];
+            let images = images
+                .into_iter()
+                .filter_map(|(row, other)| Some((row?, other)));
+            // After `NOT IN`, a NULL joins whatever there is.
+            let nulls = Filter::null_in(near, link.on[0].0).filter(|_| link.kind.negated);
+            let ways = std::iter::once(None).chain(nulls.as_ref().map(Some));
+            for (nulls, (row, other)) in ways.flat_map(|way| images.clone().map(move |i| (way, i)))
+            {
                 let partner = Partner {
                     table: after.catalog.table(change.table),
                     row,
-                    twin: other.filter(|_| !is_moved),
-                    on: &link.on,
+                    twin: other.filter(|_| !is_moved || nulls.is_some()),
+                    on: if nulls.is_some() { &[] } else { &link.on },
                 };
                 let on = link.on.iter().map(|&(near, far)| (far, near));
-                let Some((payer, joined)) = (self.payer_for(topics, (group, position), &partner))
-                    .zip(Filter::joining(near, (partner.table, row), on))
-                else {
+                let joined = || {
+                    nulls
+                        .cloned()
+                        .or_else(|| Filter::joining(near, (partner.table, row), on))
+                };
+                let payer = self.payer_for(topics, (group, position), &partner);
+                let Some((payer, joined)) = payer.and_then(|payer| Some((payer, joined()?))) else {
                     continue;
                 };
                 let (payer, first) = (payer.filter(|_| !link.kind.of_rule), joined_rows.len());
                 if !near.is_indexed_by(joined.equal) {
                     self.note_unindexed(id, joined);
-                } else if !link.kind.of_rule || self.joined_by_rules.insert(joined.clone()) {
+                } else if self
+                    .joined
+                    .insert(((!link.kind.of_rule).then_some((id, payer)), joined.clone()))
+                {
                     self.router
                         .follow_links((group, payer), after, |after: Snapshot| {
                             let mut rows = Vec::from_iter(after.scan(&joined));
@@ -117,7 +148,7 @@ impl<'a> Matching<'a, '_> {
             self.router.charge_for(group, work::SEARCH, || payer);
             self.router
                 .follow_links((group, payer), self.router.after, |after| {
-                    decides = partner.may_decide(after, filter);
+                    decides = partner.may_decide(after, filter, &mut self.steady.borrow_mut());
                 });
             decides
         };

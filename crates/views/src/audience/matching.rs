@@ -3,7 +3,7 @@
 //! The affected rows are those that it wrote, those joined to them through a link, and those that
 //! a ranking's boundary passes over. No other row enters or leaves any topic.
 
-use super::joining::Unindexed;
+use super::joining::{Steady, Unindexed};
 use super::routing::{Hit, Router, merge};
 use crate::Limits;
 use crate::accounts::Payer;
@@ -21,6 +21,8 @@ use worldkeep_state::Change;
 /// Added to the budget for shared links, for each row that they did not ask to have routed.
 pub(crate) const LINK_WORK_PER_ROW: usize = 64;
 
+type Cause = (GroupId, Option<Payer>);
+
 pub(super) struct Matching<'a, 'b> {
     pub router: Router<'a, 'b>,
     /// Those that some topic has. A row that was not written is its own old and new value.
@@ -35,8 +37,9 @@ pub(super) struct Matching<'a, 'b> {
     feeds_hit: bool,
     /// Kept for its capacity.
     sort_key: RefCell<Vec<u8>>,
-    /// The searches that rules' links have caused. Many groups may have one rule.
-    pub joined_by_rules: HashSet<Filter, FixedState>,
+    /// The searches that links have caused, and for whom unless a rule did.
+    pub joined: HashSet<(Option<Cause>, Filter), FixedState>,
+    pub steady: RefCell<Steady>,
     pub unindexed: Vec<Unindexed>,
 }
 
@@ -53,7 +56,8 @@ impl<'a, 'b> Matching<'a, 'b> {
             known: HashSet::default(),
             feeds_hit: false,
             sort_key: RefCell::default(),
-            joined_by_rules: HashSet::default(),
+            joined: HashSet::default(),
+            steady: RefCell::default(),
             unindexed: Vec::new(),
         }
     }
@@ -213,7 +217,9 @@ impl<'a, 'b> Matching<'a, 'b> {
         let (change, order) = (&self.rows[hit.row as usize], &ranking.contest.order);
         let table = self.router.after.catalog.table(change.table);
         let admits = |boundary: &Boundary, row: Option<_>| {
-            row.is_some_and(|row| boundary.admits((table, order), row, &mut self.sort_key.borrow_mut()))
+            row.is_some_and(|row| {
+                boundary.admits((table, order), row, &mut self.sort_key.borrow_mut())
+            })
         };
         Sides::new(
             hit.sides.before() && admits(before.unwrap_or(&ranking.standing.boundary), change.old),

@@ -144,7 +144,7 @@ impl Shift {
             staying.binary_search(&other).is_ok()
                 || self.turn_of(other) < self.turn_of(topic) && moving.binary_search(&other).is_ok()
         };
-        let alone = overlaps.are_none();
+        let (alone, own_group) = (overlaps.are_none(), topics[topic].group);
         // A topic that nobody holds is about to be dropped, or may be one player's own rows.
         let conceals = self.hidden.meter(table.id()) == Meter::Hidden;
         let mut keeps =
@@ -156,7 +156,9 @@ impl Shift {
             let is_touched = touched
                 .binary_search_by(|(_, other)| (*other).cmp(row))
                 .is_ok();
-            if !is_touched && (alone || !overlaps.any(snapshot, topics, (table, row), reports)) {
+            if !is_touched
+                && (alone || !overlaps.any(snapshot, topics, (table, row, own_group), reports))
+            {
                 write(row, added, out);
                 written += 1;
             }
@@ -241,20 +243,26 @@ impl Overlaps {
         self.others.is_empty() && self.exact.len() == 1
     }
 
-    /// Whether `row` is in a topic that is `wanted`.
+    /// Whether `row`, which was found in `own_group`, is in another topic that is `wanted`.
     fn any(
         &self,
         snapshot: Snapshot,
         topics: &Topics,
-        (table, row): (&Table, &[u8]),
+        (table, row, own_group): (&Table, &[u8], GroupId),
         wanted: impl Fn(TopicId) -> bool,
     ) -> bool {
         // The work depends on the order of the topics, so all but a fixed amount is done apart.
-        let found = snapshot.on(Meter::Hidden, |apart| {
-            self.search(apart, topics, (table, row), wanted)
+        let meter = if self.others.is_empty() {
+            Meter::Open
+        } else {
+            Meter::Hidden
+        };
+        let found = snapshot.on(meter, |apart| {
+            self.search(apart, topics, (table, row, own_group), wanted)
         });
-        let price = self.exact.len() + if found { 0 } else { self.others.len() / 2 };
+        let price = if found { 0 } else { self.others.len() / 2 };
         snapshot.budget.prepay(price, 2 * price);
+        snapshot.budget.spend(self.exact.len());
         found
     }
 
@@ -262,21 +270,21 @@ impl Overlaps {
         &self,
         snapshot: Snapshot,
         topics: &Topics,
-        (table, row): (&Table, &[u8]),
+        (table, row, own_group): (&Table, &[u8], GroupId),
         wanted: impl Fn(TopicId) -> bool,
     ) -> bool {
         let has_row = |topic: TopicId| match &topics[topic].subject {
             Subject::Selection(selection) => snapshot.selects(selection, row),
             Subject::Ranking(ranking) => {
-                ranking
-                    .standing
-                    .boundary
-                    .admits((table, &ranking.contest.order), row, &mut Vec::new())
-                    && (topics.feeds(&ranking.contest)).any(|feed| snapshot.selects(feed, row))
+                ranking.standing.boundary.admits(
+                    (table, &ranking.contest.order),
+                    row,
+                    &mut Vec::new(),
+                ) && (topics.feeds(&ranking.contest)).any(|feed| snapshot.selects(feed, row))
             }
         };
         let mut found = false;
-        for &group in &self.exact {
+        for &group in self.exact.iter().filter(|&&group| group != own_group) {
             topics[group].near(table, row, |topic, fit| {
                 found |= wanted(topic) && (fit == Fit::Sure || has_row(topic));
             });
@@ -284,7 +292,7 @@ impl Overlaps {
         let mut others = self.others.iter();
         found = found || others.any(|&topic| wanted(topic) && has_row(topic));
         let tried = self.others.len() - others.len();
-        snapshot.budget.spend(self.exact.len() + tried / 2);
+        snapshot.budget.spend(tried / 2);
         found
     }
 }

@@ -199,12 +199,13 @@ impl Follower<'_, '_, '_> {
             let far = snapshot.catalog.table(link.filter.table);
             let partners = match only_row {
                 None => Some(link.filter.clone()),
-                Some(row) => row
-                    .and_then(|row| Filter::joining(far, (table, row), link.on.iter().copied()))
-                    .map(|joined| Filter {
-                        tests: link.filter.tests.clone(),
-                        ..joined.with_key_of(&link.filter, far)
-                    }),
+                Some(row) => {
+                    row.and_then(|row| link.partners_of((table, row), far))
+                        .map(|joined| Filter {
+                            tests: link.filter.tests.clone(),
+                            ..joined
+                        })
+                }
             };
             if let Some(partners) = partners {
                 self.add(on, anchor(link.columns().1, on.1), partners.into());

@@ -9,6 +9,7 @@ pub(crate) use ordered::{Place, Start};
 
 use crate::budget::{Budget, work};
 use crate::history::History;
+use crate::rule_indexes::RuleIndexes;
 use hashbrown::HashSet;
 use path::Stored;
 use smallvec::SmallVec;
@@ -23,6 +24,7 @@ pub(crate) struct Snapshot<'a, 'b> {
     pub catalog: &'a Catalog,
     pub world: &'a World,
     pub history: &'a History,
+    pub rule_indexes: &'a RuleIndexes,
     pub offset: Offset,
     pub budget: &'b Budget,
 }
@@ -52,6 +54,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
             catalog: self.catalog,
             world: self.world,
             history: self.history,
+            rule_indexes: self.rule_indexes,
             offset: self.offset,
             budget,
         }
@@ -94,10 +97,15 @@ impl<'a, 'b> Snapshot<'a, 'b> {
         'b: 'f,
     {
         let table = self.catalog.table(filter.table);
-        self.scan_stored(
-            (filter, also),
-            path::open(self.stored(table), table, filter),
-        )
+        let stored = self.stored(table);
+        let opened = match self.rule_indexes.find(table, filter) {
+            Some(keys) if !path::is_keyed(table, filter) => (
+                Stored::All(Box::new(keys.filter_map(|key| stored.get(key)))),
+                false,
+            ),
+            _ => path::open(stored, table, filter),
+        };
+        self.scan_stored((filter, also), opened)
     }
 
     fn scan_stored<'f>(
@@ -164,8 +172,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
     fn is_linked(self, selection: &Selection, row: &[u8]) -> bool {
         selection.links.iter().all(|link| {
             let (table, far) = self.tables(selection, link);
-            Filter::joining(far, (table, row), link.on.iter().copied())
-                .map(|joined| joined.with_key_of(&link.filter, far))
+            link.partners_of((table, row), far)
                 .is_some_and(|joined| self.scan_both(&joined, Some(&link.filter)).next().is_some())
                 != link.kind.negated
         })

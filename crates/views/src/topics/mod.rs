@@ -48,7 +48,7 @@ pub(crate) struct Topics {
 
 type TopicHash = [u8; 8];
 
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub(crate) struct GroupId(u32);
 
 /// What a move needs of every topic comes first, and takes one cache line.

@@ -170,7 +170,8 @@ impl Standing {
         let kept =
             (self.kept.as_ref()).and_then(|k| k.after((field.snapshot, table), place, count));
         let crossed = kept.unwrap_or_else(|| {
-            let Some(capacity) = (!self.is_quick).then(|| field.capacity_to_keep()).flatten() else {
+            let Some(capacity) = (!self.is_quick).then(|| field.capacity_to_keep()).flatten()
+            else {
                 self.kept = None;
                 let start = last.map_or(Start::First, |place| Start::After(&place.row));
                 let left = field.snapshot.budget.left();

@@ -9,6 +9,7 @@ use crate::history::History;
 use crate::plans::Plans;
 use crate::read::{HiddenWork, Snapshot};
 use crate::resume::{self, Allowance, Transaction};
+use crate::rule_indexes::RuleIndexes;
 use crate::{Deltas, Limits, Steps, Viewer, explain, once, timer_tables};
 use hashbrown::HashSet;
 use std::fmt;
@@ -41,6 +42,7 @@ pub struct Views {
 struct Past {
     catalog: Catalog,
     history: History,
+    rule_indexes: RuleIndexes,
 }
 
 /// Run the steps in turn with all others; they deliver nothing. `ops` bring the cache up to date.
@@ -87,6 +89,7 @@ impl Past {
             catalog: &self.catalog,
             world,
             history: &self.history,
+            rule_indexes: &self.rule_indexes,
             offset: world.offset(),
             budget,
         }
@@ -108,9 +111,11 @@ fn changes_of(applied: &Applied) -> impl Iterator<Item = Change<'_>> + Clone {
 impl Views {
     /// After the world is replaced, as by a restore, make a new one.
     pub fn new(world: &World, limits: Limits) -> Views {
+        let catalog = Catalog::new(world.schema());
         Views {
             past: Past {
-                catalog: Catalog::new(world.schema()),
+                rule_indexes: RuleIndexes::new(&catalog, world),
+                catalog,
                 history: History::new(world.offset(), limits.history_bytes_max),
             },
             plans: Plans::default(),
@@ -139,6 +144,7 @@ impl Views {
     #[inline]
     fn write_commit(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
         (self.past.history).append(world.offset(), applied.tag(), changes_of(applied));
+        (self.past.rule_indexes).apply(&self.past.catalog, changes_of(applied));
         if self.audience.len() == 0 {
             return;
         }
@@ -199,6 +205,7 @@ impl Views {
                 .map(|change| change.table),
         );
         self.audience.evict_readers(&tables, deltas);
+        self.past.rule_indexes = RuleIndexes::new(&catalog, world);
         self.past.catalog = catalog;
         self.plans = Plans::default();
         if !oversized {
@@ -350,6 +357,11 @@ impl Views {
     /// What standing queries have been billed for commits, in rows, whoever paid.
     pub fn billed(&self) -> usize {
         self.accounts.charged()
+    }
+
+    /// The work of all commits so far, billed or not.
+    pub fn commit_work(&self) -> usize {
+        self.accounts.work()
     }
 
     pub fn statistics(&self) -> Statistics {

@@ -68,16 +68,22 @@ fn it_shows_a_rule_for_the_viewer_that_is_named_and_never_to_a_player() {
 
 #[test]
 fn it_shows_why_a_query_is_refused() {
-    let notice = numbers("notice", "id guild").rule("guild IN (SELECT guild FROM open)");
+    let notice = numbers("notice", "id guild").rule("guild IN (SELECT guild + 0 FROM open)");
     let mut stage = Stage::new(schema([numbers("open", "id guild").private(), notice]));
     stage.fill("open", 20_000, |n| row![n, n]);
     let text = explained(&mut stage, "EXPLAIN SELECT * FROM notice");
+    assert_has(&text, &["the whole table: up to 20000 rows", "refused: "]);
+}
+
+#[test]
+fn it_names_the_indexes_that_a_subquery_lacks_to_be_shared() {
+    let mut stage = Stage::new(schema([
+        numbers("open", "id guild"),
+        numbers("notice", "id club"),
+    ]));
+    let text = "EXPLAIN SELECT * FROM notice WHERE club IN (SELECT guild FROM open)";
     assert_has(
-        &text,
-        &[
-            "the whole table: up to 20000 rows",
-            "an index on (guild)",
-            "refused: ",
-        ],
+        &explained(&mut stage, text),
+        &["an index on (guild)", "an index on (club)"],
     );
 }

@@ -120,3 +120,23 @@ fn a_followed_row_follows_only_its_own_partner() {
     stage.commit(|writes| writes.delete("banned", 8));
     assert_eq!(stage.told(1), "+zone 3");
 }
+
+#[test]
+fn a_ban_list_needs_no_index_and_its_authors_may_be_missing() {
+    let author = ("author", Type::Option(Box::new(Type::U32)));
+    let shout = table("shout", &[("id", Type::U32), author])
+        .hashed("author")
+        .rule(NOT_BANNED);
+    let mut stage = Stage::new(schema([numbers("banned", "id who").private(), shout]));
+    stage.put("shout", row![1, None::<u32>]);
+    stage.put("shout", row![2, Some(7u32)]);
+    (10..510).for_each(|client| stage.set(client, 0, "SELECT * FROM shout").unwrap());
+    stage.fill("banned", 1000, |n| row![n, 100 + n]);
+    assert_eq!(stage.caches[&10].rows().len(), 1);
+    stage.fill("banned", 40_000, |n| row![n, 100 + n]);
+    let work = stage.work(|stage| stage.put("banned", row![50_000, 7]));
+    assert!(stage.told(10).starts_with("-shout 2"));
+    let writing = stage.work(|stage| stage.put("shout", row![3, Some(8u32)]));
+    assert!(stage.told(10).starts_with("+shout 3"));
+    assert!(work.max(writing) < 100, "{work} {writing}");
+}

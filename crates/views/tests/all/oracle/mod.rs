@@ -3,6 +3,7 @@
 //! `ORACLE_SEEDS=1000..50000` runs other seeds.
 
 mod generate;
+mod proportion;
 mod sqlite;
 mod two_histories;
 mod two_worlds;

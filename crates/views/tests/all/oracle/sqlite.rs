@@ -114,6 +114,11 @@ impl Sqlite {
                 self.delete(table, id);
             }
         }
+        self.insert(table, row);
+    }
+
+    /// For a row with a new key.
+    pub fn insert(&mut self, table: &TableDef, row: Vec<Value>) {
         self.last_id += 1;
         let insert = format!(
             "INSERT INTO {} VALUES (?{})",
