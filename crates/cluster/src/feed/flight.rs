@@ -69,6 +69,10 @@ impl Flight {
         if report.has_gap {
             self.on_link = Messages::default();
         }
+        // An edge that is congested drops what arrives, and will never release that.
+        while let Some(dropped) = self.at_edge.each.pop_back_if(|sent| sent.last > report.end) {
+            self.at_edge.bytes -= dropped.bytes;
+        }
         while self.at_edge.pop_through(report.released).is_some() {}
         self.is_serving = report.serving;
         let divisor = if report.serving { 1 } else { 4 };
@@ -92,5 +96,28 @@ impl Flight {
     pub fn has_room(&self, cx: &Context) -> bool {
         self.on_link.bytes < self.window.max(1)
             && self.on_link.bytes + self.at_edge.bytes < cx.tuning.window_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn what_an_edge_has_dropped_does_not_fill_its_window() {
+        let cx = Context::new(&Config::new(0, Vec::new()));
+        for (end, has_room) in [(9, false), (4, true)] {
+            let mut flight = Flight::default();
+            flight.sent(cx.now, 9, cx.tuning.window_bytes);
+            let report = Report {
+                arrived: 9,
+                end,
+                released: 4,
+                ..Report::default()
+            };
+            flight.reported(&cx, &report, Duration::ZERO);
+            assert_eq!(flight.has_room(&cx), has_room);
+        }
     }
 }
