@@ -287,8 +287,9 @@ impl Writer {
         }
         let is_load = lead.stalled && lead.window.has_queue() && !lead.logging_publish;
         let stalled = is_load.then_some(passed);
-        lead.load
-            .advance(self.ledger.now, stalled.unwrap_or_default());
+        let waited = (lead.load).advance(self.ledger.now, stalled.unwrap_or_default());
+        // A writer that waits most of the time still hears the nodes in between.
+        lead.sessions.advance(waited);
         if !lead.load.is_crowded() {
             lead.turns.fill(passed);
         }

@@ -47,8 +47,9 @@ impl Load {
         self.clock
     }
 
-    /// `stalled` is how much of the time since the last call was spent waiting.
-    pub(crate) fn advance(&mut self, now: Moment, stalled: Duration) {
+    /// `stalled` is how much of the time since the last call was spent waiting. Returns how much
+    /// of that counts.
+    pub(crate) fn advance(&mut self, now: Moment, stalled: Duration) -> Duration {
         let counted = stalled.min(STALL_MAX.saturating_sub(self.stall));
         self.stall += stalled;
         self.clock += counted;
@@ -67,6 +68,7 @@ impl Load {
         recent.stalled += counted;
         self.nanos_per_byte =
             (recent.stalled.as_nanos() as u64 / recent.bytes.max(1)).min(NANOS_PER_BYTE_MAX);
+        counted
     }
 
     pub(crate) fn end_stall(&mut self) {

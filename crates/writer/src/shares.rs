@@ -62,8 +62,8 @@ impl Shares {
         kinds
     }
 
-    /// For the first kind in the order that has work.
-    pub(crate) fn begin_slice(&mut self, kind: Kind) {
+    /// The kinds before it in the order have no work, and so no claim to the time that they left.
+    pub(crate) fn begin_turn(&mut self, kind: Kind) {
         self.clock = self.full_at(kind);
     }
 

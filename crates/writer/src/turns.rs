@@ -88,13 +88,15 @@ impl Writer {
     pub(crate) fn take_turns(&mut self) {
         self.lead.turns.spent = Duration::ZERO;
         self.lead.turns.bytes_counted = self.ledger.written_bytes();
-        let mut is_first = true;
         for kind in self.lead.turns.shares.order() {
-            if !self.slice_is_spent() && self.has_work(kind) {
-                if std::mem::take(&mut is_first) {
-                    self.lead.turns.shares.begin_slice(kind);
-                }
+            if self.has_work(kind) {
+                let spent = self.lead.turns.spent;
+                self.lead.turns.shares.begin_turn(kind);
                 self.take_turn(kind);
+                // Without a stopwatch nothing costs anything, and the kinds simply go in turn.
+                if self.slice_is_spent() || (self.lead.turns.spent > spent && self.has_work(kind)) {
+                    break;
+                }
             }
         }
         if !KINDS.into_iter().any(|kind| self.has_work(kind)) {

@@ -472,3 +472,13 @@ fn a_wave_of_logins_does_not_hold_up_the_check_of_an_open_session() {
     rig.work_for(millis(10));
     assert_eq!(rig.committed.stream(client.stream).unwrap().epoch(), 2);
 }
+
+#[test]
+fn many_brief_timers_get_their_share_beside_an_import() {
+    let (mut rig, mut admin) = Rig::new();
+    rig.start(&mut admin, rig.call("work_forever", 2u64));
+    (0..20).for_each(|_| _ = rig.start(&mut admin, rig.call("work", 11_000u64)));
+    rig.work_for(millis(110));
+    let fired = rig.primary.stats().timers_fired;
+    assert!(fired > 35_000, "{fired}");
+}
