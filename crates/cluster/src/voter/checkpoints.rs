@@ -4,6 +4,7 @@
 //! the checkpoint before the newest, so a peer that lags a little never needs one.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use worldkeep_log::{Checkpoint, Job, Position};
@@ -18,6 +19,9 @@ use crate::{Effect, ImageId, VoterId};
 
 /// Where every world's log begins.
 pub(super) const FOUNDING: Position = Position { term: 1, index: 1 };
+/// On a disk that seems rationed, a checkpoint that nobody waits for is written at this rate, or at
+/// twice the log's if that is more, so that it still ends well before the next is due.
+const PACED_BYTES_PER_SECOND: u32 = 8 << 20;
 
 pub(super) struct Checkpoints {
     newest: Option<Checkpoint>,
@@ -39,6 +43,11 @@ struct Writing {
     is_own: bool,
     /// The sizes of the chunks that the disk has not written yet.
     unwritten: VecDeque<usize>,
+    /// Whether only the log's growth has called for it.
+    is_routine: bool,
+    bytes: u64,
+    /// When the next chunk is due, if it is paced.
+    next_chunk_at: Moment,
 }
 
 enum Source {
@@ -120,6 +129,9 @@ impl Checkpoints {
             source,
             is_own,
             unwritten: VecDeque::new(),
+            is_routine: false,
+            bytes: 0,
+            next_chunk_at: cx.now,
         });
     }
 
@@ -230,6 +242,9 @@ impl Checkpoints {
 
     /// Begins a checkpoint of the loaded state, unless one is under way or has just failed.
     pub fn take_now(&mut self, cx: &mut Context, store: &Store, release: &Release) {
+        if let Some(writing) = &mut self.writing {
+            writing.is_routine = false;
+        }
         if self.writing.is_none()
             && cx.now >= self.not_before
             && let Some(lineage) = store.lineage()
@@ -247,13 +262,15 @@ impl Checkpoints {
 
     /// `in_demand`: peers still need the newest checkpoint, or the log before it.
     pub fn advance(&mut self, cx: &mut Context, store: &Store, release: &Release, in_demand: bool) {
-        if self.is_due(cx, release, in_demand) {
+        if self.writing.is_none() && self.is_due(cx, release, in_demand) {
             self.take_now(cx, store, release);
+            (self.writing.iter_mut()).for_each(|writing| writing.is_routine = true);
         }
+        let logged = release.emitted_bytes().saturating_sub(self.taken_at_bytes);
         if self
             .writing
             .as_mut()
-            .is_some_and(|writing| !writing.advance(cx, store))
+            .is_some_and(|writing| !writing.advance(cx, store, logged))
         {
             self.abandon(cx);
         }
@@ -274,12 +291,20 @@ impl Checkpoints {
 impl Writing {
     fn write(&mut self, cx: &mut Context, chunk: Bytes) {
         self.unwritten.push_back(chunk.len());
+        self.bytes += chunk.len() as u64;
+        self.next_chunk_at =
+            cx.now + Duration::from_secs(chunk.len() as u64) / PACED_BYTES_PER_SECOND;
         cx.disk(Job::WriteChunk(chunk));
     }
 
-    /// Returns whether it is worth going on.
-    fn advance(&mut self, cx: &mut Context, store: &Store) -> bool {
-        while self.unwritten.iter().sum::<usize>() < cx.tuning.window_bytes
+    /// Returns whether it is worth going on. `logged` is the log's growth since it began.
+    fn advance(&mut self, cx: &mut Context, store: &Store, logged: u64) -> bool {
+        let is_paced = self.is_routine
+            && store.seems_rationed(cx)
+            && !store.disk_low
+            && self.bytes >= 2 * logged;
+        while (!is_paced || cx.is_due(self.next_chunk_at))
+            && self.unwritten.iter().sum::<usize>() < cx.tuning.window_bytes
             && let Some(chunk) = self.next_chunk(cx)
         {
             self.write(cx, chunk);

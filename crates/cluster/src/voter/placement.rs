@@ -85,7 +85,12 @@ impl Voter {
         let Phase::Running(consensus) = &mut self.phase else {
             return;
         };
-        let (times, asks) = (&mut self.commit_times, self.placement.asks(cx));
+        // Its disk and links may be quick while its committed state is stuck.
+        let asks = match self.release.lag(cx) < cx.tuning.patience() {
+            true => self.placement.asks(cx),
+            false => Gain::Unattainable,
+        };
+        let times = &mut self.commit_times;
         if !times.advance(cx, &self.store, self.release.emitted_bytes(), asks) {
             return;
         }

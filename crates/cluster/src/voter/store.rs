@@ -465,6 +465,10 @@ impl Store {
         self.gap.at(cx.now)
     }
 
+    pub fn seems_rationed(&self, cx: &Context) -> bool {
+        self.gap.has_found_limit(cx.now)
+    }
+
     /// How long this disk keeps an entry waiting. Zero while it is idle.
     pub fn sync_time(&self, cx: &Context) -> Duration {
         let is_recent = cx.is_recent(self.last_sync_ended, SYNC_AGE_MAX);

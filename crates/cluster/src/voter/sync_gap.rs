@@ -18,6 +18,7 @@ const SYNCS_MIN: u32 = 4;
 const GAP_MAX: Duration = Duration::from_millis(8);
 /// The gap shrinks to nothing in this time, slowly at first, in case the ration has been raised.
 const LIFETIME: Duration = Duration::from_secs(120);
+const STALL_MEMORY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct SyncGap {
@@ -34,6 +35,14 @@ impl SyncGap {
         let (gap, found_at) = self.found;
         let age = now.since(found_at).div_duration_f64(LIFETIME).min(1.0);
         gap.mul_f64(1.0 - age * age)
+    }
+
+    /// Whether there is a gap, or a stall has just shown that the disk has no room for more.
+    pub fn has_found_limit(&self, now: Moment) -> bool {
+        let has_just_stalled = self
+            .last_stall
+            .is_some_and(|(at, _)| now.since(at) < STALL_MEMORY);
+        has_just_stalled || !self.at(now).is_zero()
     }
 
     pub fn synced(&mut self, now: Moment, took: Duration) {

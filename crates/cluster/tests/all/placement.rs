@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use worldkeep_cluster::{Command, Tuning, VoterId};
+use worldkeep_cluster::{Command, Role, Tuning, VoterId};
 
 use crate::harness::{Cluster, Name, Ration, ms};
 
@@ -198,4 +198,39 @@ fn syncs_are_spread_to_fit_a_rationed_disk_until_the_ration_ends() {
         load(&mut cluster, primary, 50, ms(1_000));
         assert!(percentile(&mut cluster, 99) < ms(2));
     }
+}
+
+#[test]
+fn a_checkpoint_leaves_a_rationed_disk_to_the_log() {
+    let tuning = Tuning {
+        checkpoint_log_bytes: 4 << 20,
+        ..Tuning::default()
+    };
+    let mut cluster = Cluster::new(8, tuning, 0);
+    let primary = cluster.roles()[0];
+    for voter in 1..=3 {
+        cluster.machine(voter).disk_latency = Duration::from_micros(400);
+        cluster.machine(voter).disk_ration = Some(Ration::per_second(300));
+        cluster.process(voter).app.ballast_chunks = 128;
+    }
+    load(&mut cluster, primary, 1_000, ms(2_000));
+    let before = cluster.status(primary).counters.checkpoints;
+    cluster.latencies.clear();
+    load(&mut cluster, primary, 1_000, ms(8_000));
+    assert_eq!(cluster.status(primary).counters.checkpoints, before + 1);
+    let p99 = percentile(&mut cluster, 99);
+    assert!(p99 < ms(10), "{p99:?}");
+}
+
+#[test]
+fn the_primary_does_not_move_to_a_voter_that_applies_nothing() {
+    let mut cluster = warm(9);
+    let [primary, standbys @ ..] = cluster.roles();
+    for voter in standbys {
+        cluster.machine(voter).app_stalled_until = cluster.now + ms(60_000);
+    }
+    cluster.machine(primary).disk_latency = ms(200);
+    load(&mut cluster, primary, 50, ms(10_000));
+    assert_eq!(cluster.status(primary).role, Role::Primary);
+    assert_eq!(cluster.referee.terms_led(), 1);
 }

@@ -62,6 +62,8 @@ pub struct App {
     pub disk_full: bool,
     /// Makes its checksums wrong, until it loads an image.
     pub flipped_bits: u64,
+    /// Chunks of 256 KiB that are added to its images, which then cannot be loaded.
+    pub ballast_chunks: usize,
     /// The term and the state of a writer that runs ahead.
     pub leading: Option<(u64, State)>,
     loading: Vec<Bytes>,
@@ -138,10 +140,10 @@ impl App {
     }
 
     pub fn take_image(&mut self, image: ImageId) {
-        self.image = Some((
-            image,
-            self.committed.expect("an image of nothing").image().into(),
-        ));
+        let mut chunks = self.committed.expect("an image of nothing").image();
+        let ballast = (0..self.ballast_chunks).map(|_| Bytes::from(vec![7; 256 << 10]));
+        chunks.extend(ballast);
+        self.image = Some((image, chunks.into()));
     }
 
     pub fn pull_image(&mut self, wanted: ImageId) -> Option<Option<Bytes>> {

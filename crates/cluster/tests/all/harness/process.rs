@@ -237,8 +237,12 @@ impl Cluster {
                     .mul_f64(0.5 + self.rng.f64());
                 let (now, machine) = (self.now, self.machine(name));
                 let syncs = jobs.iter().any(|job| matches!(job, Job::Sync { .. }));
-                let ration = machine.disk_ration.as_mut().filter(|_| syncs);
-                let start = ration.map_or(now, |ration| ration.take(now));
+                // A checkpoint is synced after every 256 KiB.
+                let is_bulk =
+                    |job: &&Job| matches!(job, Job::WriteChunk(chunk) if chunk.len() >= 256 << 10);
+                let syncs = usize::from(syncs) + jobs.iter().filter(is_bulk).count();
+                let start = (machine.disk_ration.as_mut())
+                    .map_or(now, |ration| (0..syncs).fold(now, |at, _| ration.take(at)));
                 let done = (start + took).max(machine.disk_stalled_until);
                 self.schedule(done, name, Happening::DiskWork(lane, jobs));
             }
