@@ -24,7 +24,12 @@ impl Allowance {
 
     #[inline]
     pub(crate) fn spend(&mut self, now: Moment, cost: Duration) {
-        self.full_at = self.full_at.max(now) + cost * self.share;
+        self.full_at = Moment(
+            self.full_at
+                .max(now)
+                .0
+                .saturating_add(self.micros_to_fill(cost)),
+        );
     }
 
     #[inline]
@@ -34,7 +39,18 @@ impl Allowance {
 
     #[inline]
     pub(crate) fn overdrawn_until(&self) -> Moment {
-        self.full_at - self.holds * self.share
+        Moment(
+            self.full_at
+                .0
+                .saturating_sub(self.micros_to_fill(self.holds)),
+        )
+    }
+
+    /// Every call comes here, and arithmetic on a `Duration` is several times as slow.
+    #[inline]
+    fn micros_to_fill(&self, amount: Duration) -> u64 {
+        let nanos = u64::try_from(amount.as_nanos()).unwrap_or(u64::MAX);
+        nanos.saturating_mul(self.share.into()) / 1000
     }
 
     #[inline]

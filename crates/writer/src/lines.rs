@@ -26,6 +26,8 @@ const ACCOUNTS_KEPT_MIN: usize = 256;
 pub(crate) struct Lines<K> {
     accounts: HashMap<K, Account>,
     tidy_at: usize,
+    /// From then on no account is overdrawn, and an input needs no look at its sender's.
+    overdrawn_until: Moment,
     /// What the allowances fill by.
     clock: Moment,
     lines: HashMap<K, Line>,
@@ -73,6 +75,7 @@ impl<K> Default for Lines<K> {
         Lines {
             accounts: HashMap::new(),
             tidy_at: ACCOUNTS_KEPT_MIN,
+            overdrawn_until: Moment(0),
             clock: Moment(0),
             lines: HashMap::new(),
             order: BTreeMap::new(),
@@ -111,6 +114,9 @@ impl<K: Copy + Eq + Hash> Lines<K> {
     /// all who wait.
     #[inline]
     pub(crate) fn is_prompt(&self, sender: K) -> bool {
+        if self.order.is_empty() && self.clock >= self.overdrawn_until {
+            return true;
+        }
         let allowance = self.allowance(sender);
         !allowance.is_some_and(|allowance| allowance.is_overdrawn(self.clock))
             && (self.order.first_key_value())
@@ -119,31 +125,32 @@ impl<K: Copy + Eq + Hash> Lines<K> {
 
     #[inline]
     pub(crate) fn charge(&mut self, sender: K, cost: Duration) {
-        let (clock, account) = (self.clock, self.account(sender));
-        account.allowance.spend(clock, cost);
-        account.refusals = 0;
+        self.spend(sender, cost).refusals = 0;
     }
 
     /// Only the second refusal after a turn is charged. One can happen to anyone, and a sender who
     /// was charged for all might never get another turn.
     pub(crate) fn charge_refusal(&mut self, sender: K, cost: Duration) {
-        let (clock, account) = (self.clock, self.account(sender));
+        let account = self.spend(sender, Duration::ZERO);
         account.refusals = account.refusals.saturating_add(1);
         if account.refusals == 2 {
-            account.allowance.spend(clock, cost);
+            self.spend(sender, cost);
         }
     }
 
     #[inline]
-    fn account(&mut self, sender: K) -> &mut Account {
+    fn spend(&mut self, sender: K, cost: Duration) -> &mut Account {
         if self.accounts.len() >= self.tidy_at {
             (self.accounts).retain(|_, account| !account.allowance.is_full(self.clock));
             self.tidy_at = ACCOUNTS_KEPT_MIN.max(2 * self.accounts.len());
         }
-        self.accounts.entry(sender).or_insert(Account {
+        let account = self.accounts.entry(sender).or_insert(Account {
             allowance: account(1),
             refusals: 0,
-        })
+        });
+        account.allowance.spend(self.clock, cost);
+        self.overdrawn_until = (self.overdrawn_until).max(account.allowance.overdrawn_until());
+        account
     }
 
     #[inline]

@@ -9,6 +9,7 @@ use crate::intake::Waiting;
 use crate::lines::Lines;
 use crate::shares::{KINDS, Kind, Shares};
 use crate::{SLICE, Writer};
+use std::hash::{Hash, Hasher};
 use std::time::Duration;
 use worldkeep_schema::{Codec, DecodeError, Identity, Reader, StreamId};
 use worldkeep_state::{CallInput, Input};
@@ -21,7 +22,7 @@ const CHARGE_WITH_ROOM_MAX: Duration = Duration::from_millis(2);
 const LOGIN_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// Whose account pays for an input.
-#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum Payer {
     Player(Identity),
     /// Administrators share an identity, and one's import should not hold up another's command.
@@ -29,6 +30,20 @@ pub(crate) enum Payer {
     /// `None` for all new guests together, since anyone can make any number of them.
     Login(Option<Identity>),
     Recheck(Identity),
+}
+
+/// One number hashes much faster than a variant and a slice, and each kind has its own table.
+impl Hash for Payer {
+    #[inline]
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hasher.write_u128(match *self {
+            Payer::Player(who) | Payer::Login(Some(who)) | Payer::Recheck(who) => {
+                u128::from_le_bytes(who.0)
+            }
+            Payer::Administrator(stream) => stream.0.into(),
+            Payer::Login(None) => 0,
+        });
+    }
 }
 
 impl Payer {
