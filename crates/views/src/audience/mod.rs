@@ -3,6 +3,7 @@
 mod commit;
 mod joining;
 mod matching;
+mod overlaps;
 mod rent;
 mod routing;
 mod shift;

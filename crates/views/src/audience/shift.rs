@@ -1,11 +1,12 @@
 //! The rows that enter and leave when a viewer's topics change.
 
+use super::overlaps::Overlaps;
 use super::{Subscription, TopicIds, lacking};
 use crate::deltas::TopicId;
 use crate::read::{Snapshot, conceal_order};
-use crate::topics::{ENCODED_BYTES_MAX, Fit, GroupId, Subject, Topics};
+use crate::topics::{ENCODED_BYTES_MAX, Subject, Topics};
 use smallvec::SmallVec;
-use worldkeep_query::{Meter, Table};
+use worldkeep_query::Meter;
 use worldkeep_schema::TableId;
 
 /// The rows of this many topics are fetched side by side, before any is read.
@@ -51,14 +52,6 @@ impl HiddenTables {
     }
 }
 
-/// A viewer's topics on one table, old and new, arranged to tell which of them have a row.
-#[derive(Default)]
-struct Overlaps {
-    /// A row is in one topic at most of each of these groups, which its key finds.
-    exact: SmallVec<[GroupId; 2]>,
-    others: Vec<TopicId>,
-}
-
 impl Shift {
     #[inline]
     fn turn_of(&self, topic: TopicId) -> (u64, TopicId) {
@@ -88,7 +81,7 @@ impl Shift {
             let table = topics.group_of(topic).form.table;
             let position = known.iter().position(|(id, _)| *id == table);
             let position = position.unwrap_or_else(|| {
-                known.push((table, self.overlaps(topics, table)));
+                known.push((table, Overlaps::new(topics, table, self.old.iter().copied().chain(lacking(&self.new, &self.old)))));
                 known.len() - 1
             });
             let (overlaps, meter) = (&known[position].1, self.hidden.meter(table));
@@ -213,87 +206,6 @@ impl Shift {
                 topics[topic].row_count = Some(count).filter(|_| !snapshot.budget.is_exhausted());
             }
         }
-    }
-
-    fn overlaps(&self, topics: &Topics, table: TableId) -> Overlaps {
-        let mut overlaps = Overlaps::default();
-        for topic in self
-            .old
-            .iter()
-            .copied()
-            .chain(lacking(&self.new, &self.old))
-        {
-            let group = topics[topic].group;
-            let form = &topics[group].form;
-            if form.table != table || overlaps.exact.contains(&group) {
-                continue;
-            }
-            match form.search.as_ref().is_some_and(|search| search.exact) {
-                true => overlaps.exact.push(group),
-                false => overlaps.others.push(topic),
-            }
-        }
-        overlaps
-    }
-}
-
-impl Overlaps {
-    #[inline]
-    fn are_none(&self) -> bool {
-        self.others.is_empty() && self.exact.len() == 1
-    }
-
-    /// Whether `row`, which was found in `own_group`, is in another topic that is `wanted`.
-    fn any(
-        &self,
-        snapshot: Snapshot,
-        topics: &Topics,
-        (table, row, own_group): (&Table, &[u8], GroupId),
-        wanted: impl Fn(TopicId) -> bool,
-    ) -> bool {
-        // The work depends on the order of the topics, so all but a fixed amount is done apart.
-        let meter = if self.others.is_empty() {
-            Meter::Open
-        } else {
-            Meter::Hidden
-        };
-        let found = snapshot.on(meter, |apart| {
-            self.search(apart, topics, (table, row, own_group), wanted)
-        });
-        let price = if found { 0 } else { self.others.len() / 2 };
-        snapshot.budget.prepay(price, 2 * price);
-        snapshot.budget.spend(self.exact.len());
-        found
-    }
-
-    fn search(
-        &self,
-        snapshot: Snapshot,
-        topics: &Topics,
-        (table, row, own_group): (&Table, &[u8], GroupId),
-        wanted: impl Fn(TopicId) -> bool,
-    ) -> bool {
-        let has_row = |topic: TopicId| match &topics[topic].subject {
-            Subject::Selection(selection) => snapshot.selects(selection, row),
-            Subject::Ranking(ranking) => {
-                ranking.standing.boundary.admits(
-                    (table, &ranking.contest.order),
-                    row,
-                    &mut Vec::new(),
-                ) && (topics.feeds(&ranking.contest)).any(|feed| snapshot.selects(feed, row))
-            }
-        };
-        let mut found = false;
-        for &group in self.exact.iter().filter(|&&group| group != own_group) {
-            topics[group].near(table, row, |topic, fit| {
-                found |= wanted(topic) && (fit == Fit::Sure || has_row(topic));
-            });
-        }
-        let mut others = self.others.iter();
-        found = found || others.any(|&topic| wanted(topic) && has_row(topic));
-        let tried = self.others.len() - others.len();
-        snapshot.budget.spend(tried / 2);
-        found
     }
 }
 

@@ -9,14 +9,16 @@
 use super::{Snapshot, path};
 use crate::budget::{Budget, work};
 use foldhash::fast::FixedState;
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use std::cell::{Cell, RefCell};
 use worldkeep_protocol::QueryError;
-use worldkeep_query::{Filter, HiddenSearch, Key, Meter};
+use worldkeep_query::{Filter, HiddenSearch, Key, Meter, Path};
 use worldkeep_schema::{ColumnMask, TableId};
 
 /// A price covers this many rows at most. As much work is never charged for at all.
 pub(crate) const PREPAID_ROWS_MAX: usize = 1024;
+/// Prices stand for more work than they are, but never let a reader pass this many times its limit.
+const COVERED_LIMITS_MAX: usize = 4;
 /// Smaller tables all count as this large.
 const ROUGH_ROWS_MIN: usize = 16;
 /// Of each selection. It covers making its topic, which mostly exists already.
@@ -157,7 +159,8 @@ impl<'a> Snapshot<'a, '_> {
             return read(self);
         };
         let limit = self.budget.limit();
-        let surely_allowed = (PREPAID_ROWS_MAX + hidden.covered()).saturating_add(limit);
+        let covered = hidden.covered().min(limit.saturating_mul(COVERED_LIMITS_MAX));
+        let surely_allowed = (PREPAID_ROWS_MAX + covered).saturating_add(limit);
         let most = surely_allowed.saturating_add(limit);
         let left = most.saturating_sub(hidden.done() + hidden.rule.get());
         let apart = Budget::with(if self.budget.is_exhausted() { 0 } else { left }, None);
@@ -191,29 +194,28 @@ impl<'a> Snapshot<'a, '_> {
             ..search.filters[0].clone()
         };
         let price = self.price_of_passing(search, &form);
-        let mut owed = 0;
-        for path in path::candidates(table, &form).filter(|_| price > 0) {
-            let known = path.map_or(&[][..], |p| &p.columns[..p.known_prefix(form.equal)]);
-            for filter in search.filters {
-                let values = known
-                    .iter()
-                    .filter_map(|&c| filter.value_of(table, c.into()));
-                let index = (form.table, path.and_then(|path| path.index));
-                owed += hidden.owed(
-                    index,
-                    values.flatten().copied().collect(),
-                    search.copies,
-                    price,
-                );
-            }
+        if price == 0 {
+            return self.budget.check();
         }
-        let sorting = if search.is_sorted {
-            work::SORTED_ROW + 2
-        } else {
-            0
+        let keys_in = |path: Option<&Path>| {
+            let known = path.map_or(&[][..], |p| &p.columns[..p.known_prefix(form.equal)]);
+            let key = |filter: &Filter| {
+                let values = known.iter().filter_map(|&c| filter.value_of(table, c.into()));
+                Key::from_iter(values.flatten().copied())
+            };
+            (path.and_then(|path| path.index), Vec::from_iter(search.filters.iter().map(key)))
         };
-        self.budget
-            .prepay(owed, owed * (1 + sorting) * search.spare);
+        let bounds = path::bounds(table, &form).into_iter().map(keys_in);
+        let most_keys = bounds.max_by_key(|(_, keys)| HashSet::<_>::from_iter(keys).len());
+        let (index, keys) = most_keys.expect("some way to search");
+        let owing = |key| hidden.owed((form.table, index), key, search.copies, price);
+        let owed: usize = keys.into_iter().map(owing).sum();
+        // Some of the searches may take a range, or sort what they find.
+        let passes = match search.is_sorted {
+            true => 1 + work::SORTED_ROW + 2,
+            false => search.filters.len().min(1 + PREPAID_ROWS_MAX / path::FEW_ROWS),
+        };
+        self.budget.prepay(owed, owed * passes * search.spare);
         self.budget.check()
     }
 

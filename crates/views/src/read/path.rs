@@ -9,7 +9,7 @@ use worldkeep_schema::{ColumnMask, Reader};
 use worldkeep_state::{Rows, Table as StoredTable};
 
 /// A hash index with this few rows under the key beats a range of unknown size.
-const FEW_ROWS: usize = 256;
+pub(super) const FEW_ROWS: usize = 256;
 /// A range is counted this far, to choose the side of a link to start from.
 const COUNTED_ROWS_MAX: usize = 256;
 pub(super) const READ_AHEAD_ROWS: usize = 64;
@@ -176,16 +176,18 @@ fn rivals<'t>(
     })
 }
 
-/// [`open`] yields no more rows than one of these holds for `filter`. `None` is the whole table.
-pub(super) fn candidates<'t>(
-    table: &'t Table,
-    filter: &Filter,
-) -> impl Iterator<Item = Option<&'t Path>> + use<'t> {
+/// Any one of these bounds what [`open`] yields for `filter`. `None` is the whole table.
+///
+/// A range is taken over a hash index only where that has [`FEW_ROWS`] under the key, which few keys
+/// of a small table can. So beside a range, the hash index bounds all its keys' searches together.
+pub(super) fn bounds<'t>(table: &'t Table, filter: &Filter) -> SmallVec<[Option<&'t Path>; 2]> {
     let (merit, path) = best(table, filter);
-    // The size of a range is not known, so its rivals may turn out larger.
-    let others =
-        (path.filter(|path| path.ordered)).map(|path| rivals(table, filter, (merit, path)));
-    std::iter::once(path).chain(others.into_iter().flatten().map(Some))
+    let others = path.into_iter().flat_map(|path| rivals(table, filter, (merit, path)));
+    let mut bounds = SmallVec::from_iter(others.map(Some));
+    if bounds.is_empty() || path.is_some_and(|path| !path.ordered) {
+        bounds.push(path);
+    }
+    bounds
 }
 
 /// Whether a search for `filter` meets only rows with its key.

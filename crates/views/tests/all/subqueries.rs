@@ -140,3 +140,13 @@ fn a_ban_list_needs_no_index_and_its_authors_may_be_missing() {
     assert!(stage.told(10).starts_with("+shout 3"));
     assert!(work.max(writing) < 100, "{work} {writing}");
 }
+
+#[test]
+fn many_keys_under_a_rule_of_two_branches_are_not_refused() {
+    let shout = numbers("shout", "id author zone").hashed("author").ordered("zone");
+    let shout = shout.rule(&format!("{NOT_BANNED} OR zone = 0"));
+    let mut stage = Stage::new(schema([numbers("banned", "who").private(), shout]));
+    stage.fill("shout", 3000, |n| row![n, n / 3, n % 2]);
+    stage.set(1, 0, "SELECT * FROM shout WHERE author BETWEEN 100 AND 899").unwrap();
+    assert_eq!(stage.caches[&1].rows().len(), 2400);
+}

@@ -1,0 +1,100 @@
+//! Tells which of a viewer's topics on one table have a row.
+
+use crate::deltas::TopicId;
+use crate::read::Snapshot;
+use crate::topics::{Fit, GroupId, Subject, Topics};
+use smallvec::SmallVec;
+use worldkeep_query::{Key, Meter, Table};
+use worldkeep_schema::{ColumnMask, TableId};
+
+#[derive(Default)]
+pub(super) struct Overlaps {
+    /// A row is in one topic at most of each of these groups, which its key finds.
+    exact: SmallVec<[GroupId; 2]>,
+    /// The other topics by the columns that they fix, each list sorted by those columns' values.
+    others: Vec<(ColumnMask, Vec<(Key, TopicId)>)>,
+}
+
+impl Overlaps {
+    /// Takes those of `held` that are on `table`.
+    #[inline]
+    pub fn new(topics: &Topics, table: TableId, held: impl Iterator<Item = TopicId>) -> Overlaps {
+        let mut overlaps = Overlaps::default();
+        for topic in held {
+            let group = topics[topic].group;
+            let form = &topics[group].form;
+            if form.table != table || overlaps.exact.contains(&group) {
+                continue;
+            }
+            match form.search.as_ref().is_some_and(|search| search.exact) {
+                true => overlaps.exact.push(group),
+                false => overlaps.add_other(topics, topic),
+            }
+        }
+        (overlaps.others.iter_mut()).for_each(|(_, keyed)| keyed.sort_unstable());
+        overlaps
+    }
+
+    fn add_other(&mut self, topics: &Topics, topic: TopicId) {
+        let (equal, key) = match &topics[topic].subject {
+            Subject::Selection(selection) => (selection.filter.equal, selection.filter.key.clone()),
+            Subject::Ranking(_) => (ColumnMask(0), Key::new()),
+        };
+        match self.others.iter_mut().find(|(columns, _)| *columns == equal) {
+            Some((_, keyed)) => keyed.push((key, topic)),
+            None => self.others.push((equal, vec![(key, topic)])),
+        }
+    }
+
+    #[inline]
+    pub fn are_none(&self) -> bool {
+        self.others.is_empty() && self.exact.len() == 1
+    }
+
+    /// Whether `row`, which was found in `own_group`, is in another topic that is `wanted`.
+    pub fn any(
+        &self,
+        snapshot: Snapshot,
+        topics: &Topics,
+        (table, row, own_group): (&Table, &[u8], GroupId),
+        wanted: impl Fn(TopicId) -> bool,
+    ) -> bool {
+        let has_row = |snapshot: Snapshot, topic: TopicId| match &topics[topic].subject {
+            Subject::Selection(selection) => snapshot.selects(selection, row),
+            Subject::Ranking(ranking) => {
+                let (contest, boundary) = (&ranking.contest, &ranking.standing.boundary);
+                boundary.admits((table, &contest.order), row, &mut Vec::new())
+                    && topics.feeds(contest).any(|feed| snapshot.selects(feed, row))
+            }
+        };
+        snapshot.budget.spend(self.exact.len() + self.others.len() / 2);
+        let mut found = false;
+        for &group in self.exact.iter().filter(|&&group| group != own_group) {
+            topics[group].near(table, row, |topic, fit| {
+                found |= wanted(topic) && (fit == Fit::Sure || has_row(snapshot, topic));
+            });
+        }
+        if found || self.others.is_empty() {
+            return found;
+        }
+        let mut tried = 0;
+        // The work depends on the order of the topics, so it is done apart. Only a row that is in
+        // none is charged, since it has them all tried.
+        let found = snapshot.on(Meter::Hidden, |apart| {
+            let mut candidates = self.others.iter().flat_map(|(columns, keyed)| {
+                let key = table.key_of(row, *columns);
+                let from = &keyed[keyed.partition_point(|(other, _)| *other < key)..];
+                from.iter().take_while(move |(other, _)| *other == key)
+            });
+            let found = candidates.any(|&(_, topic)| {
+                tried += 1;
+                wanted(topic) && has_row(apart, topic)
+            });
+            apart.budget.spend(tried / 2);
+            found
+        });
+        let price = if found { 0 } else { tried / 2 };
+        snapshot.budget.prepay(price, 2 * price);
+        found
+    }
+}
