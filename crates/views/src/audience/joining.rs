@@ -2,7 +2,7 @@
 //!
 //! They are read only if a value has gained its first partner for some topic, or lost its last.
 
-use super::matching::Matching;
+use super::matching::{LINK_WORK_PER_ROW, Matching};
 use crate::accounts::{Holders, Payer};
 use crate::budget::{Budget, work};
 use crate::read::{Snapshot, conceal_order};
@@ -122,7 +122,11 @@ impl<'a> Matching<'a, '_> {
                             }
                             joined_rows.extend(rows.into_iter().map(|row| (row, payer)));
                         });
-                    let work = (joined_rows.len() - first) * work::UNWRITTEN_ROW;
+                    let count = joined_rows.len() - first;
+                    // Snapshots in their place would cost as much again for each viewer.
+                    (after.budget)
+                        .raise(usize::from(link.kind.of_rule) * count * LINK_WORK_PER_ROW);
+                    let work = count * work::UNWRITTEN_ROW;
                     self.router.charge_piece(work, payer, group.is_guarded);
                 }
             }
@@ -209,6 +213,7 @@ impl<'a> Matching<'a, '_> {
             let mut rows =
                 Vec::from_iter(candidates.filter(|row| keys.contains(&table.key_of(row, columns))));
             conceal_order(&mut rows);
+            (self.router.after.budget).raise(rows.len() * LINK_WORK_PER_ROW);
             for row in rows {
                 if budget.is_exhausted() || self.router.after.budget.is_exhausted() {
                     break;

@@ -40,7 +40,11 @@ impl Overlaps {
             Subject::Selection(selection) => (selection.filter.equal, selection.filter.key.clone()),
             Subject::Ranking(_) => (ColumnMask(0), Key::new()),
         };
-        match self.others.iter_mut().find(|(columns, _)| *columns == equal) {
+        match self
+            .others
+            .iter_mut()
+            .find(|(columns, _)| *columns == equal)
+        {
             Some((_, keyed)) => keyed.push((key, topic)),
             None => self.others.push((equal, vec![(key, topic)])),
         }
@@ -64,10 +68,14 @@ impl Overlaps {
             Subject::Ranking(ranking) => {
                 let (contest, boundary) = (&ranking.contest, &ranking.standing.boundary);
                 boundary.admits((table, &contest.order), row, &mut Vec::new())
-                    && topics.feeds(contest).any(|feed| snapshot.selects(feed, row))
+                    && topics
+                        .feeds(contest)
+                        .any(|feed| snapshot.selects(feed, row))
             }
         };
-        snapshot.budget.spend(self.exact.len() + self.others.len() / 2);
+        snapshot
+            .budget
+            .spend(self.exact.len() + self.others.len() / 2);
         let mut found = false;
         for &group in self.exact.iter().filter(|&&group| group != own_group) {
             topics[group].near(table, row, |topic, fit| {

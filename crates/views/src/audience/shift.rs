@@ -81,7 +81,17 @@ impl Shift {
             let table = topics.group_of(topic).form.table;
             let position = known.iter().position(|(id, _)| *id == table);
             let position = position.unwrap_or_else(|| {
-                known.push((table, Overlaps::new(topics, table, self.old.iter().copied().chain(lacking(&self.new, &self.old)))));
+                known.push((
+                    table,
+                    Overlaps::new(
+                        topics,
+                        table,
+                        self.old
+                            .iter()
+                            .copied()
+                            .chain(lacking(&self.new, &self.old)),
+                    ),
+                ));
                 known.len() - 1
             });
             let (overlaps, meter) = (&known[position].1, self.hidden.meter(table));

@@ -159,7 +159,9 @@ impl<'a> Snapshot<'a, '_> {
             return read(self);
         };
         let limit = self.budget.limit();
-        let covered = hidden.covered().min(limit.saturating_mul(COVERED_LIMITS_MAX));
+        let covered = hidden
+            .covered()
+            .min(limit.saturating_mul(COVERED_LIMITS_MAX));
         let surely_allowed = (PREPAID_ROWS_MAX + covered).saturating_add(limit);
         let most = surely_allowed.saturating_add(limit);
         let left = most.saturating_sub(hidden.done() + hidden.rule.get());
@@ -200,10 +202,15 @@ impl<'a> Snapshot<'a, '_> {
         let keys_in = |path: Option<&Path>| {
             let known = path.map_or(&[][..], |p| &p.columns[..p.known_prefix(form.equal)]);
             let key = |filter: &Filter| {
-                let values = known.iter().filter_map(|&c| filter.value_of(table, c.into()));
+                let values = known
+                    .iter()
+                    .filter_map(|&c| filter.value_of(table, c.into()));
                 Key::from_iter(values.flatten().copied())
             };
-            (path.and_then(|path| path.index), Vec::from_iter(search.filters.iter().map(key)))
+            (
+                path.and_then(|path| path.index),
+                Vec::from_iter(search.filters.iter().map(key)),
+            )
         };
         let bounds = path::bounds(table, &form).into_iter().map(keys_in);
         let most_keys = bounds.max_by_key(|(_, keys)| HashSet::<_>::from_iter(keys).len());
@@ -213,7 +220,10 @@ impl<'a> Snapshot<'a, '_> {
         // Some of the searches may take a range, or sort what they find.
         let passes = match search.is_sorted {
             true => 1 + work::SORTED_ROW + 2,
-            false => search.filters.len().min(1 + PREPAID_ROWS_MAX / path::FEW_ROWS),
+            false => search
+                .filters
+                .len()
+                .min(1 + PREPAID_ROWS_MAX / path::FEW_ROWS),
         };
         self.budget.prepay(owed, owed * passes * search.spare);
         self.budget.check()

@@ -182,7 +182,9 @@ fn rivals<'t>(
 /// of a small table can. So beside a range, the hash index bounds all its keys' searches together.
 pub(super) fn bounds<'t>(table: &'t Table, filter: &Filter) -> SmallVec<[Option<&'t Path>; 2]> {
     let (merit, path) = best(table, filter);
-    let others = path.into_iter().flat_map(|path| rivals(table, filter, (merit, path)));
+    let others = path
+        .into_iter()
+        .flat_map(|path| rivals(table, filter, (merit, path)));
     let mut bounds = SmallVec::from_iter(others.map(Some));
     if bounds.is_empty() || path.is_some_and(|path| !path.ordered) {
         bounds.push(path);

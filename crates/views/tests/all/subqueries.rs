@@ -143,10 +143,29 @@ fn a_ban_list_needs_no_index_and_its_authors_may_be_missing() {
 
 #[test]
 fn many_keys_under_a_rule_of_two_branches_are_not_refused() {
-    let shout = numbers("shout", "id author zone").hashed("author").ordered("zone");
+    let shout = numbers("shout", "id author zone")
+        .hashed("author")
+        .ordered("zone");
     let shout = shout.rule(&format!("{NOT_BANNED} OR zone = 0"));
     let mut stage = Stage::new(schema([numbers("banned", "who").private(), shout]));
     stage.fill("shout", 3000, |n| row![n, n / 3, n % 2]);
-    stage.set(1, 0, "SELECT * FROM shout WHERE author BETWEEN 100 AND 899").unwrap();
+    stage
+        .set(1, 0, "SELECT * FROM shout WHERE author BETWEEN 100 AND 899")
+        .unwrap();
     assert_eq!(stage.caches[&1].rows().len(), 2400);
+}
+
+#[test]
+fn banning_a_prolific_author_evicts_nobody() {
+    let shout = || numbers("shout", "id author");
+    for shout in [shout().hashed("author"), shout()] {
+        let mut stage = ban_list(shout);
+        stage.fill("shout", 20_000, |n| row![n, 7]);
+        (1..3).for_each(|client| stage.set(client, 0, "SELECT * FROM shout").unwrap());
+        stage.put("banned", row![7]);
+        assert_eq!(
+            (stage.caches[&1].rows().len(), &stage.evicted[..]),
+            (0, &[][..])
+        );
+    }
 }
