@@ -88,3 +88,26 @@ The budget must be large enough, or the 35 ms limit takes over and the rule beco
 | 800,000 | 864,000 | 20, 35 |
 | 1,200,000 | 1,200,000 | 14, 24 |
 | 1,600,000 | 1,600,000 | 10, 16 |
+
+## A budget that sets itself
+
+The budget was a constant for each thread, and every good figure had it set by hand for the machine. A frame costs from 6 to
+17 µs, by processor, carrier and TLS, so no constant is right.
+
+| Option | Verdict |
+| --- | --- |
+| A constant | Too high, it saturates the thread and calls wait. Too low, it holds frames beside idle CPUs |
+| A fixed share of the thread's time | Not built. A high share spends a whole core to save 2 ms in a small world, and a low one misses the peak |
+| A share that grows with the hold, from a fifth at once to all at 12 ms | Kept |
+| The queueing delay that acknowledgements show | Not built. A client that polls once a frame adds up to 17 ms of its own, and there was no narrow network to try it on. The operator's cap remains for that case |
+
+The thread times each flush and averages the cost over about 2,000 frames. With 40,000 players over WebSockets and TLS, on
+one saturated machine, in turn with 0.1.0 and the budget that its runner had set:
+
+| | p99 (ms) | Frames a second (thousands) |
+| --- | --- | --- |
+| 0.1.0 | 67.6, 89.1, 58.9 | 848, 809, 887 |
+| Self-set (1e075f5) | 72.7, 87.6, 84.5 | 871, 798, 802 |
+
+The ranges overlap, and the last pair is much worse. Both are limited by the CPUs here, so this shows only that the rule
+reaches the same rate with no setting. It has not been run on separate machines.

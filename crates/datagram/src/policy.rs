@@ -32,9 +32,10 @@ pub(crate) const TO_CLIENT: Policy = Policy {
 
 /// A player calls too seldom for loss to be measured first, and a lost call is late for everyone
 /// who watches it. The first copy does not wait, since a game may not poll again for a frame.
+/// On a short link an acknowledgement comes before the last, which then costs nothing.
 pub(crate) const TO_NODE: Policy = Policy {
     window_bytes: 16 << 10,
     message_bytes_max: 4 << 10,
-    copy_delays: &[millis(0), millis(12)],
+    copy_delays: &[millis(0), millis(12), millis(60)],
     always_copies: true,
 };

@@ -290,6 +290,19 @@ fn loss_adds_little_to_the_wait() {
 }
 
 #[test]
+fn a_call_that_loses_its_first_three_copies_does_not_wait_for_a_timer() {
+    let mut rig = Rig::new(GOOD, 2);
+    rig.play(2);
+    rig.assert_all_arrives();
+    rig.link.loss = [1.0, 0.0];
+    rig.send(CLIENT, 16);
+    (0..30).for_each(|_| rig.step());
+    rig.link = GOOD;
+    rig.assert_all_arrives();
+    assert_eq!(rig.wait_at(NODE, 1000), 60 + GOOD.delay_ms);
+}
+
+#[test]
 fn the_websocket_takes_over_while_datagrams_fail_in_either_direction() {
     let small = Link {
         datagram_bytes_max: 500,
