@@ -63,6 +63,8 @@ pub enum Event {
     Reached(Mark),
     /// Only a node that has clients is waited for. A replica starts out with none.
     HasClients(bool),
+    /// A migration has freed this much memory, which a replay of the log would take again.
+    Freed(u64),
     /// An operator's command, answered by [`Effect::Reply`] with the same token.
     Command {
         token: u64,

@@ -103,6 +103,7 @@ impl CommittedPart {
     fn apply(&mut self, now: Moment, batch: &DurableBatch, post: &mut Post) -> bool {
         let runs = self.world().map(World::runs_checksum);
         let schema = self.world().map(|world| Arc::as_ptr(world.schema()));
+        let staged_bytes = self.world().filter(|it| it.has_staged()).map(World::memory_bytes);
         let records = &batch.records()[self.applied_bytes..];
         match self.committed.apply_while_room(records) {
             Ok(bytes) => self.applied_bytes += bytes,
@@ -114,6 +115,9 @@ impl CommittedPart {
         let began = self.migrating_since.unwrap_or(now);
         if schema != self.world().map(|world| Arc::as_ptr(world.schema())) {
             self.last_migration_began = Some(began);
+            let left = self.world().map_or(0, World::memory_bytes);
+            let freed = staged_bytes.unwrap_or(0).saturating_sub(left);
+            post.push(Event::Freed(freed as u64).into());
         }
         self.migrating_since = self
             .world()

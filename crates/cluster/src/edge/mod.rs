@@ -115,6 +115,7 @@ impl Edge {
             Event::Message { .. }
             | Event::Arriving(_)
             | Event::Disk(_)
+            | Event::Freed(_)
             | Event::Propose { .. }
             | Event::ImageChunk { .. } => {}
         }

@@ -33,6 +33,8 @@ pub(super) struct Checkpoints {
     writing: Option<Writing>,
     /// The gate's total of bytes when the last image was taken or loaded.
     taken_at_bytes: u64,
+    /// What migrations have freed since. It counts as log, since a restart must go through it too.
+    freed_bytes: u64,
     /// Keeps a full disk from being tried without rest.
     not_before: Moment,
 }
@@ -71,6 +73,7 @@ impl Checkpoints {
             withdrawn: 0,
             writing: None,
             taken_at_bytes: 0,
+            freed_bytes: 0,
             not_before: Moment::default(),
         }
     }
@@ -207,6 +210,10 @@ impl Checkpoints {
         self.taken_at_bytes = release.emitted_bytes();
     }
 
+    pub fn freed(&mut self, bytes: u64) {
+        self.freed_bytes += bytes;
+    }
+
     pub fn failed(&mut self, cx: &mut Context, position: Position, reason: &str) {
         tracing::warn!(
             index = position.index,
@@ -250,6 +257,7 @@ impl Checkpoints {
             && let Some(lineage) = store.lineage()
         {
             let image = ImageId(cx.token());
+            self.freed_bytes = 0;
             self.taken_at_bytes = release.emitted_bytes();
             let source = Source::Image {
                 image,
@@ -284,7 +292,7 @@ impl Checkpoints {
         let threshold = threshold.saturating_mul(if in_demand { 4 } else { 1 });
         release.released().is_some()
             && release.boundary().index > newest.position.index
-            && release.emitted_bytes() - self.taken_at_bytes >= threshold
+            && release.emitted_bytes() - self.taken_at_bytes + self.freed_bytes >= threshold
     }
 }
 

@@ -135,3 +135,16 @@ fn a_primary_with_a_full_disk_hands_over_though_a_standby_is_behind() {
     assert_eq!(cluster.leader(), Some(standby));
     assert!(!cluster.process(standby).app.disk_full);
 }
+
+#[test]
+fn memory_that_a_migration_has_freed_brings_the_next_checkpoint_nearer() {
+    let mut cluster = Cluster::new(1, Tuning::default(), 0);
+    let [voter, ..] = cluster.roles();
+    cluster.round_trip(voter);
+    let before = cluster.status(voter).counters.checkpoints;
+    for taken in [0, 1, 1] {
+        cluster.inject(voter, worldkeep_cluster::Event::Freed(40 << 20));
+        cluster.run(ms(1_000));
+        assert_eq!(cluster.status(voter).counters.checkpoints, before + taken);
+    }
+}
