@@ -30,7 +30,7 @@ pub(crate) fn identity(player: u8) -> Identity {
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum Edition {
     Plain,
-    /// Accounts have one more column, and a sweep one more parameter.
+    /// Accounts have one more column, items another index, and a sweep one more parameter.
     Ranked,
 }
 
@@ -111,7 +111,7 @@ pub(crate) enum Tag {
 }
 
 macro_rules! edition {
-    ($name:ident $(, $extra:ident)?) => {
+    ($name:ident, #[$holder_index:meta] $(, $extra:ident)?) => {
         pub(crate) mod $name {
             use super::*;
 
@@ -138,7 +138,7 @@ macro_rules! edition {
             pub struct Item {
                 #[key]
                 pub id: u64,
-                #[index]
+                #[$holder_index]
                 pub holder: u32,
             }
 
@@ -301,5 +301,5 @@ macro_rules! edition {
     };
 }
 
-edition!(plain);
-edition!(ranked, rank);
+edition!(plain, #[index]);
+edition!(ranked, #[index(ordered)], rank);
