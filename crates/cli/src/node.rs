@@ -98,14 +98,33 @@ fn check_successor(program: &Path) -> Result<(), String> {
     }
 }
 
+const SHRINKAGE_BYTES_MIN: u64 = 64 << 20;
+
 /// The allocator returns freed memory only in the course of later work, so a node that fell quiet
 /// after a rush of logins would keep their buffers for good.
+///
+/// It also returns only whole huge pages, since splitting one slows all that lies in it. After a
+/// large table has been emptied, few are wholly free. So they are split while the process shrinks.
 fn keep_returning_memory() -> io::Result<()> {
     let thread = std::thread::Builder::new().name("memory".to_owned());
     thread.spawn(|| {
+        let (mut peak, mut last) = (0, 0);
         loop {
             std::thread::sleep(std::time::Duration::from_secs(2));
+            let resident = worldkeep_node::resident_bytes();
+            let has_shrunk = resident + SHRINKAGE_BYTES_MIN.max(peak / 8) < peak;
+            let piece_kib = if has_shrunk { 64 } else { 0 };
+            mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, piece_kib);
             mimalloc::collect(true);
+            let has_settled = has_shrunk && resident >= last;
+            (peak, last) = (
+                if has_settled {
+                    resident
+                } else {
+                    peak.max(resident)
+                },
+                resident,
+            );
         }
     })?;
     Ok(())

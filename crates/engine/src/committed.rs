@@ -103,7 +103,10 @@ impl CommittedPart {
     fn apply(&mut self, now: Moment, batch: &DurableBatch, post: &mut Post) -> bool {
         let runs = self.world().map(World::runs_checksum);
         let schema = self.world().map(|world| Arc::as_ptr(world.schema()));
-        let staged_bytes = self.world().filter(|it| it.has_staged()).map(World::memory_bytes);
+        let staged_bytes = self
+            .world()
+            .filter(|it| it.has_staged())
+            .map(World::memory_bytes);
         let records = &batch.records()[self.applied_bytes..];
         match self.committed.apply_while_room(records) {
             Ok(bytes) => self.applied_bytes += bytes,

@@ -31,7 +31,7 @@ use std::net::SocketAddr;
 
 pub use follow::{Followed, Follower, follow};
 pub use node::Exit;
-pub use process::program_path;
+pub use process::{program_path, resident_bytes};
 pub use start::{check_credentials, run};
 
 /// Says why the process that a restart would start cannot run. It may block.

@@ -109,7 +109,7 @@ pub(crate) fn cpu_time() -> Duration {
 }
 
 /// Zero where there is no `/proc`.
-pub(crate) fn resident_bytes() -> u64 {
+pub fn resident_bytes() -> u64 {
     let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
     let pages: u64 = sizes
         .split(' ')
