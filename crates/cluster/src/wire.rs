@@ -325,6 +325,8 @@ pub(crate) struct Beacon {
     pub roster_version: u64,
     /// The source's own round trip to the primary.
     pub distance_micros: u32,
+    /// The longest that a message to one of its edges has lately waited on the link.
+    pub queue_millis: u16,
     /// How long ago the source last had word of two voters that hear each other.
     pub alone_millis: u32,
     /// The edges that the feed came through, which shows up a loop.
@@ -360,6 +362,8 @@ pub(crate) struct Report {
     /// The last index that came on this link, and the last that the edge has from any source.
     pub arrived: u64,
     pub end: u64,
+    /// How long ago `arrived` came.
+    pub held_micros: u32,
     /// What followed `end` was lost, and must be sent again.
     pub has_gap: bool,
     pub released: u64,

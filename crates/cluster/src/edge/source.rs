@@ -27,6 +27,7 @@ pub(super) struct Source {
     has_gap_to_report: bool,
     /// The last index that came on this link, and the bytes that came since the last report.
     arrived: u64,
+    arrived_at: Moment,
     arrived_bytes: usize,
     /// The gate's total of bytes at the last report.
     released_bytes: u64,
@@ -53,6 +54,7 @@ impl Source {
             gap_found_at: None,
             has_gap_to_report: false,
             arrived: 0,
+            arrived_at: cx.now,
             arrived_bytes: 0,
             released_bytes: 0,
             next_report: cx.now,
@@ -86,6 +88,9 @@ impl Source {
         }
         self.beacon = Some(beacon);
         self.arrived = last;
+        if bytes > 0 {
+            self.arrived_at = cx.now;
+        }
         self.arrived_bytes += bytes;
     }
 
@@ -106,9 +111,12 @@ impl Source {
         (self.heard_at).and(self.heard_at.max(cx.peers.arriving_at(self.peer)))
     }
 
-    /// A lost packet silences a link for a round trip or two.
+    /// A lost packet silences a link for a round trip or two. Edges that share a narrow link also
+    /// wait for each other, and moving then would only have more sent twice.
     fn silence_max(&self, cx: &Context) -> Duration {
-        cx.tuning.overdue() + 2 * cx.peers.round_trip(self.peer).unwrap_or_default()
+        let queue = self.beacon.as_ref().map_or(0, |beacon| beacon.queue_millis);
+        let round_trip = cx.peers.round_trip(self.peer).unwrap_or_default();
+        cx.tuning.overdue() + 2 * (round_trip + Duration::from_millis(queue.into()))
     }
 
     pub fn wake_when_overdue(&self, cx: &mut Context) {
@@ -175,6 +183,7 @@ impl Source {
     ) {
         let report = Report {
             arrived: self.arrived,
+            held_micros: (cx.now.since(self.arrived_at).as_micros().try_into()).unwrap_or(u32::MAX),
             has_gap: std::mem::take(&mut self.has_gap_to_report),
             ..report
         };

@@ -29,6 +29,8 @@ pub(crate) struct Feed {
     children: BTreeMap<EdgeId, Child>,
     next_round: Moment,
     next_review: Moment,
+    /// The longest wait on a link in the last second or so, and when it was seen.
+    queue: (Duration, Moment),
     /// The route that the children were last told of, and whether this node was lagging.
     told: (Option<u64>, bool),
 }
@@ -63,6 +65,14 @@ impl Feed {
     /// The edges whose main source this is.
     fn own(&self) -> impl Iterator<Item = &Child> {
         self.children.values().filter(|child| child.report.is_main)
+    }
+
+    fn queue(&self, cx: &Context) -> Duration {
+        let (queue, at) = self.queue;
+        match cx.is_recent(Some(at), cx.tuning.patience()) {
+            true => queue.min(cx.tuning.patience() / 2),
+            false => Duration::ZERO,
+        }
     }
 
     pub fn children(&self) -> usize {
@@ -123,11 +133,17 @@ impl Feed {
             };
             child.heard_at = cx.now;
             let round_trip = cx.peers.round_trip(edge).unwrap_or_default();
-            let took = child.flight.reported(cx, &report, round_trip);
-            // An edge that wants no copy acknowledges at its leisure. The queue of a main feed
-            // counts, since the two sources may change places.
-            if let Some(took) = took.filter(|_| report.wants_copy) {
-                child.second_copy.acknowledged(cx, took, round_trip);
+            if let Some(took) = child.flight.reported(cx, &report, round_trip) {
+                let held = Duration::from_micros(report.held_micros.into());
+                let queue = took.saturating_sub(round_trip + held);
+                if queue >= self.queue.0 || !cx.is_recent(Some(self.queue.1), cx.tuning.patience())
+                {
+                    self.queue = (queue, cx.now);
+                }
+                // The queue of a main feed counts too, since the two sources may change places.
+                if report.wants_copy {
+                    child.second_copy.acknowledged(cx, queue, round_trip);
+                }
             }
             if report.is_main && !child.report.is_main {
                 child.promoted_at = Some(cx.now);
@@ -153,6 +169,10 @@ impl Feed {
         if self.children.is_empty() {
             return;
         }
+        let beacon = &Beacon {
+            queue_millis: self.queue(cx).as_millis() as u16,
+            ..beacon.clone()
+        };
         if (beacon.route, beacon.lagging) != self.told {
             self.told = (beacon.route, beacon.lagging);
             self.children

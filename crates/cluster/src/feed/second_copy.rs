@@ -11,15 +11,17 @@ use crate::context::Context;
 
 /// A message that takes this much longer than the link's round trip has met a queue.
 const QUEUE_MIN: Duration = Duration::from_millis(20);
-/// A queue stands if every message has met one for this long, and for the eight round trips
-/// that TCP may need to gather speed.
+/// A queue stands once messages have been late for this much longer than they were on time, and
+/// for the eight round trips that TCP may need to gather speed.
 const STANDING_MIN: Duration = Duration::from_millis(100);
 const REST_MIN: Duration = Duration::from_secs(4);
 const REST_MAX: Duration = Duration::from_secs(128);
 
 #[derive(Default)]
 pub(super) struct SecondCopy {
-    queued_since: Option<Moment>,
+    /// For how much longer messages have lately been late than on time.
+    late_for: Duration,
+    acknowledged_at: Moment,
     rest: Duration,
     rests_until: Moment,
 }
@@ -29,14 +31,24 @@ impl SecondCopy {
         cx.now >= self.rests_until
     }
 
-    /// Takes how long a message took from its sending to its acknowledgement.
-    pub fn acknowledged(&mut self, cx: &mut Context, took: Duration, round_trip: Duration) {
-        if took < round_trip + QUEUE_MIN || !self.is_allowed(cx) {
-            self.queued_since = None;
-            return;
-        }
-        let since = *self.queued_since.get_or_insert(cx.now);
-        if cx.now.since(since) >= STANDING_MIN + 8 * round_trip {
+    /// Takes how long a message waited on the link.
+    pub fn acknowledged(&mut self, cx: &mut Context, queue: Duration, round_trip: Duration) {
+        // One acknowledgement after a pause says little about the link.
+        let passed = cx.now.since(self.acknowledged_at).min(STANDING_MIN / 2);
+        self.acknowledged_at = cx.now;
+        self.late_for = match queue >= QUEUE_MIN {
+            true => self.late_for + passed,
+            false => self.late_for.saturating_sub(passed),
+        };
+        if self.late_for >= STANDING_MIN + 8 * round_trip {
+            self.late_for = Duration::ZERO;
+            // While the queue of the main feed stands, the copy's rest goes on.
+            if !self.is_allowed(cx) {
+                self.rests_until = self
+                    .rests_until
+                    .max(cx.now + REST_MIN / 4 + cx.jitter(REST_MIN));
+                return;
+            }
             let was_long_ago = cx.now.since(self.rests_until) > REST_MAX;
             self.rest = match was_long_ago {
                 true => REST_MIN,

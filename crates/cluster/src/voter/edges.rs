@@ -67,7 +67,7 @@ impl Voter {
             roster_version: self.store.roster().map_or(0, Roster::version),
             distance_micros: distance.unwrap_or_default().as_micros() as u32,
             alone_millis: self.release.alone_millis(cx),
-            path: Vec::new(),
+            ..Beacon::default()
         }
     }
 
