@@ -2,7 +2,7 @@
 //!
 //! Each such node sends its progress up the way that its calls take, and those on the way only pass
 //! it on. Only fresh word of a node that is busy applying can hold the writer back. So a node that
-//! is idle, cut off, paused or stuck delays nobody, and one with no clients is never heard of.
+//! is idle, cut off, paused or stuck delays no other, and one with no clients is never heard of.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,11 +18,14 @@ use crate::{Effect, Peer, Uptake};
 const BUSY_FOR: Duration = Duration::from_millis(250);
 /// A busy node reports at least this often, and its word counts for three times as long.
 const REPORT_PERIOD: Duration = Duration::from_millis(20);
+/// When nearly all fall silent together, the cause may be the very load that their word holds back.
+const COMMON_SILENCE_MAX: Duration = Duration::from_millis(500);
 
 /// The progress of this node and of those below it, on its way up.
 #[derive(Default)]
 pub(crate) struct Reporter {
     has_clients: bool,
+    is_busy: bool,
     waiting: Vec<Progress>,
     waiting_since: Moment,
     /// What this node last said that it had applied, and when.
@@ -70,7 +73,8 @@ impl Reporter {
         let is_busy = (applied < durable || cx.now.since(self.fed.1) < BUSY_FOR)
             && cx.now.since(self.moved_at) < cx.tuning.patience();
         let period = if is_busy { REPORT_PERIOD } else { BUSY_FOR };
-        if has_moved || cx.is_due(self.told.1 + period) {
+        let was_busy = std::mem::replace(&mut self.is_busy, is_busy);
+        if has_moved || is_busy != was_busy || cx.is_due(self.told.1 + period) {
             self.told = (applied, cx.now);
             let progress = Progress {
                 node,
@@ -144,12 +148,15 @@ impl Tally {
             0 | 1 => 0,
             nodes => (nodes / 4).max(1),
         };
-        let busy = (self.nodes.values()).filter(|(progress, at)| {
-            progress.is_busy && cx.is_recent(Some(*at), 3 * REPORT_PERIOD)
-        });
-        let mut indexes = Vec::from_iter(busy.map(|(progress, _)| progress.applied));
-        indexes.sort_unstable();
-        self.applied = indexes.get(left_out).copied();
+        let slowest_heard_within = |time| {
+            let busy = (self.nodes.values())
+                .filter(|(progress, at)| progress.is_busy && cx.is_recent(Some(*at), time));
+            let mut indexes = Vec::from_iter(busy.map(|(progress, _)| progress.applied));
+            indexes.sort_unstable();
+            indexes.get(left_out).copied()
+        };
+        self.applied = slowest_heard_within(3 * REPORT_PERIOD)
+            .or_else(|| slowest_heard_within(COMMON_SILENCE_MAX));
         let all = self.nodes.values();
         let mut paths = Vec::from_iter(all.map(|(progress, _)| progress.round_trip_micros));
         paths.sort_unstable();

@@ -158,6 +158,20 @@ fn nodes_that_are_cut_off_or_stuck_do_not_hold_the_writer() {
 }
 
 #[test]
+fn a_brief_silence_of_all_nodes_does_not_let_the_writer_run_on() {
+    let mut cluster = Cluster::new(6, Tuning::default(), 4);
+    let edges = cluster.edges();
+    give_clients(&mut cluster, &edges);
+    cluster.run_loaded(ms(500));
+    edges.iter().for_each(|edge| cluster.isolate(*edge));
+    cluster.run_loaded(ms(300));
+    let ahead = entries_ahead(&mut cluster);
+    assert!(ahead > 40, "{ahead}");
+    cluster.run_loaded(ms(300));
+    assert_eq!(entries_ahead(&mut cluster), 0);
+}
+
+#[test]
 fn the_writer_hears_of_a_narrow_feed_and_of_how_far_away_the_edges_are() {
     let mut cluster = Cluster::new(7, Tuning::default(), 0);
     let edges = Vec::from_iter(FIRST_EDGE..FIRST_EDGE + 4);
