@@ -181,6 +181,12 @@ impl Calls {
         (self.pending.front()).is_some_and(|call| call.sequence.is_none())
     }
 
+    /// Whether calls without a number wait for the outcomes of others.
+    pub fn holds_some_behind_others(&self) -> bool {
+        !self.has_one_to_refuse()
+            && (self.pending.back()).is_some_and(|call| call.sequence.is_none())
+    }
+
     pub fn next_refused(&mut self) -> Option<Finished> {
         let call = self.pending.pop_front_if(|call| call.sequence.is_none())?;
         let refusal = match call.intent {

@@ -132,6 +132,11 @@ export class Calls {
    * be refused here, which costs the world nothing.
    */
   pausedUntil: number | null = null;
+  /**
+   * The pause only lasts until its calls can be refused. Sending them instead would let a client
+   * whose outcomes are slow hold nothing back.
+   */
+  private pauseIsOvertime = false;
   /** Whose the token is, if a node has said so. */
   private identity: string | null = null;
   /** That of the latest Welcome. */
@@ -204,6 +209,9 @@ export class Calls {
   /** The calls that have not been refused by then are sent after all. */
   endPauseIfOver(): void {
     if (this.pausedUntil === null || performance.now() < this.pausedUntil) return;
+    this.pauseIsOvertime ||= this.holdsSome && this.pending[0]?.sequence !== null;
+    if (this.pauseIsOvertime && this.holdsSome) return;
+    this.pauseIsOvertime = false;
     this.pausedUntil = null;
     for (const call of this.pending) if (!call.sequence) this.number(call);
   }
@@ -214,6 +222,8 @@ export class Calls {
     const call = this.pending[0];
     if (call?.sequence !== null) return undefined;
     this.pending.shift();
+    // What a listener does about this refusal is not held in its turn.
+    this.endPauseIfOver();
     const tag = call.intent === "Run" ? "Overloaded" : "Cancelled";
     return call.finish(decodeOutcome({ tag: "Refused", value: { tag } }, call.definition.codecs));
   }
@@ -262,6 +272,7 @@ export class Calls {
     this.acknowledged = Math.max(this.acknowledged, acknowledged);
     this.expected = acknowledged + 1;
     this.pausedUntil = null;
+    this.pauseIsOvertime = false;
 
     const highest = this.pending.findLast((call) => call.sequence)?.sequence ?? 0;
     let next = Math.max(nextSequence, highest + 1);

@@ -313,7 +313,17 @@ test("a pause refuses new calls in order and without a number", async (context) 
   assert.deepEqual((await Promise.all(calls))[2]?.outcome, outcome);
   assert.deepEqual([order, await sequences(socket)], [["1-1", "0-0", "0-0"], []]);
 
-  start().catch(() => {});
+  start();
   socket.receive(pause(0));
   assert.deepEqual(await sequences(socket), [2]);
+
+  // It lasts until the calls that were made in it can be refused.
+  socket.receive(pause(60_000));
+  const held = start();
+  socket.receive(pause(0));
+  assert.deepEqual(await sequences(socket), []);
+  socket.receive(new Frame(10).outcome(2, { tag: "Refused", value: { tag: "Overloaded" } }));
+  assert.equal((await held).request, "0-0");
+  start().catch(() => {});
+  assert.deepEqual(await sequences(socket), [3]);
 });

@@ -12,15 +12,16 @@ const REFUSAL_DELAY: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy)]
 pub(super) struct Pause {
-    ends_at: Moment,
+    /// `None` once it only lasts until its calls can be refused. Sending them instead would let a
+    /// client whose outcomes are slow hold nothing back.
+    ends_at: Option<Moment>,
     /// When the next calls are refused, or else its end.
     pub due: Moment,
 }
 
 impl Client {
     pub(super) fn begin_pause(&mut self, now: Moment, length: Duration) {
-        let ends_at = now + length;
-        let due = ends_at;
+        let (ends_at, due) = (Some(now + length), now + length);
         self.session.pause = Some(Pause { ends_at, due });
         self.rest.calls.pause();
     }
@@ -29,23 +30,40 @@ impl Client {
         let Some(Pause { ends_at, mut due }) = self.session.pause else {
             return;
         };
-        if now >= ends_at {
-            self.session.pause = None;
-            return self.rest.calls.end_pause();
-        }
+        let ends_at = match ends_at {
+            Some(ends_at) if now < ends_at => ends_at,
+            _ if self.rest.calls.holds_some_behind_others() => {
+                // An outcome makes it look again.
+                let (ends_at, due) = (None, Moment(u64::MAX));
+                self.session.pause = Some(Pause { ends_at, due });
+                return;
+            }
+            _ => {
+                if ends_at.is_none() {
+                    self.refuse_held_calls(handler);
+                }
+                self.session.pause = None;
+                return self.rest.calls.end_pause();
+            }
+        };
         if now >= due {
             due = ends_at;
-            // The handler may make more.
-            for _ in 0..self.pending_calls() {
-                let Some(call) = self.rest.calls.next_refused() else {
-                    break;
-                };
-                handler(self, Event::Finished(&call));
-            }
+            self.refuse_held_calls(handler);
         }
         if self.rest.calls.has_one_to_refuse() {
             due = due.min(now + REFUSAL_DELAY);
         }
+        let ends_at = Some(ends_at);
         self.session.pause = Some(Pause { ends_at, due });
+    }
+
+    fn refuse_held_calls(&mut self, handler: &mut impl Handler) {
+        // The handler may make more.
+        for _ in 0..self.pending_calls() {
+            let Some(call) = self.rest.calls.next_refused() else {
+                break;
+            };
+            handler(self, Event::Finished(&call));
+        }
     }
 }

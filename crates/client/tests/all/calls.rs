@@ -253,4 +253,14 @@ fn a_pause_refuses_new_calls_in_order_and_without_a_number() {
     pay(&mut harness, 1);
     assert!(wait(&mut harness, 0).is_empty());
     assert_eq!(wait(&mut harness, 10), [2]);
+
+    // It lasts until the calls that were made in it can be refused.
+    harness.receive(Frame::from(11).message(ServerMessage::Pause { millis: 50 }));
+    pay(&mut harness, 1);
+    assert!(wait(&mut harness, 0).is_empty() && wait(&mut harness, 200).is_empty());
+    harness.receive(Frame::from(11).transaction(1, &[]).committed());
+    assert!(wait(&mut harness, 0).is_empty());
+    assert_eq!(finished(&harness).last(), Some(&(5, 0, None)));
+    pay(&mut harness, 1);
+    assert_eq!(sequences(&mut harness), [3]);
 }

@@ -22,6 +22,7 @@ pub(super) struct Pause {
     /// The calls that have had their turn since that start.
     ran: u32,
     crossing: u32,
+    is_told: bool,
     is_holding: bool,
 }
 
@@ -50,6 +51,7 @@ impl Pause {
         // The client is told whole milliseconds, and must not begin again too soon.
         let length = length.map(|length| Duration::from_millis(length.as_millis() as u64));
         self.span = Some((now, now + length.unwrap_or_default()));
+        self.is_told = is_told;
         let ran = std::mem::take(&mut self.ran);
         self.crossing = u32::from(is_told) * CROSSING_CALLS.saturating_add(ran);
         length
@@ -59,7 +61,10 @@ impl Pause {
     #[inline]
     pub fn lets_pass(&mut self, now: Moment, on_the_way: usize) -> bool {
         if self.span.is_none_or(|(_, end)| now >= end) {
-            return !self.is_holding || on_the_way <= self.ran as usize;
+            let room = self
+                .ran
+                .saturating_add(u32::from(self.is_told) * CROSSING_CALLS);
+            return !self.is_holding || on_the_way <= room as usize;
         }
         self.is_holding |= self.crossing == 0;
         self.crossing = self.crossing.saturating_sub(1);
