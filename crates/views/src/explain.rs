@@ -365,4 +365,8 @@ impl<'a> Anchors<'a> for Notes<'a, '_> {
     fn close_rule(&mut self) -> Result<(), QueryError> {
         Ok(())
     }
+
+    fn check_hidden(&mut self) -> Result<(), QueryError> {
+        self.snapshot.check_hidden()
+    }
 }

@@ -32,6 +32,11 @@ impl<'a> Anchors<'a> for Snapshot<'a, '_> {
     fn close_rule(&mut self) -> Result<(), QueryError> {
         self.budget.close_rule()
     }
+
+    fn check_hidden(&mut self) -> Result<(), QueryError> {
+        self.on(Meter::Hidden, |_| ());
+        self.budget.check()
+    }
 }
 
 pub(crate) fn answer(

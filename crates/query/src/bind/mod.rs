@@ -26,8 +26,9 @@ use worldkeep_schema::{ColumnMask, Identity, TableId, Type, Value};
 pub const SELECTIONS_MAX: usize = 4096;
 /// Bounds the time and the memory of one binding. A step is about one value handled.
 const STEPS_MAX: usize = 100_000;
-/// What rules multiply a query out into is hidden, so it is held to a far wider limit.
-const HIDDEN_STEPS_MAX: usize = 16 * STEPS_MAX;
+/// What rules multiply a query out into is hidden, and a fixed limit on it could be aimed at. So it
+/// is handed to the reader's limit in pieces of this size.
+const HIDDEN_STEPS_AT_ONCE: usize = 4096;
 /// Keeping a row that is followed, and sorting it among the others.
 const STEPS_PER_ANCHOR_ROW: usize = 3;
 /// Selections are compared in pairs, to drop those within another, only if they are this few.
@@ -67,6 +68,9 @@ pub trait Anchors<'r> {
 
     /// Hears that the work on [`Meter::Rule`] since the last call was all for one rule.
     fn close_rule(&mut self) -> Result<()>;
+
+    /// Fails once the work on [`Meter::Hidden`] is too much.
+    fn check_hidden(&mut self) -> Result<()>;
 }
 
 /// What a query means to one viewer at one offset.
@@ -433,12 +437,16 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
     }
 
     fn spend(&mut self, steps: usize) -> Result<()> {
-        let (spent, limit) = match self.meter {
-            Meter::Hidden => (&mut self.hidden_steps, HIDDEN_STEPS_MAX),
-            Meter::Open | Meter::Rule => (&mut self.steps, STEPS_MAX),
-        };
-        *spent += steps;
-        match *spent <= limit {
+        if self.meter == Meter::Hidden {
+            self.hidden_steps += steps;
+            if self.hidden_steps < HIDDEN_STEPS_AT_ONCE {
+                return Ok(());
+            }
+            (self.anchors).charge(std::mem::take(&mut self.hidden_steps), Meter::Hidden);
+            return self.anchors.check_hidden();
+        }
+        self.steps += steps;
+        match self.steps <= STEPS_MAX {
             true => Ok(()),
             false => Err(too_large(
                 "the query's joins, lists and subqueries yield too many values; \

@@ -183,7 +183,7 @@ impl Audience {
             // What a request could bind must not fail because a hidden row has it bound again.
             let budget = Budget::new(before.map_or(work_left, |_| self.limits.request_work_max));
             let after = router.after.spending(&budget);
-            bound = subscription.bind(after, &mut self.topics, watcher.principal.identity);
+            bound = subscription.bind(after, &mut self.topics, (watcher.principal.identity, &old));
             hidden.add(subscription, true);
             if before.is_none() || before != subscription.fingerprint() || bound.is_err() {
                 router.charge(&budget, budget.charge(), payer);

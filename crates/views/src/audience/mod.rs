@@ -182,7 +182,8 @@ impl Audience {
         (snapshot.budget).spend(suspended.len() + suspended_bytes / work::BYTES_PER_ROW);
         let shapes = shapes_of(snapshot.catalog, &subscriptions)?;
         for next in kept..subscriptions.len() {
-            subscriptions[next].bind(snapshot, &mut self.topics, request.principal.identity)?;
+            let viewer = (request.principal.identity, &old[..]);
+            subscriptions[next].bind(snapshot, &mut self.topics, viewer)?;
             hidden.add(&subscriptions[next], false);
             self.check_bytes(held_bytes(&subscriptions[..=next]) + suspended_bytes)?;
         }

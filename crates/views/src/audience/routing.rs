@@ -7,8 +7,10 @@ use crate::budget::{Budget, work};
 use crate::deltas::{Sides, TopicId};
 use crate::read::{PREPAID_ROWS_MAX, Snapshot};
 use crate::topics::{Fit, Group, GroupId, Topics};
+use foldhash::fast::FixedState;
+use hashbrown::HashSet;
 use std::cell::Cell;
-use worldkeep_query::Filter;
+use worldkeep_query::{Filter, Link};
 use worldkeep_schema::Offset;
 use worldkeep_state::Change;
 
@@ -96,11 +98,13 @@ impl<'a, 'b> Router<'a, 'b> {
         mut visit: impl FnMut(TopicId),
     ) {
         let (search, table) = (group.search(), snapshot.catalog.table(group.form.table));
+        let mut hiding = HashSet::default();
         let mut check = |topic: TopicId, fit: Fit| {
             let payer = || topics[topic].holders.payer();
             if fit == Fit::No {
                 self.charge_for(group, work::SEARCH, payer);
-            } else if fit == Fit::Sure || self.selects(snapshot, topics, topic, row) {
+            } else if fit == Fit::Sure || self.selects(snapshot, (topics, topic), row, &mut hiding)
+            {
                 self.charge_for(group, work::HIT, payer);
                 visit(topic);
             }
@@ -116,12 +120,14 @@ impl<'a, 'b> Router<'a, 'b> {
         }
     }
 
-    fn selects(
+    /// `hiding` are the rules' links that the row has failed. Trying them again for each topic would
+    /// let players use up the budget for shared links exactly when a hidden row fits their guess.
+    fn selects<'t>(
         &self,
         snapshot: Snapshot<'a, '_>,
-        topics: &Topics,
-        id: TopicId,
+        (topics, id): (&'t Topics, TopicId),
         row: &[u8],
+        hiding: &mut HashSet<&'t Link, FixedState>,
     ) -> bool {
         let (selection, payer) = (topics[id].selection(), topics[id].holders.payer());
         let group = topics.group_of(id);
@@ -129,9 +135,18 @@ impl<'a, 'b> Router<'a, 'b> {
         if selection.links.is_empty() {
             return snapshot.selects(selection, row);
         }
+        let table = snapshot.catalog.table(selection.filter.table);
+        if !selection.filter.matches(table, row)
+            || selection.links.iter().any(|link| hiding.contains(link))
+        {
+            return false;
+        }
         let mut selects = false;
         self.follow_links((group, payer), snapshot, |snapshot| {
-            selects = snapshot.selects(selection, row);
+            let failed = snapshot.failed_link(selection, row);
+            selects = failed.is_none();
+            let is_sure = payer.is_none() && !snapshot.budget.is_exhausted();
+            hiding.extend(failed.filter(|link| is_sure && link.kind.of_rule));
         });
         selects
     }

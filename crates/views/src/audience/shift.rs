@@ -2,6 +2,7 @@
 
 use super::overlaps::Overlaps;
 use super::{Subscription, TopicIds, lacking};
+use crate::budget::work;
 use crate::deltas::TopicId;
 use crate::read::{Snapshot, conceal_order};
 use crate::topics::{ENCODED_BYTES_MAX, Subject, Topics};
@@ -101,6 +102,9 @@ impl Shift {
                 snapshot
                     .budget
                     .spend(usize::from(meter == Meter::Open) + rows as usize);
+                if meter == Meter::Open {
+                    snapshot.budget.charge_as_unshared(work::LOOKUP - 1);
+                }
             } else {
                 let besides = (overlaps, rows_of(touched, table));
                 let written = snapshot.on(meter, |snapshot| {

@@ -2,6 +2,7 @@
 
 use super::TopicIds;
 use super::rent::Tries;
+use crate::budget::work;
 use crate::deltas::TopicId;
 use crate::plans::Prepared;
 use crate::read::Snapshot;
@@ -46,6 +47,8 @@ struct Guarded {
 struct Follower<'a, 'b, 't> {
     snapshot: Snapshot<'a, 'b>,
     topics: &'t mut Topics,
+    /// The viewer's topics so far, sorted.
+    held: &'t [TopicId],
     found: TopicIds,
     bytes: usize,
     guarded: Guarded,
@@ -113,11 +116,12 @@ impl Subscription {
         &mut self,
         snapshot: Snapshot,
         topics: &mut Topics,
-        viewer: Identity,
+        (viewer, held): (Identity, &[TopicId]),
     ) -> Result<(), QueryError> {
         let mut follower = Follower {
             snapshot,
             topics,
+            held,
             found: TopicIds::new(),
             bytes: 0,
             guarded: Guarded::default(),
@@ -177,7 +181,12 @@ impl Follower<'_, '_, '_> {
             self.bytes += selection.bytes();
             self.guarded.topic_count += 1;
         }
-        (self.found).push(self.topics.selection(snapshot, role, selection));
+        let count_before = self.topics.len();
+        let topic = self.topics.selection(snapshot, role, selection);
+        if self.topics.len() == count_before && self.held.binary_search(&topic).is_err() {
+            snapshot.budget.charge_as_unshared(work::TOPIC);
+        }
+        self.found.push(topic);
     }
 
     /// Stops once the budget is exhausted.
@@ -190,11 +199,11 @@ impl Follower<'_, '_, '_> {
         }
     }
 
-    /// Follows the partners of the rows that pass a selection's own filter.
-    fn add_partners(&mut self, on: (Snapshot, Meter), selection: &Selection) {
+    /// Follows the partners that a selection's rows may have, or those of its one row.
+    fn add_partners(&mut self, on: (Snapshot, Meter), selection: &Selection, is_one: bool) {
         let (snapshot, filter) = (on.0, &selection.filter);
         let table = snapshot.catalog.table(filter.table);
-        let only_row = (table.is_identified_by(filter.equal)).then(|| snapshot.scan(filter).next());
+        let only_row = is_one.then(|| snapshot.scan(filter).next());
         for link in &selection.links {
             let far = snapshot.catalog.table(link.filter.table);
             let partners = match only_row {
@@ -224,11 +233,16 @@ impl<'a> Anchors<'a> for Follower<'a, '_, '_> {
         let rows = self.snapshot.on(meter, |snapshot| {
             let rows = snapshot.rows_of(&selection);
             if !selection.links.is_empty() {
-                self.add_partners((snapshot, meter), &selection);
-                (selection.links.iter()).for_each(|link| used.0 |= link.columns().0.0);
+                // Following a row that a rule's link hides would show when it passes the filter.
+                let may_be_hidden = meter == Meter::Hidden
+                    && rows.is_empty()
+                    && selection.links.iter().any(|link| link.kind.of_rule);
                 let table = snapshot.catalog.table(selection.filter.table);
+                let is_one = table.is_identified_by(selection.filter.equal) && !may_be_hidden;
+                self.add_partners((snapshot, meter), &selection, is_one);
+                (selection.links.iter()).for_each(|link| used.0 |= link.columns().0.0);
                 // Its partners change with the row, even while it has none.
-                if table.is_identified_by(selection.filter.equal) {
+                if is_one {
                     selection.links = Box::default();
                 }
             }
@@ -270,6 +284,10 @@ impl<'a> Anchors<'a> for Follower<'a, '_, '_> {
 
     fn close_rule(&mut self) -> Result<(), QueryError> {
         self.snapshot.budget.close_rule()
+    }
+
+    fn check_hidden(&mut self) -> Result<(), QueryError> {
+        self.snapshot.check_hidden()
     }
 }
 

@@ -32,7 +32,11 @@ const RULE_PRICE: usize = 64;
 pub(crate) struct HiddenWork {
     /// Makes the limit differ between two requests at one offset.
     salt: u64,
+    /// The world's, once there is enough work for a draw to matter.
+    checksum: Cell<u64>,
     prepaid: Cell<usize>,
+    /// The part of that which stands for what other viewers' topics saved.
+    saved: Cell<usize>,
     /// The work that the prices stand for.
     covered: Cell<usize>,
     done: Cell<usize>,
@@ -86,7 +90,18 @@ impl HiddenWork {
     #[inline]
     pub fn rough_excess(&self, charged: usize) -> usize {
         let covered = PREPAID_ROWS_MAX + self.covered() + 2 * (charged - self.prepaid());
-        rough(self.done().saturating_sub(covered))
+        let Some(excess) = self.done().checked_sub(covered).filter(|&work| work > 0) else {
+            return 0;
+        };
+        // A query can be padded up to any fixed point at which the rounding turns, so that is drawn.
+        let below = 1 << excess.ilog2();
+        let is_up = self.draws().fork().usize(..below) < excess - below;
+        below << usize::from(is_up)
+    }
+
+    /// No player knows the checksum, and a simulation can repeat it.
+    fn draws(&self) -> fastrand::Rng {
+        fastrand::Rng::with_seed(self.checksum.get() ^ self.salt)
     }
 
     /// Notes `copies` searches, and returns what is owed for them.
@@ -116,6 +131,20 @@ impl Budget {
             hidden.covered.set(hidden.covered() + covered);
             self.spend(price);
         }
+    }
+
+    /// Charges for work that another viewer's topic saved. Hidden rows may decide what others watch.
+    #[inline]
+    pub fn charge_as_unshared(&self, work: usize) {
+        if let Some(hidden) = &self.hidden {
+            hidden.saved.set(hidden.saved.get() + work);
+            self.prepay(work, 0);
+        }
+    }
+
+    /// All that was charged in that way.
+    pub fn saved(&self) -> usize {
+        self.hidden.as_ref().map_or(0, |hidden| hidden.saved.get())
     }
 
     /// The work that has been paid for so far.
@@ -168,9 +197,10 @@ impl<'a> Snapshot<'a, '_> {
         let apart = Budget::with(if self.budget.is_exhausted() { 0 } else { left }, None);
         let result = read(self.spending(&apart));
         self.budget.spend_on(meter, apart.spent());
-        // No player knows the checksum, and a simulation can repeat it.
-        let drawn =
-            || fastrand::Rng::with_seed(self.world.checksum() ^ hidden.salt).usize(..=limit);
+        if hidden.done() > PREPAID_ROWS_MAX && hidden.checksum.get() == 0 {
+            hidden.checksum.set(self.world.checksum());
+        }
+        let drawn = || hidden.draws().usize(..=limit);
         let beyond = hidden.done().saturating_sub(surely_allowed);
         if apart.is_exhausted() && !self.budget.is_exhausted() || beyond > 0 && beyond > drawn() {
             self.budget.exhaust();

@@ -170,11 +170,17 @@ impl<'a, 'b> Snapshot<'a, 'b> {
 
     #[inline]
     fn is_linked(self, selection: &Selection, row: &[u8]) -> bool {
-        selection.links.iter().all(|link| {
+        self.failed_link(selection, row).is_none()
+    }
+
+    /// The first link that `row` does not pass.
+    #[inline]
+    pub fn failed_link<'s>(self, selection: &'s Selection, row: &[u8]) -> Option<&'s Link> {
+        selection.links.iter().find(|link| {
             let (table, far) = self.tables(selection, link);
             link.partners_of((table, row), far)
                 .is_some_and(|joined| self.scan_both(&joined, Some(&link.filter)).next().is_some())
-                != link.kind.negated
+                == link.kind.negated
         })
     }
 

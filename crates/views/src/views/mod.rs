@@ -36,6 +36,8 @@ pub struct Views {
     work: usize,
     /// Of replays, which pass hidden rows. Only the allowance of all resumes bounds it.
     uncharged: usize,
+    /// Charged, but not done, because topics were shared.
+    saved: usize,
 }
 
 /// With the world, all that is needed to read it.
@@ -127,6 +129,7 @@ impl Views {
             cut_short: false,
             work: 0,
             uncharged: 0,
+            saved: 0,
         }
     }
 
@@ -346,10 +349,10 @@ impl Views {
     /// The rows read so far. Its growth over a call, times [`TIME_PER_ROW`](crate::TIME_PER_ROW), is
     /// what that call cost, by which a caller can pace requests without a clock.
     pub fn work(&self) -> usize {
-        self.charged() + self.uncharged
+        self.charged() + self.uncharged - self.saved
     }
 
-    /// The same without what a request's player must not be charged for.
+    /// The same as requests' players are charged it, which shows nothing of hidden rows.
     pub fn charged(&self) -> usize {
         self.work + self.audience.work
     }
@@ -387,6 +390,7 @@ impl Views {
         let result = run(self, &budget);
         self.cut_short = self.brief && budget.is_exhausted();
         self.work += budget.charge();
+        self.saved += budget.saved().min(budget.charge());
         result
     }
 

@@ -196,3 +196,123 @@ fn a_hidden_row_that_keeps_changing_does_not_decide_who_is_overdrawn() {
     assert!(evicted_at(500, 5).is_some());
     assert_eq!(evicted_at(500, 5), evicted_at(500, 9000));
 }
+
+/// Each parameter that a query does not use adds one to its charge.
+fn padded(query: Query, padding: usize) -> Query {
+    (0..padding).fold(query, |query, n| query.bind(format!("u{n}"), 0u32))
+}
+
+fn charge_of(stage: &mut Stage, query: &Query) -> usize {
+    stage.work(|stage| drop(stage.ask(1, query.clone())))
+}
+
+#[test]
+fn a_rough_charge_cannot_be_padded_until_one_hidden_row_tips_it() {
+    let card = numbers("card", "id pin shown").ordered("pin");
+    let mut stage = Stage::new(schema([card.rule("shown > 0")]));
+    stage.fill("card", 8000, |n| row![n, n, 0]);
+    let below = |pin: u32| Query::new("SELECT * FROM card WHERE pin < :pin").bind("pin", pin);
+    let mut charges = |pin, padding| {
+        let query = padded(below(pin), padding);
+        let mut charges = Vec::from_iter((0..30).map(|_| charge_of(&mut stage, &query)));
+        charges.sort_unstable();
+        charges
+    };
+    charges(0, 0); // The first also pays for the plan.
+    for padding in 0..200 {
+        let [fewer, more] = [6400, 6402].map(|pin| charges(pin, padding));
+        let (most, least) = (fewer[fewer.len() - 1], more[0]);
+        assert!(least < most + 100, "{padding}: {most}, then {least}");
+    }
+}
+
+#[test]
+fn a_refusal_reads_alike_however_much_a_rule_multiplies_a_query_out() {
+    const PROBE: &str = "SELECT s.* FROM shout s JOIN tree t ON s.id = t.id + 1 \
+        WHERE t.id < :trees AND s.author = 1";
+    let columns = [
+        ("id", Type::U32),
+        ("author", Type::U32),
+        ("who", Type::Identity),
+    ];
+    let reasons = [900, 1000].map(|friends| {
+        let friend = table("friend", &columns).hashed("who").private();
+        let shout = numbers("shout", "id author")
+            .rule("author IN (SELECT author FROM friend WHERE who = :viewer)");
+        let tree = numbers("tree", "id").ordered("id");
+        let mut stage = Stage::new(schema([friend, shout, tree]));
+        stage.fill("friend", friends, |n| row![n, n + 10, identity(1)]);
+        stage.fill("tree", 2000, |n| row![n]);
+        stage.ask(1, Query::new(PROBE).bind("trees", 1700u32))
+    });
+    assert!(reasons[0].is_err());
+    assert_eq!(reasons[0], reasons[1]);
+}
+
+#[test]
+fn a_guess_at_a_hidden_row_that_keeps_changing_is_not_billed() {
+    // The subquery reads every tree, which makes each binding costly.
+    const PROBE: &str = "SELECT t.* FROM tree t JOIN spy s ON t.id = s.y \
+        WHERE s.id = 1 AND s.x >= :guess AND 1 NOT IN (SELECT height + 1 FROM tree WHERE height = 9)";
+    let seen = [0u32, 9000].map(|guess| {
+        let spy = numbers("spy", "id x y").rule("id NOT IN (SELECT id FROM cloak)");
+        let cloak = numbers("cloak", "id").private();
+        let mut stage = Stage::new(schema([cloak, spy, numbers("tree", "id height")]));
+        stage.fill("tree", 50_000, |n| row![n, 0]);
+        stage.put("cloak", row![1]);
+        stage.put("spy", row![1, 4711, 0]);
+        let query = Query::new(PROBE).bind("guess", guess);
+        stage.set(1, 0, query).unwrap();
+        let evicted_at = (1..200).find(|&y| {
+            stage.put("spy", row![1, 4711, y]);
+            !stage.evicted.is_empty()
+        });
+        (evicted_at, stage.views.billed())
+    });
+    assert_eq!(seen, [(None, 0); 2]);
+}
+
+#[test]
+fn the_cells_that_a_hidden_avatar_watches_cost_others_no_less() {
+    const AROUND: &str = "SELECT m.* FROM monster m JOIN avatar me ON m.cell = me.cell";
+    let charges = [5u32, 6].map(|cell| {
+        let avatar = table("avatar", &[("who", Type::Identity), ("cell", Type::U32)]);
+        let monster = numbers("monster", "id cell").hashed("cell");
+        let mut stage = Stage::new(schema([avatar.rule("who = :viewer"), monster]));
+        stage.fill("monster", 100, |n| row![n, n % 10]);
+        for (client, cell) in [(1, 0), (2, cell), (3, cell)] {
+            stage.put("avatar", row![identity(client), cell]);
+            stage.set(client, 0, AROUND).unwrap();
+        }
+        let before = stage.views.charged();
+        (stage.set(4, 0, "SELECT * FROM monster WHERE cell = 5")).unwrap();
+        let request = stage.views.charged() - before;
+        stage.disconnect(4);
+        stage.put("avatar", row![identity(1), 5]);
+        (request, stage.views.billed())
+    });
+    assert_eq!(charges[0], charges[1]);
+}
+
+#[test]
+fn a_hidden_row_meets_its_rule_once_however_many_guesses_it_passes() {
+    const PROBE: &str = "SELECT s.* FROM spy s JOIN tree t ON s.y <> t.id \
+        WHERE t.wood = :wood AND s.x >= :guess";
+    let evicted = [0u32, 9000].map(|guess| {
+        let spy = numbers("spy", "id x y").rule("id NOT IN (SELECT id FROM cloak)");
+        let cloak = numbers("cloak", "id").private();
+        let tree = numbers("tree", "id wood").hashed("wood");
+        let mut stage = Stage::new(schema([cloak, spy, tree]));
+        stage.fill("tree", 6400, |n| row![n, n / 16]);
+        stage.put("cloak", row![1]);
+        stage.put("spy", row![1, 4711, 0]);
+        // What two players hold comes out of the limit for all shared joins.
+        for (client, n) in (0..400).flat_map(|n| [(1, n), (2, n)]) {
+            let query = Query::new(PROBE).bind("guess", guess).bind("wood", n);
+            stage.set(client, n, query).unwrap();
+        }
+        stage.put("spy", row![1, 4712, 0]);
+        stage.evicted
+    });
+    assert_eq!(evicted, [[], []]);
+}
