@@ -183,6 +183,12 @@ impl Feed {
             self.children
                 .retain(|_, child| cx.is_recent(Some(child.heard_at), cx.tuning.patience()));
             self.shed(cx, fanout);
+            let queued = self
+                .own()
+                .filter(|child| child.second_copy.has_queue_stood(cx));
+            if 2 * queued.count() > self.children() {
+                (self.children.values_mut()).for_each(|child| child.second_copy.put_off(cx));
+            }
         }
         // An edge takes a late beacon for a stall, so no beacon waits for the pace.
         let owes_beacon = (self.children.values().map(|child| child.told_at).min())

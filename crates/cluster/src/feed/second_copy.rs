@@ -22,6 +22,7 @@ pub(super) struct SecondCopy {
     /// For how much longer messages have lately been late than on time.
     late_for: Duration,
     acknowledged_at: Moment,
+    stood_at: Option<Moment>,
     rest: Duration,
     rests_until: Moment,
 }
@@ -29,6 +30,17 @@ pub(super) struct SecondCopy {
 impl SecondCopy {
     pub fn is_allowed(&self, cx: &Context) -> bool {
         cx.now >= self.rests_until
+    }
+
+    pub fn has_queue_stood(&self, cx: &Context) -> bool {
+        cx.is_recent(self.stood_at, cx.tuning.patience())
+    }
+
+    /// Stops the copy for a moment, because the links beside its own are full.
+    pub fn put_off(&mut self, cx: &mut Context) {
+        if self.rests_until < cx.now + REST_MIN / 8 {
+            self.rests_until = cx.now + REST_MIN / 4 + cx.jitter(REST_MIN / 2);
+        }
     }
 
     /// Takes how long a message waited on the link.
@@ -42,11 +54,8 @@ impl SecondCopy {
         };
         if self.late_for >= STANDING_MIN + 8 * round_trip {
             self.late_for = Duration::ZERO;
-            // While the queue of the main feed stands, the copy's rest goes on.
+            self.stood_at = Some(cx.now);
             if !self.is_allowed(cx) {
-                self.rests_until = self
-                    .rests_until
-                    .max(cx.now + REST_MIN / 4 + cx.jitter(REST_MIN));
                 return;
             }
             let was_long_ago = cx.now.since(self.rests_until) > REST_MAX;

@@ -401,3 +401,19 @@ fn a_slow_backup_holds_nobody_back_and_has_the_log_kept_for_it() {
     catch_up(&mut cluster, ms(10_000));
     assert_eq!(cluster.status(FIRST_EDGE).counters.restores, 1);
 }
+
+#[test]
+fn edges_that_queue_for_a_narrow_link_bear_with_its_silences() {
+    let mut cluster = Cluster::new(13, Tuning::default(), 0);
+    add_edges(&mut cluster, &edge_names(8));
+    narrow(&mut cluster, 3_000_000);
+    play(&mut cluster, 1_000, ms(1_500));
+    let source = cluster.source(FIRST_EDGE).unwrap();
+    cluster.network.cuts.insert((source, FIRST_EDGE));
+    cluster.run(ms(150));
+    let silent_from = cluster.now + cluster.network.uplink_queue(source, cluster.now);
+    cluster.run(silent_from.since(cluster.now));
+    assert_eq!(cluster.source(FIRST_EDGE), Some(source));
+    cluster.run(ms(1_500));
+    assert_ne!(cluster.source(FIRST_EDGE), Some(source));
+}
