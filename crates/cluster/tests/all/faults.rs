@@ -272,6 +272,48 @@ impl Storm {
         }
     }
 
+    /// Only the faults that bear on a voter's absence, so that they often meet in the worst order.
+    fn shuffle_pairs(&mut self, steps: usize) {
+        (self.cluster.edges().into_iter()).for_each(|edge| self.cluster.kill(edge));
+        for _ in 0..steps {
+            let mut voters = self.cluster.voters.clone();
+            self.cluster.rng.shuffle(&mut voters);
+            let cluster = &mut self.cluster;
+            let (one, other) = (voters[0], voters[1]);
+            cluster.network = Default::default();
+            match cluster.rng.u8(..6) {
+                0 => {}
+                1 => cluster.network.cuts.extend([(one, other), (other, one)]),
+                _ => cluster.isolate(one),
+            }
+            if cluster.rng.u8(..4) == 0 {
+                cluster.network.narrow_nodes.insert(other, 2_000);
+            }
+            if cluster.rng.u8(..3) == 0 {
+                // The latest copies are the ones that disagree with the present by one absence.
+                let stale = self.old_disks.len().saturating_sub(6);
+                self.old_disks.drain(..stale);
+                self.lose_data(other);
+            }
+            if self.cluster.rng.u8(..4) == 0 {
+                self.cluster.cut_power(voters[2]);
+            }
+            voters.iter().for_each(|voter| self.start(*voter));
+            let cluster = &mut self.cluster;
+            let length = [30, 300, 800, 1_800, 2_500][cluster.rng.usize(..5)];
+            for _ in 0..length / 30 {
+                cluster.run_loaded(ms(2));
+                cluster.run(ms(28));
+            }
+            self.forgetful.take_if(|voter| cluster.status(*voter).role != Role::Recovering);
+            for voter in voters {
+                if (1..=3).any(|gone| has_out(cluster, voter, gone)) {
+                    self.old_disks.push((voter, cluster.machine(voter).disk.copy()));
+                }
+            }
+        }
+    }
+
     fn blow(&mut self, strikes: usize) {
         for _ in 0..strikes {
             if self.has_absences && self.cluster.rng.u8(..6) == 0 {
@@ -500,6 +542,17 @@ fn no_durable_batch_is_lost_while_voters_are_out_and_return() {
         storm.end();
         storm.go_on_without_a_voter();
         weather(&mut storm, seed);
+    });
+}
+
+#[test]
+fn no_durable_batch_is_lost_to_disks_from_an_earlier_absence() {
+    run_seeds(|seed| {
+        let mut storm = Storm::with_absences(seed);
+        storm.shuffle_pairs(100);
+        // What a narrow link has queued trickles in at its rate, so that fault lasts until then.
+        storm.cluster.run(storm.cluster.backlog());
+        storm.end();
     });
 }
 

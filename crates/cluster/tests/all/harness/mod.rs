@@ -330,6 +330,13 @@ impl Cluster {
         self.tap.take().unwrap()
     }
 
+    /// How long until the last message that is on its way arrives.
+    pub fn backlog(&self) -> Duration {
+        let is_message = |happening: &Happening| matches!(happening, Happening::Event(Event::Message { .. }));
+        let last = (self.agenda.iter()).rfind(|(_, (.., happening))| is_message(happening));
+        last.map_or(Duration::ZERO, |((at, _), _)| at.since(self.now))
+    }
+
     /// Delivers again those of the messages that were for `name`.
     pub fn replay(&mut self, sent: &[Sent], name: Name) {
         for (from, _, message) in sent.iter().filter(|(_, to, _)| *to == name).cloned() {
