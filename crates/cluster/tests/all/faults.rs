@@ -305,10 +305,12 @@ impl Storm {
                 cluster.run_loaded(ms(2));
                 cluster.run(ms(28));
             }
-            self.forgetful.take_if(|voter| cluster.status(*voter).role != Role::Recovering);
+            self.forgetful
+                .take_if(|voter| cluster.status(*voter).role != Role::Recovering);
             for voter in voters {
                 if (1..=3).any(|gone| has_out(cluster, voter, gone)) {
-                    self.old_disks.push((voter, cluster.machine(voter).disk.copy()));
+                    self.old_disks
+                        .push((voter, cluster.machine(voter).disk.copy()));
                 }
             }
         }

@@ -332,7 +332,8 @@ impl Cluster {
 
     /// How long until the last message that is on its way arrives.
     pub fn backlog(&self) -> Duration {
-        let is_message = |happening: &Happening| matches!(happening, Happening::Event(Event::Message { .. }));
+        let is_message =
+            |happening: &Happening| matches!(happening, Happening::Event(Event::Message { .. }));
         let last = (self.agenda.iter()).rfind(|(_, (.., happening))| is_message(happening));
         last.map_or(Duration::ZERO, |((at, _), _)| at.since(self.now))
     }
