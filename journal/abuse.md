@@ -69,6 +69,8 @@ anything. `cargo bench -p worldkeep-views -- weights` checks the counts on the c
 
 ## Slow calls
 
+The second queue and the hashed accounts below have since given way to [shares](shares.md), and the reserve begins at 5 ms.
+
 The table's `slow-calls` row is from before the writer had a reserve. It gave a contended identity a tenth of its time, in pieces of 20 ms.
 
 These runs shared the machine with builds, so compare each with its own *alone*. The first two ran side by side, before the last

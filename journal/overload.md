@@ -1,5 +1,7 @@
 # Whose calls to refuse
 
+The load clock below remains. [Shares](shares.md) and [surges](surges.md) tell what replaced the rest.
+
 **Problem.** One thread runs everyone's calls. A fixed budget for each identity is either too small for a service that
 makes 20,000 honest calls a second, or too large to protect anyone from a player whose calls take 15 ms each. And a refused
 call counts as infinitely late, so a hiccup must not cause one.
