@@ -122,7 +122,8 @@ impl Preparation {
             self.copy_rows(position, keys, records, logic)?;
         }
         for &id in &self.plan.drafts_given_up {
-            records.world().take_written_keys(id);
+            let keys = records.world().take_written_keys(id);
+            remove_from_draft(id, &keys, records);
         }
         match records.world().memory_bytes() <= self.memory_bytes_max {
             true => Ok(()),
@@ -183,13 +184,9 @@ impl Preparation {
     ) -> Result<(), String> {
         let id = self.drafts[position].0;
         // A row may clash with the stale copy of one that comes later, as when two swap names.
-        let clashed = self.try_rows(id, keys, records, logic).and_then(|clashed| {
-            self.try_rows(
-                id,
-                clashed.into_iter().map(|(key, _)| key).collect(),
-                records,
-                logic,
-            )
+        let clashed = self.try_rows(id, &keys, records, logic).and_then(|clashed| {
+            let keys = Vec::from_iter(clashed.into_iter().map(|(key, _)| key));
+            self.try_rows(id, &keys, records, logic)
         });
         match clashed {
             Ok(clashed) => clashed
@@ -198,6 +195,7 @@ impl Preparation {
             Err(Halt::KeyChanged) => {
                 self.drafts.remove(position);
                 self.plan.drafts_given_up.push(id);
+                remove_from_draft(id, &keys, records);
                 Ok(())
             }
             Err(Halt::Failed(problem)) => Err(problem),
@@ -208,33 +206,33 @@ impl Preparation {
     fn try_rows(
         &self,
         id: TableId,
-        keys: Vec<Vec<u8>>,
+        keys: &[Vec<u8>],
         records: &mut impl Records,
         logic: &mut dyn Logic,
     ) -> Result<Vec<(Vec<u8>, String)>, Halt> {
-        let (mut keys, mut clashed) = (keys.into_iter().peekable(), Vec::new());
+        let (mut keys, mut clashed) = (keys.iter().peekable(), Vec::new());
         let (mut row, mut scratch) = (Vec::new(), Vec::new());
         while keys.peek().is_some() {
             let ((mut transaction, batch), mut bytes) = (records.begin(), 0);
             while let Some(key) = keys.next_if(|_| bytes < RECORD_BYTES) {
                 let world = transaction.world();
-                let old_row = table(world, id).get(&key);
+                let old_row = table(world, id).get(key);
                 if let Some(old_row) = old_row {
                     (self.plan.rewrites[&id].convert(old_row, logic, &mut row))
                         .map_err(Halt::Failed)?;
                     let draft = world.draft(id).expect("it was begun");
-                    if draft.layout().key(&row, &mut scratch) != key {
+                    if draft.layout().key(&row, &mut scratch) != &key[..] {
                         return Err(Halt::KeyChanged);
                     }
                 }
                 let new_row = old_row.is_some().then_some(&row[..]);
-                bytes += new_row.unwrap_or(&key).len();
-                if let Err(error) = transaction.write_draft(id, &key, new_row) {
+                bytes += new_row.unwrap_or(key).len();
+                if let Err(error) = transaction.write_draft(id, key, new_row) {
                     let TransactionError::NotUnique { index, .. } = error else {
                         return Err(Halt::Failed(error.to_string()));
                     };
-                    (transaction.write_draft(id, &key, None)).expect("a row can be removed");
-                    clashed.push((key, index));
+                    (transaction.write_draft(id, key, None)).expect("a row can be removed");
+                    clashed.push((key.clone(), index));
                 }
             }
             transaction.record_drafts(batch);
@@ -250,6 +248,19 @@ impl Preparation {
             .expect("a table of the plan")
             .name;
         format!("rows of `{table}` clash in the unique index `{index}`")
+    }
+}
+
+/// A draft that was given up stays until the publish, and must not keep what its table has erased.
+fn remove_from_draft(id: TableId, keys: &[Vec<u8>], records: &mut impl Records) {
+    let mut keys = keys.iter().peekable();
+    while keys.peek().is_some() {
+        let ((mut transaction, batch), mut bytes) = (records.begin(), 0);
+        while let Some(key) = keys.next_if(|_| bytes < RECORD_BYTES) {
+            bytes += key.len();
+            (transaction.write_draft(id, key, None)).expect("a row can be removed");
+        }
+        transaction.record_drafts(batch);
     }
 }
 

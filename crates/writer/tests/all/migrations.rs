@@ -299,3 +299,23 @@ fn a_table_whose_keys_change_is_rewritten_at_once() {
     );
     assert!(table.get(&(ROWS + 7).to_bytes()).is_some() && table.get(&[7]).is_none());
 }
+
+/// Other tables may take minutes more, and a backup or a purge meanwhile must not keep the row.
+#[test]
+fn a_draft_that_is_given_up_keeps_no_row_that_was_erased() {
+    let (mut rig, mut admin) = filled();
+    let (mut player, table) = (rig.open(ADMIN, false), rig.committed.schema().tables[0].id);
+    let request = prepare_half(&mut rig, &mut admin, &rekeyed::MODULE);
+    let has_last = |rig: &Rig| {
+        let draft = rig.primary.world().draft(table).unwrap();
+        draft.get(&(ROWS - 1).to_bytes()).is_some()
+    };
+    assert!(has_last(&rig));
+    rig.start(&mut player, rig.call("put", (7u32, 1u32, ROWS)));
+    rig.start(&mut player, rig.call("remove", (ROWS - 1, 1u32, false)));
+    assert!((0..100).any(|_| rig.poll() && rig.primary.publish_progress() == Some(1.0)));
+    assert!(!has_last(&rig));
+    rig.settle();
+    assert!(matches!(rig.outcomes[&request], Outcome::Committed { .. }));
+    assert_eq!(rig.committed.row_count(), ROWS as usize - 1);
+}
