@@ -85,6 +85,11 @@ pub(super) async fn publish(
             Json::ok(json!({ "offset": offset.0, "report": report }))
         }
         Outcome::Refused(Refusal::DryRun(plan)) => Json::ok(json!({ "report": plan })),
+        Outcome::Refused(Refusal::Overloaded) => Err(HttpError::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "overloaded",
+            "another publish is under way, or this node is overloaded; `worldkeep status` shows a long one",
+        )),
         Outcome::Refused(refusal) => Err(refusal_error(&refusal)),
         Outcome::Failed(reason) => Err(refusal_error(&Refusal::BadModule(reason))),
         Outcome::Rejected(_) => Err(refusal_error(&Refusal::BadModule(
