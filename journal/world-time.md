@@ -20,3 +20,13 @@ simulator fails at once if a primary trusts its own clock (seed 8 then).
 
 At first elapsed time counted in full, which let one machine's monotonic clock move the world. A jump of it looks the same as
 a pause, so a long step now counts for 1 s, and the rest passes once two clocks show it.
+
+## Tokens
+
+Each node judged tokens by its own wall clock, so one that was far behind accepted expired tokens.
+
+| Option | Result |
+| --- | --- |
+| Go by world time | Only reasoned about. 0.1.0 may have left it a year ahead, which would lock everybody out. |
+| Carry the time in the edges' feed | Only reasoned about. It would wait in line with the entries. |
+| Edges read the voters' clocks too, and every node keeps a time within the same bounds | Chosen. It goes back when the clocks do. Between two clocks that differ it stays where it was. |

@@ -298,13 +298,13 @@ impl Api {
         })
     }
 
-    /// Such a node refuses even the request for its status, in which it would report its clock.
+    /// A node goes by the voters' clocks, or by its own until it has read those.
     fn explain(&self, refusal: String) -> String {
         let is_token_new = matches!(self.credential, Some(Credential::AdminKey(_)));
         if is_token_new && refusal.ends_with(&TokenError::Expired.to_string()) {
             let url = &self.url;
             return format!(
-                "the clock of {url} is over a day ahead of this machine's, so it takes a new token for expired"
+                "the time at {url} is over a day ahead of this machine's, so it takes a new token for expired"
             );
         }
         refusal

@@ -16,6 +16,7 @@
 //! # Ok::<(), worldkeep_auth::KeyError>(())
 //! ```
 
+mod clock;
 mod crypto;
 mod key_set;
 mod keys;
@@ -24,6 +25,7 @@ pub mod tls;
 mod token;
 mod verifier;
 
+pub use clock::TokenClock;
 pub use keys::{AUTHORITY_CERTIFICATE_FILE, KeyError, WorldKeys, random_bytes};
 pub use token::{Signer, guest_subject, identity_of, player_identity};
 pub use verifier::{TokenError, Verifier};

@@ -8,8 +8,8 @@ use ring::digest;
 use serde::Serialize;
 use worldkeep_schema::Identity;
 
-use crate::crypto;
 use crate::keys::{ADMIN_KEY_FILE, KeyError, PLAYER_KEY_FILE, WorldKeys, read_secret};
+use crate::{TokenClock, crypto};
 
 pub(crate) const AUDIENCE: &str = "worldkeep";
 pub(crate) const PLAYER_ISSUER: &str = "worldkeep:player";
@@ -21,6 +21,7 @@ pub(crate) const ADMIN_ISSUER: &str = "worldkeep:admin";
 pub struct Signer {
     issuer: &'static str,
     key: EncodingKey,
+    clock: TokenClock,
 }
 
 #[derive(Serialize)]
@@ -60,18 +61,29 @@ impl Signer {
         Self {
             issuer,
             key: EncodingKey::from_secret(secret.as_bytes()).expect("a secret is never empty"),
+            clock: TokenClock::default(),
         }
+    }
+
+    /// Dates its tokens by this clock.
+    pub fn with_clock(self, clock: &TokenClock) -> Self {
+        let clock = clock.clone();
+        Self { clock, ..self }
+    }
+
+    fn expiry_after(&self, lifetime: Duration) -> u64 {
+        self.clock.seconds().saturating_add(lifetime.as_secs())
     }
 
     /// A token for `subject` that expires after `lifetime`.
     pub fn sign(&self, subject: &str, lifetime: Duration) -> String {
-        self.sign_until(subject, expiry_after(lifetime))
+        self.sign_until(subject, self.expiry_after(lifetime))
     }
 
     /// A token in place of `earlier`, which must have been verified. It expires no sooner than that
     /// one, or a node whose clock is behind would trade a good token for an expired one.
     pub fn renew(&self, earlier: &str, subject: &str, lifetime: Duration) -> String {
-        self.sign_until(subject, expiry_after(lifetime).max(expiry_of(earlier)))
+        self.sign_until(subject, self.expiry_after(lifetime).max(expiry_of(earlier)))
     }
 
     fn sign_until(&self, subject: &str, exp: u64) -> String {
@@ -90,10 +102,6 @@ impl Signer {
     }
 }
 
-fn expiry_after(lifetime: Duration) -> u64 {
-    jsonwebtoken::get_current_timestamp().saturating_add(lifetime.as_secs())
-}
-
 fn expiry_of(token: &str) -> u64 {
     let claims = jsonwebtoken::dangerous::insecure_decode_claims::<serde_json::Value>(token);
     claims.map_or(0, |claims| claims["exp"].as_u64().unwrap_or(0))
@@ -105,9 +113,9 @@ pub fn player_identity(subject: &str) -> Identity {
 }
 
 /// A subject for a guest who is admitted now.
-pub fn guest_subject() -> String {
+pub fn guest_subject(clock: &TokenClock) -> String {
     let random = u128::from_le_bytes(crate::random_bytes());
-    format!("{}-{random:032x}", jsonwebtoken::get_current_timestamp())
+    format!("{}-{random:032x}", clock.seconds())
 }
 
 /// The first 16 bytes of SHA-256 over the issuer, a zero byte and the subject. A guest's also

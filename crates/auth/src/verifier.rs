@@ -11,10 +11,10 @@ use crate::oidc::Provider;
 use crate::token::{
     ADMIN_ISSUER, AUDIENCE, GUEST_ISSUER, PLAYER_ISSUER, PROBE_ISSUER, identity_of,
 };
-use crate::{WorldKeys, crypto};
+use crate::{TokenClock, WorldKeys, crypto};
 
 /// How far the issuer's clock may differ from ours.
-const CLOCK_SKEW_SECONDS: u64 = 30;
+const CLOCK_SKEW_SECONDS: f64 = 30.0;
 
 /// Why a token was refused.
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
@@ -46,8 +46,6 @@ impl From<jsonwebtoken::errors::Error> for TokenError {
             ErrorKind::InvalidSignature => Self::BadSignature,
             ErrorKind::InvalidAlgorithm => Self::BadAlgorithm,
             ErrorKind::InvalidAudience => Self::WrongAudience,
-            ErrorKind::ExpiredSignature => Self::Expired,
-            ErrorKind::ImmatureSignature => Self::NotYetValid,
             _ => Self::Malformed,
         }
     }
@@ -62,6 +60,13 @@ struct Claims {
     aud: Value,
 }
 
+/// The library would check these by the machine's wall clock.
+#[derive(Deserialize)]
+struct Lifetime {
+    exp: f64,
+    nbf: Option<f64>,
+}
+
 /// Checks signature, issuer, audience and expiry.
 pub struct Verifier {
     player_key: DecodingKey,
@@ -69,6 +74,7 @@ pub struct Verifier {
     own_rules: Validation,
     guests: bool,
     providers: Vec<Provider>,
+    clock: TokenClock,
 }
 
 impl Verifier {
@@ -84,7 +90,13 @@ impl Verifier {
             own_rules: rules(Algorithm::HS256, AUDIENCE),
             guests: sign_in.guests,
             providers: sign_in.oidc.iter().cloned().map(Provider::start).collect(),
+            clock: TokenClock::default(),
         }
+    }
+
+    /// The clock by which it judges tokens.
+    pub fn clock(&self) -> &TokenClock {
+        &self.clock
     }
 
     /// The subject of a guest's token, if it is one and is valid.
@@ -104,6 +116,7 @@ impl Verifier {
             ADMIN_ISSUER | PROBE_ISSUER => check(token, &self.admin_key, &self.own_rules),
             issuer => self.check_foreign(issuer, &aud, token),
         }?;
+        self.check_lifetime(token)?;
         if sub.is_empty() {
             return Err(TokenError::Malformed);
         }
@@ -112,6 +125,15 @@ impl Verifier {
             // A node's probe must get in whatever the game thinks of strangers.
             admin: iss == ADMIN_ISSUER || iss == PROBE_ISSUER,
         })
+    }
+
+    fn check_lifetime(&self, token: &str) -> Result<(), TokenError> {
+        let Lifetime { exp, nbf } = jsonwebtoken::dangerous::insecure_decode_claims(token)?;
+        match self.clock.seconds() as f64 {
+            now if exp < now - CLOCK_SKEW_SECONDS => Err(TokenError::Expired),
+            now if nbf > Some(now + CLOCK_SKEW_SECONDS) => Err(TokenError::NotYetValid),
+            _ => Ok(()),
+        }
     }
 
     /// One issuer may be listed once for each of several audiences, each with keys of its own.
@@ -145,8 +167,7 @@ pub(crate) fn rules(algorithm: Algorithm, audience: &str) -> Validation {
     let mut rules = Validation::new(algorithm);
     rules.set_required_spec_claims(&["exp", "aud"]);
     rules.set_audience(&[audience]);
-    rules.validate_nbf = true;
-    rules.leeway = CLOCK_SKEW_SECONDS;
+    rules.validate_exp = false;
     rules
 }
 

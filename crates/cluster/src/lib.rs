@@ -93,9 +93,18 @@ impl Replica {
         }
     }
 
-    /// Tells a voter what its wall clock shows. Call it before each batch of other calls.
+    /// Tells a node what its wall clock shows. Call it before each batch of other calls.
     pub fn set_wall_clock(&mut self, clock: Clock) {
         self.cx.wall_clock = clock;
+    }
+
+    /// The time on which the voters' wall clocks agree, once this node has read one. Unlike world
+    /// time, it goes back when they do.
+    pub fn agreed_time(&self) -> Option<Clock> {
+        match &self.node {
+            Node::Voter(voter) => voter.clocks().agreed(),
+            Node::Edge(edge) => edge.clocks().agreed(),
+        }
     }
 
     /// Makes a new edge load the oldest checkpoint that a voter holds, and all the log since.

@@ -32,6 +32,11 @@ impl ReplicaPart {
         self.replica.status()
     }
 
+    /// As [`Replica::agreed_time`].
+    pub fn agreed_time(&self) -> Option<Clock> {
+        self.replica.agreed_time()
+    }
+
     fn has_writer(&self) -> bool {
         matches!(self.id(), Peer::Voter(_))
     }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use worldkeep_auth::{Signer, TokenError, Verifier, WorldKeys, guest_subject, random_bytes};
+use worldkeep_auth::{
+    Signer, TokenClock, TokenError, Verifier, WorldKeys, guest_subject, random_bytes,
+};
 use worldkeep_config::SignIn;
 use worldkeep_engine::{Authenticator, SignedIn};
 use worldkeep_protocol::CloseReason;
@@ -19,11 +21,17 @@ pub(crate) struct Doorkeeper {
 
 impl Doorkeeper {
     pub fn new(keys: &WorldKeys, config: &SignIn) -> Self {
+        let verifier = Verifier::new(keys, config);
+        let clock = verifier.clock();
         Self {
-            verifier: Verifier::new(keys, config),
-            guests: config.guests.then(|| Signer::for_guests(keys)),
-            probes: Signer::for_probes(keys),
+            guests: (config.guests).then(|| Signer::for_guests(keys).with_clock(clock)),
+            probes: Signer::for_probes(keys).with_clock(clock),
+            verifier,
         }
+    }
+
+    pub fn clock(&self) -> &TokenClock {
+        self.verifier.clock()
     }
 
     pub fn verify(&self, token: &str) -> Result<Principal, CloseReason> {
@@ -39,7 +47,7 @@ impl Doorkeeper {
     }
 
     pub fn admit_guest(&self) -> Result<SignedIn, CloseReason> {
-        self.sign_in_guest(&guest_subject(), None)
+        self.sign_in_guest(&guest_subject(self.clock()), None)
     }
 
     /// Gives the holder of a guest's token a new one, which is good for a whole lifetime again.
@@ -76,6 +84,36 @@ impl Authenticator for Doorkeeper {
                 principal: self.verify(token)?,
                 new_token: None,
             }),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::SystemTime;
+
+    #[test]
+    fn tokens_are_judged_and_dated_by_the_agreed_time() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("keys");
+        WorldKeys::create(&path).unwrap();
+        let config = SignIn {
+            guests: true,
+            ..SignIn::default()
+        };
+        let doorkeeper = Doorkeeper::new(&WorldKeys::load(&path).unwrap(), &config);
+        let token = (Signer::for_players(&path).unwrap()).sign("ann", GUEST_TOKEN_LIFETIME);
+        assert!(doorkeeper.verify(&token).is_ok());
+
+        // This machine's clock turns out to be two years behind.
+        let agreed = SystemTime::now() + 2 * GUEST_TOKEN_LIFETIME;
+        doorkeeper.clock().set(agreed.into());
+        let expired = CloseReason::Unauthenticated(TokenError::Expired.to_string());
+        assert_eq!(doorkeeper.verify(&token), Err(expired));
+        let guest = doorkeeper.admit_guest().unwrap().new_token.unwrap();
+        for fresh in [guest, doorkeeper.probe_token()] {
+            assert!(doorkeeper.verify(&fresh).is_ok());
         }
     }
 }

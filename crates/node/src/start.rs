@@ -6,7 +6,7 @@ use std::sync::Arc;
 use mio::Poll;
 use mio::net::UdpSocket;
 use tokio_rustls::TlsAcceptor;
-use worldkeep_auth::{WorldKeys, random_bytes};
+use worldkeep_auth::{TokenClock, WorldKeys, random_bytes};
 use worldkeep_cluster::{Member, VoterId};
 use worldkeep_config::{NodeConfig, NodeKind, Peers};
 use worldkeep_engine::{Authenticator, Parts, VoterParts};
@@ -171,9 +171,11 @@ fn engine_config(config: &NodeConfig) -> worldkeep_engine::Config {
 fn start_engine(
     config: &NodeConfig,
     keys: WorldKeys,
-    doorkeeper: Arc<dyn Authenticator>,
+    doorkeeper: Arc<Doorkeeper>,
     udp: Vec<UdpSocket>,
 ) -> Result<Arc<Router>, NodeError> {
+    let token_clock = doorkeeper.clock().clone();
+    let doorkeeper: Arc<dyn Authenticator> = doorkeeper;
     let engine = engine_config(config);
     let address = config
         .peers
@@ -204,13 +206,14 @@ fn start_engine(
         encryption: config.peers.tls,
         listener,
     };
-    Ok(spawn_parts(parts, voter, links, udp)?)
+    Ok(spawn_parts(parts, voter, links, token_clock, udp)?)
 }
 
 fn spawn_parts(
     parts: Parts,
     voter: Option<VoterParts<RealDisk>>,
     links: LinkSettings,
+    token_clock: TokenClock,
     udp: Vec<UdpSocket>,
 ) -> std::io::Result<Arc<Router>> {
     let replica_poll = Poll::new()?;
@@ -253,6 +256,6 @@ fn spawn_parts(
     for (number, (shard, poll)) in parts.shards.into_iter().zip(shard_polls).enumerate() {
         threads::sessions::spawn(number, shard, poll, udp.next(), &router)?;
     }
-    threads::replica::spawn(parts.replica, replica_poll, links, &router)?;
+    threads::replica::spawn(parts.replica, replica_poll, links, token_clock, &router)?;
     Ok(router)
 }

@@ -21,6 +21,7 @@ use crate::log::{Log, weight};
 use crate::release::Release;
 use crate::roster::{Contacts, Roster};
 use crate::uptake::Reporter;
+use crate::voter::Clocks;
 use crate::wire::{self, Beacon, Message, Offer, Received};
 use crate::{
     CommandError, Config, EdgeId, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus,
@@ -46,6 +47,7 @@ pub(crate) struct Edge {
     feed: Feed,
     inputs: Inputs,
     reporter: Reporter,
+    clocks: Clocks,
     /// Whether the main source has sent something since inputs last went up.
     is_fed: bool,
 }
@@ -75,8 +77,13 @@ impl Edge {
             feed: Feed::default(),
             inputs: Inputs::default(),
             reporter: Reporter::default(),
+            clocks: Clocks::default(),
             is_fed: false,
         }
+    }
+
+    pub fn clocks(&self) -> &Clocks {
+        &self.clocks
     }
 
     pub fn id(&self) -> EdgeId {
@@ -141,10 +148,18 @@ impl Edge {
             payload,
             ..
         } = received;
-        if let Peer::Voter(_) = from {
+        if let Peer::Voter(voter) = from {
             self.voter_heard_at = cx.now;
+            // An answer must not set off the next question.
+            if !matches!(message, Message::Time(..)) {
+                self.clocks.heard(cx, voter);
+            }
         }
         match (from, message) {
+            (Peer::Voter(voter), Message::Time(question, wall)) => {
+                self.clocks.answered(cx, voter, question, wall);
+                self.clocks.agree(cx.clock());
+            }
             (Peer::Voter(voter), Message::Offer(offer)) => self.offered(cx, voter, world, offer),
             (
                 Peer::Voter(_),

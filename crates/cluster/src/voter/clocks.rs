@@ -20,13 +20,14 @@ const TRAVEL_MAX: Duration = Duration::from_millis(250);
 pub const CLOCK_ERROR_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct Clocks {
+pub(crate) struct Clocks {
     readings: BTreeMap<VoterId, Reading>,
     asked_at: BTreeMap<VoterId, Moment>,
     next_round: Moment,
     has_news: bool,
     has_told_bounds: bool,
     is_wrong: bool,
+    agreed: Option<Clock>,
 }
 
 /// A peer's clock showed `wall` at some time between the two moments.
@@ -52,6 +53,10 @@ impl Clocks {
     /// Whether the writer has been told of a second clock, so that it knows the time.
     pub fn has_told_bounds(&self) -> bool {
         self.has_told_bounds
+    }
+
+    pub fn agreed(&self) -> Option<Clock> {
+        self.agreed
     }
 
     /// Notes any message from a voter. One whose reading is missing or has run out is read at once.
@@ -88,13 +93,25 @@ impl Clocks {
             return;
         }
         let clock = cx.clock();
-        (self.readings).retain(|_, reading| reading.lasts(clock.now));
-        let bounds = self.bounds(clock);
+        let bounds = self.agree(clock);
         self.has_told_bounds |= bounds.is_some();
         cx.emit(Effect::Time(bounds));
         if is_round {
             self.log_error(clock);
         }
+    }
+
+    /// Moves the agreed time no further than the bounds require. So when only two clocks are left,
+    /// and they differ, it stays with the one that a third had agreed with.
+    pub fn agree(&mut self, clock: Clock) -> Option<TimeBounds> {
+        let now = clock.now;
+        (self.readings).retain(|_, reading| reading.lasts(now));
+        let bounds = self.bounds(clock)?;
+        let last = self.agreed.unwrap_or(clock);
+        let wall = last.wall + now.since(last.now);
+        let wall = wall.min(bounds.latest).max(bounds.earliest);
+        self.agreed = Some(Clock { now, wall });
+        Some(bounds)
     }
 
     fn ranges(&self, now: Moment) -> impl Iterator<Item = (Timestamp, Timestamp)> {

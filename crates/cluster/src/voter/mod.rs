@@ -49,7 +49,7 @@ use checkpoints::Checkpoints;
 use chunks::{Loader, Uploads};
 use claim::Claims;
 pub use clocks::CLOCK_ERROR_MAX;
-use clocks::Clocks;
+pub(crate) use clocks::Clocks;
 use commands::Pending;
 use commit_times::CommitTimes;
 use consensus::{Consensus, Contact};
@@ -167,6 +167,10 @@ impl Voter {
             copy_requests: BTreeMap::new(),
             pending: None,
         })
+    }
+
+    pub fn clocks(&self) -> &Clocks {
+        &self.clocks
     }
 
     pub fn id(&self) -> VoterId {

@@ -62,3 +62,46 @@ fn distance_does_not_hold_time_back() {
         [0; 3]
     );
 }
+
+/// How far a node's agreed time is from true time, in seconds.
+fn agreed_error(cluster: &mut Cluster, node: Name) -> i64 {
+    let time = cluster.process(node).replica.agreed_time().unwrap();
+    (time.wall.0 - time.now.0 as i64) / 1_000_000
+}
+
+#[test]
+fn one_wrong_clock_moves_no_nodes_agreed_time() {
+    for (place, skew) in (0..4).flat_map(|place| [(place, YEAR), (place, -YEAR)]) {
+        let mut cluster = Cluster::new(4, tiny(), 1);
+        let nodes = [&cluster.roles()[..], &cluster.edges()].concat();
+        let wrong = nodes[place];
+        let watch = |cluster: &mut Cluster| {
+            for _ in 0..400 {
+                cluster.run(ms(10));
+                for node in cluster.up() {
+                    assert!(!cluster.is_serving(node) || agreed_error(cluster, node) == 0);
+                }
+            }
+            assert!(cluster.is_serving(wrong));
+        };
+        cluster.machine(wrong).wall_skew_micros = skew;
+        watch(&mut cluster);
+        cluster.kill(wrong);
+        cluster.start(wrong);
+        watch(&mut cluster);
+        cluster.kill(nodes[(place + 1) % 3]);
+        watch(&mut cluster);
+    }
+}
+
+#[test]
+fn the_agreed_time_goes_back_when_the_voters_clocks_do() {
+    let mut cluster = Cluster::new(5, tiny(), 1);
+    for skew in [YEAR, 0] {
+        (1..=3).for_each(|voter| cluster.machine(voter).wall_skew_micros = skew);
+        cluster.run(ms(5_000));
+        for node in cluster.up() {
+            assert!((agreed_error(&mut cluster, node) - skew / 1_000_000).abs() <= 1);
+        }
+    }
+}

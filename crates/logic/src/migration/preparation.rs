@@ -184,10 +184,12 @@ impl Preparation {
     ) -> Result<(), String> {
         let id = self.drafts[position].0;
         // A row may clash with the stale copy of one that comes later, as when two swap names.
-        let clashed = self.try_rows(id, &keys, records, logic).and_then(|clashed| {
-            let keys = Vec::from_iter(clashed.into_iter().map(|(key, _)| key));
-            self.try_rows(id, &keys, records, logic)
-        });
+        let clashed = self
+            .try_rows(id, &keys, records, logic)
+            .and_then(|clashed| {
+                let keys = Vec::from_iter(clashed.into_iter().map(|(key, _)| key));
+                self.try_rows(id, &keys, records, logic)
+            });
         match clashed {
             Ok(clashed) => clashed
                 .first()

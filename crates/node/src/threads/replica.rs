@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use mio::{Events, Poll};
+use worldkeep_auth::TokenClock;
 use worldkeep_engine::{Part, Post, ReplicaPart, ToReplica};
 use worldkeep_net::{LinkSettings, Links};
 
@@ -17,6 +18,7 @@ pub(crate) fn spawn(
     mut part: ReplicaPart,
     mut poll: Poll,
     settings: LinkSettings,
+    token_clock: TokenClock,
     router: &Arc<Router>,
 ) -> io::Result<()> {
     let mailbox = Arc::clone(&router.replica);
@@ -27,8 +29,13 @@ pub(crate) fn spawn(
     process::spawn("replica", Priority::Urgent, move || {
         let (mut letters, mut post, mut ready) =
             (Vec::new(), Post::new(), Events::with_capacity(256));
+        let mut agreed = None;
         loop {
             let wake = part.poll(clock::read(), &mut post);
+            if let Some(time) = part.agreed_time().filter(|&time| agreed != Some(time)) {
+                agreed = Some(time);
+                token_clock.set(time.wall + clock::now().since(time.now));
+            }
             courier.deliver(&mut post, Some(&mut links));
             let links_wait = links.flush(Instant::now());
             let timeout = wake.map_or(links_wait, |wake| links_wait.min(clock::until(wake)));
