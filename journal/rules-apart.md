@@ -62,3 +62,17 @@ fixed points that a player can aim at gave five leaks. Each has a test in `hidde
 - A cell cost 31 rows less if another player watched it, which showed where a hidden avatar was. It is now charged as if unshared.
   That does not close the channel: commits bill nobody for a shared topic, and a shared ranking is not read again. Closing it would
   mean charging every viewer for all the work that sharing saves, which was not tried.
+
+## Cost
+
+`cargo bench -p worldkeep-views`, 0.1.0 and this side by side, on a machine whose load average was about 80. The noise is larger
+than any difference, so these show only that nothing became much slower. Earlier versions had slower logins in
+four of five pairs.
+
+| µs, three pairs | 0.1.0 | Now |
+| --- | --- | --- |
+| A login | 53, 56, 58 | 49, 88, 47 |
+| A commit that moves a view | 16, 30, 26 | 17, 33, 21 |
+| A commit that moves none | 0.41, 0.75, 0.70 | 0.39, 0.82, 0.58 |
+| A resume after 100 ms | 108, 145, 134 | 118, 177, 131 |
+| A row entering a top 100 of a million, two pairs | 2.03, 1.96 | 1.94, 2.09 |
