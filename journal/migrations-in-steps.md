@@ -24,7 +24,7 @@ Doing it in steps would need a map from old keys to new, which is not built.
 
 The old table is freed on another thread. An open image keeps it rather than copying it, since a checkpoint is likely to be under
 way after so much log. The freed memory then counts toward the next checkpoint. Without that, a restart after a column was added to
-5 million rows peaked at 1,410 MiB, against 797 before it.
+5 million rows peaked at 1,410 MiB, against 797 before it. It now peaks at 747.
 
 ## What still holds calls
 
