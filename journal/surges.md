@@ -8,7 +8,8 @@ that the node works out and the SDKs obey. A flag that says "hold" was only reas
 writer would empty its whole queue, which is a second of a narrow feed.
 
 The figures come from `crates/sessions/tests/surges`, in simulated time: the real writer, sessions and Rust client, with 3,000
-players. A surge is 4 to 10 times the usual rate for 4 to 6 s, against room for 1.3 to 2.3 times. Each row is 15 random surges.
+players. A surge is 4 to 10 times the usual rate for 4 to 6 s, against room for 1.3 to 2.3 times. Each row is 15 random surges,
+from before the way's delay became an average.
 
 | Narrowest | Room used: mean, worst | Calm players' calls refused: mean, worst | Worst p99 to an outcome |
 | --- | --- | --- | --- |
@@ -41,5 +42,22 @@ refused in the first second, when accounts are still empty. Counting the calls b
 - Two more were found by reading, after real runs that a starved machine had spoiled. A client sent the calls of a pause at its end
   if earlier outcomes were still out. And 60 ms of silence from all nodes counted as all being applied.
 
-**Not solved.** A client built for 0.1.0 cannot refuse its own calls, and each that has a number needs a record. Its node passes them
-on only as fast as they run, so the world is safe, but that client's calls run late. A whole population of those was not measured.
+**Real runs.** The machine's load average was 60 to 190 on 32 cores, so none of these can be scored. All audits were clean.
+
+| `surge.toml` with a calm tenth, last version | Commits a second | Calm calls refused | p99 to an outcome | Clients dropped |
+| --- | --- | --- | --- | --- |
+| 10,000 players, 8 edges, 100 Mbit/s; the bots themselves were up to 2.3 s late | 27,400 | 6.0% | 2.7 s | 0 |
+| 3,000 players, 4 edges, 10 Mbit/s; the bots kept up | 3,500 | 61% | 3.2 s | 0 |
+
+Refusals ended within 2 s of the first surge, and 3 s of the second. Earlier versions did worse, and three of their runs dropped 49
+to 750 clients. The way's delay was then the least time seen. It is now an average, after which the second row's commits rose from
+2,200; the machine's load differed too.
+
+**Not solved.**
+
+- The second row. That feed has room for less than the usual rate. My guess is that refusals fill it: a client sends all that it
+  wants until the first refusal comes back, so the longer the queue, the more refusals join it. A limit on calls in flight after a
+  pause would be the next thing to try.
+- A feed with room that stands still five times a second had no calls refused if that lasted up to 200 ms, but 5,270 at 400 ms.
+- A client built for 0.1.0 cannot refuse its own calls, and each that has a number needs a record. Its node passes them on only as
+  fast as they run, so its calls run late. A whole population of those was not measured.

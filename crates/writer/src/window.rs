@@ -108,9 +108,12 @@ impl Window {
             return;
         };
         let took = now.since(at);
-        let delay = self.delay.map_or(took, |delay| delay.min(took));
-        // A slow way can only be told from a narrow one while it is nearly empty.
-        self.delay = Some(delay + (took - delay) * u32::from(is_alone) / 4);
+        // A slow way can only be told from a narrow one while it is nearly empty. The least time
+        // would not do: behind nodes that often stall, the window would be far too small.
+        let delay = self.delay.unwrap_or(took);
+        if is_alone || took <= delay {
+            self.delay = Some((3 * delay + took) / 4);
+        }
         // It may have had to wait for the sync before its own.
         let is_late = took > delay + delay.saturating_sub(self.round_trip) + LATE;
         let was_late = std::mem::replace(&mut self.was_late, is_late);
