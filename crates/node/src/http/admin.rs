@@ -85,17 +85,21 @@ pub(super) async fn publish(
             Json::ok(json!({ "offset": offset.0, "report": report }))
         }
         Outcome::Refused(Refusal::DryRun(plan)) => Json::ok(json!({ "report": plan })),
-        Outcome::Refused(Refusal::Overloaded) => Err(HttpError::new(
-            StatusCode::SERVICE_UNAVAILABLE,
-            "overloaded",
-            "another publish is under way, or this node is overloaded; `worldkeep status` shows a long one",
-        )),
-        Outcome::Refused(refusal) => Err(refusal_error(&refusal)),
+        Outcome::Refused(refusal) => Err(publish_error(&refusal)),
         Outcome::Failed(reason) => Err(refusal_error(&Refusal::BadModule(reason))),
         Outcome::Rejected(_) => Err(refusal_error(&Refusal::BadModule(
             "its own logic rejected it".into(),
         ))),
     }
+}
+
+/// The protocol has no refusal of its own for a second publisher.
+fn publish_error(refusal: &Refusal) -> HttpError {
+    let mut error = refusal_error(refusal);
+    if *refusal == Refusal::Overloaded {
+        error.body["message"] = "another publish is under way, or this node is overloaded".into();
+    }
+    error
 }
 
 #[derive(Default, Deserialize)]
@@ -211,5 +215,17 @@ impl Gateway {
         Json::ok(
             json!({ "primary": self.node.replica_status().await.primary.map(|primary| primary.0) }),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_publisher_is_told_of_the_first() {
+        let body = publish_error(&Refusal::Overloaded).body;
+        assert_eq!(body["code"], "overloaded");
+        assert!(body["message"].to_string().contains("another publish"));
     }
 }
