@@ -49,7 +49,7 @@ other, at the 248th seed. The manual lists that, with the other rough amounts th
 ## What an audit found
 
 Both tests use tables of 16 rows and one player, so they reach no limit for large work, and share nothing. Reading the code for
-fixed points that a player can aim at gave five leaks. Each has a test in `hidden.rs`.
+fixed points that a player can aim at gave six leaks. Each has a test in `hidden.rs`.
 
 - The charge beyond a price was rounded at powers of two. With 104 unused parameters as padding, two more hidden rows took it from
   4,283 to 7,355. The rounding is now drawn, and right on average.
@@ -57,6 +57,8 @@ fixed points that a player can aim at gave five leaks. Each has a test in `hidde
 - A row that was followed by its key was followed even while a rule's link hid it. A right guess at its value had the query bound
   again at each change, and ended the connection at the 69th. Such a query now follows the link's whole list until the row shows,
   so each change to that list binds it again.
+- A followed row's partners were followed by its own value, which replaced the owner that their rule had fixed. A guess at another
+  player's items ended the connection in the same way.
 - Two players with 6,400 guesses at one hidden row used up the budget for shared links only if the guess held. A rule's link that
   fails is now tried once for the row.
 - A cell cost 31 rows less if another player watched it, which showed where a hidden avatar was. It is now charged as if unshared.

@@ -184,7 +184,7 @@ impl Filter {
     }
 
     /// Whether `other` has no condition that this filter lacks.
-    fn implies(&self, other: &Filter, table: &Table) -> bool {
+    pub fn implies(&self, other: &Filter, table: &Table) -> bool {
         let mut values = table.split_key(&other.key, other.equal);
         other.equal.0 & !self.equal.0 == 0
             && values.all(|(column, value)| self.value_of(table, column) == Some(value))

@@ -214,6 +214,8 @@ impl Follower<'_, '_, '_> {
                             tests: link.filter.tests.clone(),
                             ..joined
                         })
+                        // The row's value may replace one that a rule fixed, and lead to hidden rows.
+                        .filter(|partners| partners.implies(&link.filter, far))
                 }
             };
             if let Some(partners) = partners {

@@ -316,3 +316,28 @@ fn a_hidden_row_meets_its_rule_once_however_many_guesses_it_passes() {
     });
     assert_eq!(evicted, [[], []]);
 }
+
+#[test]
+fn a_followed_row_does_not_follow_partners_that_are_hidden() {
+    // The last subquery reads every tree, which makes each binding costly.
+    const PROBE: &str = "SELECT t.* FROM tree t JOIN hero h ON t.id = h.id WHERE h.id = 7 \
+        AND h.id IN (SELECT owner FROM item WHERE pin >= :guess) \
+        AND 1 NOT IN (SELECT height + 1 FROM tree WHERE height = 9)";
+    let seen = [0u32, 9000].map(|guess| {
+        let player = table("player", &[("who", Type::Identity), ("hero", Type::U32)]).private();
+        let item = (numbers("item", "id owner pin").hashed("owner"))
+            .rule("owner IN (SELECT hero FROM player WHERE who = :viewer)");
+        let (hero, tree) = (numbers("hero", "id"), numbers("tree", "id height"));
+        let mut stage = Stage::new(schema([player, item, hero, tree]));
+        stage.fill("tree", 50_000, |n| row![n, 0]);
+        stage.put("player", row![identity(1), 1]);
+        stage.put("hero", row![7]);
+        let query = Query::new(PROBE).bind("guess", guess);
+        stage.set(1, 0, query).unwrap();
+        (1..200).find(|&id| {
+            stage.put("item", row![id, 7, 4711]);
+            !stage.evicted.is_empty()
+        })
+    });
+    assert_eq!(seen, [None, None]);
+}
