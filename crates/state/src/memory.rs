@@ -3,9 +3,9 @@
 //! Each voter's limit is one of the engine's counters. So a primary also keeps to the limit of a
 //! voter that is down, which could otherwise never catch up.
 
-use crate::system::{COUNTERS, TIMERS};
+use crate::system::{COUNTERS, RUNS, TIMERS};
 use crate::timers::stored;
-use crate::{Cause, Transaction, World};
+use crate::{Cause, Timer, Transaction, World};
 use std::collections::BTreeMap;
 use worldkeep_schema::{CallId, Codec, TableId};
 use worldkeep_store::Table;
@@ -59,6 +59,8 @@ pub(crate) struct Sizes {
     pub(crate) is_watching: bool,
     pub(crate) last_timer: Option<CallId>,
     before: Vec<(TableId, usize, usize)>,
+    /// For a job's step: the id of its pass, and what its timer takes.
+    pass: Option<(u64, usize)>,
 }
 
 impl Sizes {
@@ -144,13 +146,36 @@ impl Transaction<'_> {
     pub fn watch_growth(&mut self) {
         let sizes = &mut self.world.pending.sizes;
         sizes.before.clear();
-        (sizes.is_watching, sizes.last_timer) = (true, None);
+        (sizes.is_watching, sizes.last_timer, sizes.pass) = (true, None, None);
+    }
+
+    /// What this timer takes of a voter's memory. Nothing is changed.
+    pub fn memory_of_timer(mut self, timer: &Timer) -> usize {
+        let before = memory_of(self.world().known_table(TIMERS));
+        (self.put_timer(timer)).expect("one timer fits in a transaction");
+        memory_of(self.world().known_table(TIMERS)).saturating_sub(before)
+    }
+
+    /// As [`Transaction::watch_growth`], for a job's step. Its pass counts as the timer that it
+    /// was, so a longer place does not stop it, and a shorter error pays for nothing.
+    pub fn watch_growth_of_step(&mut self, pass: u64, timer_bytes: usize) {
+        self.watch_growth();
+        let mut sizes = std::mem::take(&mut self.world.pending.sizes);
+        sizes.note(self.world.known_table(TIMERS));
+        sizes.pass = Some((pass, timer_bytes));
+        self.world.pending.sizes = sizes;
     }
 
     /// For each table that was written since [`Transaction::watch_growth`].
     pub fn growth(&self) -> impl Iterator<Item = Growth<'_>> + Clone {
         let sizes = &self.world.pending.sizes;
-        sizes.before.iter().map(|&(id, bytes, rows)| {
+        let ended = (sizes.pass).filter(|&(pass, _)| self.world.run(pass).is_none());
+        let counted = (sizes.before.iter()).filter(|it| it.0 != RUNS || sizes.pass.is_none());
+        counted.map(move |&(id, bytes, rows)| {
+            let (bytes, rows) = match ended {
+                Some((_, timer_bytes)) if id == TIMERS => (bytes + timer_bytes, rows + 1),
+                _ => (bytes, rows),
+            };
             let table = self.world.known_table(id);
             Growth {
                 table,

@@ -108,7 +108,7 @@ impl Memory {
 
     /// So few that they take little of the room that is left, or of the time for jobs.
     pub(crate) fn waiting_runs_max(&self) -> usize {
-        (self.large_bytes / 2048).min(10_000)
+        (self.large_bytes / 2048).clamp(1, 10_000)
     }
 
     fn refuse(&mut self, name: String) -> Result<(), Refusal> {
@@ -125,6 +125,11 @@ fn name_of(growth: Growth<'_>, world: &World) -> String {
 }
 
 impl Writer {
+    /// Twice as many as may wait for memory, so that those cannot keep a job from deleting rows.
+    pub(crate) fn has_too_many_runs(&self) -> bool {
+        self.memory.is_short() && self.world().run_count() >= 2 * self.memory.waiting_runs_max()
+    }
+
     /// How many calls, firings and logins this writer has refused for want of memory, and the
     /// latest reason while it leads a world that is still short of it.
     pub fn memory_refusals(&self) -> (u64, Option<&Refusal>) {

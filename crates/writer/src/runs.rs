@@ -120,7 +120,9 @@ impl Writer {
     pub(crate) fn wait_for_memory(&mut self, mut run: Run, refusal: &Refusal) {
         let (call, error) = (run.timer.call, refusal.to_string());
         self.log_for_call(call, format!("put off: {error}"));
-        (run.at, run.error) = (self.ledger.time + FAILURE_PAUSE, Some(error));
+        // The words take memory too.
+        let error = Some(error).filter(|_| !self.has_too_many_runs());
+        (run.at, run.error) = (self.ledger.time + FAILURE_PAUSE, error);
         self.record_timers(call, |change| change.put_run(&run));
     }
 

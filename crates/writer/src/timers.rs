@@ -103,6 +103,9 @@ impl Writer {
         let now = self.ledger.time;
         self.stats.timers_fired += 1;
         if (self.modules.logic()).is_some_and(|logic| logic.is_job(timer.call)) {
+            if self.has_too_many_runs() {
+                return self.move_on(timer, &Refusal::MemoryFull("the table `$runs`".into()));
+            }
             let run = Run::new(timer, now);
             return self.record_timers(run.timer.call, |change| change.put_run(&run));
         }
@@ -125,13 +128,17 @@ impl Writer {
 
     /// A firing that found no memory waits as a run, which keeps its due time. A run is larger than
     /// a timer, so when there are many the timer itself is moved.
-    fn put_off(&mut self, mut timer: Timer, refusal: &Refusal) {
+    fn put_off(&mut self, timer: Timer, refusal: &Refusal) {
         let now = self.ledger.time;
         let skips_ticks = timer.repeat.is_some() && !timer.catches_up();
         if !skips_ticks && self.world().run_count() < self.memory.waiting_runs_max() {
             return self.wait_for_memory(Run::new(timer, now), refusal);
         }
-        let later = now + FAILURE_PAUSE;
+        self.move_on(timer, refusal);
+    }
+
+    fn move_on(&mut self, mut timer: Timer, refusal: &Refusal) {
+        let later = self.ledger.time + FAILURE_PAUSE;
         let next = timer.tick_after(later).or(Some(later));
         self.log_for_call(timer.call, format!("put off: {refusal}"));
         self.record_timers(timer.call, |change| change.move_timer(&mut timer, next));
@@ -149,18 +156,21 @@ impl Writer {
             due: timer.due,
         });
         let logic = self.modules.logic().expect("timers wait for logic");
+        let is_short = self.memory.is_short();
+        let job_timer_bytes = (is_short && logic.is_job(timer.call))
+            .then(|| self.ledger.begin().0.memory_of_timer(timer));
         let (mut transaction, batch) = self.ledger.begin();
         // A run is larger than the timer that it was, and must not pay for more than that would.
-        if self.memory.is_short()
-            && !logic.is_job(timer.call)
-            && transaction.world().run(timer.id).is_some()
-        {
+        if is_short && job_timer_bytes.is_none() && transaction.world().run(timer.id).is_some() {
             let restored = transaction
                 .cancel(timer.id)
                 .and_then(|_| transaction.put_timer(timer));
             restored.expect("one timer fits in a transaction");
         }
-        self.memory.watch(&mut transaction);
+        match job_timer_bytes {
+            Some(bytes) => transaction.watch_growth_of_step(timer.id, bytes),
+            None => self.memory.watch(&mut transaction),
+        }
         prepare(&mut transaction, timer).expect("one timer fits in a transaction");
         logic
             .invoke(

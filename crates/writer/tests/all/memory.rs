@@ -223,3 +223,127 @@ fn outcomes_that_nobody_acknowledges_count_too() {
     assert_eq!(last, Some(full("the streams of requests")));
     assert!(rig.committed.memory_bytes() < LIMIT);
 }
+
+pub mod chores {
+    use worldkeep_module::prelude::*;
+
+    #[table]
+    pub struct Note {
+        #[key]
+        #[unique(ordered)]
+        pub title: String,
+        pub is_old: bool,
+    }
+
+    #[table]
+    pub struct Mark {
+        #[key]
+        pub id: u64,
+    }
+
+    #[job(Note::TITLE, rows = 2)]
+    fn tidy(cx: &Context, note: Note) -> Result<()> {
+        if note.is_old {
+            cx.delete::<Note>(&note.title);
+        }
+        Ok(())
+    }
+
+    #[job(Note::TITLE, rows = 1)]
+    fn scribble(cx: &Context, note: Note) -> Result<()> {
+        cx.upsert(&Note {
+            title: note.title,
+            is_old: true,
+        });
+        cx.insert(&Mark {
+            id: cx.next_id::<Mark>(),
+        });
+        Ok(())
+    }
+
+    /// The last four notes are old.
+    #[call]
+    pub fn write(cx: &Context, title_bytes: u32) {
+        for n in 0..10 {
+            let title = n.to_string().repeat(title_bytes as usize);
+            let is_old = n > 5;
+            cx.insert(&Note { title, is_old });
+        }
+        cx.insert(&Mark {
+            id: cx.next_id::<Mark>(),
+        });
+    }
+
+    #[call]
+    pub fn plan(cx: &Context, tidies: bool, count: u32) {
+        for _ in 0..count {
+            match tidies {
+                true => cx.every(Duration::from_secs(5), &Tidy::start()),
+                false => cx.every(Duration::from_secs(5), &Scribble::start()),
+            };
+        }
+    }
+
+    module! {
+        tables: [Note, Mark],
+        calls: [Tidy, Scribble, Write, Plan],
+    }
+}
+
+/// A world with jobs that are about to start.
+fn with_chores(title_bytes: u32, tidies: bool, jobs: u32) -> Rig {
+    let mut rig = Rig::without_module(WriterConfig::default());
+    let mut admin = rig.open(ADMIN, false);
+    let published = rig.ask(&mut admin, Action::Publish(publish(&chores::MODULE)));
+    assert!(is_committed(&published), "{published:?}");
+    rig.ask(&mut admin, rig.call("write", title_bytes));
+    for _ in 0..jobs.div_ceil(100) {
+        let planned = rig.ask(&mut admin, rig.call("plan", (tidies, jobs.min(100))));
+        assert!(is_committed(&planned));
+    }
+    rig
+}
+
+#[test]
+fn in_a_full_world_a_job_gets_to_the_rows_that_it_deletes() {
+    let mut rig = with_chores(200, true, 1);
+    let (rows, size) = (rig.committed.row_count(), rig.committed.memory_bytes());
+    set_limit(&mut rig, 1, size / 2, &[]);
+    rig.run_for(millis(9000), millis(100));
+    assert_eq!(rig.committed.row_count(), rows - 4);
+    assert_eq!(rig.committed.run_count(), 0);
+}
+
+#[test]
+fn in_a_full_world_a_job_adds_nothing_however_long_it_waits() {
+    let mut rig = with_chores(1, false, 1);
+    let (rows, size) = (rig.committed.row_count(), rig.committed.memory_bytes());
+    set_limit(&mut rig, 1, size / 2, &[]);
+    rig.run_for(millis(20_000), millis(100));
+    assert_eq!(rig.committed.row_count(), rows);
+    set_limit(&mut rig, 1, LIMIT, &[]);
+    rig.run_for(millis(3000), millis(100));
+    assert!(rig.committed.row_count() >= rows + 10);
+}
+
+#[test]
+fn many_passes_that_are_under_way_stay_near_the_limit() {
+    let mut rig = with_chores(1, false, 3000);
+    rig.run_for(millis(5100), millis(100));
+    assert!(rig.committed.run_count() > 1000);
+    let size = rig.committed.memory_bytes();
+    set_limit(&mut rig, 1, size, &[]);
+    rig.run_for(millis(10_000), millis(100));
+    let after = rig.committed.memory_bytes();
+    assert!(after < size + size / 16, "{size} bytes became {after}");
+}
+
+#[test]
+fn many_jobs_that_start_together_stay_near_the_limit() {
+    let mut rig = with_chores(1, false, 3000);
+    let size = rig.committed.memory_bytes();
+    set_limit(&mut rig, 1, size, &[]);
+    rig.run_for(millis(15_000), millis(100));
+    let after = rig.committed.memory_bytes();
+    assert!(after < size + size / 16, "{size} bytes became {after}");
+}

@@ -169,7 +169,8 @@ impl Rig {
             .with(&first::MODULE)
             .with(&second::MODULE)
             .with(&third::MODULE)
-            .with(&crate::memory::game::MODULE);
+            .with(&crate::memory::game::MODULE)
+            .with(&crate::memory::chores::MODULE);
         let compiler =
             (crate::migrations::MODULES.iter()).fold(compiler, |all, module| all.with(module));
         for (writer, term) in [
