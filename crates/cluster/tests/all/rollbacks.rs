@@ -73,6 +73,14 @@ fn an_edge_that_has_no_log_to_compare_leaves_the_erased_history_too() {
     assert!(reloaded > 0);
 }
 
+fn pass_terms(cluster: &mut Cluster, terms: usize) {
+    for _ in 0..terms {
+        cluster.settle();
+        restart_voters(cluster, |_| {});
+    }
+    cluster.settle();
+}
+
 /// The new history's positions all sort before the edge's own, since it has had fewer elections.
 #[test]
 fn a_backup_of_the_erased_history_is_not_told_that_it_has_caught_up() {
@@ -80,11 +88,7 @@ fn a_backup_of_the_erased_history_is_not_told_that_it_has_caught_up() {
     for seed in 0..8 {
         let mut cluster = Cluster::new(seed, tiny(), 0);
         let put_back = snapshot_all(&mut cluster);
-        for _ in 0..3 {
-            cluster.settle();
-            restart_voters(&mut cluster, |_| {});
-        }
-        cluster.settle();
+        pass_terms(&mut cluster, 3);
         cluster.run_loaded(ms(1_000));
         cluster.start(FIRST_EDGE);
         cluster.settle();
@@ -110,11 +114,7 @@ fn a_backup_that_began_before_a_rollback_does_not_wait_for_ever() {
     for (seed, tuning) in (0..8).zip([Tuning::default(), tiny()].into_iter().cycle()) {
         let mut cluster = Cluster::new(seed, tuning, 0);
         let put_back = snapshot_all(&mut cluster);
-        for _ in 0..3 {
-            cluster.settle();
-            restart_voters(&mut cluster, |_| {});
-        }
-        cluster.settle();
+        pass_terms(&mut cluster, 3);
         cluster.run_loaded(ms(1_000));
         let delay = std::mem::replace(&mut cluster.network.delay, ms(10));
         cluster.start(FIRST_EDGE);
@@ -148,11 +148,7 @@ fn a_backup_that_began_before_a_rollback_does_not_wait_for_ever() {
 fn with_erased_disk(seed: u64) -> (Cluster, MemoryDisk) {
     let mut cluster = Cluster::new(seed, tiny(), 0);
     let put_back = snapshot_all(&mut cluster);
-    for _ in 0..2 {
-        cluster.settle();
-        restart_voters(&mut cluster, |_| {});
-    }
-    cluster.settle();
+    pass_terms(&mut cluster, 2);
     let erased = cluster.machine(3).disk.copy();
     restart_voters(&mut cluster, put_back);
     cluster.settle();
