@@ -81,7 +81,7 @@ pub struct Finished {
     pub ticket: Ticket,
     /// The program's own number for the call, or 0.
     pub label: u64,
-    /// `0-0` for a call that was saved before it had an ID.
+    /// `0-0` for a call that was refused in a pause, or saved before it had an ID.
     pub request: RequestId,
     /// `None` if `id_taken`, or if it cannot be known, as when the client was away for too long.
     /// In that case the call may have run.
