@@ -49,7 +49,7 @@ other, at the 248th seed. The manual lists that, with the other rough amounts th
 ## What an audit found
 
 Both tests use tables of 16 rows and one player, so they reach no limit for large work, and share nothing. Reading the code for
-fixed points that a player can aim at gave six leaks. Each has a test in `hidden.rs`.
+fixed points that a player can aim at gave six leaks, and seed 5208 of the two worlds a seventh. Each has a test in `hidden.rs`.
 
 - The charge beyond a price was rounded at powers of two. With 104 unused parameters as padding, two more hidden rows took it from
   4,283 to 7,355. The rounding is now drawn, and right on average.
@@ -61,6 +61,7 @@ fixed points that a player can aim at gave six leaks. Each has a test in `hidden
   player's items ended the connection in the same way.
 - Two players with 6,400 guesses at one hidden row used up the budget for shared links only if the guess held. A rule's link that
   fails is now tried once for the row.
+- No price covered narrowing a link's far side by its rule, so that work showed if the query then searched nothing.
 - A cell cost 31 rows less if another player watched it, which showed where a hidden avatar was. It is now charged as if unshared.
   That does not close the channel: commits bill nobody for a shared topic, and a shared ranking is not read again. Closing it would
   mean charging every viewer for all the work that sharing saves, which was not tried.

@@ -181,6 +181,8 @@ struct Binder<'a, 'b, 'r> {
     followed: Option<DefaultHasher>,
     steps: usize,
     hidden_steps: usize,
+    /// The hidden steps that open ones have paid for.
+    covered_steps: usize,
     scratch: Vec<u8>,
 }
 
@@ -211,6 +213,7 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
             followed: plan.has_rules().then(DefaultHasher::new),
             steps: 0,
             hidden_steps: 0,
+            covered_steps: 0,
             scratch: Vec::new(),
         }
     }
@@ -438,7 +441,9 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
 
     fn spend(&mut self, steps: usize) -> Result<()> {
         if self.meter == Meter::Hidden {
-            self.hidden_steps += steps;
+            let covered = steps.min(self.covered_steps);
+            self.covered_steps -= covered;
+            self.hidden_steps += steps - covered;
             if self.hidden_steps < HIDDEN_STEPS_AT_ONCE {
                 return Ok(());
             }

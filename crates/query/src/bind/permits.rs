@@ -148,6 +148,11 @@ impl<'a> Binder<'a, '_, '_> {
         }
         let bytes = own.domains.measure(&own.tests).1 * (1 + own.joins.len());
         self.spend(count.saturating_sub(filters.len()) * bytes.div_ceil(size_of::<Scalar>()))?;
+        if let Purpose::Partners = purpose {
+            // No search has a price here, and the link may never lead to one.
+            let steps = (bytes + BYTES_PER_PERMIT).div_ceil(size_of::<Scalar>());
+            self.covered_steps += count * permits.clamp(1, FREE_PERMITS) * steps;
+        }
         let own_tests = filters.iter().map(|filter| filter.tests.len()).max();
         let partner_tests: usize = own.joins.iter().map(|join| join.selected.tests).sum();
         let tests = own_tests.unwrap_or(0) + partner_tests + shape.tests;

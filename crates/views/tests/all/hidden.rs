@@ -341,3 +341,21 @@ fn a_followed_row_does_not_follow_partners_that_are_hidden() {
     });
     assert_eq!(seen, [None, None]);
 }
+
+#[test]
+fn a_guess_at_what_a_rule_opens_in_a_joined_table_changes_no_charge() {
+    // No tree passes, so no search is paid for.
+    const PROBE: &str = "SELECT t.* FROM tree t JOIN shout s ON t.id = s.tree \
+        WHERE t.height < 0 AND s.mood IN (:moods) AND s.author BETWEEN :guess AND :guess + 3";
+    let columns = [("author", Type::U32), ("who", Type::Identity)];
+    let friend = table("friend", &columns).hashed("who").private();
+    let shout = (numbers("shout", "id tree author mood").hashed("tree"))
+        .rule("author IN (SELECT author FROM friend WHERE who = :viewer)");
+    let mut stage = Stage::new(schema([friend, shout, numbers("tree", "id height")]));
+    stage.fill("friend", 4, |n| row![n + 10, identity(1)]);
+    let [_, right, wrong] = [10u32, 10, 100].map(|guess| {
+        let query = Query::new(PROBE).bind("guess", guess);
+        charge_of(&mut stage, &query.bind("moods", list(2000)))
+    });
+    assert_eq!(right, wrong);
+}
