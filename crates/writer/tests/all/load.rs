@@ -441,6 +441,7 @@ fn a_timer_that_is_always_due_lets_players_in_and_out() {
     assert_eq!(rig.committed.online_count(), wave);
     rig.work_for(millis(11_500));
     assert_eq!(rig.committed.online_count(), 0);
+    assert_eq!(rig.primary.stats().hooks_run, 2 * wave as u64);
 }
 
 #[test]
