@@ -53,6 +53,9 @@ struct Pending {
     saved: Cell<bool>,
     /// No save from before this has its number.
     saved_since: Cell<Option<Moment>>,
+    /// A pause has refused it, or kept it from a number when it was saved. It must not run then,
+    /// since a restart could not find its outcome.
+    barred_by_pause: Cell<bool>,
     /// The outcome under its number is another request's.
     id_taken: bool,
     intent: Intent,
@@ -70,7 +73,7 @@ pub(crate) struct Calls {
     identity: Option<Identity>,
     /// How often another connection has taken the stream over.
     evictions: u8,
-    /// While it is set, new calls get no number. The next Welcome ends a pause, if nothing else does.
+    /// While it is set, new calls get no number.
     is_paused: bool,
     /// Those that have a number come first.
     pending: VecDeque<Pending>,
@@ -155,6 +158,7 @@ impl Calls {
             may_have_run: false,
             saved: Cell::new(false),
             saved_since: Cell::new(None),
+            barred_by_pause: Cell::new(false),
             id_taken: false,
             intent: Intent::Run,
             work,
@@ -167,8 +171,7 @@ impl Calls {
 
     /// The calls that have not been refused by now are sent after all.
     pub fn end_pause(&mut self) {
-        self.is_paused = false;
-        let may_number = !self.is_leaving();
+        let may_number = std::mem::take(&mut self.is_paused) && !self.is_leaving();
         if let Some(next) = self.next_sequence.as_mut().filter(|_| may_number) {
             for call in (self.pending.iter_mut()).filter(|call| call.sequence.is_none()) {
                 (call.sequence, call.mark) = (Some(take_number(next)), self.epoch);
@@ -183,17 +186,17 @@ impl Calls {
 
     /// Whether calls without a number wait for the outcomes of others.
     pub fn holds_some_behind_others(&self) -> bool {
-        !self.has_one_to_refuse()
-            && (self.pending.back()).is_some_and(|call| call.sequence.is_none())
+        !self.has_one_to_refuse() && self.holds_some()
+    }
+
+    pub fn holds_some(&self) -> bool {
+        (self.pending.back()).is_some_and(|call| call.sequence.is_none())
     }
 
     pub fn next_refused(&mut self) -> Option<Finished> {
         let call = self.pending.pop_front_if(|call| call.sequence.is_none())?;
-        let refusal = match call.intent {
-            Intent::Run => Refusal::Overloaded,
-            _ => Refusal::Cancelled,
-        };
-        Some(self.finish(call, Some(Outcome::Refused(refusal))))
+        call.barred_by_pause.set(true);
+        Some(self.finish(call, Some(Outcome::Refused(Refusal::Cancelled))))
     }
 
     pub fn token_changed(&mut self) {
@@ -246,8 +249,11 @@ impl Calls {
 
     /// `now` may be earlier than the true time, which only makes a call doubtful sooner.
     pub fn save(&self, now: Moment, history: Option<HistoryMark>) -> Saved {
-        for call in self.pending.iter().filter(|call| call.sequence.is_some()) {
-            call.saved_since.update(|since| since.or(Some(now)));
+        for call in &self.pending {
+            match call.sequence {
+                Some(_) => call.saved_since.update(|since| since.or(Some(now))),
+                None => call.barred_by_pause.update(|was| was || self.is_paused),
+            }
         }
         let unseen = self.unseen.iter().map(|(_, call)| call.clone());
         let mut requests = Vec::from_iter(unseen.chain(self.pending.iter().map(Pending::save)));
@@ -288,7 +294,6 @@ impl Calls {
         self.settled = settled;
         self.acknowledged = self.acknowledged.max(welcome.acknowledged);
         self.expected = welcome.acknowledged + 1;
-        self.is_paused = false;
 
         let highest = self.pending.iter().rev().find_map(|call| call.sequence);
         let mut next = welcome.next_sequence.max(highest.unwrap_or(0) + 1);
@@ -347,7 +352,7 @@ impl Calls {
             catalog.adapt(target, arguments);
         }
         call.may_have_run = true;
-        let action = match (call.intent, &call.work) {
+        let action = match (call.intent_in_effect(), &call.work) {
             (Intent::Run, Work::Call { target, arguments }) => Action::Call {
                 call: (catalog.and_then(|catalog| catalog.resolve(target))).unwrap_or(NO_SUCH_CALL),
                 arguments: arguments.clone(),
@@ -440,6 +445,12 @@ impl Calls {
                 Work::Publish(_) => None,
             },
         };
+        if let Some(Outcome::Refused(refusal @ Refusal::Cancelled)) = &mut finished.outcome
+            && call.intent == Intent::Run
+            && call.barred_by_pause.get()
+        {
+            *refusal = Refusal::Overloaded;
+        }
         if call.intent == Intent::ReportUnknown {
             (finished.request.stream, finished.request.sequence) = (NO_STREAM, 0);
             (finished.outcome, finished.id_taken) = (None, false);
@@ -460,6 +471,13 @@ impl Pending {
         }
     }
 
+    fn intent_in_effect(&self) -> Intent {
+        match self.intent {
+            Intent::Run if self.barred_by_pause.get() => Intent::Cancel,
+            intent => intent,
+        }
+    }
+
     fn save(&self) -> SavedRequest {
         self.saved.set(self.sequence.is_some());
         let call = match &self.work {
@@ -475,7 +493,7 @@ impl Pending {
             label: self.label,
             call,
             mark: self.mark,
-            intent: self.intent,
+            intent: self.intent_in_effect(),
         }
     }
 
@@ -495,6 +513,7 @@ impl Pending {
             may_have_run: sequence.is_some(),
             saved: Cell::new(true),
             saved_since: Cell::new(None),
+            barred_by_pause: Cell::new(false),
             id_taken: false,
             intent: match (sequence, saved.intent) {
                 (None, Intent::Run) => Intent::ReportUnknown,

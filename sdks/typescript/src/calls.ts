@@ -71,6 +71,11 @@ class Pending implements PendingCall {
   mayHaveRun = false;
   /** When a save first had it under its number. Its types must stay those of the save. */
   savedOn: number | null = null;
+  /**
+   * A pause kept it from a number when it was saved. It was cancelled for that, since a restart
+   * could not find its outcome.
+   */
+  barredByPause = false;
   /** It comes from a save, so nobody holds its promise. */
   restored = false;
   /** The outcome under its number is another request's. */
@@ -109,6 +114,9 @@ class Pending implements PendingCall {
     const isCancelled = outcome.kind === "refused" && outcome.refusal.tag === "Cancelled";
     if (this.intent === "ReportUnknown") {
       finished = { request: "0-0", label, outcome: { kind: "unknown" } };
+    } else if (this.barredByPause && isCancelled) {
+      const refusal = { tag: "Overloaded" } as const;
+      finished = { ...finished, outcome: { kind: "refused", refusal, temporary: true } };
     } else if (this.idTaken && !isCancelled) {
       finished = { ...finished, outcome: { kind: "id_taken" } };
     }
@@ -210,7 +218,11 @@ export class Calls {
   endPauseIfOver(): void {
     if (this.pausedUntil === null || performance.now() < this.pausedUntil) return;
     this.pauseIsOvertime ||= this.holdsSome && this.pending[0]?.sequence !== null;
-    if (this.pauseIsOvertime && this.holdsSome) return;
+    if (!this.pauseIsOvertime || !this.holdsSome) this.endPause();
+  }
+
+  endPause(): void {
+    if (this.pausedUntil === null) return;
     this.pauseIsOvertime = false;
     this.pausedUntil = null;
     for (const call of this.pending) if (!call.sequence) this.number(call);
@@ -229,7 +241,14 @@ export class Calls {
   }
 
   save(history: wire.HistoryMark | null): string {
-    for (const call of this.pending) if (call.sequence) call.savedOn ??= Date.now();
+    this.endPauseIfOver();
+    for (const call of this.pending) {
+      if (call.sequence) call.savedOn ??= Date.now();
+      else if (this.pausedUntil !== null && call.intent === "Run") {
+        call.cancel();
+        call.barredByPause = true;
+      }
+    }
     const requests = this.pending.map(({ sequence, label, work, definition, mark, intent }) => {
       const { name, signature } = definition;
       const call = work && "arguments" in work ? { name, signature, ...work } : null;
@@ -271,8 +290,6 @@ export class Calls {
     this.settled = settled;
     this.acknowledged = Math.max(this.acknowledged, acknowledged);
     this.expected = acknowledged + 1;
-    this.pausedUntil = null;
-    this.pauseIsOvertime = false;
 
     const highest = this.pending.findLast((call) => call.sequence)?.sequence ?? 0;
     let next = Math.max(nextSequence, highest + 1);

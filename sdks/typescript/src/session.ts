@@ -322,6 +322,7 @@ export class Session {
     this.pacer?.clear();
     clearTimeout(this.pauseTimer);
     this.pauseTimer = undefined;
+    this.state.calls.endPause();
     this.state.subscriptions.disconnected();
     if (socket?.terminate) socket.terminate();
     else socket?.close();

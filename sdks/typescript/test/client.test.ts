@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
-import { CallDef, type ClientOptions, sql, TableDef, type Update } from "worldkeep";
+import { CallDef, type ClientOptions, type Finished, sql, TableDef, type Update } from "worldkeep";
 import { type FakeSocket, Frame, heroes, Scripted } from "./frames.js";
 import { tables } from "./generated/awkward.js";
 
@@ -326,4 +326,35 @@ test("a pause refuses new calls in order and without a number", async (context) 
   assert.equal((await held).request, "0-0");
   start().catch(() => {});
   assert.deepEqual(await sequences(socket), [3]);
+});
+
+test("a call that is saved in a pause never runs, and the save says so", async (context) => {
+  const { socket, client } = await live(context);
+  const pause = (millis: number) => new Frame(10).message({ tag: "Pause", value: { millis } });
+  socket.receive(pause(60_000));
+  const call = client.send(pay, { amount: 1 });
+  const restored = await live(context, { saved: client.save() });
+  const afterRestart = new Promise<Finished>((resolve) => restored.client.on("finished", resolve));
+  socket.receive(pause(0));
+  await new Promise(setImmediate);
+  for (const each of [socket, restored.socket]) {
+    const actions = each.sent.flatMap((sent) => (sent.tag === "Request" ? sent.value.action : []));
+    assert(actions.every(({ tag }) => tag === "Refuse"));
+    if (actions.length === 0) continue;
+    each.receive(new Frame(10).outcome(1, { tag: "Refused", value: { tag: "Cancelled" } }));
+  }
+  assert.deepEqual(
+    [(await call.finished).outcome, (await afterRestart).outcome],
+    [
+      { kind: "refused", refusal: { tag: "Overloaded" }, temporary: true },
+      { kind: "refused", refusal: { tag: "Cancelled" }, temporary: false },
+    ],
+  );
+});
+
+test("a pause ends with its connection", async (context) => {
+  const { socket, client } = await live(context);
+  socket.receive(new Frame(10).message({ tag: "Pause", value: { millis: 60_000 } }));
+  client.reconnect();
+  assert.equal(client.send(pay, { amount: 1 }).request, "1-1");
 });

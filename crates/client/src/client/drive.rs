@@ -182,6 +182,7 @@ impl Client {
     /// one, whose calls another process may have run.
     pub fn note_time(&mut self, now: Moment) {
         self.rest.used_at = now;
+        self.end_unused_pause(now);
     }
 
     /// While the driver is not reading, the node's silence is not held against it.
@@ -363,6 +364,7 @@ impl Client {
         (self.session.held_over, self.session.pause, self.rest.block) = (None, None, None);
         (self.rest.parts, self.rest.link_patience) = Default::default();
         self.rest.queries.disconnected();
+        self.rest.calls.end_pause();
 
         let node = self.node();
         match self.recover(now, &reason, handler) {

@@ -357,7 +357,8 @@ impl Client {
         self.rest.calls.is_pending(ticket)
     }
 
-    /// A pending call's ID. Calls get theirs at once, or when the client is welcomed on a stream.
+    /// A pending call's ID. Calls get theirs at once, or when the client is welcomed on a stream
+    /// or a pause ends.
     pub fn request_id(&self, ticket: Ticket) -> Option<RequestId> {
         self.rest.calls.request_id(ticket)
     }

@@ -26,6 +26,14 @@ impl Client {
         self.rest.calls.pause();
     }
 
+    /// A program that has not polled since the pause's end must not find it still in force.
+    pub(super) fn end_unused_pause(&mut self, now: Moment) {
+        let is_over = |pause: &mut Pause| pause.ends_at.is_some_and(|at| at <= now);
+        if !self.rest.calls.holds_some() && self.session.pause.take_if(is_over).is_some() {
+            self.rest.calls.end_pause();
+        }
+    }
+
     pub(super) fn tend_pause(&mut self, now: Moment, handler: &mut impl Handler) {
         let Some(Pause { ends_at, mut due }) = self.session.pause else {
             return;

@@ -322,3 +322,39 @@ fn a_save_is_as_old_as_its_making_however_long_the_process_was_frozen() {
         assert_eq!(harness.seen.finished.len(), usize::from(saves_first));
     }
 }
+
+fn paused() -> Harness {
+    let mut harness = Harness::new(config());
+    epoch(1).meet(&mut harness);
+    harness.receive(Frame::from(10).message(ServerMessage::Pause { millis: 10 }));
+    harness
+}
+
+#[test]
+fn a_call_that_is_saved_in_a_pause_never_runs_and_the_save_says_so() {
+    let mut first = paused();
+    first.client.call(&Pay { amount: 1 }).unwrap();
+    let mut second = restarted(&first);
+    first.now = first.now + Duration::from_millis(10);
+    epoch(2).meet(&mut second);
+    for (harness, refusal) in [
+        (&mut first, Refusal::Overloaded),
+        (&mut second, Refusal::Cancelled),
+    ] {
+        assert_eq!(actions(harness), [CANCEL]);
+        harness.receive(Frame::from(10).outcome(1, Outcome::Refused(Refusal::Cancelled)));
+        let outcome = &harness.seen.finished[0].outcome;
+        assert_eq!(*outcome, Some(Outcome::Refused(refusal)));
+    }
+}
+
+#[test]
+fn a_pause_that_is_over_or_whose_connection_is_lost_keeps_no_call_from_its_id() {
+    let (mut idle, mut cut) = (paused(), paused());
+    idle.client.note_time(idle.now + Duration::from_secs(1));
+    cut.cut();
+    for harness in [&mut idle, &mut cut] {
+        let ticket = harness.client.call(&Pay { amount: 1 }).unwrap();
+        assert!(harness.client.request_id(ticket).is_some());
+    }
+}
