@@ -449,7 +449,9 @@ impl Calls {
             && call.intent == Intent::Run
             && call.barred_by_pause.get()
         {
+            // Under the number that it may have got since, the world has a cancellation.
             *refusal = Refusal::Overloaded;
+            (finished.request.stream, finished.request.sequence) = (NO_STREAM, 0);
         }
         if call.intent == Intent::ReportUnknown {
             (finished.request.stream, finished.request.sequence) = (NO_STREAM, 0);

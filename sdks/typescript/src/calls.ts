@@ -115,8 +115,9 @@ class Pending implements PendingCall {
     if (this.intent === "ReportUnknown") {
       finished = { request: "0-0", label, outcome: { kind: "unknown" } };
     } else if (this.barredByPause && isCancelled) {
+      // Under the number that it may have got since, the world has a cancellation.
       const refusal = { tag: "Overloaded" } as const;
-      finished = { ...finished, outcome: { kind: "refused", refusal, temporary: true } };
+      finished = { request: "0-0", label, outcome: { kind: "refused", refusal, temporary: true } };
     } else if (this.idTaken && !isCancelled) {
       finished = { ...finished, outcome: { kind: "id_taken" } };
     }

@@ -343,6 +343,7 @@ test("a call that is saved in a pause never runs, and the save says so", async (
     if (actions.length === 0) continue;
     each.receive(new Frame(10).outcome(1, { tag: "Refused", value: { tag: "Cancelled" } }));
   }
+  assert.equal((await call.finished).request, "0-0");
   assert.deepEqual(
     [(await call.finished).outcome, (await afterRestart).outcome],
     [

@@ -346,6 +346,7 @@ fn a_call_that_is_saved_in_a_pause_never_runs_and_the_save_says_so() {
         let outcome = &harness.seen.finished[0].outcome;
         assert_eq!(*outcome, Some(Outcome::Refused(refusal)));
     }
+    assert_eq!(first.seen.finished[0].request.sequence, 0);
 }
 
 #[test]
