@@ -9,12 +9,15 @@ so nothing follows a lost call to reveal the loss, and it waits for TCP's 200 ms
 
 | Option | p99 at 20 ms and 2% | At 150 ms and 5% | Source |
 | --- | --- | --- | --- |
-| TCP | 250 to 251 | 827 to 909 | measured |
+| TCP | 250 to 257 | 827 to 926 | measured |
+| TCP with a least timeout of 20 ms, quick acknowledgements and thin-stream timeouts, on both ends | 108 to 174 | 705 to 741 | measured |
 | UDP that only asks again | 70 | 497 | an earlier model |
 | The same, with each call sent three times | 59 | 438 | the model |
 | Every packet repeats all that is unacknowledged | 40, at twice TCP's bytes | 204, at three times | the model |
-| Copies of calls, and frames that ride in one to three later packets (kept) | 42 to 49 | 175 to 200 | measured |
+| Copies of calls, and frames that ride in one to three later packets (kept) | 42 to 49; 74 and 105 on a busy host | 175 to 200; 338 on a busy host | measured |
 | QUIC streams | not measured | | |
+
+Tuned TCP halves the wait at best, and needs settings on the player's machine that a game cannot make.
 
 QUIC was not built. Its streams also ask again, which the second row bounds, and quinn's state machine alone had been measured
 at 7 µs a frame, as much as a whole TCP write.
