@@ -75,3 +75,15 @@ and sweeps do not show. The exceptions, about 5 ms and once 22, are most likely 
 supply: a test program's took 5 ms each on fresh memory and 45 µs on memory just used. In two loaded runs of the new build,
 42 s of writer threads in all, there was one. The old build's benchmark always had a round of 24 to 58 ms at that size. We put
 that down to the table of trails, which used to double and is now made a page at a time.
+
+## What the mends after 0.1.0 cost
+
+Timed in turn with 0.1.0, commit eae4588 ran 528,000, 504,000 and 490,000 calls a second in WebAssembly, against 590,000,
+573,000 and 547,000. Timings on a busy machine had varied by a fifth either way, and had hidden this.
+
+A profile shows no single cause. Charging each call to its sender's exact account takes 3.4% of the thread, about half of that
+in the pass that forgets full accounts. A record grew from 32.9 to 36.2 bytes, probably since stream IDs are now large, and
+replay, which charges nobody, was slower too, by 2 to 14%. The rest was not traced.
+
+Hashed accounts would be cheaper, but they gave players a stranger's refusals. Untried: stream IDs written as a distance
+from the term's first, and forgetting accounts by swapping two tables.
