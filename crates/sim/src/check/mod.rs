@@ -11,7 +11,7 @@ mod time;
 mod watch;
 mod witness;
 
-pub(crate) use oracle::{Ask, Oracle};
+pub(crate) use oracle::{Ask, Asks, Oracle};
 pub(crate) use syncs::{Syncs, Unsynced};
 pub(crate) use time::TimeCheck;
 pub(crate) use watch::Watch;

@@ -25,6 +25,9 @@ pub(crate) enum Ask {
     Publish(Edition),
 }
 
+/// The last thing that was sent under each request ID.
+pub(crate) type Asks = BTreeMap<RequestId, Ask>;
+
 /// The world at one offset, and the transaction that led there.
 #[derive(Default)]
 pub(crate) struct Commit {
@@ -39,6 +42,9 @@ struct ErasedEnd {
     /// The end of the best log that the disks still hold.
     kept: Position,
     terms: BTreeSet<u64>,
+    /// As of the snapshot. Its logs may end with requests that a failover dropped afterwards, and
+    /// whose IDs were then used for other calls.
+    kept_asks: Asks,
 }
 
 fn follow(world: &mut World, batch: &DurableBatch) -> Verdict<u64> {
@@ -64,7 +70,7 @@ pub(crate) struct Oracle {
     erased: Option<BTreeMap<Position, u64>>,
     erased_end: Option<ErasedEnd>,
     commits: Vec<Commit>,
-    asks: BTreeMap<RequestId, Ask>,
+    asks: Asks,
     outcomes: BTreeMap<RequestId, Outcome>,
     sequences: BTreeMap<StreamId, u64>,
     serials_run: BTreeSet<u64>,
@@ -94,7 +100,12 @@ impl Oracle {
     }
 
     /// Starts again from the batches that the disks still hold.
-    pub fn roll_back(&mut self, kept: Position, is_kept: impl Fn(Position) -> bool) {
+    pub fn roll_back(
+        &mut self,
+        kept: Position,
+        kept_asks: Asks,
+        is_kept: impl Fn(Position) -> bool,
+    ) {
         let old = std::mem::replace(self, Oracle::new());
         (self.syncs, self.asks) = (old.syncs, old.asks);
         (self.primaries, self.leaders) = (old.primaries, old.leaders);
@@ -111,6 +122,7 @@ impl Oracle {
             world: old.replica,
             kept,
             terms: self.leaders.clone(),
+            kept_asks,
         });
     }
 
@@ -148,6 +160,10 @@ impl Oracle {
 
     pub fn was_sent(&self, call: u64) -> bool {
         (self.asks.values()).any(|ask| matches!(ask, Ask::Play { serial, .. } if *serial == call))
+    }
+
+    pub fn asks(&self) -> &Asks {
+        &self.asks
     }
 
     pub fn ask(&self, request: RequestId) -> Option<&Ask> {
@@ -252,6 +268,12 @@ impl Oracle {
         while !reader.is_empty() {
             if let Err(error) = self.replica.apply_next(&mut reader, &mut applied) {
                 broken!(Ordered, "{position:?} does not follow the history: {error}");
+            }
+            if let Some(end) = self.erased_end.as_ref().filter(|end| position <= end.kept)
+                && let Some(Receipt::Outcome { request, .. }) = &applied.receipt
+                && let Some(ask) = end.kept_asks.get(request)
+            {
+                self.asks.insert(*request, ask.clone());
             }
             self.record(&applied, tally)?;
         }

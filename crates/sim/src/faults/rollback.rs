@@ -8,6 +8,7 @@ use std::time::Duration;
 use worldkeep_log::{MemoryDisk, Storage};
 
 use crate::agenda::Event;
+use crate::check::Asks;
 use crate::machines::{Death, Downward, MachineEvent};
 use crate::players::PlayerEvent;
 use crate::simulation::Simulation;
@@ -15,6 +16,7 @@ use crate::simulation::Simulation;
 pub(crate) struct Snapshot {
     voters: [usize; 3],
     disks: [MemoryDisk; 3],
+    asks: Asks,
 }
 
 impl Simulation {
@@ -38,12 +40,24 @@ impl Simulation {
             copy.cut_power(self.agenda.random.u64(..));
             copy
         });
-        let event = super::FaultEvent::RollBack(Box::new(Snapshot { voters, disks }));
+        let asks = self.oracle.asks().clone();
+        let event = super::FaultEvent::RollBack(Box::new(Snapshot {
+            voters,
+            disks,
+            asks,
+        }));
         self.agenda.after(rolled_back_after, Event::Fault(event));
         Some(())
     }
 
-    pub(super) fn roll_back(&mut self, Snapshot { voters, disks }: Snapshot) {
+    pub(super) fn roll_back(
+        &mut self,
+        Snapshot {
+            voters,
+            disks,
+            asks,
+        }: Snapshot,
+    ) {
         if voters != self.operator.voters || !self.may_roll_back() {
             return;
         }
@@ -55,7 +69,7 @@ impl Simulation {
         });
         let kept = logs.max_by_key(|log| log.last()).expect("three disks");
         let offset_before = self.oracle.offset();
-        (self.oracle).roll_back(kept.last(), |batch| {
+        (self.oracle).roll_back(kept.last(), asks, |batch| {
             batch.index <= kept.base.index || kept.entries.contains(&batch)
         });
         let has_erased = self.oracle.offset() < offset_before;
