@@ -14,6 +14,8 @@
 //! rule and will learn to refuse it there. Each step that rests on the partner's word needs word that
 //! was sent after this voter's own last step, and only what is synced is ever told.
 
+use std::time::Duration;
+
 use worldkeep_schema::{Codec, Moment};
 
 use super::consensus::Consensus;
@@ -21,7 +23,7 @@ use super::store::Store;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::Seat;
-use crate::wire::{Message, View};
+use crate::wire::{Message, Raft, View};
 use crate::{VOTERS, VoterId};
 
 #[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
@@ -103,8 +105,16 @@ impl Absence {
         }
     }
 
+    fn silent_for(&self, cx: &Context) -> Duration {
+        cx.now.since(self.answered_at.unwrap_or(self.since))
+    }
+
     /// An answer shows that messages pass both ways, which is what a restart would need.
-    pub fn answered(&mut self, cx: &Context) {
+    fn answered(&mut self, cx: &Context) {
+        if self.silent_for(cx) >= cx.tuning.silence_max {
+            // The partner may be about to act on the word that this voter finds the third silent.
+            self.next_message = cx.now;
+        }
         self.answered_at = Some(cx.now);
     }
 
@@ -145,6 +155,21 @@ impl Voter {
         self.store.roster()?.voter(seat)
     }
 
+    /// Queries are rare, so going by their answers alone would put out a voter that is back at work.
+    /// What counts here shows, as they do, that the sender hears this voter and that its disk syncs.
+    pub(super) fn note_presence(&mut self, cx: &Context, from: Seat, message: &Message) {
+        let is_answer = match message {
+            Message::Answer(_) => true,
+            Message::Raft { message, .. } => matches!(message, Raft::Appended { .. }),
+            Message::View(view) => (self.absences.iter())
+                .any(|absence| absence.challenge != 0 && absence.challenge == view.echo),
+            _ => false,
+        };
+        if is_answer {
+            self.absences[from.0].answered(cx);
+        }
+    }
+
     pub(super) fn track_absences(&mut self, cx: &mut Context) {
         if let Some(own) = self.phase.consensus().map(Consensus::seat) {
             (own.others()).for_each(|third| self.track_absence(cx, third, own.third(third)));
@@ -167,7 +192,7 @@ impl Voter {
         if absence.challenge == 0 || absence.voter != absent {
             *absence = Absence::new(cx, absent);
         }
-        let silent_for = cx.now.since(absence.answered_at.unwrap_or(absence.since));
+        let silent_for = absence.silent_for(cx);
         let is_silent = absent.is_some() && silent_for >= cx.tuning.silence_max;
         let is_back = cx.is_recent(absence.answered_at, cx.tuning.patience());
         let word = absence.word(cx);

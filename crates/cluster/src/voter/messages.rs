@@ -83,8 +83,8 @@ impl Voter {
         }
         self.clocks.heard(cx, from);
         let seat = self.store.roster().and_then(|roster| roster.seat(from));
-        if let (Message::Answer(_), Some(seat)) = (&message, seat) {
-            self.absences[seat.0].answered(cx);
+        if let Some(seat) = seat {
+            self.note_presence(cx, seat, &message);
         }
         match (message, &mut self.phase) {
             (Message::View(view), Phase::Running(consensus)) => {

@@ -242,3 +242,38 @@ fn a_voter_that_is_out_can_be_replaced() {
     cluster.cut_power(primary);
     cluster.round_trip(standby);
 }
+
+#[test]
+fn a_voter_that_is_back_at_work_between_two_queries_stays_in() {
+    // Queries go twice a second, so this limit can be reached well after one that was lost.
+    let tuning = Tuning {
+        silence_max: ms(1_400),
+        ..Tuning::default()
+    };
+    let mut returns_in_time = 0;
+    for start in (0..500).step_by(100) {
+        for away in (600..1_200).step_by(100) {
+            let mut cluster = Cluster::new(6, tuning.clone(), 0);
+            let [primary, standby, third] = cluster.roles();
+            cluster.run_loaded(ms(1_000 + start));
+            cluster.isolate(third);
+            cluster.run_loaded(ms(away));
+            cluster.network.cuts.clear();
+            let end = cluster.status(primary).log_end.index;
+            cluster.run_loaded(ms(100));
+            let is_out =
+                |cluster: &Cluster| [primary, standby].map(|it| has_out(cluster, it, third));
+            if is_out(&cluster) != [false; 2] || cluster.status(third).durable <= end {
+                continue;
+            }
+            returns_in_time += 1;
+            for _ in 0..50 {
+                cluster.run_loaded(ms(10));
+                assert_eq!(is_out(&cluster), [false; 2], "{start} ms, then {away} ms");
+            }
+            cluster.cut_power(primary);
+            cluster.round_trip(standby);
+        }
+    }
+    assert!(returns_in_time >= 10, "{returns_in_time}");
+}
