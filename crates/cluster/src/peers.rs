@@ -87,6 +87,9 @@ fn ping_if_due(cx: &mut Context, peer: Peer) {
 
 fn measure(cx: &mut Context, peer: Peer, question: TimeQuestion) {
     let (now, took) = (cx.now, cx.clock().now.since(Moment(question.asked_at)));
+    // A longer one measured a pause at either end. Timeouts grow with the round trip, and a peer
+    // that is silent is not measured again.
+    let took = took.min(cx.tuning.patience());
     if let Some(link) = cx.peers.links.get_mut(&peer)
         && question.boot == cx.boot
     {

@@ -417,3 +417,28 @@ fn edges_that_queue_for_a_narrow_link_bear_with_its_silences() {
     cluster.run(ms(1_500));
     assert_ne!(cluster.source(FIRST_EDGE), Some(source));
 }
+
+/// The pause falls into the link's only measurement, and the first chunks are lost.
+#[test]
+fn a_pause_is_not_taken_for_the_length_of_a_link() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(seed, Tuning::default(), 0);
+        cluster.network.delay = ms(10);
+        cluster.start(FIRST_EDGE);
+        cluster.run_until(ms(1_000), "a download", |cluster| {
+            let waiting_for = cluster.status(FIRST_EDGE).waiting_for;
+            waiting_for.is_some_and(|what| what.starts_with("a checkpoint from"))
+        });
+        for voter in VOTERS {
+            cluster.machine(voter).disk_stalled_until = cluster.now + ms(100);
+        }
+        cluster.pause(FIRST_EDGE, cluster.now + ms(60_000));
+        cluster.run(ms(50));
+        cluster.isolate(FIRST_EDGE);
+        cluster.run(ms(59_000));
+        cluster.network.cuts.clear();
+        cluster.run_until(ms(5_000), "the edge to serve", |cluster| {
+            cluster.is_serving(FIRST_EDGE)
+        });
+    }
+}
