@@ -225,6 +225,13 @@ impl Release {
         self.timed = self.timed.or(self.latest);
     }
 
+    /// Waits for nothing beyond `commit` that was heard of so far.
+    pub fn limit_sightings(&mut self, commit: u64) {
+        for sighting in self.chased.iter_mut().chain(&mut self.timed) {
+            sighting.commit = sighting.commit.min(commit);
+        }
+    }
+
     /// Notes that two voters heard each other so long ago.
     pub fn accompanied(&mut self, cx: &Context, ago_millis: u32) {
         let at = Moment(cx.now.0.saturating_sub(u64::from(ago_millis) * 1_000));

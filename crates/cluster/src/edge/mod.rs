@@ -50,6 +50,8 @@ pub(crate) struct Edge {
     clocks: Clocks,
     /// Whether the main source has sent something since inputs last went up.
     is_fed: bool,
+    /// The term in which a commit index was last heard.
+    sighted_term: u64,
 }
 
 struct Bootstrap {
@@ -79,6 +81,7 @@ impl Edge {
             reporter: Reporter::default(),
             clocks: Clocks::default(),
             is_fed: false,
+            sighted_term: 0,
         }
     }
 
@@ -284,6 +287,7 @@ impl Edge {
             }
         }
         let (tip, alone_millis) = (beacon.route.map(|_| beacon.tip), beacon.alone_millis);
+        let term = beacon.term;
         let last = after.index + entries.len() as u64;
         let bytes = entries.iter().map(weight).sum();
         if !self.upstream.accept(cx, from, beacon, last, bytes) {
@@ -292,6 +296,10 @@ impl Edge {
         self.is_fed |= self.upstream.main() == Some(from);
         self.release.accompanied(cx, alone_millis);
         if let Some(tip) = tip {
+            // What was heard in another term may have been erased since, and will never come.
+            if std::mem::replace(&mut self.sighted_term, term) != term {
+                self.release.limit_sightings(tip);
+            }
             self.release.sight(cx, tip);
         }
         if self.log.is_congested(&cx.tuning) {

@@ -73,6 +73,36 @@ fn an_edge_that_has_no_log_to_compare_leaves_the_erased_history_too() {
     assert!(reloaded > 0);
 }
 
+/// The new history stays shorter than the commit index that the edge was catching up with.
+#[test]
+fn an_edge_does_not_wait_for_erased_commits_that_it_had_heard_of() {
+    let tuning = Tuning {
+        tail_bytes: 0,
+        ..tiny()
+    };
+    let mut reloaded = 0;
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(seed, tuning.clone(), 1);
+        let put_back = snapshot_all(&mut cluster);
+        cluster.settle();
+        cluster.run_loaded(ms(200));
+        // Until it has the new image at hand, so that it applies nothing more that was erased.
+        cluster.machine(FIRST_EDGE).app_stalled_until = cluster.now + ms(8_000);
+        cluster.run_loaded(ms(400));
+
+        restart_voters(&mut cluster, put_back);
+        cluster.machine(FIRST_EDGE).may_stop = true;
+        cluster.run(ms(10_000));
+        if cluster.is_up(FIRST_EDGE) {
+            let status = cluster.status(FIRST_EDGE);
+            assert!(status.serving && status.lag < ms(100), "{status:?}");
+            assert_eq!(status.counters.restores, 2);
+            reloaded += 1;
+        }
+    }
+    assert!(reloaded > 0);
+}
+
 fn pass_terms(cluster: &mut Cluster, terms: usize) {
     for _ in 0..terms {
         cluster.settle();
