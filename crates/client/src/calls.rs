@@ -445,13 +445,13 @@ impl Calls {
                 Work::Publish(_) => None,
             },
         };
+        // Once it has a number, the log and saves know it as a cancellation under that ID.
         if let Some(Outcome::Refused(refusal @ Refusal::Cancelled)) = &mut finished.outcome
             && call.intent == Intent::Run
             && call.barred_by_pause.get()
+            && call.sequence.is_none()
         {
-            // Under the number that it may have got since, the world has a cancellation.
             *refusal = Refusal::Overloaded;
-            (finished.request.stream, finished.request.sequence) = (NO_STREAM, 0);
         }
         if call.intent == Intent::ReportUnknown {
             (finished.request.stream, finished.request.sequence) = (NO_STREAM, 0);

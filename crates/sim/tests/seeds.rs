@@ -67,6 +67,15 @@ fn a_rollback_may_bring_back_a_dropped_call_whose_id_was_used_again() {
     assert_eq!(violation.map(|violation| violation.to_string()), None);
 }
 
+/// A later save had the call under the ID that it got after the pause, but it finished under none.
+#[test]
+fn a_call_that_a_pause_barred_finishes_under_the_id_that_saves_have() {
+    for seed in ["2008635", "2072262"] {
+        let (code, output) = sim(&["--seeds", seed]);
+        assert_eq!(code, Some(0), "{output}");
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     run_seeds(0..60, 2, |report| {

@@ -114,8 +114,8 @@ class Pending implements PendingCall {
     const isCancelled = outcome.kind === "refused" && outcome.refusal.tag === "Cancelled";
     if (this.intent === "ReportUnknown") {
       finished = { request: "0-0", label, outcome: { kind: "unknown" } };
-    } else if (this.barredByPause && isCancelled) {
-      // Under the number that it may have got since, the world has a cancellation.
+    } else if (this.barredByPause && isCancelled && this.sequence === null) {
+      // Once it has a number, the log and saves know it as a cancellation under that ID.
       const refusal = { tag: "Overloaded" } as const;
       finished = { request: "0-0", label, outcome: { kind: "refused", refusal, temporary: true } };
     } else if (this.idTaken && !isCancelled) {

@@ -343,14 +343,10 @@ test("a call that is saved in a pause never runs, and the save says so", async (
     if (actions.length === 0) continue;
     each.receive(new Frame(10).outcome(1, { tag: "Refused", value: { tag: "Cancelled" } }));
   }
-  assert.equal((await call.finished).request, "0-0");
-  assert.deepEqual(
-    [(await call.finished).outcome, (await afterRestart).outcome],
-    [
-      { kind: "refused", refusal: { tag: "Overloaded" }, temporary: true },
-      { kind: "refused", refusal: { tag: "Cancelled" }, temporary: false },
-    ],
-  );
+  const cancelled = { kind: "refused", refusal: { tag: "Cancelled" }, temporary: false };
+  for (const { request, outcome } of [await call.finished, await afterRestart]) {
+    assert.deepEqual([request, outcome], ["1-1", cancelled]);
+  }
 });
 
 test("a pause ends with its connection", async (context) => {

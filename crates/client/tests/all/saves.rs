@@ -337,16 +337,13 @@ fn a_call_that_is_saved_in_a_pause_never_runs_and_the_save_says_so() {
     let mut second = restarted(&first);
     first.now = first.now + Duration::from_millis(10);
     epoch(2).meet(&mut second);
-    for (harness, refusal) in [
-        (&mut first, Refusal::Overloaded),
-        (&mut second, Refusal::Cancelled),
-    ] {
+    for harness in [&mut first, &mut second] {
         assert_eq!(actions(harness), [CANCEL]);
         harness.receive(Frame::from(10).outcome(1, Outcome::Refused(Refusal::Cancelled)));
         let outcome = &harness.seen.finished[0].outcome;
-        assert_eq!(*outcome, Some(Outcome::Refused(refusal)));
+        assert_eq!(*outcome, Some(Outcome::Refused(Refusal::Cancelled)));
+        assert_eq!(harness.seen.finished[0].request.sequence, 1);
     }
-    assert_eq!(first.seen.finished[0].request.sequence, 0);
 }
 
 #[test]
