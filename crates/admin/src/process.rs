@@ -7,7 +7,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
-use rustix::process::{Pid, Signal};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
 use socket2::{Domain, Socket, Type};
 
 /// A loopback port chosen by the system. On Linux nothing but a listener with `SO_REUSEADDR` can
@@ -58,6 +58,13 @@ impl NodeProcess {
         if self.exit_status().is_none() {
             _ = rustix::process::kill_process(Pid::from_child(&self.0), signal);
         }
+    }
+
+    /// A signal is only a request: on a busy machine, a process can run on for a while after it.
+    pub fn wait_until_frozen(&self) {
+        let changes = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        // This fails only for a process that has ended and been waited for.
+        _ = rustix::process::waitid(WaitId::Pid(Pid::from_child(&self.0)), changes);
     }
 
     pub fn exit_status(&mut self) -> Option<ExitStatus> {
