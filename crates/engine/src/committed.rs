@@ -102,7 +102,8 @@ impl CommittedPart {
     /// Returns whether the whole batch is applied.
     fn apply(&mut self, now: Moment, batch: &DurableBatch, post: &mut Post) -> bool {
         let runs = self.world().map(World::runs_checksum);
-        let schema = self.world().map(|world| Arc::as_ptr(world.schema()));
+        // Held, so that a later schema of this batch cannot be given the same address.
+        let schema = self.world().map(|world| Arc::clone(world.schema()));
         let staged_bytes = self
             .world()
             .filter(|it| it.has_staged())
@@ -116,7 +117,8 @@ impl CommittedPart {
             self.stepping_since.get_or_insert(now);
         }
         let began = self.migrating_since.unwrap_or(now);
-        if schema != self.world().map(|world| Arc::as_ptr(world.schema())) {
+        if schema.as_ref().map(Arc::as_ptr) != self.world().map(|world| Arc::as_ptr(world.schema()))
+        {
             self.last_migration_began = Some(began);
             let left = self.world().map_or(0, World::memory_bytes);
             let freed = staged_bytes.unwrap_or(0).saturating_sub(left);
