@@ -114,3 +114,8 @@ fn a_bad_or_empty_range_is_not_a_pass() {
         assert!(output.contains(problem), "{output}");
     }
 }
+
+#[test]
+fn a_primary_whose_disk_hangs_while_it_loads_a_checkpoint_is_replaced() {
+    assert_eq!(sim(&["--seeds", "2093473"]).0, Some(0));
+}

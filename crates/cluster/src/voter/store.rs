@@ -105,6 +105,8 @@ struct Sync {
 pub(super) struct Store {
     pub log: Log,
     pub disk_low: bool,
+    /// Since when the disk has owed a chunk of the checkpoint that is being loaded.
+    pub loading_since: Option<Moment>,
     metadata: Metadata,
     lost_through: Position,
     stranded: Stranded,
@@ -170,6 +172,7 @@ impl Store {
             lost_through: disk.lost_through,
             stranded: Stranded::new(&disk.stranded),
             disk_low: false,
+            loading_since: None,
             metadata,
             latest: Ticket::default(),
             requested: Ticket::default(),
@@ -482,6 +485,7 @@ impl Store {
         let oldest = syncing_since
             .into_iter()
             .chain(self.log.reading_since())
+            .chain(self.loading_since)
             .min();
         oldest.map_or(Duration::ZERO, |since| cx.now.since(since))
     }
