@@ -38,7 +38,8 @@ fn write_rows(cx: &Context, ids: Range<u64>, bytes: u64, content: u64) {
 pub fn fail(cx: &Context, nonce: u64, how: u64) -> Result<u64> {
     enter(cx, "fail", nonce, &[how]);
     cx.after(Duration::from_millis(1), &Ring { nonce });
-    move_gold(cx, nonce % 12, (nonce + 1) % 12, 1)?;
+    // Players may have emptied that account, and the call must still fail as it was asked to.
+    _ = move_gold(cx, nonce % 12, (nonce + 1) % 12, 1);
     match how {
         0 => reject!("as asked"),
         1 => panic!("a hidden row"),

@@ -116,7 +116,7 @@ pub fn each_is_settled(record: &Record) -> Result<()> {
             Some(Outcome::Committed { .. }) => true,
             Some(Outcome::Rejected(why)) => match call.action {
                 "transfer" => why == "not enough gold",
-                "fail" => why == "not enough gold" || (call.arguments == [0] && why == "as asked"),
+                "fail" => call.arguments == [0] && why == "as asked",
                 action => action == "peek",
             },
             // Only the endless loop takes 20 ms of the writer's own time.
