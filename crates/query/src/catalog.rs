@@ -1,13 +1,14 @@
 //! A schema, prepared for planning: its tables' layouts, indexes and rules.
 
 use crate::error::Result;
+use crate::positions::AmbiguousPositions;
 use crate::rule::Rule;
 use crate::{Key, Plan, Scalar, parse, plan};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use worldkeep_protocol::TableShape;
 use worldkeep_schema::{
-    ColumnMask, IndexKind, Reader, RowLayout, Schema, SchemaError, TableDef, TableId, TableKind,
+    ColumnMask, Composite, IndexKind, Reader, RowLayout, Schema, SchemaError, TableDef, TableId, TableKind,
     Type, Visibility,
 };
 
@@ -15,6 +16,7 @@ use worldkeep_schema::{
 pub struct Catalog {
     /// By id.
     tables: Vec<Option<Table>>,
+    pub(crate) ambiguous: AmbiguousPositions,
 }
 
 #[derive(Debug)]
@@ -71,6 +73,13 @@ impl Catalog {
             table.rule = Some(rule);
         }
         catalog
+    }
+
+    /// Refuses parameters that give one of these variants or fields by its number.
+    #[must_use]
+    pub fn refusing<'a>(mut self, positions: impl Iterator<Item = (&'a Composite, usize)>) -> Self {
+        positions.for_each(|(within, number)| self.ambiguous.add(within, number));
+        self
     }
 
     /// An administrator's plan ignores the rules, so plans must not be shared across `admin`.

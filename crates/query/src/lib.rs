@@ -17,6 +17,7 @@ mod filter;
 mod order;
 mod parse;
 mod plan;
+mod positions;
 mod rule;
 mod scalar;
 mod tree;

@@ -15,6 +15,7 @@ mod input;
 mod kept;
 mod lookahead;
 mod memory;
+mod positions;
 mod prefetch;
 mod publish;
 mod record;

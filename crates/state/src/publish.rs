@@ -172,6 +172,7 @@ impl World {
         None::<TableId>.encode(&mut bytes);
         // The tables that it replaces are kept until it is durable.
         let (room, before) = (self.room_for_publish(), self.memory_bytes());
+        let old = Arc::clone(self.schema());
         let mut transaction = self.begin(undo);
         transaction.world.pending.size_bytes_max = usize::MAX;
         let installed = transaction
@@ -181,6 +182,7 @@ impl World {
             RecordError::Mismatch(problem) => problem,
             other => other.to_string(),
         })?;
+        (transaction.note_lost_positions(&old)).map_err(|error| error.to_string())?;
         let taken = transaction.world.memory_bytes().saturating_sub(before) + bytes.len() * 8;
         transaction.world.pending.room_bytes = Some(room.saturating_sub(taken));
         hook(&mut transaction)?;

@@ -4,7 +4,7 @@ use super::SELECTIONS_MAX;
 use crate::error::{Result, invalid, too_large};
 use crate::parse::VIEWER;
 use crate::tree::{Kind, Parameter};
-use crate::{Plan, Scalar};
+use crate::{Catalog, Plan, Scalar};
 use smallvec::SmallVec;
 use worldkeep_schema::{Composite, Identity, Type, Value};
 
@@ -29,7 +29,7 @@ impl Argument {
 
 impl Plan {
     /// Values that the query does not mention are ignored.
-    pub(super) fn arguments(&self, given: &[(impl AsRef<str>, Value)]) -> Result<Arguments> {
+    pub(super) fn arguments(&self, catalog: &Catalog, given: &[(impl AsRef<str>, Value)]) -> Result<Arguments> {
         let named = given.iter().map(|(name, value)| (name.as_ref(), value));
         let mut by_name: SmallVec<[_; 4]> = named.collect();
         if by_name.iter().any(|&(name, _)| name == VIEWER) {
@@ -48,33 +48,13 @@ impl Plan {
         by_name.sort_unstable_by_key(|&(name, _)| name);
         let mut arguments = SmallVec::with_capacity(self.parameters.len());
         for parameter in &self.parameters {
-            arguments.push(argument(parameter, &by_name)?);
+            arguments.push(argument(catalog, parameter, &by_name)?);
         }
         Ok(Arguments(arguments))
     }
-
-    /// Refuses values that are given by position, if they meant something else to `earlier`, a plan
-    /// of the same text.
-    pub fn check_meaning(&self, earlier: &Plan, given: &[(String, Value)]) -> Result<()> {
-        for (name, value) in given.iter().filter(|(_, value)| value.is_positional()) {
-            let meanings = |plan: &Plan| {
-                let uses = plan.parameters.iter().filter(|p| p.name == *name);
-                Vec::from_iter(uses.filter_map(|parameter| match &parameter.kind {
-                    Kind::Typed(ty) => Some(value.with_names(ty)),
-                    Kind::Number | Kind::Any => None,
-                }))
-            };
-            if meanings(self) != meanings(earlier) {
-                return Err(invalid(format!(
-                    "a publish has changed the type of `:{name}`, whose value is given by position"
-                )));
-            }
-        }
-        Ok(())
-    }
 }
 
-fn argument(parameter: &Parameter, by_name: &[(&str, &Value)]) -> Result<Argument> {
+fn argument(catalog: &Catalog, parameter: &Parameter, by_name: &[(&str, &Value)]) -> Result<Argument> {
     let Parameter { name, kind, .. } = parameter;
     let first = by_name.partition_point(|&(given, _)| given < name.as_str());
     let mut values = by_name[first..]
@@ -85,6 +65,11 @@ fn argument(parameter: &Parameter, by_name: &[(&str, &Value)]) -> Result<Argumen
         (None, _) => return Err(invalid(format!("`:{name}` has no value"))),
         _ => return Err(invalid(format!("`:{name}` has two values"))),
     };
+    if matches!(kind, Kind::Typed(ty) if catalog.ambiguous.are_used_by(value, ty)) {
+        return Err(invalid(format!(
+            "`:{name}` is given by position, and a publish has changed what that position means; give it by name"
+        )));
+    }
     let convert = |value| {
         scalar_of(value, kind).ok_or_else(|| invalid(format!("`:{name}` must be of type {kind}")))
     };

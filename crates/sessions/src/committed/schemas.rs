@@ -2,18 +2,17 @@
 
 use bytes::Bytes;
 use std::collections::VecDeque;
-use worldkeep_protocol::{ServerMessage, ops};
+use worldkeep_protocol::{Hello, QueryError, QueryErrorKind, ServerMessage, ops};
 use worldkeep_schema::{Codec, Schema};
 
-/// How many replaced schemas are kept.
+/// How many replaced schemas are remembered.
 const EARLIER_MAX: usize = 16;
 
 pub(super) struct Schemas {
     pub players: EncodedSchema,
     pub admins: EncodedSchema,
-    current: Schema,
-    /// Each with its hashes for players and administrators. A returning client may have one.
-    earlier: VecDeque<([u64; 2], Schema)>,
+    /// The hashes of each for players and administrators. A returning client may have one.
+    earlier: VecDeque<[u64; 2]>,
 }
 
 pub(super) struct EncodedSchema {
@@ -26,7 +25,6 @@ impl Schemas {
         Schemas {
             players: encode(schema.for_players()),
             admins: encode(schema.clone()),
-            current: schema.clone(),
             earlier: VecDeque::new(),
         }
     }
@@ -40,13 +38,25 @@ impl Schemas {
         let old = std::mem::replace(self, new);
         self.earlier = old.earlier;
         self.earlier.truncate(EARLIER_MAX - 1);
-        (self.earlier).push_front(([old.players.hash, old.admins.hash], old.current));
+        (self.earlier).push_front([old.players.hash, old.admins.hash]);
         true
     }
 
-    pub fn earlier(&self, hash: u64) -> Option<&Schema> {
-        let found = (self.earlier.iter()).find(|(hashes, _)| hashes.contains(&hash));
-        found.map(|(_, schema)| schema)
+    /// Refuses values that are given by position, unless the client has last seen a schema of this
+    /// world. A world knows nothing of the orders in an erased history, or from before format 2.
+    pub fn check_positions(&self, hello: &Hello) -> Result<(), QueryError> {
+        let current = [0, self.players.hash, self.admins.hash];
+        let mut known = current.iter().chain(self.earlier.iter().flatten());
+        let positional = (hello.queries.iter())
+            .find(|(_, query)| query.parameters.iter().any(|it| it.1.is_positional()));
+        match positional {
+            Some((id, _)) if !known.any(|hash| *hash == hello.schema_hash) => Err(QueryError {
+                query: Some(*id),
+                kind: QueryErrorKind::Invalid,
+                reason: "the schema has changed, and a value that is given by position may mean something else now".into(),
+            }),
+            _ => Ok(()),
+        }
     }
 }
 

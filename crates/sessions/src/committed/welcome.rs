@@ -61,10 +61,8 @@ impl Committed {
             &schemas.players
         };
         // Only a client of release 0.1.0 gives values by position.
-        if extension.is_none() && ![0, schema.hash].contains(&hello.schema_hash) {
-            let earlier = schemas.earlier(hello.schema_hash);
-            (views.check_meanings(earlier, principal, &hello.queries))
-                .map_err(|error| close_reason(views, error))?;
+        if extension.is_none() {
+            (schemas.check_positions(&hello)).map_err(CloseReason::BadQuery)?;
         }
         let asked = Asked::new(hello.queries, extension.as_ref())?;
         let start = asked.start(

@@ -254,4 +254,6 @@ fn an_old_client_that_missed_a_publish_keeps_a_positional_value_only_if_it_means
     rig.publish(native_module(&armoury::reordered::MODULE).to_vec());
     assert_eq!(come_back(&mut rig, hash, sword()), ["closed"]);
     assert_eq!(come_back(&mut rig, unknown, "Sword".into()), ["snapshot"]);
+    // One that starts after the publish may have been built before it.
+    assert_eq!(come_back(&mut rig, 0, sword()), ["closed"]);
 }

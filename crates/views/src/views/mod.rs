@@ -110,10 +110,14 @@ fn changes_of(applied: &Applied) -> impl Iterator<Item = Change<'_>> + Clone {
     applied.changes().chain(events)
 }
 
+fn catalog_of(world: &World) -> Catalog {
+    Catalog::new(world.schema()).refusing(world.ambiguous_positions())
+}
+
 impl Views {
     /// After the world is replaced, as by a restore, make a new one.
     pub fn new(world: &World, limits: Limits) -> Views {
-        let catalog = Catalog::new(world.schema());
+        let catalog = catalog_of(world);
         Views {
             past: Past {
                 rule_indexes: RuleIndexes::new(&catalog, world),
@@ -188,7 +192,7 @@ impl Views {
         if !published.schema_changed && published.rewritten.is_empty() && !oversized {
             return self.write_commit(world, applied, deltas);
         }
-        let catalog = Catalog::new(world.schema());
+        let catalog = catalog_of(world);
         let altered = |old: &&Table| {
             catalog
                 .get(old.id())
@@ -282,11 +286,6 @@ impl Views {
             .expect("a viewer that was added");
         self.request(principal, |views, budget| {
             let set = views.prepare(principal, &queries, budget)?;
-            let plans = set.iter().zip(views.audience.plans_of(viewer));
-            for ((new, earlier), (id, query)) in plans.zip(&queries) {
-                let checked = new.prepared.plan.check_meaning(earlier, &query.parameters);
-                checked.map_err(|error| blame(*id, error))?;
-            }
             let request = views.adding(viewer, principal, set, Rows::SendAll);
             views.change(world, request, budget, deltas)
         })

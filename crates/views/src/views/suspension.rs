@@ -6,14 +6,13 @@
 use super::{Subscribed, Views};
 use crate::audience::{Rows, Subscription, blame};
 use crate::budget::Budget;
-use crate::plans::Plans;
 use crate::{Deltas, Viewer};
 use hashbrown::HashSet;
 use std::collections::VecDeque;
-use worldkeep_protocol::{FRAME_BYTES_MAX, Query, QueryError, QueryErrorKind, QueryId, TableShape};
-use worldkeep_query::{Catalog, too_large};
+use worldkeep_protocol::{FRAME_BYTES_MAX, Query, QueryError, QueryId, TableShape};
+use worldkeep_query::too_large;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
-use worldkeep_schema::{Offset, Principal, Schema};
+use worldkeep_schema::{Offset, Principal};
 use worldkeep_state::World;
 
 /// How many requests' worth of work may go into adding queries one at a time. A query that can
@@ -128,47 +127,6 @@ impl Views {
         if snapshot.ops.len() + events.len() <= FRAME_BYTES_MAX {
             snapshot.ops.extend(events);
         }
-    }
-
-    /// Refuses a query whose values are given by position, if they meant something else under
-    /// `earlier`, the schema that its client last saw, or if that schema is not known.
-    pub fn check_meanings(
-        &mut self,
-        earlier: Option<&Schema>,
-        principal: Principal,
-        queries: &[(QueryId, Query)],
-    ) -> Result<(), QueryError> {
-        let is_positional =
-            |query: &Query| (query.parameters.iter()).any(|(_, value)| value.is_positional());
-        let mut positional = queries
-            .iter()
-            .filter(|(_, query)| is_positional(query))
-            .peekable();
-        let Some((first, _)) = positional.peek() else {
-            return Ok(());
-        };
-        let Some(earlier) = earlier.map(Catalog::new) else {
-            let problem = "the schema has changed, and a value that is given by position may mean something else now";
-            return Err(QueryError {
-                query: Some(*first),
-                kind: QueryErrorKind::Invalid,
-                reason: problem.into(),
-            });
-        };
-        self.request(principal, |views, budget| {
-            let mut earlier_plans = Plans::default();
-            positional.try_for_each(|(id, query)| {
-                let text = (query.text.as_str(), principal.admin);
-                let checked = views
-                    .plans
-                    .get(&views.past.catalog, text, budget)
-                    .and_then(|now| {
-                        let then = earlier_plans.get(&earlier, text, budget)?;
-                        now.plan.check_meaning(&then.plan, &query.parameters)
-                    });
-                checked.map_err(|error| blame(*id, error))
-            })
-        })
     }
 
     /// Gives a viewer that was added queries of which its cache has no rows.
