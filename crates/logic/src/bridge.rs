@@ -1,5 +1,6 @@
 //! Serves a module's requests from a transaction. Every part of a request is checked.
 
+use crate::chained_step::ShortenedStep;
 use crate::limits::Limits;
 use crate::log::{Log, line_text};
 use crate::{Level, TimerId};
@@ -93,6 +94,9 @@ pub(crate) struct Bridge<'a, 'w> {
     log: &'a mut Log,
     pub limits: &'a Limits,
     pub first_scan: Option<Subject>,
+    /// Whether the entry is a [chained step](crate::chained_step).
+    pub is_chained_step: bool,
+    pub shortened_step: Option<ShortenedStep>,
 }
 
 impl<'a, 'w> Bridge<'a, 'w> {
@@ -109,6 +113,8 @@ impl<'a, 'w> Bridge<'a, 'w> {
             log,
             limits,
             first_scan: None,
+            is_chained_step: false,
+            shortened_step: None,
         }
     }
 
@@ -157,9 +163,16 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 write_rows(table.lookup(index, input), scan_bytes, output)
             }
             Op::Scan => {
+                let (table, mut range) = (tx.table(id()?)?, Range::from_bytes(input)?);
+                let is_first = self.first_scan.is_none();
                 self.first_scan.get_or_insert(subject);
-                let range = Range::from_bytes(input)?;
-                scan(tx.table(id()?)?, index, &range, scan_bytes, output)
+                if !(self.is_chained_step && is_first && range.limit > 1) {
+                    return scan(table, index, &range, scan_bytes, output);
+                }
+                let rows_wanted = std::mem::replace(&mut range.limit, 1);
+                let count = scan(table, index, &range, scan_bytes, output)?;
+                self.shortened_step = (count > 0).then(|| ShortenedStep::new(rows_wanted, table, index, output));
+                Ok(count)
             }
             Op::Emit => answer(tx.emit(id()?, input)?, output),
             Op::Schedule => answer(schedule(tx, binding, input)?, output),

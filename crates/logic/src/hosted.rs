@@ -1,6 +1,7 @@
 //! All of [`Logic`] that the two hosts share: ids, limits, the log and the checking of replies.
 
 use crate::bridge::{Binding, Bridge, Fault};
+use crate::chained_step::is_chained;
 use crate::limits::{self, Limits};
 use crate::log::Log;
 use crate::{CompileError, Context, Description, Entry, Failure, Hook, LogLine, Logic};
@@ -28,6 +29,7 @@ pub(crate) struct Hosted<R> {
     binding: Binding,
     /// Sorted.
     jobs: Vec<CallId>,
+    chained_jobs: Vec<CallId>,
     first_scan: Option<Subject>,
     migration_limits: Limits,
     log: Log,
@@ -46,6 +48,7 @@ pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileE
         runtime,
         binding,
         jobs: Vec::new(),
+        chained_jobs: Vec::new(),
         first_scan: None,
         migration_limits: limits::MIGRATION,
         log,
@@ -71,6 +74,8 @@ impl<R: Runtime> Logic for Hosted<R> {
         let calls = jobs.filter_map(|hints| schema.call_named(&hints.call));
         self.jobs = calls.map(|call| call.id).collect();
         self.jobs.sort_unstable();
+        let chained = schema.calls.iter().filter(|call| is_chained(call));
+        self.chained_jobs = chained.map(|call| call.id).collect();
     }
 
     fn is_job(&self, call: CallId) -> bool {
@@ -97,6 +102,10 @@ impl<R: Runtime> Logic for Hosted<R> {
         transaction: &mut Transaction<'_>,
         reply: &mut Vec<u8>,
     ) -> Result<(), Failure> {
+        let chained_job = match entry {
+            Entry::Call(id) if self.chained_jobs.contains(&id) => Some(id),
+            _ => None,
+        };
         let entry = match entry {
             Entry::Hook(hook) => abi::Entry::Hook(hook),
             Entry::Call(id) => match self.binding.call_position(id) {
@@ -119,10 +128,15 @@ impl<R: Runtime> Logic for Hosted<R> {
                 _ => &limits::CALL,
             },
         );
+        bridge.is_chained_step = chained_job.is_some();
         let answer = self.runtime.enter(&self.input, &mut bridge);
         self.first_scan = bridge.first_scan;
-        let accepted =
+        let shortened_step = bridge.shortened_step;
+        let mut accepted =
             answer.and_then(|answer| accept(&self.description, entry, answer, transaction, reply));
+        if let (Some(job), Some(step), Ok(Ok(()))) = (chained_job, shortened_step, &accepted) {
+            accepted = (step.schedule_next((job, arguments), context.now, transaction)).map(Ok);
+        }
         let result = accepted.unwrap_or_else(|fault| {
             // A result that is too large is found only after the module has returned.
             self.runtime.reset();

@@ -6,6 +6,7 @@
 //! way to stop an endless loop or a runaway allocation.
 
 mod bridge;
+mod chained_step;
 mod hosted;
 pub mod limits;
 mod log;

@@ -4,7 +4,8 @@
 use super::names::{Name, match_names};
 use super::recode::{Recode, Source};
 use super::timers::{self, Successor};
-use super::{Plan, chained_jobs};
+use super::{Plan};
+use crate::chained_step::own_parameters;
 use crate::Description;
 use std::collections::BTreeMap;
 use worldkeep_module::abi::CallHints;
@@ -49,7 +50,7 @@ pub(super) fn plan(
             ));
         }
         let parameters = match hints.job {
-            Some(_) => chained_jobs::own_parameters(old),
+            Some(_) => own_parameters(old),
             None => &old.parameters,
         };
         let sources = match_parameters(parameters, &new.parameters, running_hints_of(old), hints)

@@ -1,19 +1,10 @@
 //! The jobs of modules that were built for 0.1.0. Each step sets a timer for the next, with the
 //! pass's place as its last argument. Such a timer becomes a pass when its module is replaced.
 
+use crate::chained_step::is_chained;
 use crate::{Context, Description, Entry, Logic};
 use worldkeep_module::abi::{CallHints, Hint};
-use worldkeep_schema::{CallDef, Field, Type};
 use worldkeep_state::{Undo, World};
-
-/// A call's parameters, without the place if it is such a job.
-pub(super) fn own_parameters(call: &CallDef) -> &[Field] {
-    let place = Field::new("job_place", Type::Option(Box::new(Type::Bytes)));
-    match call.parameters.split_last() {
-        Some((last, own)) if *last == place => own,
-        _ => &call.parameters,
-    }
-}
 
 /// Describes the world's module, with the index of each such job that has timers.
 ///
@@ -25,8 +16,7 @@ pub fn describe_running(
     context: &Context,
 ) -> Description {
     let (mut description, schema) = (logic.description().clone(), world.schema().clone());
-    let is_chained = |call: &&CallDef| own_parameters(call).len() < call.parameters.len();
-    for call in schema.calls.iter().filter(is_chained) {
+    for call in schema.calls.iter().filter(|call| is_chained(call)) {
         let fired = world.runs().chain(world.failures()).map(|run| run.timer);
         let Some(timer) = fired.chain(world.timers()).find(|it| it.call == call.id) else {
             continue;

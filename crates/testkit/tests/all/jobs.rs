@@ -143,10 +143,12 @@ version!(released {
     }
     #[call(timer)] fn pay(cx: &Context, coins: u8, job_place: Option<Vec<u8>>) {
         let first = job_place.map_or(0, |place| u32::from(place[0]) + 1);
-        for hero in cx.scan(Hero::ID).range(first..).limit(2) {
+        for (number, hero) in (1..).zip(cx.scan(Hero::ID).range(first..).limit(2)) {
             cx.update(&Hero { paid: hero.paid + coins, ..hero });
+            if number == 2 {
+                cx.after(Duration::from_millis(1), &Pay { coins, job_place: Some(vec![hero.id as u8]) });
+            }
         }
-        cx.after(Duration::from_millis(1), &Pay { coins, job_place: Some(vec![first as u8 + 1]) });
     }
     #[call] pub fn begin(cx: &Context) {
         let repeat = Repeat { period: Duration::from_secs(60), missed: Missed::Skip };
@@ -159,10 +161,42 @@ version!(released {
     module! { tables: [Hero], calls: [Pay, Begin], init: init }
 });
 
+// The same for a job that passes each noble's gold on to the next.
+version!(released_gifts {
+    #[table] pub struct Noble { #[key] #[unique(ordered)] pub id: u8, pub gold: u64 }
+    #[call(timer)] fn give(cx: &Context, job_place: Option<Vec<u8>>) {
+        let first = job_place.map_or(0, |place| place[0] + 1);
+        for (number, noble) in (1..).zip(cx.scan(Noble::ID).range(first..).limit(4)) {
+            if let Some(next) = cx.get::<Noble>(&(noble.id + 1)) {
+                cx.update(&Noble { gold: next.gold + noble.gold, ..next });
+                cx.update(&Noble { gold: 0, ..noble });
+            }
+            if number == 4 {
+                cx.after(Duration::from_millis(1), &Give { job_place: Some(vec![noble.id]) });
+            }
+        }
+    }
+    fn init(cx: &Context) -> Result<()> {
+        (0..10).for_each(|id| cx.insert(&Noble { id, gold: 1 }));
+        cx.after(Duration::ZERO, &Give { job_place: None });
+        Ok(())
+    }
+    module! { tables: [Noble], calls: [Give], init: init }
+});
+
+#[test]
+fn a_job_of_the_first_release_sees_each_row_as_it_is() {
+    let world = TestWorld::new(&released_gifts::MODULE);
+    world.advance(SECOND);
+    let nobles = world.rows::<released_gifts::Noble>();
+    let gold = Vec::from_iter(nobles.iter().map(|noble| noble.gold));
+    assert_eq!(gold, [0, 0, 0, 0, 0, 0, 0, 0, 0, 10]);
+}
+
 fn half_paid(module: &'static worldkeep_module::Module) -> TestWorld {
     let world = TestWorld::new(module);
     world.admin().call(unsigned::Begin {}).unwrap();
-    world.advance(60 * SECOND + STEP);
+    world.advance(60 * SECOND + STEP * 3 / 2);
     let heroes = world.rows::<unsigned::Hero>();
     assert_eq!(heroes.iter().map(|hero| hero.paid).sum::<u8>(), 4);
     world
