@@ -171,7 +171,8 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 }
                 let rows_wanted = std::mem::replace(&mut range.limit, 1);
                 let count = scan(table, index, &range, scan_bytes, output)?;
-                self.shortened_step = (count > 0).then(|| ShortenedStep::new(rows_wanted, table, index, output));
+                self.shortened_step =
+                    (count > 0).then(|| ShortenedStep::new(rows_wanted, table, index, output));
                 Ok(count)
             }
             Op::Emit => answer(tx.emit(id()?, input)?, output),

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use worldkeep_protocol::TableShape;
 use worldkeep_schema::{
-    ColumnMask, Composite, IndexKind, Reader, RowLayout, Schema, SchemaError, TableDef, TableId, TableKind,
-    Type, Visibility,
+    ColumnMask, Composite, IndexKind, Reader, RowLayout, Schema, SchemaError, TableDef, TableId,
+    TableKind, Type, Visibility,
 };
 
 #[derive(Debug, Default)]

@@ -41,6 +41,8 @@ pub enum Refusal {
     /// The call would have made the world larger. This names what it added to.
     #[error("the world's memory is nearly full, so {0} may not grow")]
     MemoryFull(String),
+    #[error("another publish is under way; try again when it has ended")]
+    PublishUnderWay,
 }
 
 impl Outcome {
@@ -49,6 +51,9 @@ impl Outcome {
         match self {
             Outcome::Refused(refusal @ Refusal::MemoryFull(_)) => {
                 Some(Outcome::Failed(refusal.to_string()))
+            }
+            Outcome::Refused(Refusal::PublishUnderWay) => {
+                Some(Outcome::Refused(Refusal::Overloaded))
             }
             _ => None,
         }
@@ -60,7 +65,11 @@ impl Refusal {
     pub fn is_temporary(&self) -> bool {
         matches!(
             self,
-            Refusal::Overloaded | Refusal::OverBudget | Refusal::DiskFull | Refusal::MemoryFull(_)
+            Refusal::Overloaded
+                | Refusal::OverBudget
+                | Refusal::DiskFull
+                | Refusal::MemoryFull(_)
+                | Refusal::PublishUnderWay
         )
     }
 }

@@ -71,7 +71,11 @@ impl Transaction<'_> {
             if !kept.contains(&(lost.name_hash, lost.number)) {
                 self.change_counter(true, lost.counter.as_bytes(), |former| {
                     let is_only_name = [0, lost.name_hash].contains(&former);
-                    Some(if is_only_name { lost.name_hash } else { SEVERAL_NAMES })
+                    Some(if is_only_name {
+                        lost.name_hash
+                    } else {
+                        SEVERAL_NAMES
+                    })
                 })?;
             }
         }

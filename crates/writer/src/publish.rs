@@ -122,7 +122,7 @@ impl Writer {
         match () {
             () if !publisher.admin => Err(Refusal::Forbidden),
             () if self.disk_full => Err(Refusal::DiskFull),
-            () if self.lead.publishing.is_some() => Err(Refusal::Overloaded),
+            () if self.lead.publishing.is_some() => Err(Refusal::PublishUnderWay),
             () => Ok(()),
         }
     }

@@ -35,6 +35,7 @@ const TEMPORARY: readonly wire.Refusal["tag"][] = [
   "OverBudget",
   "DiskFull",
   "MemoryFull",
+  "PublishUnderWay",
 ];
 /** Gives a publish its types. */
 export const PUBLISH = new CallDef<undefined, string, string>("", [], "string", "string");

@@ -87,6 +87,7 @@ const refusal = c.variants({
   BadModule: c.string,
   DryRun: c.string,
   MemoryFull: c.string,
+  PublishUnderWay: c.unit,
 });
 
 export const outcome = c.variants({

@@ -1,12 +1,12 @@
 //! Gives calls their ids, and works out what becomes of their arguments. A call keeps its id while
 //! requests, outcomes and timers that were made for the old one still mean the same.
 
+use super::Plan;
 use super::names::{Name, match_names};
 use super::recode::{Recode, Source};
 use super::timers::{self, Successor};
-use super::{Plan};
-use crate::chained_step::own_parameters;
 use crate::Description;
+use crate::chained_step::own_parameters;
 use std::collections::BTreeMap;
 use worldkeep_module::abi::CallHints;
 use worldkeep_schema::{CallDef, CallId, Field};

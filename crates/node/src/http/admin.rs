@@ -85,21 +85,12 @@ pub(super) async fn publish(
             Json::ok(json!({ "offset": offset.0, "report": report }))
         }
         Outcome::Refused(Refusal::DryRun(plan)) => Json::ok(json!({ "report": plan })),
-        Outcome::Refused(refusal) => Err(publish_error(&refusal)),
+        Outcome::Refused(refusal) => Err(refusal_error(&refusal)),
         Outcome::Failed(reason) => Err(refusal_error(&Refusal::BadModule(reason))),
         Outcome::Rejected(_) => Err(refusal_error(&Refusal::BadModule(
             "its own logic rejected it".into(),
         ))),
     }
-}
-
-/// The protocol has no refusal of its own for a second publisher.
-fn publish_error(refusal: &Refusal) -> HttpError {
-    let mut error = refusal_error(refusal);
-    if *refusal == Refusal::Overloaded {
-        error.body["message"] = "another publish is under way, or this node is overloaded".into();
-    }
-    error
 }
 
 #[derive(Default, Deserialize)]
@@ -224,7 +215,7 @@ mod tests {
 
     #[test]
     fn a_second_publisher_is_told_of_the_first() {
-        let body = publish_error(&Refusal::Overloaded).body;
+        let body = refusal_error(&Refusal::PublishUnderWay).body;
         assert_eq!(body["code"], "overloaded");
         assert!(body["message"].to_string().contains("another publish"));
     }

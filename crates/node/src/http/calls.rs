@@ -141,8 +141,23 @@ impl Asked<'_> {
         if origin.mark == END_MARK {
             return ended(id);
         }
-        // A cancellation is of the ID, whatever call it was meant for. The mark is 0 if the request
-        // is from release 0.1.0, or has no outcome.
+        // The mark is 0 if the request has no outcome, or is from release 0.1.0. A refusal holds
+        // for any call under its ID, but one that ran may have been another.
+        if origin.mark == 0
+            && self.arguments.is_some()
+            && matches!(&found, Found::Outcome(it) if !matches!(it, Outcome::Refused(_)))
+        {
+            let message = format!(
+                "request {id} ended under release 0.1.0, which did not record which call it was; this call \
+                 will not run now, but may have; if the ID was this call's, look it up to see how it ended"
+            );
+            return as_outcome(
+                id,
+                "gone",
+                HttpError::new(StatusCode::GONE, "gone", message),
+            );
+        }
+        // A cancellation is of the ID, whatever call it was meant for.
         let is_of_any_call =
             origin.mark == 0 || found == Found::Outcome(Outcome::Refused(Refusal::Cancelled));
         let differences = self
@@ -408,7 +423,9 @@ fn decode(keys: [&'static str; 2], bytes: &[u8], ty: Option<&Type>) -> (&'static
 
 pub(super) fn refusal_error(refusal: &Refusal) -> HttpError {
     let (status, code) = match refusal {
-        Refusal::Overloaded => (StatusCode::SERVICE_UNAVAILABLE, "overloaded"),
+        Refusal::Overloaded | Refusal::PublishUnderWay => {
+            (StatusCode::SERVICE_UNAVAILABLE, "overloaded")
+        }
         Refusal::OverBudget => (StatusCode::TOO_MANY_REQUESTS, "over_budget"),
         Refusal::DiskFull => (StatusCode::SERVICE_UNAVAILABLE, "disk_full"),
         Refusal::MemoryFull(_) => (StatusCode::SERVICE_UNAVAILABLE, "memory_full"),
@@ -467,7 +484,14 @@ mod tests {
         assert_eq!(repeat(&after, 1, mark), expected);
 
         // An outcome from release 0.1.0 comes with the lowest id that no call has.
-        assert_eq!(repeat(&before, 2, 0)["value"], 101);
-        assert_eq!(repeat(&after, 1, 0), expected);
+        let look_up = |schema, call| {
+            let (call, arguments) = (Some(CallId(call)), None);
+            let kept = (found.clone(), Origin { call, mark: 0 });
+            Asked { arguments, ..asked }.judge(id, kept, schema).1
+        };
+        assert_eq!(look_up(&before, 2)["value"], 101);
+        assert_eq!(look_up(&after, 1), expected);
+        // Nothing says that it was this call.
+        assert_eq!(repeat(&before, 2, 0)["outcome"], "gone");
     }
 }

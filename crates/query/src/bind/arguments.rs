@@ -29,7 +29,11 @@ impl Argument {
 
 impl Plan {
     /// Values that the query does not mention are ignored.
-    pub(super) fn arguments(&self, catalog: &Catalog, given: &[(impl AsRef<str>, Value)]) -> Result<Arguments> {
+    pub(super) fn arguments(
+        &self,
+        catalog: &Catalog,
+        given: &[(impl AsRef<str>, Value)],
+    ) -> Result<Arguments> {
         let named = given.iter().map(|(name, value)| (name.as_ref(), value));
         let mut by_name: SmallVec<[_; 4]> = named.collect();
         if by_name.iter().any(|&(name, _)| name == VIEWER) {
@@ -54,7 +58,11 @@ impl Plan {
     }
 }
 
-fn argument(catalog: &Catalog, parameter: &Parameter, by_name: &[(&str, &Value)]) -> Result<Argument> {
+fn argument(
+    catalog: &Catalog,
+    parameter: &Parameter,
+    by_name: &[(&str, &Value)],
+) -> Result<Argument> {
     let Parameter { name, kind, .. } = parameter;
     let first = by_name.partition_point(|&(given, _)| given < name.as_str());
     let mut values = by_name[first..]

@@ -21,7 +21,7 @@ fn others_play_on_while_a_module_compiles_and_the_publisher_waits() {
     assert_eq!(reply(&mut rig, &mut player), "first");
     let mut rival = rig.open(ADMIN, false);
     let outcome = rig.ask(&mut rival, Action::Publish(publish(&first::MODULE)));
-    assert_eq!(outcome, Outcome::Refused(Refusal::Overloaded));
+    assert_eq!(outcome, Outcome::Refused(Refusal::PublishUnderWay));
     assert!(rig.standby.world().staged_module().is_some() && !rig.outcomes.contains_key(&behind));
 
     rig.compiler_runs = true;
