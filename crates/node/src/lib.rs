@@ -7,6 +7,7 @@
 //! | `writer`, `compiler` | game logic, on voters |
 //! | `committed` | committed state and views |
 //! | `sessions-N` | a share of the client sockets |
+//! | `tunnels-N` | a share of the QUIC connections that carry browsers' datagrams |
 //! | `http`, `connector` | handshakes and the HTTP API, which never hold up the threads above |
 //!
 //! A node is its process. If any thread panics or meets a fatal error the process ends, since a node

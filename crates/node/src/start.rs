@@ -19,6 +19,7 @@ use crate::node::{Exit, Node};
 use crate::process::{self, Priority};
 use crate::sign_in::Doorkeeper;
 use crate::threads::sessions::DATAGRAM_THREADS_MAX;
+use crate::threads::tunnels::Tunnels;
 use crate::threads::{self, Router, VoterAddresses};
 use crate::{NodeError, SuccessorCheck, http};
 
@@ -109,7 +110,8 @@ fn listen(key: &'static str, address: SocketAddr) -> Result<TcpListener, NodeErr
     })
 }
 
-/// One socket for each session thread, or none. Clients play over their WebSockets without them.
+/// A socket for each session thread, and then as many for QUIC. Or none, and clients play over
+/// their WebSockets.
 fn listen_for_datagrams(config: &NodeConfig, address: SocketAddr) -> Vec<UdpSocket> {
     let sockets = match session_threads(config) {
         _ if !config.clients.datagrams => Ok(Vec::new()),
@@ -214,7 +216,7 @@ fn spawn_parts(
     voter: Option<VoterParts<RealDisk>>,
     links: LinkSettings,
     token_clock: TokenClock,
-    udp: Vec<UdpSocket>,
+    mut udp: Vec<UdpSocket>,
 ) -> std::io::Result<Arc<Router>> {
     let replica_poll = Poll::new()?;
     let shard_polls = parts
@@ -252,7 +254,8 @@ fn spawn_parts(
         &router.committed,
         &router,
     )?;
-    let mut udp = udp.into_iter();
+    let tunnels = Tunnels::spawn(udp.split_off(udp.len() / 2), &router)?;
+    let mut udp = udp.into_iter().zip(tunnels);
     for (number, (shard, poll)) in parts.shards.into_iter().zip(shard_polls).enumerate() {
         threads::sessions::spawn(number, shard, poll, udp.next(), &router)?;
     }

@@ -10,14 +10,20 @@ use axum::http::header::SEC_WEBSOCKET_PROTOCOL;
 use axum::response::Response;
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
-use worldkeep_datagram::SUBPROTOCOL;
 use worldkeep_net::Stream;
 
 use super::{HttpError, Shared};
 use crate::admission::Ticket;
 use crate::node::Node;
 use crate::threads::Letter;
-use crate::threads::sessions::{NewSocket, ToSessions};
+use crate::threads::sessions::{Carrier, NewSocket, ToSessions};
+
+/// The best comes first. A browser fails unless one of its offers is chosen, so it adds the last.
+const SUBPROTOCOLS: [(&str, Option<Carrier>); 3] = [
+    (worldkeep_datagram::SUBPROTOCOL, Some(Carrier::Udp)),
+    (worldkeep_webtransport::SUBPROTOCOL, Some(Carrier::Tunnel)),
+    ("worldkeep.1", None),
+];
 
 pub(super) async fn connect(
     State(gateway): Shared,
@@ -31,18 +37,18 @@ pub(super) async fn connect(
             },
         )?;
     let offers = request.headers().get_all(SEC_WEBSOCKET_PROTOCOL).iter();
-    let mut offers = offers.flat_map(|list| list.to_str().unwrap_or_default().split(','));
-    let has_path =
-        gateway.node.config.clients.datagrams && offers.any(|offer| offer.trim() == SUBPROTOCOL);
-    if has_path {
-        (response.headers_mut()).insert(
-            SEC_WEBSOCKET_PROTOCOL,
-            HeaderValue::from_static(SUBPROTOCOL),
-        );
+    let offers = offers.flat_map(|list| list.to_str().unwrap_or_default().split(','));
+    let offers: Vec<_> = offers.map(str::trim).collect();
+    let agreed = SUBPROTOCOLS.into_iter().find(|(name, carrier)| {
+        offers.contains(name) && (carrier.is_none() || gateway.node.config.clients.datagrams)
+    });
+    let carrier = agreed.and_then(|(_, carrier)| carrier);
+    if let Some((name, _)) = agreed {
+        (response.headers_mut()).insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(name));
     }
     let upgrade = hyper::upgrade::on(&mut request);
     tokio::spawn(async move {
-        if let Err(error) = hand_to_sessions(&gateway.node, upgrade, ticket, has_path).await {
+        if let Err(error) = hand_to_sessions(&gateway.node, upgrade, ticket, carrier).await {
             tracing::debug!(%error, "a WebSocket broke in its handshake");
         }
     });
@@ -53,7 +59,7 @@ async fn hand_to_sessions(
     node: &Node,
     upgrade: OnUpgrade,
     ticket: Arc<Ticket>,
-    has_path: bool,
+    carrier: Option<Carrier>,
 ) -> io::Result<()> {
     let parts = upgrade
         .await
@@ -72,7 +78,7 @@ async fn hand_to_sessions(
         early_bytes: parts.read_buf.to_vec(),
         ticket,
         seat: seat.clone(),
-        has_path,
+        carrier,
     };
     thread.send(Letter::Local(ToSessions::Socket(Box::new(socket))));
     Ok(())

@@ -5,7 +5,6 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,11 +15,11 @@ use worldkeep_datagram::{DATAGRAM_BYTES_MAX, Path};
 use worldkeep_engine::{ConnectionId, Sent, Sockets};
 use worldkeep_net::{Scratch, Wire, websocket};
 use worldkeep_protocol::CloseReason;
-use worldkeep_schema::{Clock, Codec, Moment};
+use worldkeep_schema::{Clock, Moment};
 use worldkeep_sessions::Shard;
 use worldkeep_store::CacheLine;
 
-use super::datagrams::{self, Datagrams, Output};
+use super::datagrams::{self, Datagrams, Output, Peer};
 use super::reading::Inbound;
 use super::{NewSocket, Seat, ToSessions};
 use crate::admission::Ticket;
@@ -100,6 +99,9 @@ impl Clients {
     pub fn handle(&mut self, clock: Clock, message: ToSessions, shard: &mut Shard) {
         match message {
             ToSessions::Socket(socket) => self.adopt(clock, *socket, shard),
+            ToSessions::Datagram(tunnel, mut queued) => {
+                self.take_datagram(clock, Peer::Tunnel(tunnel), &mut queued.datagram, shard);
+            }
             ToSessions::Attach { number, frames } => {
                 let connection = self.connect(clock, End::InProcess(number), shard);
                 self.in_process.insert(number, (connection, frames));
@@ -123,19 +125,19 @@ impl Clients {
             mut early_bytes,
             ticket,
             seat,
-            has_path,
+            carrier,
         } = new;
         let key = self.sockets.vacant_key();
         if let Err(error) = wire.register(&self.registry, Token(key)) {
             return tracing::warn!(%error, "cannot serve a client");
         }
-        let datagrams = self.datagrams.as_ref().filter(|_| has_path);
+        let datagrams = self.datagrams.as_ref().zip(carrier);
         let (path, keys) = datagrams
-            .map(|datagrams| datagrams.open(clock.now, key))
+            .map(|(datagrams, carrier)| datagrams.open(clock.now, key, carrier))
             .unzip();
         if let Some(keys) = keys {
             self.frame.clear();
-            websocket::write_message(&mut self.frame, &keys.to_bytes());
+            websocket::write_message(&mut self.frame, &keys);
             if wire.send(&self.frame, &mut self.scratch).is_err() {
                 return;
             }
@@ -208,14 +210,21 @@ impl Clients {
             let Some(datagrams) = self.datagrams.as_mut().filter(|each| each.is_readable) else {
                 return;
             };
-            if let Some((datagram, from, key)) = datagrams.receive(&mut buffer)
-                && let Some(Socket {
-                    inbound: Some(inbound),
-                    ..
-                }) = self.sockets.get_mut(key)
-                && inbound.take_datagram(clock, from, datagram, shard)
-                && let Some(Err(_)) = self.drive_path(clock.now, key, |_, _| {})
-            {
+            if let Some((datagram, from)) = datagrams.receive(&mut buffer) {
+                self.take_datagram(clock, from, datagram, shard);
+            }
+        }
+    }
+
+    #[inline]
+    fn take_datagram(&mut self, clock: Clock, from: Peer, datagram: &mut [u8], shard: &mut Shard) {
+        if let Some(key) = Datagrams::key_of(datagram)
+            && let Some(inbound) = (self.sockets.get_mut(key)).and_then(|to| to.inbound.as_mut())
+            && inbound.take_datagram(clock, from, datagram, shard)
+            && let (Some(datagrams), Some(client)) = (&self.datagrams, &mut inbound.path)
+        {
+            datagrams.heard(client, from);
+            if let Some(Err(_)) = self.drive_path(clock.now, key, |_, _| {}) {
                 self.disconnect(key, shard);
             }
         }
@@ -246,7 +255,7 @@ impl Clients {
         &mut self,
         now: Moment,
         key: usize,
-        act: impl FnOnce(&mut Path<SocketAddr>, &mut Output<'_>),
+        act: impl FnOnce(&mut Path<Peer>, &mut Output<'_>),
     ) -> Option<io::Result<()>> {
         let Socket { wire, inbound, .. } = &mut self.sockets[key];
         let client = inbound.as_mut()?.path.as_deref_mut()?;

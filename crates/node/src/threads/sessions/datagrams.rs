@@ -12,13 +12,29 @@ use mio::{Interest, Registry, Token};
 use worldkeep_auth::random_bytes;
 use worldkeep_datagram::{Carriers, DATAGRAM_BYTES_MAX, Keys, Path, PathId};
 use worldkeep_net::{Scratch, Wire, websocket};
-use worldkeep_schema::Moment;
+use worldkeep_schema::{Codec, Moment};
+
+use crate::threads::tunnels::{KeptTunnel, Tunnel, Tunnels};
 
 pub(super) const TOKEN: Token = Token(usize::MAX - 1);
 /// A datagram's first byte names its thread. Higher values are QUIC's.
 pub(crate) const THREADS_MAX: usize = 64;
 /// Timers are rounded up to this, so that one wake-up serves many.
 const TICK_MICROS: u64 = 2000;
+
+/// How a client has said that it will send its datagrams.
+#[derive(Clone, Copy)]
+pub(crate) enum Carrier {
+    Udp,
+    Tunnel,
+}
+
+/// Where a datagram comes from, or goes to.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(super) enum Peer {
+    Udp(SocketAddr),
+    Tunnel(Tunnel),
+}
 
 /// One thread's figures, for the node's status.
 #[derive(Default)]
@@ -32,6 +48,7 @@ pub(crate) struct DatagramCounts {
 pub(super) struct Datagrams {
     counts: Arc<DatagramCounts>,
     socket: UdpSocket,
+    tunnels: Tunnels,
     thread: u8,
     pub is_readable: bool,
     /// Whether the packet budget has room for copies that leave alone.
@@ -45,16 +62,19 @@ pub(super) struct Datagrams {
 
 /// One connection's path.
 pub(super) struct ClientPath {
-    pub path: Path<SocketAddr>,
+    pub path: Path<Peer>,
     /// Its earliest entry among the timers.
     timer: Option<Moment>,
     /// Set while it is counted among the clients on datagrams.
     counted_in: Option<Arc<DatagramCounts>>,
+    /// The last to have brought a genuine datagram, so that a client keeps just one open.
+    tunnel: Option<KeptTunnel>,
 }
 
 impl Datagrams {
     pub fn new(
         mut socket: UdpSocket,
+        tunnels: Tunnels,
         thread: usize,
         counts: Arc<DatagramCounts>,
         registry: &Registry,
@@ -63,6 +83,7 @@ impl Datagrams {
         Ok(Self {
             counts,
             socket,
+            tunnels,
             thread: thread as u8,
             is_readable: false,
             has_room: true,
@@ -74,7 +95,7 @@ impl Datagrams {
     }
 
     /// A path for the socket with this key, and what its client must be told.
-    pub fn open(&self, now: Moment, key: usize) -> (Box<ClientPath>, Keys) {
+    pub fn open(&self, now: Moment, key: usize, carrier: Carrier) -> (Box<ClientPath>, Vec<u8>) {
         let [low, middle, high, ..] = key.to_le_bytes();
         let keys = Keys {
             path: PathId([self.thread, low, middle, high]),
@@ -82,32 +103,48 @@ impl Datagrams {
             to_client: random_bytes(),
         };
         let path = Path::to_client(now, &keys, random_bytes());
+        let mut told = keys.to_bytes();
+        if let Carrier::Tunnel = carrier {
+            told.extend(self.tunnels.certificate_hashes().as_flattened());
+        }
         (
             Box::new(ClientPath {
                 path,
                 timer: None,
                 counted_in: None,
+                tunnel: None,
             }),
-            keys,
+            told,
         )
     }
 
-    /// The next datagram, its source, and the key of the socket that it claims to belong to.
+    /// The next datagram, and its source.
     pub fn receive<'a>(
         &mut self,
         buffer: &'a mut [u8; DATAGRAM_BYTES_MAX],
-    ) -> Option<(&'a mut [u8], SocketAddr, usize)> {
+    ) -> Option<(&'a mut [u8], Peer)> {
         let received = self.socket.recv_from(buffer);
         self.is_readable = !received
             .as_ref()
             .is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
         let (length, from) = received.ok()?;
-        let PathId([_, low, middle, high]) = PathId::of(&buffer[..length])?;
-        Some((
-            &mut buffer[..length],
-            from,
-            u32::from_le_bytes([low, middle, high, 0]) as usize,
-        ))
+        Some((&mut buffer[..length], Peer::Udp(from)))
+    }
+
+    /// The key of the socket that a datagram claims to belong to.
+    pub fn key_of(datagram: &[u8]) -> Option<usize> {
+        let PathId([_, low, middle, high]) = PathId::of(datagram)?;
+        Some(u32::from_le_bytes([low, middle, high, 0]) as usize)
+    }
+
+    /// A genuine datagram has come from there.
+    #[inline]
+    pub fn heard(&self, client: &mut ClientPath, from: Peer) {
+        if let Peer::Tunnel(tunnel) = from
+            && (client.tunnel.as_ref()).is_none_or(|kept| kept.tunnel != tunnel)
+        {
+            client.tunnel = Some(self.tunnels.keep(tunnel));
+        }
     }
 
     pub fn next_timer(&self) -> Option<Moment> {
@@ -127,7 +164,7 @@ impl Datagrams {
         now: Moment,
         (key, client): (usize, &mut ClientPath),
         (wire, scratch): (&mut Wire, &mut Scratch),
-        act: impl FnOnce(&mut Path<SocketAddr>, &mut Output<'_>),
+        act: impl FnOnce(&mut Path<Peer>, &mut Output<'_>),
     ) -> io::Result<()> {
         let has_room = self.has_room;
         let mut output = Output {
@@ -182,17 +219,21 @@ pub(super) struct Output<'a> {
     result: io::Result<()>,
 }
 
-impl Carriers<SocketAddr> for Output<'_> {
+impl Carriers<Peer> for Output<'_> {
     #[inline]
     fn buffer(&mut self) -> &mut Vec<u8> {
         &mut self.datagrams.outgoing
     }
 
     #[inline]
-    fn send_datagram(&mut self, to: SocketAddr) {
+    fn send_datagram(&mut self, to: Peer) {
         self.datagrams.counts.sent.fetch_add(1, Ordering::Relaxed);
-        // A datagram that the kernel refuses is one more that is lost.
-        _ = self.datagrams.socket.send_to(&self.datagrams.outgoing, to);
+        let datagram = &self.datagrams.outgoing;
+        match to {
+            // A datagram that the kernel refuses is one more that is lost.
+            Peer::Udp(address) => _ = self.datagrams.socket.send_to(datagram, address),
+            Peer::Tunnel(tunnel) => self.datagrams.tunnels.send(tunnel, datagram),
+        }
     }
 
     fn send_reliably(&mut self, header: &[u8], body: &[u8]) {

@@ -15,19 +15,22 @@ use tokio::sync::mpsc::UnboundedSender;
 use worldkeep_engine::{Part, Post, ShardPart};
 use worldkeep_net::Wire;
 
+use super::tunnels::{Queued, Tunnel, Tunnels};
 use super::{Courier, Router};
 use crate::admission::Ticket;
 use crate::clock;
 use crate::process::{self, Priority};
 use clients::Clients;
 use datagrams::Datagrams;
-pub(crate) use datagrams::{DatagramCounts, THREADS_MAX as DATAGRAM_THREADS_MAX};
+pub(crate) use datagrams::{Carrier, DatagramCounts, THREADS_MAX as DATAGRAM_THREADS_MAX};
 
 const EVENTS_PER_TURN: usize = 512;
 
 /// Connections for a session thread.
 pub(crate) enum ToSessions {
     Socket(Box<NewSocket>),
+    /// From a browser, and not checked yet.
+    Datagram(Tunnel, Queued),
     /// A client inside this process, under a number that is never reused.
     Attach {
         number: u64,
@@ -50,11 +53,11 @@ pub(crate) struct NewSocket {
     /// What the connection holds for as long as it lasts.
     pub ticket: Arc<Ticket>,
     pub seat: Seat,
-    /// Whether the handshake agreed on a path for datagrams.
-    pub has_path: bool,
+    /// Set if the handshake agreed on a path for datagrams.
+    pub carrier: Option<Carrier>,
 }
 
-/// Counts a thread's sockets: each holds a clone.
+/// Counts things of one kind, such as a thread's sockets: each holds a clone.
 #[derive(Clone, Default)]
 pub(crate) struct Seat(Arc<()>);
 
@@ -68,13 +71,14 @@ pub(crate) fn spawn(
     number: usize,
     mut part: ShardPart,
     mut poll: Poll,
-    udp: Option<UdpSocket>,
+    udp: Option<(UdpSocket, Tunnels)>,
     router: &Arc<Router>,
 ) -> io::Result<()> {
     let (mailbox, mut courier) = (Arc::clone(&router.shards[number]), Courier::new(router));
     let router = Arc::clone(router);
     let counts = Arc::clone(&router.datagram_counts[number]);
-    let datagrams = udp.map(|socket| Datagrams::new(socket, number, counts, poll.registry()));
+    let datagrams = udp
+        .map(|(socket, tunnels)| Datagrams::new(socket, tunnels, number, counts, poll.registry()));
     let mut clients = Clients::new(poll.registry().try_clone()?, datagrams.transpose()?);
     process::spawn(format!("sessions-{number}"), Priority::Normal, move || {
         let (mut letters, mut post) = (Vec::new(), Post::new());

@@ -1,6 +1,5 @@
 //! Turns a socket's bytes into messages for its shard, within limits that the shard cannot see.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use worldkeep_datagram::{PIECE_OVERHEAD_BYTES, Violation};
@@ -10,7 +9,7 @@ use worldkeep_protocol::{CloseReason, MESSAGE_BYTES_MAX};
 use worldkeep_schema::{Clock, Moment};
 use worldkeep_sessions::Shard;
 
-use super::datagrams::ClientPath;
+use super::datagrams::{ClientPath, Peer};
 
 /// Unfinished messages on one thread. Past it, a player whose own is large is dropped.
 const HELD_BYTES_MAX: usize = 64 << 20;
@@ -102,7 +101,7 @@ impl Inbound {
     pub fn take_datagram(
         &mut self,
         clock: Clock,
-        from: SocketAddr,
+        from: Peer,
         datagram: &mut [u8],
         shard: &mut Shard,
     ) -> bool {

@@ -1,0 +1,17 @@
+//! The server's end of WebTransport, for datagrams alone. Nothing here does I/O.
+//!
+//! A browser has no UDP socket, so it sends its sealed datagrams through a **tunnel**: one QUIC
+//! connection with one WebTransport session. A tunnel knows nothing of players or keys. Whoever
+//! opens the datagrams says which tunnels have brought a genuine one, and the others are soon closed.
+
+mod certificates;
+mod server;
+mod settings;
+mod tunnel;
+
+pub use certificates::Certificates;
+pub use server::{Host, Server, TunnelId};
+
+/// A browser asks for this WebSocket subprotocol. It differs from the one for UDP only in that
+/// the keys are followed by [`Certificates::hashes`].
+pub const SUBPROTOCOL: &str = "worldkeep.webtransport.1";
