@@ -72,6 +72,8 @@ pub enum Input {
         acknowledged: u64,
         /// Kept with the outcome.
         mark: u64,
+        /// A crowded writer charges a call's cost this many times. It is 1 at its caller's usual rate.
+        weight: u8,
         action: Action,
     },
     /// Issues a stream, or attaches the owner's under a new epoch. A repeat changes nothing. A copy
@@ -141,6 +143,7 @@ pub struct CallInput<'a> {
     pub sequence: u64,
     pub acknowledged: u64,
     pub mark: u64,
+    pub weight: u8,
     pub call: CallId,
     pub arguments: &'a [u8],
 }
@@ -156,7 +159,7 @@ impl<'a> CallInput<'a> {
             return Ok(None);
         }
         let (stream, epoch, sequence, acknowledged) = Codec::decode(reader)?;
-        let mark = reader.varint()?;
+        let (mark, weight) = (reader.varint()?, reader.byte()?);
         if reader.byte()? != CALL_VARIANT {
             return Ok(None);
         }
@@ -167,6 +170,7 @@ impl<'a> CallInput<'a> {
             sequence,
             acknowledged,
             mark,
+            weight,
             call,
             arguments,
         }))
@@ -182,7 +186,7 @@ impl<'a> CallInput<'a> {
             self.acknowledged,
         )
             .encode(out);
-        (self.mark, CALL_VARIANT, self.call).encode(out);
+        (self.mark, self.weight, CALL_VARIANT, self.call).encode(out);
         write_bytes(out, self.arguments);
     }
 }

@@ -92,7 +92,7 @@ impl Writer {
             return;
         }
         self.run_call(ticket, call, sender);
-        let work = self.charge(payer);
+        let work = self.charge_by_weight(payer, call.weight);
         self.costs.add(call.call, work.took);
         if let Payer::Player(player) = payer {
             self.lead.load.note_call(work.took, work.bytes);

@@ -158,10 +158,10 @@ impl<K: Copy + Eq + Hash> Lines<K> {
         self.accounts.get(&sender).map(|account| &account.allowance)
     }
 
-    pub(crate) fn push(&mut self, sender: K, input: &[u8], since: Duration) {
+    pub(crate) fn push(&mut self, sender: K, input: &[u8], weight: u32, since: Duration) {
         if !self.has_line(sender) {
             let line = Line {
-                place: self.take_place(sender, 0),
+                place: self.take_place(sender, weight.saturating_sub(1) as usize),
                 inputs: VecDeque::new(),
                 own_time: Duration::ZERO,
             };

@@ -252,6 +252,7 @@ impl Writer {
                 acknowledged,
                 mark,
                 action,
+                ..
             } => {
                 let ticket = Ticket::new(stream, epoch, sequence, acknowledged, mark);
                 self.request_other(ticket, action, encoded, turn);
@@ -294,9 +295,11 @@ impl Writer {
         let Turn::Arrived(since) = turn else {
             return;
         };
+        let call = CallInput::read(&mut Reader::new(input)).ok().flatten();
+        let weight = call.map_or(1, |call| call.weight.into());
         let lines = self.lead.turns.lines(payer.kind());
         match lines.size_bytes() < self.config.queue_bytes_max / 2 {
-            true => lines.push(payer, input, since),
+            true => lines.push(payer, input, weight, since),
             false => self.stats.inputs_dropped += 1,
         }
         self.count_work(Kind::Players);
@@ -317,9 +320,14 @@ impl Writer {
     /// Charges the payer and its kind for all since the last lap.
     #[inline]
     pub(crate) fn charge(&mut self, payer: Payer) -> Work {
+        self.charge_by_weight(payer, 1)
+    }
+
+    #[inline]
+    pub(crate) fn charge_by_weight(&mut self, payer: Payer, weight: u8) -> Work {
         let work = self.count_work(payer.kind());
         let cost = match self.lead.load.is_crowded() {
-            true => work.cost,
+            true => work.cost * weight.into(),
             false => work.cost.min(CHARGE_WITH_ROOM_MAX),
         };
         self.lead.turns.lines(payer.kind()).charge(payer, cost);

@@ -163,6 +163,7 @@ pub fn run() {
             sequence,
             acknowledged: 0,
             mark: 1,
+            weight: 1,
             action,
         };
         let started = Instant::now();

@@ -137,6 +137,7 @@ impl Requests {
             sequence,
             acknowledged,
             mark: mark.unwrap_or(epoch),
+            weight: 1,
             action,
         }
         .encode(inputs);

@@ -11,6 +11,7 @@ fn the_borrowed_form_of_a_call_has_the_same_encoding() {
         sequence,
         acknowledged,
         mark: 1,
+        weight: 1,
         action,
     };
     let borrowed = CallInput {
@@ -19,6 +20,7 @@ fn the_borrowed_form_of_a_call_has_the_same_encoding() {
         sequence,
         acknowledged,
         mark: 1,
+        weight: 1,
         call: CallId(200),
         arguments: &[1, 2],
     };

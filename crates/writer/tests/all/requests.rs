@@ -112,6 +112,7 @@ fn unacknowledged_outcomes_are_bounded_in_number_and_bytes() {
                 sequence,
                 acknowledged: 0,
                 mark: 1,
+                weight: 1,
                 action: rig.say(&text),
             });
         }

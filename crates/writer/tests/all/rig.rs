@@ -71,6 +71,7 @@ impl Client {
                 sequence,
                 acknowledged,
                 mark: 1,
+                weight: 1,
                 action,
             },
         )

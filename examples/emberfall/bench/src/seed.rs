@@ -64,6 +64,7 @@ pub fn seed(plan: &Plan) -> Result<(Stage, Duration)> {
         sequence: 1,
         acknowledged: 0,
         mark: 1,
+        weight: 1,
         action,
     }
     .to_bytes()

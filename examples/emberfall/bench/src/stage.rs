@@ -125,6 +125,7 @@ impl Stage {
             sequence,
             acknowledged,
             mark: 1,
+            weight: 1,
             call: id,
             arguments,
         }
