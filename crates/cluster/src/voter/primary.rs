@@ -4,6 +4,7 @@
 //! released. So a proposal of this term was made on top of exactly the log that precedes it.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use worldkeep_log::Position;
@@ -19,6 +20,8 @@ use crate::roster::Seat;
 use crate::wire::{Health, Place, Raft};
 use crate::{Effect, VOTERS};
 
+const GATHERING_MAX: Duration = Duration::from_millis(1);
+
 pub(super) struct Primary {
     pub term: u64,
     seat: Seat,
@@ -27,6 +30,7 @@ pub(super) struct Primary {
     elected_at: Moment,
     duty: Duty,
     packer: Packer,
+    next_append: Moment,
     pub seat_change: SeatChange,
     /// The index and size of each entry that is not durable yet.
     in_flight: VecDeque<(u64, usize)>,
@@ -99,6 +103,7 @@ impl Primary {
             elected_at: cx.now,
             duty: Duty::Waiting,
             packer: Packer::default(),
+            next_append: cx.now,
             seat_change: SeatChange::None,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
@@ -165,7 +170,15 @@ impl Primary {
         }
     }
 
-    /// Group commit, with no timer: proposals gather while a sync runs, and go when it ends.
+    /// Proposals gather while a sync runs, and go when it ends. During a slow one they also go in
+    /// between. Otherwise they could just miss a standby's sync as well, and wait for three in all.
+    fn is_append_due(&self, cx: &mut Context, store: &Store) -> bool {
+        // On a disk that all but hangs, a sync that waited for another would look like a hang.
+        let is_working = store.waited(cx).max(store.last_sync_took()) < cx.tuning.heartbeat;
+        let is_due = store.is_all_synced() || (is_working && cx.is_due(self.next_append));
+        is_due && store.is_sync_due(cx)
+    }
+
     pub fn append_proposals(&mut self, cx: &mut Context, store: &mut Store, library: &mut Library) {
         while let Some((_, bytes)) = self
             .in_flight
@@ -175,7 +188,7 @@ impl Primary {
         }
         let may_append = store.is_all_synced() && self.packer.is_between_proposals();
         self.seat_change.advance(cx, store, library, may_append);
-        if !store.is_all_synced() || !store.is_sync_due(cx) {
+        if !self.is_append_due(cx, store) {
             return;
         }
         while self.in_flight_bytes < cx.tuning.window_bytes
@@ -186,6 +199,7 @@ impl Primary {
             library.append(cx, store, kind, data);
             self.in_flight.push_back((store.log.end().index, bytes));
             self.in_flight_bytes += bytes;
+            self.next_append = cx.now + GATHERING_MAX;
         }
     }
 

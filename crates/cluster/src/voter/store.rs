@@ -403,7 +403,6 @@ impl Store {
                 index: self.log.end().index,
                 started: cx.now,
             });
-            cx.counters.syncs += 1;
             cx.disk(Job::Sync {
                 token: self.latest.0,
             });
@@ -421,6 +420,7 @@ impl Store {
                 .now
                 .since(oldest.started.max(previous.unwrap_or_default()));
             self.gap.synced(cx.now, took);
+            cx.counters.syncs += 1;
             cx.counters.sync_time += took;
             cx.counters.slow_syncs += u64::from(took >= SLOW_SYNC);
         }

@@ -200,6 +200,19 @@ fn syncs_are_spread_to_fit_a_rationed_disk_until_the_ration_ends() {
     }
 }
 
+/// Each sync takes from 2.5 to 7.5 ms.
+#[test]
+fn on_slow_disks_a_call_waits_for_no_more_than_two_syncs() {
+    let mut cluster = warm(10);
+    let [primary, _, absent] = cluster.roles();
+    cluster.kill(absent);
+    (1..=3).for_each(|voter| cluster.machine(voter).disk_latency = ms(5));
+    cluster.latencies.clear();
+    load(&mut cluster, primary, 50, ms(10_000));
+    let longest = percentile(&mut cluster, 100);
+    assert!(longest < ms(2 * 7 + 3), "{longest:?}");
+}
+
 #[test]
 fn a_checkpoint_leaves_a_rationed_disk_to_the_log() {
     let tuning = Tuning {
