@@ -362,6 +362,8 @@ pub(crate) struct Report {
     /// The last index that came on this link, and the last that the edge has from any source.
     pub arrived: u64,
     pub end: u64,
+    /// The last index that came from the main source.
+    pub arrived_by_main: u64,
     /// How long ago `arrived` came.
     pub held_micros: u32,
     /// What followed `end` was lost, and must be sent again.

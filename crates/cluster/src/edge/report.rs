@@ -32,6 +32,7 @@ impl Edge {
         let progress = self.reporter.take_due(cx, !bundles.is_empty());
         let report = Report {
             end,
+            arrived_by_main: self.upstream.source(main).map_or(0, |main| main.arrived()),
             released,
             serving: self.release.is_serving(),
             descendants: self.feed.descendants(),

@@ -94,6 +94,10 @@ impl Source {
         self.arrived_bytes += bytes;
     }
 
+    pub fn arrived(&self) -> u64 {
+        self.arrived
+    }
+
     pub fn found_gap(&mut self, cx: &Context) {
         self.heard_at = Some(cx.now);
         // Every message behind a lost one shows the same gap.

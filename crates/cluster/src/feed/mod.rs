@@ -28,6 +28,8 @@ const BAND: Duration = Duration::from_millis(10);
 pub(crate) struct Feed {
     children: BTreeMap<EdgeId, Child>,
     next_round: Moment,
+    /// The time from the last round to that one.
+    round: Duration,
     next_review: Moment,
     /// The longest wait on a link in the last second or so, and when it was seen.
     queue: (Duration, Moment),
@@ -190,6 +192,12 @@ impl Feed {
                 (self.children.values_mut()).for_each(|child| child.second_copy.put_off(cx));
             }
         }
+        for (edge, child) in &mut self.children {
+            if child.may_take_copy(cx) {
+                let arrived = (child.report.arrived_by_main, child.heard_at);
+                (child.second_copy).watch_main(cx, *edge, arrived, durable, self.round);
+            }
+        }
         // An edge takes a late beacon for a stall, so no beacon waits for the pace.
         let owes_beacon = (self.children.values().map(|child| child.told_at).min())
             .flatten()
@@ -200,8 +208,8 @@ impl Feed {
         if is_round {
             let (own, copies) = (self.children(), self.second_copies(cx));
             let turns = own.max((own + copies).div_ceil(2));
-            self.next_round =
-                cx.now + Duration::from_secs(turns as u64) / cx.tuning.feed_messages_per_second;
+            self.round = Duration::from_secs(turns as u64) / cx.tuning.feed_messages_per_second;
+            self.next_round = cx.now + self.round;
         }
         let mut parcel = None;
         self.children.retain(|edge, child| {
@@ -264,8 +272,12 @@ impl Feed {
 }
 
 impl Child {
+    fn may_take_copy(&self, cx: &Context) -> bool {
+        !self.report.is_main && self.report.wants_copy && self.second_copy.is_allowed(cx)
+    }
+
     fn takes_entries(&self, cx: &Context) -> bool {
-        self.report.is_main || (self.report.wants_copy && self.second_copy.is_allowed(cx))
+        self.report.is_main || (self.may_take_copy(cx) && self.second_copy.is_needed(cx))
     }
 
     fn wants_entries(&self, cx: &Context, durable: u64) -> bool {

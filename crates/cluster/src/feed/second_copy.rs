@@ -1,12 +1,14 @@
-//! Whether an edge's second source may send it a copy of the feed.
+//! Whether an edge's second source sends it a copy of the feed.
 //!
-//! The copy stops when a queue stands on its link, and is tried again ever more rarely. A lost
-//! packet or a pause delays a few messages, but those behind them are on time again.
+//! The copy is needed while the main source is late, or has lately been. It stops when a queue
+//! stands on its link, and is tried again ever more rarely. A lost packet or a pause delays a few
+//! messages, but those behind them are on time again.
 
 use std::time::Duration;
 
 use worldkeep_schema::Moment;
 
+use crate::EdgeId;
 use crate::context::Context;
 
 /// A message that takes this much longer than the link's round trip has met a queue.
@@ -16,9 +18,17 @@ const QUEUE_MIN: Duration = Duration::from_millis(20);
 const STANDING_MIN: Duration = Duration::from_millis(100);
 const REST_MIN: Duration = Duration::from_secs(4);
 const REST_MAX: Duration = Duration::from_secs(128);
+/// Shorter delays of the main source are the usual waits of busy machines.
+const LATE_MIN: Duration = Duration::from_millis(3);
+/// A delay shows only a round trip after it began, so the copy goes on for this many more. On a
+/// long link it is then already under way at the next delay.
+const NEEDED_ROUND_TRIPS: u32 = 100;
 
 #[derive(Default)]
 pub(super) struct SecondCopy {
+    /// An index that the main source owes the edge, and when word of its arrival is due.
+    awaited: Option<(u64, Moment)>,
+    needed_until: Moment,
     /// For how much longer messages have lately been late than on time.
     late_for: Duration,
     acknowledged_at: Moment,
@@ -30,6 +40,33 @@ pub(super) struct SecondCopy {
 impl SecondCopy {
     pub fn is_allowed(&self, cx: &Context) -> bool {
         cx.now >= self.rests_until
+    }
+
+    pub fn is_needed(&self, cx: &Context) -> bool {
+        cx.now < self.needed_until
+    }
+
+    /// Judges the main source, which by the edge's latest report has brought it the log up to
+    /// `arrived`. That source may keep an entry for one `round` of its feed.
+    pub fn watch_main(
+        &mut self,
+        cx: &mut Context,
+        edge: EdgeId,
+        (arrived, reported_at): (u64, Moment),
+        durable: u64,
+        round: Duration,
+    ) {
+        let round_trip = |cx: &Context| cx.peers.round_trip(edge).unwrap_or_default();
+        self.awaited.take_if(|(index, _)| *index <= arrived);
+        if self.awaited.is_none() && arrived < durable {
+            let allowed = round_trip(cx) + round + LATE_MIN;
+            self.awaited = Some((durable, cx.now + allowed));
+        }
+        // An edge may keep its report for a while, so silence takes longer to count.
+        let silence = 2 * cx.tuning.input_interval;
+        if (self.awaited).is_some_and(|(_, due)| reported_at >= due || cx.is_due(due + silence)) {
+            self.needed_until = cx.now + QUEUE_MIN + NEEDED_ROUND_TRIPS * round_trip(cx);
+        }
     }
 
     pub fn has_queue_stood(&self, cx: &Context) -> bool {

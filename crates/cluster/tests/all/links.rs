@@ -250,6 +250,19 @@ fn a_standby_that_pauses_is_not_felt_and_no_call_runs_twice() {
 }
 
 #[test]
+fn no_second_copy_is_sent_while_the_main_sources_are_on_time() {
+    let mut cluster = Cluster::new(14, Tuning::default(), 0);
+    add_edges(&mut cluster, &edge_names(32));
+    let standbys_sent = |cluster: &Cluster| {
+        voters_sent(cluster) - cluster.status(cluster.roles()[0]).counters.bytes_sent
+    };
+    let before = standbys_sent(&cluster);
+    play(&mut cluster, 2_300, ms(1_000));
+    let sent = standbys_sent(&cluster) - before;
+    assert!(sent < 32 * 2_300_000 * 11 / 10, "{sent}");
+}
+
+#[test]
 fn lost_packets_on_a_long_link_are_hidden_by_the_second_copy() {
     let mut cluster = Cluster::new(9, Tuning::default(), 0);
     cluster.network.separate(&VOTERS, &edge_names(4), ms(80));
@@ -266,18 +279,25 @@ fn lost_packets_on_a_long_link_are_hidden_by_the_second_copy() {
 fn the_second_copy_gives_way_on_a_narrow_link_and_comes_back() {
     let mut cluster = Cluster::new(10, Tuning::default(), 0);
     add_edges(&mut cluster, &edge_names(8));
-    assert_eq!(second_copies(&cluster), 8);
     // One copy for each of four edges fills nine tenths of it.
     narrow(&mut cluster, 4_800_000);
+    assert_eq!(second_copies_after_a_burst(&mut cluster), 8);
     play(&mut cluster, 1_000, ms(3_000));
     assert_eq!(second_copies(&cluster), 0);
     assert!(cluster.round_trip(FIRST_EDGE) < ms(20));
     play(&mut cluster, 1_000, ms(12_000));
     assert!(cluster.latencies.iter().all(|latency| *latency < ms(300)));
     cluster.network.uplinks.clear();
-    cluster.run_until(ms(40_000), "all have a second copy", |cluster| {
-        second_copies(cluster) == 8
-    });
+    cluster.run(ms(40_000));
+    narrow(&mut cluster, 4_800_000);
+    assert_eq!(second_copies_after_a_burst(&mut cluster), 8);
+}
+
+/// On a narrow link, the burst makes every main source late.
+fn second_copies_after_a_burst(cluster: &mut Cluster) -> usize {
+    cluster.submit(FIRST_EDGE, 60_000);
+    play(cluster, 1_000, ms(30));
+    second_copies(cluster)
 }
 
 #[test]
