@@ -95,9 +95,11 @@ impl<R: Read> Reader<R> {
 
     /// What the record that was found sets the world's clock to, if it sets it.
     pub(crate) fn next_time(&self) -> Option<Timestamp> {
-        let mut records = worldkeep_schema::Reader::new(self.frames.payload(self.records.clone()));
-        match Cause::read(&mut records) {
-            Ok((Cause::Time(time), _)) => Some(time),
+        match self
+            .world
+            .next_cause(self.frames.payload(self.records.clone()))
+        {
+            Ok(Cause::Time(time)) => Some(time),
             _ => None,
         }
     }

@@ -16,6 +16,8 @@ pub struct Applied {
     pub published: Option<Published>,
     /// The term that this record begins.
     pub term: Option<u64>,
+    /// Whether a run began, took a step or ended.
+    pub changes_runs: bool,
     tag: Range<usize>,
     changes: Vec<StoredChange>,
     events: Vec<(TableId, Range<usize>)>,
@@ -91,7 +93,7 @@ impl Applied {
             *self = Applied::default();
         }
         (self.offset, self.call, self.receipt, self.tag) = (None, None, None, 0..0);
-        self.term = None;
+        (self.term, self.changes_runs) = (None, false);
         self.changes.clear();
         self.events.clear();
         self.bytes.clear();

@@ -122,7 +122,7 @@ impl Lookahead {
 
     #[inline]
     fn scan_record(&mut self, world: &World, batch: &mut Reader<'_>) -> Option<()> {
-        match Cause::read(batch).ok()?.0 {
+        match Cause::read(&world.terms, batch).ok()?.0 {
             Cause::Request { request, .. } => self.prefetcher.want_stream(world, request.stream),
             Cause::Acknowledge(stream, _) => self.prefetcher.want_stream(world, stream),
             Cause::Publish { .. } => return None,

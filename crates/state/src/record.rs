@@ -1,5 +1,6 @@
 //! The encoding of a record: a cause, then operations on rows, then a zero.
 
+use crate::terms::Terms;
 use crate::{Attachment, Session};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{
@@ -58,6 +59,8 @@ pub enum Cause<'a> {
     },
     /// A primary's first record. It also skips some stream IDs.
     Term(u64),
+    /// The same without a skip, for a primary that knows that no other history goes on from here.
+    UnbrokenTerm(u64),
     /// Begins a hidden table, which is to replace the one with this id at the publish.
     Draft(Box<TableDef>),
     /// One of the steps in which each node builds an index that the staged module adds.
@@ -80,23 +83,33 @@ const STAGE: u8 = 9;
 const UNSTAGE: u8 = 10;
 const PUBLISH: u8 = 11;
 const TERM: u8 = 16;
+const UNBROKEN_TERM: u8 = 17;
 const DRAFT: u8 = 20;
 const INDEX: u8 = 21;
+/// Plus the number of terms since the request's stream was issued.
+const SHORT_REQUEST: u8 = 0x40;
 const TAKES_OFFSET: u8 = 0x80;
 
 impl<'a> Cause<'a> {
     #[inline]
-    pub(crate) fn write(&self, takes_offset: bool, out: &mut Vec<u8>) {
+    pub(crate) fn write(&self, terms: &Terms, takes_offset: bool, out: &mut Vec<u8>) {
         let start = out.len();
         match self {
             Cause::Time(time) => (TIME, *time).encode(out),
             &Cause::Request {
-                request,
+                mut request,
                 acknowledged,
                 call,
                 outcome,
             } => {
-                (REQUEST, call).encode(out);
+                let short = terms.shorten(request.stream, SHORT_REQUEST.into());
+                match short.filter(|_| call.is_none()) {
+                    Some((terms_back, distance)) => {
+                        out.push(SHORT_REQUEST + terms_back as u8);
+                        request.stream = StreamId(distance);
+                    }
+                    None => (REQUEST, call).encode(out),
+                }
                 write_ending(request, acknowledged, outcome, out);
             }
             Cause::Timer(call) => (TIMER, *call).encode(out),
@@ -112,6 +125,7 @@ impl<'a> Cause<'a> {
                 write_bytes(out, bytes);
             }
             Cause::Term(term) => (TERM, *term).encode(out),
+            Cause::UnbrokenTerm(term) => (UNBROKEN_TERM, *term).encode(out),
             Cause::Draft(def) => {
                 out.push(DRAFT);
                 def.encode(out);
@@ -142,9 +156,23 @@ impl<'a> Cause<'a> {
 
     /// Also returns whether the record takes an offset.
     #[inline]
-    pub fn read(reader: &mut Reader<'a>) -> Result<(Self, bool), DecodeError> {
+    pub(crate) fn read(
+        terms: &Terms,
+        reader: &mut Reader<'a>,
+    ) -> Result<(Self, bool), DecodeError> {
         let header = reader.byte()?;
         let cause = match header & !TAKES_OFFSET {
+            kind @ SHORT_REQUEST.. => {
+                let (mut request, acknowledged, outcome) = read_ending(reader)?;
+                let stream = terms.lengthen((kind - SHORT_REQUEST).into(), request.stream.0);
+                request.stream = stream.ok_or(DecodeError::BadInteger)?;
+                Cause::Request {
+                    request,
+                    acknowledged,
+                    call: None,
+                    outcome,
+                }
+            }
             TIME => Cause::Time(Codec::decode(reader)?),
             REQUEST => {
                 let call = Codec::decode(reader)?;
@@ -163,6 +191,7 @@ impl<'a> Cause<'a> {
             FORGET => Cause::Forget(Codec::decode(reader)?),
             PIECE => Cause::Piece(reader.bytes()?),
             TERM => Cause::Term(reader.varint()?),
+            UNBROKEN_TERM => Cause::UnbrokenTerm(reader.varint()?),
             DRAFT => Cause::Draft(Box::new(Codec::decode(reader)?)),
             INDEX => Cause::Index {
                 table: Codec::decode(reader)?,

@@ -5,7 +5,7 @@
 use crate::applied::StoredChange;
 use crate::kept::read_kept;
 use crate::record::{mismatch, op};
-use crate::system::is_system;
+use crate::system::{RUNS, is_system};
 use crate::{Applied, Cause, Receipt, RecordError, Status, World};
 use worldkeep_schema::short::append;
 use worldkeep_schema::{ColumnMask, DecodeError, Outcome, Reader, TableId, TableKind};
@@ -21,7 +21,7 @@ impl World {
     ) -> Result<(), RecordError> {
         applied.clear();
         applied.lookahead.before_record(self, batch.rest());
-        let (cause, takes_offset) = Cause::read(batch)?;
+        let (cause, takes_offset) = Cause::read(&self.terms, batch)?;
         if takes_offset {
             applied.offset = Some(self.offset().next());
         }
@@ -33,6 +33,11 @@ impl World {
         self.apply_cause(&cause, None)?;
         self.position.offset = applied.offset.unwrap_or(self.offset());
         Ok(())
+    }
+
+    /// The cause of the record at the front of `batch`, which must be the next to apply.
+    pub fn next_cause<'a>(&self, batch: &'a [u8]) -> Result<Cause<'a>, DecodeError> {
+        Ok(Cause::read(&self.terms, &mut Reader::new(batch))?.0)
     }
 
     /// Applies every record of a batch. `applied` is only lent as a buffer.
@@ -69,7 +74,7 @@ impl World {
                 }
                 applied.receipt = Some(Receipt::Outcome { request, outcome });
             }
-            Cause::Term(term) => applied.term = Some(term),
+            Cause::Term(term) | Cause::UnbrokenTerm(term) => applied.term = Some(term),
             Cause::Timer(call) => applied.call = Some(call),
             Cause::Session(session) => {
                 let (attachment, stream, epoch) =
@@ -178,6 +183,7 @@ impl World {
                 columns,
             });
         }
+        applied.changes_runs |= id == RUNS;
         Ok(())
     }
 }

@@ -8,8 +8,8 @@ use worldkeep_schema::{Codec, Offset, StreamId};
 use xxhash_rust::xxh3::xxh3_64;
 
 const TERMS_KEPT_MAX: usize = 1024;
-/// Each term skips up to this many stream IDs, by its random bits, so that two histories do not
-/// issue the same ones. A stream ID is in every request's record, where 7 more bits cost a byte.
+/// A term skips up to this many stream IDs, by its random bits, so that two histories do not issue
+/// the same ones.
 const SKIPPED_STREAMS_LIMIT: u64 = 1 << 36;
 /// Arithmetic on lower IDs cannot overflow.
 const STREAM_ID_LIMIT: u64 = u64::MAX / 4;
@@ -26,7 +26,12 @@ pub(crate) struct Terms {
 pub(crate) struct TermStart {
     term: u64,
     offset: Offset,
+    /// After the skip.
     last_stream: StreamId,
+}
+
+pub(crate) fn skipped_streams(term: u64) -> u64 {
+    xxh3_64(&term.to_le_bytes()) % SKIPPED_STREAMS_LIMIT
 }
 
 impl Terms {
@@ -40,6 +45,21 @@ impl Terms {
     /// `None` if there are none, as in a world of format 1.
     pub(crate) fn checksum(&self) -> Option<u64> {
         self.checksum
+    }
+
+    /// How many terms ago a stream was issued, if fewer than `limit`, and as which of that term's.
+    /// Both are small however large the ID is.
+    #[inline]
+    pub(crate) fn shorten(&self, stream: StreamId, limit: usize) -> Option<(usize, u64)> {
+        let mut latest = self.starts.iter().rev().take(limit).enumerate();
+        let (terms_back, start) = latest.find(|(_, start)| start.last_stream < stream)?;
+        Some((terms_back, stream.0 - start.last_stream.0))
+    }
+
+    #[inline]
+    pub(crate) fn lengthen(&self, terms_back: usize, distance: u64) -> Option<StreamId> {
+        let start = self.starts.iter().nth_back(terms_back)?;
+        start.last_stream.0.checked_add(distance).map(StreamId)
     }
 
     pub(crate) fn to_bytes(&self) -> Option<Vec<u8>> {
@@ -78,8 +98,7 @@ impl World {
         (self.terms.starts.iter()).any(|start| start.term == term && stream > start.last_stream)
     }
 
-    pub(crate) fn begin_term(&mut self, term: u64) -> Result<Step, RecordError> {
-        let skipped = xxh3_64(&term.to_le_bytes()) % SKIPPED_STREAMS_LIMIT;
+    pub(crate) fn begin_term(&mut self, term: u64, skipped: u64) -> Result<Step, RecordError> {
         let last_stream = (self.position.last_stream.0.checked_add(skipped))
             .filter(|last| *last < STREAM_ID_LIMIT)
             .ok_or_else(|| mismatch("the stream IDs are used up"))?;
@@ -88,7 +107,7 @@ impl World {
         starts.push(TermStart {
             term,
             offset: self.offset(),
-            last_stream: self.position.last_stream,
+            last_stream: StreamId(last_stream),
         });
         self.position.last_stream = StreamId(last_stream);
         let before = std::mem::replace(&mut self.terms, Terms::new(starts));
@@ -100,6 +119,7 @@ impl World {
 mod tests {
     use super::*;
     use crate::{Cause, ImageLoader, Undo};
+    use worldkeep_schema::RequestId;
 
     /// Each term makes this many commits.
     fn world_of(terms: impl IntoIterator<Item = (u64, u64)>) -> World {
@@ -140,6 +160,31 @@ mod tests {
     fn two_histories_issue_streams_far_apart() {
         let [one, other] = [20, 21].map(|term| world_of([(10, 1), (term, 1)]).next_stream());
         assert!(one.0.abs_diff(other.0) > 1 << 24);
+    }
+
+    #[test]
+    fn a_request_is_as_short_after_skips_as_without() {
+        let request = |stream| Cause::Request {
+            request: RequestId {
+                stream,
+                sequence: 1,
+            },
+            acknowledged: 0,
+            call: None,
+            outcome: &[],
+        };
+        let (mut world, mut streams) = (World::new(), Vec::new());
+        for term in 1..=70 {
+            world.record(&Cause::Term(term), &mut Undo::default(), &mut Vec::new());
+            world.position.last_stream = world.next_stream();
+            streams.push(world.position.last_stream);
+        }
+        for (terms_back, stream) in streams.into_iter().rev().enumerate() {
+            let mut record = Vec::new();
+            request(stream).write(&world.terms, false, &mut record);
+            assert_eq!(world.next_cause(&record), Ok(request(stream)));
+            assert_eq!(record.len() == 5, terms_back < 64);
+        }
     }
 
     #[test]

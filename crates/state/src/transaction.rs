@@ -196,7 +196,7 @@ impl Transaction<'_> {
 
     #[inline]
     fn finish(&mut self, cause: &Cause<'_>, takes_offset: bool, out: &mut Vec<u8>) {
-        cause.write(takes_offset, out);
+        cause.write(&self.world.terms, takes_offset, out);
         self.keep_changes(out);
         self.world
             .apply_cause(cause, Some(self.undo))

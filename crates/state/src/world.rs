@@ -4,7 +4,7 @@ use crate::image::Images;
 use crate::publish::{Catalog, Staged};
 use crate::record::mismatch;
 use crate::streams::Streams;
-use crate::terms::Terms;
+use crate::terms::{Terms, skipped_streams};
 use crate::touched::Pending;
 use crate::undo::Step;
 use crate::{Attachment, Cause, Module, RecordError, Stream, Undo, system};
@@ -307,7 +307,8 @@ impl World {
                     .ok_or_else(|| no_stream(stream))?;
                 Step::Forgotten(Box::new(forgotten))
             }
-            Cause::Term(term) => self.begin_term(term)?,
+            Cause::Term(term) => self.begin_term(term, skipped_streams(term))?,
+            Cause::UnbrokenTerm(term) => self.begin_term(term, 0)?,
             Cause::Piece(_) | Cause::Stage | Cause::Unstage => {
                 self.apply_staging(cause, undo.is_some())?
             }
