@@ -143,6 +143,13 @@ fn check_clients(clients: &Clients) -> Result<(), ConfigError> {
         "clients.send_buffer_bytes",
         "must be from 4096 to 16777216",
     )?;
+    let source = clients.listen.ip();
+    let has_source = source.is_ipv4() && !source.is_unspecified() && !source.is_loopback();
+    require(
+        clients.xdp.is_none() || (clients.datagrams && has_source),
+        "clients.xdp",
+        "needs `clients.datagrams`, and the device's own IPv4 address in `clients.listen`",
+    )?;
     let paired = clients.certificate.is_some() == clients.private_key.is_some();
     require(
         paired,

@@ -31,6 +31,43 @@ pub struct Clients {
     pub private_key: Option<PathBuf>,
     /// The host names and addresses that clients dial, for a certificate issued by the world's authority.
     pub names: Vec<String>,
+    pub xdp: Option<Xdp>,
+}
+
+/// `[clients.xdp]`: sends datagrams straight to a network device, which costs less and needs a privilege.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Xdp {
+    /// It needs a queue for each session thread.
+    pub device: String,
+    pub device_mac: Mac,
+    /// The neighbour that passes packets on to every client.
+    pub gateway_mac: Mac,
+}
+
+/// An Ethernet address, written as `02:00:5e:10:00:01`.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Mac(pub [u8; 6]);
+
+impl TryFrom<String> for Mac {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let byte = |digits: &str| {
+            let is_hex = digits.len() == 2 && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
+            u8::from_str_radix(digits, 16).ok().filter(|_| is_hex)
+        };
+        let bytes: Option<Vec<u8>> = text.split(':').map(byte).collect();
+        let bytes = bytes.and_then(|bytes| bytes.try_into().ok());
+        bytes.map(Mac).ok_or("must look like 02:00:5e:10:00:01")
+    }
+}
+
+impl From<Mac> for String {
+    fn from(Mac(bytes): Mac) -> String {
+        bytes.map(|byte| format!("{byte:02x}")).join(":")
+    }
 }
 
 impl Default for Clients {
@@ -48,6 +85,7 @@ impl Default for Clients {
             certificate: None,
             private_key: None,
             names: Vec::new(),
+            xdp: None,
         }
     }
 }

@@ -43,7 +43,17 @@ fn a_written_file_reads_back() {
 
 #[test]
 fn errors_name_the_key() {
+    let xdp =
+        format!("{VOTER}[clients.xdp]\ndevice = \"eth0\"\ndevice_mac = \"02:00:00:00:00:0a\"");
     let cases = [
+        (
+            format!("{xdp}\ngateway_mac = \"02:00:00:00:00\""),
+            "clients.xdp.gateway_mac",
+        ),
+        (
+            format!("{xdp}\ngateway_mac = \"02:00:00:00:00:0B\""),
+            "clients.xdp",
+        ),
         (
             format!("{VOTER}[clients]\nthreads = \"many\""),
             "clients.threads",

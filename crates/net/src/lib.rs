@@ -8,6 +8,8 @@ mod mailbox;
 mod stream;
 mod udp;
 mod wire;
+#[cfg_attr(not(target_os = "linux"), path = "xdp_absent.rs")]
+mod xdp;
 
 pub use links::{Established, LinkSettings, Links};
 pub use mailbox::{Mailbox, WAKE_TOKEN};
@@ -15,3 +17,4 @@ pub use stream::{Stream, accept, listen};
 pub use udp::listen_for_datagrams;
 pub use wire::{Received, Scratch, Wire};
 pub use worldkeep_websocket as websocket;
+pub use xdp::XdpSender;

@@ -51,6 +51,14 @@ pub enum NodeError {
         address: SocketAddr,
         cause: io::Error,
     },
+    #[error(
+        "key `clients.xdp`: cannot send on queue {queue} of {device}: {cause}; it takes CAP_NET_RAW, and a free queue for each session thread"
+    )]
+    Xdp {
+        device: String,
+        queue: u32,
+        cause: io::Error,
+    },
     #[error("key `data`: {0}")]
     Disk(#[from] worldkeep_log::Error),
     #[error(transparent)]

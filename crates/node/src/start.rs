@@ -12,13 +12,13 @@ use worldkeep_config::{NodeConfig, NodeKind, Peers};
 use worldkeep_engine::{Authenticator, Parts, VoterParts};
 use worldkeep_log::RealDisk;
 use worldkeep_logic::WasmCompiler;
-use worldkeep_net::{LinkSettings, Mailbox};
+use worldkeep_net::{LinkSettings, Mailbox, XdpSender};
 
 use crate::admission::{Admission, SPARE_CONNECTIONS};
 use crate::node::{Exit, Node};
 use crate::process::{self, Priority};
 use crate::sign_in::Doorkeeper;
-use crate::threads::sessions::DATAGRAM_THREADS_MAX;
+use crate::threads::sessions::{DATAGRAM_THREADS_MAX, Ports};
 use crate::threads::tunnels::Tunnels;
 use crate::threads::{self, Router, VoterAddresses};
 use crate::{NodeError, SuccessorCheck, http};
@@ -126,6 +126,21 @@ fn listen_for_datagrams(config: &NodeConfig, address: SocketAddr) -> Vec<UdpSock
     })
 }
 
+/// One sender for each session thread, or none.
+fn open_xdp(config: &NodeConfig) -> Result<Vec<XdpSender>, NodeError> {
+    let (Some(xdp), SocketAddr::V4(source)) = (&config.clients.xdp, config.clients.listen) else {
+        return Ok(Vec::new());
+    };
+    let open = |queue| {
+        XdpSender::open(xdp, source, queue).map_err(|cause| NodeError::Xdp {
+            device: xdp.device.clone(),
+            queue,
+            cause,
+        })
+    };
+    (0..session_threads(config) as u32).map(open).collect()
+}
+
 fn admission(config: &NodeConfig) -> Arc<Admission> {
     let files = process::raise_open_files_limit();
     let room = files
@@ -202,13 +217,14 @@ fn start_engine(
             (Parts::edge(&engine, relay_address, &doorkeeper)?, None)
         }
     };
+    let xdp = open_xdp(config)?;
     let links = LinkSettings {
         me: parts.replica.id(),
         keys,
         encryption: config.peers.tls,
         listener,
     };
-    Ok(spawn_parts(parts, voter, links, token_clock, udp)?)
+    Ok(spawn_parts(parts, voter, links, token_clock, udp, xdp)?)
 }
 
 fn spawn_parts(
@@ -217,6 +233,7 @@ fn spawn_parts(
     links: LinkSettings,
     token_clock: TokenClock,
     mut udp: Vec<UdpSocket>,
+    xdp: Vec<XdpSender>,
 ) -> std::io::Result<Arc<Router>> {
     let replica_poll = Poll::new()?;
     let shard_polls = parts
@@ -255,9 +272,14 @@ fn spawn_parts(
         &router,
     )?;
     let tunnels = Tunnels::spawn(udp.split_off(udp.len() / 2), &router)?;
-    let mut udp = udp.into_iter().zip(tunnels);
+    let mut xdp = xdp.into_iter();
+    let mut ports = udp.into_iter().zip(tunnels).map(|(socket, tunnels)| Ports {
+        socket,
+        tunnels,
+        xdp: xdp.next(),
+    });
     for (number, (shard, poll)) in parts.shards.into_iter().zip(shard_polls).enumerate() {
-        threads::sessions::spawn(number, shard, poll, udp.next(), &router)?;
+        threads::sessions::spawn(number, shard, poll, ports.next(), &router)?;
     }
     threads::replica::spawn(parts.replica, replica_poll, links, token_clock, &router)?;
     Ok(router)

@@ -86,6 +86,9 @@ struct Run {
     /// How the bots reach their nodes.
     #[arg(long, value_name = "NAME", default_value = "datagrams")]
     transport: Transport,
+    /// Joins bots and nodes by veth pairs instead of loopback, as xdp always does. It needs root.
+    #[arg(long)]
+    veth: bool,
     /// Every 10 s, hits one node for 3 s.
     #[arg(long, value_name = "SEED")]
     faults: Option<u64>,
@@ -161,6 +164,11 @@ fn run(run: &Run) -> Result<bool> {
         .faults
         .map(Schedule::Seeded)
         .or(run.blackout.then_some(Schedule::Blackout));
+    let veth = run.veth || run.transport == Transport::Xdp;
+    anyhow::ensure!(
+        !(veth && run.play),
+        "a browser cannot reach nodes behind veth pairs"
+    );
     let script = match run.play {
         true => run.common.script_for_visitors()?,
         false => run.common.script(faults.is_some())?,
@@ -173,6 +181,7 @@ fn run(run: &Run) -> Result<bool> {
             module,
             directory: directory.to_owned(),
             transport: run.transport,
+            veth,
             edges: run.edges,
             edges_only: run.edges_only,
             node_threads: run.node_threads.map(NonZero::get),

@@ -246,7 +246,12 @@ impl Clients {
                 self.disconnect(key, shard);
             }
         }
+        self.flush_datagrams();
         self.datagrams.as_ref()?.next_timer()
+    }
+
+    pub fn flush_datagrams(&mut self) {
+        self.datagrams.iter_mut().for_each(Datagrams::flush);
     }
 
     /// `None` if the socket has no path.

@@ -11,7 +11,7 @@ use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use worldkeep_auth::random_bytes;
 use worldkeep_datagram::{Carriers, DATAGRAM_BYTES_MAX, Keys, Path, PathId};
-use worldkeep_net::{Scratch, Wire, websocket};
+use worldkeep_net::{Scratch, Wire, XdpSender, websocket};
 use worldkeep_schema::{Codec, Moment};
 
 use crate::threads::tunnels::{KeptTunnel, Tunnel, Tunnels};
@@ -45,10 +45,17 @@ pub(crate) struct DatagramCounts {
     pub sent: AtomicU64,
 }
 
+/// The ways by which one thread's datagrams come and go.
+pub(crate) struct Ports {
+    pub socket: UdpSocket,
+    pub tunnels: Tunnels,
+    /// Sends in the socket's place.
+    pub xdp: Option<XdpSender>,
+}
+
 pub(super) struct Datagrams {
     counts: Arc<DatagramCounts>,
-    socket: UdpSocket,
-    tunnels: Tunnels,
+    ports: Ports,
     thread: u8,
     pub is_readable: bool,
     /// Whether the packet budget has room for copies that leave alone.
@@ -73,17 +80,15 @@ pub(super) struct ClientPath {
 
 impl Datagrams {
     pub fn new(
-        mut socket: UdpSocket,
-        tunnels: Tunnels,
+        mut ports: Ports,
         thread: usize,
         counts: Arc<DatagramCounts>,
         registry: &Registry,
     ) -> io::Result<Self> {
-        registry.register(&mut socket, TOKEN, Interest::READABLE)?;
+        registry.register(&mut ports.socket, TOKEN, Interest::READABLE)?;
         Ok(Self {
             counts,
-            socket,
-            tunnels,
+            ports,
             thread: thread as u8,
             is_readable: false,
             has_room: true,
@@ -105,7 +110,7 @@ impl Datagrams {
         let path = Path::to_client(now, &keys, random_bytes());
         let mut told = keys.to_bytes();
         if let Carrier::Tunnel = carrier {
-            told.extend(self.tunnels.certificate_hashes().as_flattened());
+            told.extend(self.ports.tunnels.certificate_hashes().as_flattened());
         }
         (
             Box::new(ClientPath {
@@ -123,7 +128,7 @@ impl Datagrams {
         &mut self,
         buffer: &'a mut [u8; DATAGRAM_BYTES_MAX],
     ) -> Option<(&'a mut [u8], Peer)> {
-        let received = self.socket.recv_from(buffer);
+        let received = self.ports.socket.recv_from(buffer);
         self.is_readable = !received
             .as_ref()
             .is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
@@ -143,8 +148,13 @@ impl Datagrams {
         if let Peer::Tunnel(tunnel) = from
             && (client.tunnel.as_ref()).is_none_or(|kept| kept.tunnel != tunnel)
         {
-            client.tunnel = Some(self.tunnels.keep(tunnel));
+            client.tunnel = Some(self.ports.tunnels.keep(tunnel));
         }
+    }
+
+    /// Sends the datagrams that wait for others to join them.
+    pub fn flush(&mut self) {
+        self.ports.xdp.iter_mut().for_each(XdpSender::flush);
     }
 
     pub fn next_timer(&self) -> Option<Moment> {
@@ -228,11 +238,12 @@ impl Carriers<Peer> for Output<'_> {
     #[inline]
     fn send_datagram(&mut self, to: Peer) {
         self.datagrams.counts.sent.fetch_add(1, Ordering::Relaxed);
-        let datagram = &self.datagrams.outgoing;
-        match to {
+        let (datagram, ports) = (&self.datagrams.outgoing, &mut self.datagrams.ports);
+        match (to, &mut ports.xdp) {
+            (Peer::Udp(SocketAddr::V4(address)), Some(xdp)) => xdp.send(datagram, address),
             // A datagram that the kernel refuses is one more that is lost.
-            Peer::Udp(address) => _ = self.datagrams.socket.send_to(datagram, address),
-            Peer::Tunnel(tunnel) => self.datagrams.tunnels.send(tunnel, datagram),
+            (Peer::Udp(address), _) => _ = ports.socket.send_to(datagram, address),
+            (Peer::Tunnel(tunnel), _) => ports.tunnels.send(tunnel, datagram),
         }
     }
 

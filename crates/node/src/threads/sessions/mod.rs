@@ -9,20 +9,19 @@ mod reading;
 use std::io;
 use std::sync::Arc;
 
-use mio::net::UdpSocket;
 use mio::{Events, Poll};
 use tokio::sync::mpsc::UnboundedSender;
 use worldkeep_engine::{Part, Post, ShardPart};
 use worldkeep_net::Wire;
 
-use super::tunnels::{Queued, Tunnel, Tunnels};
+use super::tunnels::{Queued, Tunnel};
 use super::{Courier, Router};
 use crate::admission::Ticket;
 use crate::clock;
 use crate::process::{self, Priority};
 use clients::Clients;
 use datagrams::Datagrams;
-pub(crate) use datagrams::{Carrier, DatagramCounts, THREADS_MAX as DATAGRAM_THREADS_MAX};
+pub(crate) use datagrams::{Carrier, DatagramCounts, Ports, THREADS_MAX as DATAGRAM_THREADS_MAX};
 
 const EVENTS_PER_TURN: usize = 512;
 
@@ -71,14 +70,13 @@ pub(crate) fn spawn(
     number: usize,
     mut part: ShardPart,
     mut poll: Poll,
-    udp: Option<(UdpSocket, Tunnels)>,
+    ports: Option<Ports>,
     router: &Arc<Router>,
 ) -> io::Result<()> {
     let (mailbox, mut courier) = (Arc::clone(&router.shards[number]), Courier::new(router));
     let router = Arc::clone(router);
     let counts = Arc::clone(&router.datagram_counts[number]);
-    let datagrams = udp
-        .map(|(socket, tunnels)| Datagrams::new(socket, tunnels, number, counts, poll.registry()));
+    let datagrams = ports.map(|ports| Datagrams::new(ports, number, counts, poll.registry()));
     let mut clients = Clients::new(poll.registry().try_clone()?, datagrams.transpose()?);
     process::spawn(format!("sessions-{number}"), Priority::Normal, move || {
         let (mut letters, mut post) = (Vec::new(), Post::new());
@@ -113,6 +111,7 @@ pub(crate) fn spawn(
             }
             clients.now = clock::now();
             let frames = part.sessions.flush(clients.now, &mut clients);
+            clients.flush_datagrams();
             part.sessions.learn_cost(clients.now, clock::now(), frames);
         }
     })

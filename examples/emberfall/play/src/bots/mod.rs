@@ -41,17 +41,19 @@ const SPARE_FILES: u64 = 100;
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, clap::ValueEnum)]
 pub enum Transport {
     Websocket,
-    /// Datagrams beside the WebSocket, as the SDKs do. No transport is faster yet.
+    /// Datagrams beside the WebSocket, as the SDKs do.
     #[default]
-    #[value(alias = "fastest")]
     Datagrams,
+    /// The same datagrams, which the nodes send by AF_XDP.
+    #[value(alias = "fastest")]
+    Xdp,
 }
 
 impl Transport {
     pub fn files_per_player(self) -> usize {
         match self {
             Transport::Websocket => 1,
-            Transport::Datagrams => 2,
+            Transport::Datagrams | Transport::Xdp => 2,
         }
     }
 }
@@ -202,9 +204,9 @@ impl<'a> Worker<'a> {
         let spare_files = (files - SPARE_FILES - u64::from(players)).min(players.into()) as u32;
         let with_datagrams = match options.transport {
             Transport::Websocket => 0,
-            Transport::Datagrams => spare_files,
+            Transport::Datagrams | Transport::Xdp => spare_files,
         };
-        if options.transport == Transport::Datagrams && with_datagrams < players {
+        if options.transport != Transport::Websocket && with_datagrams < players {
             eprintln!(
                 "Only {with_datagrams} of {players} players get datagrams: this worker may open {files} files."
             );

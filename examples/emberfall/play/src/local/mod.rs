@@ -3,6 +3,7 @@
 mod faults;
 mod host;
 mod relay;
+mod veth;
 
 pub use faults::Schedule;
 pub use host::host;
@@ -16,9 +17,9 @@ use anyhow::{Context, Result};
 use clap::ValueEnum;
 use faults::Faults;
 use relay::Switchboard;
-use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::process::Command;
+use veth::Veth;
 use worldkeep_admin::{LocalCluster, LocalOptions};
 use worldkeep_config::{Encryption, NodeConfig, Peer, Peers};
 
@@ -38,6 +39,8 @@ pub struct Layout {
     pub directory: PathBuf,
     pub edges: Option<usize>,
     pub transport: Transport,
+    /// Joins bots and nodes by veth pairs instead of loopback.
+    pub veth: bool,
     /// Keeps players off the voters.
     pub edges_only: bool,
     pub node_threads: Option<usize>,
@@ -157,6 +160,8 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
 
     let switchboard = Switchboard::default();
     let share = Share::of(server_cores, hosts, layout);
+    let lay_veth = || Veth::lay(VOTERS + edges, share.threads);
+    let veth = layout.veth.then(lay_veth).transpose()?;
     let servers = start_servers(layout, edges, share, &switchboard)?;
     let cluster = &servers.cluster;
     let voter = |node: usize| {
@@ -178,7 +183,7 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
         program: layout.worldkeep.clone(),
         module: layout.module.clone(),
         directory: layout.directory.clone(),
-        listener: conduct::listen_for_workers((Ipv4Addr::LOCALHOST, 0).into())?,
+        listener: conduct::listen_for_workers((cluster.address(0).ip(), 0).into())?,
         workers: (players * layout.transport.files_per_player()).div_ceil(sockets_max) as u32,
     };
     let bot_threads = layout
@@ -193,9 +198,11 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
             bot_threads.div_ceil(stage.workers as usize),
         )
     };
-    let workers = (0..stage.workers)
-        .map(start_worker)
-        .collect::<Result<Vec<_>>>()?;
+    let start_workers = || (0..stage.workers).map(start_worker).collect();
+    let workers = match &veth {
+        Some(veth) => veth.among_bots(start_workers)?,
+        None => start_workers()?,
+    };
 
     Ok(Local {
         servers,
@@ -216,13 +223,19 @@ fn start_servers(
     let tls = if layout.tls {
         Encryption::On
     } else {
-        Encryption::Auto
+        Encryption::Off
     };
-    let hold_ms = layout.hold_ms;
+    let (hold_ms, veth, transport) = (layout.hold_ms, layout.veth, layout.transport);
     let configure = move |node: usize, config: &mut NodeConfig| {
         (config.clients.tls, config.peers.tls) = (tls, tls);
         config.clients.frames_per_second_max = share.frames_per_second;
         config.clients.frame_hold_max_ms = hold_ms;
+        if veth {
+            let clients = &mut config.clients;
+            clients.listen.set_ip(Veth::address_of(node));
+            clients.connections_per_address_max = clients.connections_max;
+            clients.xdp = (transport == Transport::Xdp).then(|| Veth::xdp_of(node));
+        }
         let Some(switchboard) = &relays else { return };
         for (voter, peer) in config
             .peers

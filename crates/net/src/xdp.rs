@@ -1,0 +1,145 @@
+//! Sends IPv4 datagrams straight to one queue of a network device, past the kernel's UDP and IP.
+//!
+//! It only sends. Datagrams still arrive at the UDP socket, so the device needs no program.
+
+use std::ffi::CString;
+use std::io;
+use std::net::SocketAddrV4;
+
+use worldkeep_config::Xdp;
+use xdp::nic::NicIndex;
+use xdp::packet::csum;
+use xdp::slab::{HeapSlab, Slab};
+use xdp::socket::{XdpSocket, XdpSocketBuilder};
+use xdp::umem::{FrameSize, UmemCfgBuilder};
+use xdp::{CompletionRing, RingConfigBuilder, Umem, WakableTxRing};
+
+/// Packets that may be on their way through the device at once.
+const PACKETS: u32 = 2048;
+/// The kernel takes no more in one system call from a device that needs them copied.
+const BATCH: usize = 32;
+/// Where the headers after Ethernet's start, and where they end.
+const IP: usize = 14;
+const UDP: usize = 34;
+const END: usize = 42;
+
+pub struct XdpSender {
+    headers: Headers,
+    // The packets and the rings point into `memory`, so they are dropped first.
+    batch: HeapSlab,
+    outgoing: WakableTxRing,
+    finished: CompletionRing,
+    _socket: XdpSocket,
+    memory: Umem,
+}
+
+// SAFETY: all its pointers lead into mappings that it owns, which belong to no thread.
+unsafe impl Send for XdpSender {}
+
+impl XdpSender {
+    /// Needs `CAP_NET_RAW`, and a queue that no other sender has.
+    pub fn open(config: &Xdp, source: SocketAddrV4, queue: u32) -> io::Result<Self> {
+        let device = NicIndex::lookup_by_name(&CString::new(config.device.as_str())?)?
+            .ok_or_else(|| io::Error::other("there is no such device"))?;
+        let memory = UmemCfgBuilder {
+            frame_size: FrameSize::TwoK,
+            frame_count: PACKETS,
+            ..Default::default()
+        };
+        let memory = Umem::map(memory.build().map_err(io::Error::other)?)?;
+        let sizes = RingConfigBuilder {
+            rx_count: 0,
+            fill_count: 1,
+            tx_count: PACKETS,
+            completion_count: PACKETS,
+        };
+        let sizes = sizes.build().map_err(io::Error::other)?;
+        let mut socket = XdpSocketBuilder::new().map_err(io::Error::other)?;
+        let (rings, flags) =
+            (socket.build_wakable_rings(&memory, sizes)).map_err(io::Error::other)?;
+        Ok(XdpSender {
+            headers: Headers::new(config, source),
+            batch: HeapSlab::with_capacity(BATCH),
+            outgoing: rings.tx_ring.expect("the ring has a size"),
+            finished: rings.completion_ring,
+            _socket: (socket.bind(device, queue, flags)).map_err(io::Error::other)?,
+            memory,
+        })
+    }
+
+    /// The datagram leaves at the next [`XdpSender::flush`] at the latest, or is lost.
+    pub fn send(&mut self, datagram: &[u8], to: SocketAddrV4) {
+        // SAFETY: the packet goes into `batch`, which does not outlive `memory`.
+        let Some(mut packet) = (unsafe { self.memory.alloc() }) else {
+            return;
+        };
+        for part in [&self.headers.of(to, datagram.len())[..], datagram] {
+            packet.append(part).expect("a datagram fits a packet");
+        }
+        self.batch.push_front(packet);
+        if self.batch.len() == BATCH {
+            self.flush();
+        }
+    }
+
+    pub fn flush(&mut self) {
+        // SAFETY: the packets are from `memory`, with which the ring was made.
+        // The ring has room for all packets. What a busy device leaves in it goes with the next.
+        _ = unsafe { self.outgoing.send(&mut self.batch, true) };
+        self.finished.dequeue(&mut self.memory, PACKETS as usize);
+    }
+}
+
+/// What all packets' headers share. UDP's checksum is left out, as IPv4 allows: datagrams are sealed.
+struct Headers([u8; END]);
+
+impl Headers {
+    fn new(config: &Xdp, source: SocketAddrV4) -> Self {
+        let ethernet = [&config.gateway_mac.0[..], &config.device_mac.0, &[8, 0]];
+        // Version 4, not to be fragmented, 64 hops, UDP.
+        let start = [0x45, 0, 0, 0, 0, 0, 0x40, 0, 64, 17, 0, 0];
+        let ip = [&start[..], &source.ip().octets(), &[0; 4]];
+        let udp = [&source.port().to_be_bytes()[..], &[0; 6]];
+        let all = [ethernet.concat(), ip.concat(), udp.concat()].concat();
+        Headers(all.try_into().expect("these are all three headers"))
+    }
+
+    fn of(&self, to: SocketAddrV4, datagram_bytes: usize) -> [u8; END] {
+        let mut headers = self.0;
+        let length_from = |start: usize| ((END - start + datagram_bytes) as u16).to_be_bytes();
+        headers[IP + 2..][..2].copy_from_slice(&length_from(IP));
+        headers[IP + 16..UDP].copy_from_slice(&to.ip().octets());
+        let checksum = csum::fold_checksum(csum::partial(&headers[IP..UDP], 0));
+        headers[IP + 10..][..2].copy_from_slice(&checksum.to_ne_bytes());
+        headers[UDP + 2..][..2].copy_from_slice(&to.port().to_be_bytes());
+        headers[UDP + 4..][..2].copy_from_slice(&length_from(UDP));
+        headers
+    }
+}
+
+#[test]
+fn the_library_reads_the_headers_as_they_were_meant() {
+    use worldkeep_config::Mac;
+    use xdp::packet::net_types::UdpHeaders;
+
+    let config = Xdp {
+        device: String::new(),
+        device_mac: Mac([1; 6]),
+        gateway_mac: Mac([2; 6]),
+    };
+    let [source, to] = ["192.0.2.1:7400", "198.51.100.7:50123"].map(|at| at.parse().unwrap());
+    let headers = Headers::new(&config, source).of(to, 300);
+    let mut room = [0; 2048];
+    let mut packet = xdp::Packet::testing_new(&mut room);
+    packet.append(&[&headers[..], &[7; 300]].concat()).unwrap();
+    let read = UdpHeaders::parse_packet(&packet).unwrap().unwrap();
+    assert_eq!(
+        (read.eth.source.0, read.eth.destination.0),
+        ([1; 6], [2; 6])
+    );
+    assert_eq!(read.source_address(), source.into());
+    assert_eq!(read.destination_address(), to.into());
+    assert_eq!(read.data_length(), 300);
+    assert_eq!(headers[IP + 2..][..2], 328u16.to_be_bytes());
+    assert_eq!(csum::fold_checksum(csum::partial(&headers[IP..UDP], 0)), 0);
+}
