@@ -10,7 +10,7 @@ use worldkeep_datagram::{Carriers, DATAGRAM_BYTES_MAX, Keys, Path};
 use worldkeep_schema::{Codec, Moment};
 
 use super::link::Link;
-use super::socket::encode_message;
+use super::socket::{SocketOptions, encode_message};
 use super::traffic::Traffic;
 
 /// For one socket, before the others get their turn.
@@ -39,12 +39,13 @@ pub(super) struct Turn<'a> {
 }
 
 impl Datagrams {
-    pub fn open(node: SocketAddr, receive_buffer_bytes: Option<usize>) -> io::Result<Box<Self>> {
+    pub fn open(node: SocketAddr, options: &SocketOptions) -> io::Result<Box<Self>> {
+        let source = options.loopback_source.filter(|_| node.ip().is_loopback());
         let socket = UdpSocket::bind(match node {
-            SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
+            SocketAddr::V4(_) => (source.unwrap_or(Ipv4Addr::UNSPECIFIED), 0).into(),
             SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
         })?;
-        if let Some(bytes) = receive_buffer_bytes {
+        if let Some(bytes) = options.receive_buffer_bytes {
             SockRef::from(&socket).set_recv_buffer_size(bytes)?;
         }
         let udp = Udp {

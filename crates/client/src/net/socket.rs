@@ -2,7 +2,7 @@
 //! Datagrams run beside these.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
@@ -33,6 +33,9 @@ pub struct SocketOptions {
     pub trust: Option<Trust>,
     /// Opens no UDP socket, so that a client takes one file and not two.
     pub websocket_only: bool,
+    /// Where datagrams to a node on this machine come from. One address has only about 28,000 UDP
+    /// ports, so a larger load test spreads its clients over several in 127.0.0.0/8.
+    pub loopback_source: Option<Ipv4Addr>,
 }
 
 pub(crate) struct Socket {
@@ -69,7 +72,7 @@ impl Socket {
         let tcp = start_connecting(address, options.receive_buffer_bytes)?;
         // A program that may not use UDP plays over the WebSocket.
         let datagrams = (!options.websocket_only)
-            .then(|| Datagrams::open(address, options.receive_buffer_bytes).ok())
+            .then(|| Datagrams::open(address, options).ok())
             .flatten();
         let mut socket = Socket {
             tcp,

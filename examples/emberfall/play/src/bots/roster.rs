@@ -7,6 +7,7 @@ use crate::plan::Plan;
 use anyhow::Result;
 use emberfall_module::Offer;
 use std::collections::VecDeque;
+use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::time::Duration;
 use worldkeep_client::{Change, Event, Pool, Update};
@@ -62,6 +63,7 @@ impl Roster {
         options.receive_buffer_bytes = slow.then_some(SLOW_RECEIVE_BUFFER_BYTES);
         options.conditions = bot.link;
         options.websocket_only = !briefing.with_datagrams.contains(&bot.id);
+        options.loopback_source = Some(Ipv4Addr::new(127, 0, 1, (bot.id % 250 + 1) as u8));
         let id = self.pool.add(bot.new_client(briefing)?, options)?;
         self.bot_of[id.0] = index as u32;
         (bot.client, bot.presence) = (Some(id), Presence::LoggingIn);
