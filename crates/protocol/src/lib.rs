@@ -11,6 +11,7 @@ pub mod ops;
 mod parts;
 mod query;
 mod server;
+pub mod splice;
 
 pub use client::{
     Action, ClientMessage, Hello, HelloExtension, Publish, Request, Resume, TimerCommand,

@@ -20,6 +20,8 @@ const EVENT: u64 = 4;
 const COMMITTED: u64 = 5;
 const OUTCOME: u64 = 6;
 const MESSAGE: u64 = 7;
+/// Added to an update's table, since all kinds are taken.
+const SPLICED: u64 = 1 << u16::BITS;
 
 /// After a row operation the reader stands at its body, which only the table's shape can measure.
 #[derive(Clone, Debug, PartialEq)]
@@ -33,6 +35,8 @@ pub enum Item<'a> {
     Insert(TableId),
     /// A key and a patch follow. The key is in the cache.
     Update(TableId),
+    /// An update with a [splice](crate::splice) for its patch. Only after an `ExtendedHello`.
+    Splice(TableId),
     /// A key follows, which is in the cache.
     Delete(TableId),
     /// A row follows, which is not to be cached.
@@ -66,6 +70,7 @@ pub fn read_item<'a>(reader: &mut Reader<'a>) -> Result<Item<'a>, DecodeError> {
             tag: reader.take(length()?)?,
         },
         INSERT => Item::Insert(table()?),
+        UPDATE if argument >> u16::BITS == 1 => Item::Splice(TableId(argument as u16)),
         UPDATE => Item::Update(table()?),
         DELETE => Item::Delete(table()?),
         EVENT => Item::Event(table()?),
@@ -114,6 +119,12 @@ pub fn write_update(
     layout.write_key(old, out);
     layout.write_patch(old, new, out);
     true
+}
+
+pub fn write_splice(out: &mut Vec<u8>, table: TableId, layout: &RowLayout, old: &[u8], new: &[u8]) {
+    write_header(out, UPDATE, SPLICED + u64::from(table.0));
+    layout.write_key(old, out);
+    crate::splice::write(layout, old, new, out);
 }
 
 #[inline]

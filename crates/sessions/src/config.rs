@@ -13,8 +13,13 @@ pub struct Config {
     pub frames_per_second: u64,
     /// No frame waits longer than this for the budget.
     pub hold_max: Duration,
-    /// Live traffic held for one client. The default leaves room for the kernel's buffer.
+    /// Live traffic held for one client, except in a burst. The default leaves room for the
+    /// kernel's buffer.
     pub outbox_bytes_max: usize,
+    /// The same in a burst, which may last for `stall_max`.
+    pub burst_bytes_max: usize,
+    /// A socket that needs longer for one frame is not reading a burst.
+    pub burst_stall_max: Duration,
     /// All clients' frames, snapshots and waiting queries. Past it, the largest holders go.
     pub queued_bytes_max: usize,
     /// A client whose socket takes nothing for this long is dropped.
@@ -39,6 +44,8 @@ impl Default for Config {
             frames_per_second: 100_000,
             hold_max: Duration::from_millis(35),
             outbox_bytes_max: OUTBOX_BYTES_MAX - 128 * KIB,
+            burst_bytes_max: 16 * MIB,
+            burst_stall_max: Duration::from_secs(3),
             queued_bytes_max: 128 * MIB,
             stall_max: Duration::from_secs(30),
             piece_bytes: 32 * KIB,
@@ -48,5 +55,12 @@ impl Default for Config {
             read_turn: Duration::from_micros(400),
             release_bytes_max: 64 * MIB,
         }
+    }
+}
+
+impl Config {
+    /// A frame is sealed once it is larger.
+    pub(crate) fn frame_bytes(&self) -> usize {
+        self.piece_bytes.min(self.outbox_bytes_max / 2)
     }
 }

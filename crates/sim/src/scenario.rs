@@ -118,6 +118,8 @@ fn draw_node(agenda: &mut Agenda) -> Config {
     let sessions = &mut node.sessions;
     sessions.frames_per_second = agenda.pick(&[40, 100_000]);
     sessions.outbox_bytes_max = agenda.pick(&[600, 1_500, 1 << 20]);
+    sessions.burst_bytes_max = sessions.outbox_bytes_max * agenda.pick(&[1, 16]);
+    sessions.burst_stall_max = millis(agenda.pick(&[50, 3_000]));
     sessions.queued_bytes_max = agenda.pick(&[4 << 10, 64 << 20]);
     sessions.stall_max = millis(agenda.pick(&[250, 1_000, 30_000]));
     sessions.piece_bytes = agenda.pick(&[16, 32 << 10]);

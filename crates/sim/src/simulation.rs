@@ -182,7 +182,7 @@ impl Simulation {
 
     /// An outbox may pass its bound by the one transaction that gets its client dropped.
     fn check_outboxes(&self) -> Verdict {
-        let bound = self.scenario.node.sessions.outbox_bytes_max + TRANSACTION_BYTES_MAX;
+        let bound = self.scenario.node.sessions.burst_bytes_max + TRANSACTION_BYTES_MAX;
         let processes = self
             .machines
             .iter()

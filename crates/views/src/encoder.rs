@@ -7,6 +7,8 @@ use worldkeep_query::Table;
 use worldkeep_schema::{ColumnMask, RowLayout};
 use worldkeep_state::Change;
 
+const SPLICED_UPDATE_BYTES_MIN: usize = 256;
+
 pub(crate) struct Encoder {
     columns: ColumnMask,
     /// Set unless all columns are chosen.
@@ -32,9 +34,8 @@ impl Encoder {
         let old = change.old.filter(|_| sides.before());
         match (old, change.new.filter(|_| sides.after())) {
             (Some(old), Some(new)) if change.columns.intersects(self.columns) => {
-                let layout = self.narrowed.as_ref().unwrap_or(table.layout());
                 let (old, new) = (self.narrow(table, old), self.narrow(table, new));
-                ops::write_update(out, table.id(), layout, &old, &new);
+                ops::write_update(out, table.id(), self.layout(table), &old, &new);
             }
             (Some(old), None) => self.write_delete(table, old, out),
             (None, Some(new)) if table.holds_events() => {
@@ -43,6 +44,35 @@ impl Encoder {
             (None, Some(new)) => self.write_insert(table, new, out),
             _ => {}
         }
+    }
+
+    /// Writes the shorter form of an update that took `update_bytes`, if it has one that is worth
+    /// a client's work.
+    #[inline]
+    pub fn write_splice(
+        &self,
+        table: &Table,
+        change: &Change,
+        update_bytes: usize,
+        out: &mut Vec<u8>,
+    ) {
+        if update_bytes >= SPLICED_UPDATE_BYTES_MIN
+            && let Some((old, new)) = change.old.zip(change.new)
+        {
+            let (start, (old, new)) = (
+                out.len(),
+                (self.narrow(table, old), self.narrow(table, new)),
+            );
+            ops::write_splice(out, table.id(), self.layout(table), &old, &new);
+            if out.len() - start > update_bytes / 2 {
+                out.truncate(start);
+            }
+        }
+    }
+
+    #[inline]
+    fn layout<'a>(&'a self, table: &'a Table) -> &'a RowLayout {
+        self.narrowed.as_ref().unwrap_or(table.layout())
     }
 
     #[inline]

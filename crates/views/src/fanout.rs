@@ -14,7 +14,7 @@ const FORESEEN_TOPICS: usize = 32;
 pub struct Fanout {
     shard: u16,
     watchers: HashMap<TopicId, SmallVec<[u32; 4]>, FixedState>,
-    /// By slot. All are blank between runs.
+    /// By slot. Between runs none is served or has sides.
     marks: Vec<Mark>,
     served: Vec<u32>,
 }
@@ -24,6 +24,7 @@ struct Mark {
     /// It has had operations of its own, and gets no shared ones from this transaction.
     served: bool,
     sides: Sides,
+    takes_splices: bool,
 }
 
 impl Fanout {
@@ -36,15 +37,31 @@ impl Fanout {
         }
     }
 
+    /// Call it whenever a slot gets a new viewer.
+    pub fn set_takes_splices(&mut self, slot: u32, takes_splices: bool) {
+        self.mark(slot).takes_splices = takes_splices;
+    }
+
     /// Calls `deliver` with a slot and one or more whole operations, perhaps often for one slot.
     #[inline]
     pub fn run(&mut self, deltas: &Deltas, steps: Steps, mut deliver: impl FnMut(u32, &[u8])) {
+        let mut splice = None;
         for step in &deltas.steps[steps.0.range()] {
             match *step {
+                Step::Splice(span) => splice = Some(&deltas.ops[span.range()]),
+                Step::Row { topic, op } if splice.is_some() => {
+                    let ops = [&[], &[], &deltas.ops[op.range()]];
+                    self.net(&[(topic, Sides::BOTH)], ops, splice.take(), &mut deliver);
+                }
                 Step::Row { topic, op } => self.copy(topic, &deltas.ops[op.range()], &mut deliver),
                 Step::Netted { topics, ops } => {
                     let ops = ops.map(|op| &deltas.ops[op.range()]);
-                    self.net(&deltas.sides[topics.range()], ops, &mut deliver);
+                    self.net(
+                        &deltas.sides[topics.range()],
+                        ops,
+                        splice.take(),
+                        &mut deliver,
+                    );
                 }
                 Step::Own { viewer, ops } if viewer.shard == self.shard => {
                     self.mark(viewer.slot).served = true;
@@ -111,6 +128,7 @@ impl Fanout {
         &mut self,
         topics: &[(TopicId, Sides)],
         ops: [&[u8]; 3],
+        splice: Option<&[u8]>,
         deliver: &mut impl FnMut(u32, &[u8]),
     ) {
         let watchers = |topic| self.watchers.get(topic).map_or(&[][..], |slots| slots);
@@ -122,11 +140,13 @@ impl Fanout {
         }
         for &slot in topics.iter().flat_map(|(topic, _)| watchers(topic)) {
             let mark = &mut self.marks[slot as usize];
-            if let Some(op) = std::mem::take(&mut mark.sides).pick(&ops)
+            let sides = std::mem::take(&mut mark.sides);
+            if let Some(op) = sides.pick(&ops)
                 && !mark.served
                 && !op.is_empty()
             {
-                deliver(slot, op);
+                let splice = splice.filter(|_| mark.takes_splices && sides == Sides::BOTH);
+                deliver(slot, splice.unwrap_or(op));
             }
         }
     }

@@ -7,11 +7,12 @@
  * Without a definition, rows have all the shape's columns.
  */
 
-import { DecodeError, latin1, type Reader, type Span, Writer } from "./binary.js";
-import { type Codec, record, template, tuple } from "./codec.js";
+import { DecodeError, latin1, Reader, type Span, Writer } from "./binary.js";
+import { type Codec, encode, record, template, tuple } from "./codec.js";
 import type { TableDef } from "./definitions.js";
 import { broken, incompatible } from "./errors.js";
 import type { Shape } from "./protocol.js";
+import { spliceToPatch } from "./splice.js";
 import { codecFor, type Field } from "./types.js";
 import { codecAcross, typesAgree } from "./widening.js";
 
@@ -156,6 +157,18 @@ export class Binding {
       }
     }
     return touched ? row : old;
+  }
+
+  /** As `patch`, for a splice. */
+  splice(old: Row, reader: Reader): Row {
+    const bytes = spliceToPatch(reader, this.columns.length, (at) => {
+      const { name, codec, kept } = this.columns[at] as Column;
+      return kept ? encode(codec, old[name]) : null;
+    });
+    const patch = new Reader(bytes);
+    const row = this.patch(old, patch);
+    patch.finish();
+    return row;
   }
 
   private readColumn(column: Column, reader: Reader, row: Row): void {

@@ -11,6 +11,7 @@ import type { TableDef } from "./definitions.js";
 import { broken } from "./errors.js";
 import { type Block, Item, type Shape } from "./protocol.js";
 import { RowMap } from "./rows.js";
+import { SPLICED } from "./splice.js";
 
 /** An insert has no `old`, and a delete has no `new`. Entering and leaving a view count too. */
 export type Change<R = Row> =
@@ -86,7 +87,7 @@ class Store {
   }
 
   /** On an error the rows are as they were. */
-  apply(kind: number, reader: Reader, changes: Changes): void {
+  apply(kind: number, isSplice: boolean, reader: Reader, changes: Changes): void {
     const { name: table, binding, map } = this;
     if (kind === Item.Event) {
       changes.allEvents.push({ table, row: binding.readRow(reader) });
@@ -108,7 +109,7 @@ class Store {
       note(changes, { table, old, new: null });
       return;
     }
-    const row = binding.patch(old, reader);
+    const row = isSplice ? binding.splice(old, reader) : binding.patch(old, reader);
     if (row === old) return;
     map.rows[place] = row;
     note(changes, { table, old, new: row });
@@ -183,10 +184,12 @@ export class RowCache implements Cache {
     };
   }
 
-  apply(kind: number, table: number, reader: Reader, changes: Changes): void {
+  apply(kind: number, argument: number, reader: Reader, changes: Changes): void {
+    const isSplice = kind === Item.Update && argument >= SPLICED;
+    const table = isSplice ? argument - SPLICED : argument;
     const store = this.byId.get(table);
     if (!store) throw broken(`table ${table} has no shape`);
-    store.apply(kind, reader, changes);
+    store.apply(kind, isSplice, reader, changes);
   }
 
   undo(changes: Changes): void {

@@ -177,11 +177,17 @@ fn a_client_that_stops_reading_is_dropped_and_can_read_why() {
         .unwrap();
     stalled.read().unwrap();
     let (admin, mut first) = (world.cluster.admin(0), 0);
-    let status = eventually("the eviction", || {
+    let mut write = || {
         first += 100;
         admin
             .call("hide", json!([first, 100, "x".repeat(1000)]))
             .unwrap();
+    };
+    // A socket that has only just filled may be reading a burst.
+    (0..6).for_each(|_| write());
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    let status = eventually("the eviction", || {
+        write();
         admin.status().ok().filter(|status| status.evictions == 1)
     });
     assert!(status.outbox_bytes_max <= 1 << 20);

@@ -5,7 +5,7 @@ use super::typed::types_agree;
 use crate::Reason;
 use std::fmt;
 use std::sync::Arc;
-use worldkeep_protocol::TableShape;
+use worldkeep_protocol::{TableShape, splice};
 use worldkeep_schema::{Reader, RowLayout, Type, Value};
 
 /// A row that carries its shape. It is checked when it arrives and decoded when it is read.
@@ -135,6 +135,19 @@ impl Binding for DynamicTable {
         self.layout().apply_patch(&row.bytes, reader, &mut new)?;
         row.bytes = new;
         Ok(true)
+    }
+
+    fn splice_to_patch(
+        &self,
+        row: &DynamicRow,
+        reader: &mut Reader<'_>,
+    ) -> Result<Vec<u8>, Reason> {
+        let old_value = |column| Some(self.layout().column(&row.bytes, column).to_vec());
+        Ok(splice::to_patch(
+            reader,
+            self.layout().column_count(),
+            old_value,
+        )?)
     }
 
     fn same(left: &DynamicRow, right: &DynamicRow) -> bool {

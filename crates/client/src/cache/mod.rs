@@ -81,6 +81,7 @@ impl Cache {
         let (operation, table) = match *item {
             Item::Insert(table) => (Operation::Insert, table),
             Item::Update(table) => (Operation::Update, table),
+            Item::Splice(table) => (Operation::Splice, table),
             Item::Delete(table) => (Operation::Delete, table),
             Item::Event(table) => (Operation::Event, table),
             _ => return Ok(false),

@@ -21,6 +21,8 @@ pub(super) trait Binding: 'static {
     fn read_key(&self, reader: &mut Reader<'_>) -> Result<Self::Key, Reason>;
     /// Returns whether the patch touched a column that the row has.
     fn patch(&self, row: &mut Self::Row, reader: &mut Reader<'_>) -> Result<bool, Reason>;
+    /// Reads a splice of the row, and returns the patch that does the same.
+    fn splice_to_patch(&self, row: &Self::Row, reader: &mut Reader<'_>) -> Result<Vec<u8>, Reason>;
     fn same(left: &Self::Row, right: &Self::Row) -> bool;
     /// Whether the row is of this table, since tables without a type share one list of changes.
     fn owns(&self, row: &Self::Row) -> bool;
@@ -34,6 +36,7 @@ pub(super) trait Binding: 'static {
 pub(super) enum Operation {
     Insert,
     Update,
+    Splice,
     Delete,
     Event,
 }
@@ -112,14 +115,27 @@ impl<B: Binding> Store<B> {
     }
 
     #[inline]
-    fn update(&mut self, body: &mut Reader<'_>) -> Result<Option<Change<B::Row>>, Reason> {
+    fn update(
+        &mut self,
+        body: &mut Reader<'_>,
+        is_splice: bool,
+    ) -> Result<Option<Change<B::Row>>, Reason> {
         let key = self.binding.read_key(body)?;
         let Some(entry) = Self::find(&mut self.rows, &key) else {
             return Err(self.mismatch("an update of a row that is not cached"));
         };
         let row = entry.into_mut();
         let mut new = row.clone();
-        if !self.binding.patch(&mut new, body)? {
+        let patch = is_splice.then(|| self.binding.splice_to_patch(row, body));
+        let touched = match patch.transpose()? {
+            None => self.binding.patch(&mut new, body)?,
+            Some(patch) => {
+                let mut spliced = Reader::new(&patch);
+                let touched = self.binding.patch(&mut new, &mut spliced)?;
+                spliced.finish().map(|()| touched)?
+            }
+        };
+        if !touched {
             return Ok(None);
         }
         if B::key(&new) != key {
@@ -159,7 +175,10 @@ impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
                 }
                 list.changes.push(Change::Insert(row));
             }
-            Operation::Update => list.changes.extend(self.update(body)?),
+            Operation::Update | Operation::Splice => {
+                let is_splice = matches!(operation, Operation::Splice);
+                list.changes.extend(self.update(body, is_splice)?)
+            }
             Operation::Delete => match self.take(&self.binding.read_key(body)?) {
                 Some(row) => list.changes.push(Change::Delete(row)),
                 None => return Err(self.mismatch("a delete of a row that is not cached")),

@@ -10,7 +10,7 @@ use crate::Reason;
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::sync::Arc;
-use worldkeep_protocol::TableShape;
+use worldkeep_protocol::{TableShape, splice};
 use worldkeep_schema::{Codec, DecodeError, Field, Reader, Row, RowLayout, Type};
 
 /// A view of one table in the cache.
@@ -232,6 +232,23 @@ impl<R: Row> Binding for TypedTable<R> {
             }
         }
         Ok(true)
+    }
+
+    fn splice_to_patch(&self, row: &R, reader: &mut Reader<'_>) -> Result<Vec<u8>, Reason> {
+        let (layout, row) = (RowLayout::new(&R::columns(), R::KEY), row.to_bytes());
+        let old_value = |column| match &self.mapping {
+            None => Some(layout.column(&row, column).to_vec()),
+            Some(mapping) => {
+                let field = mapping.fields.iter().position(|(_, at)| *at == column)?;
+                let (ours, theirs) = (
+                    layout.column_type(field),
+                    mapping.layout.column_type(column),
+                );
+                let value = ours.convert_bytes(theirs, layout.column(&row, field));
+                Some(value.expect("it was converted from that type"))
+            }
+        };
+        Ok(splice::to_patch(reader, self.column_count, old_value)?)
     }
 
     fn same(left: &R, right: &R) -> bool {

@@ -1,6 +1,7 @@
 //! Some of a node's connections: the protocol, the outboxes and the calls in flight.
 
 mod inbound;
+mod lag;
 mod news;
 mod outbox;
 mod pacer;
@@ -96,6 +97,8 @@ pub struct Shard {
     free: Vec<u32>,
     /// Slots whose socket is to be closed at the next flush.
     closing: Vec<u32>,
+    /// Slots whose frames are to be sealed when the current transaction ends.
+    overflowed: Vec<u32>,
     fanout: Fanout,
     /// Kept for its capacity.
     foreseen: Vec<u32>,
@@ -120,6 +123,8 @@ struct Connection {
     hello_bytes: usize,
     sealed: SealedFrames,
     blocked: Option<Blocked>,
+    /// Since when more live traffic has waited than an outbox holds.
+    burst_since: Option<Moment>,
     heard_at: Moment,
     written_at: Moment,
     /// Messages since the last sweep that changed nothing.
@@ -131,7 +136,7 @@ struct Connection {
 struct Blocked {
     since: Moment,
     bytes: usize,
-    /// Zero if the frame was a sealed one.
+    /// Zero if the frame was something that the client asked for.
     live_bytes: usize,
 }
 
@@ -163,6 +168,7 @@ impl Shard {
             connections: Vec::new(),
             free: Vec::new(),
             closing: Vec::new(),
+            overflowed: Vec::new(),
             fanout: Fanout::new(number),
             foreseen: Vec::new(),
             pacer: Pacer::new(&config),
@@ -184,7 +190,7 @@ impl Shard {
             self.connections.len() as u32 - 1
         });
         let frame = &mut self.frames[slot as usize];
-        *frame = OpenFrame::new(self.config.outbox_bytes_max, frame.ticket.wrapping_add(1));
+        *frame = OpenFrame::new(self.config.frame_bytes(), frame.ticket.wrapping_add(1));
         self.connections[slot as usize] = Connection {
             phase: Phase::Greeting,
             has_socket: true,

@@ -4,7 +4,7 @@ use super::reads::Reads;
 use super::requests::Requests;
 use super::{ConnectionId, Phase, Session, Shard};
 use crate::messages::{News, Notice, Release};
-use worldkeep_protocol::{CloseReason, ServerMessage, ops};
+use worldkeep_protocol::{ServerMessage, ops};
 use worldkeep_schema::{Moment, Offset, Outcome, Refusal};
 use worldkeep_store::CacheLine;
 use worldkeep_views::Steps;
@@ -16,6 +16,7 @@ impl Shard {
         for notice in &release.notices {
             match notice {
                 Notice::Transaction { offset, tag, steps } => {
+                    self.seal_overflowed(now);
                     transaction = (*offset, release.kept(tag));
                     self.fan_out(now, release, *steps, transaction);
                 }
@@ -52,6 +53,7 @@ impl Shard {
                 }
             }
         }
+        self.seal_overflowed(now);
         self.offset = release.offset;
     }
 
@@ -85,8 +87,7 @@ impl Shard {
         steps: Steps,
         (offset, tag): (Offset, &[u8]),
     ) {
-        let (frames, pacer) = (&mut self.frames, &mut self.pacer);
-        let mut overflowed = Vec::new();
+        let (frames, pacer, overflowed) = (&mut self.frames, &mut self.pacer, &mut self.overflowed);
         self.fanout.run(&release.deltas, steps, |slot, ops| {
             let frame = &mut frames[slot as usize];
             if frame.limit == 0 {
@@ -95,13 +96,10 @@ impl Shard {
             frame.transaction(offset, tag).extend_from_slice(ops);
             pacer.schedule(now, slot, frame);
             if frame.has_overflowed() {
-                frame.limit = 0;
+                frame.limit = usize::MAX;
                 overflowed.push(slot);
             }
         });
-        for slot in overflowed {
-            self.close(ConnectionId(slot), CloseReason::Lagging);
-        }
     }
 
     fn committed(
@@ -122,10 +120,7 @@ impl Shard {
     fn hear(&mut self, now: Moment, slot: u32, news: &News) {
         let connection = &mut self.connections[slot as usize];
         let frame = &mut self.frames[slot as usize];
-        let piece_bytes = self
-            .config
-            .piece_bytes
-            .min(self.config.outbox_bytes_max / 2);
+        let piece_bytes = self.config.frame_bytes();
         match (news, &mut connection.phase) {
             (News::Left, _) => {
                 connection.is_viewer = false;
@@ -204,7 +199,7 @@ impl Shard {
     fn send_soon(&mut self, slot: u32) {
         let frame = &mut self.frames[slot as usize];
         if frame.has_overflowed() {
-            return self.close(ConnectionId(slot), CloseReason::Lagging);
+            self.overflowed.push(slot);
         }
         self.pacer.hurry(slot, frame);
         self.advance_session(slot);

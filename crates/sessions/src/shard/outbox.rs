@@ -1,7 +1,7 @@
 //! What waits to be written to one client.
 //!
-//! Items gather in one open frame, which is only ever cut between transactions. Snapshots are
-//! sealed frames that queue ahead of it, so that they can leave a piece at a time.
+//! Items gather in one open frame, which is only ever cut between transactions. Snapshots and
+//! backlogs are sealed frames that queue ahead of it, so that they can leave a piece at a time.
 
 use std::collections::VecDeque;
 use worldkeep_protocol::{Block, CloseReason, ServerMessage, ops};
@@ -18,7 +18,7 @@ pub(super) struct OpenFrame {
     bytes: Vec<u8>,
     /// The last offset that this connection was told of.
     announced: Offset,
-    /// The frame stops growing at this size, and its client must then be dropped.
+    /// Past this size the frame is to be sealed. Zero if it takes no more deliveries.
     pub limit: usize,
     /// Tells this frame's entry in the pacer from those of frames that have left.
     pub ticket: u32,
@@ -27,8 +27,10 @@ pub(super) struct OpenFrame {
 
 #[derive(Default)]
 pub(super) struct SealedFrames {
-    frames: VecDeque<Vec<u8>>,
+    /// Each with how much of it is live traffic, which is all or nothing.
+    frames: VecDeque<(Vec<u8>, usize)>,
     bytes: usize,
+    live_bytes: usize,
 }
 
 impl OpenFrame {
@@ -142,16 +144,22 @@ impl OpenFrame {
     }
 
     pub fn seal(&mut self, sealed: &mut SealedFrames) {
-        sealed.bytes += self.bytes.len();
-        sealed.frames.push_back(std::mem::take(&mut self.bytes));
+        sealed.push(std::mem::take(&mut self.bytes), 0);
+    }
+
+    /// Seals a frame that counts as lag while it waits.
+    pub fn seal_live(&mut self, sealed: &mut SealedFrames) {
+        let (live_bytes, mut frame) = (self.bytes.len(), std::mem::take(&mut self.bytes));
+        frame.shrink_to_fit();
+        sealed.push(frame, live_bytes);
     }
 
     /// Joins all that waits into one frame, which ends by saying why the connection does.
     pub fn end_with_close(&mut self, sealed: &mut SealedFrames, reason: CloseReason) {
         self.message(&ServerMessage::Close(reason));
         self.seal(sealed);
-        self.bytes = sealed.pop().expect("one was just sealed");
-        while let Some(frame) = sealed.pop() {
+        self.bytes = sealed.pop().expect("one was just sealed").0;
+        while let Some((frame, _)) = sealed.pop() {
             let mut items = Reader::new(&frame);
             Offset::decode(&mut items).expect("a frame starts with an offset");
             self.bytes.extend_from_slice(items.rest());
@@ -160,7 +168,10 @@ impl OpenFrame {
 
     /// Drops all that waits, in favour of one frame that says why the connection ends.
     pub fn replace_with_close(&mut self, sealed: &mut SealedFrames, reason: CloseReason) {
-        let oldest = sealed.frames.front().unwrap_or(&self.bytes);
+        let oldest = sealed
+            .frames
+            .front()
+            .map_or(&self.bytes, |(frame, _)| frame);
         if let Ok(from) = Offset::decode(&mut Reader::new(oldest)) {
             self.announced = from;
         }
@@ -179,9 +190,21 @@ impl SealedFrames {
         self.frames.is_empty()
     }
 
-    pub fn pop(&mut self) -> Option<Vec<u8>> {
-        let frame = self.frames.pop_front()?;
+    pub fn live_bytes(&self) -> usize {
+        self.live_bytes
+    }
+
+    fn push(&mut self, frame: Vec<u8>, live_bytes: usize) {
+        self.bytes += frame.len();
+        self.live_bytes += live_bytes;
+        self.frames.push_back((frame, live_bytes));
+    }
+
+    /// The oldest frame, and how much of it is live traffic.
+    pub fn pop(&mut self) -> Option<(Vec<u8>, usize)> {
+        let (frame, live_bytes) = self.frames.pop_front()?;
         self.bytes -= frame.len();
-        Some(frame)
+        self.live_bytes -= live_bytes;
+        Some((frame, live_bytes))
     }
 }

@@ -30,6 +30,10 @@ impl Sweep {
         self.queued_bytes.iter().sum()
     }
 
+    pub fn note_outbox(&mut self, bytes: usize) {
+        self.high_water[0] = self.high_water[0].max(bytes);
+    }
+
     pub fn outbox_bytes_max(&self) -> usize {
         self.high_water[0].max(self.high_water[1])
     }
@@ -100,15 +104,6 @@ impl Shard {
             *to_drain -= 1;
             return Err(CloseReason::Unavailable("it is being drained".into()));
         }
-        let blocked = connection
-            .blocked
-            .map(|blocked| (blocked.since, blocked.live_bytes));
-        let (blocked_since, blocked_bytes) = blocked.unwrap_or((now, 0));
-        let high_water = &mut self.sweep.high_water[0];
-        *high_water = (*high_water).max(frame.bytes().len() + blocked_bytes);
-        if now.since(blocked_since) > self.config.stall_max {
-            return Err(CloseReason::Lagging);
-        }
         connection.idle_messages = 0;
         session
             .requests
@@ -118,6 +113,7 @@ impl Shard {
             frame.progress(self.offset);
             self.pacer.schedule(now, slot as u32, frame);
         }
+        self.check_lag(now, slot)?;
         self.advance_session(slot as u32);
         Ok(())
     }

@@ -44,9 +44,7 @@ impl Shard {
         let slot = connection.0;
         let connection = &mut self.connections[slot as usize];
         if connection.blocked.take().is_some() && matches!(connection.phase, Phase::Live(_)) {
-            let frame = &mut self.frames[slot as usize];
-            frame.limit = self.config.outbox_bytes_max;
-            self.pacer.hurry(slot, frame);
+            self.pacer.hurry(slot, &mut self.frames[slot as usize]);
             self.advance_session(slot);
         }
     }
@@ -78,7 +76,7 @@ impl Shard {
             return;
         }
         let sealed = connection.sealed.pop();
-        let bytes = sealed.as_deref().unwrap_or(frame.bytes());
+        let bytes = sealed.as_ref().map_or(frame.bytes(), |(bytes, _)| bytes);
         if bytes.is_empty() {
             return;
         }
@@ -93,17 +91,12 @@ impl Shard {
         match sent {
             Sent::Broken => self.disconnected(ConnectionId(slot)),
             Sent::Blocked => {
-                let live_bytes = if sealed.is_none() { size } else { 0 };
+                let live_bytes = sealed.map_or(size, |(_, live_bytes)| live_bytes);
                 connection.blocked = Some(Blocked {
                     since: now,
                     bytes: size,
                     live_bytes,
                 });
-                frame.limit = self
-                    .config
-                    .outbox_bytes_max
-                    .saturating_sub(live_bytes)
-                    .max(1);
                 frame.scheduled = true;
             }
             Sent::Done if sealed.is_some() => {

@@ -91,6 +91,7 @@ fn a_reader_past_its_bound_is_dropped_with_the_reason_and_alone() {
     let mut rig = Rig::new(Config::default());
     let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, 2));
     rig.wire(watchers[0]).stalled = true;
+    rig.run_ms(3_500);
     (0..300).for_each(|_| rig.write(author, 1, 4000));
     assert_eq!(
         rig.heard(watchers[0]).close_reason(),
@@ -99,6 +100,78 @@ fn a_reader_past_its_bound_is_dropped_with_the_reason_and_alone() {
     assert_eq!(rig.heard(watchers[1]).transactions.len(), 300);
     let status = rig.shard.status(rig.clock.now);
     assert!((OUTBOX_BYTES_MAX / 4..OUTBOX_BYTES_MAX).contains(&status.outbox_bytes_max));
+}
+
+/// Has a reader's socket take one frame in each period while `count` notes of 60 kB are written, one
+/// in each gap, and for a minute afterwards. Returns how many it got, and whether it was dropped.
+fn read_wide_notes(count: u64, gap_ms: u64, period_ms: u64) -> (u64, bool) {
+    let mut rig = Rig::new(Config::default());
+    let (author, reader) = (rig.join(hello(1, &[])), rig.join(hello(2, &[NOTES])));
+    rig.wire(reader).stalled = true;
+    for ms in 0..count * gap_ms + 60_000 {
+        match ms % gap_ms == 0 && ms / gap_ms < count {
+            true => rig.write(author, 1, 60_000),
+            false => rig.run_ms(1),
+        }
+        if ms % period_ms == 0 && !rig.wire(reader).closed {
+            rig.unstall(reader);
+            rig.wire(reader).stalled = true;
+        }
+    }
+    let heard = rig.heard(reader);
+    let is_dropped = heard.close_reason() == Some(&CloseReason::Lagging);
+    (heard.transactions.len() as u64, is_dropped)
+}
+
+#[test]
+fn a_reader_whose_link_needs_a_while_for_a_burst_is_not_lagging() {
+    for period_ms in [1, 50, 500] {
+        assert_eq!(read_wide_notes(40, 1, period_ms), (40, false));
+    }
+}
+
+#[test]
+fn a_burst_is_bounded_in_size_in_length_and_by_a_stall() {
+    assert!(read_wide_notes(400, 1, 10).1, "24 MB at once");
+    assert!(
+        read_wide_notes(150, 400, 800).1,
+        "twice what the link carries"
+    );
+    assert!(read_wide_notes(16, 1, 4_000).1, "the socket stalls");
+}
+
+#[test]
+fn a_burst_in_one_release_drops_nobody() {
+    let mut rig = Rig::new(Config::default());
+    let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, 10));
+    (0..40).for_each(|byte| rig.request(author, rig.writing(1, vec![byte; 60_000])));
+    rig.run_ms(100);
+    for watcher in watchers {
+        assert_eq!(rig.heard(watcher).transactions.len(), 40);
+    }
+}
+
+#[test]
+fn a_small_change_to_a_long_value_is_small_for_an_extended_client() {
+    let mut rig = Rig::new(Config::default());
+    let (author, mut text) = (rig.join(hello(1, &[])), vec![0; 60_000]);
+    rig.request(author, rig.writing(1, text.clone()));
+    let overlapping = "SELECT * FROM note WHERE id = 1";
+    let readers = [&[NOTES][..], &[NOTES, overlapping]].map(|queries| {
+        let reader = rig.connect();
+        let hello = ClientMessage::ExtendedHello(hello(2, queries), Default::default());
+        rig.send(reader, &hello);
+        reader
+    });
+    let plain = rig.join(hello(3, &[NOTES]));
+    rig.run_ms(10);
+    text[31_000] = 1;
+    rig.request(author, rig.writing(1, text));
+    rig.run_ms(10);
+    let mut last_frame = |peer| rig.wire(peer).frames.last().unwrap().1.len();
+    assert!(readers.into_iter().all(|reader| last_frame(reader) < 24));
+    assert!(last_frame(plain) > 60_000);
+    assert_eq!(rig.heard(readers[0]).transactions.len(), 1);
 }
 
 #[test]

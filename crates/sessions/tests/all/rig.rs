@@ -368,6 +368,10 @@ impl Rig {
                     .apply_patch(&old, reader, &mut Vec::new())
                     .unwrap();
             }
+            Item::Splice(table) => {
+                layout(table).read_key(reader).unwrap();
+                worldkeep_protocol::splice::to_patch(reader, 2, |_| None).unwrap();
+            }
             Item::Committed { value } => {
                 heard.outcomes.push(Outcome::Committed {
                     offset: heard.offset,

@@ -387,9 +387,18 @@ impl Audience {
         for hits in hits.chunk_by(|left, right| encoder(left).columns() == encoder(right).columns())
         {
             let mut encode = |sides| {
-                Span::extending(&mut deltas.ops, |out| {
-                    encoder(&hits[0]).write_change(table, change, sides, out)
-                })
+                let (encoder, ops) = (encoder(&hits[0]), &mut deltas.ops);
+                let op =
+                    Span::extending(ops, |out| encoder.write_change(table, change, sides, out));
+                if sides == Sides::BOTH {
+                    let bytes = op.range().len();
+                    let splice =
+                        Span::extending(ops, |out| encoder.write_splice(table, change, bytes, out));
+                    if !splice.is_empty() {
+                        deltas.steps.push(Step::Splice(splice));
+                    }
+                }
+                op
             };
             if let [Hit { topic, sides, .. }] = *hits {
                 let op = encode(sides);

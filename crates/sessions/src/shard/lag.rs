@@ -1,0 +1,58 @@
+//! Tells a client that lags from one that is reading a burst.
+//!
+//! The world can write more in a moment than any link carries, so the size of a backlog alone says
+//! little. A client may pass its outbox's bound for a while, as long as its socket takes frames.
+
+use super::{ConnectionId, Phase, Shard};
+use worldkeep_protocol::CloseReason;
+use worldkeep_schema::Moment;
+
+impl Shard {
+    /// Seals the frames that have overflowed. Call it between transactions.
+    #[inline]
+    pub(super) fn seal_overflowed(&mut self, now: Moment) {
+        let mut burst_bytes = 0;
+        while let Some(slot) = self.overflowed.pop() {
+            let slot = slot as usize;
+            let (connection, frame) = (&mut self.connections[slot], &mut self.frames[slot]);
+            if !matches!(connection.phase, Phase::Live(_)) {
+                continue;
+            }
+            frame.limit = self.config.frame_bytes();
+            if !frame.has_overflowed() {
+                continue;
+            }
+            let bytes = frame.bytes().len();
+            frame.seal_live(&mut connection.sealed);
+            match self.check_lag(now, slot) {
+                Ok(()) if self.connections[slot].burst_since.is_some() => burst_bytes += bytes,
+                Ok(()) => {}
+                Err(reason) => self.close(ConnectionId(slot as u32), reason),
+            }
+        }
+        self.count_held(burst_bytes);
+    }
+
+    pub(super) fn check_lag(&mut self, now: Moment, slot: usize) -> Result<(), CloseReason> {
+        let (connection, config) = (&mut self.connections[slot], &self.config);
+        let blocked = connection.blocked;
+        let stalled_for = now.since(blocked.map_or(now, |blocked| blocked.since));
+        let waiting = self.frames[slot].bytes().len()
+            + connection.sealed.live_bytes()
+            + blocked.map_or(0, |blocked| blocked.live_bytes);
+        self.sweep.note_outbox(waiting);
+        // Another frame may fill before the next check.
+        let waiting = waiting + config.frame_bytes();
+        connection.burst_since =
+            (waiting > config.outbox_bytes_max).then(|| connection.burst_since.unwrap_or(now));
+        let is_lagging = connection.burst_since.is_some_and(|since| {
+            stalled_for > config.burst_stall_max
+                || now.since(since) > config.stall_max
+                || waiting > config.burst_bytes_max
+        });
+        match is_lagging || stalled_for > config.stall_max {
+            true => Err(CloseReason::Lagging),
+            false => Ok(()),
+        }
+    }
+}
