@@ -27,6 +27,8 @@ pub(crate) struct Scenario {
     pub turn_delay_max: Duration,
     pub network_delay_max: Duration,
     pub socket_buffer_bytes: usize,
+    /// Set if most clients have datagrams: how seldom the link spoils one, or zero for never.
+    pub datagram_odds: Option<u32>,
     /// Whether players start a repeating timer. Without one, the world can fall idle.
     pub ticks: bool,
     pub log: worldkeep_log::Config,
@@ -54,6 +56,7 @@ impl Scenario {
             turn_delay_max: Duration::from_micros(agenda.pick(&[20, 300, 3_000])),
             network_delay_max: Duration::from_micros(agenda.pick(&[200, 2_000, 15_000])),
             socket_buffer_bytes: agenda.pick(&[32, 512, 64 << 10]),
+            datagram_odds: agenda.pick(&[None, Some(0), Some(40), Some(6)]),
             ticks: agenda.one_in(2),
             log: worldkeep_log::Config {
                 segment_bytes_min: agenda.pick(&[256, 2 << 10]),

@@ -2,6 +2,7 @@
 
 use worldkeep_schema::Moment;
 
+use super::Fault;
 use crate::agenda::millis;
 use crate::machines::Weather;
 use crate::simulation::Simulation;
@@ -43,6 +44,29 @@ impl Simulation {
             let until = self.agenda.now + millis(self.agenda.random.u64(250..500));
             self.cut_both_ways(from, to, until);
         }
+    }
+
+    pub(super) fn spoil_connection(
+        &mut self,
+        player: usize,
+        fault: Fault,
+        until: Moment,
+    ) -> Option<()> {
+        let link = &mut self.connections[self.players[player].connection?].link;
+        match fault {
+            Fault::ClientReset => link.reset(&mut self.agenda),
+            Fault::ClientBlackHole => link.is_silent = true,
+            Fault::ClientFirewall => {
+                let (blocked, open) = (until, Moment(0));
+                let ways = [[blocked, blocked], [blocked, open], [open, blocked]];
+                link.datagrams.as_mut()?.blocked_until = self.agenda.pick(&ways);
+            }
+            _ => {
+                link.datagrams.as_mut()?.client_address += 1;
+                link.is_websocket_dead |= self.agenda.one_in(2);
+            }
+        }
+        Some(())
     }
 
     pub(super) fn worsen_weather(&mut self, until: Moment) {

@@ -84,6 +84,9 @@ faults! {
     ClientLeaves => "client logs out",
     ClientReset => "client connection reset",
     ClientBlackHole => "client connection silent",
+    ClientFirewall => "client datagrams blocked",
+    /// Its WebSocket may die of it in silence.
+    ClientMoves => "client address changed",
     SlowReader => "slow reader",
 }
 
@@ -259,12 +262,10 @@ impl Simulation {
                 self.agenda
                     .after(Duration::ZERO, Event::Player(player, PlayerEvent::Read));
             }
-            Fault::ClientReset => {
-                self.connections[self.players[player].connection?].reset(&mut self.agenda)
-            }
-            Fault::ClientBlackHole => {
-                self.connections[self.players[player].connection?].is_silent = true
-            }
+            Fault::ClientReset
+            | Fault::ClientBlackHole
+            | Fault::ClientFirewall
+            | Fault::ClientMoves => self.spoil_connection(player, fault, until)?,
             Fault::SlowReader => {
                 self.set_stalled(player, true);
                 self.agenda
@@ -341,9 +342,9 @@ impl Simulation {
         for connection in self
             .connections
             .iter_mut()
-            .filter(|connection| connection.is_silent)
+            .filter(|connection| connection.link.is_silent)
         {
-            connection.reset(&mut self.agenda);
+            connection.link.reset(&mut self.agenda);
         }
         for (number, machine) in self.machines.iter_mut().enumerate() {
             if !machine.disk.is_failing() {

@@ -103,7 +103,7 @@ impl Simulation {
 
     /// Loses what the erased history had yet to tell this player, so that one oracle will do.
     fn outlive_rollback(&mut self, number: usize) {
-        let is_frame = |event: &Downward| matches!(event, Downward::Frame(_));
+        let is_frame = |event: &Downward| matches!(event, Downward::Bytes(..));
         self.agenda.cancel(|event| {
             matches!(event, Event::Player(to, PlayerEvent::Socket { event, .. }) if *to == number && is_frame(event))
         });
@@ -112,7 +112,7 @@ impl Simulation {
         if let Some(connection) = player.connection {
             let connection = &mut self.connections[connection];
             connection.unread.retain(|event| !is_frame(event));
-            connection.reset(&mut self.agenda);
+            connection.link.reset(&mut self.agenda);
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Machines, and the processes that start and stop on them.
 
+mod datagrams;
 mod deadlines;
 mod network;
 mod process;

@@ -10,7 +10,7 @@ use worldkeep_schema::{Codec, Moment, Reader, RequestId};
 use crate::agenda::{Event, millis};
 use crate::check::{Ask, Verdict, Violation, Witness};
 use crate::game::{Edition, IDENTITIES, plain::Play};
-use crate::machines::{Downward, Upward};
+use crate::machines::{Connection, Downward, Upward};
 use crate::simulation::Simulation;
 
 pub(crate) enum PlayerEvent {
@@ -125,12 +125,15 @@ impl Simulation {
 
     fn hang_up(&mut self, number: usize) {
         if let Some(connection) = self.players[number].connection.take() {
-            self.connections[connection].send_up(Upward::Closed, &mut self.agenda);
+            self.connections[connection]
+                .link
+                .send_up(Upward::Closed, &mut self.agenda);
         }
     }
 
     /// Feeds the client what has arrived, and does what it asks, until it is idle.
     fn run_client(&mut self, number: usize) -> Verdict {
+        let mut path_wake = None;
         loop {
             while let Some(effect) = self
                 .witnessed(number, |client, now, mut handler| {
@@ -144,24 +147,43 @@ impl Simulation {
             let Some(connection) = player.connection.filter(|_| !player.is_stalled) else {
                 break;
             };
-            let Some(arrived) = self.connections[connection].unread.pop_front() else {
-                break;
-            };
-            match &arrived {
-                Downward::Frame(frame) => {
-                    self.connections[connection].mark_read(frame.len(), &mut self.agenda)
+            let Connection {
+                client: end,
+                link,
+                unread,
+                ..
+            } = &mut self.connections[connection];
+            let now = self.agenda.now;
+            match unread.pop_front() {
+                Some(Downward::Opened) => {
+                    end.open(now, link);
+                    self.witnessed(number, |client, now, _| client.connected(now))?;
                 }
-                Downward::Closed => self.players[number].connection = None,
-                Downward::Opened => {}
+                Some(Downward::Bytes(source, bytes)) => {
+                    if source.is_none() {
+                        link.mark_read(bytes.len(), &mut self.agenda);
+                    }
+                    for frame in end.receive(now, source, bytes, &mut self.agenda) {
+                        self.witnessed(number, |client, now, mut handler| {
+                            client.received(now, &frame, &mut handler)
+                        })?;
+                    }
+                }
+                None if !end.has_websocket_died() => {
+                    path_wake = end.poll(now, link, &mut self.agenda);
+                    break;
+                }
+                Some(Downward::Closed) | None => {
+                    self.hang_up(number);
+                    self.witnessed(number, |client, now, mut handler| {
+                        client.disconnected(now, "closed", &mut handler)
+                    })?;
+                }
             }
-            self.witnessed(number, |client, now, mut handler| match &arrived {
-                Downward::Opened => client.connected(now),
-                Downward::Frame(frame) => client.received(now, frame, &mut handler),
-                Downward::Closed => client.disconnected(now, "closed", &mut handler),
-            })?;
         }
         let player = &mut self.players[number];
-        if let Some(wake) = player.client.as_ref().and_then(Client::next_wake) {
+        let client_wake = player.client.as_ref().and_then(Client::next_wake);
+        if let Some(wake) = client_wake.into_iter().chain(path_wake).min() {
             let wake = wake.max(self.agenda.now + millis(1));
             if player.next_wake.is_none_or(|planned| wake < planned) {
                 player.next_wake = Some(wake);
@@ -207,14 +229,21 @@ impl Simulation {
             Effect::Connect { node } => {
                 self.players[number].connection = Some(self.open_connection(number, node))
             }
-            Effect::Disconnect => self.hang_up(number),
+            Effect::Disconnect => {
+                if let Some(connection) = self.players[number].connection {
+                    let Connection { client, link, .. } = &mut self.connections[connection];
+                    client.finish(self.agenda.now, link, &mut self.agenda);
+                }
+                self.hang_up(number)
+            }
             Effect::Send(message) => {
                 self.note_requests(number, &message);
                 let connection = self.players[number]
                     .connection
                     .expect("a client sends only when connected");
                 self.agenda.absorb(&message);
-                self.connections[connection].send_up(Upward::Message(message), &mut self.agenda);
+                let Connection { client, link, .. } = &mut self.connections[connection];
+                client.send(self.agenda.now, &message, link, &mut self.agenda);
             }
         }
     }
