@@ -9,6 +9,7 @@
 //! WebSocket, whose TCP then supplies flow and congestion control.
 
 mod incoming;
+mod link;
 mod link_quality;
 mod outgoing;
 mod packet;
@@ -18,6 +19,7 @@ mod route;
 mod seal;
 
 pub use incoming::Violation;
+pub use link::{LINK_SIGN_OF_LIFE, LinkCarriers, LinkPath};
 pub use path::{Carriers, Path};
 pub use seal::{Keys, PathId};
 
