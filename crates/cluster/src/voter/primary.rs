@@ -170,13 +170,14 @@ impl Primary {
         }
     }
 
-    /// Proposals gather while a sync runs, and go when it ends. During a slow one they also go in
-    /// between. Otherwise they could just miss a standby's sync as well, and wait for three in all.
+    /// Proposals gather while a sync runs, and go when it ends. While a slow one runs, or a
+    /// ration holds the next back, they also go in between. Otherwise they would wait once more at
+    /// a standby, whose syncs keep their own time.
     fn is_append_due(&self, cx: &mut Context, store: &Store) -> bool {
         // On a disk that all but hangs, a sync that waited for another would look like a hang.
         let is_working = store.waited(cx).max(store.last_sync_took()) < cx.tuning.heartbeat;
-        let is_due = store.is_all_synced() || (is_working && cx.is_due(self.next_append));
-        is_due && store.is_sync_due(cx)
+        (store.is_all_synced() && store.is_sync_due(cx))
+            || (is_working && cx.is_due(self.next_append))
     }
 
     pub fn append_proposals(&mut self, cx: &mut Context, store: &mut Store, library: &mut Library) {
