@@ -137,7 +137,11 @@ impl Link {
                 assert!(wake.is_none_or(|wake| wake > now), "it would spin");
                 let other = &mut self.ends[1 - side];
                 let mut deliver = |bytes: &[u8]| {
-                    assert!((way.delivered..).zip(bytes).all(|(at, byte)| *byte == byte_at(at)));
+                    assert!(
+                        (way.delivered..)
+                            .zip(bytes)
+                            .all(|(at, byte)| *byte == byte_at(at))
+                    );
                     way.delivered += bytes.len();
                 };
                 while let Some((_, bytes)) = way.tcp.pop_front_if(|(at, _)| *at <= now) {
@@ -146,7 +150,8 @@ impl Link {
                 for (_, mut datagram) in way.datagrams.extract_if(.., |(at, _)| *at <= now) {
                     other.receive_datagram(now, side as u8, &mut datagram, &mut deliver);
                 }
-                while let Some((_, at)) = way.pushes.pop_front_if(|(end, _)| *end <= way.delivered) {
+                while let Some((_, at)) = way.pushes.pop_front_if(|(end, _)| *end <= way.delivered)
+                {
                     way.delays.push(now.since(at));
                 }
             }
@@ -246,10 +251,8 @@ fn tcp_carries_the_stream_where_datagrams_or_large_ones_are_dropped() {
 
 #[test]
 fn datagrams_leave_a_congested_link_to_tcp() {
-    let troubles: [fn(&mut Way); 2] = [
-        |way| way.bytes_per_second = 2_400_000,
-        |way| way.loss = 0.1,
-    ];
+    let troubles: [fn(&mut Way); 2] =
+        [|way| way.bytes_per_second = 2_400_000, |way| way.loss = 0.1];
     for trouble in troubles {
         let mut link = Link::new(5, ms(80));
         link.warm_up();

@@ -4,10 +4,11 @@
 
 use bytes::Bytes;
 
-use crate::checkpoint::{self, Saved, Unfinished};
-use crate::disk::Directory;
+use crate::checkpoint::{self, Saved, Unfinished, Unverified};
+use crate::disk::{BULK_SYNC_BYTES, Directory};
 use crate::job::{BackgroundChore, Chore, LogChore};
 use crate::scrub::{Extent, Extents, Files, Scrub, Target};
+use crate::segment::Unprepared;
 use crate::{Checks, Config, Disk, Done, Error, Job, Output, Position, Upkeep, segment};
 
 /// The worker for [`Lane::Background`](crate::Lane::Background).
@@ -19,8 +20,13 @@ pub struct Background<D: Disk> {
     scrub: Scrub,
     saved: Vec<Saved>,
     unfinished: Option<(Position, Unfinished<D>)>,
+    unverified: Option<(Position, Unverified<D>)>,
     /// The number and size of a segment that the log is waiting for.
     wanted_segment: Option<(u64, u64)>,
+    /// That segment, unless there is no room for it.
+    unprepared: Option<Unprepared<D>>,
+    /// Whether long work waits for [`Job::Step`].
+    is_stepping: bool,
     log_stalled: bool,
     space_low: bool,
 }
@@ -41,7 +47,10 @@ impl<D: Disk> Background<D> {
             scrub: Scrub::default(),
             saved: Vec::from_iter(saved),
             unfinished: None,
+            unverified: None,
             wanted_segment: None,
+            unprepared: None,
+            is_stepping: false,
             log_stalled: false,
             space_low: false,
         }
@@ -62,6 +71,12 @@ impl<D: Disk> Background<D> {
     }
 
     fn perform_one(&mut self, job: Job, output: &mut Output) -> Result<(), Error> {
+        if matches!(
+            job,
+            Job::BeginCheckpoint { .. } | Job::AbandonCheckpoint | Job::Hurry
+        ) {
+            self.verify_checkpoint(u64::MAX, output)?;
+        }
         match job {
             Job::BeginCheckpoint { position, metadata } => {
                 match Unfinished::begin(&self.directory, position, &metadata) {
@@ -82,6 +97,17 @@ impl<D: Disk> Background<D> {
             }
             Job::Inspect { scrub_bytes } => self.inspect(scrub_bytes, output)?,
             Job::CheckSpace => self.catch_up(output)?,
+            Job::Step => {
+                self.is_stepping = true;
+                match self.unprepared {
+                    Some(_) => self.prepare_segment(BULK_SYNC_BYTES, output)?,
+                    None => self.verify_checkpoint(BULK_SYNC_BYTES, output)?,
+                }
+            }
+            Job::Hurry => {
+                self.is_stepping = false;
+                self.catch_up(output)?;
+            }
             Job::Upkeep(Upkeep(Chore::ForBackground(chore))) => self.do_chore(chore, output)?,
             other => panic!("the background lane was given {other:?}"),
         }
@@ -153,10 +179,35 @@ impl<D: Disk> Background<D> {
     }
 
     fn finish_checkpoint(&mut self, output: &mut Output) -> Result<(), Error> {
-        let Some((position, mut unfinished)) = self.unfinished.take() else {
+        let Some((position, unfinished)) = self.unfinished.take() else {
             return Ok(());
         };
-        match unfinished.finish(&self.directory, self.checks) {
+        match unfinished.finish(self.checks) {
+            Ok(unverified) => self.unverified = Some((position, unverified)),
+            Err(error) => self.give_up(position, error, output)?,
+        }
+        self.verify_checkpoint(self.bytes_at_once(), output)
+    }
+
+    /// How much of a long piece of work is done as soon as it is asked for.
+    fn bytes_at_once(&self) -> u64 {
+        if self.is_stepping {
+            BULK_SYNC_BYTES
+        } else {
+            u64::MAX
+        }
+    }
+
+    fn verify_checkpoint(&mut self, bytes_max: u64, output: &mut Output) -> Result<(), Error> {
+        let Some((position, mut unverified)) = self.unverified.take() else {
+            return Ok(());
+        };
+        let read = unverified.read(bytes_max);
+        if let Ok(false) = read {
+            self.unverified = Some((position, unverified));
+            return Ok(());
+        }
+        match read.and_then(|_| unverified.save(&self.directory)) {
             Ok(saved) => {
                 output
                     .done
@@ -235,22 +286,31 @@ impl<D: Disk> Background<D> {
         self.catch_up(output)
     }
 
+    fn prepare_segment(&mut self, bytes_max: u64, output: &mut Output) -> Result<(), Error> {
+        let Some((number, bytes)) = self.wanted_segment else {
+            return Ok(());
+        };
+        let begun = match self.unprepared.take() {
+            Some(segment) => Ok(segment),
+            None if self.directory.free_bytes()? < bytes => return Ok(()),
+            None => Unprepared::begin(&self.directory, number, bytes),
+        };
+        match begun.and_then(|mut segment| Ok((segment.fill(&self.directory, bytes_max)?, segment)))
+        {
+            Ok((true, _)) => {
+                self.wanted_segment = None;
+                output.tell_log(LogChore::SegmentReady { bytes });
+            }
+            Ok((false, segment)) => self.unprepared = Some(segment),
+            Err(error) if error.is_disk_full() => self.directory.remove(&segment::name(number))?,
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
     /// Does what was waiting for room, and reports whether room is scarce.
     fn catch_up(&mut self, output: &mut Output) -> Result<(), Error> {
-        if let Some((number, bytes)) = self.wanted_segment
-            && self.directory.free_bytes()? >= bytes
-        {
-            match segment::prepare(&self.directory, number, bytes) {
-                Ok(_) => {
-                    self.wanted_segment = None;
-                    output.tell_log(LogChore::SegmentReady { bytes });
-                }
-                Err(error) if error.is_disk_full() => {
-                    self.directory.remove(&segment::name(number))?
-                }
-                Err(error) => return Err(error),
-            }
-        }
+        self.prepare_segment(self.bytes_at_once(), output)?;
         if self.log_stalled {
             output.tell_log(LogChore::RetryWrite);
         }
@@ -263,7 +323,7 @@ impl<D: Disk> Background<D> {
         };
         let low = free_bytes < self.config.free_bytes_min + margin
             || self.log_stalled
-            || self.wanted_segment.is_some();
+            || (self.wanted_segment.is_some() && self.unprepared.is_none());
         if std::mem::replace(&mut self.space_low, low) != low {
             output.done.push(Done::Space { low, free_bytes });
         }

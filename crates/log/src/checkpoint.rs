@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::disk::{BULK_SYNC_BYTES, Directory, File, numbered_name};
 use crate::record::{CHUNK_DATA_OFFSET, HEADER_BYTES, Record};
-use crate::{Checkpoint, Checks, Disk, Error, Position};
+use crate::{Checkpoint, Checks, Disk, Error, ImageCheck, Position};
 
 pub(crate) const PREFIX: &str = "checkpoint-";
 pub(crate) const UNFINISHED: &str = "checkpoint.unfinished";
@@ -56,15 +56,16 @@ impl<D: Disk> Unfinished<D> {
         Ok(())
     }
 
-    pub fn finish(&mut self, directory: &Directory<D>, checks: Checks) -> Result<Saved, Error> {
+    pub fn finish(mut self, checks: Checks) -> Result<Unverified<D>, Error> {
         self.write(Record::CheckpointEnd {
             chunk_count: self.chunk_count,
         })?;
         self.file.sync()?;
         self.file.forget_cached();
-        let saved = Saved::verify(&self.file, checks)?;
-        directory.rename(UNFINISHED, &name(saved.checkpoint.position.index))?;
-        Ok(saved)
+        Ok(Unverified {
+            reading: Reading::begin(&self.file, checks)?,
+            file: self.file,
+        })
     }
 
     fn write(&mut self, record: Record) -> Result<(), Error> {
@@ -88,11 +89,37 @@ pub(crate) fn find(all: &[Saved], position: Position) -> Option<&Saved> {
         .find(|saved| saved.checkpoint.position == position)
 }
 
-impl Saved {
-    /// Reads the whole file, one record at a time.
-    pub fn verify<D: Disk>(file: &File<D>, checks: Checks) -> Result<Saved, Error> {
+/// A checkpoint that is synced, and is being read back.
+pub(crate) struct Unverified<D: Disk> {
+    file: File<D>,
+    reading: Reading,
+}
+
+impl<D: Disk> Unverified<D> {
+    /// Returns whether it has been read to its end.
+    pub fn read(&mut self, bytes_max: u64) -> Result<bool, Error> {
+        self.reading.go_on(&self.file, bytes_max)
+    }
+
+    /// Gives it its real name, once it has been read.
+    pub fn save(self, directory: &Directory<D>) -> Result<Saved, Error> {
+        let saved = self.reading.so_far;
+        directory.rename(UNFINISHED, &name(saved.checkpoint.position.index))?;
+        Ok(saved)
+    }
+}
+
+/// Checks a file from start to end, one record at a time.
+struct Reading {
+    so_far: Saved,
+    offset: u64,
+    check: ImageCheck,
+}
+
+impl Reading {
+    fn begin<D: Disk>(file: &File<D>, checks: Checks) -> Result<Self, Error> {
         let start = read_record(file, 0)?;
-        let mut checkpoint = match Record::decode(&mut &start[..]) {
+        let checkpoint = match Record::decode(&mut &start[..]) {
             Some(Record::CheckpointStart { position, metadata }) => Checkpoint {
                 position,
                 metadata: start.slice_ref(metadata),
@@ -102,35 +129,56 @@ impl Saved {
             Some(Record::OtherVersion(found)) => return Err(file.other_version(found)),
             _ => return Err(file.damaged(0)),
         };
-        let mut check = (checks.image)();
+        let records = vec![(0, Record::checksum(&start))];
+        Ok(Self {
+            so_far: Saved {
+                checkpoint,
+                records,
+            },
+            offset: start.len() as u64,
+            check: (checks.image)(),
+        })
+    }
+
+    /// Reads about `bytes_max`. Returns whether it has reached the end.
+    fn go_on<D: Disk>(&mut self, file: &File<D>, bytes_max: u64) -> Result<bool, Error> {
+        let Saved {
+            checkpoint,
+            records,
+        } = &mut self.so_far;
         let wrong = |reason| Error::WrongImage {
             path: file.path.clone(),
             reason,
         };
-        let mut records = vec![(0, Record::checksum(&start))];
-        let mut offset = start.len() as u64;
-        loop {
-            let record = read_record(file, offset)?;
-            records.push((offset, Record::checksum(&record)));
+        let limit = self.offset.saturating_add(bytes_max);
+        while self.offset < limit {
+            let record = read_record(file, self.offset)?;
+            records.push((self.offset, Record::checksum(&record)));
             match Record::decode(&mut &record[..]) {
                 Some(Record::Chunk { number, data }) if number == checkpoint.chunk_count => {
-                    check(Some(data)).map_err(wrong)?;
+                    (self.check)(Some(data)).map_err(wrong)?;
                     checkpoint.chunk_count += 1;
                     checkpoint.data_bytes += data.len() as u64;
-                    offset += record.len() as u64;
+                    self.offset += record.len() as u64;
                 }
                 Some(Record::CheckpointEnd { chunk_count })
                     if chunk_count == checkpoint.chunk_count =>
                 {
-                    check(None).map_err(wrong)?;
-                    return Ok(Saved {
-                        checkpoint,
-                        records,
-                    });
+                    (self.check)(None).map_err(wrong)?;
+                    return Ok(true);
                 }
-                _ => return Err(file.damaged(offset)),
+                _ => return Err(file.damaged(self.offset)),
             }
         }
+        Ok(false)
+    }
+}
+
+impl Saved {
+    pub fn verify<D: Disk>(file: &File<D>, checks: Checks) -> Result<Saved, Error> {
+        let mut reading = Reading::begin(file, checks)?;
+        reading.go_on(file, u64::MAX)?;
+        Ok(reading.so_far)
     }
 
     pub fn open<D: Disk>(&self, directory: &Directory<D>) -> Result<File<D>, Error> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::Error;
 
 /// Is given the chunks of a checkpoint in order, and then `None`. An error says what is wrong.
-pub type ImageCheck = Box<dyn FnMut(Option<&[u8]>) -> Result<(), String>>;
+pub type ImageCheck = Box<dyn FnMut(Option<&[u8]>) -> Result<(), String> + Send>;
 
 /// The default accepts everything.
 #[derive(Clone, Copy)]

@@ -161,6 +161,11 @@ pub enum Job {
     },
     /// Measures free space, and retries what a full disk held up. Send it about once a second.
     CheckSpace,
+    /// Does 256 KiB of the long work that waits: preparing a segment, or reading a checkpoint back.
+    /// From now on, such work is done only so.
+    Step,
+    /// Has long work done at once, as it is at first.
+    Hurry,
 
     /// Work that one lane hands to the other.
     Upkeep(Upkeep),
@@ -186,6 +191,8 @@ impl Job {
             | Job::AbandonCheckpoint
             | Job::ReadChunk { .. }
             | Job::CheckSpace
+            | Job::Step
+            | Job::Hurry
             | Job::Inspect { .. }
             | Job::Upkeep(Upkeep(Chore::ForBackground(_))) => Lane::Background,
         }

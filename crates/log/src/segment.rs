@@ -25,10 +25,35 @@ pub(crate) fn prepare<D: Disk>(
     number: u64,
     bytes: u64,
 ) -> Result<File<D>, Error> {
-    let file = directory.create(&name(number))?;
-    file.fill_with_zeros(0..bytes)?;
-    directory.sync()?;
-    Ok(file)
+    let mut segment = Unprepared::begin(directory, number, bytes)?;
+    segment.fill(directory, bytes)?;
+    Ok(segment.file)
+}
+
+/// A segment that is being filled with zeros.
+pub(crate) struct Unprepared<D: Disk> {
+    file: File<D>,
+    unfilled: Range<u64>,
+}
+
+impl<D: Disk> Unprepared<D> {
+    pub fn begin(directory: &Directory<D>, number: u64, bytes: u64) -> Result<Self, Error> {
+        Ok(Self {
+            file: directory.create(&name(number))?,
+            unfilled: 0..bytes,
+        })
+    }
+
+    /// Returns whether the segment is ready.
+    pub fn fill(&mut self, directory: &Directory<D>, bytes_max: u64) -> Result<bool, Error> {
+        let Range { start, end } = self.unfilled;
+        self.unfilled.start = end.min(start.saturating_add(bytes_max));
+        self.file.fill_with_zeros(start..self.unfilled.start)?;
+        if self.unfilled.is_empty() {
+            directory.sync()?;
+        }
+        Ok(self.unfilled.is_empty())
+    }
 }
 
 /// Ends a segment with an empty group, which shows that a later segment had been begun.

@@ -182,7 +182,9 @@ impl<A: Copy + Eq> LinkPath<A> {
             if has_failed {
                 route.challenger.failed(now);
             }
-            route.open.take_if(|_| has_failed || !route.length.is_long());
+            route
+                .open
+                .take_if(|_| has_failed || !route.length.is_long());
         }
         let receipt = self.receiver.receipt(route.opener.packets_missing());
         route.prove_addresses(now, &receipt, carriers);

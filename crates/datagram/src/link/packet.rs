@@ -25,9 +25,14 @@ pub(super) struct Receipt {
 #[derive(Codec)]
 pub(super) enum Body {
     /// An empty one only shows where the stream ends, and asks for a receipt.
-    Piece { position: u64 },
+    Piece {
+        position: u64,
+    },
     /// The [`fold`] of so many bytes of the stream.
-    Parity { start: u64, bytes: u16 },
+    Parity {
+        start: u64,
+        bytes: u16,
+    },
     /// The start and end of the first ranges that are missing, if there are any.
     Gaps(Vec<(u64, u64)>),
     /// Padded to the size that is being tried.

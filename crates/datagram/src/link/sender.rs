@@ -132,7 +132,9 @@ impl Sender {
             self.kept = piece.range.end;
         }
         self.group.take_if(|_| self.pieces.is_empty());
-        let needed = self.group.map_or(self.kept, |(start, _)| start.min(self.kept));
+        let needed = self
+            .group
+            .map_or(self.kept, |(start, _)| start.min(self.kept));
         let needless = (needed - self.base) as usize;
         if needless > self.buffer.len() / 2 {
             self.buffer.drain(..needless);

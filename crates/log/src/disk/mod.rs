@@ -202,7 +202,10 @@ impl<D: Disk> File<D> {
                 unsynced = 0;
             }
         }
-        self.sync()
+        if unsynced > 0 || range.is_empty() {
+            self.sync()?;
+        }
+        Ok(())
     }
 
     pub fn sync(&self) -> Result<(), Error> {

@@ -1,6 +1,6 @@
 //! Pruning, and disks that fill up.
 
-use worldkeep_log::{Disk, Done, Job, MemoryDisk, Position, Storage};
+use worldkeep_log::{Config, Disk, Done, Job, MemoryDisk, Position, Storage};
 
 use crate::harness::{SMALL, append, check_readable, checkpoint_jobs, entry, read, run};
 
@@ -34,6 +34,41 @@ fn checkpoints_and_pruning_bound_the_directory() {
             run(&mut storage, vec![Job::Prune { through: index }]).unwrap();
         }
         assert!(disk.used_bytes() < 7000, "{:?}", disk.list());
+    }
+}
+
+#[test]
+fn long_work_goes_by_steps_until_it_is_hurried() {
+    const STEP_BYTES: u64 = 256 << 10;
+    let config = Config {
+        segment_bytes_min: 4 * STEP_BYTES,
+        segment_bytes_max: 8 * STEP_BYTES,
+        ..SMALL
+    };
+    for ending in [vec![Job::Step; 7], vec![Job::Hurry]] {
+        let disk = MemoryDisk::default();
+        let mut storage = Storage::open(disk.clone(), config).unwrap();
+        append(&mut storage, 1);
+        let mut jobs = checkpoint_jobs(Position { term: 1, index: 1 });
+        let chunk = Job::WriteChunk(vec![7; STEP_BYTES as usize].into());
+        jobs.splice(1..2, vec![chunk; 4]);
+        jobs.insert(0, Job::Step);
+        let mut done = run(&mut storage, jobs).unwrap();
+        let before = disk.used_bytes();
+        done.extend(run(&mut storage, vec![Job::EndSegment]).unwrap());
+        for steps in 1..=4 {
+            assert_eq!(disk.used_bytes() - before, steps * STEP_BYTES);
+            done.extend(run(&mut storage, vec![Job::Step]).unwrap());
+        }
+        assert!(
+            done.iter()
+                .all(|done| matches!(done, Done::ChunkWritten { .. })),
+            "{done:?}"
+        );
+        let done = run(&mut storage, ending).unwrap();
+        assert!(done.contains(&Done::SegmentEnded { index: 1 }), "{done:?}");
+        let reopened = Storage::open(disk, config).unwrap().recovered;
+        assert_eq!(reopened.checkpoint.unwrap().chunk_count, 4);
     }
 }
 
