@@ -128,16 +128,8 @@ impl Writer {
                 action: Action::Call { .. },
                 ..
             } => false,
-            Input::Request {
-                stream,
-                epoch,
-                sequence,
-                acknowledged,
-                mark,
-                ..
-            } => (self.sender_in_turn(Ticket::new(stream, epoch, sequence, acknowledged, mark)))
+            _ => (Ticket::of(input).and_then(|ticket| self.sender_in_turn(ticket)))
                 .is_some_and(|sender| sender.principal.admin),
-            _ => false,
         }
     }
 }

@@ -13,7 +13,7 @@ use worldkeep_schema::limits::{
     ARGUMENT_BYTES_MAX, KEPT_OUTCOME_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX,
 };
 use worldkeep_schema::{Access, CallId, Outcome, Principal, Refusal, RequestId, StreamId};
-use worldkeep_state::{CallInput, Cause, Session, Status, write_kept};
+use worldkeep_state::{CallInput, Cause, Input, Session, Status, write_kept};
 
 /// What every request says about its place in its stream.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -25,14 +25,23 @@ pub(crate) struct Ticket {
 }
 
 impl Ticket {
+    /// `None` for an input that is no request.
+    pub(crate) fn of(input: &Input) -> Option<Self> {
+        match *input {
+            Input::Request {
+                stream,
+                epoch,
+                sequence,
+                acknowledged,
+                mark,
+                ..
+            } => Some(Ticket::new(stream, epoch, sequence, acknowledged, mark)),
+            _ => None,
+        }
+    }
+
     #[inline]
-    pub(crate) fn new(
-        stream: StreamId,
-        epoch: u64,
-        sequence: u64,
-        acknowledged: u64,
-        mark: u64,
-    ) -> Self {
+    fn new(stream: StreamId, epoch: u64, sequence: u64, acknowledged: u64, mark: u64) -> Self {
         let acknowledged = acknowledged.min(sequence.saturating_sub(1));
         Ticket {
             request: RequestId { stream, sequence },

@@ -18,6 +18,9 @@ const TURN_INPUTS_MAX: usize = 1024;
 /// While the writer has room, a sender is charged no more than this at once. It is less than an
 /// account holds, so whoever happens to meet a pause of the writer keeps its place.
 const CHARGE_WITH_ROOM_MAX: Duration = Duration::from_millis(2);
+/// While no player waits, briefer calls are charged in pieces of this size, each to whoever's call
+/// ends it. That is right on average, and spares most calls a look at their sender's account.
+const PIECE: Duration = Duration::from_micros(30);
 /// Its node asks again each second for as long as the client waits, so the copy is of no more use.
 const LOGIN_WAIT_MAX: Duration = Duration::from_secs(2);
 
@@ -78,6 +81,8 @@ pub(crate) struct Turns {
     spent: Duration,
     /// The bytes of records that have been paid for.
     bytes_counted: u64,
+    /// The start of the next [`PIECE`].
+    uncharged: Duration,
 }
 
 impl Turns {
@@ -244,19 +249,12 @@ impl Writer {
     }
 
     pub(crate) fn run_other(&mut self, input: Input, encoded: &[u8], turn: Turn) {
+        if let Some(ticket) = Ticket::of(&input)
+            && let Input::Request { action, .. } = input
+        {
+            return self.request_other(ticket, action, encoded, turn);
+        }
         match input {
-            Input::Request {
-                stream,
-                epoch,
-                sequence,
-                acknowledged,
-                mark,
-                action,
-                ..
-            } => {
-                let ticket = Ticket::new(stream, epoch, sequence, acknowledged, mark);
-                self.request_other(ticket, action, encoded, turn);
-            }
             Input::StepCost(cost) => self.lead.runs.hear_step_cost(cost),
             Input::MemoryLimit {
                 voter,
@@ -326,11 +324,20 @@ impl Writer {
     #[inline]
     pub(crate) fn charge_by_weight(&mut self, payer: Payer, weight: u8) -> Work {
         let work = self.count_work(payer.kind());
-        let cost = match self.lead.load.is_crowded() {
-            true => work.cost * weight.into(),
-            false => work.cost.min(CHARGE_WITH_ROOM_MAX),
+        let turns = &mut self.lead.turns;
+        let cost = if self.lead.load.is_crowded() {
+            work.cost * weight.into()
+        } else if work.cost < PIECE && payer.kind() == Kind::Players && turns.players().is_empty() {
+            turns.uncharged += work.cost;
+            if turns.uncharged < PIECE {
+                return work;
+            }
+            turns.uncharged -= PIECE;
+            PIECE
+        } else {
+            work.cost.min(CHARGE_WITH_ROOM_MAX)
         };
-        self.lead.turns.lines(payer.kind()).charge(payer, cost);
+        turns.lines(payer.kind()).charge(payer, cost);
         work
     }
 }
