@@ -96,6 +96,15 @@ impl Wire {
         Err(ErrorKind::Unsupported.into())
     }
 
+    /// Has TCP repeat a few lost packets at even intervals. It otherwise doubles each, and so turns a
+    /// stall of 0.7 s into 1.4 s of silence.
+    pub fn repeat_evenly(&self) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&self.socket).set_tcp_thin_linear_timeouts(true)?;
+        // Linux does that only after slow start, which BBR never leaves on a quiet connection.
+        self.control_congestion("reno")
+    }
+
     /// Takes note of an event, and says whether it calls for a read.
     pub fn is_readable(&mut self, event: &mio::event::Event) -> bool {
         self.hung_up |= event.is_read_closed() || event.is_error();

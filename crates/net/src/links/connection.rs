@@ -51,6 +51,10 @@ impl Connection {
         }: Established,
     ) -> Self {
         let (staged, partial) = Default::default();
+        if lane == Lane::Control {
+            // It works without, though a brief stall may then pass for a lost peer.
+            _ = wire.repeat_evenly();
+        }
         let has_bbr = lane == Lane::Bulk && wire.control_congestion("bbr").is_ok();
         Self {
             bbr_started_at: has_bbr.then_some(now),
@@ -170,5 +174,31 @@ fn framed_length(partial: &[u8]) -> io::Result<usize> {
             Err(Error::other(format!("it sent a message of {length} bytes")))
         }
         length => Ok(LENGTH_BYTES + length),
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use worldkeep_cluster::VoterId;
+
+    use super::*;
+
+    #[test]
+    fn a_control_lane_does_not_back_off_while_its_link_stalls() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let established = Established {
+            peer: VoterId(1).into(),
+            run: Run::default(),
+            lane: Lane::Control,
+            wire: Wire::new(socket.try_clone().unwrap(), None),
+            redial: None,
+        };
+        let _connection = Connection::new(Instant::now(), established);
+        let socket = socket2::SockRef::from(&socket);
+        assert!(socket.tcp_thin_linear_timeouts().unwrap());
+        assert!(socket.tcp_congestion().unwrap().starts_with(b"reno"));
     }
 }
