@@ -49,8 +49,10 @@ pub(crate) struct Release {
     chased: Option<Sighting>,
     /// When the last one that was caught up with had been heard.
     current_as_of: Option<Moment>,
-    /// When the gate last let an entry through, or had a reason not to.
-    moved_at: Option<Moment>,
+    /// When the gate last had a reason to be behind.
+    excused_at: Option<Moment>,
+    /// How long this node's calls queue on their way to the primary, if that is known.
+    input_delay: Duration,
     /// When there was last word of two voters that hear each other.
     accompanied_at: Moment,
     /// Not to serve before this, whatever a late heartbeat says.
@@ -193,10 +195,11 @@ impl Release {
             ))),
         }
         self.released = Some(position.index);
-        self.moved_at = Some(cx.now);
         if self.unpacker.is_between_batches() {
             self.checksums.moved(cx, self.boundary, position);
             self.boundary = position;
+        } else {
+            self.excused_at = Some(cx.now);
         }
         self.count(cx, bytes);
     }
@@ -223,6 +226,10 @@ impl Release {
         self.latest = Some(Sighting { commit, at: cx.now });
         self.chased = self.chased.or(self.latest);
         self.timed = self.timed.or(self.latest);
+    }
+
+    pub fn set_input_delay(&mut self, delay: Duration) {
+        self.input_delay = delay;
     }
 
     /// Waits for nothing beyond `commit` that was heard of so far.
@@ -268,15 +275,22 @@ impl Release {
             cx.tuning.patience()
         };
         let is_current = self.boundary >= self.floor && cx.is_recent(self.current_as_of, lag_max);
-        // A long lag is borne while the log moves or committed state is busy, as with a migration.
-        // If the log is stuck, clients are better off elsewhere.
-        if self.chased.is_none() || !self.has_room(cx) {
-            self.moved_at = Some(cx.now);
+        // A long lag is borne while a large batch arrives or committed state is busy, as with a
+        // migration. Otherwise its disk or its link is at fault, and clients are better off
+        // elsewhere: the writer waits for most nodes, so this one is among the few that lag.
+        if !self.has_room(cx) {
+            self.excused_at = Some(cx.now);
         }
-        let is_moving = cx.is_recent(self.moved_at, cx.tuning.contact_timeout);
+        let behind = (self.chased).map_or(Duration::ZERO, |chased| cx.now.since(chased.at));
+        let delay_max = match self.serving {
+            true => cx.tuning.contact_timeout,
+            false => cx.tuning.patience(),
+        };
+        let keeps_up =
+            behind.max(self.input_delay) < delay_max || cx.is_recent(self.excused_at, delay_max);
         // While voters hear each other, a primary is on its way, and no other node is better off.
         let is_alone = cx.is_due(self.accompanied_at + cx.tuning.alone_max);
-        self.set_serving(cx, in_contact && !is_alone && is_current && is_moving);
+        self.set_serving(cx, in_contact && !is_alone && is_current && keeps_up);
     }
 
     fn set_serving(&mut self, cx: &mut Context, serving: bool) {

@@ -191,6 +191,12 @@ impl CommitTimes {
         Some(Duration::from_micros(micros.into()))
     }
 
+    /// In line with entries and calls. `None` if that voter is not heard.
+    pub fn round_trip(&self, cx: &Context, seat: Seat) -> Option<Duration> {
+        let link = &self.links[seat.0];
+        link.checkup(cx).and(link.round_trip(cx))
+    }
+
     /// The least gain for which that voter would take over.
     pub fn gain_asked_by(&self, cx: &Context, seat: Seat) -> Option<Gain> {
         Some(self.links[seat.0].checkup(cx)?.asks)

@@ -284,7 +284,7 @@ impl Consensus {
             self.contact = None;
             self.timer.restart(cx);
             if deposed.is_in_haste() {
-                self.timer.hold_back(cx);
+                self.timer.hold_back(cx, cx.tuning.patience());
             }
         }
         if is_primary && self.primary.is_none() {
@@ -306,7 +306,11 @@ impl Consensus {
             self.library.learn_commit(&store.log, durable);
         }
         match &mut self.primary {
-            Some(primary) if primary.is_spent(cx) => self.library.step_down(cx, store),
+            Some(primary) if primary.is_spent(cx) => {
+                // It may be heard though it hears nothing, and the standbys would give way to it.
+                self.timer.hold_back(cx, 2 * cx.tuning.election_timeout);
+                self.library.step_down(cx, store);
+            }
             Some(primary) => {
                 primary.hand_over_if_unfit(cx, store, &self.library, times);
                 primary.append_proposals(cx, store, &mut self.library);

@@ -49,8 +49,8 @@ impl ElectionTimer {
         self.deadline = cx.now + cx.tuning.election_timeout + cx.jitter(cx.tuning.election_timeout);
     }
 
-    pub fn hold_back(&mut self, cx: &Context) {
-        self.held_back_until = cx.now + cx.tuning.patience();
+    pub fn hold_back(&mut self, cx: &Context, time: Duration) {
+        self.held_back_until = self.held_back_until.max(cx.now + time);
     }
 
     /// 0 for the standby that stands first when `primary` fails, and 1 for the other.

@@ -316,6 +316,8 @@ impl Voter {
         if let Some(contact) = contact.filter(|new| self.route.is_none_or(|old| new.at > old.at)) {
             self.release.sight(cx, contact.commit);
         }
+        let round_trip = contact.and_then(|it| self.commit_times.round_trip(cx, it.primary));
+        self.release.set_input_delay(round_trip.unwrap_or_default());
         let durable = self.durable();
         self.store.note_committed(cx, durable);
         self.release.advance(cx, &self.store.log, durable);

@@ -279,3 +279,29 @@ fn a_standby_that_is_stuck_or_unheard_sends_its_clients_elsewhere() {
         assert!(cluster.is_serving(primary));
     }
 }
+
+#[test]
+fn a_standby_on_a_narrow_link_sends_its_clients_elsewhere() {
+    // The log outruns the link, or else only the standby's own calls do.
+    for (log_bytes, call_bytes) in [(1_000, 0), (0, 1_000)] {
+        let mut cluster = Cluster::new(17, Tuning::default(), 0);
+        let [primary, narrow, other] = cluster.roles();
+        cluster.run_loaded(ms(500));
+        cluster.network.narrow_nodes.insert(narrow, 200_000);
+        cluster.run_until(ms(7_000), "it stops serving", |cluster| {
+            cluster.submit(other, log_bytes);
+            cluster.submit(narrow, call_bytes);
+            !cluster.is_serving(narrow)
+        });
+        assert!(cluster.is_serving(primary) && cluster.is_serving(other));
+        cluster.network.narrow_nodes.clear();
+        cluster.run(cluster.backlog());
+        cluster.settle();
+    }
+}
+
+/// The standbys would give way to it, and wait for an election that it cannot hold.
+#[test]
+fn a_deaf_primary_does_not_stand_again_ahead_of_the_standbys() {
+    assert!(failover_times(1_000, Cluster::deafen)[999] < ms(700));
+}
