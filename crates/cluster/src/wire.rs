@@ -13,7 +13,7 @@ use worldkeep_schema::{Codec, DecodeError, Reader, Timestamp, WorldId, write_byt
 
 use crate::incarnation::{Incarnation, Stamp};
 use crate::roster::Roster;
-use crate::voter::{Standing, Testimony};
+use crate::voter::{Landmarks, Standing, Testimony};
 use crate::{EdgeId, Lane, Peer, VoterId};
 
 /// Terms and indexes are refused from here on, so arithmetic on them cannot overflow.
@@ -24,6 +24,7 @@ pub(crate) enum Message {
     /// Step 1 of the restart rule. Voters also ask it now and then, to compare rosters.
     Query {
         nonce: u64,
+        is_restart: bool,
         roster: Option<Roster>,
     },
     Answer(Answer),
@@ -148,6 +149,7 @@ pub(crate) enum Raft {
     Behind {
         base: Place,
         checkpoint: Manifest,
+        landmarks: Landmarks,
     },
     Appended {
         index: u64,
@@ -253,8 +255,9 @@ pub(crate) struct Answer {
     pub end: Place,
     /// How far the log went before damage, if the voter has yet to recover from that.
     pub lost_through: Place,
-    /// A committed entry of the latest term in which it has seen one.
-    pub landmark: Place,
+    /// The last entry that it knows to be committed.
+    pub committed: Place,
+    pub outline: Landmarks,
     pub testimony: Testimony,
 }
 
@@ -274,7 +277,7 @@ pub(crate) enum Supply {
     Entries,
     /// The source does not hold that position. The logs may agree at this one, or before it.
     Mismatch(Place),
-    Checkpoint(Manifest),
+    Checkpoint(Manifest, Landmarks),
 }
 
 /// Names a checkpoint on one run of one voter. Two voters may cut the same state differently.

@@ -86,6 +86,8 @@ pub(super) struct Absence {
     voter: Option<VoterId>,
     since: Moment,
     answered_at: Option<Moment>,
+    /// When it last answered a query that was sent since this voter's last step.
+    returned_at: Option<Moment>,
     /// Drawn anew with each step. Zero until the watch begins.
     challenge: u64,
     /// What the partner last said, and when.
@@ -155,6 +157,12 @@ impl Voter {
         self.store.roster()?.voter(seat)
     }
 
+    /// The nonce for a routine query, by which its answer shows that it is not an old one.
+    pub(super) fn challenge_for(&self, voter: VoterId) -> u64 {
+        let seat = self.store.roster().and_then(|roster| roster.seat(voter));
+        seat.map_or(0, |seat| self.absences[seat.0].challenge)
+    }
+
     /// Queries are rare, so going by their answers alone would put out a voter that is back at work.
     /// What counts here shows, as they do, that the sender hears this voter and that its disk syncs.
     pub(super) fn note_presence(&mut self, cx: &Context, from: Seat, message: &Message) {
@@ -165,8 +173,12 @@ impl Voter {
                 .any(|absence| absence.challenge != 0 && absence.challenge == view.echo),
             _ => false,
         };
+        let absence = &mut self.absences[from.0];
         if is_answer {
-            self.absences[from.0].answered(cx);
+            absence.answered(cx);
+        }
+        if matches!(message, Message::Answer(answer) if answer.nonce == absence.challenge) {
+            absence.returned_at = Some(cx.now);
         }
     }
 
@@ -194,7 +206,7 @@ impl Voter {
         }
         let silent_for = absence.silent_for(cx);
         let is_silent = absent.is_some() && silent_for >= cx.tuning.silence_max;
-        let is_back = cx.is_recent(absence.answered_at, cx.tuning.patience());
+        let is_back = cx.is_recent(absence.returned_at, cx.tuning.patience());
         let word = absence.word(cx);
         let next = match (standing, word.map(|word| word.standing), word) {
             (Standing::In, Some(Standing::In | Standing::Leaving), Some(word))
@@ -202,7 +214,8 @@ impl Voter {
             {
                 Standing::Leaving
             }
-            (Standing::Leaving | Standing::Out, ..) if is_back => Standing::Returning,
+            // It cannot get in without the partner, whose restart would only come to need it.
+            (Standing::Leaving | Standing::Out, Some(_), _) if is_back => Standing::Returning,
             (Standing::Leaving | Standing::Out, Some(Standing::Returning), _) => {
                 Standing::Returning
             }
@@ -227,7 +240,7 @@ impl Voter {
             }
             self.store.set_standing(cx, third, next);
             (absence.challenge, absence.level) = (cx.rng.u64(1..), None);
-            absence.next_message = cx.now;
+            (absence.returned_at, absence.next_message) = (None, cx.now);
         }
         let is_asked = absence.heard.is_some_and(|(view, at)| {
             let is_settled = view.standing == Standing::In && !view.finds_silent;

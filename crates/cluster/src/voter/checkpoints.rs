@@ -10,7 +10,8 @@ use bytes::Bytes;
 use worldkeep_log::{Checkpoint, Job, Position};
 use worldkeep_schema::Moment;
 
-use super::store::{Lineage, Store, to_stored};
+use super::landmarks::Landmarks;
+use super::store::{Label, Lineage, Store, to_stored};
 use crate::context::Context;
 use crate::download::Download;
 use crate::release::Release;
@@ -120,11 +121,21 @@ impl Checkpoints {
         }
     }
 
-    fn begin(&mut self, cx: &mut Context, position: Position, lineage: &Lineage, source: Source) {
+    fn begin(
+        &mut self,
+        cx: &mut Context,
+        position: Position,
+        lineage: &Lineage,
+        landmarks: &Landmarks,
+        source: Source,
+    ) {
         self.abandon(cx);
         cx.disk(Job::BeginCheckpoint {
             position,
-            metadata: to_stored(lineage),
+            metadata: to_stored(&Label {
+                lineage: lineage.clone(),
+                landmarks: landmarks.up_to(position),
+            }),
         });
         let is_own = matches!(source, Source::Image { .. });
         self.writing = Some(Writing {
@@ -148,11 +159,19 @@ impl Checkpoints {
     }
 
     pub fn found(&mut self, cx: &mut Context, lineage: &Lineage, image: Vec<Bytes>) {
-        self.begin(cx, FOUNDING, lineage, Source::Founder(image.into()));
+        let source = Source::Founder(image.into());
+        self.begin(cx, FOUNDING, lineage, &Landmarks::default(), source);
     }
 
     /// Fetches a peer's checkpoint, unless one is being fetched or finished.
-    pub fn receive(&mut self, cx: &mut Context, store: &Store, from: VoterId, manifest: Manifest) {
+    pub fn receive(
+        &mut self,
+        cx: &mut Context,
+        store: &Store,
+        from: VoterId,
+        manifest: Manifest,
+        landmarks: &Landmarks,
+    ) {
         let busy = self
             .writing
             .as_ref()
@@ -162,7 +181,13 @@ impl Checkpoints {
             .filter(|_| !busy && cx.now >= self.not_before)
         {
             let download = Download::new(cx, from, manifest);
-            self.begin(cx, manifest.position.0, lineage, Source::Peer(download));
+            self.begin(
+                cx,
+                manifest.position.0,
+                lineage,
+                landmarks,
+                Source::Peer(download),
+            );
         }
     }
 
@@ -263,7 +288,7 @@ impl Checkpoints {
                 image,
                 pulling: false,
             };
-            self.begin(cx, release.boundary(), lineage, source);
+            self.begin(cx, release.boundary(), lineage, store.landmarks(), source);
             cx.emit(Effect::TakeImage(image));
         }
     }

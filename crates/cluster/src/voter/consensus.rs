@@ -366,6 +366,7 @@ impl Consensus {
                         Raft::Behind {
                             base: Place(base),
                             checkpoint,
+                            landmarks: store.landmarks().clone(),
                         },
                     );
                 }

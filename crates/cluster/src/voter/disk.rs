@@ -4,7 +4,7 @@ use worldkeep_log::{Checkpoint, Done, Job, Position};
 
 use super::chunks::Loader;
 use super::consensus::Consensus;
-use super::store::{Lineage, from_stored};
+use super::store::Label;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::{Effect, Fatal};
@@ -56,7 +56,8 @@ impl Voter {
 
     fn checkpoint_saved(&mut self, cx: &mut Context, checkpoint: Checkpoint) {
         let position = checkpoint.position;
-        let lineage: Lineage = from_stored(&checkpoint.metadata).expect("this voter wrote it");
+        let Label { lineage, landmarks } =
+            Label::read(&checkpoint.metadata).expect("this voter wrote it");
         if cx.world.is_some_and(|world| world != lineage.world) {
             return cx.stop(Fatal::Inconsistent(
                 "two voters were told to found a world; empty their directories".into(),
@@ -68,6 +69,7 @@ impl Voter {
             return self.prune(cx, previous);
         }
         tracing::info!(index = position.index, "starting over from a checkpoint");
+        self.store.adopt_landmarks(position, landmarks);
         self.store.restart_at(cx, position);
         if let Phase::Running(consensus) = &mut self.phase {
             if let Some(primary) = consensus.primary_mut() {

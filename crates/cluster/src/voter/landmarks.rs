@@ -1,5 +1,6 @@
 //! Committed positions that a voter remembers on disk, also once its log is pruned: the entries on
 //! both sides of each change of term. They tell whether any other position is of the same history.
+//! A checkpoint carries those that lead up to it.
 
 use worldkeep_log::Position;
 use worldkeep_schema::Codec;
@@ -12,9 +13,13 @@ const LANDMARKS_MAX: usize = 64;
 
 /// Oldest first.
 #[derive(Clone, Debug, Default, Codec)]
-pub(super) struct Landmarks(Vec<Place>);
+pub(crate) struct Landmarks(Vec<Place>);
 
 impl Landmarks {
+    pub fn first(&self) -> Position {
+        self.0.first().map_or(Position::default(), |place| place.0)
+    }
+
     pub fn last(&self) -> Position {
         self.0.last().map_or(Position::default(), |place| place.0)
     }
@@ -41,11 +46,24 @@ impl Landmarks {
         self.0.retain(|place| log.covers(place.0));
     }
 
-    /// Whether `log` surely never had this position. Terms only rise along one history.
-    pub fn rule_out(&self, log: &Log, other: Position) -> bool {
-        let mut own = self.0.iter().map(|place| place.0).chain([log.base()]);
-        !log.covers(other)
-            || own.any(|own| {
+    pub fn up_to(&self, checkpoint: Position) -> Landmarks {
+        Self(Vec::from_iter(
+            (self.0.iter().copied()).filter(|place| place.0 <= checkpoint),
+        ))
+    }
+
+    /// These, and the like for the rest of `log` whether committed or not, and its end.
+    pub fn outline(&self, log: &Log) -> Landmarks {
+        let mut outline = self.clone();
+        outline.extend(log, log.end().index);
+        outline.0.push(Place(log.end()));
+        outline
+    }
+
+    /// Whether the log with this outline surely lacks a position. Terms only rise along one history.
+    pub fn rule_out(&self, other: Position) -> bool {
+        other.index > self.last().index
+            || self.0.iter().any(|&Place(own)| {
                 own.index <= other.index && own.term > other.term
                     || own.index >= other.index && own.term < other.term
             })
@@ -74,8 +92,9 @@ mod tests {
             }
             log.prune(8);
             assert_eq!(landmarks.last(), at(8, 7));
+            let outline = landmarks.outline(&log);
             for other in (1..10).flat_map(|term| (1..10).map(move |index| at(term, index))) {
-                assert_eq!(landmarks.rule_out(&log, other), !entries.contains(&other));
+                assert_eq!(outline.rule_out(other), !entries.contains(&other));
             }
         }
     }

@@ -7,18 +7,23 @@
 use worldkeep_log::Position;
 
 use super::checkpoints::FOUNDING;
+use super::landmarks::Landmarks;
 use super::store::Store;
 use crate::VoterId;
 use crate::wire::Answer;
 
 /// What one voter says of its disk.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Holding {
     pub voter: VoterId,
     pub term: u64,
     pub end: Position,
     pub lost_through: Position,
-    pub landmark: Position,
+    /// The last entry that it knows to be committed.
+    pub committed: Position,
+    pub outline: Landmarks,
+    /// It has passed the restart rule.
+    pub is_checked: bool,
 }
 
 impl Holding {
@@ -28,7 +33,9 @@ impl Holding {
             term: store.term(),
             end: store.log.end(),
             lost_through: store.lost_through(),
-            landmark: store.landmarks().last(),
+            committed: store.committed(),
+            outline: store.outline(),
+            is_checked: false,
         }
     }
 
@@ -38,8 +45,14 @@ impl Holding {
             term: answer.term,
             end: answer.end.0,
             lost_through: answer.lost_through.0,
-            landmark: answer.landmark.0,
+            committed: answer.committed.0,
+            outline: answer.outline.clone(),
+            is_checked: answer.testimony.is_checked,
         }
+    }
+
+    pub fn lacks(&self, entry: Position) -> bool {
+        self.outline.rule_out(entry)
     }
 }
 

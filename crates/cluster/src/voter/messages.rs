@@ -56,12 +56,15 @@ impl Voter {
         if let Message::Query { roster, .. } | Message::Answer(Answer { roster, .. }) = &message {
             self.hear_roster(cx, from, world, roster.as_ref());
         }
-        if let Message::Query { nonce, .. } = message {
+        if let Message::Query {
+            nonce, is_restart, ..
+        } = message
+        {
             // Even a voter that was removed is answered, which is how it finds out.
             self.queries.insert(from, nonce);
             let seat = self.store.roster().and_then(|roster| roster.seat(from));
             if let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat)
-                && nonce != 0
+                && is_restart
             {
                 consensus.restarted(cx, seat);
             }
@@ -215,10 +218,15 @@ impl Voter {
             return Ok(());
         };
         consensus.receive(cx, &mut self.store, seat, term, message, payload)?;
-        if let Raft::Behind { base, checkpoint } = message
+        if let Raft::Behind {
+            base,
+            checkpoint,
+            landmarks,
+        } = message
             && !self.store.log.covers(base.0)
         {
-            self.checkpoints.receive(cx, &self.store, from, *checkpoint);
+            self.checkpoints
+                .receive(cx, &self.store, from, *checkpoint, landmarks);
         }
         Ok(())
     }
@@ -240,7 +248,8 @@ impl Voter {
                     term: self.store.term(),
                     end,
                     lost_through: Place(self.store.lost_through()),
-                    landmark: Place(self.store.landmarks().last()),
+                    committed: Place(self.store.committed()),
+                    outline: self.store.outline(),
                     testimony: Testimony {
                         standings: self.store.standings(),
                         is_checked: self.phase.consensus().is_some(),

@@ -11,6 +11,7 @@ mod consensus;
 mod disk;
 mod edges;
 mod election;
+mod fork;
 mod landmarks;
 mod library;
 mod loss;
@@ -53,6 +54,7 @@ pub(crate) use clocks::Clocks;
 use commands::Pending;
 use commit_times::CommitTimes;
 use consensus::{Consensus, Contact};
+pub(crate) use landmarks::Landmarks;
 use placement::Placement;
 use primary::Primary;
 use purge::Purges;
@@ -262,6 +264,8 @@ impl Voter {
         self.place_primary(cx);
         self.agree(cx);
         self.track_absences(cx);
+        // Ahead of the sync, so that no call of a term is acknowledged before its landmark is on disk.
+        self.store.note_committed(cx, self.durable());
         self.store.flush(cx);
         self.release_entries(cx);
         self.pass_inputs(cx);
@@ -319,7 +323,6 @@ impl Voter {
         let round_trip = contact.and_then(|it| self.commit_times.round_trip(cx, it.primary));
         self.release.set_input_delay(round_trip.unwrap_or_default());
         let durable = self.durable();
-        self.store.note_committed(cx, durable);
         self.release.advance(cx, &self.store.log, durable);
         if let Some(roster) = self.release.take_roster() {
             self.adopt_roster(cx, roster);
@@ -352,11 +355,11 @@ impl Voter {
                 .iter()
                 .filter(|member| member.id != self.store.id())
             {
-                // Nonce 0 is never a recovery's, so the answer only compares rosters.
                 cx.send(
                     member.id,
                     Message::Query {
-                        nonce: 0,
+                        nonce: self.challenge_for(member.id),
+                        is_restart: false,
                         roster: self.store.roster().cloned(),
                     },
                 );

@@ -1,8 +1,8 @@
 //! The restart rule. An old copy of a disk looks like a good one, so after every start a voter
 //! neither votes, stands, acknowledges nor serves until it has done this:
 //!
-//! 1. Ask the other voters, with a fresh nonce, for their term, log end and losses. A log that may
-//!    be from an erased history counts only once its own voter has passed this rule.
+//! 1. Ask the other voters, with a fresh nonce, for their term, log end and losses. Start over
+//!    while the disks hold [two histories](super::fork).
 //! 2. Sync the highest term, its own included, with that term's vote spent.
 //! 3. If its log ends below the best answer, copy and sync a log that is at least that good.
 //! 4. Take back what damage had cut off from its log, and start over if there was any. Start over
@@ -18,8 +18,8 @@ use worldkeep_log::{Entry, Position};
 use worldkeep_schema::{DecodeError, Moment};
 
 use super::checkpoints::Checkpoints;
+use super::fork::Fork;
 use super::loss::{Holding, Loss};
-use super::other_history::Outlier;
 use super::store::{Ban, Store, VOTE_SPENT};
 use super::{Standing, Voter};
 use crate::context::Context;
@@ -39,6 +39,8 @@ pub(super) struct Recovery {
     nobody_has_a_checkpoint: bool,
     /// The loss that it showed, and since when.
     loss: Option<(Loss, Moment)>,
+    /// The fork that it showed, if that holds this voter up.
+    fork: Option<Fork>,
 }
 
 enum Step {
@@ -71,6 +73,7 @@ impl Recovery {
             nobody_has_a_world: false,
             nobody_has_a_checkpoint: false,
             loss: None,
+            fork: None,
         }
     }
 
@@ -78,6 +81,7 @@ impl Recovery {
         *self = Self {
             next_ask: self.next_ask,
             loss: self.loss.take(),
+            fork: self.fork,
             ..Self::new(cx, store)
         };
     }
@@ -193,6 +197,7 @@ impl Recovery {
                     voter,
                     Message::Query {
                         nonce: self.nonce,
+                        is_restart: true,
                         roster: self.roster.clone(),
                     },
                 );
@@ -218,10 +223,13 @@ impl Recovery {
             // Each term since the third left took both votes. So a log that ends in a term which the
             // other has not reached is from an erased history, or else the other's disk is old. Only
             // the third could tell which, and only the third could make up for what both have lost.
+            let pair = [own.clone(), theirs];
+            let [own, theirs] = &pair;
             let is_in_doubt = own.end.term > theirs.term
-                || (theirs.end.term > own.term && !answer.testimony.is_checked)
+                || (theirs.end.term > own.term && !theirs.is_checked)
                 || own.end.max(theirs.end).index == 0
-                || Loss::find(&[own, theirs]).is_some();
+                || Loss::find(&pair).is_some()
+                || matches!(Fork::find(&pair), Some(Fork::Undecided { .. }));
             let is_enough = answer.testimony.excuses(third, store, is_configured) && !is_in_doubt;
             is_enough.then_some((*voter, third))
         })?;
@@ -255,18 +263,19 @@ impl Recovery {
         let theirs = answers
             .iter()
             .map(|(voter, answer)| Holding::of(*voter, answer));
-        let own = Holding::own(store);
         let testimony = |voter| Some(answers.iter().find(|(from, _)| *from == voter)?.1.testimony);
-        let holdings = Vec::from_iter(theirs.chain([own]));
-        if let Some(outlier) = Outlier::find(&holdings) {
-            let is_own = outlier.voter == own.voter;
-            if is_own && outlier.is_foreign(store) {
+        let holdings = Vec::from_iter(theirs.chain([Holding::own(store)]));
+        let loss = Loss::find(&holdings);
+        // After a loss, the best log may lack commits within one history too.
+        let fork = Fork::find(&holdings).filter(|fork| loss.is_none() && fork.holds_up(store.id()));
+        let known = std::mem::replace(&mut self.fork, fork);
+        if let Some(fork) = fork {
+            if fork == Fork::BestIsForeign(store.id()) {
                 store.set_ban(cx, Ban::OtherHistory);
-                return self.ask_again(cx, store);
-            } else if !is_own && !testimony(outlier.voter).is_some_and(|it| it.is_checked) {
-                // Taking its term would destroy the proof.
-                return self.ask_again(cx, store);
+            } else if known != Some(fork) {
+                tracing::error!("this voter waits for {}", fork.describe());
             }
+            return self.ask_again(cx, store);
         }
         let own_seat = store.seat().expect("it has one");
         for third in own_seat.others() {
@@ -280,10 +289,10 @@ impl Recovery {
             };
             store.set_standing(cx, third, standing);
         }
-        self.note_loss(cx, Loss::find(&holdings));
+        self.note_loss(cx, loss);
         self.nobody_has_a_checkpoint = false;
         if self.loss.is_none() {
-            store.miss_nothing_after(cx, best.max(own.end));
+            store.miss_nothing_after(cx, best.max(store.log.end()));
         }
         store.set_vote(cx, term, VOTE_SPENT);
         self.next_ask = cx.now;
@@ -366,6 +375,9 @@ impl Recovery {
         let is_heard = unanswered.iter().all(|id| !voter.is_silent(cx, *id));
         if let Some(loss) = self.settled_loss(cx).filter(|_| is_heard) {
             return loss.describe();
+        }
+        if let Some(fork) = self.fork {
+            return fork.describe();
         }
         let successors = names(successors(store, contacts));
         match &self.step {
@@ -466,11 +478,11 @@ impl Copying {
                 last
             }
             Supply::Mismatch(hint) => store.log.last_possible_match(hint.0).unwrap_or(committed),
-            Supply::Checkpoint(manifest) if store.log.covers(manifest.position.0) => {
+            Supply::Checkpoint(manifest, _) if store.log.covers(manifest.position.0) => {
                 manifest.position.0.max(committed)
             }
-            Supply::Checkpoint(manifest) => {
-                checkpoints.receive(cx, store, self.source, manifest);
+            Supply::Checkpoint(manifest, landmarks) => {
+                checkpoints.receive(cx, store, self.source, manifest, &landmarks);
                 self.awaits_checkpoint = true;
                 return true;
             }

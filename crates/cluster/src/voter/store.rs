@@ -91,6 +91,25 @@ pub(super) struct Lineage {
     pub roster: Roster,
 }
 
+/// What a checkpoint says of itself.
+#[derive(Codec)]
+pub(super) struct Label {
+    pub lineage: Lineage,
+    pub landmarks: Landmarks,
+}
+
+impl Label {
+    pub fn read(stored: &[u8]) -> Result<Self, ConfigError> {
+        if stored.first() != Some(&1) {
+            return from_stored(stored);
+        }
+        Ok(Self {
+            lineage: from_stored(stored)?,
+            landmarks: Landmarks::default(),
+        })
+    }
+}
+
 /// Stands for all changes made up to some point.
 #[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
 pub(super) struct Ticket(u64);
@@ -108,6 +127,7 @@ pub(super) struct Store {
     /// Since when the disk has owed a chunk of the checkpoint that is being loaded.
     pub loading_since: Option<Moment>,
     metadata: Metadata,
+    committed: Position,
     lost_through: Position,
     stranded: Stranded,
     latest: Ticket,
@@ -130,7 +150,7 @@ pub(super) fn to_stored(value: &impl Codec) -> bytes::Bytes {
     stored.into()
 }
 
-pub(super) fn from_stored<T: Codec>(stored: &[u8]) -> Result<T, ConfigError> {
+fn from_stored<T: Codec>(stored: &[u8]) -> Result<T, ConfigError> {
     let mut reader = Reader::new(stored);
     match reader.byte() {
         Ok(1..=FORMAT) => {
@@ -150,7 +170,7 @@ pub fn world_of_log(metadata: &[u8]) -> Option<String> {
 
 /// For [`Checks`](worldkeep_log::Checks).
 pub fn world_of_checkpoint(metadata: &[u8]) -> Option<String> {
-    Some(from_stored::<Lineage>(metadata).ok()?.world.to_string())
+    Some(Label::read(metadata).ok()?.lineage.world.to_string())
 }
 
 impl Store {
@@ -169,6 +189,7 @@ impl Store {
         cx.incarnations = Some(metadata.incarnations);
         let mut store = Self {
             log: Log::of(disk.base, &disk.entries),
+            committed: Position::default(),
             lost_through: disk.lost_through,
             stranded: Stranded::new(&disk.stranded),
             disk_low: false,
@@ -190,7 +211,9 @@ impl Store {
         store.metadata.landmarks.forget_lost(&store.log);
         // After damage, or a crash just behind a checkpoint, the metadata can be the older.
         if let Some(checkpoint) = &disk.checkpoint {
-            store.learn(cx, from_stored(&checkpoint.metadata)?);
+            let label = Label::read(&checkpoint.metadata)?;
+            store.adopt_landmarks(checkpoint.position, label.landmarks);
+            store.learn(cx, label.lineage);
         }
         store.adopt_term(cx, disk.last().term);
         Ok(store)
@@ -268,8 +291,25 @@ impl Store {
         &self.metadata.landmarks
     }
 
+    /// Takes a checkpoint's, if it is from a term that this voter's own do not reach.
+    pub fn adopt_landmarks(&mut self, checkpoint: Position, landmarks: Landmarks) {
+        if self.landmarks().last().term < checkpoint.term {
+            self.metadata.landmarks = landmarks;
+        }
+    }
+
+    pub fn outline(&self) -> Landmarks {
+        self.landmarks().outline(&self.log)
+    }
+
+    /// The last entry that is known to be committed.
+    pub fn committed(&self) -> Position {
+        self.committed.max(self.landmarks().last())
+    }
+
     /// This writes once in each term. Nothing waits for that, so it goes with the next sync.
     pub fn note_committed(&mut self, cx: &mut Context, index: u64) {
+        self.committed = (self.committed).max(self.log.position(index).unwrap_or_default());
         if self.metadata.landmarks.extend(&self.log, index) {
             cx.disk(Job::Metadata(to_stored(&self.metadata)));
         }

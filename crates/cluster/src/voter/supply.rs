@@ -42,7 +42,7 @@ impl CopyRequest {
         loop {
             let (after, mut entries) = (self.after, Vec::new());
             let supply = match (log.last_possible_match(after), checkpoints.manifest(cx)) {
-                (None, Some(manifest)) => Supply::Checkpoint(manifest),
+                (None, Some(manifest)) => Supply::Checkpoint(manifest, store.landmarks().clone()),
                 (Some(hint), _) if hint != after => Supply::Mismatch(Place(hint)),
                 _ if after.index >= end.index => Supply::Entries,
                 _ => {

@@ -277,3 +277,30 @@ fn a_voter_that_is_back_at_work_between_two_queries_stays_in() {
     }
     assert!(returns_in_time >= 10, "{returns_in_time}");
 }
+
+#[test]
+fn an_old_answer_does_not_bring_back_a_voter_that_is_out() {
+    let mut cluster = Cluster::new(13, Tuning::default(), 0);
+    let [primary, standby, gone] = cluster.roles();
+    let mut earlier = cluster.record(|cluster| cluster.run_loaded(ms(1_000)));
+    earlier.retain(|(from, ..)| *from == VoterId(gone).into());
+    send_away(&mut cluster, gone);
+    cluster.run(ms(500));
+    cluster.kill(standby);
+    cluster.replay(&earlier, primary);
+    cluster.start(standby);
+    cluster.round_trip(standby);
+}
+
+#[test]
+fn a_voter_that_answers_only_while_one_of_the_pair_is_down_stays_out() {
+    let (mut cluster, [_, standby, third]) = pair_and_third(14);
+    cluster.cut_power(standby);
+    cluster.run(ms(2_000));
+    cluster.network.cuts.clear();
+    cluster.run(ms(3_000));
+    cluster.cut_power(third);
+    cluster.run(ms(2_000));
+    cluster.start(standby);
+    cluster.round_trip(standby);
+}

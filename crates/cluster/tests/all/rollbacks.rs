@@ -1,9 +1,9 @@
 //! All three disks go back to a snapshot and a copy of the erased history turns up.
 
-use worldkeep_cluster::{Fatal, Tuning};
+use worldkeep_cluster::{Fatal, Role, Tuning};
 use worldkeep_log::MemoryDisk;
 
-use crate::harness::{Cluster, FIRST_EDGE, ms, tiny};
+use crate::harness::{Cluster, FIRST_EDGE, Referee, ms, tiny};
 
 const VOTERS: [u32; 3] = [1, 2, 3];
 
@@ -226,6 +226,37 @@ fn a_disk_of_the_erased_history_is_kept_out_while_there_is_no_primary() {
     }
 }
 
+/// Voter 3's disk, with the history that can judge its checkpoint.
+struct Erased(MemoryDisk, Referee);
+
+impl Erased {
+    fn keep(cluster: &mut Cluster) -> Self {
+        Self(cluster.machine(3).disk.copy(), cluster.referee.clone())
+    }
+}
+
+/// Restarts all voters, so that there is no primary, and voter 3 from the erased disk.
+fn restart_with(cluster: &mut Cluster, Erased(disk, erased_referee): Erased) {
+    VOTERS.into_iter().for_each(|voter| cluster.kill(voter));
+    cluster.machine(3).disk = disk;
+    cluster.machine(3).may_stop = true;
+    // It first loads its own checkpoint, without serving.
+    let referee = std::mem::replace(&mut cluster.referee, erased_referee);
+    cluster.start(3);
+    cluster.run(ms(100));
+    assert!(!cluster.is_serving(3));
+    cluster.referee = referee;
+    (1..=2).for_each(|voter| cluster.start(voter));
+    cluster.run(ms(5_000));
+}
+
+fn empty_disk(cluster: &mut Cluster) {
+    cluster.kill(3);
+    cluster.machine(3).disk = MemoryDisk::default();
+    cluster.start(3);
+    cluster.settle();
+}
+
 #[test]
 fn a_disk_of_the_erased_history_is_kept_out_however_far_it_has_pruned_and_the_others_lag() {
     for (seed, lags) in (0..8).zip([false, true].into_iter().cycle()) {
@@ -240,7 +271,7 @@ fn a_disk_of_the_erased_history_is_kept_out_however_far_it_has_pruned_and_the_ot
             cluster.run_loaded(ms(3_000));
             cluster.settle();
         }
-        let (erased, erased_referee) = (cluster.machine(3).disk.copy(), cluster.referee.clone());
+        let erased = Erased::keep(&mut cluster);
         restart_voters(&mut cluster, put_back);
         cluster.settle();
         if lags {
@@ -253,21 +284,97 @@ fn a_disk_of_the_erased_history_is_kept_out_however_far_it_has_pruned_and_the_ot
             cluster.round_trip(2);
             assert!(cluster.status(2).term > term);
         }
-        VOTERS.into_iter().for_each(|voter| cluster.kill(voter));
-        cluster.machine(3).disk = erased;
-        cluster.machine(3).may_stop = true;
-        // It first loads its own checkpoint, without serving, which only that history can judge.
-        let referee = std::mem::replace(&mut cluster.referee, erased_referee);
-        cluster.start(3);
-        cluster.run(ms(100));
-        assert!(!cluster.is_serving(3));
-        cluster.referee = referee;
-        (1..=2).for_each(|voter| cluster.start(voter));
-        cluster.run(ms(5_000));
+        restart_with(&mut cluster, erased);
         assert_eq!(cluster.machine(3).fatal, Some(Fatal::DiskOfOtherHistory));
+        empty_disk(&mut cluster);
+    }
+}
 
-        cluster.machine(3).disk = MemoryDisk::default();
-        cluster.start(3);
+#[test]
+fn a_disk_of_the_erased_history_is_kept_out_though_it_took_a_checkpoint_across_the_fork() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        let put_back = snapshot_all(&mut cluster);
+        pass_terms(&mut cluster, 4);
+        cluster.run_loaded(ms(3_000));
+        empty_disk(&mut cluster);
+        let erased = Erased::keep(&mut cluster);
+        restart_voters(&mut cluster, put_back);
+        cluster.round_trip(1);
         cluster.settle();
+
+        restart_with(&mut cluster, erased);
+        assert_eq!(cluster.machine(3).fatal, Some(Fatal::DiskOfOtherHistory));
+        empty_disk(&mut cluster);
+    }
+}
+
+#[track_caller]
+fn assert_needs_operator(cluster: &Cluster, voter: u32) {
+    let status = cluster.status(voter);
+    let reason = status.waiting_for.unwrap_or_default();
+    assert_eq!(status.role, Role::Recovering);
+    assert!(
+        reason.starts_with("an operator") && reason.contains("voter 3"),
+        "{reason}"
+    );
+}
+
+#[test]
+fn voters_wait_for_an_operator_if_a_disk_is_too_many_terms_ahead_to_be_checked() {
+    let mut cluster = Cluster::new(1, tiny(), 0);
+    let put_back = snapshot_all(&mut cluster);
+    pass_terms(&mut cluster, 40);
+    cluster.run_loaded(ms(3_000));
+    let erased = Erased::keep(&mut cluster);
+    restart_voters(&mut cluster, put_back);
+    cluster.round_trip(1);
+    cluster.settle();
+
+    restart_with(&mut cluster, erased);
+    VOTERS
+        .into_iter()
+        .for_each(|voter| assert_needs_operator(&cluster, voter));
+    empty_disk(&mut cluster);
+}
+
+/// Voter 1 has seen no commit of either history, so voters 2 and 3 look alike.
+#[test]
+fn voters_wait_for_an_operator_if_two_have_different_histories_and_the_third_has_neither() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        let put_back = snapshot_all(&mut cluster);
+        pass_terms(&mut cluster, 4);
+        let erased = Erased::keep(&mut cluster);
+        restart_voters(&mut cluster, put_back);
+        cluster.run_until(ms(5_000), "all logs to be checked", |cluster| {
+            (VOTERS.iter()).all(|voter| cluster.status(*voter).role != Role::Recovering)
+        });
+        cluster.kill(1);
+        cluster.round_trip(2);
+
+        restart_with(&mut cluster, erased);
+        VOTERS
+            .into_iter()
+            .for_each(|voter| assert_needs_operator(&cluster, voter));
+        empty_disk(&mut cluster);
+    }
+}
+
+#[test]
+fn a_disk_of_the_erased_history_that_cannot_win_says_so_while_the_others_go_on() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        let put_back = snapshot_all(&mut cluster);
+        cluster.settle();
+        cluster.run_loaded(ms(3_000));
+        let erased = Erased::keep(&mut cluster);
+        restart_voters(&mut cluster, put_back);
+        pass_terms(&mut cluster, 4);
+
+        restart_with(&mut cluster, erased);
+        assert_needs_operator(&cluster, 3);
+        cluster.round_trip(1);
+        empty_disk(&mut cluster);
     }
 }

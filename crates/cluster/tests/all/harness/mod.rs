@@ -23,7 +23,7 @@ pub use app::State;
 use network::Network;
 use process::Process;
 pub use ration::Ration;
-use referee::Referee;
+pub use referee::Referee;
 
 /// A voter's id, that plus [`TWIN`] for a second machine with the same id, or an edge's number from [`FIRST_EDGE`].
 pub type Name = u32;
