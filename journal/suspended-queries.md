@@ -30,3 +30,10 @@ saves nothing.
 A node can compare a parameter's type before and after a publish, and does so for clients of 0.1.0. It cannot after a
 reconnect, since a Hello does not say which schema a value was written for. So fields and variants now travel by name, and
 the Rust client refuses a standing query that gives them by position.
+
+**Positions.** A client of 0.1.0 gives a variant by its number. We first compared that number's meaning under the client's last
+schema and the current one. That missed a query that is made after the publish, since the client has the new schema and its old
+bindings. Nothing that it sends tells its order, so the world now remembers each position that has lost its name, and binding refuses
+it. Going by a type's name would miss a rename, and going by the last publish alone would miss a table that is dropped and made again.
+So the key is the table's and column's names, which a query uses too. The price is that a client with the old SDK and new
+bindings is refused as well.

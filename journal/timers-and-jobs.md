@@ -39,3 +39,7 @@ the same harm, so any gap of more than a second does now.
 **Speed.** The writer's benchmark, with 10,000 players, in debug builds of the commits before and after, run in turn three times
 on the busy machine: 396,000 to 452,000 calls a second in WebAssembly before, and 365,000 to 506,000 after. That shows no change
 beyond the noise.
+
+**Jobs in modules of 0.1.0** kept their stale rows, since the loop is in their WebAssembly. The host serves that loop's scan, so it
+now gives it one row, and sets the next step's timer itself. Entering the module once for each row of a whole step would be quicker,
+but each entry has its own deadline, and would draw the same random numbers. That was only reasoned about.
