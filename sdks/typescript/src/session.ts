@@ -18,6 +18,7 @@ export interface Socket {
   close(): void;
   /** Closes without the handshake, where that is possible. */
   terminate?(): void;
+  readonly usesDatagrams?: boolean;
 }
 
 /** `offline`: between connections, with the cache still exact for its offset. */
@@ -79,6 +80,10 @@ export class Session {
     if (!this.socket) return "offline";
     if (this.closing) return "closing";
     return this.frames?.phase === "live" ? "live" : "connecting";
+  }
+
+  get usesDatagrams(): boolean {
+    return this.socket?.usesDatagrams ?? false;
   }
 
   /** Whatever is asked in one run of the program's code goes out in one message. */
