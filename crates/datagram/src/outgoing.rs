@@ -3,6 +3,7 @@
 use crate::policy::Policy;
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 use worldkeep_schema::{Moment, write_bytes};
 
 /// An idle stream keeps no more room than this.
@@ -10,6 +11,10 @@ const IDLE_BYTES_MAX: usize = 2 << 10;
 /// How often a byte may be asked for again, on average. What is not used is saved up to a limit.
 const REPEATS_PER_BYTE: u64 = 4;
 const REPEAT_BYTES_MAX: u64 = 128 << 10;
+/// A longer piece leaves a packet next to no room for another.
+const RIDING_BYTES_MAX: u16 = 1000;
+/// Only a thin stream can afford copies that do not count.
+const SPARE_COPY_BYTES_MAX: u64 = 256;
 
 #[derive(Default)]
 pub(crate) struct Outgoing {
@@ -44,7 +49,27 @@ impl Flight {
     }
 
     fn copy_due(&self, policy: &Policy) -> Option<Moment> {
-        (self.is_owed()).then(|| self.sent_at + policy.copy_delays[usize::from(self.copies_sent)])
+        (self.is_owed()).then(|| self.sent_at + self.copy_delay(policy))
+    }
+
+    fn copy_delay(&self, policy: &Policy) -> Duration {
+        let delays = policy.copy_delays[usize::from(self.copies_wanted) - 1];
+        let delay = delays[usize::from(self.copies_sent)];
+        // No packet has room to take it along, so it need not wait for one.
+        match self.length > RIDING_BYTES_MAX && !policy.always_copies {
+            true => delay / 4,
+            false => delay,
+        }
+    }
+
+    /// A copy leaves with `bytes` of the stream. Losses come in bursts, which take all that leaves
+    /// within some milliseconds, so the last copy counts only once it is apart from the original.
+    fn count_copy(&mut self, now: Moment, policy: &Policy, bytes: u64) {
+        let is_early = self.copies_sent + 1 == self.copies_wanted
+            && bytes <= SPARE_COPY_BYTES_MAX
+            && !policy.always_copies
+            && now.since(self.sent_at) < self.copy_delay(policy) / 2;
+        self.copies_sent += u8::from(!is_early);
     }
 }
 
@@ -124,13 +149,19 @@ impl Outgoing {
 
     /// Notes that `piece` leaves now. Returns it with the copies that fit into `room` before it.
     #[inline]
-    pub fn launch(&mut self, now: Moment, piece: Range<u64>, copies: u8, room: u64) -> Range<u64> {
+    pub fn launch(
+        &mut self,
+        now: Moment,
+        piece: Range<u64>,
+        (policy, copies): (&Policy, u8),
+        room: u64,
+    ) -> Range<u64> {
         let mut start = piece.start;
         for flight in self.flights.iter_mut().rev().take(self.owed) {
             if !flight.is_owed() || piece.end - flight.start > room {
                 break;
             }
-            flight.copies_sent += 1;
+            flight.count_copy(now, policy, piece.end - flight.start);
             start = flight.start;
         }
         self.flights.push_back(Flight {
@@ -170,7 +201,7 @@ impl Outgoing {
         let mut end = start;
         for flight in flights.take_while(|flight| flight.is_owed() && flight.end() - start <= room)
         {
-            flight.copies_sent += 1;
+            flight.count_copy(now, policy, flight.end() - start);
             end = flight.end();
         }
         self.pass_settled();

@@ -11,22 +11,29 @@ pub(crate) const ACK_PERIOD: Duration = millis(200);
 /// How long the first after a quiet spell waits for such a packet.
 pub(crate) const ACK_WAIT: Duration = millis(25);
 
+pub(crate) const COPIES_MAX: u8 = 3;
+
 /// How one direction is sent.
 pub(crate) struct Policy {
     /// Datagrams carry no more than this beyond what was acknowledged.
     pub window_bytes: u64,
     /// A larger message goes by the WebSocket.
     pub message_bytes_max: usize,
-    /// When each copy of a piece leaves alone, unless a later packet has taken it along.
-    pub copy_delays: &'static [Duration],
-    /// Whether all copies are sent even though no loss has been seen.
+    /// When each copy of a piece leaves alone, unless a later packet has taken it along: for a piece
+    /// with one copy, with two and with three.
+    pub copy_delays: [&'static [Duration]; COPIES_MAX as usize],
+    /// Whether all copies are sent, as planned, even though no loss has been seen.
     pub always_copies: bool,
 }
 
 pub(crate) const TO_CLIENT: Policy = Policy {
     window_bytes: 32 << 10,
     message_bytes_max: 8 << 10,
-    copy_delays: &[millis(20), millis(40), millis(60)],
+    copy_delays: [
+        &[millis(20)],
+        &[millis(12), millis(40)],
+        &[millis(12), millis(30), millis(60)],
+    ],
     always_copies: false,
 };
 
@@ -36,6 +43,6 @@ pub(crate) const TO_CLIENT: Policy = Policy {
 pub(crate) const TO_NODE: Policy = Policy {
     window_bytes: 16 << 10,
     message_bytes_max: 4 << 10,
-    copy_delays: &[millis(0), millis(12), millis(60)],
+    copy_delays: [&[], &[], &[millis(0), millis(12), millis(60)]],
     always_copies: true,
 };

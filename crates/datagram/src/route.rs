@@ -116,7 +116,9 @@ impl<A: Copy + Eq> Challenger<A> {
         let patience = CHALLENGE_GAP_MIN.max(2 * round_trip);
         let is_awaited =
             |open: &Challenge<A>| open.address == from && now.since(open.sent_at) < patience;
-        if now >= self.rests_until && !self.open.as_ref().is_some_and(is_awaited) {
+        // What failed was the old address.
+        let may_try = now >= self.rests_until || self.proved.is_some_and(|proved| proved != from);
+        if may_try && !self.open.as_ref().is_some_and(is_awaited) {
             self.owed = Some((from, bytes));
         }
     }

@@ -46,6 +46,8 @@ struct Link {
     loss: [f64; 2],
     /// The chance that a loss is followed by another.
     burst: f64,
+    /// If set, time is cut into spells of this length, and each loses all or nothing.
+    fade_ms: Option<u64>,
     repeats: f64,
     datagram_bytes_max: usize,
     /// Towards the client.
@@ -58,6 +60,7 @@ const GOOD: Link = Link {
     jitter_ms: 0,
     loss: [0.0; 2],
     burst: 0.0,
+    fade_ms: None,
     repeats: 0.0,
     datagram_bytes_max: 1400,
     bytes_per_ms: None,
@@ -153,7 +156,12 @@ impl Rig {
             } else {
                 link.loss[to]
             };
-            end.has_just_lost = self.random.f64() < chance;
+            let spell =
+                |fade_ms: u64| (self.ms / fade_ms * 2 + to as u64).wrapping_mul(u64::MAX / 13);
+            let luck = link
+                .fade_ms
+                .map(|fade_ms| fastrand::Rng::with_seed(spell(fade_ms)).f64());
+            end.has_just_lost = luck.unwrap_or_else(|| self.random.f64()) < chance;
             let is_astray = to == CLIENT && address != self.client_address;
             if end.has_just_lost || is_astray || datagram.len() > link.datagram_bytes_max {
                 continue;
@@ -290,6 +298,34 @@ fn loss_adds_little_to_the_wait() {
 }
 
 #[test]
+fn a_short_fade_does_not_take_all_copies_of_a_frame() {
+    let mut rig = Rig::new(
+        Link {
+            delay_ms: 75,
+            loss: [0.05; 2],
+            fade_ms: Some(10),
+            ..GOOD
+        },
+        2,
+    );
+    rig.play(600);
+    let wait = rig.wait_at(CLIENT, 990);
+    assert!(wait <= 75 + 45, "{wait} ms");
+}
+
+#[test]
+fn the_copy_of_a_full_packet_does_not_wait_for_a_ride() {
+    let mut rig = Rig::new(GOOD, 2);
+    rig.play(1);
+    (0..100).for_each(|_| rig.step());
+    rig.link.loss = [0.0, 1.0];
+    rig.send(NODE, 1100);
+    rig.link = GOOD;
+    rig.assert_all_arrives();
+    assert_eq!(rig.wait_at(CLIENT, 1000), 5 + GOOD.delay_ms);
+}
+
+#[test]
 fn a_call_that_loses_its_first_three_copies_does_not_wait_for_a_timer() {
     let mut rig = Rig::new(GOOD, 2);
     rig.play(2);
@@ -341,6 +377,24 @@ fn play_goes_on_within_a_second_after_the_address_changes() {
         rig.assert_all_arrives();
         assert!(rig.wait_at(CLIENT, 1000) < 1000, "seed {seed}");
     }
+}
+
+#[test]
+fn a_new_address_is_tried_at_once_though_the_old_one_has_just_failed() {
+    let mut rig = Rig::new(GOOD, 1);
+    rig.play(1);
+    rig.link = Link {
+        loss: [1.0; 2],
+        is_websocket_dead: true,
+        ..GOOD
+    };
+    rig.send(NODE, 20);
+    while rig.uses_datagrams()[NODE] {
+        rig.step();
+    }
+    (rig.client_address, rig.link.loss) = (2, [0.0; 2]);
+    (0..200).for_each(|_| rig.step());
+    assert_eq!(rig.ends[CLIENT].waits.len(), rig.ends[NODE].sent.len());
 }
 
 #[test]

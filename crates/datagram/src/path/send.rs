@@ -3,7 +3,7 @@
 use super::{Carriers, End, Path, header_bytes};
 use crate::DATAGRAM_BYTES_MAX;
 use crate::packet::{Ack, PARTS_BYTES_MAX, Packet};
-use crate::policy::{ACK_PERIOD, ACK_WAIT, millis};
+use crate::policy::{ACK_PERIOD, ACK_WAIT, COPIES_MAX, millis};
 use crate::seal::TAG_BYTES;
 use std::ops::Range;
 use std::time::Duration;
@@ -240,11 +240,13 @@ impl<A: Copy + Eq> Path<A> {
     fn launch(&mut self, now: Moment, range: Range<u64>, to: A, carriers: &mut impl Carriers<A>) {
         let policy = self.policies().0;
         let copies = match policy.always_copies && !self.quality.is_congested() {
-            true => policy.copy_delays.len() as u8,
+            true => COPIES_MAX,
             false => self.quality.copies(self.sealer.packets_sealed()),
         };
         for piece in pieces(range) {
-            let with_copies = self.outgoing.launch(now, piece, copies, PIECE_BYTES_MAX);
+            let with_copies = self
+                .outgoing
+                .launch(now, piece, (policy, copies), PIECE_BYTES_MAX);
             self.send_piece(now, with_copies, false, to, carriers);
         }
     }
