@@ -15,6 +15,8 @@ const MUST_HAPPEN: &[&str] = &[
     "damaged disks noticed",
     "edges sent down the tree",
     "edges stopped by a rollback",
+    "erased disks that waited",
+    "erased disks turned away",
     "faults in a squall",
     "faults while a voter is out",
     "live nodes restored from an image",

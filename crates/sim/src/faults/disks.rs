@@ -56,7 +56,7 @@ impl Simulation {
         self.are_others_whole(machine) && !self.faults.has_rotted
     }
 
-    fn are_others_whole(&mut self, machine: usize) -> bool {
+    pub(super) fn are_others_whole(&mut self, machine: usize) -> bool {
         let status = self.faults.untrusted.and_then(|voter| self.status(voter));
         if status.is_some_and(|status| status.role != Role::Recovering) {
             self.faults.untrusted = None;

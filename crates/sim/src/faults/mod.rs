@@ -6,6 +6,7 @@
 mod absence;
 mod ambush;
 mod disks;
+mod erased_disk;
 mod links;
 mod operator;
 mod outage;
@@ -115,6 +116,8 @@ pub(crate) enum FaultEvent {
     },
     /// The second half of [`Fault::Rollback`].
     RollBack(Box<rollback::Snapshot>),
+    ErasedDiskReturns(Box<erased_disk::ErasedDisk>),
+    EmptyErasedDisk(usize),
     EndTwin,
     FreeDisk(usize),
     StopDraining(usize),
@@ -128,6 +131,7 @@ pub(crate) struct Faults {
     damaged: u32,
     /// Some commit may be down to one copy, so no disk may be lost.
     has_rotted: bool,
+    has_erased_disk: Option<usize>,
     wrong_clock: Option<usize>,
     /// Whether clocks have gone wrong in more ways than world time is proof against.
     pub has_upset_time: bool,
@@ -178,6 +182,8 @@ impl Simulation {
                 self.inject(fault, machine, length);
             }
             FaultEvent::RollBack(snapshot) if storms => self.roll_back(*snapshot),
+            FaultEvent::ErasedDiskReturns(erased) if storms => self.return_erased_disk(erased),
+            FaultEvent::EmptyErasedDisk(voter) => self.empty_erased_disk(voter),
             FaultEvent::CopyDisk if storms => self.copy_disk(),
             FaultEvent::Operate => self.operate(),
             FaultEvent::EndTwin => self.end_twin(),
@@ -189,6 +195,7 @@ impl Simulation {
             | FaultEvent::Forget { .. }
             | FaultEvent::Strike { .. }
             | FaultEvent::RollBack(_)
+            | FaultEvent::ErasedDiskReturns(_)
             | FaultEvent::CopyDisk => {}
         }
     }

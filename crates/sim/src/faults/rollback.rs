@@ -47,6 +47,12 @@ impl Simulation {
             asks,
         }));
         self.agenda.after(rolled_back_after, Event::Fault(event));
+        // So that the erased history often ends in a later term than the new one reaches.
+        for _ in 0..self.agenda.pick(&[0, 12]) {
+            let (fault, machine) = (super::Fault::HandOver, voters[0]);
+            let event = super::FaultEvent::Strike { fault, machine };
+            self.agenda.within(rolled_back_after, Event::Fault(event));
+        }
         Some(())
     }
 
@@ -77,6 +83,7 @@ impl Simulation {
             .tally
             .add_many("rollbacks that erased commits", has_erased.into());
 
+        self.keep_erased_disk();
         // What the snapshot caught on one disk alone is now part of the history.
         self.faults.has_rotted = true;
         for (voter, disk) in voters.into_iter().zip(disks) {
