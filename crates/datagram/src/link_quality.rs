@@ -29,6 +29,8 @@ pub(crate) struct LinkQuality {
     /// The timed packet that has not been answered: the low bits of its number.
     timed: Option<u16>,
     timed_at: Moment,
+    /// When the last packet to be answered had left, and how long it was queued. It is taken once.
+    pub delay: Option<(Moment, Duration)>,
     round_trip: Duration,
     deviation: Duration,
     /// The least of this period and the last. A route may have grown longer for good.
@@ -51,6 +53,7 @@ impl LinkQuality {
         LinkQuality {
             timed: None,
             timed_at: Moment(0),
+            delay: None,
             round_trip: ROUND_TRIP_FIRST,
             deviation: ROUND_TRIP_FIRST / 4,
             round_trip_min: Duration::MAX,
@@ -113,11 +116,9 @@ impl LinkQuality {
 
     pub fn hear_timing(&mut self, now: Moment, (number, held_ms): (u16, u16)) {
         if self.timed.take_if(|timed| *timed == number).is_some() {
-            self.hear_round_trip(
-                now,
-                now.since(self.timed_at)
-                    .saturating_sub(millis(held_ms.into())),
-            );
+            let sample = (now.since(self.timed_at)).saturating_sub(millis(held_ms.into()));
+            self.hear_round_trip(now, sample);
+            self.delay = Some((self.timed_at, sample - self.round_trip_min));
         }
     }
 

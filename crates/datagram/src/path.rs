@@ -129,6 +129,13 @@ impl<A: Copy + Eq> Path<A> {
         self.quality.round_trip()
     }
 
+    /// If a timed packet has been answered since the last call: when it left, and by how much its
+    /// round trip was longer than the least.
+    #[inline]
+    pub fn take_delay(&mut self) -> Option<(Moment, Duration)> {
+        self.quality.delay.take()
+    }
+
     fn is_client(&self) -> bool {
         matches!(self.end, End::Client { .. })
     }

@@ -7,10 +7,15 @@
 //!
 //! The budget follows from what a frame is measured to cost. Frames may take a small share of the
 //! thread's time at once, and more the longer they have waited: a few milliseconds, which no player
-//! can see, save many frames, while a long wait is worth the whole thread.
+//! can see, save many frames, while a long wait is worth the whole thread. If the network is the
+//! narrower, [`congestion`] sets a least hold.
 
+mod congestion;
+
+use super::ShardStatus;
 use super::outbox::OpenFrame;
 use crate::Config;
+use congestion::{Congestion, Load};
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_schema::Moment;
@@ -21,8 +26,8 @@ const BURST: Duration = Duration::from_millis(4);
 const TICK: Duration = Duration::from_millis(1);
 
 /// The share of its time that a thread may spend on frames that have not waited.
-const SHARE_AT_ONCE: f32 = 0.2;
-/// How long they must have waited for it to spend all.
+const SHARE_AT_ONCE: f32 = 0.05;
+/// How long they must have waited for it to spend all. The share grows with the square of the wait.
 const HOLD_FOR_ALL: Duration = Duration::from_millis(12);
 /// A frame's cost is averaged over about this many.
 const COST_FRAMES: f32 = 2000.0;
@@ -41,6 +46,7 @@ pub(super) struct Pacer {
     cost_nanos: f32,
     /// The budget is spent up to this time, in nanoseconds.
     spent_until: u64,
+    congestion: Congestion,
 }
 
 #[derive(Clone, Copy)]
@@ -66,6 +72,7 @@ impl Pacer {
             nanos_per_frame,
             cost_nanos: 0.0,
             spent_until: 0,
+            congestion: Congestion::new(config.hold_max),
         }
     }
 
@@ -124,10 +131,26 @@ impl Pacer {
         let cost = (took.as_nanos() as f32 / frames as f32).min(COST_NANOS_MAX);
         self.cost_nanos += (cost - self.cost_nanos) * frames as f32 / COST_FRAMES;
         let waited = self.hold(now).div_duration_f32(HOLD_FOR_ALL);
-        let share = SHARE_AT_ONCE + (1.0 - SHARE_AT_ONCE) * waited;
+        let share = SHARE_AT_ONCE + (1.0 - SHARE_AT_ONCE) * waited * waited;
         self.nanos_per_frame = self
             .nanos_per_frame_min
             .max((self.cost_nanos / share) as u64);
+        self.congestion.relax(now);
+    }
+
+    pub fn learn_delay(
+        &mut self,
+        now: Moment,
+        sent_at: Moment,
+        delay: Duration,
+        status: &ShardStatus,
+    ) {
+        let load = Load {
+            frames: status.frames,
+            connections: status.connections,
+            hold: self.hold(now),
+        };
+        self.congestion.hear(now, sent_at, delay, load);
     }
 
     /// When [`Pacer::next`] will have something.
@@ -142,9 +165,10 @@ impl Pacer {
     }
 
     fn held_due(&self) -> Option<Moment> {
-        let deadline = self.held.front()?.since + self.hold_max;
+        let since = self.held.front()?.since;
         let budget_at = (self.spent_until / 1000).saturating_sub(BURST.as_micros() as u64);
-        Some(deadline.min(Moment(budget_at)))
+        let due = Moment(budget_at).max(since + self.congestion.hold());
+        Some(due.min(since + self.hold_max))
     }
 
     /// How long the oldest frame has waited.

@@ -1,6 +1,7 @@
 //! Hands frames to the sockets.
 
 use super::{Blocked, ConnectionId, Phase, Sent, Shard, Sockets};
+use std::time::Duration;
 use worldkeep_schema::Moment;
 use worldkeep_store::CacheLine;
 
@@ -37,6 +38,12 @@ impl Shard {
         if frames > 0 {
             self.pacer.learn_cost(now, frames, now.since(start));
         }
+    }
+
+    /// The round trip of a packet that left at `sent_at` was `delay` longer than its client's least.
+    /// If many are, frames are held longer.
+    pub fn learn_delay(&mut self, now: Moment, sent_at: Moment, delay: Duration) {
+        self.pacer.learn_delay(now, sent_at, delay, &self.status);
     }
 
     /// All that a blocked socket had buffered is written.

@@ -50,12 +50,17 @@ fn over_the_budget_frames_grow_and_none_waits_past_the_limit() {
 #[test]
 fn the_budget_follows_what_a_frame_costs() {
     // 100,000 frames a second would show each transaction at once.
-    for (cost_micros, frames_expected) in [(1, 990..1001), (10, 250..450), (40, 90..200)] {
+    for (cost_nanos, frames_expected) in [
+        (400, 990..1001),
+        (1000, 600..800),
+        (10_000, 150..300),
+        (40_000, 90..200),
+    ] {
         let mut rig = Rig::new(Config {
             frames_per_second: u64::MAX,
             ..Config::default()
         });
-        rig.frame_cost = Duration::from_micros(cost_micros);
+        rig.frame_cost = Duration::from_nanos(cost_nanos);
         let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, 100));
         (0..1000).for_each(|_| rig.write(author, 1, 8));
         rig.run_ms(36);
@@ -64,7 +69,7 @@ fn the_budget_follows_what_a_frame_costs() {
             let frames = rig.wire(watcher).frames.len() - 2;
             assert!(
                 frames_expected.contains(&frames),
-                "{frames} frames at {cost_micros} µs"
+                "{frames} frames at {cost_nanos} ns"
             );
         }
     }

@@ -28,7 +28,7 @@ use crate::clock;
 const READ_BYTES: usize = 16 << 10;
 const DATAGRAMS_PER_TURN: usize = 512;
 /// Frames that wait longer show that the packet budget has no room.
-const HOLD_WITH_ROOM_MAX: Duration = Duration::from_millis(2);
+const HOLD_WITH_ROOM_MAX: Duration = Duration::from_millis(7);
 pub(super) const FRAME_BYTES_KEPT: usize = 256 << 10;
 /// For a client whose socket was full when it was closed.
 const LINGER_BLOCKED: Duration = Duration::from_secs(30);

@@ -110,6 +110,9 @@ impl Inbound {
         };
         let mut deliver = |message: &[u8]| shard.received(clock, connection, message);
         let taken = (client.path).receive_datagram(clock.now, from, datagram, &mut deliver);
+        if let Some((sent_at, delay)) = client.path.take_delay() {
+            shard.learn_delay(clock.now, sent_at, delay);
+        }
         taken.unwrap_or_else(|violation| {
             close_for(&violation, connection, shard);
             false

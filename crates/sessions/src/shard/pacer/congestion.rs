@@ -1,0 +1,194 @@
+//! Finds how long frames must be held for the node's own network to keep up.
+//!
+//! A network that is given more packets than it can pass queues them, and every round trip through
+//! it grows. One client's delay is its own link's, and a steady spread of delays is how these
+//! clients are. Only a rise that many of them show at once is the node's to answer.
+
+use std::time::Duration;
+use worldkeep_schema::Moment;
+
+/// Delays are judged this many at a time.
+const WINDOW: usize = 128;
+/// A window's delay is one that two in five reach.
+const RANK: usize = WINDOW * 3 / 5;
+/// The usual delay is the least of this period and the last.
+const USUAL_PERIOD: Duration = Duration::from_secs(15);
+/// A smaller rise is noise.
+const RISE_MIN: Duration = Duration::from_millis(6);
+/// About the time from a frame to a busy client's next change, which no hold shortens.
+const QUIET: Duration = Duration::from_millis(8);
+/// A step lengthens the time between a client's frames by this much.
+const STEP: f32 = 1.25;
+/// If the last was not enough.
+const FURTHER_STEP: f32 = 1.6;
+/// The hold halves in this time, in case the network has room again.
+const HALF_LIFE: Duration = Duration::from_secs(12);
+/// A client's frames that are further apart than this would not be joined by any hold.
+const FRAME_PERIOD_MAX: Duration = Duration::from_millis(80);
+
+#[derive(Default)]
+pub(super) struct Congestion {
+    hold_max: Duration,
+    delays: Vec<Duration>,
+    /// When this window began, and how many frames had been written by then.
+    window_start: (Moment, u64),
+    /// For this period and the last.
+    usual: [Option<Duration>; 2],
+    usual_since: Moment,
+    last_rise: Duration,
+    /// The hold that the last step set, and when.
+    step: (Duration, Moment),
+    hold: Duration,
+}
+
+/// The shard's figures as of now.
+pub(super) struct Load {
+    pub frames: u64,
+    pub connections: usize,
+    pub hold: Duration,
+}
+
+impl Congestion {
+    pub fn new(hold_max: Duration) -> Self {
+        Congestion {
+            hold_max,
+            ..Congestion::default()
+        }
+    }
+
+    /// How long every frame waits for the network's sake.
+    #[inline]
+    pub fn hold(&self) -> Duration {
+        self.hold
+    }
+
+    /// Lets the hold shrink with time.
+    pub fn relax(&mut self, now: Moment) {
+        let (hold, since) = self.step;
+        if !self.hold.is_zero() {
+            self.hold = hold.mul_f32(0.5f32.powf(now.since(since).div_duration_f32(HALF_LIFE)));
+            if self.hold < super::TICK {
+                self.hold = Duration::ZERO;
+            }
+        }
+    }
+
+    /// The round trip of a packet that left at `sent_at` was `delay` longer than its client's least.
+    pub fn hear(&mut self, now: Moment, sent_at: Moment, delay: Duration, load: Load) {
+        // What left before the last step does not show whether that was enough.
+        if sent_at < self.step.1 {
+            return;
+        }
+        self.delays.push(delay);
+        if self.delays.len() < WINDOW {
+            return;
+        }
+        let delay = *self.delays.select_nth_unstable(RANK).1;
+        self.delays.clear();
+        let rise = delay - self.usual_with(now, delay);
+        let is_draining = rise < std::mem::replace(&mut self.last_rise, rise).mul_f32(0.9);
+        let (start, frames) = std::mem::replace(&mut self.window_start, (now, load.frames));
+        let frames_each = (load.frames - frames) as f32 / load.connections as f32;
+        let is_busy = now.since(start) <= FRAME_PERIOD_MAX.mul_f32(frames_each);
+        // To hold frames for longer than they would queue is no gain.
+        let hold = load.hold.max(self.hold);
+        if rise > RISE_MIN.max(hold) && is_busy && !is_draining {
+            let step = if start == self.step.1 {
+                FURTHER_STEP
+            } else {
+                STEP
+            };
+            self.hold = ((hold + QUIET).mul_f32(step) - QUIET).min(self.hold_max);
+            self.step = (self.hold, now);
+        }
+    }
+
+    fn usual_with(&mut self, now: Moment, delay: Duration) -> Duration {
+        if now.since(self.usual_since) >= USUAL_PERIOD {
+            (self.usual, self.usual_since) = ([None, self.usual[0]], now);
+        }
+        let least = self.usual[0].map_or(delay, |least| least.min(delay));
+        self.usual[0] = Some(least);
+        self.usual[1].map_or(least, |last| last.min(least))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::VecDeque;
+
+    const CLIENTS: usize = 500;
+
+    /// Plays a minute in which clients get a frame every `period_ms` plus the hold, through a queue
+    /// that passes `capacity` a second. Returns each millisecond's hold and queue, in ms.
+    fn play(capacity: f64, period_ms: f64, own_delay_ms: impl Fn(u64) -> f64) -> Vec<(f64, f64)> {
+        let (mut congestion, mut answers) =
+            (Congestion::new(Duration::from_millis(35)), VecDeque::new());
+        let (mut frames, mut queue_ms, mut log) = (0.0, 0.0f64, Vec::new());
+        let mut rng = fastrand::Rng::with_seed(16);
+        for ms in 1..=60_000 {
+            let now = Moment(ms * 1000);
+            congestion.relax(now);
+            let hold_ms = congestion.hold().as_secs_f64() * 1000.0;
+            // The first second is quiet.
+            let period_ms = if ms < 1000 { 250.0 } else { period_ms };
+            let written = CLIENTS as f64 / (period_ms + hold_ms);
+            frames += written;
+            queue_ms = (queue_ms + written / capacity * 1000.0 - 1.0).max(0.0);
+            // Each client times five packets a second, and answers with its next acknowledgement.
+            for _ in 0..2 + ms % 2 {
+                let delay_ms = queue_ms + own_delay_ms(ms) * rng.f64();
+                let wait = delay_ms as usize + rng.usize(..200);
+                answers.resize(answers.len().max(wait + 1), Vec::new());
+                answers[wait].push((now, Duration::from_secs_f64(delay_ms / 1000.0)));
+            }
+            for (sent_at, delay) in answers.pop_front().expect("some were just added") {
+                let load = Load {
+                    frames: frames as u64,
+                    connections: CLIENTS,
+                    hold: congestion.hold(),
+                };
+                congestion.hear(now, sent_at, delay, load);
+            }
+            log.push((hold_ms, queue_ms));
+        }
+        log
+    }
+
+    fn p99(values: impl Iterator<Item = f64>) -> f64 {
+        let mut values: Vec<_> = values.collect();
+        values.sort_by(f64::total_cmp);
+        values[values.len() * 99 / 100]
+    }
+
+    #[test]
+    fn frames_are_held_until_a_narrow_network_keeps_up() {
+        // Unheld, these clients get 38,500 frames a second.
+        for (capacity, needed_ms) in [(36_000.0, 0.9), (30_000.0, 3.7), (20_000.0, 12.0)] {
+            let log = play(capacity, 13.0, |_| 2.0);
+            let wait = p99(log[5000..].iter().map(|(hold, queue)| hold + queue));
+            assert!(wait < 2.0 * needed_ms + 16.0, "{wait} ms at {capacity}");
+        }
+    }
+
+    #[test]
+    fn clients_that_poll_once_a_frame_cause_no_hold() {
+        let log = play(1e6, 13.0, |_| 17.0);
+        assert_eq!(p99(log.iter().map(|(hold, _)| *hold)), 0.0);
+    }
+
+    #[test]
+    fn a_delay_that_holding_does_not_cure_is_answered_only_for_a_while() {
+        let log = play(1e6, 13.0, |ms| if ms < 5000 { 0.0 } else { 20.0 });
+        let longest = log.iter().map(|(hold, _)| *hold).fold(0.0, f64::max);
+        assert!((1.0..22.0).contains(&longest), "{longest}");
+        assert!(log.last().unwrap().0 < longest / 4.0);
+    }
+
+    #[test]
+    fn frames_that_no_hold_would_join_are_not_held() {
+        let log = play(1000.0, 250.0, |_| 0.0);
+        assert_eq!(p99(log.iter().map(|(hold, _)| *hold)), 0.0);
+    }
+}
