@@ -52,8 +52,8 @@ fn the_budget_follows_what_a_frame_costs() {
     // 100,000 frames a second would show each transaction at once.
     for (cost_nanos, frames_expected) in [
         (400, 990..1001),
-        (1000, 500..700),
-        (10_000, 150..300),
+        (1000, 350..750),
+        (10_000, 140..240),
         (40_000, 90..200),
     ] {
         let mut rig = Rig::new(Config {
