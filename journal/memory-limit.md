@@ -38,6 +38,11 @@ A refused timer must not be lost, so it waits as a run. Two mistakes showed in t
 A run is larger than a timer, and 10,000 of them used up the reserve of a small world, so their number now follows the limit.
 Then a run paid for two new timers with its own size, and the world grew by a ratchet. It now counts as the timer that it was.
 
+Disconnect hooks first passed at any size, so players who came and went could grow a full world without end. Putting the logout off
+would lose nothing, but a ban must end its session at once. So the hook fails, but only once logouts have used up a further 1/16.
+Passes that were stuck for memory also kept every other job from starting, the one that would delete rows included. Each job now
+gets one pass whatever the count.
+
 ## Giving memory back
 
 Each removal moves at most two rows from the last slots into holes, once a fifth of the slots are vacant. That needs no

@@ -5,8 +5,9 @@
 //! so that one table that grows without end does not stop the whole game.
 
 use crate::Writer;
-use worldkeep_schema::Refusal;
-use worldkeep_state::{Growth, Transaction, World, memory_of};
+use std::collections::BTreeMap;
+use worldkeep_schema::{CallId, Refusal};
+use worldkeep_state::{Growth, Timer, Transaction, World, memory_of};
 
 /// Rows grow by less than this in the course of play, as when a number gains a digit.
 const SLIGHT_BYTES: isize = 1024;
@@ -14,7 +15,7 @@ const SLIGHT_BYTES: isize = 1024;
 const KEPT_BYTES_MIN: usize = 4 << 10;
 const SHORT_REPLY_BYTES: usize = 64;
 
-#[derive(Clone, Copy, Default, Eq, PartialEq)]
+#[derive(Clone, Copy, Default, Eq, Ord, PartialEq, PartialOrd)]
 enum Level {
     #[default]
     Roomy,
@@ -22,6 +23,8 @@ enum Level {
     NearlyFull,
     /// The world as a whole may not grow.
     Full,
+    /// Not even by a logout, since the voters have kept back only so much.
+    Overfull,
 }
 
 #[derive(Default)]
@@ -32,6 +35,8 @@ pub(crate) struct Memory {
     refusals: u64,
     /// The latest of those, while the world is still short of room.
     last_refusal: Option<Refusal>,
+    /// For each job, the last pass that started though there were too many runs.
+    extra_passes: BTreeMap<CallId, u64>,
 }
 
 impl Memory {
@@ -43,6 +48,7 @@ impl Memory {
         self.large_bytes = limit.large;
         self.streams_are_large = world.stream_memory_bytes() > self.large_bytes;
         self.level = match world.memory_bytes() {
+            size if size >= limit.full + limit.large => Level::Overfull,
             size if size >= limit.full => Level::Full,
             size if size >= limit.nearly_full => Level::NearlyFull,
             _ => {
@@ -81,11 +87,19 @@ impl Memory {
         }
         let barred = growth.filter(|each| {
             let is_slight = each.rows <= 0 && each.bytes < SLIGHT_BYTES;
-            self.level == Level::Full || (memory_of(each.table) > self.large_bytes && !is_slight)
+            self.level >= Level::Full || (memory_of(each.table) > self.large_bytes && !is_slight)
         });
         match barred.max_by_key(|each| each.bytes) {
             Some(most) => self.refuse(name_of(most, transaction.world())),
             None => Ok(()),
+        }
+    }
+
+    /// For a disconnect hook, whose changes cannot be made again later.
+    pub(crate) fn admit_logout(&mut self, transaction: &Transaction<'_>) -> Result<(), Refusal> {
+        match self.level {
+            Level::Overfull => self.admit_growth(transaction),
+            _ => Ok(()),
         }
     }
 
@@ -128,6 +142,18 @@ impl Writer {
     /// Twice as many as may wait for memory, so that those cannot keep a job from deleting rows.
     pub(crate) fn has_too_many_runs(&self) -> bool {
         self.memory.is_short() && self.world().run_count() >= 2 * self.memory.waiting_runs_max()
+    }
+
+    /// Each job may always have one pass, since it may be the one that makes room.
+    pub(crate) fn admit_pass(&mut self, timer: &Timer) -> Result<(), Refusal> {
+        if self.has_too_many_runs() {
+            let earlier = self.memory.extra_passes.get(&timer.call);
+            if earlier.is_some_and(|pass| self.world().run(*pass).is_some()) {
+                return Err(Refusal::MemoryFull("the table `$runs`".into()));
+            }
+            self.memory.extra_passes.insert(timer.call, timer.id);
+        }
+        Ok(())
     }
 
     /// How many calls, firings and logins this writer has refused for want of memory, and the

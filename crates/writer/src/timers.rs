@@ -103,8 +103,8 @@ impl Writer {
         let now = self.ledger.time;
         self.stats.timers_fired += 1;
         if (self.modules.logic()).is_some_and(|logic| logic.is_job(timer.call)) {
-            if self.has_too_many_runs() {
-                return self.move_on(timer, &Refusal::MemoryFull("the table `$runs`".into()));
+            if let Err(refusal) = self.admit_pass(&timer) {
+                return self.move_on(timer, &refusal);
             }
             let run = Run::new(timer, now);
             return self.record_timers(run.timer.call, |change| change.put_run(&run));

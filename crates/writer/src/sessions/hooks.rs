@@ -99,7 +99,13 @@ impl Writer {
         self.memory.watch(&mut transaction);
         let entry = Entry::Hook(hook);
         let failure = match logic.invoke(entry, &context, &[], &mut transaction, &mut self.reply) {
-            // A logout cannot be refused, and an administrator must be able to get in.
+            Ok(())
+                if hook == Hook::Disconnect
+                    && let Err(refusal) = self.memory.admit_logout(&transaction) =>
+            {
+                Failure::Failed(refusal.to_string())
+            }
+            // An administrator must be able to get in.
             Ok(())
                 if hook == Hook::Connect
                     && !session.admin

@@ -137,7 +137,8 @@ fn past_the_limit_nothing_grows_but_logouts_and_administrators_pass() {
     let (mut rig, mut player) = limited_to(LIMIT);
     fill(&mut rig, &mut player);
     let quiet = rig.open(2, false);
-    set_limit(&mut rig, 1, LIMIT / 2, &[]);
+    let size = rig.committed.memory_bytes();
+    set_limit(&mut rig, 1, size, &[]);
     assert_eq!(
         put(&mut rig, &mut player, 0, 10_010),
         full("the table `upload`")
@@ -156,6 +157,18 @@ fn past_the_limit_nothing_grows_but_logouts_and_administrators_pass() {
     let mut admin = rig.open(ADMIN, true);
     assert_eq!(rig.committed.row_count(), rows + 2);
     assert!(is_committed(&rig.ask(&mut admin, rig.call("remove", 0u64))));
+}
+
+#[test]
+fn logouts_add_nothing_to_a_world_that_is_well_past_its_limit() {
+    let (mut rig, mut player) = limited_to(LIMIT);
+    fill(&mut rig, &mut player);
+    let (rows, size) = (rig.committed.row_count(), rig.committed.memory_bytes());
+    set_limit(&mut rig, 1, size - size / 16, &[]);
+    let owner = rig.committed.stream(player.stream).unwrap().session().owner;
+    rig.send_and_settle(&player.detach(true));
+    assert_eq!(rig.committed.presences(owner), 0);
+    assert_eq!(rig.committed.row_count(), rows);
 }
 
 #[test]
@@ -336,6 +349,22 @@ fn many_passes_that_are_under_way_stay_near_the_limit() {
     rig.run_for(millis(10_000), millis(100));
     let after = rig.committed.memory_bytes();
     assert!(after < size + size / 16, "{size} bytes became {after}");
+}
+
+#[test]
+fn passes_that_wait_for_memory_do_not_keep_another_job_from_making_room() {
+    let mut rig = with_chores(1, false, 3000);
+    rig.run_for(millis(5100), millis(100));
+    let mut admin = rig.open(ADMIN, false);
+    assert!(is_committed(
+        &rig.ask(&mut admin, rig.call("plan", (true, 1u32)))
+    ));
+    let size = rig.committed.memory_bytes();
+    set_limit(&mut rig, 1, size / 2, &[]);
+    let rows = rig.committed.row_count();
+    rig.run_for(millis(20_000), millis(100));
+    assert!(rig.committed.run_count() > 1000);
+    assert!(rig.committed.row_count() <= rows - 4);
 }
 
 #[test]
