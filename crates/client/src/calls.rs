@@ -53,9 +53,9 @@ struct Pending {
     saved: Cell<bool>,
     /// No save from before this has its number.
     saved_since: Cell<Option<Moment>>,
-    /// A pause has refused it, or kept it from a number when it was saved. It must not run then,
+    /// The node's limit has refused it, or kept it from a number when it was saved. It must not run then,
     /// since a restart could not find its outcome.
-    barred_by_pause: Cell<bool>,
+    barred_by_limit: Cell<bool>,
     /// The outcome under its number is another request's.
     id_taken: bool,
     intent: Intent,
@@ -73,8 +73,8 @@ pub(crate) struct Calls {
     identity: Option<Identity>,
     /// How often another connection has taken the stream over.
     evictions: u8,
-    /// While it is set, new calls get no number.
-    is_paused: bool,
+    /// While so many calls are pending, new ones get no number.
+    limit: Option<u32>,
     /// Those that have a number come first.
     pending: VecDeque<Pending>,
     /// How many of `pending` need no sending on this connection.
@@ -146,7 +146,11 @@ impl Calls {
     }
 
     pub fn push(&mut self, ticket: Ticket, label: u64, work: Work) {
-        let may_number = !self.is_leaving() && !self.is_paused;
+        let may_number = !self.is_leaving()
+            && self.limit.is_none_or(|limit| {
+                self.pending.len() < limit as usize
+                    && (self.pending.back()).is_none_or(|call| call.sequence.is_some())
+            });
         let next = self.next_sequence.as_mut().filter(|_| may_number);
         self.pending.push_back(Pending {
             ticket,
@@ -158,22 +162,30 @@ impl Calls {
             may_have_run: false,
             saved: Cell::new(false),
             saved_since: Cell::new(None),
-            barred_by_pause: Cell::new(false),
+            barred_by_limit: Cell::new(false),
             id_taken: false,
             intent: Intent::Run,
             work,
         });
     }
 
-    pub fn pause(&mut self) {
-        self.is_paused = true;
+    pub fn limit(&self) -> Option<u32> {
+        self.limit
     }
 
-    /// The calls that have not been refused by now are sent after all.
-    pub fn end_pause(&mut self) {
-        let may_number = std::mem::take(&mut self.is_paused) && !self.is_leaving();
+    /// If it is lifted, the calls that have not been refused by now are sent after all.
+    pub fn set_limit(&mut self, limit: Option<u32>) {
+        if std::mem::replace(&mut self.limit, limit).is_some() && limit.is_none() {
+            self.number_held();
+        }
+    }
+
+    /// As far as the limit allows.
+    pub fn number_held(&mut self) {
+        let may_number = !self.is_leaving();
         if let Some(next) = self.next_sequence.as_mut().filter(|_| may_number) {
-            for call in (self.pending.iter_mut()).filter(|call| call.sequence.is_none()) {
+            let room = self.limit.map_or(usize::MAX, |limit| limit as usize);
+            for call in (self.pending.iter_mut().take(room)).filter(|it| it.sequence.is_none()) {
                 (call.sequence, call.mark) = (Some(take_number(next)), self.epoch);
             }
         }
@@ -181,21 +193,12 @@ impl Calls {
 
     /// Calls finish in order, so one without a number waits for those before it.
     pub fn has_one_to_refuse(&self) -> bool {
-        (self.pending.front()).is_some_and(|call| call.sequence.is_none())
-    }
-
-    /// Whether calls without a number wait for the outcomes of others.
-    pub fn holds_some_behind_others(&self) -> bool {
-        !self.has_one_to_refuse() && self.holds_some()
-    }
-
-    pub fn holds_some(&self) -> bool {
-        (self.pending.back()).is_some_and(|call| call.sequence.is_none())
+        self.limit.is_some() && (self.pending.front()).is_some_and(|call| call.sequence.is_none())
     }
 
     pub fn next_refused(&mut self) -> Option<Finished> {
         let call = self.pending.pop_front_if(|call| call.sequence.is_none())?;
-        call.barred_by_pause.set(true);
+        call.barred_by_limit.set(true);
         Some(self.finish(call, Some(Outcome::Refused(Refusal::Cancelled))))
     }
 
@@ -252,7 +255,7 @@ impl Calls {
         for call in &self.pending {
             match call.sequence {
                 Some(_) => call.saved_since.update(|since| since.or(Some(now))),
-                None => call.barred_by_pause.update(|was| was || self.is_paused),
+                None => (call.barred_by_limit).update(|was| was || self.limit.is_some()),
             }
         }
         let unseen = self.unseen.iter().map(|(_, call)| call.clone());
@@ -448,7 +451,7 @@ impl Calls {
         // Once it has a number, the log and saves know it as a cancellation under that ID.
         if let Some(Outcome::Refused(refusal @ Refusal::Cancelled)) = &mut finished.outcome
             && call.intent == Intent::Run
-            && call.barred_by_pause.get()
+            && call.barred_by_limit.get()
             && call.sequence.is_none()
         {
             *refusal = Refusal::Overloaded;
@@ -475,7 +478,7 @@ impl Pending {
 
     fn intent_in_effect(&self) -> Intent {
         match self.intent {
-            Intent::Run if self.barred_by_pause.get() => Intent::Cancel,
+            Intent::Run if self.barred_by_limit.get() => Intent::Cancel,
             intent => intent,
         }
     }
@@ -515,7 +518,7 @@ impl Pending {
             may_have_run: sequence.is_some(),
             saved: Cell::new(true),
             saved_since: Cell::new(None),
-            barred_by_pause: Cell::new(false),
+            barred_by_limit: Cell::new(false),
             id_taken: false,
             intent: match (sequence, saved.intent) {
                 (None, Intent::Run) => Intent::ReportUnknown,

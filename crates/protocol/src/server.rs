@@ -60,11 +60,9 @@ pub enum ServerMessage {
         bytes: Vec<u8>,
         is_last: bool,
     },
-    /// The world has no room for this client's calls. It should refuse new ones itself for this
-    /// long, before they get a number. If it does not, they wait at the node.
-    Pause {
-        millis: u32,
-    },
+    /// While this many of the client's requests have no outcome, it should refuse new ones itself,
+    /// before they get a number. If it does not, they wait at the node. `None` lifts the limit.
+    CallLimit(Option<u32>),
 }
 
 /// What a node says at the start, beyond its [`Welcome`].

@@ -18,13 +18,12 @@ const SHARE_WITH_ROOM: u32 = 10;
 const MEMORY: Duration = Duration::from_secs(16);
 /// and by this much at most.
 const LAG_MAX: Duration = Duration::from_millis(25);
-/// So many of the inputs behind a sender's first count as if they had run. At the start of a surge,
-/// nothing else tells those who ask for much from those who do not.
-const FOLLOWERS_COUNTED: usize = 3;
+/// Senders who keep their usual rate often have a weight up to this.
+const WEIGHT_BY_CHANCE_MAX: u32 = 3;
 const ACCOUNTS_KEPT_MIN: usize = 256;
 
 pub(crate) struct Lines<K> {
-    accounts: HashMap<K, Account>,
+    accounts: HashMap<K, Allowance>,
     tidy_at: usize,
     /// From then on no account is overdrawn, and an input needs no look at its sender's.
     overdrawn_until: Moment,
@@ -38,18 +37,15 @@ pub(crate) struct Lines<K> {
     pub(crate) expected_cost: Duration,
 }
 
-struct Account {
-    allowance: Allowance,
-    /// Since the sender last had a turn.
-    refusals: u8,
-}
-
-/// When the sender's allowance is full, and then the order of arrival.
+/// When the sender's allowance is full, with its line's weight, and then the order of arrival.
 type Place = (Moment, u64);
 
 struct Line {
     place: Place,
     inputs: VecDeque<SetAside>,
+    /// That of the latest input. What it adds to a cost counts ahead of the turn, since at the start
+    /// of a surge nobody has used anything.
+    weight: u32,
     /// The time that this line's own inputs have taken.
     own_time: Duration,
 }
@@ -61,7 +57,14 @@ pub(crate) struct SetAside {
     own_time_before: Duration,
 }
 
+/// How long an input may wait: with a weight that may be chance, and with more.
+pub(crate) type Patience = [Duration; 2];
+
 impl Line {
+    fn is_late(&self, patience: Patience, load_clock: Duration) -> bool {
+        self.wait(load_clock) > patience[usize::from(self.weight > WEIGHT_BY_CHANCE_MAX)]
+    }
+
     /// For how long the first input has waited for anything but its sender's earlier ones.
     fn wait(&self, load_clock: Duration) -> Duration {
         self.inputs.front().map_or(Duration::ZERO, |first| {
@@ -92,9 +95,9 @@ impl<K: Copy + Eq + Hash> Lines<K> {
         self.order.is_empty()
     }
 
-    /// How many senders wait.
-    pub(crate) fn len(&self) -> usize {
-        self.order.len()
+    /// The time that one input of each waiting sender takes.
+    pub(crate) fn round(&self) -> Duration {
+        self.expected_cost * self.order.len() as u32
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
@@ -117,7 +120,7 @@ impl<K: Copy + Eq + Hash> Lines<K> {
         if self.order.is_empty() && self.clock >= self.overdrawn_until {
             return true;
         }
-        let allowance = self.allowance(sender);
+        let allowance = self.accounts.get(&sender);
         !allowance.is_some_and(|allowance| allowance.is_overdrawn(self.clock))
             && (self.order.first_key_value())
                 .is_none_or(|(&(first, _), _)| self.full_at(allowance) < first)
@@ -125,44 +128,21 @@ impl<K: Copy + Eq + Hash> Lines<K> {
 
     #[inline]
     pub(crate) fn charge(&mut self, sender: K, cost: Duration) {
-        self.spend(sender, cost).refusals = 0;
-    }
-
-    /// Only the second refusal after a turn is charged. One can happen to anyone, and a sender who
-    /// was charged for all might never get another turn.
-    pub(crate) fn charge_refusal(&mut self, sender: K, cost: Duration) {
-        let account = self.spend(sender, Duration::ZERO);
-        account.refusals = account.refusals.saturating_add(1);
-        if account.refusals == 2 {
-            self.spend(sender, cost);
-        }
-    }
-
-    #[inline]
-    fn spend(&mut self, sender: K, cost: Duration) -> &mut Account {
         if self.accounts.len() >= self.tidy_at {
-            (self.accounts).retain(|_, account| !account.allowance.is_full(self.clock));
+            (self.accounts).retain(|_, allowance| !allowance.is_full(self.clock));
             self.tidy_at = ACCOUNTS_KEPT_MIN.max(2 * self.accounts.len());
         }
-        let account = self.accounts.entry(sender).or_insert(Account {
-            allowance: account(1),
-            refusals: 0,
-        });
-        account.allowance.spend(self.clock, cost);
-        self.overdrawn_until = (self.overdrawn_until).max(account.allowance.overdrawn_until());
-        account
-    }
-
-    #[inline]
-    fn allowance(&self, sender: K) -> Option<&Allowance> {
-        self.accounts.get(&sender).map(|account| &account.allowance)
+        let allowance = self.accounts.entry(sender).or_insert(account(1));
+        allowance.spend(self.clock, cost);
+        self.overdrawn_until = (self.overdrawn_until).max(allowance.overdrawn_until());
     }
 
     pub(crate) fn push(&mut self, sender: K, input: &[u8], weight: u32, since: Duration) {
         if !self.has_line(sender) {
             let line = Line {
-                place: self.take_place(sender, weight.saturating_sub(1) as usize),
+                place: self.take_place(sender, weight),
                 inputs: VecDeque::new(),
+                weight,
                 own_time: Duration::ZERO,
             };
             self.lines.insert(sender, line);
@@ -174,7 +154,7 @@ impl<K: Copy + Eq + Hash> Lines<K> {
             since,
             own_time_before: line.own_time,
         });
-        if (1..=FOLLOWERS_COUNTED).contains(&(line.inputs.len() - 1)) {
+        if std::mem::replace(&mut line.weight, weight) != weight {
             self.end_turn(sender, Duration::ZERO);
         }
     }
@@ -188,20 +168,18 @@ impl<K: Copy + Eq + Hash> Lines<K> {
         Some(sender)
     }
 
-    /// The sender who has used most, unless that is nothing and it asks for one input only.
-    pub(crate) fn last(&self) -> Option<K> {
-        let (&(full_at, _), &sender) = self.order.last_key_value()?;
-        (full_at > self.clock).then_some(sender)
-    }
-
     /// Zero if the sender has no line.
     pub(crate) fn wait(&self, sender: K, load_clock: Duration) -> Duration {
         (self.lines.get(&sender)).map_or(Duration::ZERO, |line| line.wait(load_clock))
     }
 
+    pub(crate) fn is_late(&self, sender: K, patience: Patience, load_clock: Duration) -> bool {
+        (self.lines.get(&sender)).is_some_and(|line| line.is_late(patience, load_clock))
+    }
+
     /// In the order of their turns.
-    pub(crate) fn waiting_longer_than(&self, limit: Duration, load_clock: Duration) -> Vec<K> {
-        let late = (self.lines.iter()).filter(|(_, line)| line.wait(load_clock) > limit);
+    pub(crate) fn late_senders(&self, patience: Patience, load_clock: Duration) -> Vec<K> {
+        let late = (self.lines.iter()).filter(|(_, line)| line.is_late(patience, load_clock));
         let mut late = Vec::from_iter(late.map(|(&sender, line)| (line.place, sender)));
         late.sort_unstable_by_key(|&(place, _)| place);
         late.into_iter().map(|(_, sender)| sender).collect()
@@ -219,16 +197,16 @@ impl<K: Copy + Eq + Hash> Lines<K> {
         let mut line = self.lines.remove(&sender).expect("its turn had begun");
         self.order.remove(&line.place);
         if !line.inputs.is_empty() {
-            line.place = self.take_place(sender, line.inputs.len() - 1);
+            line.place = self.take_place(sender, line.weight);
             line.own_time += took;
             self.lines.insert(sender, line);
         }
     }
 
-    fn take_place(&mut self, sender: K, followers: usize) -> Place {
+    fn take_place(&mut self, sender: K, weight: u32) -> Place {
         self.places_taken += 1;
-        let expected = self.expected_cost * followers.min(FOLLOWERS_COUNTED) as u32;
-        let full_at = self.full_at(self.allowance(sender)) + expected * SHARE_CLOCK_SCALE;
+        let expected = self.expected_cost * weight.saturating_sub(1);
+        let full_at = self.full_at(self.accounts.get(&sender)) + expected * SHARE_CLOCK_SCALE;
         let place = (full_at, self.places_taken);
         self.order.insert(place, sender);
         place

@@ -1,71 +1,84 @@
 //! Which of the players' calls are refused when there is no room for all.
 //!
 //! Whoever has used least goes first, so it is the heaviest callers whose turn does not come. A
-//! call is refused once it has waited too long for the others. Where that fate is plain beforehand,
-//! the last in line are refused at once, so that their clients hold back sooner.
+//! call is refused once it has waited too long for the others, unless the lines are clearing.
 
 use crate::Writer;
+use crate::lines::Patience;
 use crate::turns::{Payer, Turn};
+use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_schema::Moment;
 
 const CHECK_PERIOD: Duration = Duration::from_millis(25);
-/// The last in line are refused at once until none has been for this long.
+/// Late calls are refused until none has been for this long.
 const OVERLOAD_LASTS: Duration = Duration::from_secs(1);
-/// So many players stay in line that one call of each takes this long.
-const ROUND_KEPT: Duration = Duration::from_millis(75);
-/// A spell of refusals is charged as this many average calls, since it stands for those that its client
-/// then holds back. Otherwise all would look alike who get all that they are let have.
-const REFUSAL_CALLS: u32 = 4;
+/// Lines that will be empty this soon, as after a standstill, show that there is room.
+const CLEARING_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Shedding {
-    /// On the load clock.
+    /// On the load clock, and the size of the lines then.
     checked_at: Duration,
-    /// Whether the last check found a wait or a round too long. One alone may follow a mere standstill.
+    size_bytes: usize,
+    /// Whether the last check found a wait or a round too long, in lines that were not clearing.
+    /// One alone may follow a mere standstill.
     was_too_long: bool,
     overloaded_until: Moment,
+    /// Those whom the last check found late, and who have yet to be refused.
+    late: VecDeque<Payer>,
 }
 
 impl Writer {
+    /// Refusals are records too, so it stops when the slice is spent.
     pub(crate) fn shed(&mut self) {
         if self.lead.turns.players().is_empty() {
-            self.lead.shedding.was_too_long = false;
+            (
+                self.lead.shedding.was_too_long,
+                self.lead.shedding.size_bytes,
+            ) = (false, 0);
             return;
         }
-        let (now, mean_cost) = (self.ledger.now, self.lead.load.mean_cost());
-        self.lead.turns.players().expected_cost = mean_cost;
-        // The time that one call of each waiting player takes.
-        let round = |writer: &mut Writer| mean_cost * writer.lead.turns.players().len() as u32;
-        let (load_clock, wait_max) = (self.lead.load.clock(), self.config.wait_max);
-        if load_clock - self.lead.shedding.checked_at >= CHECK_PERIOD {
-            let late = (self.lead.turns.players()).waiting_longer_than(wait_max, load_clock);
-            let is_too_long = !late.is_empty() || round(self) > wait_max;
-            let shedding = &mut self.lead.shedding;
-            shedding.checked_at = load_clock;
-            if std::mem::replace(&mut shedding.was_too_long, is_too_long) && is_too_long {
-                shedding.overloaded_until = now + OVERLOAD_LASTS;
-            }
-            for player in late {
-                while self.lead.turns.players().wait(player, load_clock) > wait_max {
-                    self.refuse_first(player, mean_cost);
-                }
-            }
+        self.lead.turns.players().expected_cost = self.lead.load.mean_cost();
+        if self.lead.load.clock() - self.lead.shedding.checked_at >= CHECK_PERIOD {
+            self.check_lines();
         }
-        while now < self.lead.shedding.overloaded_until
-            && round(self) > ROUND_KEPT
-            && let Some(player) = self.lead.turns.players().last()
+        while self.ledger.now < self.lead.shedding.overloaded_until
+            && !self.slice_is_spent()
+            && let Some(player) = self.next_to_refuse()
         {
-            self.lead.shedding.overloaded_until = now + OVERLOAD_LASTS;
-            while self.has_line(player) {
-                self.refuse_first(player, mean_cost);
-            }
+            self.lead.shedding.overloaded_until = self.ledger.now + OVERLOAD_LASTS;
+            self.lead.load.note_crowding();
+            self.serve(player, Turn::Missed);
         }
     }
 
-    fn refuse_first(&mut self, player: Payer, mean_cost: Duration) {
-        self.lead.load.note_crowding();
-        (self.lead.turns.players()).charge_refusal(player, mean_cost * REFUSAL_CALLS);
-        self.serve(player, Turn::Missed);
+    /// Once overload is plain, those who call more than usual learn of it sooner.
+    fn patience(&self) -> Patience {
+        let is_overloaded = self.ledger.now < self.lead.shedding.overloaded_until;
+        let wait_max = self.config.wait_max;
+        [wait_max, wait_max / (1 + u32::from(is_overloaded))]
+    }
+
+    fn check_lines(&mut self) {
+        let (load_clock, wait_max) = (self.lead.load.clock(), self.config.wait_max);
+        let patience = self.patience();
+        let (lines, shedding) = (self.lead.turns.players(), &mut self.lead.shedding);
+        let passed = load_clock - std::mem::replace(&mut shedding.checked_at, load_clock);
+        let size = lines.size_bytes();
+        let cleared = std::mem::replace(&mut shedding.size_bytes, size).saturating_sub(size);
+        let is_clearing = cleared as f64 * CLEARING_MAX.div_duration_f64(passed) >= size as f64;
+        shedding.late = lines.late_senders(patience, load_clock).into();
+        let is_too_long = !is_clearing && (!shedding.late.is_empty() || lines.round() > wait_max);
+        if std::mem::replace(&mut shedding.was_too_long, is_too_long) && is_too_long {
+            shedding.overloaded_until = self.ledger.now + OVERLOAD_LASTS;
+        }
+    }
+
+    fn next_to_refuse(&mut self) -> Option<Payer> {
+        let (load_clock, patience) = (self.lead.load.clock(), self.patience());
+        let (lines, late) = (self.lead.turns.players(), &mut self.lead.shedding.late);
+        while (late.pop_front_if(|&mut it| !lines.is_late(it, patience, load_clock))).is_some() {}
+        late.front().copied()
     }
 }

@@ -11,9 +11,9 @@ use worldkeep_schema::Moment;
 
 /// How much queue is allowed, beyond twice the time that the way takes when it is empty.
 const QUEUE_TIME: Duration = Duration::from_millis(50);
-const BYTES_MIN: u64 = 32 << 10;
+const BYTES_MIN: u64 = 16 << 10;
 /// While there is no sign of a queue, the window may be doubled, and raised by this much at least.
-const BURST_BYTES: u64 = 128 << 10;
+const BURST_BYTES: u64 = 64 << 10;
 /// A record that takes this much longer than on an empty way has met a queue,
 const LATE: Duration = Duration::from_millis(20);
 /// or a standstill, if nothing at all was applied for this long.

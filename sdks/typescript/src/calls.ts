@@ -41,7 +41,7 @@ const TEMPORARY: readonly wire.Refusal["tag"][] = [
 export const PUBLISH = new CallDef<undefined, string, string>("", [], "string", "string");
 
 export interface Finished<V = unknown, E = unknown> {
-  /** `0-0` for a call that was saved, or refused in a pause, before it had an ID. */
+  /** `0-0` for a call that was saved, or refused by the client itself, before it had an ID. */
   readonly request: wire.RequestId;
   /** The program's own number for the call, or 0. */
   readonly label: number;
@@ -49,7 +49,7 @@ export interface Finished<V = unknown, E = unknown> {
 }
 
 export interface PendingCall<V = unknown, E = unknown> {
-  /** Known at once, or when the client is welcomed on a stream or a pause ends. */
+  /** Known at once, or when the client is welcomed on a stream or its node's limit on calls is lifted. */
   readonly request: wire.RequestId | null;
   /** Rejects only if the client stops first. The call is then cancelled, but may have run. */
   readonly finished: Promise<Finished<V, E>>;
@@ -73,10 +73,10 @@ class Pending implements PendingCall {
   /** When a save first had it under its number. Its types must stay those of the save. */
   savedOn: number | null = null;
   /**
-   * A pause kept it from a number when it was saved. It was cancelled for that, since a restart
+   * The node's limit kept it from a number when it was saved. It was cancelled for that, since a restart
    * could not find its outcome.
    */
-  barredByPause = false;
+  barredByLimit = false;
   /** It comes from a save, so nobody holds its promise. */
   restored = false;
   /** The outcome under its number is another request's. */
@@ -115,7 +115,7 @@ class Pending implements PendingCall {
     const isCancelled = outcome.kind === "refused" && outcome.refusal.tag === "Cancelled";
     if (this.intent === "ReportUnknown") {
       finished = { request: "0-0", label, outcome: { kind: "unknown" } };
-    } else if (this.barredByPause && isCancelled && this.sequence === null) {
+    } else if (this.barredByLimit && isCancelled && this.sequence === null) {
       // Once it has a number, the log and saves know it as a cancellation under that ID.
       const refusal = { tag: "Overloaded" } as const;
       finished = { request: "0-0", label, outcome: { kind: "refused", refusal, temporary: true } };
@@ -138,15 +138,10 @@ export class Calls {
   /** How often another connection has taken the stream over. */
   evictions = 0;
   /**
-   * The end of the pause that a node has asked for. New calls get no number meanwhile, so they can
-   * be refused here, which costs the world nothing.
+   * While so many calls are pending, new ones get no number. They can then be refused here, which
+   * costs the world nothing.
    */
-  pausedUntil: number | null = null;
-  /**
-   * The pause only lasts until its calls can be refused. Sending them instead would let a client
-   * whose outcomes are slow hold nothing back.
-   */
-  private pauseIsOvertime = false;
+  limit: number | null = null;
   /** Whose the token is, if a node has said so. */
   private identity: string | null = null;
   /** That of the latest Welcome. */
@@ -199,56 +194,51 @@ export class Calls {
     const call = new Pending(definition, work, label);
     call.owner = this.identity;
     this.adapt(call);
-    this.endPauseIfOver();
-    this.number(call);
+    const isBehindHeld = this.limit !== null && this.pending.at(-1)?.sequence === null;
+    if (!isBehindHeld) this.number(call, this.pending.length);
     this.pending.push(call);
     return call;
   }
 
-  private number(call: Pending): void {
-    if (this.stream && this.nextSequence && !this.isLeaving && this.pausedUntil === null) {
+  private number(call: Pending, position: number): void {
+    const hasRoom = this.limit === null || position < this.limit;
+    if (this.stream && this.nextSequence && !this.isLeaving && hasRoom) {
       call.assign(this.stream.stream, this.nextSequence++, this.epoch);
     }
   }
 
-  /** Whether a pause keeps some calls from getting a number. */
-  get holdsSome(): boolean {
-    return this.pausedUntil !== null && this.pending.at(-1)?.sequence === null;
+  /** If it is lifted, the calls that have not been refused by now are sent after all. */
+  setLimit(limit: number | null): void {
+    const isLifted = this.limit !== null && limit === null;
+    this.limit = limit;
+    if (isLifted) this.numberHeld();
   }
 
-  /** The calls that have not been refused by then are sent after all. */
-  endPauseIfOver(): void {
-    if (this.pausedUntil === null || performance.now() < this.pausedUntil) return;
-    this.pauseIsOvertime ||= this.holdsSome && this.pending[0]?.sequence !== null;
-    if (!this.pauseIsOvertime || !this.holdsSome) this.endPause();
-  }
-
-  endPause(): void {
-    if (this.pausedUntil === null) return;
-    this.pauseIsOvertime = false;
-    this.pausedUntil = null;
-    for (const call of this.pending) if (!call.sequence) this.number(call);
+  /** As far as the limit allows. */
+  numberHeld(): void {
+    for (const [position, call] of this.pending.entries()) {
+      if (!call.sequence) this.number(call, position);
+    }
   }
 
   /** Calls finish in order, so one without a number waits for those before it. */
+  get hasOneToRefuse(): boolean {
+    return this.limit !== null && this.pending[0]?.sequence === null;
+  }
+
   nextRefused(): Finished | undefined {
-    this.endPauseIfOver();
-    const call = this.pending[0];
-    if (call?.sequence !== null) return undefined;
-    this.pending.shift();
-    // What a listener does about this refusal is not held in its turn.
-    this.endPauseIfOver();
+    if (!this.hasOneToRefuse) return undefined;
+    const call = this.pending.shift() as Pending;
     const tag = call.intent === "Run" ? "Overloaded" : "Cancelled";
     return call.finish(decodeOutcome({ tag: "Refused", value: { tag } }, call.definition.codecs));
   }
 
   save(history: wire.HistoryMark | null): string {
-    this.endPauseIfOver();
     for (const call of this.pending) {
       if (call.sequence) call.savedOn ??= Date.now();
-      else if (this.pausedUntil !== null && call.intent === "Run") {
+      else if (this.limit !== null && call.intent === "Run") {
         call.cancel();
-        call.barredByPause = true;
+        call.barredByLimit = true;
       }
     }
     const requests = this.pending.map(({ sequence, label, work, definition, mark, intent }) => {

@@ -183,8 +183,8 @@ export class FrameReader {
       case "ChangeRefused":
         state.subscriptions.answer(new QueryError(message.value));
         break;
-      case "Pause":
-        state.calls.pausedUntil = performance.now() + message.value.millis;
+      case "CallLimit":
+        state.calls.setLimit(message.value);
         break;
       case "Term":
         state.history.enterTerm(message.value);

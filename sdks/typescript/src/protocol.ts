@@ -229,7 +229,7 @@ export const serverMessage = c.variants({
   QueriesSuspended: c.list(queryError),
   QueryRestored: c.u32,
   Part: c.struct({ bytes: c.bytes, isLast: c.bool }),
-  Pause: c.struct({ millis: c.u32 }),
+  CallLimit: c.option(c.u32),
 });
 
 export type Action = c.ValueOf<typeof action>;

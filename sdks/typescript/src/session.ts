@@ -60,7 +60,7 @@ export class Session {
   /** The same by the time of day, which goes on while the machine sleeps. */
   private sentOn = 0;
   private timer: ReturnType<typeof setTimeout> | undefined;
-  private pauseTimer: ReturnType<typeof setTimeout> | undefined;
+  private refusalTimer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
     private readonly state: State,
@@ -265,10 +265,12 @@ export class Session {
 
   /** Changes of queries go first, so that a call's rows reach a query that was made before it. */
   private flush(): void {
-    if (this.status !== "live" || this.dropIfOfNoUse()) return;
     const { subscriptions, calls, questions } = this.state;
-    calls.endPauseIfOver();
-    if (calls.holdsSome) this.pauseTimer ??= setTimeout(() => this.refuseHeld(), REFUSAL_DELAY_MS);
+    if (calls.hasOneToRefuse && calls.limit !== 0) this.refuseHeld();
+    if (this.status !== "live" || this.dropIfOfNoUse()) return;
+    if (calls.hasOneToRefuse) {
+      this.refusalTimer ??= setTimeout(() => this.refuseHeld(), REFUSAL_DELAY_MS);
+    }
     const messages = [];
     for (const source of [subscriptions, calls, questions]) {
       for (let message = source.next(); message; message = source.next()) messages.push(message);
@@ -278,14 +280,18 @@ export class Session {
 
   private refuseHeld(): void {
     const { calls, events } = this.state;
-    this.pauseTimer = undefined;
+    clearTimeout(this.refusalTimer);
+    this.refusalTimer = undefined;
     // A listener may make more calls, or end the connection.
     for (let left = calls.length; left > 0 && this.status === "live"; left--) {
       const call = calls.nextRefused();
       if (!call) break;
       events.emit("finished", call);
     }
-    this.flush();
+    // The listeners' new calls were held only because they came behind those.
+    if (this.status !== "live") return;
+    calls.numberHeld();
+    this.flushSoon();
   }
 
   /**
@@ -325,9 +331,9 @@ export class Session {
     this.closing = false;
     if (frames) frames.abandoned = true;
     this.pacer?.clear();
-    clearTimeout(this.pauseTimer);
-    this.pauseTimer = undefined;
-    this.state.calls.endPause();
+    clearTimeout(this.refusalTimer);
+    this.refusalTimer = undefined;
+    this.state.calls.setLimit(null);
     this.state.subscriptions.disconnected();
     if (socket?.terminate) socket.terminate();
     else socket?.close();

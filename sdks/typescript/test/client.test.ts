@@ -298,13 +298,14 @@ test("a message in parts takes effect with its last one", async (context) => {
   assert.equal(client.cache.offset, 300);
 });
 
-test("a pause refuses new calls in order and without a number", async (context) => {
+const limit = (value: number | null) => new Frame(10).message({ tag: "CallLimit", value });
+
+test("calls beyond the limit are refused in order and without a number", async (context) => {
   const { socket, client } = await live(context);
-  const pause = (millis: number) => new Frame(10).message({ tag: "Pause", value: { millis } });
   const start = () => client.send(pay, { amount: 1 }).finished;
   const calls = [start()];
   assert.deepEqual(await sequences(socket), [1]);
-  socket.receive(pause(60_000));
+  socket.receive(limit(0));
   calls.push(start(), start());
   const order: string[] = [];
   client.on("finished", ({ request }) => order.push(request));
@@ -313,29 +314,47 @@ test("a pause refuses new calls in order and without a number", async (context) 
   assert.deepEqual((await Promise.all(calls))[2]?.outcome, outcome);
   assert.deepEqual([order, await sequences(socket)], [["1-1", "0-0", "0-0"], []]);
 
+  socket.receive(limit(1));
   start();
-  socket.receive(pause(0));
+  const held = [start()];
   assert.deepEqual(await sequences(socket), [2]);
 
-  // It lasts until the calls that were made in it can be refused.
-  socket.receive(pause(60_000));
-  const held = start();
-  socket.receive(pause(0));
+  // More room does not send a call that has waited, nor a new one ahead of it.
+  socket.receive(limit(5));
+  held.push(start());
   assert.deepEqual(await sequences(socket), []);
   socket.receive(new Frame(10).outcome(2, { tag: "Refused", value: { tag: "Overloaded" } }));
-  assert.equal((await held).request, "0-0");
-  start().catch(() => {});
-  assert.deepEqual(await sequences(socket), [3]);
+  for (const call of held) assert.equal((await call).request, "0-0");
+  for (let count = 0; count < 6; count++) start().catch(() => {});
+  assert.deepEqual(await sequences(socket), [3, 4, 5, 6, 7]);
+
+  socket.receive(limit(null));
+  assert.deepEqual(await sequences(socket), [8]);
+});
+
+test("a call that is saved in a pause and then refused by it does not run after a restart", async (context) => {
+  const { socket, client } = await live(context);
+  socket.receive(limit(0));
+  const call = client.send(pay, { amount: 1 });
+  const saved = client.save();
+  const { request, outcome } = await call.finished;
+  const overloaded = { kind: "refused", refusal: { tag: "Overloaded" }, temporary: true };
+  assert.deepEqual([request, outcome, await sequences(socket)], ["0-0", overloaded, []]);
+
+  const restored = await live(context, { saved });
+  await new Promise(setImmediate);
+  const { sent } = restored.socket;
+  const actions = sent.flatMap((each) => (each.tag === "Request" ? each.value.action : []));
+  assert.deepEqual(actions, [{ tag: "Refuse", value: { tag: "Cancelled" } }]);
 });
 
 test("a call that is saved in a pause never runs, and the save says so", async (context) => {
   const { socket, client } = await live(context);
-  const pause = (millis: number) => new Frame(10).message({ tag: "Pause", value: { millis } });
-  socket.receive(pause(60_000));
+  socket.receive(limit(0));
   const call = client.send(pay, { amount: 1 });
   const restored = await live(context, { saved: client.save() });
   const afterRestart = new Promise<Finished>((resolve) => restored.client.on("finished", resolve));
-  socket.receive(pause(0));
+  socket.receive(limit(null));
   await new Promise(setImmediate);
   for (const each of [socket, restored.socket]) {
     const actions = each.sent.flatMap((sent) => (sent.tag === "Request" ? sent.value.action : []));
@@ -351,7 +370,7 @@ test("a call that is saved in a pause never runs, and the save says so", async (
 
 test("a pause ends with its connection", async (context) => {
   const { socket, client } = await live(context);
-  socket.receive(new Frame(10).message({ tag: "Pause", value: { millis: 60_000 } }));
+  socket.receive(limit(0));
   client.reconnect();
   assert.equal(client.send(pay, { amount: 1 }).request, "1-1");
 });

@@ -4,7 +4,6 @@
 //! program has used the client, and at [`Client::next_wake`]. A client has one connection at a
 //! time. Once it has asked to disconnect, the driver must tell it nothing more of that one.
 
-use super::pause::Pause;
 use super::{Client, Handler};
 use crate::token::Answer;
 use crate::{Event, Reason};
@@ -64,7 +63,8 @@ pub(super) struct Session {
     pub may_send: bool,
     pub in_block: bool,
     pub bytes_received: u64,
-    pub pause: Option<Pause>,
+    /// When the calls that a limit of 0 holds are refused.
+    pub refusal_due: Option<Moment>,
     wish: Option<Wish>,
     must_disconnect: bool,
     listening: bool,
@@ -86,7 +86,7 @@ impl Session {
             may_send: false,
             in_block: false,
             bytes_received: 0,
-            pause: None,
+            refusal_due: None,
             wish: None,
             must_disconnect: false,
             listening: true,
@@ -139,7 +139,7 @@ impl Client {
             Phase::Offline => Some(session.due),
             Phase::Opened => Some(Moment(0)),
             _ if session.may_send => {
-                let due = (session.pause).map_or(session.due, |pause| pause.due.min(session.due));
+                let due = (session.refusal_due).map_or(session.due, |due| due.min(session.due));
                 Some(give_up.map_or(due, |at| at.min(due)))
             }
             _ => give_up,
@@ -182,7 +182,6 @@ impl Client {
     /// one, whose calls another process may have run.
     pub fn note_time(&mut self, now: Moment) {
         self.rest.used_at = now;
-        self.end_unused_pause(now);
     }
 
     /// While the driver is not reading, the node's silence is not held against it.
@@ -211,7 +210,7 @@ impl Client {
                 self.lose(now, Reason::Node(CloseReason::Superseded), handler);
             }
         }
-        self.tend_pause(now, handler);
+        self.refuse_held_calls(now, handler);
         if let Some(wish) = self.session.wish
             && let Some(effect) = self.grant(wish, now, handler)
         {
@@ -361,10 +360,11 @@ impl Client {
         self.session.must_disconnect |= self.session.is_connected();
         self.session.phase = Phase::Offline;
         (self.session.may_send, self.session.in_block) = (false, false);
-        (self.session.held_over, self.session.pause, self.rest.block) = (None, None, None);
+        (self.session.held_over, self.session.refusal_due) = (None, None);
+        self.rest.block = None;
         (self.rest.parts, self.rest.link_patience) = Default::default();
         self.rest.queries.disconnected();
-        self.rest.calls.end_pause();
+        self.rest.calls.set_limit(None);
 
         let node = self.node();
         match self.recover(now, &reason, handler) {

@@ -4,7 +4,6 @@ use super::drive::Phase;
 use super::frame::broken;
 use super::{Client, Handler};
 use crate::{Changes, Event, QueryRows, Reason, Update};
-use std::time::Duration;
 use worldkeep_protocol::{
     Block, ClientMessage, FRAME_BYTES_MAX, ServerMessage, Welcome, WelcomeExtension,
 };
@@ -102,9 +101,7 @@ impl Client {
                     },
                 );
             }
-            (ServerMessage::Pause { millis }, _) => {
-                self.begin_pause(now, Duration::from_millis(millis.into()));
-            }
+            (ServerMessage::CallLimit(limit), _) => self.rest.calls.set_limit(limit),
             (ServerMessage::Term(term), _) => self.enter_term(term),
             (ServerMessage::Progress(offset), _) => self.progress(offset, handler)?,
         }

@@ -3,10 +3,10 @@
 //!
 //! Everything can be asked at any time. While the client is offline it waits.
 
+mod call_limit;
 mod drive;
 mod frame;
 mod message;
-mod pause;
 
 pub use drive::Effect;
 
@@ -358,7 +358,7 @@ impl Client {
     }
 
     /// A pending call's ID. Calls get theirs at once, or when the client is welcomed on a stream
-    /// or a pause ends.
+    /// or its node's limit on calls is lifted.
     pub fn request_id(&self, ticket: Ticket) -> Option<RequestId> {
         self.rest.calls.request_id(ticket)
     }

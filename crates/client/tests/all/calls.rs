@@ -227,15 +227,16 @@ fn a_call_with_8_bit_integers_is_converted_for_a_world_with_wider_ones() {
 }
 
 #[test]
-fn a_pause_refuses_new_calls_in_order_and_without_a_number() {
+fn calls_beyond_the_limit_are_refused_in_order_and_without_a_number() {
     let mut harness = Harness::live(config());
     let wait = |harness: &mut Harness, millis| {
         harness.now = harness.now + std::time::Duration::from_millis(millis);
         sequences(harness)
     };
+    let limit = |from, calls| Frame::from(from).message(ServerMessage::CallLimit(calls));
     pay(&mut harness, 1);
     assert_eq!(sequences(&mut harness), [1]);
-    harness.receive(Frame::from(10).message(ServerMessage::Pause { millis: 500 }));
+    harness.receive(limit(10, Some(0)));
     pay(&mut harness, 2);
     assert!(wait(&mut harness, 0).is_empty() && wait(&mut harness, 100).is_empty());
     assert_eq!(finished(&harness), []);
@@ -249,18 +250,20 @@ fn a_pause_refuses_new_calls_in_order_and_without_a_number() {
     let refused = Some(Outcome::Refused(Refusal::Overloaded));
     assert_eq!(harness.seen.finished[2].outcome, refused);
 
-    wait(&mut harness, 370);
-    pay(&mut harness, 1);
-    assert!(wait(&mut harness, 0).is_empty());
-    assert_eq!(wait(&mut harness, 10), [2]);
+    harness.receive(limit(11, Some(1)));
+    pay(&mut harness, 2);
+    assert_eq!(sequences(&mut harness), [2]);
 
-    // It lasts until the calls that were made in it can be refused.
-    harness.receive(Frame::from(11).message(ServerMessage::Pause { millis: 50 }));
+    // More room does not send a call that has waited, nor a new one ahead of it.
+    harness.receive(limit(11, Some(5)));
     pay(&mut harness, 1);
     assert!(wait(&mut harness, 0).is_empty() && wait(&mut harness, 200).is_empty());
     harness.receive(Frame::from(11).transaction(1, &[]).committed());
     assert!(wait(&mut harness, 0).is_empty());
-    assert_eq!(finished(&harness).last(), Some(&(5, 0, None)));
-    pay(&mut harness, 1);
-    assert_eq!(sequences(&mut harness), [3]);
+    assert_eq!(finished(&harness)[4..], [(5, 0, None), (6, 0, None)]);
+    pay(&mut harness, 6);
+    assert_eq!(sequences(&mut harness), [3, 4, 5, 6, 7]);
+
+    harness.receive(limit(12, None));
+    assert_eq!(sequences(&mut harness), [8]);
 }

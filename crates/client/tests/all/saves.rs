@@ -326,7 +326,7 @@ fn a_save_is_as_old_as_its_making_however_long_the_process_was_frozen() {
 fn paused() -> Harness {
     let mut harness = Harness::new(config());
     epoch(1).meet(&mut harness);
-    harness.receive(Frame::from(10).message(ServerMessage::Pause { millis: 10 }));
+    harness.receive(Frame::from(10).message(ServerMessage::CallLimit(Some(0))));
     harness
 }
 
@@ -335,7 +335,7 @@ fn a_call_that_is_saved_in_a_pause_never_runs_and_the_save_says_so() {
     let mut first = paused();
     first.client.call(&Pay { amount: 1 }).unwrap();
     let mut second = restarted(&first);
-    first.now = first.now + Duration::from_millis(10);
+    first.receive(Frame::from(10).message(ServerMessage::CallLimit(None)));
     epoch(2).meet(&mut second);
     for harness in [&mut first, &mut second] {
         assert_eq!(actions(harness), [CANCEL]);
@@ -347,9 +347,26 @@ fn a_call_that_is_saved_in_a_pause_never_runs_and_the_save_says_so() {
 }
 
 #[test]
+fn a_call_that_is_saved_in_a_pause_and_then_refused_by_it_does_not_run_after_a_restart() {
+    let mut first = paused();
+    first.client.call(&Pay { amount: 1 }).unwrap();
+    let mut second = restarted(&first);
+    assert_eq!(actions(&mut first), []);
+    first.now = first.now + Duration::from_millis(20);
+    assert_eq!(actions(&mut first), []);
+    let call = &first.seen.finished[0];
+    assert_eq!(call.outcome, Some(Outcome::Refused(Refusal::Overloaded)));
+    assert_eq!(call.request.to_string(), "0-0");
+    assert!(first.client.save().unwrap().requests.is_empty());
+
+    epoch(2).meet(&mut second);
+    assert_eq!(actions(&mut second), [CANCEL]);
+}
+
+#[test]
 fn a_pause_that_is_over_or_whose_connection_is_lost_keeps_no_call_from_its_id() {
     let (mut idle, mut cut) = (paused(), paused());
-    idle.client.note_time(idle.now + Duration::from_secs(1));
+    idle.receive(Frame::from(10).message(ServerMessage::CallLimit(None)));
     cut.cut();
     for harness in [&mut idle, &mut cut] {
         let ticket = harness.client.call(&Pay { amount: 1 }).unwrap();

@@ -1,14 +1,15 @@
 //! Some of a node's connections: the protocol, the outboxes and the calls in flight.
 
+mod call_limit;
 mod inbound;
 mod lag;
 mod news;
 mod outbox;
 mod pacer;
-mod pause;
 mod reads;
 mod requests;
 mod sweep;
+mod usual_rate;
 mod write;
 
 use crate::Config;

@@ -1,5 +1,6 @@
 //! Copies each connection's part of a release into its outbox.
 
+use super::outbox::OpenFrame;
 use super::reads::Reads;
 use super::requests::Requests;
 use super::{ConnectionId, Phase, Session, Shard};
@@ -8,6 +9,17 @@ use worldkeep_protocol::{ServerMessage, ops};
 use worldkeep_schema::{Moment, Offset, Outcome, Refusal};
 use worldkeep_store::CacheLine;
 use worldkeep_views::Steps;
+
+impl Session {
+    /// Returns whether the limit on calls had changed.
+    #[inline]
+    pub(super) fn tell_limit(&mut self, frame: &mut OpenFrame) -> bool {
+        let change = self.is_extended.then(|| self.requests.take_limit());
+        (change.flatten())
+            .map(|limit| frame.message(&ServerMessage::CallLimit(limit)))
+            .is_some()
+    }
+}
 
 impl Shard {
     pub fn release(&mut self, now: Moment, release: &Release) {
@@ -113,6 +125,7 @@ impl Shard {
         if let Phase::Live(session) = &mut self.connections[slot as usize].phase {
             session.requests.settle(now, sequence, &mut self.uplink);
             ops::write_committed(self.frames[slot as usize].transaction(offset, tag), value);
+            session.tell_limit(&mut self.frames[slot as usize]);
             self.send_soon(slot);
         }
     }
@@ -170,12 +183,9 @@ impl Shard {
             (News::Outcome { sequence, outcome }, Phase::Live(session))
                 if *outcome == Outcome::Refused(Refusal::Overloaded) && !connection.admin =>
             {
-                let (requests, is_told) = (&mut session.requests, session.is_extended);
-                let pause = requests.settle_overloaded(now, *sequence, is_told, &mut self.uplink);
-                if let Some(pause) = pause.filter(|_| is_told) {
-                    let millis = pause.as_millis() as u32;
-                    frame.message(&ServerMessage::Pause { millis });
-                }
+                (session.requests).settle_overloaded(now, *sequence, &mut self.uplink);
+                // First, or a program that calls again on the refusal would get past it.
+                session.tell_limit(frame);
                 ops::write_outcome(frame.items(), *sequence, outcome);
             }
             (News::Outcome { sequence, outcome }, Phase::Live(session)) => {
@@ -183,6 +193,7 @@ impl Shard {
                 if *outcome == Outcome::Refused(Refusal::OverBudget) {
                     session.requests.throttle();
                 }
+                session.tell_limit(frame);
                 let older = outcome.for_plain_hello().filter(|_| !session.is_extended);
                 ops::write_outcome(frame.items(), *sequence, older.as_ref().unwrap_or(outcome));
             }

@@ -3,7 +3,8 @@
 //! A request that was passed on is never refused here, since it may have run. It is kept and sent
 //! again until its outcome commits. Refusals are passed on too, and become final the same way.
 
-use super::pause::Pause;
+use super::call_limit::CallLimit;
+use super::usual_rate::UsualRate;
 use crate::messages::CallWindow;
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -26,6 +27,8 @@ pub(super) struct Uplink {
     open_piece: Vec<u8>,
     /// The size of all requests without an outcome.
     pub pending_bytes: usize,
+    /// When a player's call was last refused for want of room.
+    refused_at: Moment,
 }
 
 pub(super) struct Requests {
@@ -46,7 +49,8 @@ pub(super) struct Requests {
     /// Set by a refusal for being over budget. New requests then wait for [`Requests::retry`], so
     /// that a client in a tight loop cannot fill the log with refusals.
     throttled: bool,
-    pause: Pause,
+    limit: CallLimit,
+    rate: UsualRate,
 }
 
 /// Whether a message changed anything.
@@ -92,7 +96,8 @@ impl Requests {
             window,
             waiting_since: Moment(0),
             throttled: false,
-            pause: Pause::default(),
+            limit: CallLimit::default(),
+            rate: UsualRate::default(),
         }
     }
 
@@ -137,7 +142,7 @@ impl Requests {
             sequence,
             acknowledged,
             mark: mark.unwrap_or(epoch),
-            weight: 1,
+            weight: self.rate.weigh(now),
             action,
         }
         .encode(inputs);
@@ -145,7 +150,7 @@ impl Requests {
         self.pending.extend(encoded);
         let size = encoded.len();
         self.sizes.push_back(size as u32);
-        if self.sent + 1 < self.sizes.len() || !self.take_place(now) {
+        if self.sent + 1 < self.sizes.len() || !self.take_place() {
             inputs.truncate(start);
         }
         uplink.pending_bytes += size;
@@ -180,26 +185,34 @@ impl Requests {
     #[inline]
     pub fn settle(&mut self, now: Moment, sequence: u64, uplink: &mut Uplink) {
         if sequence > self.settled {
-            self.pause.note_run();
+            self.note_closed_time(now);
+            self.limit.note_run();
             self.forget(now, sequence, uplink);
         }
     }
 
-    /// The same for a call that there was no room for. Returns the pause that this starts.
-    pub fn settle_overloaded(
-        &mut self,
-        now: Moment,
-        sequence: u64,
-        is_told: bool,
-        uplink: &mut Uplink,
-    ) -> Option<Duration> {
-        if sequence <= self.settled {
-            return None;
+    /// The same for a call that there was no room for.
+    pub fn settle_overloaded(&mut self, now: Moment, sequence: u64, uplink: &mut Uplink) {
+        if sequence > self.settled {
+            uplink.refused_at = now;
+            let seed = self.stream.0.rotate_left(20) ^ sequence;
+            (self.limit).note_refusal(now, self.rate.note_refusal(), seed);
+            self.forget(now, sequence, uplink);
         }
-        let seed = self.stream.0.rotate_left(20) ^ sequence;
-        let pause = self.pause.note_refusal(now, is_told, seed);
-        self.forget(now, sequence, uplink);
-        pause
+    }
+
+    /// Goes before whatever may make room under the limit.
+    #[inline]
+    fn note_closed_time(&mut self, now: Moment) {
+        if self.sent == self.sizes.len() && self.limit.is_reached(self.sent) {
+            self.rate.skip_to(now);
+        }
+    }
+
+    /// The limit on calls, if it has changed. Only for a client that is then told.
+    #[inline]
+    pub fn take_limit(&mut self) -> Option<Option<u32>> {
+        self.limit.take_change(self.sent)
     }
 
     fn forget(&mut self, now: Moment, sequence: u64, uplink: &mut Uplink) {
@@ -214,16 +227,16 @@ impl Requests {
         self.waiting_since = now;
         (self.sent, self.sent_bytes) = (self.sent - 1, self.sent_bytes - size as usize);
         self.free_places(self.sent.min(1));
-        self.send_from(now, self.sent_bytes, uplink);
+        self.send_from(self.sent_bytes, uplink);
     }
 
     /// Counts the next request as passed on, if it may be. A player's connections share the room
     /// that one has, so that more of them cannot queue more ahead of the other players' calls.
     #[inline]
-    fn take_place(&mut self, now: Moment) -> bool {
+    fn take_place(&mut self) -> bool {
         let count = |taken: u32| (u64::from(taken) < REQUESTS_IN_FLIGHT_MAX).then_some(taken + 1);
         let has_place = !self.throttled
-            && self.pause.lets_pass(now, self.sent)
+            && self.limit.lets_pass(self.sent)
             && (self.window.as_ref().filter(|_| self.sent > 0))
                 .is_none_or(|window| window.fetch_update(Relaxed, Relaxed, count).is_ok());
         if has_place {
@@ -242,11 +255,8 @@ impl Requests {
 
     /// Passes on the requests that have a place or can get one, from this byte of `pending` on.
     #[inline]
-    fn send_from(&mut self, now: Moment, start: usize, uplink: &mut Uplink) {
-        while self.sent < self.sizes.len() && self.take_place(now) {}
-        if self.sent == self.sizes.len() {
-            self.pause.caught_up();
-        }
+    fn send_from(&mut self, start: usize, uplink: &mut Uplink) {
+        while self.sent < self.sizes.len() && self.take_place() {}
         if start < self.sent_bytes {
             (uplink.inputs()).extend(self.pending.range(start..self.sent_bytes));
         }
@@ -258,10 +268,12 @@ impl Requests {
 
     /// Sends what was held back or has waited too long, and gives back memory that is not in use.
     pub fn retry(&mut self, now: Moment, after: Duration, uplink: &mut Uplink) {
+        self.note_closed_time(now);
+        (self.limit).advance(now, uplink.refused_at, self.sent < self.sizes.len());
         if self.throttled || now.since(self.waiting_since) >= after {
             self.resend(now, uplink);
         } else {
-            self.send_from(now, self.sent_bytes, uplink);
+            self.send_from(self.sent_bytes, uplink);
         }
         if self.is_idle() {
             self.pending.shrink_to(256);
@@ -271,7 +283,7 @@ impl Requests {
     pub fn resend(&mut self, now: Moment, uplink: &mut Uplink) {
         self.waiting_since = now;
         self.throttled = false;
-        self.send_from(now, 0, uplink);
+        self.send_from(0, uplink);
     }
 
     pub fn abandon(&mut self, uplink: &mut Uplink) {

@@ -108,6 +108,9 @@ impl Shard {
         session
             .requests
             .retry(now, self.config.resend_after, &mut self.uplink);
+        if session.tell_limit(frame) {
+            self.pacer.hurry(slot as u32, frame);
+        }
         if !frame.scheduled && now.since(connection.written_at) >= QUIET_MAX {
             frame.trim();
             frame.progress(self.offset);

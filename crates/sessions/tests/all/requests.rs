@@ -200,7 +200,7 @@ fn a_client_that_is_refused_again_is_paused_and_held_to_it() {
         rig.run_ms(10);
     };
     let pauses = |rig: &Rig, peer| {
-        let is_pause = |message: &&_| matches!(message, ServerMessage::Pause { .. });
+        let is_pause = |message: &&_| matches!(message, ServerMessage::CallLimit(Some(0)));
         rig.heard(peer).messages.iter().filter(is_pause).count()
     };
     call_in_vain(&mut rig, new);

@@ -18,7 +18,6 @@ const CALLS_PER_SECOND: f64 = 1.5;
 const USUAL_BYTES: usize = 10;
 /// What a commit's record holds besides the text.
 const RECORD_BYTES: usize = 40;
-const BEFORE: usize = 2;
 const RECOVERY: usize = 2;
 
 #[derive(Clone, Copy, Debug)]
@@ -29,8 +28,55 @@ enum Narrow {
     Views,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug, Default)]
+enum Crowd {
+    /// Players' rates are alike, and the narrow part has room for more than all of them.
+    #[default]
+    Even,
+    /// A few players are far busier than most, and there is room for about their usual calls only.
+    Skewed,
+}
+
+impl Crowd {
+    /// The seconds for which it plays before a surge.
+    fn before(self) -> usize {
+        match self {
+            Crowd::Even => 2,
+            Crowd::Skewed => 10,
+        }
+    }
+
+    /// This and the next two are in terms of the mean rate.
+    fn rate_max(self) -> f64 {
+        match self {
+            Crowd::Even => 1.6,
+            Crowd::Skewed => 7.0,
+        }
+    }
+
+    fn draw_rate(self, random: &mut Rng) -> f64 {
+        match self {
+            Crowd::Even => 0.4 + 1.2 * random.f64(),
+            Crowd::Skewed => {
+                let normal = (0..12).map(|_| random.f64()).sum::<f64>() - 6.0;
+                (0.5 * normal - 0.125).exp().min(self.rate_max())
+            }
+        }
+    }
+
+    fn draw_room(self, narrow: Narrow, random: &mut Rng) -> f64 {
+        match (self, narrow) {
+            (Crowd::Even, _) => 1.3 + random.f64(),
+            // Their usual records are smaller than those of the surge, but as many.
+            (Crowd::Skewed, Narrow::Disk | Narrow::Feed) => 1.0 + 0.5 * random.f64(),
+            (Crowd::Skewed, Narrow::Writer | Narrow::Views) => 1.2 + 0.3 * random.f64(),
+        }
+    }
+}
+
+#[derive(Debug, Default)]
 struct Surge {
+    crowd: Crowd,
     seconds: usize,
     /// Of the usual rate, for all players but a calm tenth.
     times: f64,
@@ -41,6 +87,8 @@ struct Surge {
     speeds: [Speed; 3],
     /// For how long the feed stands still, a second into the surge.
     standstill: Duration,
+    /// For how long it does so at most, at random, about five times a second throughout.
+    stutter: Duration,
 }
 
 #[derive(Clone, Default)]
@@ -55,8 +103,8 @@ struct Second {
 }
 
 impl Surge {
-    fn draw(narrow: Narrow, random: &mut Rng) -> Self {
-        let room = PLAYERS as f64 * CALLS_PER_SECOND * (1.3 + random.f64());
+    fn draw(crowd: Crowd, narrow: Narrow, random: &mut Rng) -> Self {
+        let room = PLAYERS as f64 * CALLS_PER_SECOND * crowd.draw_room(narrow, random);
         let text_bytes = random.usize(100..400);
         let per_commit = Duration::from_secs_f64(1.0 / room);
         let per_byte = per_commit / (text_bytes + RECORD_BYTES) as u32;
@@ -71,13 +119,14 @@ impl Surge {
             Narrow::Views => views.per_commit = per_commit,
         }
         Surge {
+            crowd,
             seconds: random.usize(4..7),
             times: 4.0 + 6.0 * random.f64(),
             text_bytes,
             room,
             call_micros,
             speeds: [disk, feed, views],
-            standstill: Duration::ZERO,
+            ..Surge::default()
         }
     }
 
@@ -85,17 +134,19 @@ impl Surge {
     fn play(&self, random: &mut Rng) -> Vec<Second> {
         let mut rig = Rig::new(PLAYERS, self.speeds);
         let rates =
-            Vec::from_iter((0..=PLAYERS).map(|_| CALLS_PER_SECOND * (0.4 + 1.2 * random.f64())));
+            Vec::from_iter((0..=PLAYERS).map(|_| CALLS_PER_SECOND * self.crowd.draw_rate(random)));
+        let before = self.crowd.before();
         let is_calm = |player: usize| player.is_multiple_of(10);
-        let mut seconds = vec![Second::default(); BEFORE + self.seconds + RECOVERY + 2];
+        let mut seconds = vec![Second::default(); before + self.seconds + RECOVERY + 2];
         let (start, mut pending) = (rig.now, 0);
         let second_of = |time: Moment| time.since(start).as_secs() as usize;
         while second_of(rig.now) < seconds.len() || pending > 0 {
             let second = second_of(rig.now);
             assert!(second <= seconds.len(), "{pending} calls have no outcome");
-            let is_surge = (BEFORE..BEFORE + self.seconds).contains(&second);
+            let is_surge = (before..before + self.seconds).contains(&second);
             // Tries at the greatest rate, thinned to each player's own.
-            let rate_max = 1.6 * CALLS_PER_SECOND * if is_surge { self.times } else { 1.0 };
+            let rate_max =
+                self.crowd.rate_max() * CALLS_PER_SECOND * if is_surge { self.times } else { 1.0 };
             let tries = PLAYERS as f64 * rate_max * STEP.as_secs_f64() + random.f64();
             for _ in (0..tries as usize).filter(|_| second < seconds.len()) {
                 let player = random.usize(1..=PLAYERS);
@@ -115,8 +166,11 @@ impl Surge {
                     pending += 1;
                 }
             }
-            if rig.now.since(start).as_millis() == (BEFORE as u128 + 1) * 1000 {
+            if rig.now.since(start).as_millis() == (before as u128 + 1) * 1000 {
                 rig.feed.stand_still_until(rig.now + self.standstill);
+            }
+            if !self.stutter.is_zero() && random.u32(..200) == 0 {
+                (rig.feed).stand_still_until(rig.now + self.stutter.mul_f64(random.f64()));
             }
             let commits = rig.commits();
             rig.step();
@@ -145,13 +199,14 @@ fn p99(seconds: &[Second]) -> Duration {
     *waits[waits.len() * 99 / 100]
 }
 
-fn recovers(narrow: Narrow) {
+fn recovers(crowd: Crowd, narrow: Narrow) {
     let seeds = std::env::var("SURGES").map_or(3, |count| count.parse().unwrap());
+    let mut missed = Vec::new();
     for seed in 0..seeds {
         let random = &mut Rng::with_seed(4 * seed + narrow as u64);
-        let surge = Surge::draw(narrow, random);
+        let surge = Surge::draw(crowd, narrow, random);
         let seconds = surge.play(random);
-        let (before, rest) = seconds.split_at(BEFORE);
+        let (before, rest) = seconds.split_at(crowd.before());
         let (during, rest) = rest.split_at(surge.seconds);
         let after = &rest[RECOVERY..];
         let sum = |count: fn(&Second) -> usize| during.iter().map(count).sum::<usize>() as f64;
@@ -159,35 +214,58 @@ fn recovers(narrow: Narrow) {
         let calm_refused = sum(|it| it.calm_refused) / sum(|it| it.calm_calls);
         let [p99_before, p99_during, p99_after] = [before, during, after].map(p99);
         println!(
-            "{narrow:?} {seed}: {room_used:.2} of the room used, {calm_refused:.3} of calm calls \
+            "{crowd:?} {narrow:?} {seed}: {room_used:.2} of the room used, {calm_refused:.3} of calm calls \
              refused, p99 {p99_before:?}, {p99_during:?}, {p99_after:?}"
         );
         let has_recovered = before.iter().chain(after).all(|second| second.refused == 0)
             && p99_after <= (p99_before * 5 / 4).max(p99_before + Duration::from_millis(5));
-        assert!(has_recovered, "{surge:?}");
-        assert!(room_used >= 0.8 && calm_refused <= 0.05, "{surge:?}");
-        assert!(p99_during <= Duration::from_millis(500), "{surge:?}");
+        let is_met = has_recovered
+            && room_used >= 0.8
+            && calm_refused <= 0.05
+            && p99_during <= Duration::from_millis(500);
+        missed.extend((!is_met).then_some((seed, surge)));
     }
+    assert!(missed.is_empty(), "{missed:?}");
 }
 
 #[test]
 fn a_narrow_writer_recovers() {
-    recovers(Narrow::Writer);
+    recovers(Crowd::Even, Narrow::Writer);
 }
 
 #[test]
 fn a_narrow_disk_recovers() {
-    recovers(Narrow::Disk);
+    recovers(Crowd::Even, Narrow::Disk);
 }
 
 #[test]
 fn a_narrow_feed_recovers() {
-    recovers(Narrow::Feed);
+    recovers(Crowd::Even, Narrow::Feed);
 }
 
 #[test]
 fn narrow_views_recover() {
-    recovers(Narrow::Views);
+    recovers(Crowd::Even, Narrow::Views);
+}
+
+#[test]
+fn a_narrow_writer_spares_busy_players_who_keep_their_rate() {
+    recovers(Crowd::Skewed, Narrow::Writer);
+}
+
+#[test]
+fn a_narrow_disk_spares_busy_players_who_keep_their_rate() {
+    recovers(Crowd::Skewed, Narrow::Disk);
+}
+
+#[test]
+fn a_narrow_feed_spares_busy_players_who_keep_their_rate() {
+    recovers(Crowd::Skewed, Narrow::Feed);
+}
+
+#[test]
+fn narrow_views_spare_busy_players_who_keep_their_rate() {
+    recovers(Crowd::Skewed, Narrow::Views);
 }
 
 #[test]
@@ -213,9 +291,28 @@ fn slow_syncs_long_links_and_standstills_get_nobody_refused_while_there_is_room(
             call_micros: 3,
             speeds: [disk, feed, views],
             standstill: Duration::from_millis(standstill),
+            ..Surge::default()
         };
         let seconds = surge.play(&mut Rng::with_seed(sync));
         refusals.push(seconds.iter().map(|second| second.refused).sum::<usize>());
     }
     assert_eq!(refusals, [0; 7]);
+}
+
+#[test]
+fn a_feed_that_stutters_gets_nobody_refused_while_there_is_room() {
+    let refusals = [80, 200, 400].map(|millis| {
+        let surge = Surge {
+            seconds: 4,
+            times: 8.0,
+            text_bytes: 100,
+            room: f64::INFINITY,
+            call_micros: 3,
+            stutter: Duration::from_millis(millis),
+            ..Surge::default()
+        };
+        let seconds = surge.play(&mut Rng::with_seed(millis));
+        seconds.iter().map(|second| second.refused).sum::<usize>()
+    });
+    assert_eq!(refusals, [0; 3]);
 }

@@ -1,0 +1,116 @@
+//! How many of a connection's requests may be on their way, once the writer had no room for one.
+//!
+//! A refusal is a record that every node applies, so refusals alone could fill the feed. The limit
+//! is 0 for a pause, and then grows as calls run. A client that is told of it refuses further calls
+//! itself, before they get a number. Those of any other client wait here.
+
+use std::time::Duration;
+use worldkeep_schema::Moment;
+use worldkeep_schema::limits::REQUESTS_IN_FLIGHT_MAX;
+
+const PAUSE_FIRST: Duration = Duration::from_secs(1);
+const PAUSE_MAX: Duration = Duration::from_secs(2);
+/// A pause is as long as so many calls have lately taken to get their turns.
+const PAUSE_CALLS: u32 = 3;
+/// The limit grows by one for so many calls that run.
+const RUNS_PER_STEP: u32 = 2;
+/// It is lifted this long after a pause.
+const CALM_AFTER: Duration = Duration::from_secs(1);
+/// When no connection has had a refusal for this long, there is room, and time counts more.
+const ROOM_AFTER: Duration = Duration::from_millis(150);
+const HASTE: u32 = 3;
+/// So many calls, and as many as are on the way, may cross the news of a pause.
+const CROSSING_CALLS: u32 = 8;
+
+#[derive(Default)]
+pub(super) struct CallLimit {
+    limit: Option<Limit>,
+    /// What the client last heard.
+    told: Option<u32>,
+    /// How many more requests may have been numbered before it heard.
+    crossing: u32,
+}
+
+struct Limit {
+    paused_at: Moment,
+    pause_ends: Moment,
+    is_paused: bool,
+    /// The calls that have had their turn since `paused_at`, and half of those before.
+    ran: u32,
+    ran_before: u32,
+}
+
+impl CallLimit {
+    #[inline]
+    fn calls(&self) -> Option<u32> {
+        self.limit.as_ref().map(|limit| match limit.is_paused {
+            true => 0,
+            false => 1 + (limit.ran + limit.ran_before) / RUNS_PER_STEP,
+        })
+    }
+
+    #[inline]
+    pub fn is_reached(&self, on_the_way: usize) -> bool {
+        (self.calls()).is_some_and(|calls| on_the_way >= calls as usize)
+    }
+
+    #[inline]
+    pub fn note_run(&mut self) {
+        if let Some(limit) = &mut self.limit {
+            limit.ran = (limit.ran + 1).min(RUNS_PER_STEP * REQUESTS_IN_FLIGHT_MAX as u32);
+        }
+    }
+
+    /// Pauses grow while few calls run between them. `seed` keeps clients out of step.
+    pub fn note_refusal(&mut self, now: Moment, is_surging: bool, seed: u64) {
+        let (longest, ran_before) = match &self.limit {
+            Some(limit) if limit.is_paused => return,
+            Some(limit) => (
+                now.since(limit.paused_at) * PAUSE_CALLS / (limit.ran + 1),
+                (limit.ran + limit.ran_before) / 4,
+            ),
+            None if is_surging => (PAUSE_FIRST, 0),
+            None => return,
+        };
+        let percent = 25 + (seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32 % 76;
+        self.limit = Some(Limit {
+            paused_at: now,
+            pause_ends: now + longest.min(PAUSE_MAX) * percent / 100,
+            is_paused: true,
+            ran: 0,
+            ran_before,
+        });
+    }
+
+    /// `refused_at` is the time of the shard's latest refusal.
+    pub fn advance(&mut self, now: Moment, refused_at: Moment, holds_some: bool) {
+        let Some(limit) = &mut self.limit else {
+            return;
+        };
+        let hastened = now + now.since(refused_at + ROOM_AFTER) * HASTE;
+        limit.is_paused &= hastened < limit.pause_ends;
+        if !holds_some && hastened >= limit.pause_ends + CALM_AFTER {
+            self.limit = None;
+        }
+    }
+
+    /// Whether one more request may be passed on, beside `on_the_way`.
+    #[inline]
+    pub fn lets_pass(&mut self, on_the_way: usize) -> bool {
+        !self.is_reached(on_the_way)
+            || (self.crossing.checked_sub(1))
+                .inspect(|&left| self.crossing = left)
+                .is_some()
+    }
+
+    /// The limit, if the client has yet to hear it.
+    #[inline]
+    pub fn take_change(&mut self, on_the_way: usize) -> Option<Option<u32>> {
+        let calls = self.calls();
+        let told = std::mem::replace(&mut self.told, calls);
+        if calls == Some(0) && told != calls {
+            self.crossing = told.unwrap_or(CROSSING_CALLS + on_the_way as u32);
+        }
+        (told != calls).then_some(calls)
+    }
+}
