@@ -11,6 +11,9 @@ use crate::scrub::{Extent, Extents, Files, Scrub, Target};
 use crate::segment::Unprepared;
 use crate::{Checks, Config, Disk, Done, Error, Job, Output, Position, Upkeep, segment};
 
+/// Reading takes no sync, so this is about as many operations as a step that writes.
+const READ_STEP_BYTES: u64 = 4 * BULK_SYNC_BYTES;
+
 /// The worker for [`Lane::Background`](crate::Lane::Background).
 pub struct Background<D: Disk> {
     directory: Directory<D>,
@@ -101,7 +104,7 @@ impl<D: Disk> Background<D> {
                 self.is_stepping = true;
                 match self.unprepared {
                     Some(_) => self.prepare_segment(BULK_SYNC_BYTES, output)?,
-                    None => self.verify_checkpoint(BULK_SYNC_BYTES, output)?,
+                    None => self.verify_checkpoint(READ_STEP_BYTES, output)?,
                 }
             }
             Job::Hurry => {

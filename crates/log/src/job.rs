@@ -161,8 +161,8 @@ pub enum Job {
     },
     /// Measures free space, and retries what a full disk held up. Send it about once a second.
     CheckSpace,
-    /// Does 256 KiB of the long work that waits: preparing a segment, or reading a checkpoint back.
-    /// From now on, such work is done only so.
+    /// Does a step of the long work that waits: preparing 256 KiB of a segment, or reading back
+    /// 1 MiB of a checkpoint. From now on, such work is done only so.
     Step,
     /// Has long work done at once, as it is at first.
     Hurry,

@@ -23,6 +23,8 @@ pub(super) const FOUNDING: Position = Position { term: 1, index: 1 };
 /// On a disk that seems rationed, a checkpoint that nobody waits for is written at this rate, or at
 /// twice the log's if that is more, so that it still ends well before the next is due.
 const PACED_BYTES_PER_SECOND: u32 = 8 << 20;
+/// Gives the disk's other long work the same rate.
+const STEP_PERIOD: Duration = Duration::from_millis(32);
 
 pub(super) struct Checkpoints {
     newest: Option<Checkpoint>,
@@ -38,6 +40,8 @@ pub(super) struct Checkpoints {
     freed_bytes: u64,
     /// Keeps a full disk from being tried without rest.
     not_before: Moment,
+    /// Set while the disk does its long work in steps.
+    next_step: Option<Moment>,
 }
 
 struct Writing {
@@ -76,6 +80,7 @@ impl Checkpoints {
             taken_at_bytes: 0,
             freed_bytes: 0,
             not_before: Moment::default(),
+            next_step: None,
         }
     }
 
@@ -300,10 +305,18 @@ impl Checkpoints {
             (self.writing.iter_mut()).for_each(|writing| writing.is_routine = true);
         }
         let logged = release.emitted_bytes().saturating_sub(self.taken_at_bytes);
+        let may_wait = |writing: &Writing| writing.is_routine && writing.bytes >= 2 * logged;
+        let is_paced =
+            store.seems_rationed(cx) && !store.disk_low && self.writing.as_ref().is_none_or(may_wait);
+        if !is_paced && self.next_step.take().is_some() {
+            cx.disk(Job::Hurry);
+        } else if is_paced && cx.tick(self.next_step.get_or_insert(cx.now), STEP_PERIOD) {
+            cx.disk(Job::Step);
+        }
         if self
             .writing
             .as_mut()
-            .is_some_and(|writing| !writing.advance(cx, store, logged))
+            .is_some_and(|writing| !writing.advance(cx, store, is_paced))
         {
             self.abandon(cx);
         }
@@ -330,12 +343,8 @@ impl Writing {
         cx.disk(Job::WriteChunk(chunk));
     }
 
-    /// Returns whether it is worth going on. `logged` is the log's growth since it began.
-    fn advance(&mut self, cx: &mut Context, store: &Store, logged: u64) -> bool {
-        let is_paced = self.is_routine
-            && store.seems_rationed(cx)
-            && !store.disk_low
-            && self.bytes >= 2 * logged;
+    /// Returns whether it is worth going on.
+    fn advance(&mut self, cx: &mut Context, store: &Store, is_paced: bool) -> bool {
         while (!is_paced || cx.is_due(self.next_chunk_at))
             && self.unwritten.iter().sum::<usize>() < cx.tuning.window_bytes
             && let Some(chunk) = self.next_chunk(cx)
