@@ -32,6 +32,8 @@ pub struct Status {
     pub edges: u64,
     /// Edges to which this voter sends a second copy of the feed.
     pub second_copies: u64,
+    /// The links to other nodes on which this one sends by datagram now.
+    pub links_on_datagrams: u64,
     /// The nodes that feed this edge, the main one first.
     pub sources: Vec<String>,
     pub links: Vec<LinkStatus>,

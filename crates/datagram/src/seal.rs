@@ -12,7 +12,7 @@ pub(crate) const NUMBER_BYTES: usize = 2;
 const REPLAY_WINDOW: u64 = u128::BITS as u64;
 
 /// Starts each datagram to a node, and names the connection there.
-#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Codec, Eq, Hash, PartialEq)]
 pub struct PathId(pub [u8; 4]);
 
 impl PathId {

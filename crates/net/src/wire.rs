@@ -4,7 +4,7 @@
 //! thread's wires share one [`Scratch`].
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
-use std::net::Shutdown;
+use std::net::{Shutdown, SocketAddr};
 
 use bytes::{Buf, BytesMut};
 use mio::net::TcpStream;
@@ -103,6 +103,16 @@ impl Wire {
         socket2::SockRef::from(&self.socket).set_tcp_thin_linear_timeouts(true)?;
         // Linux does that only after slow start, which BBR never leaves on a quiet connection.
         self.control_congestion("reno")
+    }
+
+    /// This end's address, and the other's.
+    pub fn addresses(&self) -> io::Result<(SocketAddr, SocketAddr)> {
+        Ok((self.socket.local_addr()?, self.socket.peer_addr()?))
+    }
+
+    /// The most that TCP puts in one packet, by what it has learnt of the route.
+    pub fn segment_bytes(&self) -> io::Result<usize> {
+        Ok(socket2::SockRef::from(&self.socket).tcp_mss()? as usize)
     }
 
     /// Takes note of an event, and says whether it calls for a read.

@@ -1,9 +1,9 @@
 //! Two ends of a link on real sockets, both driven by the test's thread.
 
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
@@ -176,6 +176,68 @@ fn a_link_that_goes_silent_is_noticed_and_dialled_again() {
 
     ends[1].links.hang_up(ONE);
     run_until(&mut ends, |ends| ends.iter().all(|end| !end.is_up));
+}
+
+/// Passes datagrams between `target` and whoever else sends to `address`, each 15 ms late. It loses
+/// one in a hundred, and all once `is_blocked` is set. Returns the count of their bytes.
+fn long_relay(
+    address: SocketAddr,
+    target: SocketAddr,
+    is_blocked: Arc<AtomicBool>,
+) -> Arc<AtomicUsize> {
+    let (socket, carried) = (
+        UdpSocket::bind(address).unwrap(),
+        Arc::<AtomicUsize>::default(),
+    );
+    let (sender, count) = (socket.try_clone().unwrap(), Arc::clone(&carried));
+    let (hold, held) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let (mut buffer, mut dialler) = ([0; 1_500], target);
+        for number in 1.. {
+            let (length, from) = socket.recv_from(&mut buffer).unwrap();
+            dialler = if from == target { dialler } else { from };
+            let to = if from == target { dialler } else { target };
+            if number % 100 != 0 && !is_blocked.load(Ordering::SeqCst) {
+                let due = Instant::now() + Duration::from_millis(15);
+                hold.send((due, buffer[..length].to_vec(), to)).unwrap();
+            }
+        }
+    });
+    std::thread::spawn(move || {
+        for (due, datagram, to) in held {
+            std::thread::sleep(due - Instant::now());
+            count.fetch_add(sender.send_to(&datagram, to).unwrap(), Ordering::SeqCst);
+        }
+    });
+    carried
+}
+
+#[test]
+fn a_long_link_goes_by_datagrams_until_they_are_blocked() {
+    let (mut ends, is_blocked) = (pair(Encryption::On), Arc::<AtomicBool>::default());
+    let relay = relay_to(ends[0].address, Arc::default());
+    let carried = long_relay(relay, ends[0].address, Arc::clone(&is_blocked));
+    ends[1].links.dial(ONE, relay.to_string());
+    run_until(&mut ends, both_up);
+    let on_datagrams = |ends: &[End; 2]| ends.each_ref().map(|end| end.links.on_datagrams());
+    let exchange = |ends: &mut [End; 2]| {
+        let message = Vec::from_iter((0..30_001).map(|at| (at % 251) as u8));
+        ends[0].links.send(TWO, Lane::Bulk, &message);
+        ends[1].links.send(ONE, Lane::Bulk, &message);
+        run_until(ends, |ends| ends.iter().all(|end| !end.messages.is_empty()));
+        assert!(
+            ends.iter_mut()
+                .all(|end| std::mem::take(&mut end.messages) == [&message[..]])
+        );
+    };
+    for _ in 0..20 {
+        run_until(&mut ends, |ends| on_datagrams(ends) == [1, 1]);
+        exchange(&mut ends);
+    }
+    assert!(carried.load(Ordering::SeqCst) > 20 * 2 * 30_000);
+    is_blocked.store(true, Ordering::SeqCst);
+    exchange(&mut ends);
+    assert_eq!(on_datagrams(&ends), [0, 0]);
 }
 
 #[test]

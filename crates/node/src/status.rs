@@ -78,6 +78,7 @@ impl Node {
             datagrams_sent: datagram_counts
                 .map(|counts| counts.sent.load(Relaxed))
                 .sum(),
+            links_on_datagrams: router.links_on_datagrams.load(Relaxed),
             connections_refused: self.admission.refused(),
             cpu_seconds: process::cpu_time().as_secs_f64(),
             rss_bytes: process::resident_bytes(),

@@ -306,8 +306,9 @@ impl Checkpoints {
         }
         let logged = release.emitted_bytes().saturating_sub(self.taken_at_bytes);
         let may_wait = |writing: &Writing| writing.is_routine && writing.bytes >= 2 * logged;
-        let is_paced =
-            store.seems_rationed(cx) && !store.disk_low && self.writing.as_ref().is_none_or(may_wait);
+        let is_paced = store.seems_rationed(cx)
+            && !store.disk_low
+            && self.writing.as_ref().is_none_or(may_wait);
         if !is_paced && self.next_step.take().is_some() {
             cx.disk(Job::Hurry);
         } else if is_paced && cx.tick(self.next_step.get_or_insert(cx.now), STEP_PERIOD) {

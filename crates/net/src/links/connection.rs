@@ -1,14 +1,19 @@
-//! One lane of a link: messages behind a 32-bit length, and an empty one as a sign of life.
+//! One lane of a link: messages behind a 32-bit length, in the stream of a [`LinkPath`].
 
 use std::io::{self, Error};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
+use worldkeep_auth::random_bytes;
 use worldkeep_cluster::{Event, Lane, MESSAGE_BYTES_MAX, Peer};
+use worldkeep_datagram::{LINK_SIGN_OF_LIFE, LinkCarriers, LinkPath};
+use worldkeep_schema::Moment;
 
 use super::Established;
-use super::handshake::Run;
+use super::handshake::{Proved, Run};
+use super::udp::UdpSockets;
 use crate::{Scratch, Wire};
 
 const LENGTH_BYTES: usize = 4;
@@ -20,7 +25,6 @@ const QUEUED_BYTES_MAX: usize = 48 << 20;
 /// CUBIC cannot carry a feed over a long link that loses anything. BBR can, but all but stops for
 /// 200 ms once its measure of the link is 10 s old. Started afresh, it never is.
 const BBR_RESTART_PERIOD: Duration = Duration::from_secs(5);
-const STAGING_BYTES_KEPT: usize = 512 << 10;
 
 pub(super) struct Connection {
     pub peer: Peer,
@@ -29,10 +33,14 @@ pub(super) struct Connection {
     pub wire: Wire,
     pub wants_read: bool,
     redial: Option<oneshot::Sender<()>>,
-    /// This turn's messages, which leave in one write.
-    staged: Vec<u8>,
+    pub path: LinkPath<SocketAddr>,
+    /// Among the [`UdpSockets`], if `path` may use datagrams.
+    udp_socket: Option<usize>,
+    /// The path's time counts from here.
+    began_at: Instant,
     /// The start of a message, with its length.
     partial: Vec<u8>,
+    /// These two are of TCP alone, which must work for datagrams to fall back on.
     heard_at: Instant,
     written_at: Instant,
     /// `None` on a control lane, and where the system does not allow BBR.
@@ -42,15 +50,23 @@ pub(super) struct Connection {
 impl Connection {
     pub fn new(
         now: Instant,
-        Established {
+        Established { proved, redial }: Established,
+        udp_socket: Option<usize>,
+    ) -> Self {
+        let Proved {
             peer,
             run,
             lane,
+            keys,
             wire,
-            redial,
-        }: Established,
-    ) -> Self {
-        let (staged, partial) = Default::default();
+        } = proved;
+        let path = match (udp_socket, wire.addresses()) {
+            (Some(_), Ok((_, other_end))) => {
+                let dialled = redial.is_some().then_some(other_end);
+                LinkPath::new(Moment::default(), &keys, random_bytes(), dialled)
+            }
+            _ => LinkPath::tcp_only(),
+        };
         if lane == Lane::Control {
             // It works without, though a brief stall may then pass for a lost peer.
             _ = wire.repeat_evenly();
@@ -64,8 +80,10 @@ impl Connection {
             wire,
             wants_read: true,
             redial,
-            staged,
-            partial,
+            path,
+            udp_socket,
+            began_at: now,
+            partial: Vec::new(),
             heard_at: now,
             written_at: now,
         }
@@ -75,20 +93,29 @@ impl Connection {
         self.redial.is_some()
     }
 
+    fn path_time(&self, now: Instant) -> Moment {
+        Moment::default() + (now - self.began_at)
+    }
+
     pub fn stage(&mut self, message: &[u8]) {
         assert!(
             message.len() <= MESSAGE_BYTES_MAX,
             "a message of {} bytes",
             message.len()
         );
-        if self.staged.len() + self.wire.unsent_bytes() < QUEUED_BYTES_MAX {
-            self.staged
-                .extend_from_slice(&(message.len() as u32).to_le_bytes());
-            self.staged.extend_from_slice(message);
+        if self.path.unsent_bytes() + self.wire.unsent_bytes() < QUEUED_BYTES_MAX {
+            self.path.push(&(message.len() as u32).to_le_bytes());
+            self.path.push(message);
         }
     }
 
-    pub fn write(&mut self, now: Instant, scratch: &mut Scratch) -> io::Result<()> {
+    /// Returns how long the next write may wait, if that is limited.
+    pub fn write(
+        &mut self,
+        now: Instant,
+        scratch: &mut Scratch,
+        udp: &mut UdpSockets,
+    ) -> io::Result<Option<Duration>> {
         if self
             .bbr_started_at
             .is_some_and(|at| now - at >= BBR_RESTART_PERIOD)
@@ -97,16 +124,22 @@ impl Connection {
             self.wire.control_congestion("bbr")?;
             self.bbr_started_at = Some(now);
         }
-        if self.staged.is_empty() && now - self.written_at >= QUIET_MAX {
-            self.stage(&[]);
+        let time = self.path_time(now);
+        let mut carriers = Carriers {
+            wire: &mut self.wire,
+            scratch,
+            udp,
+            udp_socket: self.udp_socket,
+            written: None,
+        };
+        let wake = self.path.poll(time, &mut carriers);
+        if carriers.written.is_none() && now - self.written_at >= QUIET_MAX {
+            carriers.tcp(&LINK_SIGN_OF_LIFE);
         }
-        if !self.staged.is_empty() {
-            self.wire.send(&self.staged, scratch)?;
-            self.staged.clear();
-            self.staged.shrink_to(STAGING_BYTES_KEPT);
+        if carriers.written.transpose()?.is_some() {
             self.written_at = now;
         }
-        Ok(())
+        Ok(wake.map(|wake| wake.since(time)))
     }
 
     /// Reads once if there may be something. Silence is judged only after a read, so that this
@@ -131,14 +164,68 @@ impl Connection {
             };
         }
         self.heard_at = now;
-        let from = self.peer;
-        split_messages(&mut self.partial, received.bytes, |message| {
-            events.push(Event::Message { from, message })
-        })?;
-        if self.lane == Lane::Bulk && !self.partial.is_empty() {
+        self.receive(now, events, |path, time, mut deliver| {
+            path.receive_tcp(time, received.bytes, &mut deliver)
+        })
+    }
+
+    pub fn take_datagram(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        events: &mut Vec<Event>,
+    ) -> io::Result<()> {
+        self.receive(now, events, |path, time, mut deliver| {
+            path.receive_datagram(time, from, datagram, &mut deliver)
+        })
+    }
+
+    /// Makes events of whatever `feed` has the path deliver.
+    fn receive(
+        &mut self,
+        now: Instant,
+        events: &mut Vec<Event>,
+        feed: impl FnOnce(&mut LinkPath<SocketAddr>, Moment, &mut dyn FnMut(&[u8])),
+    ) -> io::Result<()> {
+        let (from, time, mut split) = (self.peer, self.path_time(now), None);
+        feed(&mut self.path, time, &mut |bytes| {
+            if !matches!(split, Some(Err(_))) {
+                split = Some(split_messages(&mut self.partial, bytes, |message| {
+                    events.push(Event::Message { from, message })
+                }));
+            }
+        });
+        let has_grown = split.transpose()?.is_some();
+        let is_told = matches!(events.last(), Some(Event::Arriving(peer)) if *peer == from);
+        if has_grown && !is_told && self.lane == Lane::Bulk && !self.partial.is_empty() {
             events.push(Event::Arriving(from));
         }
         Ok(())
+    }
+}
+
+struct Carriers<'a> {
+    wire: &'a mut Wire,
+    scratch: &'a mut Scratch,
+    udp: &'a mut UdpSockets,
+    udp_socket: Option<usize>,
+    /// A path writes to TCP at most once in a turn.
+    written: Option<io::Result<()>>,
+}
+
+impl LinkCarriers<SocketAddr> for Carriers<'_> {
+    fn tcp(&mut self, bytes: &[u8]) {
+        self.written = Some(self.wire.send(bytes, self.scratch));
+    }
+
+    fn datagram(&mut self, to: SocketAddr, bytes: &[u8]) {
+        let socket = self.udp_socket.expect("a path with keys has a socket");
+        self.udp.send(socket, to, bytes);
+    }
+
+    fn segment_bytes(&self) -> usize {
+        self.wire.segment_bytes().unwrap_or(0)
     }
 }
 
@@ -155,10 +242,7 @@ fn split_messages(
         partial.extend_from_slice(piece);
         input = rest;
         if partial.len() == framed_length(partial)? {
-            let message = Bytes::from(std::mem::take(partial)).slice(LENGTH_BYTES..);
-            if !message.is_empty() {
-                deliver(message);
-            }
+            deliver(Bytes::from(std::mem::take(partial)).slice(LENGTH_BYTES..));
         }
     }
     Ok(())
@@ -189,14 +273,15 @@ mod tests {
     fn a_control_lane_does_not_back_off_while_its_link_stalls() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let established = Established {
+        let proved = Proved {
             peer: VoterId(1).into(),
             run: Run::default(),
             lane: Lane::Control,
             wire: Wire::new(socket.try_clone().unwrap(), None),
-            redial: None,
+            keys: super::super::handshake::draw_keys(),
         };
-        let _connection = Connection::new(Instant::now(), established);
+        let redial = None;
+        let _connection = Connection::new(Instant::now(), Established { proved, redial }, None);
         let socket = socket2::SockRef::from(&socket);
         assert!(socket.tcp_thin_linear_timeouts().unwrap());
         assert!(socket.tcp_congestion().unwrap().starts_with(b"reno"));

@@ -11,9 +11,8 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use worldkeep_cluster::{Lane, Peer};
 
-use super::handshake::{Credentials, Run};
+use super::handshake::{Credentials, Proved};
 use super::lookup::Lookup;
-use crate::Wire;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKES_MAX: usize = 256;
@@ -24,10 +23,7 @@ const COMPLAINT_PERIOD: Duration = Duration::from_secs(30);
 
 /// An authenticated connection, on its way to [`Links::adopt`](super::Links::adopt).
 pub struct Established {
-    pub(super) peer: Peer,
-    pub(super) run: Run,
-    pub(super) lane: Lane,
-    pub(super) wire: Wire,
+    pub(super) proved: Proved,
     /// Set if this node dialled. Dropping it makes the node dial again.
     pub(super) redial: Option<oneshot::Sender<()>>,
 }
@@ -104,13 +100,10 @@ async fn keep_dialling(shared: &Shared, peer: Peer, lane: Lane, address: &str, l
             in_time(shared.credentials.dial(peer, lane, &addresses)).await
         };
         match dial.await.inspect_err(|_| lookup.doubt()) {
-            Ok((run, wire)) => {
+            Ok(proved) => {
                 let (redial, broken) = oneshot::channel();
                 (shared.deliver)(Established {
-                    peer,
-                    run,
-                    lane,
-                    wire,
+                    proved,
                     redial: Some(redial),
                 });
                 _ = broken.await;
@@ -134,11 +127,8 @@ async fn keep_accepting(shared: Arc<Shared>, listener: TcpListener) {
         let (shared, complaints) = (Arc::clone(&shared), Arc::clone(&complaints));
         tokio::spawn(async move {
             match in_time(shared.credentials.accept(socket, from)).await {
-                Ok((peer, run, lane, wire)) => (shared.deliver)(Established {
-                    peer,
-                    run,
-                    lane,
-                    wire,
+                Ok(proved) => (shared.deliver)(Established {
+                    proved,
                     redial: None,
                 }),
                 Err(error)

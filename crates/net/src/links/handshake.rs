@@ -2,7 +2,8 @@
 //!
 //! Beyond loopback it starts with TLS, in which both ends show a certificate of the world's
 //! authority. With or without TLS, each end then names itself and its run, and proves that it holds
-//! the world's keys, over both ends' fresh challenges.
+//! the world's keys, over both ends' fresh challenges. With its proof, the end that dialled sends
+//! keys for datagrams.
 
 use std::io::{self, Error};
 use std::net::SocketAddr;
@@ -14,6 +15,8 @@ use worldkeep_auth::tls::PeerTls;
 use worldkeep_auth::{WorldKeys, random_bytes};
 use worldkeep_cluster::{EdgeId, Lane, Peer, VoterId};
 use worldkeep_config::Encryption;
+use worldkeep_datagram::{Keys, PathId};
+use worldkeep_schema::Codec;
 
 use crate::{Stream, Wire};
 
@@ -27,6 +30,15 @@ type Hello = [u8; HELLO_BYTES];
 
 /// Tells apart two processes that go by one name.
 pub(super) type Run = [u8; 8];
+
+/// A connection whose other end has proved who it is.
+pub(super) struct Proved {
+    pub peer: Peer,
+    pub run: Run,
+    pub lane: Lane,
+    pub keys: Keys,
+    pub wire: Wire,
+}
 
 /// What this node shows to others.
 pub(super) struct Credentials {
@@ -43,7 +55,7 @@ impl Credentials {
         expected: Peer,
         lane: Lane,
         addresses: &[SocketAddr],
-    ) -> io::Result<(Run, Wire)> {
+    ) -> io::Result<Proved> {
         let socket = TcpStream::connect(addresses).await?;
         socket.set_nodelay(true)?;
         let mut stream = if self.must_encrypt(socket.peer_addr()?) {
@@ -65,19 +77,19 @@ impl Credentials {
         if peer != expected {
             return Err(Error::other(format!("{peer} answers there")));
         }
-        send(
-            &mut stream,
-            &self.keys.prove_membership(&claim(b"dial", &ours, &theirs)),
-        )
-        .await?;
-        Ok((run, stream.into_wire()?))
+        let proof = self.keys.prove_membership(&claim(b"dial", &ours, &theirs));
+        let keys = draw_keys();
+        send(&mut stream, &[&proof[..], &keys.to_bytes()].concat()).await?;
+        Ok(Proved {
+            peer,
+            run,
+            lane,
+            keys,
+            wire: stream.into_wire()?,
+        })
     }
 
-    pub async fn accept(
-        &self,
-        socket: TcpStream,
-        from: SocketAddr,
-    ) -> io::Result<(Peer, Run, Lane, Wire)> {
+    pub async fn accept(&self, socket: TcpStream, from: SocketAddr) -> io::Result<Proved> {
         let mut first = [0];
         socket.peek(&mut first).await?;
         let mut stream = if first == [TLS_HANDSHAKE_RECORD] {
@@ -100,7 +112,16 @@ impl Credentials {
         send(&mut stream, &[&ours[..], &proof].concat()).await?;
         self.check_proof(&mut stream, &claim(b"dial", &theirs, &ours))
             .await?;
-        Ok((peer, run, lane, stream.into_wire()?))
+        let mut keys = [0; size_of::<Keys>()];
+        stream.read_exact(&mut keys).await?;
+        let keys = Keys::from_bytes(&keys).map_err(Error::other)?;
+        Ok(Proved {
+            peer,
+            run,
+            lane,
+            keys,
+            wire: stream.into_wire()?,
+        })
     }
 
     fn must_encrypt(&self, other_end: SocketAddr) -> bool {
@@ -115,6 +136,14 @@ impl Credentials {
             .is_member(claim, &proof)
             .then_some(())
             .ok_or_else(|| Error::other("it holds another world's keys"))
+    }
+}
+
+pub(super) fn draw_keys() -> Keys {
+    Keys {
+        path: PathId(random_bytes()),
+        to_node: random_bytes(),
+        to_client: random_bytes(),
     }
 }
 

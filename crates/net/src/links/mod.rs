@@ -2,6 +2,7 @@
 //!
 //! A link is two connections, so that heartbeats and votes never queue behind the log. A message for
 //! a peer with no link, or with a full queue, is dropped: replication sends again what matters.
+//! On a long link, datagrams carry the bulk lane where they can.
 //!
 //! Two processes with one name each get a link, and every message for that name. Only the replicas
 //! can tell which of them is meant, and neither must be able to break the other's link.
@@ -10,6 +11,7 @@ mod connection;
 mod connector;
 mod handshake;
 mod lookup;
+mod udp;
 
 use std::collections::HashMap;
 use std::io;
@@ -22,12 +24,14 @@ use worldkeep_auth::tls::PeerTls;
 use worldkeep_auth::{WorldKeys, random_bytes};
 use worldkeep_cluster::{Event, Lane, Peer};
 use worldkeep_config::Encryption;
+use worldkeep_datagram::PathId;
 
 use crate::Scratch;
 use connection::Connection;
 use connector::Connector;
 pub use connector::Established;
 use handshake::{Credentials, Run};
+use udp::UdpSockets;
 
 /// One connection's share of a turn.
 const READ_BYTES: usize = 256 << 10;
@@ -50,6 +54,11 @@ pub struct Links {
     connections: Slab<Connection>,
     /// For each name, the oldest first.
     links: HashMap<Peer, Vec<Link>>,
+    udp: UdpSockets,
+    /// The one for the connections that this node accepts.
+    listening_udp: Option<usize>,
+    /// The connections that may use datagrams.
+    paths: HashMap<PathId, usize>,
     events: Vec<Event>,
     scratch: Scratch,
 }
@@ -101,7 +110,15 @@ impl Links {
         deliver: impl Fn(Established) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let tls = PeerTls::new(&keys).map_err(io::Error::other)?;
+        let mut udp = UdpSockets::new();
+        let address = listener.as_ref().map(|listener| listener.local_addr());
+        let listening_udp = address
+            .transpose()?
+            .and_then(|address| udp.bind(address, registry));
         Ok(Self {
+            udp,
+            listening_udp,
+            paths: HashMap::new(),
             dials: HashMap::new(),
             connector: Connector::start(
                 Credentials {
@@ -141,7 +158,7 @@ impl Links {
         let routes = (self.links.get(&peer).into_iter().flatten()).flat_map(|link| &link.routes);
         for key in Vec::from_iter(routes.filter_map(|route| route.dialled)) {
             // Its last words, if the kernel takes them.
-            _ = self.connections[key].write(Instant::now(), &mut self.scratch);
+            _ = self.connections[key].write(Instant::now(), &mut self.scratch, &mut self.udp);
             self.remove(key);
         }
     }
@@ -155,7 +172,8 @@ impl Links {
         {
             return;
         }
-        let mut connection = Connection::new(now, established);
+        let udp_socket = self.udp_socket_for(&established);
+        let mut connection = Connection::new(now, established, udp_socket);
         let (peer, run, lane) = (connection.peer, connection.run, connection.lane as usize);
         if let Some(older) = (self.links.get_mut(&peer).into_iter().flatten())
             .find(|link| link.run == run)
@@ -175,6 +193,7 @@ impl Links {
         });
         let was_up = links[place].is_up();
         *links[place].routes[lane].place_of(&connection) = Some(key);
+        self.paths.extend(connection.path.id().map(|id| (id, key)));
         self.connections.insert(connection);
         if !was_up && links[place].is_up() {
             tracing::info!(%peer, "link up");
@@ -182,10 +201,29 @@ impl Links {
         }
     }
 
+    fn udp_socket_for(&mut self, Established { proved, redial }: &Established) -> Option<usize> {
+        if proved.lane == Lane::Control || self.paths.contains_key(&proved.keys.path) {
+            return None;
+        }
+        if redial.is_none() {
+            return self.listening_udp;
+        }
+        let (mut address, _) = proved.wire.addresses().ok()?;
+        address.set_port(0);
+        self.udp.bind(address, &self.registry)
+    }
+
+    /// On how many links this node sends by datagram now.
+    pub fn on_datagrams(&self) -> usize {
+        let paths = self.paths.values().map(|key| &self.connections[*key].path);
+        paths.filter(|path| path.uses_datagrams()).count()
+    }
+
     /// Yields what peers have sent, and which links came up or went down.
     pub fn read(&mut self, now: Instant, ready: &Events) -> impl Iterator<Item = Event> {
         let mut broken = Vec::new();
         for event in ready {
+            self.udp.note_ready(event.token());
             if let Some(connection) = self.connections.get_mut(event.token().0) {
                 connection.wants_read |= connection.wire.is_readable(event);
                 broken.extend(
@@ -205,6 +243,13 @@ impl Links {
                     .map(|error| (key, error)),
             );
         }
+        self.udp.read(|from, datagram| {
+            if let Some(&key) = PathId::of(datagram).and_then(|id| self.paths.get(&id)) {
+                let taken =
+                    self.connections[key].take_datagram(now, from, datagram, &mut self.events);
+                broken.extend(taken.err().map(|error| (key, error)));
+            }
+        });
         self.remove_broken(broken);
         self.events.drain(..)
     }
@@ -220,21 +265,20 @@ impl Links {
     /// Writes each connection's messages at once. Returns how long the next turn may wait.
     pub fn flush(&mut self, now: Instant) -> Duration {
         let mut broken = Vec::new();
-        let mut unread = false;
+        let (mut unread, mut wait) = (self.udp.wants_read(), CHECK_PERIOD);
         for (key, connection) in &mut self.connections {
-            broken.extend(
-                connection
-                    .write(now, &mut self.scratch)
-                    .err()
-                    .map(|error| (key, error)),
-            );
+            match connection.write(now, &mut self.scratch, &mut self.udp) {
+                Ok(its_wait) => wait = wait.min(its_wait.unwrap_or(wait)),
+                Err(error) => broken.push((key, error)),
+            }
             unread |= connection.wants_read;
         }
+        self.udp.flush();
         self.remove_broken(broken);
         if unread || !self.events.is_empty() {
             Duration::ZERO
         } else {
-            CHECK_PERIOD
+            wait
         }
     }
 
@@ -250,6 +294,9 @@ impl Links {
     /// does not count, or its going would depose a primary of the same name.
     fn remove(&mut self, key: usize) -> Option<Peer> {
         let connection = self.connections.try_remove(key)?;
+        if let Some(id) = connection.path.id() {
+            self.paths.remove(&id);
+        }
         let peer = connection.peer;
         let links = self
             .links

@@ -137,6 +137,7 @@ fn plain_metrics(status: &Status) -> Vec<(&'static str, &'static str, f64)> {
         ("history_bytes", "Past commits kept for clients that resume.", status.history_bytes as f64),
         ("edges", "Edges fed through this node.", status.edges as f64),
         ("second_copies", "Edges to which this voter sends a second copy of the feed.", status.second_copies as f64),
+        ("links_on_datagrams", "Links to other nodes on which this one sends by datagram now.", status.links_on_datagrams as f64),
         ("lag_seconds", "From hearing of a commit until the session threads have it.", status.lag_seconds),
         ("elections_total", "Elections in which this voter stood.", status.elections as f64),
         ("syncs_total", "Syncs of the log.", status.syncs as f64),

@@ -3,6 +3,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use mio::{Events, Poll};
@@ -26,6 +27,7 @@ pub(crate) fn spawn(
         mailbox.send(Letter::Local(link))
     })?;
     let (mailbox, mut courier) = (Arc::clone(&router.replica), Courier::new(router));
+    let router = Arc::clone(router);
     process::spawn("replica", Priority::Urgent, move || {
         let (mut letters, mut post, mut ready) =
             (Vec::new(), Post::new(), Events::with_capacity(256));
@@ -38,6 +40,7 @@ pub(crate) fn spawn(
             }
             courier.deliver(&mut post, Some(&mut links));
             let links_wait = links.flush(Instant::now());
+            (router.links_on_datagrams).store(links.on_datagrams() as u64, Relaxed);
             let timeout = wake.map_or(links_wait, |wake| links_wait.min(clock::until(wake)));
             mailbox.wait_with_sockets(&mut poll, &mut ready, Some(timeout), &mut letters);
 

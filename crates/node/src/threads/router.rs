@@ -33,6 +33,7 @@ pub(crate) struct Router {
     pub slack: Slack,
     /// One for each session thread.
     pub datagram_counts: Vec<Arc<DatagramCounts>>,
+    pub links_on_datagrams: AtomicU64,
     next_token: AtomicU64,
     replies: Mutex<HashMap<u64, Reply>>,
 }
@@ -62,6 +63,7 @@ impl Router {
             committed: Mailbox::new(),
             slack: Slack::new(shards.len()),
             datagram_counts: shards.iter().map(|_| Arc::default()).collect(),
+            links_on_datagrams: AtomicU64::default(),
             shards,
             voter,
             module_log,
