@@ -17,6 +17,7 @@ mod founding;
 mod json;
 mod local;
 mod process;
+mod relay;
 mod resolver;
 mod status;
 
@@ -27,6 +28,7 @@ pub use founding::Founding;
 pub use json::read_json;
 pub use local::{LocalCluster, LocalError, LocalOptions};
 pub use process::ReservedPort;
+pub use relay::Relay;
 pub use status::{
     CallCost, LinkStatus, ModuleLine, Role, Status, TableSize, TimerErrors, VoterStatus,
 };

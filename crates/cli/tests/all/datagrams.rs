@@ -1,84 +1,13 @@
 //! A real client and node, with a relay between them that spoils their datagrams.
 
-use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
-use std::sync::{Arc, Mutex};
-use std::thread::spawn;
 use std::time::Duration;
 
 use serde_json::json;
+use worldkeep_admin::Relay;
 use worldkeep_client::{Client, ClientId, Config, Event, Pool, SocketOptions, Status};
 use worldkeep_schema::Value;
 
-use crate::world::{PATIENCE, World, eventually, options};
-
-#[derive(Default)]
-struct Trouble {
-    loss_percent: u8,
-    /// Datagrams go on from another port, and the first WebSocket falls silent.
-    has_moved: bool,
-}
-
-type Shared = Arc<Mutex<Trouble>>;
-
-/// Takes TCP and UDP on one port, as a node does.
-fn relay(node: SocketAddr, trouble: &Shared) -> SocketAddr {
-    let (tcp, front) = eventually("a free port", || {
-        let tcp = TcpListener::bind("127.0.0.1:0").unwrap();
-        let udp = UdpSocket::bind(tcp.local_addr().unwrap()).ok()?;
-        Some((tcp, Arc::new(udp)))
-    });
-    let (address, shared) = (tcp.local_addr().unwrap(), trouble.clone());
-    spawn(move || {
-        for (number, near) in tcp.incoming().flatten().enumerate() {
-            let far = TcpStream::connect(node).unwrap();
-            for (from, to) in [(&near, &far), (&far, &near)] {
-                let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
-                let (trouble, mut bytes) = (shared.clone(), [0; 4096]);
-                spawn(move || {
-                    while let Ok(length @ 1..) = from.read(&mut bytes) {
-                        if number > 0 || !trouble.lock().unwrap().has_moved {
-                            _ = to.write_all(&bytes[..length]);
-                        }
-                    }
-                });
-            }
-        }
-    });
-    let client = Arc::new(Mutex::new(address));
-    let backs = [false, true].map(|moved| {
-        let back = Arc::new(UdpSocket::bind("127.0.0.1:0").unwrap());
-        let (front, client, trouble) = (front.clone(), client.clone(), trouble.clone());
-        forward(back.clone(), &trouble.clone(), move |datagram, _| {
-            if trouble.lock().unwrap().has_moved == moved {
-                _ = front.send_to(datagram, *client.lock().unwrap());
-            }
-        });
-        back
-    });
-    let shared = trouble.clone();
-    forward(front, trouble, move |datagram, from| {
-        *client.lock().unwrap() = from;
-        _ = backs[usize::from(shared.lock().unwrap().has_moved)].send_to(datagram, node);
-    });
-    address
-}
-
-fn forward(
-    socket: Arc<UdpSocket>,
-    trouble: &Shared,
-    send: impl Fn(&[u8], SocketAddr) + Send + 'static,
-) {
-    let (trouble, mut random) = (trouble.clone(), fastrand::Rng::with_seed(1));
-    spawn(move || {
-        let mut datagram = [0; 1500];
-        while let Ok((length, from)) = socket.recv_from(&mut datagram) {
-            if random.u8(..100) >= trouble.lock().unwrap().loss_percent {
-                send(&datagram[..length], from);
-            }
-        }
-    });
-}
+use crate::world::{PATIENCE, World, options};
 
 struct Player {
     pool: Pool,
@@ -121,12 +50,9 @@ fn is_on_datagrams(pool: &Pool, id: ClientId) -> bool {
     pool.client(id).status() == Status::Live && pool.uses_datagrams(id)
 }
 
-fn join(world: &World, trouble: &Shared) -> Player {
-    let node = world.cluster.urls()[0]
-        .trim_start_matches("ws://")
-        .parse()
-        .unwrap();
-    let mut config = Config::new([relay(node, trouble)]).token(world.cluster.player_token("ann"));
+fn join(world: &World) -> (Player, Relay) {
+    let relay = Relay::start(world.cluster.address(0)).unwrap();
+    let mut config = Config::new([relay.address()]).token(world.cluster.player_token("ann"));
     config.silence_max = PATIENCE;
     let mut pool = Pool::new().unwrap();
     let id = pool
@@ -138,15 +64,15 @@ fn join(world: &World, trouble: &Shared) -> Player {
         bought: 0,
     };
     player.poll_until("datagrams", is_on_datagrams);
-    player
+    (player, relay)
 }
 
 #[test]
 fn a_large_call_finds_out_that_the_websocket_has_died() {
-    let (world, trouble) = (World::start(options()), Shared::default());
-    let mut player = join(&world, &trouble);
+    let world = World::start(options());
+    let (mut player, relay) = join(&world);
     player.buy(3);
-    trouble.lock().unwrap().has_moved = true;
+    relay.change_address();
     player.buy(3);
     let Player { mut pool, id, .. } = player;
     let till = vec![Value::String("x".repeat(5000))];
@@ -166,18 +92,18 @@ fn a_large_call_finds_out_that_the_websocket_has_died() {
 
 #[test]
 fn play_goes_on_through_loss_a_firewall_and_a_change_of_address() {
-    let (world, trouble) = (World::start(options()), Shared::default());
-    let mut player = join(&world, &trouble);
+    let world = World::start(options());
+    let (mut player, relay) = join(&world);
     let id = player.id;
-    trouble.lock().unwrap().loss_percent = 20;
+    relay.spoil_datagrams(20);
     player.buy(50);
-    trouble.lock().unwrap().loss_percent = 100;
+    relay.spoil_datagrams(100);
     player.buy(10);
     assert!(!player.pool.uses_datagrams(id));
-    trouble.lock().unwrap().loss_percent = 0;
+    relay.spoil_datagrams(0);
     player.poll_until("datagrams again", is_on_datagrams);
     player.buy(10);
-    trouble.lock().unwrap().has_moved = true;
+    relay.change_address();
     player.buy(10);
     assert_eq!(world.sales(0, "stall"), player.bought);
     let counted = || {

@@ -53,6 +53,9 @@ fn main() -> Result<()> {
         let started = Instant::now();
         match scenario::play(&name, &scenario, &mut cluster, &command, &next_module) {
             Ok(()) => println!("ok    {name} ({:.1} s)", started.elapsed().as_secs_f64()),
+            Err(error) if error.is::<scenario::NoDatagrams>() => {
+                println!("skip  {name}: {}", error.root_cause())
+            }
             Err(error) => {
                 failures += 1;
                 println!("FAIL  {name}: {error:#}");

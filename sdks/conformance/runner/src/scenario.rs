@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
-use worldkeep_admin::LocalCluster;
+use worldkeep_admin::{LocalCluster, Relay};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,6 +34,8 @@ enum Action {
     Expect(Value),
     ExpectNo(String),
     Cache(Value),
+    Carrier(Carrier),
+    SpoilDatagrams(u8),
     Fault(Fault),
 }
 
@@ -43,6 +45,24 @@ enum Fault {
     Crash,
     KillNode,
     PauseNode,
+    ChangeAddress,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq)]
+#[serde(rename_all = "snake_case")]
+enum Carrier {
+    Datagrams,
+    Websocket,
+}
+
+/// The scenario is about datagrams, which this SDK does not have.
+#[derive(Debug)]
+pub struct NoDatagrams;
+
+impl std::fmt::Display for NoDatagrams {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("the adapter has no datagrams")
+    }
 }
 
 struct Play<'a> {
@@ -50,6 +70,8 @@ struct Play<'a> {
     cluster: &'a mut LocalCluster,
     command: &'a [String],
     clients: BTreeMap<String, Adapter>,
+    /// For the clients that asked for them, one before each node.
+    relays: BTreeMap<String, Vec<Relay>>,
     variables: Variables,
     /// To be restarted at the end.
     harmed: Vec<usize>,
@@ -72,6 +94,7 @@ pub fn play(
         cluster,
         command,
         clients: BTreeMap::new(),
+        relays: BTreeMap::new(),
         variables: Variables(variables.map(|(name, value)| (name.into(), value)).into()),
         harmed: Vec::new(),
     };
@@ -120,7 +143,19 @@ impl Play<'_> {
                     .unread(kind)
                     .map_or(Ok(()), |event| bail!("unexpected {event}"))
             }
-            Action::Cache(tables) => self.await_cache(client, tables),
+            Action::Cache(tables) => {
+                let expected = rows_of(&self.variables.substitute(tables)?)?;
+                self.await_state(client, action, |state| {
+                    Ok(rows_of(&state["tables"])? == expected)
+                })
+            }
+            Action::Carrier(carrier) => self.await_state(client, action, |state| {
+                let uses_datagrams = state["datagrams"].as_bool().context(NoDatagrams)?;
+                Ok(uses_datagrams == (*carrier == Carrier::Datagrams))
+            }),
+            Action::SpoilDatagrams(percent) => {
+                self.tell_relays(client, |relay| relay.spoil_datagrams(*percent))
+            }
             Action::Fault(fault) => self.fault(client, *fault),
         }
     }
@@ -133,6 +168,15 @@ impl Play<'_> {
         let mut command = self.variables.substitute(options)?;
         command["do"] = json!("connect");
         command["nodes"] = json!(self.cluster.urls());
+        if command["relay"] == true {
+            let nodes = (0..self.cluster.node_count()).map(|node| self.cluster.address(node));
+            let relays = nodes.map(Relay::start).collect::<Result<Vec<_>, _>>()?;
+            command["nodes"] = (relays
+                .iter()
+                .map(|relay| format!("ws://{}", relay.address())))
+            .collect();
+            self.relays.insert(client.into(), relays);
+        }
         if command["token"].is_null() {
             command["token"] = json!(
                 self.cluster
@@ -161,17 +205,27 @@ impl Play<'_> {
         Ok(())
     }
 
-    fn await_cache(&mut self, client: &str, tables: &Value) -> Result<()> {
-        let expected = rows_of(&self.variables.substitute(tables)?)?;
+    fn tell_relays(&self, client: &str, tell: impl Fn(&Relay)) -> Result<()> {
+        let relays = self.relays.get(client).context("it has no relay")?;
+        relays.iter().for_each(tell);
+        Ok(())
+    }
+
+    fn await_state(
+        &mut self,
+        client: &str,
+        expected: &Action,
+        holds: impl Fn(&Value) -> Result<bool>,
+    ) -> Result<()> {
         let started = Instant::now();
         loop {
             let state = self.client(client)?.state()?;
-            if rows_of(&state["tables"])? == expected {
+            if holds(&state)? {
                 return Ok(());
             }
             ensure!(
                 started.elapsed() < PATIENCE,
-                "expected {tables}, got {state}"
+                "expected {expected:?}, got {state}"
             );
             std::thread::sleep(Duration::from_millis(20));
         }
@@ -186,6 +240,7 @@ impl Play<'_> {
                     .map(drop)
                     .context("it is not connected");
             }
+            Fault::ChangeAddress => return self.tell_relays(client, Relay::change_address),
             Fault::KillNode | Fault::PauseNode => self.client(client)?.state()?["node"]
                 .as_u64()
                 .context("no node")? as usize,

@@ -8,9 +8,9 @@ use worldkeep_client::{
 };
 use worldkeep_conformance_module::{Account, Denial, Open, Transfer};
 
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
-fn published() -> (LocalCluster, Connection) {
+pub fn published() -> (LocalCluster, Connection) {
     let module =
         worldkeep_devtools::build_module(concat!(env!("CARGO_MANIFEST_DIR"), "/../module"));
     let cluster = LocalCluster::start(LocalOptions::for_tests()).unwrap();

@@ -30,6 +30,7 @@ fn main() -> Result<()> {
         match lines.try_recv() {
             Ok(line) => obey(
                 &serde_json::from_str(&line)?,
+                pool.uses_datagrams(id),
                 pool.client_mut(id),
                 &options,
                 &mut reporter,
@@ -61,6 +62,7 @@ fn configure(options: &Json) -> Result<Config> {
 
 fn obey(
     command: &Json,
+    uses_datagrams: bool,
     client: &mut Client,
     options: &Json,
     reporter: &mut Reporter,
@@ -102,7 +104,7 @@ fn obey(
             })?;
         }
         "save" => report::saved(client),
-        "report" => report::state(client),
+        "report" => report::state(client, uses_datagrams),
         "token" => client.set_token(text(&command["token"])?),
         "acknowledge" => client.acknowledge(),
         "reconnect" => client.reconnect(),

@@ -152,7 +152,7 @@ fn changes_of<R: 'static>(changes: &Changes, show: fn(&R) -> Named) -> Vec<Json>
     changes.of::<R>().iter().map(change).collect()
 }
 
-pub fn state(client: &Client) {
+pub fn state(client: &Client, uses_datagrams: bool) {
     let cache = client.cache();
     let rows = (cache.dynamic_rows().map(dynamic))
         .chain(cache.table::<Account>().iter().map(typed))
@@ -162,8 +162,8 @@ pub fn state(client: &Client) {
     let mut tables = BTreeMap::<_, Vec<_>>::new();
     rows.for_each(|(table, row)| tables.entry(table).or_default().push(row));
     let identity = client.identity().map(|identity| identity.to_string());
-    let state =
-        json!({"event": "state", "node": client.node(), "identity": identity, "tables": tables});
+    let state = json!({"event": "state", "node": client.node(), "identity": identity, "tables": tables,
+"datagrams": uses_datagrams});
     println!("{state}");
 }
 
