@@ -18,9 +18,17 @@ client, from what the log says of its stream. Each had a hole: the Welcome that 
 a snapshot can keep entries that the erased history dropped in a failover. So a plain `Hello` is replayed to only on a
 stream of the latest term, and pays for that with snapshots after a failover.
 
-**Stream IDs** jump by up to 2³⁶ at each term. An ID then takes about 6 bytes in each request's record, where 100,000
-streams took 3. We did not measure what that costs. A short ID in records and a long one for clients would save it, but
-needs a mapping wherever a request ID leaves or enters a node.
+**Stream IDs** at first jumped by up to 2³⁶ at each term. That took a call's record in the writer's benchmark from 32.4 bytes
+to 35.7, with the mark, and broke scripts that took a young world's IDs to be small. A record now holds how many terms ago its
+stream was issued, in its kind, and the distance from that term's first ID. It has 32.3 bytes, with the jump as before.
+
+| When a term may skip nothing | Result |
+| --- | --- |
+| After a record by which the last primary seals its term | Only reasoned about. A snapshot can end at that record. |
+| Whenever its primary has followed a live one during its run | Only reasoned about. It may lack commits that two lost disks had, and their streams. |
+| After a hand-over that it heard itself, or a founding of an empty world that it saw | Chosen. Neither is on a disk, so no rollback can repeat it. |
+
+The price is that two worlds that were founded empty issue the same first IDs, as in 0.1.0. Only HTTP names a request without its world.
 
 **A wrong guess.** One voter's disk from the erased history, with a later term, was first to be caught by the restart rule,
 from the others' answers. Its test showed that its claims to seats had sent both running voters back to recovery before

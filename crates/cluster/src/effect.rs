@@ -111,6 +111,10 @@ pub enum Effect {
     /// The writer may run. Everything that will ever commit before its records has been released.
     Lead {
         term: u64,
+        /// An earlier term, or 0 for the founding. If the world has begun no term since, no other
+        /// history goes on from where it stands. Only what this run has seen shows that, since any
+        /// record on a disk may have been put back.
+        unbroken_after: Option<u64>,
     },
     /// The writer must stop, and undo all that has not come back as [`Effect::Durable`].
     Follow,

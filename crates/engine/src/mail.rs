@@ -63,6 +63,7 @@ pub enum ToWriter {
     TakeChecksum(Position),
     Lead {
         term: u64,
+        unbroken_after: Option<u64>,
     },
     Follow,
     Inputs(Bytes),

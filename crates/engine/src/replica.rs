@@ -79,7 +79,13 @@ impl ReplicaPart {
                 );
             }
             Effect::Serving(serving) => Mail::Committed(ToCommitted::Serving(serving)),
-            Effect::Lead { term } => Mail::Writer(ToWriter::Lead { term }),
+            Effect::Lead {
+                term,
+                unbroken_after,
+            } => Mail::Writer(ToWriter::Lead {
+                term,
+                unbroken_after,
+            }),
             Effect::Follow => Mail::Writer(ToWriter::Follow),
             Effect::Inputs(inputs) => Mail::Writer(ToWriter::Inputs(inputs)),
             Effect::DiskFull(full) => Mail::Writer(ToWriter::DiskFull(full)),

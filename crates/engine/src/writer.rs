@@ -89,7 +89,13 @@ impl Part for WriterPart {
                 post.push(Mail::Replica(ToReplica::WriterChecksum(position, checksum)));
             }
             ToWriter::TakeChecksum(_) => {}
-            ToWriter::Lead { term } => self.writer.lead(clock, term),
+            ToWriter::Lead {
+                term,
+                unbroken_after,
+            } => {
+                self.writer.lead(clock, term);
+                self.writer.set_unbroken_after(unbroken_after);
+            }
             ToWriter::Follow => self.writer.follow(),
             ToWriter::Inputs(inputs) => self.writer.inputs(clock, inputs),
             ToWriter::DiskFull(full) => self.writer.set_refusing(full),

@@ -100,6 +100,8 @@ pub struct Writer {
 struct Lead {
     /// Whether the record that begins the term has been written.
     has_begun: bool,
+    /// Whether the term need not skip stream IDs.
+    is_unbroken: bool,
     intake: Intake,
     turns: Turns,
     load: Load,
@@ -170,6 +172,14 @@ impl Writer {
             sessions: Sessions::new(clock.now),
             ..Lead::default()
         };
+    }
+
+    /// May follow [`Writer::lead`], with a term from whose end no other history goes on. That is 0
+    /// for the founding, which counts only for a new world: a restored one has had another future.
+    pub fn set_unbroken_after(&mut self, term: Option<u64>) {
+        let world = self.world();
+        self.lead.is_unbroken = term == Some(world.history_mark().term)
+            && (term != Some(0) || world.next_stream() == World::new().next_stream());
     }
 
     /// Becomes a standby, undoing all that is not durable. Some of it may still commit, and is
@@ -247,7 +257,10 @@ impl Writer {
         }
         self.lead.load.end_stall();
         if !std::mem::replace(&mut self.lead.has_begun, true) {
-            self.ledger.record(&Cause::Term(term));
+            self.ledger.record(&match self.lead.is_unbroken {
+                true => Cause::UnbrokenTerm(term),
+                false => Cause::Term(term),
+            });
         }
         self.stopwatch.restart();
         self.advance_publish();

@@ -36,6 +36,8 @@ pub(super) struct Consensus {
     /// Whether a heartbeat has shown that it was sent during this run. An earlier one could make
     /// this voter serve without what had committed before it started.
     has_fresh_heartbeat: bool,
+    /// The last term whose primary, heard during this run, told this voter to take over.
+    handed_over_in: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -59,6 +61,7 @@ impl Consensus {
             primary: None,
             contact: None,
             has_fresh_heartbeat: false,
+            handed_over_in: None,
         }
     }
 
@@ -123,6 +126,9 @@ impl Consensus {
         if !self.admits(cx, store, term, message, &entries) {
             return Ok(());
         }
+        if matches!(message, Raft::TakeOver) && self.contact.is_some_and(|it| it.term == term) {
+            self.handed_over_in = Some(term);
+        }
         let lease_holds = self.primary.is_some() || self.timer.lease_holds(cx);
         let before = (store.term(), self.library.role());
         self.library
@@ -145,6 +151,12 @@ impl Consensus {
             self.post(cx, store, outgoing);
         }
         Ok(())
+    }
+
+    /// The term before this one, if its primary handed over to this voter.
+    pub fn handed_over_term(&self, store: &Store) -> Option<u64> {
+        let is_last = |term: &u64| crate::term_count(*term) + 1 == crate::term_count(store.term());
+        self.handed_over_in.filter(is_last)
     }
 
     /// Keeps from the library what it would trust, and must not.

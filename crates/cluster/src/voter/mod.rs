@@ -68,6 +68,8 @@ pub(crate) struct Voter {
     store: Store,
     claims: Claims,
     phase: Phase,
+    /// Whether the world was founded during this run.
+    has_seen_no_world: bool,
     checkpoints: Checkpoints,
     loader: Option<Loader>,
     uploads: Uploads,
@@ -142,6 +144,7 @@ impl Voter {
         Ok(Self {
             claims: Claims::new(cx, store.incarnations().of(id)),
             phase: Phase::Recovering(Box::new(Recovery::new(cx, &store))),
+            has_seen_no_world: false,
             store,
             checkpoints,
             loader,
@@ -294,6 +297,8 @@ impl Voter {
             self.phase =
                 Phase::Running(Box::new(Consensus::new(cx, &mut self.store, seat, durable)));
         }
+        self.has_seen_no_world |=
+            matches!(&self.phase, Phase::Recovering(recovery) if recovery.nobody_has_a_world());
         if let Phase::Running(consensus) = &mut self.phase {
             let (disk_low, disk_stalled) = (self.store.disk_low, self.store.is_stalled(cx));
             let is_current = self.release.is_serving() && !self.release.is_lagging(cx);
@@ -330,9 +335,11 @@ impl Voter {
         let others = (self.contacts.members().iter()).filter(|member| member.id != self.store.id());
         (self.release).ask_for_checksums(cx, others, cx.tuning.patience());
         if let Phase::Running(consensus) = &mut self.phase
+            && let unbroken_after =
+                (consensus.handed_over_term(&self.store)).or(self.has_seen_no_world.then_some(0))
             && let Some(primary) = consensus.primary_mut()
             && self.clocks.has_told_bounds()
-            && primary.lead_if_ready(cx, self.release.released())
+            && primary.lead_if_ready(cx, self.release.released(), unbroken_after)
         {
             consensus.announce(cx, &self.store, None);
         }

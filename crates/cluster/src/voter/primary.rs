@@ -145,13 +145,21 @@ impl Primary {
     }
 
     /// Starts the writer once all earlier terms have been released to it. Returns whether it did.
-    pub fn lead_if_ready(&mut self, cx: &mut Context, released: Option<u64>) -> bool {
+    pub fn lead_if_ready(
+        &mut self,
+        cx: &mut Context,
+        released: Option<u64>,
+        unbroken_after: Option<u64>,
+    ) -> bool {
         let is_ready = matches!(self.duty, Duty::Waiting) && released >= Some(self.first_index);
         if is_ready {
             self.duty = Duty::Leading;
             // The standbys hold back inputs until a heartbeat says so.
             self.next_heartbeat = cx.now;
-            cx.emit(Effect::Lead { term: self.term });
+            cx.emit(Effect::Lead {
+                term: self.term,
+                unbroken_after,
+            });
         }
         is_ready
     }

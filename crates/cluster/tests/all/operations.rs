@@ -95,6 +95,33 @@ fn a_hand_over_under_load_takes_milliseconds() {
 }
 
 #[test]
+fn only_the_founding_and_a_hand_over_leave_a_history_unbroken() {
+    let lead = |cluster: &mut Cluster| {
+        cluster.run_loaded(ms(2_000));
+        let leader = cluster.leader().unwrap();
+        let app = &cluster.process(leader).app;
+        (leader, app.leading.unwrap().0, app.unbroken_after)
+    };
+    let mut cluster = Cluster::new(4, tiny(), 0);
+    let (first, term, unbroken_after) = lead(&mut cluster);
+    assert_eq!(unbroken_after, Some(0));
+    assert_eq!(
+        cluster.command(first, Command::HandOver { to: None }),
+        Ok(())
+    );
+    let (second, term_before, unbroken_after) = lead(&mut cluster);
+    assert_eq!(unbroken_after, Some(term));
+    cluster.kill(second);
+    assert_ne!(lead(&mut cluster).2, Some(term_before));
+    cluster
+        .up()
+        .into_iter()
+        .for_each(|voter| cluster.kill(voter));
+    (1..=3).for_each(|voter| cluster.start(voter));
+    assert_eq!(lead(&mut cluster).2, None);
+}
+
+#[test]
 fn a_hand_over_to_a_voter_that_dies_ends_with_a_primary() {
     let mut cluster = Cluster::new(5, tiny(), 0);
     cluster.run(ms(200));

@@ -169,7 +169,7 @@ impl Simulation {
                 peer: Peer::Edge(_),
                 ..
             }) => tally.add("edges sent down the tree"),
-            Mail::Writer(ToWriter::Lead { term }) => {
+            Mail::Writer(ToWriter::Lead { term, .. }) => {
                 tally.add("primaries elected");
                 self.oracle.led(*term)?;
                 self.note_new_primary();
@@ -310,7 +310,7 @@ fn describe(mail: &Mail) -> Option<String> {
         }
         Mail::Committed(ToCommitted::Serving(serving)) => format!("serving: {serving}"),
         Mail::Committed(ToCommitted::RouteChanged) => "has a new route".into(),
-        Mail::Writer(ToWriter::Lead { term }) => format!("leads term {term}"),
+        Mail::Writer(ToWriter::Lead { term, .. }) => format!("leads term {term}"),
         Mail::Writer(ToWriter::Follow) => "follows".into(),
         Mail::Writer(ToWriter::DiskFull(full)) => format!("disk full: {full}"),
         Mail::Reply { token, result } => format!("answers command {token}: {result:?}"),

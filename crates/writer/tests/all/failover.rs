@@ -4,7 +4,9 @@ use crate::games::first;
 use crate::rig::{Rig, millis, publish};
 use fastrand::Rng;
 use worldkeep_protocol::Action;
-use worldkeep_schema::Outcome;
+use worldkeep_schema::{Clock, Outcome};
+use worldkeep_state::{Cause, Undo, World};
+use worldkeep_writer::{Writer, WriterConfig};
 
 #[test]
 fn every_request_runs_exactly_once() {
@@ -60,4 +62,28 @@ fn every_request_runs_exactly_once() {
             "seed {seed}"
         );
     }
+}
+
+#[test]
+fn a_term_skips_stream_ids_unless_it_goes_on_from_the_last_one_or_a_new_world() {
+    let skips = |world: &World, unbroken_after| {
+        let mut writer = Writer::new(WriterConfig::default());
+        writer.restore(world.clone());
+        writer.lead(Clock::default(), 9);
+        writer.set_unbroken_after(unbroken_after);
+        writer.poll(Clock::default());
+        assert_eq!(writer.world().history_mark().term, 9);
+        writer.world().next_stream() != world.next_stream()
+    };
+    let mut world = World::new();
+    assert_eq!(
+        [None, Some(0)].map(|term| skips(&world, term)),
+        [true, false]
+    );
+    world.record(&Cause::Term(5), &mut Undo::default(), &mut Vec::new());
+    let terms = [None, Some(0), Some(4), Some(5)];
+    assert_eq!(
+        terms.map(|term| skips(&world, term)),
+        [true, true, true, false]
+    );
 }

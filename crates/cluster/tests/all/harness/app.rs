@@ -66,6 +66,7 @@ pub struct App {
     pub ballast_chunks: usize,
     /// The term and the state of a writer that runs ahead.
     pub leading: Option<(u64, State)>,
+    pub unbroken_after: Option<u64>,
     loading: Vec<Bytes>,
     image: Option<(ImageId, VecDeque<Bytes>)>,
 }

@@ -168,7 +168,11 @@ impl Cluster {
                     Happening::Event(Event::Checksum { position, checksum }),
                 );
             }
-            Effect::Lead { term } => {
+            Effect::Lead {
+                term,
+                unbroken_after,
+            } => {
+                app.unbroken_after = unbroken_after;
                 let state = app.committed.expect("led without state");
                 self.referee.leads(term, state.records);
                 assert!(
