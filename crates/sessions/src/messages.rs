@@ -103,6 +103,8 @@ pub(crate) enum News {
         tag: Vec<u8>,
         ops: Vec<u8>,
     },
+    /// Its cache stays at the last offset that it got, until a snapshot or a `Progress` comes.
+    Behind,
     Progress(Offset),
     Outcome {
         sequence: u64,

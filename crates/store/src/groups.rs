@@ -107,6 +107,14 @@ impl Groups {
         }
     }
 
+    /// The row keeps its position, so that a reader that goes from the last to the first meets it.
+    pub(crate) fn follow_move(&mut self, from: SlotId, to: SlotId) {
+        self.catch_up();
+        let (group, position) = self.places[from];
+        self.places[to] = (group, position);
+        self.groups[group].members[position as usize] = to;
+    }
+
     fn remove_group(&mut self, group: SlotId) {
         let key = self.groups.remove(group).key;
         self.by_key.remove(&key, group);

@@ -153,6 +153,25 @@ impl Index {
         }
     }
 
+    /// The row in this slot is about to move to another. [`Index::end_move`] must follow.
+    pub(crate) fn begin_move(&mut self, table: Indexed<'_>, from: SlotId, key: &mut Vec<u8>) {
+        if self.groups().is_none() {
+            self.remove(table, from, key);
+        }
+    }
+
+    pub(crate) fn end_move(
+        &mut self,
+        table: Indexed<'_>,
+        (from, to): (SlotId, SlotId),
+        key: &mut Vec<u8>,
+    ) {
+        match &mut self.entries {
+            Entries::Grouped(groups) => groups.follow_move(from, to),
+            _ => self.insert(table, to, key),
+        }
+    }
+
     /// As [`Table::size_bytes`](crate::Table::size_bytes), for an index of this many rows.
     pub(crate) fn size_bytes(&self, rows: usize) -> usize {
         match &self.entries {
@@ -268,6 +287,16 @@ impl<'a> Rows<'a> {
         Rows {
             rows: table.rows,
             slots: Slots::One(None.into_iter()),
+        }
+    }
+
+    /// Leaves only the first `count` rows of a hash index. While a row's key stays, its position
+    /// never rises, so a reader that goes backward can stop and go on later without missing it.
+    pub fn truncate(&mut self, count: usize) {
+        match &mut self.slots {
+            Slots::Group(slots) => *slots = slots.as_slice()[..count.min(slots.len())].iter(),
+            Slots::One(slot) if count == 0 => *slot = None.into_iter(),
+            _ => {}
         }
     }
 

@@ -55,7 +55,6 @@ pub(crate) enum Stop {
 }
 
 pub(crate) struct Accounts {
-    paced: bool,
     reserve: usize,
     time: Timestamp,
     /// Each player's part of the rows that earlier commits wrote, and of this one's. It may run that
@@ -85,6 +84,14 @@ struct Debt {
     reserve: u64,
     /// Until the reserve is whole again.
     barred: bool,
+}
+
+impl Payer {
+    pub fn of(principal: Principal) -> Option<Payer> {
+        let bits = u128::from_le_bytes(principal.identity.0);
+        let folded = NonZeroU64::new(bits as u64 ^ (bits >> 64) as u64);
+        (!principal.admin).then(|| Payer(folded.unwrap_or(NonZeroU64::MAX)))
+    }
 }
 
 impl Holders {
@@ -117,7 +124,6 @@ impl Holders {
 impl Accounts {
     pub fn new(limits: &Limits) -> Accounts {
         Accounts {
-            paced: limits.paced,
             reserve: limits.standing_reserve,
             time: Timestamp(0),
             earned_by_rows: 0,
@@ -172,12 +178,6 @@ impl Accounts {
     /// The work that was billed, whoever paid.
     pub fn charged(&self) -> usize {
         self.books.borrow().gaps_total - self.until_sample.get() as usize
-    }
-
-    pub fn payer(&self, principal: Principal) -> Option<Payer> {
-        let bits = u128::from_le_bytes(principal.identity.0);
-        let folded = NonZeroU64::new(bits as u64 ^ (bits >> 64) as u64);
-        (!principal.admin && self.paced).then(|| Payer(folded.unwrap_or(NonZeroU64::MAX)))
     }
 
     pub fn stop(&self, payer: Payer, stop: Stop) {

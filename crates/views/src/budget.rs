@@ -1,5 +1,6 @@
 //! Bounds on what one client can make a node read and hold, and what each kind of work counts for.
 
+use crate::accounts::BRIEF_WORK;
 use crate::read::{HiddenWork, PREPAID_ROWS_MAX};
 use std::cell::Cell;
 use std::time::Duration;
@@ -49,6 +50,8 @@ pub struct Limits {
     pub held_bytes_max: usize,
     /// For a player's query change, snapshot or one-off query. Administrators get 10 times this.
     pub request_work_max: usize,
+    /// A request that needs more is read in slices.
+    pub brief_work: usize,
     /// For moving one view or one `LIMIT` in a commit. Past it, the viewers are evicted.
     pub commit_work_max: usize,
     /// Whether players are held to their shares of the time. Off only where time is not real.
@@ -75,6 +78,7 @@ impl Default for Limits {
             topics_max: 8192,
             held_bytes_max: 4 << 20,
             request_work_max: 400_000,
+            brief_work: BRIEF_WORK,
             commit_work_max: 100_000,
             paced: true,
             standing_reserve: 250_000,

@@ -91,12 +91,12 @@ pub(crate) fn replay(
     let mut audience = Audience::new(Limits {
         commit_work_max: limits.commit_work_max.min(start.budget.left()),
         encoded_bytes_max: 0,
+        paced: false,
         ..limits
     });
     let request = Request {
         viewer: VIEWER,
         principal,
-        payer: None,
         drop: &[],
         set,
         rows: Rows::Ignore,

@@ -3,8 +3,8 @@
 use super::Committed;
 use super::history::proved_offset;
 use super::members::Stage;
-use super::reads::Work;
-use crate::messages::{News, Notice};
+use super::turns::Work;
+use crate::messages::Notice;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Offset, Outcome, Reader, RequestId, StreamId};
 use worldkeep_state::{Receipt, RecordError};
@@ -67,6 +67,7 @@ impl Committed {
                 outcome: Outcome::Committed { value, .. },
             }) => (self.members.attached_to(request.stream))
                 .filter(|caller| evicted.iter().all(|(viewer, _)| viewer != caller))
+                .filter(|caller| !self.behind.contains_key(caller))
                 .map(|caller| (caller, request.sequence, value)),
             _ => None,
         };
@@ -94,7 +95,7 @@ impl Committed {
             }
         }
         for (viewer, eviction) in evicted {
-            self.refresh(viewer, &eviction);
+            self.fall_behind(viewer, offset, &eviction);
         }
     }
 
@@ -105,9 +106,7 @@ impl Committed {
                 outcome,
             } => {
                 if let Some(viewer) = self.members.attached_to(stream) {
-                    self.releases
-                        .open
-                        .tell(viewer, News::Outcome { sequence, outcome });
+                    self.tell_outcome(viewer, sequence, outcome);
                 }
             }
             Receipt::Opened {

@@ -102,6 +102,10 @@ impl Members {
         self.members.get_mut(&viewer)
     }
 
+    pub fn principal_of(&self, viewer: Viewer) -> Option<Principal> {
+        Some(self.members.get(&viewer)?.principal)
+    }
+
     #[inline]
     pub fn attached_to(&self, stream: StreamId) -> Option<Viewer> {
         self.by_stream.get(stream.0)

@@ -1,6 +1,7 @@
 //! The one copy of the world that clients learn from, and the views on it.
 
 mod apply;
+mod behind;
 mod history;
 mod members;
 mod players;
@@ -9,19 +10,22 @@ mod releases;
 mod schemas;
 mod start;
 mod suspended;
+mod turns;
 mod welcome;
 
 use crate::messages::{Ask, Greeting, News, Notice, Question, Release};
 use crate::{Config, ViewsConfig};
+use behind::Behind;
 use bytes::Bytes;
 use members::Members;
 use players::{LOGINS_AT_ONCE, LOGINS_PER_SECOND, Players};
-use reads::Work;
 use releases::Releases;
 use schemas::Schemas;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use suspended::Retries;
+use turns::{LongReads, Work};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Moment, Offset, Timestamp, WorldId};
 use worldkeep_state::{Applied, World};
@@ -38,6 +42,10 @@ pub struct Committed {
     members: Members,
     /// With their snapshots and queries, which take turns with live traffic.
     players: Players,
+    long_reads: LongReads,
+    behind: BTreeMap<Viewer, Behind>,
+    /// Since the last poll, on viewers that were brought back at once.
+    spent_on_evicted: Duration,
     retries: Retries,
     /// As of the last question or poll.
     now: Moment,
@@ -90,6 +98,9 @@ impl Committed {
             loaded: None,
             serving: false,
             players: Players::new(views_config.paced),
+            long_reads: LongReads::new(),
+            behind: BTreeMap::new(),
+            spent_on_evicted: Duration::ZERO,
             retries: Retries::default(),
             now: Moment(0),
             world_time: (Timestamp(0), Moment(0)),
@@ -199,7 +210,8 @@ impl Committed {
         if self.is_backlogged() {
             return Some(now + BACKLOG_RECHECK);
         }
-        let work_at = [self.players.next_due(), self.retries.next_due()];
+        let slice_at = (!self.long_reads.is_empty()).then_some(now);
+        let work_at = [slice_at, self.players.next_due(), self.retries.next_due()];
         let work_at = work_at.into_iter().flatten().map(|due| due.max(now));
         resend_at.into_iter().chain(work_at).min()
     }
@@ -248,6 +260,8 @@ impl Committed {
     }
 
     fn remove(&mut self, viewer: Viewer, clean: bool) {
+        self.stop_reading(viewer);
+        self.behind.remove(&viewer);
         let Some(member) = self.members.remove(viewer, clean) else {
             return;
         };

@@ -6,7 +6,7 @@
 //! Administrators take turns too, but have no limits.
 
 use super::members::Member;
-use super::reads::Work;
+use super::turns::Work;
 use crate::messages::CallWindow;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -16,8 +16,8 @@ use worldkeep_views::{BRIEF_HOLD, LONG_HOLD_SHARE, TIME_SHARE, Viewer};
 /// How much of the thread's time a player may take ahead of each share.
 const AHEAD_OF_SHARE: Duration = Duration::from_millis(25);
 const RESERVE: Duration = Duration::from_millis(5);
-/// A read that must be brief may try a resume and then a snapshot, and each runs a little over.
-const ATTEMPT_MAX: Duration = BRIEF_HOLD.saturating_mul(3);
+/// A read is tried briefly, and then bound for its slices.
+const ATTEMPT_MAX: Duration = BRIEF_HOLD.saturating_mul(2);
 /// A connection costs a commit, and a new stream is kept for an hour.
 pub(super) const LOGINS_AT_ONCE: u32 = 1024;
 pub(super) const LOGINS_PER_SECOND: u32 = 200;
@@ -45,6 +45,8 @@ struct Player {
     queue: VecDeque<(Viewer, Work)>,
     /// Reads that turned out not to be brief, and wait for the reserve.
     long: VecDeque<(Viewer, Work)>,
+    /// Whether one of them is being read in slices.
+    is_reading: bool,
     /// When each allowance will be whole again.
     share_whole: Moment,
     reserve_whole: Moment,
@@ -65,10 +67,14 @@ impl Player {
         self.reserve_whole - RESERVE * LONG_HOLD_SHARE
     }
 
+    fn may_be_long(&self, now: Moment) -> bool {
+        !self.is_reading && self.long_at() <= now
+    }
+
     fn next_turn(&self) -> Option<Moment> {
         match (self.queue.is_empty(), self.long.is_empty()) {
             (false, _) => Some(self.brief_at()),
-            (true, false) => Some(self.brief_at().max(self.long_at())),
+            (true, false) => (!self.is_reading).then(|| self.brief_at().max(self.long_at())),
             (true, true) => (self.connections == 0)
                 .then(|| (self.share_whole.max(self.reserve_whole)).max(self.logins_whole)),
         }
@@ -108,7 +114,7 @@ impl Players {
             queue.retain(|(other, _)| *other != viewer);
         }
         if player.connections == 0 {
-            self.schedule(Moment(0), key(member.principal));
+            self.schedule(Moment(0), member.principal);
         }
     }
 
@@ -131,7 +137,7 @@ impl Players {
         let player = self.player(principal);
         player.queue.push_back((viewer, work));
         if player.queue.len() == 1 {
-            self.schedule(now, key(principal));
+            self.schedule(now, principal);
         }
     }
 
@@ -140,8 +146,13 @@ impl Players {
         self.player(principal).long.push_back((viewer, work));
     }
 
-    pub fn must_be_brief(&mut self, now: Moment, principal: Principal) -> bool {
-        self.player(principal).long_at() > now
+    pub fn may_be_long(&mut self, now: Moment, principal: Principal) -> bool {
+        self.player(principal).may_be_long(now)
+    }
+
+    /// A [`Players::charge`] must follow.
+    pub fn set_reading(&mut self, principal: Principal, is_reading: bool) {
+        self.player(principal).is_reading = is_reading;
     }
 
     /// The next work that may start. A [`Players::charge`] must follow.
@@ -151,10 +162,10 @@ impl Players {
             let player = self.players.get_mut(&key).expect("a scheduled player");
             player.due = None;
             if player.next_turn().is_none_or(|turn| turn > now) {
-                self.schedule(now, key);
+                self.schedule_key(now, key);
                 continue;
             }
-            let queue = match player.long_at() <= now && !player.long.is_empty() {
+            let queue = match player.may_be_long(now) && !player.long.is_empty() {
                 true => &mut player.long,
                 false => &mut player.queue,
             };
@@ -170,28 +181,30 @@ impl Players {
         None
     }
 
-    /// Also sends the player to the back of the line.
-    pub fn charge(&mut self, now: Moment, principal: Principal, cost: Duration) {
+    /// Also sends the player to the back of the line. Of the `cost`, so much was `held` in one go.
+    pub fn charge(&mut self, now: Moment, principal: Principal, cost: Duration, held: Duration) {
         if self.paced && !principal.admin {
             let player = self.player(principal);
-            let has_reserve = player.long_at() <= now;
-            let brief = cost.min(if has_reserve { BRIEF_HOLD } else { ATTEMPT_MAX });
-            player.share_whole = player.share_whole.max(now) + brief * TIME_SHARE;
+            player.share_whole = player.share_whole.max(now) + cost * TIME_SHARE;
             // An empty reserve always fills, or a client that kept trying would never be served.
-            let whole = match has_reserve {
-                true => &mut player.reserve_whole,
-                false => &mut player.share_whole,
-            };
-            *whole = now.max(*whole) + (cost - brief) * LONG_HOLD_SHARE;
+            if player.long_at() <= now {
+                let long = held.saturating_sub(ATTEMPT_MAX);
+                player.reserve_whole = player.reserve_whole.max(now) + long * LONG_HOLD_SHARE;
+            }
         }
-        self.schedule(now, key(principal));
+        self.schedule(now, principal);
     }
 
     pub fn next_due(&self) -> Option<Moment> {
         self.agenda.first_key_value().map(|((due, _), _)| *due)
     }
 
-    fn schedule(&mut self, now: Moment, key: Key) {
+    /// Sends the player to the back of the line.
+    pub fn schedule(&mut self, now: Moment, principal: Principal) {
+        self.schedule_key(now, key(principal));
+    }
+
+    fn schedule_key(&mut self, now: Moment, key: Key) {
         let player = self.players.get_mut(&key).expect("a known player");
         self.scheduled += 1;
         let due = (player.next_turn()).map(|turn| (turn.max(now), self.scheduled));

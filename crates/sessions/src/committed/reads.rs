@@ -1,73 +1,18 @@
-//! Runs the work that clients ask for, on their players' accounts, and answers their reads.
-//!
-//! Only a bounded amount is done in a turn, so that 40,000 logins do not hold up live traffic.
+//! Answers changes of queries, one-off queries and look-ups.
 
 use super::players::WATCHING_MAX;
+use super::turns::Work;
 use super::{Committed, Loaded};
-use crate::messages::{Greeting, News, Notice, Read, Release};
+use crate::messages::{News, Notice, Read, Release};
 use bytes::Bytes;
-use std::time::Duration;
 use worldkeep_protocol::{
-    Block, Found, Origin, QueryChange, QueryError, QueryErrorKind, QueryId, ServerMessage, ops,
+    Block, Found, Origin, QueryChange, QueryError, QueryErrorKind, ServerMessage, ops,
 };
 use worldkeep_schema::{CallId, Identity, Offset, Principal, RequestId};
 use worldkeep_state::World;
-use worldkeep_views::{Eviction, Subscribed, TIME_PER_ROW, Viewer, Views};
-
-/// On top of the rows that it reads.
-const COST_PER_REQUEST: Duration = Duration::from_micros(3);
-
-pub(super) enum Work {
-    Welcome(Box<Greeting>),
-    Read(Read),
-    Restore(QueryId),
-}
+use worldkeep_views::{Eviction, Subscribed, Viewer, Views};
 
 impl Committed {
-    pub(super) fn work_one_turn(&mut self) {
-        let mut spent = Duration::ZERO;
-        while spent < self.config.read_turn
-            && let Some((viewer, work)) = self.next_work()
-        {
-            spent += self.on_account_of(viewer, |this, principal| match work {
-                Work::Welcome(greeting) => {
-                    if let Err(reason) = this.welcome(viewer, *greeting) {
-                        this.close(viewer, reason);
-                    }
-                }
-                Work::Restore(id) => this.restore(viewer, principal, id),
-                Work::Read(read) => match this.answer(viewer, principal, &read) {
-                    Some(()) => this.releases.open.tell(viewer, News::Answered),
-                    None => this.players.put_aside(principal, viewer, Work::Read(read)),
-                },
-            });
-        }
-    }
-
-    fn next_work(&mut self) -> Option<(Viewer, Work)> {
-        self.queue_retry();
-        self.players.next(self.now)
-    }
-
-    /// Keeps `work` brief if its player has no reserve. Returns what it cost, charged or not.
-    pub(super) fn on_account_of(
-        &mut self,
-        viewer: Viewer,
-        work: impl FnOnce(&mut Self, Principal),
-    ) -> Duration {
-        let member = self.members.get(viewer).expect("work ends with its member");
-        let principal = member.principal;
-        let is_brief = self.players.must_be_brief(self.now, principal);
-        let (rows_before, charged_before) = (self.views().work(), self.views().charged());
-        self.views().set_brief(is_brief);
-        work(self, principal);
-        self.views().set_brief(false);
-        let time = |rows: usize| COST_PER_REQUEST + TIME_PER_ROW * rows as u32;
-        let charge = time(self.views().charged() - charged_before);
-        self.players.charge(self.now, principal, charge);
-        time(self.views().work() - rows_before)
-    }
-
     pub(super) fn views(&mut self) -> &mut Views {
         &mut self.loaded.as_mut().expect("members need a world").views
     }
@@ -90,13 +35,46 @@ impl Committed {
         Ok(())
     }
 
-    /// `None` if the read had to be brief and was not. Nothing has changed then.
-    fn answer(&mut self, viewer: Viewer, principal: Principal, read: &Read) -> Option<()> {
+    /// `None` if it was cut short.
+    pub(super) fn answer(
+        &mut self,
+        viewer: Viewer,
+        principal: Principal,
+        work: &mut Work,
+    ) -> Option<()> {
+        let news = match work {
+            Work::Read(Read::Change(change)) => {
+                let member = self.members.get(viewer).expect("work ends with its member");
+                let may_not_fail = member.may_suspend && change.set.is_empty();
+                match self.change(viewer, principal, change) {
+                    Err(_) if self.views().was_cut_short() => return None,
+                    // A query may have grown until its rows cannot even be read to delete them.
+                    Err(_) if may_not_fail => {
+                        *work = Work::DropBySnapshot(std::mem::take(change));
+                        return self.answer(viewer, principal, work);
+                    }
+                    changed => changed.err().map(refusal),
+                }
+            }
+            Work::DropBySnapshot(change) => {
+                self.send_what_fits(viewer, &change.drop, None)?;
+                // Those queries are suspended now, so no row is left to read.
+                self.views().set_turn(None);
+                self.change(viewer, principal, change).err().map(refusal)
+            }
+            Work::Read(read) => Some(self.look(principal, read)?),
+            _ => unreachable!("nobody waits for an answer"),
+        };
+        for news in news.into_iter().chain([News::Answered]) {
+            self.releases.open.tell(viewer, news);
+        }
+        Some(())
+    }
+
+    /// `None` if it was cut short.
+    fn look(&mut self, principal: Principal, read: &Read) -> Option<News> {
         let news = match *read {
-            Read::Change(ref change) => match self.change(viewer, principal, change) {
-                Ok(()) => return Some(()),
-                Err(error) => News::Items(item(&ServerMessage::ChangeRefused(error))),
-            },
+            Read::Change(_) => unreachable!("it does more than look"),
             Read::Query { ticket, ref query } => {
                 let Loaded { world, views, .. } =
                     self.loaded.as_mut().expect("members need a world");
@@ -124,7 +102,7 @@ impl Committed {
                 }))
             }
         };
-        (!self.views().was_cut_short()).then(|| self.releases.open.tell(viewer, news))
+        (!self.views().was_cut_short()).then_some(news)
     }
 
     fn change(
@@ -133,14 +111,7 @@ impl Committed {
         principal: Principal,
         change: &QueryChange,
     ) -> Result<(), QueryError> {
-        let member = self.members.get(viewer).expect("work ends with its member");
-        let may_not_fail = member.may_suspend && change.set.is_empty();
-        let mut changed = self.subscribe(viewer, principal, change);
-        // A query may have grown until its rows cannot even be read to delete them.
-        if changed.is_err() && may_not_fail && !self.views().was_cut_short() {
-            self.resnapshot_what_fits(viewer, &change.drop);
-            changed = self.subscribe(viewer, principal, change);
-        }
+        let changed = self.subscribe(viewer, principal, change);
         let offset = self.world().expect("members need a world").offset();
         send_block(&mut self.releases.open, viewer, offset, false, changed?);
         Ok(())
@@ -167,6 +138,10 @@ impl Committed {
         (self.players).set_has_queries(member, !changed.shapes.is_empty());
         Ok(changed)
     }
+}
+
+fn refusal(error: QueryError) -> News {
+    News::Items(item(&ServerMessage::ChangeRefused(error)))
 }
 
 pub(super) fn send_block(

@@ -1,6 +1,7 @@
 //! Tries again the standing queries that a snapshot left out, until each can be served.
 
-use super::reads::{Work, item, send_block};
+use super::reads::{item, send_block};
+use super::turns::Work;
 use super::{Committed, Loaded};
 use crate::messages::{News, Release};
 use std::collections::{BTreeMap, BTreeSet};
@@ -95,10 +96,15 @@ impl Committed {
         }
     }
 
-    /// Does nothing if the client has dropped or replaced the query since.
-    pub(super) fn restore(&mut self, viewer: Viewer, principal: Principal, id: QueryId) {
+    /// Does nothing if the client has dropped or replaced the query since. `None` if it was cut short.
+    pub(super) fn restore(
+        &mut self,
+        viewer: Viewer,
+        principal: Principal,
+        id: QueryId,
+    ) -> Option<()> {
         let Some(query) = self.views().suspended_query(viewer, id) else {
-            return;
+            return Some(());
         };
         let (drop, set) = (Vec::new(), vec![query]);
         let work_before = self.views().work();
@@ -110,37 +116,33 @@ impl Committed {
                 release.tell(viewer, News::Items(item(&ServerMessage::QueryRestored(id))));
                 send_block(release, viewer, world.offset(), false, rows);
             }
-            Err(_) if views.was_cut_short() => {
-                self.players.put_aside(principal, viewer, Work::Restore(id));
-            }
+            Err(_) if views.was_cut_short() => return None,
             Err(_) => {
                 let cost = TIME_PER_ROW * (views.work() - work_before) as u32;
                 self.retries.failed(self.now, viewer, id, cost);
             }
         }
+        Some(())
     }
 
-    /// Sends a snapshot of what can be served of a client's queries, without those of `unwanted`.
-    pub(super) fn resnapshot_what_fits(&mut self, viewer: Viewer, unwanted: &[QueryId]) {
-        self.send_what_fits(viewer, unwanted, false);
-    }
-
-    /// If the client `missed_latest`, the snapshot has that transaction's events.
+    /// Sends a snapshot of what can be served of a client's queries, without those of `unwanted`, and
+    /// with the events that it has `missed_after` an offset. `None` if it was cut short.
     pub(super) fn send_what_fits(
         &mut self,
         viewer: Viewer,
         unwanted: &[QueryId],
-        missed_latest: bool,
-    ) {
+        missed_after: Option<Offset>,
+    ) -> Option<()> {
         let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
         let release = &mut self.releases.open;
         let (mut rows, left_out) =
-            views.resnapshot_what_fits(world, viewer, unwanted, &mut release.deltas);
-        if missed_latest {
-            views.add_missed_events(world, viewer, Offset(world.offset().0 - 1), &mut rows);
+            views.resnapshot_what_fits(world, viewer, unwanted, &mut release.deltas)?;
+        if let Some(from) = missed_after {
+            views.add_missed_events(world, viewer, from, &mut rows);
         }
         self.retries.announce(self.now, release, viewer, left_out);
         self.snapshots += 1;
         send_block(release, viewer, world.offset(), true, rows);
+        Some(())
     }
 }

@@ -1,36 +1,33 @@
-//! Brings a client's whole cache up to date: at its Welcome, or when a commit could not.
+//! Brings a client's whole cache up to date at its Welcome.
 
 use super::history::proved_offset;
 use super::members::Stage;
 use super::reads::{item, send_block};
-use super::start::{Asked, Start, close_reason, too_many_reads};
+use super::start::{Asked, Start};
 use super::{Committed, Loaded};
 use crate::messages::{Greeting, News, Notice, Release};
 use std::iter::Peekable;
 use worldkeep_protocol::{CloseReason, ServerMessage, Welcome, WelcomeExtension, ops};
 use worldkeep_schema::{Offset, Outcome};
-use worldkeep_views::{Eviction, Resumed, Viewer};
-
-/// Forced snapshots may make one release this many times the limit on all that are unread.
-const REFRESH_OVERDRAFT: usize = 8;
+use worldkeep_views::{Resumed, Viewer};
 
 impl Committed {
-    pub(super) fn welcome(
-        &mut self,
-        viewer: Viewer,
-        greeting: Greeting,
-    ) -> Result<(), CloseReason> {
-        let from = proved_offset(self.world().expect("members need a world"), &greeting)?;
+    /// `None` if it was cut short.
+    pub(super) fn greet(&mut self, viewer: Viewer, greeting: &Greeting) -> Option<()> {
+        self.welcome(viewer, greeting).unwrap_or_else(|reason| {
+            self.close(viewer, reason);
+            Some(())
+        })
+    }
+
+    fn welcome(&mut self, viewer: Viewer, greeting: &Greeting) -> Result<Option<()>, CloseReason> {
+        let from = proved_offset(self.world().expect("members need a world"), greeting)?;
         let has_queries = !greeting.hello.queries.is_empty();
         if has_queries {
             (self.check_may_watch(viewer)).map_err(CloseReason::OverLimit)?;
         }
-        let Greeting {
-            hello,
-            extension,
-            principal,
-            new_token,
-        } = greeting;
+        let (hello, extension) = (&greeting.hello, greeting.extension.as_ref());
+        let principal = greeting.principal;
         let Loaded {
             id,
             world,
@@ -62,23 +59,17 @@ impl Committed {
         };
         // Only a client of release 0.1.0 gives values by position.
         if extension.is_none() {
-            (schemas.check_positions(&hello)).map_err(CloseReason::BadQuery)?;
+            (schemas.check_positions(hello)).map_err(CloseReason::BadQuery)?;
         }
-        let asked = Asked::new(hello.queries, extension.as_ref())?;
+        let asked = Asked::new(&hello.queries, extension)?;
         let start = asked.start(
             views,
             (world, from),
             (viewer, principal),
             &mut release.deltas,
         )?;
+        let Some(start) = start else { return Ok(None) };
         member.is_watching = true;
-        // Waiting for its reserve costs a client time, where suspending its queries costs it rows.
-        if let Start::Snapshot(snapshot, _) = &start
-            && views.was_cut_short()
-        {
-            release.notices.push(Notice::Watching(snapshot.steps));
-            return Err(too_many_reads());
-        }
         views.suspend(viewer, &asked.suspended);
         for (id, _) in &asked.suspended {
             self.retries.schedule(self.now, viewer, *id);
@@ -92,7 +83,7 @@ impl Committed {
             stream: stream_id,
             next_sequence: stream.next_sequence(),
             acknowledged,
-            token: new_token,
+            token: greeting.new_token.clone(),
         };
         let window = self.players.window(principal);
         release.tell(
@@ -136,48 +127,7 @@ impl Committed {
         for (sequence, outcome) in outcomes {
             release.tell(viewer, News::Outcome { sequence, outcome });
         }
-        Ok(())
-    }
-
-    /// Gives a fresh snapshot to a viewer whose cache the last transaction could not update.
-    ///
-    /// This cannot wait for a later turn. So if one transaction forces more snapshots than a node
-    /// can hold, the remaining clients reconnect, which is paced.
-    pub(super) fn refresh(&mut self, viewer: Viewer, eviction: &Eviction) {
-        if self.releases.open.size() > REFRESH_OVERDRAFT * self.config.release_bytes_max {
-            let reason = "too many clients need a snapshot at once";
-            return self.close(viewer, CloseReason::Unavailable(reason.into()));
-        }
-        match eviction {
-            Eviction::SchemaChanged => self.resnapshot(viewer),
-            Eviction::TooLarge(_) => match self.check_may_watch(viewer) {
-                Ok(()) => _ = self.on_account_of(viewer, |this, _| this.resnapshot(viewer)),
-                Err(limit) => self.close(viewer, CloseReason::OverLimit(limit)),
-            },
-            Eviction::Overdrawn => self.close(viewer, CloseReason::OverLimit(eviction.to_string())),
-        }
-    }
-
-    fn resnapshot(&mut self, viewer: Viewer) {
-        if self
-            .members
-            .get(viewer)
-            .is_some_and(|member| member.may_suspend)
-        {
-            return self.send_what_fits(viewer, &[], true);
-        }
-        let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
-        let release = &mut self.releases.open;
-        match views.resnapshot(world, viewer, &mut release.deltas) {
-            Ok(snapshot) => {
-                self.snapshots += 1;
-                send_block(release, viewer, world.offset(), true, snapshot);
-            }
-            Err(error) => {
-                let reason = close_reason(views, error);
-                self.close(viewer, reason);
-            }
-        }
+        Ok(Some(()))
     }
 }
 

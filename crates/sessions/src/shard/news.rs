@@ -179,6 +179,7 @@ impl Shard {
             (News::Replay { offset, tag, ops }, Phase::Live(_)) => {
                 frame.transaction(*offset, tag).extend_from_slice(ops);
             }
+            (News::Behind, Phase::Live(_)) => return frame.is_behind = true,
             (News::Progress(offset), Phase::Live(_)) => frame.progress(*offset),
             (News::Outcome { sequence, outcome }, Phase::Live(session))
                 if *outcome == Outcome::Refused(Refusal::Overloaded) && !connection.admin =>

@@ -23,6 +23,8 @@ pub(super) struct OpenFrame {
     /// Tells this frame's entry in the pacer from those of frames that have left.
     pub ticket: u32,
     pub scheduled: bool,
+    /// Its client misses transactions, so it stays at its offset until it is told of another.
+    pub is_behind: bool,
 }
 
 #[derive(Default)]
@@ -95,7 +97,15 @@ impl OpenFrame {
 
     pub fn progress(&mut self, offset: Offset) {
         self.message(&ServerMessage::Progress(offset));
-        self.announced = offset;
+        (self.announced, self.is_behind) = (offset, false);
+    }
+
+    /// `offset` is the node's.
+    pub fn heartbeat(&mut self, offset: Offset) {
+        match self.is_behind {
+            true => self.message(&ServerMessage::Progress(self.announced)),
+            false => self.progress(offset),
+        }
     }
 
     pub fn clear(&mut self) {
@@ -128,7 +138,7 @@ impl OpenFrame {
             self.message(&ServerMessage::Piece(piece.to_vec()));
         }
         self.message(&ServerMessage::BlockEnd);
-        self.announced = block.offset;
+        (self.announced, self.is_behind) = (block.offset, false);
     }
 
     /// Queues an item that holds one message, with each part of it in a frame of its own.

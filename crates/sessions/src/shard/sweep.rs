@@ -113,7 +113,7 @@ impl Shard {
         }
         if !frame.scheduled && now.since(connection.written_at) >= QUIET_MAX {
             frame.trim();
-            frame.progress(self.offset);
+            frame.heartbeat(self.offset);
             self.pacer.schedule(now, slot as u32, frame);
         }
         self.check_lag(now, slot)?;

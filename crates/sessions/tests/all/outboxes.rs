@@ -301,16 +301,27 @@ fn the_snapshots_that_one_commit_forces_are_bounded_together() {
     let author = rig.join(hello(1, &[]));
     (0..10).for_each(|id| rig.write(author, id, 20_000));
     let once_opened = "SELECT n.* FROM note n JOIN note door ON n.id < door.id WHERE door.id = 10";
-    let readers: Vec<Peer> = (2..12)
+    let readers: Vec<Peer> = (2..32)
         .map(|player| rig.join(hello(player, &[once_opened])))
         .collect();
-    rig.write(author, 10, 1);
-    rig.run_ms(5);
-    let reasons = readers
-        .iter()
-        .filter_map(|&reader| rig.heard(reader).close_reason().cloned());
-    let sent_away = reasons.filter(CloseReason::is_temporary).count();
-    assert_eq!(sent_away, 7, "three snapshots of 200 kB pass 512 KiB");
+    rig.request(author, rig.writing(10, vec![1]));
+    let mut served = 0;
+    for _ in 0..100 {
+        rig.turn();
+        let snapshots = rig.committed.status().snapshots - 1 - readers.len() as u64;
+        assert!(
+            snapshots - served <= 3,
+            "a fourth of 200 kB would pass 512 KiB"
+        );
+        served = snapshots;
+    }
+    for reader in readers {
+        let heard = rig.heard(reader);
+        assert_eq!(
+            (heard.close_reason(), heard.offset),
+            (None, rig.world().offset())
+        );
+    }
 }
 
 #[test]

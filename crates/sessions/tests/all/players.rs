@@ -13,11 +13,12 @@ const OTHER: u32 = 2;
 const ONE_NOTE: &str = "SELECT * FROM note WHERE id = 1";
 /// Each reads until it has found this many, and counts for 0.6 ms.
 const BRIEF: &str = "SELECT id FROM note LIMIT 12000";
-/// No index helps, so it reads every note, and counts for 5 ms.
-const LONG: &str = "SELECT * FROM note WHERE text = X'ffff'";
+/// Its subquery reads every note, which counts for 5 ms and cannot be done in slices.
+const LONG: &str =
+    "SELECT * FROM note WHERE id = 0 AND 0 IN (SELECT id + 1 FROM note WHERE text = X'ffff')";
 
 /// Rankings have no room to keep their own order, so one without an index is costly.
-fn rig_with_notes(count: u32) -> Rig {
+pub fn rig_with_notes(count: u32) -> Rig {
     let views = worldkeep_sessions::ViewsConfig {
         ordered_rows_max: 0,
         ..Default::default()
@@ -100,12 +101,13 @@ fn long_reads_wait_for_the_reserve_while_brief_ones_go_on() {
         [Outcome::Committed { .. }]
     ));
     assert!(are_open(&mut rig, &[small, other]));
-    assert!(is_over_limit(&rig, large, "large reads"));
+    assert!(rig.wire(large).frames.is_empty());
 
     rig.run_ms(2000);
     assert_eq!(answers(&rig, &[reports]), 3);
-    rig.run_ms(2000);
+    rig.run_ms(4000);
     assert_eq!(answers(&rig, &[reports]), 4);
+    assert!(are_open(&mut rig, &[large]));
 }
 
 #[test]
@@ -248,24 +250,19 @@ fn a_players_connections_share_the_room_for_calls_and_all_are_served() {
 }
 
 #[test]
-fn a_player_who_keeps_asking_for_a_large_snapshot_gets_it_in_the_end() {
+fn a_player_who_keeps_asking_for_a_large_snapshot_gets_it_each_time() {
     const ALL: &str = "SELECT * FROM note";
     // Many small rows, and a few that are large.
     for (count, bytes) in [(100_000, 0), (400, 30_000)] {
         let mut rig = rig_with_notes(if bytes == 0 { count } else { 0 });
         let author = rig.join(hello(ADMIN, &[]));
         (0..count * u32::from(bytes > 0)).for_each(|id| rig.write(author, id, bytes));
-        let is_let_in = |rig: &mut Rig| {
+        for _ in 0..6 {
             let peer = rig.join(hello(OTHER, &[ALL]));
-            rig.run_ms(100);
-            let is_refused = is_over_limit(rig, peer, "large reads");
-            if !is_refused {
-                rig.hang_up(peer);
-            }
-            !is_refused
-        };
-        assert!((0..3).any(|_| !is_let_in(&mut rig)));
-        assert!((0..100).any(|_| is_let_in(&mut rig)), "{count} rows");
+            rig.run_ms(400);
+            assert!(rig.heard(peer).messages.contains(&ServerMessage::BlockEnd));
+            rig.hang_up(peer);
+        }
     }
 }
 

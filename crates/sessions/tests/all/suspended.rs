@@ -71,9 +71,9 @@ fn queries_that_do_not_fit_in_one_snapshot_follow_it() {
     );
     rig.run_ms(1100);
     let expected = [
-        "without [1, 3]",
+        "without [2, 3]",
         "snapshot",
-        "restored 1",
+        "restored 2",
         "rows",
         "restored 3",
         "rows",

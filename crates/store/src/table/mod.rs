@@ -344,7 +344,7 @@ impl Table {
         }
     }
 
-    /// Other rows may move to other slots.
+    /// Other rows may move to lower slots.
     #[inline]
     pub fn remove(&mut self, slot: SlotId) {
         self.unfile(slot, ColumnMask::ALL);
@@ -365,12 +365,15 @@ impl Table {
     fn shorten(&mut self) {
         let last = self.rows.last_occupied();
         if let Some(from) = last {
-            self.unfile(from, ColumnMask::ALL);
+            self.update_indexes(from, ColumnMask::ALL, Index::begin_move, Spare::remove);
         }
         if let Some((from, to)) = last.zip(self.rows.shorten()) {
             let key = self.layout.key(&self.rows[to], &mut self.scratch);
             self.by_key.refile(key, from, to);
-            self.file(to, ColumnMask::ALL);
+            let end_move = |index: &mut Index, table: Indexed<'_>, to, key: &mut Vec<u8>| {
+                index.end_move(table, (from, to), key);
+            };
+            self.update_indexes(to, ColumnMask::ALL, end_move, Spare::insert);
         }
         let slot_count = self.rows.slot_count();
         if (slot_count as usize).is_multiple_of(PAGE_LENGTH) {

@@ -1,5 +1,6 @@
 //! One transaction: binds again the viewers whose anchors it changed, and writes the operations.
 
+use super::long_read::is_shadow;
 use super::matching::Matching;
 use super::routing::{Hit, Router, merge};
 use super::shift::{HiddenTables, Shift};
@@ -77,7 +78,7 @@ impl Audience {
         }
         let mut matching = Matching::new(router, std::mem::take(&mut self.hits));
         matching.broken_groups = broken_groups;
-        matching.run(&mut self.topics, changes, &self.limits);
+        matching.run(&mut self.topics, changes.clone(), &self.limits);
         let overgrown = self.count(after.catalog, &matching);
         if overgrown
             || accounts.has_stopped_any()
@@ -88,6 +89,10 @@ impl Audience {
         }
         if !shifts.is_empty() {
             self.write_shifts(&matching, &shifts, deltas);
+        }
+        if !self.started_reads.is_empty() {
+            let shifted = shifts.iter().map(|(id, _)| *id);
+            self.fold_into_reads((after, &matching), changes, shifted);
         }
         self.work += matching.router.work.get();
         for hits in matching
@@ -183,7 +188,9 @@ impl Audience {
             // What a request could bind must not fail because a hidden row has it bound again.
             let budget = Budget::new(before.map_or(work_left, |_| self.limits.request_work_max));
             let after = router.after.spending(&budget);
-            bound = subscription.bind(after, &mut self.topics, (watcher.principal.identity, &old));
+            bound = subscription
+                .bind(after, &mut self.topics, (watcher.principal.identity, &old))
+                .map(drop);
             hidden.add(subscription, true);
             if before.is_none() || before != subscription.fingerprint() || bound.is_err() {
                 router.charge(&budget, budget.charge(), payer);
@@ -310,7 +317,7 @@ impl Audience {
         for &(id, ref shift) in shifts {
             let watcher = &self.watchers[SlotId(id)];
             let (viewer, principal, payer) = (watcher.viewer, watcher.principal, watcher.payer);
-            if watcher.evicted {
+            if watcher.evicted || is_shadow(viewer) {
                 continue;
             }
             if router.accounts.stop_of(payer).is_some() {

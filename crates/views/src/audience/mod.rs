@@ -2,6 +2,7 @@
 
 mod commit;
 mod joining;
+mod long_read;
 mod matching;
 mod overlaps;
 mod rent;
@@ -9,6 +10,7 @@ mod routing;
 mod shift;
 mod subscription;
 
+pub(crate) use long_read::ReadRows;
 pub(crate) use matching::LINK_WORK_PER_ROW;
 pub(crate) use subscription::{Subscription, blame};
 
@@ -20,14 +22,15 @@ use crate::topics::{Role, Topics};
 use crate::{Deltas, Eviction, Limits, Viewer};
 use hashbrown::hash_map::Entry;
 use hashbrown::{HashMap, HashSet};
+use long_read::{LongRead, is_shadow};
 use rent::{Rents, rent_of};
 use routing::Hit;
 use shift::{HiddenTables, Shift};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use subscription::distinct;
-use worldkeep_protocol::{Query, QueryError, QueryErrorKind, QueryId, TableShape};
-use worldkeep_query::{Catalog, Plan, too_large};
+use worldkeep_protocol::{Query, QueryError, QueryErrorKind, QueryId};
+use worldkeep_query::{Catalog, Order, Plan, too_large};
 use worldkeep_schema::limits::{QUERIES_MAX, SNAPSHOT_BYTES_MAX};
 use worldkeep_schema::{Codec, ColumnMask, Principal, TableId};
 use worldkeep_store::{Slab, SlotId};
@@ -41,6 +44,9 @@ pub(crate) struct Audience {
     watchers: Slab<Watcher>,
     by_viewer: HashMap<Viewer, WatcherId>,
     rents: Rents,
+    /// By their viewers, each of which has one at most.
+    reads: HashMap<Viewer, LongRead>,
+    started_reads: Vec<Viewer>,
     shuffles: u64,
     /// Kept for its capacity.
     hits: Vec<Hit>,
@@ -50,6 +56,7 @@ type WatcherId = u32;
 /// All of a viewer's. Allocating for them would wait for memory in the middle of a move.
 type TopicIds = SmallVec<[TopicId; 64]>;
 
+#[derive(Clone)]
 struct Watcher {
     viewer: Viewer,
     principal: Principal,
@@ -67,8 +74,10 @@ struct Watcher {
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub(crate) enum Rows {
     Send,
-    /// The client starts from an empty cache.
+    /// The client starts from an empty cache, and its other queries are dropped.
     SendAll,
+    /// The same, but nothing changes.
+    Try,
     /// The client has them, so they are only counted.
     Count,
     Ignore,
@@ -77,13 +86,21 @@ pub(crate) enum Rows {
 pub(crate) struct Request<'r> {
     pub viewer: Viewer,
     pub principal: Principal,
-    pub payer: Option<Payer>,
     pub drop: &'r [QueryId],
     pub set: Vec<Subscription>,
     pub rows: Rows,
 }
 
-type Shapes = BTreeMap<TableId, ColumnMask>;
+pub(crate) type Shapes = BTreeMap<TableId, ColumnMask>;
+
+/// A change of queries that is bound, and not yet made.
+struct PlannedChange {
+    watcher: Watcher,
+    shift: Shift,
+    shapes: Shapes,
+    /// Of a one-off query.
+    limit: Option<(usize, Order)>,
+}
 
 impl Audience {
     pub fn new(limits: Limits) -> Audience {
@@ -95,6 +112,8 @@ impl Audience {
             watchers: Slab::default(),
             by_viewer: HashMap::new(),
             rents: Rents::default(),
+            reads: HashMap::new(),
+            started_reads: Vec::new(),
             shuffles: 0,
             hits: Vec::new(),
         }
@@ -145,22 +164,46 @@ impl Audience {
         snapshot: Snapshot,
         request: Request,
         deltas: &mut Deltas,
-    ) -> Result<(Vec<u8>, Vec<TableShape>), QueryError> {
-        let result = self.try_change(snapshot, request, deltas);
+    ) -> Result<(Vec<u8>, Shapes), QueryError> {
+        let rows = request.rows;
+        let result = self.plan_change(snapshot, request).and_then(|change| {
+            let (shift, mut ops) = (change.shift, Vec::new());
+            let out = (&mut ops, snapshot.budget.bytes_max());
+            match rows {
+                Rows::Ignore => {}
+                // Queries were admitted a change at a time, so together they may cost more than a
+                // request may. The rest then stay uncounted, which is no reason to refuse them.
+                Rows::Count => shift.count_rows(snapshot, &mut self.topics),
+                _ => {
+                    shift.write_moved_rows(snapshot, &mut self.topics, &[], out);
+                    snapshot.budget.spend(ops.len() / work::BYTES_PER_ROW);
+                    snapshot.budget.check()?;
+                }
+            }
+            if rows != Rows::Ignore {
+                self.check_size(change.watcher.principal, &shift.new, ops.len())?;
+            }
+            if rows != Rows::Try {
+                self.install(change.watcher, deltas);
+            }
+            Ok((ops, change.shapes))
+        });
         self.topics.sweep();
         result
     }
 
-    fn try_change(
+    /// The topics that it makes must be held or swept next.
+    fn plan_change(
         &mut self,
         snapshot: Snapshot,
         request: Request,
-        deltas: &mut Deltas,
-    ) -> Result<(Vec<u8>, Vec<TableShape>), QueryError> {
-        let current = self.watcher(request.viewer);
+    ) -> Result<PlannedChange, QueryError> {
+        let known = self.watcher(request.viewer);
+        let current_rebound = known.map_or(0, |watcher| watcher.rebound_until);
+        let current = known.filter(|_| request.rows == Rows::Send);
         let old = current.map_or(TopicIds::new(), |watcher| held(&watcher.subscriptions));
         let (kept, mut subscriptions) = merge(current, &request)?;
-        let current_rebound = current.map_or(0, |watcher| watcher.rebound_until);
+        let mut limit = None;
         let (mut hidden, mut old_count) = (HiddenTables::default(), 0);
         for (n, earlier) in current.iter().flat_map(|w| &w.subscriptions).enumerate() {
             let mut staying = subscriptions[..kept.min(n + 1)].iter().rev();
@@ -183,58 +226,68 @@ impl Audience {
         let shapes = shapes_of(snapshot.catalog, &subscriptions)?;
         for next in kept..subscriptions.len() {
             let viewer = (request.principal.identity, &old[..]);
-            subscriptions[next].bind(snapshot, &mut self.topics, viewer)?;
+            limit = subscriptions[next].bind(snapshot, &mut self.topics, viewer)?;
             hidden.add(&subscriptions[next], false);
             self.check_bytes(held_bytes(&subscriptions[..=next]) + suspended_bytes)?;
         }
         let new = held(&subscriptions);
         let new_count = self.count_topics(&subscriptions)?;
         (snapshot.budget).spend((old_count + new_count) * work::HELD_TOPIC + subscriptions.len());
-        let (mut ops, shuffle) = (Vec::new(), self.next_shuffle(snapshot));
-        if request.rows != Rows::Ignore {
-            // The client itself drops a table that it no longer has in the same shape.
-            let stays = |topic: &TopicId| {
-                let form = &self.topics.group_of(*topic).form;
-                shapes.get(&form.table).map(|&columns| Role::Rows(columns)) == Some(form.role)
-            };
-            let shift = Shift {
-                old: old
-                    .iter()
-                    .copied()
-                    .filter(|topic| request.rows == Rows::Send && stays(topic))
-                    .collect(),
-                new: self.watched(&new).collect(),
-                hidden,
-                shuffle,
-            };
-            let out = (&mut ops, snapshot.budget.bytes_max());
-            match request.rows {
-                // Queries were admitted a change at a time, so together they may cost more than a
-                // request may. The rest then stay uncounted, which is no reason to refuse them.
-                Rows::Count => shift.count_rows(snapshot, &mut self.topics),
-                _ => {
-                    shift.write_moved_rows(snapshot, &mut self.topics, &[], out);
-                    snapshot.budget.spend(ops.len() / work::BYTES_PER_ROW);
-                    snapshot.budget.check()?;
-                }
-            }
-            self.check_size(request.principal, &shift.new, ops.len())?;
-        }
-        let rent = rent_of(&subscriptions);
+        let shift = Shift {
+            old: self.staying(&old, &shapes),
+            new: self.watched(&new).collect(),
+            hidden,
+            shuffle: self.next_shuffle(snapshot),
+        };
         let watcher = Watcher {
             viewer: request.viewer,
             principal: request.principal,
-            payer: request.payer,
+            payer: self.payer_of(request.principal),
             subscriptions: subscriptions.into(),
             suspended,
             evicted: false,
             rebound_until: current_rebound,
         };
-        let id = self.put(watcher);
-        self.rents.set(id, request.payer, rent);
+        Ok(PlannedChange {
+            watcher,
+            shift,
+            shapes,
+            limit,
+        })
+    }
+
+    fn payer_of(&self, principal: Principal) -> Option<Payer> {
+        Payer::of(principal).filter(|_| self.limits.paced)
+    }
+
+    /// Those of `held` whose rows a client keeps. It drops a table that changes its shape by itself.
+    fn staying(&self, held: &[TopicId], shapes: &Shapes) -> TopicIds {
+        let stays = |topic: &TopicId| {
+            let form = &self.topics.group_of(*topic).form;
+            shapes.get(&form.table).map(|&columns| Role::Rows(columns)) == Some(form.role)
+        };
+        held.iter().copied().filter(stays).collect()
+    }
+
+    /// Adds a watcher, or replaces the one for its viewer.
+    fn install(&mut self, watcher: Watcher, deltas: &mut Deltas) {
+        let (new, rent) = (
+            held(&watcher.subscriptions),
+            rent_of(&watcher.subscriptions),
+        );
+        let payer = watcher.payer;
+        let (id, old) = match self.by_viewer.entry(watcher.viewer) {
+            Entry::Occupied(known) => {
+                let old = std::mem::replace(&mut self.watchers[SlotId(*known.get())], watcher);
+                (*known.get(), held(&old.subscriptions))
+            }
+            Entry::Vacant(vacant) => (
+                *vacant.insert(self.watchers.insert(watcher).0),
+                TopicIds::new(),
+            ),
+        };
+        self.rents.set(id, payer, rent);
         self.rehold(id, &old, &new, deltas);
-        let shape = |(&table, &columns)| snapshot.catalog.table(table).shape(columns);
-        Ok((ops, shapes.iter().map(shape).collect()))
     }
 
     /// See [`Shift::shuffle`]. No player knows the checksum, and a simulation can repeat it.
@@ -245,17 +298,6 @@ impl Audience {
 
     fn watcher(&self, viewer: Viewer) -> Option<&Watcher> {
         Some(&self.watchers[SlotId(*self.by_viewer.get(&viewer)?)])
-    }
-
-    /// Adds a watcher, or replaces the one for its viewer.
-    fn put(&mut self, watcher: Watcher) -> WatcherId {
-        match self.by_viewer.entry(watcher.viewer) {
-            Entry::Occupied(known) => {
-                self.watchers[SlotId(*known.get())] = watcher;
-                *known.get()
-            }
-            Entry::Vacant(vacant) => *vacant.insert(self.watchers.insert(watcher).0),
-        }
     }
 
     pub fn remove(&mut self, viewer: Viewer, deltas: &mut Deltas) {
@@ -293,7 +335,9 @@ impl Audience {
         self.release_all(id, deltas);
         let watcher = &mut self.watchers[SlotId(id)];
         watcher.evicted = true;
-        self.evicted.push((watcher.viewer, eviction));
+        let viewer = watcher.viewer;
+        (self.evicted).extend((!is_shadow(viewer)).then_some((viewer, eviction)));
+        self.void_read_of(viewer);
     }
 
     fn release_all(&mut self, id: WatcherId, deltas: &mut Deltas) {
@@ -400,7 +444,7 @@ fn merge(
     request: &Request,
 ) -> Result<(usize, Vec<Subscription>), QueryError> {
     let is_stale = |watcher: &Watcher| watcher.evicted || watcher.principal != request.principal;
-    if request.rows != Rows::SendAll && current.is_some_and(is_stale) {
+    if current.is_some_and(is_stale) {
         return Err(invalid(None, "the cache needs a fresh snapshot first"));
     }
     let set = request.set.iter().map(|s| s.id);

@@ -55,6 +55,11 @@ impl Overlaps {
         self.others.is_empty() && self.exact.len() == 1
     }
 
+    /// Whether a row of this group can be in none of the other topics.
+    pub fn are_all_in(&self, group: GroupId) -> bool {
+        self.others.is_empty() && self.exact.iter().all(|other| *other == group)
+    }
+
     /// Whether `row`, which was found in `own_group`, is in another topic that is `wanted`.
     pub fn any(
         &self,

@@ -43,8 +43,12 @@ impl HiddenTables {
         }
     }
 
+    pub fn covered(&self) -> usize {
+        self.covered
+    }
+
     #[inline]
-    fn meter(&self, table: TableId) -> Meter {
+    pub fn meter(&self, table: TableId) -> Meter {
         if self.tables.contains(&table) {
             Meter::Hidden
         } else {
@@ -247,7 +251,7 @@ fn rows_of<'t, 'r>(
 }
 
 #[inline]
-fn for_each_row<'a>(
+pub(super) fn for_each_row<'a>(
     snapshot: Snapshot<'a, '_>,
     topics: &Topics,
     topic: TopicId,

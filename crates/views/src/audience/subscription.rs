@@ -12,7 +12,7 @@ use smallvec::{Array, SmallVec};
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use worldkeep_protocol::{Query, QueryError, QueryId};
-use worldkeep_query::{AnchorRows, Anchors, Bound, Filter, HiddenSearch, Meter, Selection};
+use worldkeep_query::{AnchorRows, Anchors, Bound, Filter, HiddenSearch, Meter, Order, Selection};
 use worldkeep_schema::{Codec, ColumnMask, DecodeError, Identity, Reader, TableId, Value};
 
 /// The places of this many topics are fetched side by side, before any is looked up.
@@ -29,6 +29,8 @@ pub(crate) struct Subscription {
     /// Those that it watches and those that it follows. Sorted and distinct.
     pub topics: SmallVec<[TopicId; 10]>,
     topic_bytes: u32,
+    /// A one-off query applies its `LIMIT` by itself, and needs no ranking.
+    pub is_one_off: bool,
     guarded: Option<Box<Guarded>>,
 }
 
@@ -63,6 +65,7 @@ impl Subscription {
             parameters: query.parameters.to_bytes()[..].into(),
             topics: SmallVec::new(),
             topic_bytes: 0,
+            is_one_off: false,
             guarded: None,
         }
     }
@@ -112,12 +115,13 @@ impl Subscription {
     }
 
     /// Replaces its topics, holding and releasing none. Unchanged on an error.
+    /// Returns the `LIMIT` of a one-off query.
     pub fn bind(
         &mut self,
         snapshot: Snapshot,
         topics: &mut Topics,
         (viewer, held): (Identity, &[TopicId]),
-    ) -> Result<(), QueryError> {
+    ) -> Result<Option<(usize, Order)>, QueryError> {
         let mut follower = Follower {
             snapshot,
             topics,
@@ -128,22 +132,26 @@ impl Subscription {
         };
         let covered_before = snapshot.budget.covered();
         let bound = self.find_topics(&mut follower, viewer);
-        bound.map_err(|error| blame(self.id, error))?;
+        let limit = bound.map_err(|error| blame(self.id, error))?;
         self.topic_bytes = follower.bytes.try_into().unwrap_or(u32::MAX);
         self.topics = distinct(follower.found)[..].into();
         if self.prepared.plan.has_rules() {
             follower.guarded.covered = snapshot.budget.covered() - covered_before;
             **self.guarded.get_or_insert_default() = follower.guarded;
         }
-        Ok(())
+        Ok(limit)
     }
 
-    fn find_topics(&self, follower: &mut Follower, viewer: Identity) -> Result<(), QueryError> {
+    fn find_topics(
+        &self,
+        follower: &mut Follower,
+        viewer: Identity,
+    ) -> Result<Option<(usize, Order)>, QueryError> {
         let (plan, snapshot) = (&self.prepared.plan, follower.snapshot);
         (snapshot.budget).spend(self.parameters.len() / DECODED_BYTES_PER_STEP);
         let Bound {
             selections,
-            limit,
+            mut limit,
             fingerprint,
         } = plan.bind(snapshot.catalog, &self.parameters(), viewer, follower)?;
         follower.guarded.fingerprint = fingerprint;
@@ -152,25 +160,27 @@ impl Subscription {
         } else {
             Meter::Open
         };
-        snapshot.on(meter, |snapshot| match limit {
-            None => follower.add_all((snapshot, meter), Role::Rows(plan.columns()), selections),
-            Some((0, _)) => {}
-            Some((limit, order)) => {
-                let first = follower.found.len();
-                follower.add_all((snapshot, meter), Role::Feed, selections);
-                let contest = Contest {
-                    table: plan.table(),
-                    feeds: distinct(TopicIds::from(&follower.found[first..]))[..].into(),
-                    order,
-                    limit,
-                };
-                if !snapshot.budget.is_exhausted() {
-                    let ranking = follower.topics.ranking(snapshot, plan.columns(), contest);
-                    follower.found.extend(ranking);
+        snapshot.on(meter, |snapshot| {
+            match limit.take_if(|_| !self.is_one_off) {
+                None => follower.add_all((snapshot, meter), Role::Rows(plan.columns()), selections),
+                Some((0, _)) => {}
+                Some((limit, order)) => {
+                    let first = follower.found.len();
+                    follower.add_all((snapshot, meter), Role::Feed, selections);
+                    let contest = Contest {
+                        table: plan.table(),
+                        feeds: distinct(TopicIds::from(&follower.found[first..]))[..].into(),
+                        order,
+                        limit,
+                    };
+                    if !snapshot.budget.is_exhausted() {
+                        let ranking = follower.topics.ranking(snapshot, plan.columns(), contest);
+                        follower.found.extend(ranking);
+                    }
                 }
             }
         });
-        snapshot.budget.check()
+        snapshot.budget.check().map(|()| limit)
     }
 }
 

@@ -1,11 +1,14 @@
 //! Reads the rows of a selection, at the latest offset or at any that the history reaches.
 
+mod cursor;
 mod hidden;
 mod ordered;
+mod pass;
 mod path;
 
 pub(crate) use hidden::{HiddenWork, PREPAID_ROWS_MAX, conceal_order};
 pub(crate) use ordered::{Place, Start};
+pub(crate) use pass::Pass;
 
 use crate::budget::{Budget, work};
 use crate::history::History;

@@ -32,11 +32,11 @@ pub(crate) enum Start<'r> {
 }
 
 /// How far an index agrees with an order.
-struct Walk<'t> {
-    path: &'t Path,
-    descending: bool,
+pub(super) struct Walk<'t> {
+    pub path: &'t Path,
+    pub descending: bool,
     /// The leading columns of the index's keys, which are fixed by the filter or in the order.
-    columns: Vec<u16>,
+    pub columns: Vec<u16>,
     known_columns: usize,
     /// Whether those leave no ties.
     complete: bool,
@@ -153,7 +153,12 @@ impl<'a> Snapshot<'a, '_> {
     }
 
     /// The index to walk for `count` rows, unless sorting all that another search finds is cheaper.
-    fn best_walk(self, selection: &Selection, order: &Order, count: usize) -> Option<Walk<'a>> {
+    pub(super) fn best_walk(
+        self,
+        selection: &Selection,
+        order: &Order,
+        count: usize,
+    ) -> Option<Walk<'a>> {
         let (filter, table) = (
             &selection.filter,
             self.catalog.table(selection.filter.table),
@@ -228,7 +233,8 @@ impl<'a> Snapshot<'a, '_> {
         let Some(last) = scan.by_ref().filter(|row| take(row)).nth(count - 1) else {
             return;
         };
-        for row in scan.take_while(|row| !walk.complete && walk.ties(table, last, row)) {
+        for row in scan.take_while(|row| !walk.complete && ties((table, &walk.columns), last, row))
+        {
             take(row);
         }
     }
@@ -300,9 +306,9 @@ impl<'t> Walk<'t> {
             false => Stored::Forward(rows),
         }
     }
+}
 
-    fn ties(&self, table: &Table, left: &[u8], right: &[u8]) -> bool {
-        let mut columns = self.columns.iter().map(|&column| usize::from(column));
-        columns.all(|column| table.value(left, column) == table.value(right, column))
-    }
+pub(super) fn ties((table, columns): (&Table, &[u16]), left: &[u8], right: &[u8]) -> bool {
+    let mut columns = columns.iter().map(|&column| usize::from(column));
+    columns.all(|column| table.value(left, column) == table.value(right, column))
 }

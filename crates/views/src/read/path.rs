@@ -198,6 +198,38 @@ pub(super) fn is_keyed(table: &Table, filter: &Filter) -> bool {
     has_whole_key(best(table, filter).0, filter)
 }
 
+/// The path that [`open`] takes. `None` is the whole table.
+pub(super) fn narrowest<'t>(
+    stored: &StoredTable,
+    table: &'t Table,
+    filter: &Filter,
+) -> Option<&'t Path> {
+    let (merit, path) = best(table, filter);
+    Some(narrower_rival(stored, table, filter, (merit, path?)).unwrap_or(path?))
+}
+
+#[inline]
+fn narrower_rival<'t>(
+    stored: &StoredTable,
+    table: &'t Table,
+    filter: &Filter,
+    (merit, best): (Merit, &Path),
+) -> Option<&'t Path> {
+    let count = |path: &Path| match (path.index, path.ordered) {
+        (None, _) => 1,
+        (_, true) => FEW_ROWS,
+        (Some(index), false) => {
+            (stored.lookup(index, &hash_key(table, path, filter)))
+                .size_hint()
+                .0
+        }
+    };
+    let rivals = rivals(table, filter, (merit, best)).filter(|path| path.index.is_some());
+    rivals
+        .min_by_key(|path| count(path))
+        .filter(|rival| count(rival) < count(best))
+}
+
 /// Also returns whether all the rows have the filter's key.
 pub(super) fn open<'a>(
     stored: &'a StoredTable,
@@ -210,21 +242,19 @@ pub(super) fn open<'a>(
             filter.equal.is_empty(),
         );
     };
+    let rival = narrower_rival(stored, table, filter, (merit, path));
+    let (path, keyed) = (
+        rival.unwrap_or(path),
+        rival.is_none() && has_whole_key(merit, filter),
+    );
     let Some(index) = path.index else {
         let row = stored.get(&hash_key(table, path, filter));
         return (Stored::One(row), path.mask == filter.equal);
     };
-    let mut rows = match path.ordered {
+    let rows = match path.ordered {
         true => KeyRange::new(table, path, filter).rows(stored, index),
         false => stored.lookup(index, &hash_key(table, path, filter)),
     };
-    let mut keyed = has_whole_key(merit, filter);
-    for (other, index) in rivals(table, filter, (merit, path)).filter_map(|p| Some((p, p.index?))) {
-        let fewer = stored.lookup(index, &hash_key(table, other, filter));
-        if fewer.size_hint().0 < rows.size_hint().1.unwrap_or(FEW_ROWS) {
-            (rows, keyed) = (fewer, false);
-        }
-    }
     match rows.size_hint() {
         (_, Some(_)) => (Stored::Scattered(rows, 0), keyed),
         (_, None) => {
@@ -245,7 +275,7 @@ pub(super) fn hashed(table: &Table, filter: &Filter) -> Option<(usize, SmallVec<
     Some((path.index?, hash_key(table, path, filter)))
 }
 
-fn hash_key(table: &Table, path: &Path, filter: &Filter) -> SmallVec<[u8; 32]> {
+pub(super) fn hash_key(table: &Table, path: &Path, filter: &Filter) -> SmallVec<[u8; 32]> {
     if path.mask == filter.equal && path.columns.is_sorted() {
         return SmallVec::from_slice(&filter.key);
     }

@@ -1,27 +1,29 @@
 //! The subscriptions of one node. Every call takes the world at the latest offset that it was given.
 
 mod suspension;
+mod turns;
 
-use crate::accounts::{Accounts, BRIEF_WORK};
-use crate::audience::{Audience, LINK_WORK_PER_ROW, Request, Rows, Subscription, at_most, blame};
+pub use turns::Turn;
+
+use crate::accounts::{Accounts, Payer};
+use crate::audience::{Audience, LINK_WORK_PER_ROW, Rows, Shapes, Subscription, at_most, blame};
 use crate::budget::Budget;
 use crate::history::History;
 use crate::plans::Plans;
-use crate::read::{HiddenWork, Snapshot};
+use crate::read::Snapshot;
 use crate::resume::{self, Allowance, Transaction};
 use crate::rule_indexes::RuleIndexes;
-use crate::{Deltas, Limits, Steps, Viewer, explain, once, timer_tables};
-use hashbrown::HashSet;
+use crate::{Deltas, Limits, Steps, Viewer};
+use hashbrown::{HashMap, HashSet};
 use std::fmt;
 use std::time::Duration;
-use worldkeep_protocol::{self as protocol, Query, QueryChange, QueryError, QueryId, TableShape};
+use suspension::Trial;
+use turns::{Unfinished, Wanted};
+use worldkeep_protocol::{Query, QueryChange, QueryError, QueryId, TableShape};
 use worldkeep_query::{Catalog, Table};
 use worldkeep_schema::limits::{QUERIES_MAX, TRANSACTION_BYTES_MAX};
 use worldkeep_schema::{ColumnMask, Offset, Principal, TableDef};
 use worldkeep_state::{Applied, Change, Published, World};
-
-/// An administrator's request may take this many times what a player's may.
-const ADMIN_WORK_FACTOR: usize = 10;
 
 pub struct Views {
     past: Past,
@@ -30,10 +32,13 @@ pub struct Views {
     allowance: Allowance,
     accounts: Accounts,
     limits: Limits,
-    /// Whether requests get [`BRIEF_WORK`] at most.
-    brief: bool,
+    turn: Option<Turn>,
     cut_short: bool,
+    unfinished: HashMap<Viewer, Unfinished>,
+    trials: HashMap<Viewer, Trial>,
     work: usize,
+    /// What long reads were charged for their slices.
+    sliced: usize,
     /// Of replays, which pass hidden rows. Only the allowance of all resumes bounds it.
     uncharged: usize,
     /// Charged, but not done, because topics were shared.
@@ -129,9 +134,12 @@ impl Views {
             allowance: Allowance::new(world.offset(), &limits),
             accounts: Accounts::new(&limits),
             limits,
-            brief: false,
+            turn: None,
             cut_short: false,
+            unfinished: HashMap::new(),
+            trials: HashMap::new(),
             work: 0,
+            sliced: 0,
             uncharged: 0,
             saved: 0,
         }
@@ -212,6 +220,10 @@ impl Views {
                 .map(|change| change.table),
         );
         self.audience.evict_readers(&tables, deltas);
+        self.audience.void_reads();
+        self.trials
+            .values_mut()
+            .for_each(|trial| *trial = Trial::default());
         self.past.rule_indexes = RuleIndexes::new(&catalog, world);
         self.past.catalog = catalog;
         self.plans = Plans::default();
@@ -232,18 +244,32 @@ impl Views {
         change: &QueryChange,
         deltas: &mut Deltas,
     ) -> Result<Subscribed, QueryError> {
-        self.request(principal, |views, budget| {
-            let set = views.prepare(principal, &change.set, budget)?;
-            let request = Request {
-                drop: &change.drop,
-                ..views.adding(viewer, principal, set, Rows::Send)
-            };
-            views.change(world, request, budget, deltas)
-        })
+        let wanted = Wanted {
+            drop: &change.drop,
+            ..Wanted::new(viewer, principal, &change.set, Rows::Send)
+        };
+        self.change(world, wanted, deltas)
+    }
+
+    /// Starts a viewer afresh with `queries`, or on an error changes nothing.
+    pub fn snapshot(
+        &mut self,
+        world: &World,
+        viewer: Viewer,
+        principal: Principal,
+        queries: &[(QueryId, Query)],
+        deltas: &mut Deltas,
+    ) -> Result<Subscribed, QueryError> {
+        self.change(
+            world,
+            Wanted::new(viewer, principal, queries, Rows::SendAll),
+            deltas,
+        )
     }
 
     /// Adds a viewer whose cache holds the result of `queries` at the offset `from`.
     /// `None` if what it missed is forgotten or too costly to replay; it is not added then.
+    /// The viewer must be new or evicted.
     pub fn resume(
         &mut self,
         world: &World,
@@ -253,17 +279,16 @@ impl Views {
         from: Offset,
         deltas: &mut Deltas,
     ) -> Result<Option<Resumed>, QueryError> {
-        assert!(
-            self.audience.queries_of(viewer).is_none(),
-            "{viewer:?} is in use"
-        );
         self.request(principal, |views, budget| {
             let set = views.prepare(principal, queries, budget)?;
             let Some(transactions) = views.replay(world, principal, &set, from) else {
                 return Ok(None);
             };
-            let request = views.adding(viewer, principal, set, Rows::Count);
-            let Subscribed { steps, shapes, .. } = views.change(world, request, budget, deltas)?;
+            let request = Wanted::new(viewer, principal, queries, Rows::Count).request(set);
+            let snapshot = views.past.latest(world, budget);
+            let (steps, changed) =
+                deltas.record(|deltas| views.audience.change(snapshot, request, deltas));
+            let shapes = views.describe(&changed?.1);
             Ok(Some(Resumed {
                 steps,
                 shapes,
@@ -284,58 +309,37 @@ impl Views {
             .audience
             .queries_of(viewer)
             .expect("a viewer that was added");
-        self.request(principal, |views, budget| {
-            let set = views.prepare(principal, &queries, budget)?;
-            let request = views.adding(viewer, principal, set, Rows::SendAll);
-            views.change(world, request, budget, deltas)
-        })
+        self.snapshot(world, viewer, principal, &queries, deltas)
+    }
+
+    /// Resumes an evicted viewer from the last offset that it got. `None` leaves it evicted.
+    pub fn catch_up(
+        &mut self,
+        world: &World,
+        viewer: Viewer,
+        from: Offset,
+        deltas: &mut Deltas,
+    ) -> Option<Resumed> {
+        let (principal, queries) = self
+            .audience
+            .queries_of(viewer)
+            .expect("a viewer that was added");
+        let suspended = self.audience.suspended(viewer, |_| true);
+        let resumed = self.resume(world, viewer, principal, &queries, from, deltas);
+        resumed.ok()?.inspect(|_| self.suspend(viewer, &suspended))
     }
 
     /// A viewer that is not here is ignored.
     pub fn remove(&mut self, viewer: Viewer, deltas: &mut Deltas) -> Steps {
+        self.stop_reading(viewer);
         deltas
             .record(|deltas| self.audience.remove(viewer, deltas))
             .0
     }
 
-    pub fn query_once(
-        &mut self,
-        world: &World,
-        principal: Principal,
-        query: &Query,
-    ) -> Result<protocol::Rows, QueryError> {
-        self.request(principal, |views, budget| {
-            let snapshot = views.past.latest(world, budget);
-            if let Some(text) = explain::subject_of(&query.text) {
-                return explain::answer(
-                    snapshot,
-                    &views.limits,
-                    principal,
-                    (text, &query.parameters),
-                );
-            }
-            if timer_tables::may_be_named(query, principal) {
-                return timer_tables::answer(snapshot, query, principal);
-            }
-            let text = (query.text.as_str(), principal.admin);
-            let prepared = views.plans.get(&views.past.catalog, text, budget)?;
-            once::answer(snapshot, (&prepared.plan, query), principal.identity)
-        })
-    }
-
-    /// While set, a request fails once it has taken [`BRIEF_HOLD`](crate::BRIEF_HOLD).
-    pub fn set_brief(&mut self, brief: bool) {
-        (self.brief, self.cut_short) = (brief, false);
-    }
-
-    /// Whether the last request since [`Views::set_brief`] failed for that reason.
-    pub fn was_cut_short(&self) -> bool {
-        self.cut_short
-    }
-
     /// For how long a player who was [overdrawn](Eviction::Overdrawn) should get no subscription.
     pub fn barred_for(&self, world: &World, principal: Principal) -> Option<Duration> {
-        (self.accounts).barred_for(self.accounts.payer(principal)?, world.time())
+        (self.accounts).barred_for(Payer::of(principal)?, world.time())
     }
 
     /// The viewers that did not get the latest commit, and will get no more. Each needs a
@@ -353,7 +357,12 @@ impl Views {
 
     /// The same as requests' players are charged it, which shows nothing of hidden rows.
     pub fn charged(&self) -> usize {
-        self.work + self.audience.work
+        self.work + self.sliced + self.audience.work
+    }
+
+    /// The part of that which was read in slices, and so kept nobody waiting.
+    pub fn charged_for_slices(&self) -> usize {
+        self.sliced
     }
 
     /// What standing queries have been billed for commits, in rows, whoever paid.
@@ -376,23 +385,6 @@ impl Views {
         }
     }
 
-    /// Runs a client's request within its limit on work.
-    fn request<T>(&mut self, principal: Principal, run: impl FnOnce(&mut Self, &Budget) -> T) -> T {
-        let work_max = self.limits.request_work_max;
-        let limit = match (self.brief, principal.admin) {
-            (true, _) => work_max.min(BRIEF_WORK),
-            (false, false) => work_max,
-            (false, true) => work_max.saturating_mul(ADMIN_WORK_FACTOR),
-        };
-        let hidden = (!principal.admin).then(|| HiddenWork::new(self.work as u64));
-        let budget = Budget::with(limit, hidden);
-        let result = run(self, &budget);
-        self.cut_short = self.brief && budget.is_exhausted();
-        self.work += budget.charge();
-        self.saved += budget.saved().min(budget.charge());
-        result
-    }
-
     fn prepare(
         &mut self,
         principal: Principal,
@@ -413,34 +405,9 @@ impl Views {
         queries.iter().map(prepare).collect()
     }
 
-    fn adding(
-        &self,
-        viewer: Viewer,
-        principal: Principal,
-        set: Vec<Subscription>,
-        rows: Rows,
-    ) -> Request<'static> {
-        Request {
-            viewer,
-            principal,
-            payer: self.accounts.payer(principal),
-            drop: &[],
-            set,
-            rows,
-        }
-    }
-
-    fn change(
-        &mut self,
-        world: &World,
-        request: Request,
-        budget: &Budget,
-        deltas: &mut Deltas,
-    ) -> Result<Subscribed, QueryError> {
-        let snapshot = self.past.latest(world, budget);
-        let (steps, changed) =
-            deltas.record(|deltas| self.audience.change(snapshot, request, deltas));
-        changed.map(|(ops, shapes)| Subscribed { steps, ops, shapes })
+    fn describe(&self, shapes: &Shapes) -> Vec<TableShape> {
+        let shape = |(&table, &columns)| self.past.catalog.table(table).shape(columns);
+        shapes.iter().map(shape).collect()
     }
 
     fn replay(
@@ -453,7 +420,11 @@ impl Views {
         if !(self.past.history.start()..world.offset()).contains(&from) {
             return (from == world.offset()).then(Vec::new);
         }
-        let work_max = if self.brief { BRIEF_WORK } else { usize::MAX };
+        let work_max = if self.must_be_brief() {
+            self.limits.brief_work
+        } else {
+            usize::MAX
+        };
         self.allowance.spend(world.offset(), work_max, |budget| {
             let start = self.past.latest(world, budget).at(from);
             let missed = resume::replay(start, self.limits, principal, set.to_vec());

@@ -3,36 +3,36 @@
 //! A query that was left out is *suspended*: its viewer keeps it, and has none of its rows until it
 //! is subscribed again under its id.
 
+use super::turns::Wanted;
 use super::{Subscribed, Views};
-use crate::audience::{Rows, Subscription, blame};
-use crate::budget::Budget;
+use crate::audience::{Rows, blame};
 use crate::{Deltas, Viewer};
 use hashbrown::HashSet;
-use std::collections::VecDeque;
-use worldkeep_protocol::{FRAME_BYTES_MAX, Query, QueryError, QueryId, TableShape};
+use worldkeep_protocol::{FRAME_BYTES_MAX, Query, QueryError, QueryId};
 use worldkeep_query::too_large;
-use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_schema::{Offset, Principal};
 use worldkeep_state::World;
 
-/// How many requests' worth of work may go into adding queries one at a time. A query that can
-/// never be served uses up one, and the others then have the next.
+/// How many requests' worth of work may go into trying queries one at a time, and then into those
+/// that passed. They were accepted a change at a time, so together they may need more than one.
 const ROUNDS: usize = 2;
 
-/// A snapshot as it is put together.
-struct Gathering<'w> {
-    world: &'w World,
-    viewer: Viewer,
-    principal: Principal,
-    ops: Vec<u8>,
-    shapes: Vec<TableShape>,
+/// The search for the queries that can be served, once they have failed together.
+#[derive(Default)]
+pub(super) struct Trial {
     /// Each names its query.
     left_out: Vec<QueryError>,
+    /// How many have been tried alone, and the work that it took.
+    tried: usize,
+    work: usize,
 }
+
+/// With an error for each query that it leaves out. `None` if it [was cut short](Views::was_cut_short).
+type WhatFits = Option<(Subscribed, Vec<QueryError>)>;
 
 impl Views {
     /// Starts a viewer afresh with as many of `queries` as can be served, and suspends the others.
-    /// Returns the snapshot, and an error for each that it leaves out. The ids must be distinct.
+    /// The ids must be distinct.
     pub fn snapshot_what_fits(
         &mut self,
         world: &World,
@@ -40,31 +40,31 @@ impl Views {
         principal: Principal,
         queries: &[(QueryId, Query)],
         deltas: &mut Deltas,
-    ) -> (Subscribed, Vec<QueryError>) {
-        let mut gathering = Gathering {
-            world,
-            viewer,
-            principal,
-            ops: Vec::new(),
-            shapes: Vec::new(),
-            left_out: Vec::new(),
+    ) -> WhatFits {
+        let all = Wanted::new(viewer, principal, queries, Rows::SendAll);
+        let mut trial = match self.trials.remove(&viewer) {
+            Some(trial) => trial,
+            None => match self.change(world, all, deltas) {
+                Ok(snapshot) => return Some((snapshot, Vec::new())),
+                Err(_) if self.cut_short => return None,
+                Err(error) if queries.len() == 1 => Trial {
+                    left_out: vec![blame(queries[0].0, error)],
+                    tried: 1,
+                    work: 0,
+                },
+                Err(_) => Trial::default(),
+            },
         };
-        let (steps, ()) = deltas.record(|deltas| {
-            self.audience.remove(viewer, deltas);
-            if let Err(error) = self.gather_at_once(&mut gathering, queries, deltas) {
-                self.gather_in_turn(&mut gathering, queries, &error, deltas);
+        let Some(snapshot) = self.go_on_with(&mut trial, world, all, deltas) else {
+            if !self.must_be_brief() {
+                self.trials.insert(viewer, trial);
             }
-        });
-        let Gathering {
-            ops,
-            shapes,
-            left_out,
-            ..
-        } = gathering;
-        let ids = ids_of(&left_out);
+            return None;
+        };
+        let ids = ids_of(&trial.left_out);
         let suspended = queries.iter().filter(|(id, _)| ids.contains(id));
         self.suspend(viewer, &Vec::from_iter(suspended.cloned()));
-        (Subscribed { steps, ops, shapes }, left_out)
+        Some((snapshot, trial.left_out))
     }
 
     /// The same with the queries that a viewer has. Those of `unwanted` are suspended untried.
@@ -74,7 +74,7 @@ impl Views {
         viewer: Viewer,
         unwanted: &[QueryId],
         deltas: &mut Deltas,
-    ) -> (Subscribed, Vec<QueryError>) {
+    ) -> WhatFits {
         let (principal, mut queries) = self
             .audience
             .queries_of(viewer)
@@ -82,11 +82,75 @@ impl Views {
         let earlier = self.audience.suspended(viewer, |_| true);
         let untried = Vec::from_iter(queries.extract_if(.., |(id, _)| unwanted.contains(id)));
         let (snapshot, mut left_out) =
-            self.snapshot_what_fits(world, viewer, principal, &queries, deltas);
+            self.snapshot_what_fits(world, viewer, principal, &queries, deltas)?;
         let outgrown = too_large("the query has grown too large to be dropped row by row");
         left_out.extend(untried.iter().map(|(id, _)| blame(*id, outgrown.clone())));
         self.suspend(viewer, &[earlier, untried].concat());
-        (snapshot, left_out)
+        Some((snapshot, left_out))
+    }
+
+    /// Tries each query alone, and then together those that passed, with fewer until they fit.
+    fn go_on_with(
+        &mut self,
+        trial: &mut Trial,
+        world: &World,
+        all: Wanted,
+        deltas: &mut Deltas,
+    ) -> Option<Subscribed> {
+        let charged_before = self.charged();
+        let work_max = ROUNDS * self.work_max(all.principal);
+        let crowded = || too_large("the client's queries do not all fit in one snapshot");
+        loop {
+            if self.turn.is_some() && self.charged() - charged_before > self.limits.brief_work {
+                self.cut_short = true;
+                return None;
+            }
+            if let Some(query) = all.set.get(trial.tried) {
+                let (set, before) = (std::slice::from_ref(query), self.charged());
+                let tried = match trial.work <= work_max || self.is_reading(all.viewer) {
+                    true => self.change(
+                        world,
+                        Wanted {
+                            set,
+                            rows: Rows::Try,
+                            ..all
+                        },
+                        deltas,
+                    ),
+                    false => Err(crowded()),
+                };
+                trial.work += self.charged() - before;
+                if self.cut_short {
+                    return None;
+                }
+                trial
+                    .left_out
+                    .extend(tried.err().map(|error| blame(query.0, error)));
+                trial.tried += 1;
+                continue;
+            }
+            let ids = ids_of(&trial.left_out);
+            let set = &Vec::from_iter(all.set.iter().filter(|(id, _)| !ids.contains(id)).cloned());
+            match self.change(
+                world,
+                Wanted {
+                    set,
+                    requests: ROUNDS,
+                    ..all
+                },
+                deltas,
+            ) {
+                Ok(snapshot) => return Some(snapshot),
+                Err(_) if self.cut_short => return None,
+                Err(_) => {
+                    assert!(!set.is_empty(), "a viewer without queries costs nothing");
+                    let later = set[set.len() / 2..].iter();
+                    trial
+                        .left_out
+                        .extend(later.map(|(id, _)| blame(*id, crowded())));
+                }
+            }
+        }
     }
 
     /// Adds to a viewer's fresh snapshot the events that its queries matched after `from`, unless
@@ -137,88 +201,6 @@ impl Views {
     /// The query with this id, if it is suspended.
     pub fn suspended_query(&self, viewer: Viewer, id: QueryId) -> Option<(QueryId, Query)> {
         self.audience.suspended(viewer, |other| other == id).pop()
-    }
-
-    /// Leaves out only the queries that cannot be planned.
-    fn gather_at_once(
-        &mut self,
-        gathering: &mut Gathering,
-        queries: &[(QueryId, Query)],
-        deltas: &mut Deltas,
-    ) -> Result<(), QueryError> {
-        self.request(gathering.principal, |views, budget| {
-            let mut set = Vec::new();
-            for query in queries {
-                match views.prepare(gathering.principal, std::slice::from_ref(query), budget) {
-                    Ok(prepared) => set.extend(prepared),
-                    Err(error) if budget.is_exhausted() => return Err(error),
-                    Err(error) => gathering.left_out.push(blame(query.0, error)),
-                }
-            }
-            views.gather(gathering, set, budget, deltas)
-        })
-    }
-
-    /// `together` is why they could not be served at once.
-    fn gather_in_turn(
-        &mut self,
-        gathering: &mut Gathering,
-        queries: &[(QueryId, Query)],
-        together: &QueryError,
-        deltas: &mut Deltas,
-    ) {
-        let was_cut_short = self.cut_short;
-        let added = self.gather(gathering, Vec::new(), &Budget::new(0), deltas);
-        added.expect("a viewer without queries costs nothing");
-        let unplanned = ids_of(&gathering.left_out);
-        let mut waiting =
-            VecDeque::from_iter(queries.iter().filter(|(id, _)| !unplanned.contains(id)));
-        for _ in 0..if waiting.len() > 1 { ROUNDS } else { 0 } {
-            self.request(gathering.principal, |views, budget| {
-                // Each query may add the most that one request may send.
-                while !budget.is_exhausted()
-                    && gathering.ops.len() < SNAPSHOT_BYTES_MAX / 2
-                    && let Some(query) = waiting.pop_front()
-                {
-                    let had_little_room = budget.left() < budget.limit() / 2;
-                    let added =
-                        (views.prepare(gathering.principal, std::slice::from_ref(query), budget))
-                            .and_then(|set| views.gather(gathering, set, budget, deltas));
-                    match added {
-                        Ok(()) => {}
-                        Err(_) if had_little_room && budget.is_exhausted() => {
-                            waiting.push_back(query)
-                        }
-                        Err(error) => gathering.left_out.push(blame(query.0, error)),
-                    }
-                }
-            });
-        }
-        let is_alone = queries.len() - unplanned.len() == 1;
-        let error = match is_alone {
-            true => together.clone(),
-            false => too_large("the client's queries do not all fit in one snapshot"),
-        };
-        (gathering.left_out).extend(waiting.iter().map(|(id, _)| blame(*id, error.clone())));
-        self.cut_short |= was_cut_short;
-    }
-
-    fn gather(
-        &mut self,
-        gathering: &mut Gathering,
-        set: Vec<Subscription>,
-        budget: &Budget,
-        deltas: &mut Deltas,
-    ) -> Result<(), QueryError> {
-        let request = self.adding(gathering.viewer, gathering.principal, set, Rows::Send);
-        let Subscribed { ops, shapes, .. } =
-            self.change(gathering.world, request, budget, deltas)?;
-        match gathering.ops.is_empty() {
-            true => gathering.ops = ops,
-            false => gathering.ops.extend(ops),
-        }
-        gathering.shapes = shapes;
-        Ok(())
     }
 }
 

@@ -4,6 +4,7 @@ mod costs;
 mod explain;
 mod hidden;
 mod limits;
+mod long_reads;
 mod oracle;
 mod publishing;
 mod rankings;

@@ -12,7 +12,7 @@ use worldkeep_state::{
     Applied, Attachment, Cause, Migration, Session, Status, Transaction, Undo, World,
 };
 use worldkeep_views::{
-    Deltas, Eviction, Fanout, Limits, Resumed, Steps, Subscribed, Viewer, Views,
+    Deltas, Eviction, Fanout, Limits, Resumed, Steps, Subscribed, Turn, Viewer, Views,
 };
 
 const SHARDS: u32 = 2;
@@ -216,14 +216,53 @@ impl Stage {
 
     /// Returns the ids of the queries that were left out.
     pub fn resnapshot_what_fits(&mut self, client: u32) -> Vec<u32> {
-        let (subscribed, left_out) =
+        let snapshot =
             (self.views).resnapshot_what_fits(&self.world, viewer(client), &[], &mut self.deltas);
+        let Some((subscribed, left_out)) = snapshot else {
+            return Vec::new();
+        };
         self.caches.remove(&client);
         self.accept(client, subscribed);
         left_out
             .iter()
             .map(|error| error.query.unwrap().0)
             .collect()
+    }
+
+    /// Makes a request as a node does. `None` if it must be read in slices, and then made again.
+    pub fn in_turn<T>(&mut self, client: u32, request: impl FnOnce(&mut Stage) -> T) -> Option<T> {
+        let (viewer, may_be_long) = (viewer(client), true);
+        self.views.set_turn(Some(Turn {
+            viewer,
+            may_be_long,
+        }));
+        let result = request(self);
+        let is_done = !self.views.was_cut_short();
+        self.views.set_turn(None);
+        assert_eq!(is_done, !self.views.is_reading(viewer));
+        is_done.then_some(result)
+    }
+
+    /// Returns whether to make the request again.
+    pub fn read_slice(&mut self, client: u32) -> bool {
+        self.views.read_slice(&self.world, viewer(client))
+    }
+
+    /// Sees a request through, and calls `between` after each slice but the last.
+    pub fn in_slices<T>(
+        &mut self,
+        client: u32,
+        request: impl Fn(&mut Stage) -> T,
+        mut between: impl FnMut(&mut Stage),
+    ) -> T {
+        loop {
+            if let Some(result) = self.in_turn(client, &request) {
+                return result;
+            }
+            while !self.read_slice(client) {
+                between(self);
+            }
+        }
     }
 
     fn accept(&mut self, client: u32, subscribed: Subscribed) {

@@ -55,6 +55,8 @@ struct Run<'t> {
     stage: Stage,
     sqlite: Sqlite,
     clients: Vec<Client>,
+    /// Whether requests are made as a node makes them, with commits between their slices.
+    is_sliced: bool,
     tally: &'t mut Tally,
 }
 
@@ -93,6 +95,23 @@ fn caches_equal_sqlite_after_every_commit() {
         tally["snapshots"] < tally["resumes"],
         "most resumes must succeed"
     );
+}
+
+#[test]
+fn reads_in_slices_equal_sqlite_while_commits_go_on() {
+    let (seeds, mut tally) = (seeds(150), Tally::new());
+    for seed in seeds.clone() {
+        let mut run = Run::new(seed, &mut tally);
+        let limits = Limits {
+            brief_work: run.rng.usize(1..150),
+            ..limits(&mut run.rng)
+        };
+        (run.stage, run.is_sliced) = (Stage::limited(run.schema.clone(), limits), true);
+        run.play();
+    }
+    println!("{tally:#?}");
+    assert!(tally["commits between slices"] > 50 * seeds.count());
+    assert!(tally["refused"] * 5 < tally["changes"]);
 }
 
 /// Most runs have the real limits; the others reach theirs all the time.
@@ -171,6 +190,7 @@ impl<'t> Run<'t> {
             clients: (0..CLIENTS).map(|_| Client::default()).collect(),
             rng,
             schema,
+            is_sliced: false,
             tally,
         }
     }
@@ -199,6 +219,31 @@ impl<'t> Run<'t> {
 
     fn count(&mut self, what: &'static str, count: usize) {
         *self.tally.entry(what).or_default() += count;
+    }
+
+    /// `None` if the client was disconnected meanwhile.
+    fn request<T>(&mut self, client: u32, request: impl Fn(&mut Stage) -> T) -> Option<T> {
+        if !self.is_sliced {
+            return Some(request(&mut self.stage));
+        }
+        let (was_connected, mut commits) = (self.stage.caches.contains_key(&client), 0..20);
+        loop {
+            if let Some(result) = self.stage.in_turn(client, &request) {
+                return Some(result);
+            }
+            while !self.stage.read_slice(client) {
+                if self.rng.bool() && commits.next().is_some() {
+                    self.count("commits between slices", 1);
+                    match self.rng.u8(..100) {
+                        0 => self.publish(),
+                        _ => self.commit(4),
+                    }
+                }
+                if was_connected && !self.stage.caches.contains_key(&client) {
+                    return None;
+                }
+            }
+        }
     }
 
     fn commit(&mut self, writes_max: usize) {
@@ -323,13 +368,14 @@ impl<'t> Run<'t> {
             selects.insert(id, select);
         }
         self.count("changes", 1);
-        match self.stage.change(number, &change) {
-            Ok(()) => {
+        match self.request(number, |stage| stage.change(number, &change)) {
+            None => {}
+            Some(Ok(())) => {
                 let client = &mut self.clients[number as usize];
                 (client.selects, client.taste) = (selects, taste);
                 self.check(number);
             }
-            Err(error) => self.refused(&error),
+            Some(Err(error)) => self.refused(&error),
         }
     }
 
@@ -376,14 +422,13 @@ impl<'t> Run<'t> {
     fn ask(&mut self, client: u32) {
         let taste = self.rng.u64(..);
         let select = generate::select(&mut self.rng, &self.schema, |t| chosen_columns(taste, t));
-        let (world, query) = (&self.stage.world, select.query());
-        let answer = match self
-            .stage
-            .views
-            .query_once(world, principal(client), &query)
-        {
-            Ok(answer) => answer,
-            Err(error) => return self.refused(&error),
+        let query = select.query();
+        let ask =
+            |stage: &mut Stage| (stage.views).query_once(&stage.world, principal(client), &query);
+        let answer = match self.request(client, ask) {
+            None => return,
+            Some(Ok(answer)) => answer,
+            Some(Err(error)) => return self.refused(&error),
         };
         let mut reader = worldkeep_schema::Reader::new(&answer.rows);
         let next = |_| {

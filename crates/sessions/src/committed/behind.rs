@@ -1,0 +1,97 @@
+//! Brings back a viewer whose cache a transaction could not update.
+//!
+//! That is done at once while it is brief. Otherwise the viewer is *behind*: its connection stays at
+//! the last offset that it got, and its outcomes and reads wait until its turn has come.
+
+use super::reads::send_block;
+use super::turns::Work;
+use super::{Committed, Loaded};
+use crate::messages::{News, Notice};
+use worldkeep_protocol::CloseReason;
+use worldkeep_schema::{Offset, Outcome};
+use worldkeep_views::{Eviction, Viewer};
+
+pub(super) struct Behind {
+    /// The last offset that it got.
+    offset: Offset,
+    /// Whether to try to send it the transactions that it has missed.
+    may_replay: bool,
+    outcomes: Vec<(u64, Outcome)>,
+    pub waiting: Vec<Work>,
+}
+
+impl Committed {
+    /// For a viewer that did not get the transaction at `offset`.
+    pub(super) fn fall_behind(&mut self, viewer: Viewer, offset: Offset, eviction: &Eviction) {
+        let allowed = match eviction {
+            Eviction::SchemaChanged => Ok(()),
+            Eviction::TooLarge(_) => self.check_may_watch(viewer),
+            Eviction::Overdrawn => Err(eviction.to_string()),
+        };
+        if let Err(limit) = allowed {
+            return self.close(viewer, CloseReason::OverLimit(limit));
+        }
+        let behind = Behind {
+            offset: Offset(offset.0 - 1),
+            may_replay: false,
+            outcomes: Vec::new(),
+            waiting: Vec::from_iter(self.stop_reading(viewer)),
+        };
+        self.behind.insert(viewer, behind);
+        self.releases.open.tell(viewer, News::Behind);
+        if self.has_room_after(self.spent_on_evicted) {
+            let cost = self.do_work(viewer, Work::CatchUp);
+            self.spent_on_evicted += cost;
+        } else {
+            (self.players).push(self.now, self.principal_of(viewer), viewer, Work::CatchUp);
+        }
+    }
+
+    /// An outcome must not come before the changes that its call made.
+    pub(super) fn tell_outcome(&mut self, viewer: Viewer, sequence: u64, outcome: Outcome) {
+        match self.behind.get_mut(&viewer) {
+            Some(behind) => behind.outcomes.push((sequence, outcome)),
+            None => (self.releases.open).tell(viewer, News::Outcome { sequence, outcome }),
+        }
+    }
+
+    /// `None` if it was cut short.
+    pub(super) fn catch_up(&mut self, viewer: Viewer) -> Option<()> {
+        let behind = self.behind.get_mut(&viewer).expect("only those catch up");
+        let (from, may_replay) = (behind.offset, std::mem::take(&mut behind.may_replay));
+        let may_suspend = self.members.get(viewer).is_some_and(|it| it.may_suspend);
+        let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
+        let release = &mut self.releases.open;
+        let replayed = may_replay.then(|| views.catch_up(world, viewer, from, &mut release.deltas));
+        if let Some(resumed) = replayed.flatten() {
+            release.notices.push(Notice::Watching(resumed.steps));
+            for (offset, tag, ops) in resumed.transactions {
+                release.tell(viewer, News::Replay { offset, tag, ops });
+            }
+            release.tell(viewer, News::Progress(world.offset()));
+        } else if may_suspend {
+            let from = from.max(views.statistics().history_start);
+            self.send_what_fits(viewer, &[], Some(from))?;
+        } else {
+            match views.resnapshot(world, viewer, &mut release.deltas) {
+                Ok(snapshot) => {
+                    self.snapshots += 1;
+                    send_block(release, viewer, world.offset(), true, snapshot);
+                }
+                Err(_) if views.was_cut_short() => return None,
+                Err(error) => {
+                    self.close(viewer, CloseReason::BadQuery(error));
+                    return Some(());
+                }
+            }
+        }
+        let behind = self.behind.remove(&viewer).expect("only those catch up");
+        for (sequence, outcome) in behind.outcomes {
+            self.tell_outcome(viewer, sequence, outcome);
+        }
+        for work in behind.waiting {
+            (self.players).push(self.now, self.principal_of(viewer), viewer, work);
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,137 @@
+//! Reads the rows of a selection a few at a time, while commits go on.
+//!
+//! It meets every row that stays in the selection unwritten from its start to its end.
+
+use super::Snapshot;
+use super::cursor::Cursor;
+use super::ordered::ties;
+use hashbrown::HashSet;
+use worldkeep_query::{Catalog, Filter, Key, Link, Order, Selection};
+use worldkeep_state::Change;
+
+pub(crate) struct Pass {
+    /// The last is read first.
+    cursors: Vec<Cursor>,
+    /// If it starts from the far side of a link.
+    partners: Option<Partners>,
+    /// If an index leads to the first rows, so that it can stop early.
+    walk: Option<Walk>,
+}
+
+struct Partners {
+    link: Link,
+    cursor: Cursor,
+    /// The searches that partners have led to, and that are not begun.
+    waiting: Vec<Filter>,
+    seen: HashSet<Key>,
+}
+
+struct Walk {
+    /// Rows that agree in these come in any order.
+    columns: Vec<u16>,
+    left: usize,
+    /// The row that completed the count.
+    last: Option<Vec<u8>>,
+}
+
+impl Pass {
+    /// With `first`, it may leave out rows that come after so many in that order.
+    pub fn new(snapshot: Snapshot, selection: &Selection, first: Option<(&Order, usize)>) -> Pass {
+        let mut pass = Pass {
+            cursors: Vec::new(),
+            partners: None,
+            walk: None,
+        };
+        if let Some(first) = first
+            && let Some((cursor, columns)) = Cursor::in_order(snapshot, selection, first)
+        {
+            pass.cursors.push(cursor);
+            pass.walk = Some(Walk {
+                columns,
+                left: first.1,
+                last: None,
+            });
+        } else if let Some(link) = snapshot.best_link(selection) {
+            pass.partners = Some(Partners {
+                link: link.clone(),
+                cursor: Cursor::new(snapshot, link.filter.clone()),
+                waiting: Vec::new(),
+                seen: HashSet::new(),
+            });
+        } else {
+            (pass.cursors).push(Cursor::new(snapshot, selection.filter.clone()));
+        }
+        pass
+    }
+
+    /// The row after which it stopped early. It has met all that come before that one.
+    pub fn stopped_after(&self) -> Option<&[u8]> {
+        self.walk.as_ref()?.last.as_deref()
+    }
+
+    /// A row may keep its place through a partner that was written behind the cursor.
+    pub fn note_change(&mut self, catalog: &Catalog, selection: &Selection, change: &Change) {
+        if let (Some(partners), Some(row)) = (&mut self.partners, change.new)
+            && change.table == partners.link.filter.table
+            && partners
+                .link
+                .filter
+                .matches(catalog.table(change.table), row)
+        {
+            partners.follow(catalog, selection, row);
+        }
+    }
+
+    /// Replaces `rows` with those of the next `count` that pass. Returns false if there were none left to try.
+    pub fn step<'a>(
+        &mut self,
+        snapshot: Snapshot<'a, '_>,
+        selection: &Selection,
+        (count, rows): (usize, &mut Vec<&'a [u8]>),
+    ) -> bool {
+        rows.clear();
+        self.cursors.pop_if(|cursor| cursor.is_finished());
+        let Some(cursor) = self.cursors.last_mut() else {
+            let Some(partners) = &mut self.partners else {
+                return false;
+            };
+            if let Some(joined) = partners.waiting.pop() {
+                self.cursors.push(Cursor::new(snapshot, joined));
+                return true;
+            }
+            let has_more = !partners.cursor.is_finished();
+            partners.cursor.read(snapshot, count, rows);
+            (rows.drain(..)).for_each(|row| partners.follow(snapshot.catalog, selection, row));
+            return has_more;
+        };
+        cursor.read(snapshot, count, rows);
+        match self.partners {
+            Some(_) => rows.retain(|row| snapshot.selects(selection, row)),
+            None => rows.retain(|row| snapshot.is_linked(selection, row)),
+        }
+        if let Some(walk) = &mut self.walk {
+            let table = snapshot.catalog.table(selection.filter.table);
+            for row in rows.iter() {
+                match &walk.last {
+                    Some(last) if !ties((table, &walk.columns), last, row) => self.cursors.clear(),
+                    Some(_) => {}
+                    None => {
+                        walk.left -= 1;
+                        walk.last = (walk.left == 0).then(|| row.to_vec());
+                    }
+                }
+            }
+        }
+        true
+    }
+}
+
+impl Partners {
+    fn follow(&mut self, catalog: &Catalog, selection: &Selection, partner: &[u8]) {
+        let [near, far] = [&selection.filter, &self.link.filter].map(|f| catalog.table(f.table));
+        let on = self.link.on.iter().map(|&(near, far)| (far, near));
+        let joined = Filter::joining(near, (far, partner), on);
+        let new = joined.filter(|joined| self.seen.insert(joined.key.clone()));
+        (self.waiting).extend(new.map(|joined| joined.with_key_of(&selection.filter, near)));
+    }
+}

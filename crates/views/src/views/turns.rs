@@ -1,0 +1,304 @@
+//! Keeps a request from holding the thread.
+//!
+//! In a [`Turn`], a request is first tried within [`Limits::brief_work`](crate::Limits). One that needs more is bound, and
+//! its rows are then read in slices. Once they are ready the caller makes the same request again,
+//! and gets the result. Outside a turn every request is done whole.
+
+use super::{Subscribed, Views};
+use crate::audience::{ReadRows, Request, Rows, Subscription};
+use crate::budget::Budget;
+use crate::read::HiddenWork;
+use crate::{Deltas, Viewer, explain, once, timer_tables};
+use worldkeep_protocol::{self as protocol, Query, QueryError, QueryId};
+use worldkeep_query::too_large;
+use worldkeep_schema::Principal;
+use worldkeep_state::World;
+
+/// An administrator's request may take this many times what a player's may.
+const ADMIN_WORK_FACTOR: usize = 10;
+/// A slice is this small a part of what is brief.
+const SLICES_PER_BRIEF_WORK: usize = 4;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Turn {
+    pub viewer: Viewer,
+    /// Whether a request may go beyond what is brief. Binding it cannot be done in slices.
+    pub may_be_long: bool,
+}
+
+/// What is kept of a request between its slices.
+pub(super) struct Unfinished {
+    budget: Budget,
+    /// What binding it was charged.
+    charged: usize,
+}
+
+/// Queries to add, replace and drop.
+#[derive(Clone, Copy)]
+pub(super) struct Wanted<'w> {
+    pub viewer: Viewer,
+    pub principal: Principal,
+    pub drop: &'w [QueryId],
+    pub set: &'w [(QueryId, Query)],
+    pub rows: Rows,
+    /// How many requests' worth of work it may take.
+    pub requests: usize,
+}
+
+impl<'w> Wanted<'w> {
+    pub fn new(
+        viewer: Viewer,
+        principal: Principal,
+        set: &'w [(QueryId, Query)],
+        rows: Rows,
+    ) -> Self {
+        Wanted {
+            viewer,
+            principal,
+            drop: &[],
+            set,
+            rows,
+            requests: 1,
+        }
+    }
+
+    pub fn request(self, set: Vec<Subscription>) -> Request<'w> {
+        Request {
+            viewer: self.viewer,
+            principal: self.principal,
+            drop: self.drop,
+            set,
+            rows: self.rows,
+        }
+    }
+}
+
+impl Views {
+    pub fn set_turn(&mut self, turn: Option<Turn>) {
+        // A search for the queries that fit would otherwise have to begin again.
+        let in_trial = |turn: Turn| Turn {
+            may_be_long: turn.may_be_long || self.trials.contains_key(&turn.viewer),
+            ..turn
+        };
+        (self.turn, self.cut_short) = (turn.map(in_trial), false);
+    }
+
+    /// Whether the last request of this turn has no result yet, whatever it returned. It has
+    /// changed nothing. Either it [is being read](Views::is_reading), or it needs to be long.
+    pub fn was_cut_short(&self) -> bool {
+        self.cut_short
+    }
+
+    /// Until its request has a result, a viewer that is reading must make no other.
+    pub fn is_reading(&self, viewer: Viewer) -> bool {
+        self.unfinished.contains_key(&viewer) || self.trials.contains_key(&viewer)
+    }
+
+    /// Returns whether to make the request again, which must then come before the next commit.
+    pub fn read_slice(&mut self, world: &World, viewer: Viewer) -> bool {
+        let Some(Unfinished { budget, .. }) = self.unfinished.get(&viewer) else {
+            return true;
+        };
+        let work = self.limits.brief_work.div_ceil(SLICES_PER_BRIEF_WORK);
+        (self.audience).read_slice(self.past.latest(world, budget), viewer, work)
+    }
+
+    /// Gives up the viewer's request, if it is reading. What that took is charged.
+    pub fn stop_reading(&mut self, viewer: Viewer) {
+        self.trials.remove(&viewer);
+        if let Some(unfinished) = self.unfinished.remove(&viewer) {
+            self.audience.abandon_read(viewer);
+            self.charge_slices(&unfinished);
+        }
+    }
+
+    pub fn query_once(
+        &mut self,
+        world: &World,
+        principal: Principal,
+        query: &Query,
+    ) -> Result<protocol::Rows, QueryError> {
+        let subject = explain::subject_of(&query.text);
+        if subject.is_some() || timer_tables::may_be_named(query, principal) {
+            return self.request(principal, |views, budget| {
+                let snapshot = views.past.latest(world, budget);
+                let Some(text) = subject else {
+                    return timer_tables::answer(snapshot, query, principal);
+                };
+                explain::answer(
+                    snapshot,
+                    &views.limits,
+                    principal,
+                    (text, &query.parameters),
+                )
+            });
+        }
+        if let Some(finished) = self.finish(world, &mut Deltas::default()) {
+            let ReadRows {
+                bytes: rows,
+                count,
+                shapes,
+            } = finished?;
+            return Ok(protocol::Rows {
+                offset: world.offset(),
+                shape: self.describe(&shapes).remove(0),
+                count: count as u64,
+                rows,
+            });
+        }
+        let text = (query.text.as_str(), principal.admin);
+        self.try_briefly(principal, 1, |views, budget| {
+            let prepared = views.plans.get(&views.past.catalog, text, budget)?;
+            let snapshot = views.past.latest(world, budget);
+            once::answer(snapshot, (&prepared.plan, query), principal.identity)
+        })
+        .unwrap_or_else(|turn| {
+            Err(self.begin((turn, principal), 1, |views, budget| {
+                let prepared = views.plans.get(&views.past.catalog, text, budget)?;
+                let mut subscription = Subscription::new(QueryId(0), prepared, query);
+                subscription.is_one_off = true;
+                let wanted = Wanted::new(turn.viewer, principal, &[], Rows::Try);
+                let (snapshot, request) = (
+                    views.past.latest(world, budget),
+                    wanted.request(vec![subscription]),
+                );
+                let begun = views.audience.begin_read(snapshot, request);
+                begun.map_err(|error| QueryError {
+                    query: None,
+                    ..error
+                })
+            }))
+        })
+    }
+
+    /// On an error nothing has changed.
+    pub(super) fn change(
+        &mut self,
+        world: &World,
+        wanted: Wanted,
+        deltas: &mut Deltas,
+    ) -> Result<Subscribed, QueryError> {
+        let principal = wanted.principal;
+        let (steps, changed) = deltas.record(|deltas| {
+            if let Some(finished) = self.finish(world, deltas) {
+                return finished.map(|read| (read.bytes, read.shapes));
+            }
+            self.try_briefly(principal, wanted.requests, |views, budget| {
+                let request = wanted.request(views.prepare(principal, wanted.set, budget)?);
+                (views.audience).change(views.past.latest(world, budget), request, deltas)
+            })
+            .unwrap_or_else(|turn| {
+                Err(
+                    self.begin((turn, principal), wanted.requests, |views, budget| {
+                        let request = wanted.request(views.prepare(principal, wanted.set, budget)?);
+                        (views.audience).begin_read(views.past.latest(world, budget), request)
+                    }),
+                )
+            })
+        });
+        let (ops, shapes) = changed?;
+        let shapes = self.describe(&shapes);
+        Ok(Subscribed { steps, ops, shapes })
+    }
+
+    /// Runs work that cannot be done in slices, within its limit.
+    pub(super) fn request<T>(
+        &mut self,
+        principal: Principal,
+        run: impl FnOnce(&mut Self, &Budget) -> T,
+    ) -> T {
+        let is_brief = self.must_be_brief();
+        let budget = self.budget(principal, 1, is_brief);
+        let result = run(self, &budget);
+        self.cut_short = is_brief && budget.is_exhausted();
+        self.charge(&budget);
+        result
+    }
+
+    pub(super) fn must_be_brief(&self) -> bool {
+        self.turn.is_some_and(|turn| !turn.may_be_long)
+    }
+
+    pub(super) fn work_max(&self, principal: Principal) -> usize {
+        let factor = if principal.admin {
+            ADMIN_WORK_FACTOR
+        } else {
+            1
+        };
+        self.limits.request_work_max.saturating_mul(factor)
+    }
+
+    fn budget(&self, principal: Principal, requests: usize, is_brief: bool) -> Budget {
+        let limit = self.work_max(principal).saturating_mul(requests);
+        let hidden = (!principal.admin).then(|| HiddenWork::new(self.work as u64));
+        Budget::with(
+            limit.min(if is_brief {
+                self.limits.brief_work
+            } else {
+                limit
+            }),
+            hidden,
+        )
+    }
+
+    fn charge(&mut self, budget: &Budget) {
+        self.work += budget.charge();
+        self.saved += budget.saved().min(budget.charge());
+    }
+
+    fn charge_slices(&mut self, Unfinished { budget, charged }: &Unfinished) {
+        self.sliced += budget.charge().saturating_sub(*charged);
+    }
+
+    /// Gives the turn back if the request was too long for it.
+    fn try_briefly<T>(
+        &mut self,
+        principal: Principal,
+        requests: usize,
+        run: impl FnOnce(&mut Self, &Budget) -> T,
+    ) -> Result<T, Turn> {
+        let budget = self.budget(principal, requests, self.turn.is_some());
+        let result = run(self, &budget);
+        self.charge(&budget);
+        let turn = self.turn.filter(|_| budget.is_exhausted());
+        self.cut_short = turn.is_some();
+        turn.map_or(Ok(result), Err)
+    }
+
+    /// Returns why the request has no result.
+    fn begin(
+        &mut self,
+        (turn, principal): (Turn, Principal),
+        requests: usize,
+        bind: impl FnOnce(&mut Self, &Budget) -> Result<(), QueryError>,
+    ) -> QueryError {
+        if turn.may_be_long {
+            let budget = self.budget(principal, requests, false);
+            let bound = bind(self, &budget);
+            self.charge(&budget);
+            if let Err(error) = bound {
+                self.cut_short = false;
+                return error;
+            }
+            let charged = budget.charge();
+            self.unfinished
+                .insert(turn.viewer, Unfinished { budget, charged });
+        }
+        too_large("the request has not been finished")
+    }
+
+    /// `None` unless this turn's viewer has a read that is ready.
+    fn finish(
+        &mut self,
+        world: &World,
+        deltas: &mut Deltas,
+    ) -> Option<Result<ReadRows, QueryError>> {
+        let viewer = self.turn?.viewer;
+        let unfinished = self.unfinished.remove(&viewer)?;
+        let snapshot = self.past.latest(world, &unfinished.budget);
+        let finished = self.audience.finish_read(snapshot, viewer, deltas);
+        self.charge_slices(&unfinished);
+        self.cut_short = false;
+        finished
+    }
+}

@@ -1,0 +1,75 @@
+//! A long read goes in slices, and is exact at its end whatever was committed between them.
+
+use crate::row;
+use crate::stage::Stage;
+use crate::tables::{numbers, schema};
+
+const ROWS: u32 = 60_000;
+
+fn stage() -> Stage {
+    let unit = numbers("unit", "id x zone").ordered("x").hashed("zone");
+    let mut stage = Stage::new(schema([unit, numbers("flag", "id")]));
+    stage.fill("unit", ROWS, |n| row![n, n, 0]);
+    stage
+}
+
+#[test]
+fn no_row_is_missed_while_deletes_move_the_others_about() {
+    for condition in ["", "WHERE zone = 0", "WHERE x >= 0"] {
+        let (mut stage, mut slices) = (stage(), 0);
+        let text = format!("SELECT * FROM unit {condition}");
+        let mut doomed = (0..ROWS).rev().filter(|id| id % 3 > 0);
+        let delete_some = |stage: &mut Stage| {
+            stage.commit(|writes| {
+                (doomed.by_ref().take(4000)).for_each(|id| writes.delete("unit", id))
+            });
+            slices += 1;
+        };
+        (stage.in_slices(1, |stage| stage.set(1, 0, text.as_str()), delete_some)).unwrap();
+        assert!(slices > 10, "{slices}");
+        assert_eq!(stage.caches[&1].rows().len(), ROWS as usize / 3, "{text}");
+        stage.put("unit", row![3, 4, 0]);
+        assert!(stage.told(1).contains("unit 3"));
+    }
+}
+
+#[test]
+fn a_limit_is_read_again_if_its_rows_leave_before_the_end() {
+    for (order, is_descending) in [("x", false), ("zone DESC", true)] {
+        let (mut stage, mut first) = (stage(), 0..9000);
+        let text = format!("SELECT id FROM unit ORDER BY {order} LIMIT 20000");
+        let id = |place| {
+            if is_descending {
+                ROWS - 1 - place
+            } else {
+                place
+            }
+        };
+        let delete_some = |stage: &mut Stage| {
+            stage.commit(|writes| {
+                (first.by_ref().take(500)).for_each(|n| writes.delete("unit", id(n)))
+            });
+        };
+        let rows = stage.in_slices(1, |stage| stage.ask(1, text.as_str()), delete_some);
+        assert_eq!(rows, stage.ask(1, text.as_str()));
+        assert_eq!((rows.unwrap().len(), first.len()), (20_000, 0));
+    }
+}
+
+#[test]
+fn a_query_that_has_outgrown_the_limit_is_found_and_left_out_in_slices() {
+    let mut stage = stage();
+    stage.set(1, 0, "SELECT * FROM flag").unwrap();
+    stage.set(1, 1, "SELECT * FROM unit").unwrap();
+    stage.fill("flag", 410_000, |n| row![n]);
+    let longest = std::cell::Cell::new(0);
+    let resnapshot = |stage: &mut Stage| {
+        let held = |stage: &Stage| stage.views.work() - stage.views.charged_for_slices();
+        let (before, left_out) = (held(stage), stage.resnapshot_what_fits(1));
+        longest.set(longest.get().max(held(stage) - before));
+        left_out
+    };
+    assert_eq!(stage.in_slices(1, resnapshot, |_| {}), [0]);
+    assert_eq!(stage.caches[&1].rows().len(), ROWS as usize);
+    assert!(longest.get() < 50_000, "{longest:?}");
+}
