@@ -37,6 +37,7 @@ export interface SessionOptions {
 const SECOND_LOOK_MS = 50;
 /** A handshake is two or three round trips, and each loss on a long link costs several. */
 const HANDSHAKES_OF_PATIENCE = 6;
+const ROUND_TRIPS_OF_PATIENCE = 2 * HANDSHAKES_OF_PATIENCE;
 const LINK_PATIENCE_MAX_MS = 6000;
 /** Keeps a program that calls again on each refusal from spinning. */
 const REFUSAL_DELAY_MS = 20;
@@ -56,6 +57,9 @@ export class Session {
   private heardAt = 0;
   /** What the link of this connection adds to `silenceMaxMs`. */
   private linkPatienceMs = 0;
+  /** Only a call with no other before it is timed, and never one that is sent again. */
+  private mayTimeCall = false;
+  private timedCall: { readonly sentAt: number; readonly settled: number } | null = null;
   private sentAt = 0;
   /** The same by the time of day, which goes on while the machine sleeps. */
   private sentOn = 0;
@@ -200,6 +204,8 @@ export class Session {
       hasNewQueries,
     };
     questions.askAgain();
+    this.mayTimeCall = calls.length === 0;
+    this.timedCall = null;
     this.frames = new FrameReader(this.state, offset ?? 0, this.dialer.node);
     this.heardAt = performance.now();
     this.send([{ tag: "ExtendedHello", value: hello }]);
@@ -236,9 +242,21 @@ export class Session {
     if (this.status === "live") {
       this.dialer.live();
       this.renewal = null;
+      this.timeCall();
     }
     this.flushSoon();
     return isDone;
+  }
+
+  /** A handshake is also slow if the node was busy then, so a quick call lowers the patience. */
+  private timeCall(): void {
+    const { calls } = this.state;
+    if (this.timedCall && calls.settled > this.timedCall.settled) {
+      const patienceMs = ROUND_TRIPS_OF_PATIENCE * (this.heardAt - this.timedCall.sentAt);
+      this.linkPatienceMs = Math.min(this.linkPatienceMs, patienceMs);
+      this.timedCall = null;
+    }
+    this.mayTimeCall ||= calls.length === 0;
   }
 
   /** Notices a silent node, and keeps up the client's own heartbeat. */
@@ -276,6 +294,10 @@ export class Session {
       for (let message = source.next(); message; message = source.next()) messages.push(message);
     }
     if (messages.length > 0) this.send(messages);
+    if (this.mayTimeCall && messages.some(({ tag }) => tag.endsWith("Request"))) {
+      this.mayTimeCall = false;
+      this.timedCall = { sentAt: this.sentAt, settled: calls.settled };
+    }
   }
 
   private refuseHeld(): void {

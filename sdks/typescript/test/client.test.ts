@@ -374,3 +374,23 @@ test("a pause ends with its connection", async (context) => {
   client.reconnect();
   assert.equal(client.send(pay, { amount: 1 }).request, "1-1");
 });
+
+test("a quick call takes back the patience that a slow handshake gave", async (context) => {
+  let now = 0;
+  context.mock.method(performance, "now", () => now);
+  const node = new Scripted({ silenceMaxMs: 20 });
+  context.after(() => node.stop());
+  const socket = await node.accept(() => {
+    now = 600;
+  });
+  socket.receive(new Frame(0).welcome().snapshot(10, START));
+  void node.client.call(pay, { amount: 1 });
+  assert.deepEqual(await sequences(socket), [1]);
+  now += 10;
+  socket.receive(new Frame(10).transaction().committed());
+  now += 20 + 12 * 10;
+  const lost = await new Promise<string>((resolve) => {
+    node.client.on("disconnected", ({ reason }) => resolve(reason.kind));
+  });
+  assert.equal(lost, "silent");
+});

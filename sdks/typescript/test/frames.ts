@@ -140,10 +140,11 @@ export class Scripted {
   }
 
   /** Waits for the next connection, and opens it. */
-  async accept(): Promise<FakeSocket> {
+  async accept(beforeOpening = () => {}): Promise<FakeSocket> {
     const socket = await new Promise<FakeSocket>((resolve) => {
       this.dialled = resolve;
     });
+    beforeOpening();
     socket.dispatchEvent(new Event("open"));
     return socket;
   }

@@ -4,6 +4,7 @@
 //! program has used the client, and at [`Client::next_wake`]. A client has one connection at a
 //! time. Once it has asked to disconnect, the driver must tell it nothing more of that one.
 
+use super::link_patience::LinkPatience;
 use super::{Client, Handler};
 use crate::token::Answer;
 use crate::{Event, Reason};
@@ -16,8 +17,6 @@ use worldkeep_schema::{Codec, Moment, Offset};
 
 /// How often to look whether the game has answered a request for a token.
 const TOKEN_RECHECK: Duration = Duration::from_millis(20);
-const HANDSHAKES_OF_PATIENCE: u32 = 6;
-const LINK_PATIENCE_MAX: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Effect {
@@ -162,12 +161,17 @@ impl Client {
     /// The WebSocket is open.
     pub fn connected(&mut self, now: Moment) {
         if self.session.phase == Phase::Opening {
-            // A handshake is two or three round trips, and each loss on a long link costs several.
             let handshake = now.since(self.session.heard_at);
-            self.rest.link_patience = (HANDSHAKES_OF_PATIENCE * handshake).min(LINK_PATIENCE_MAX);
+            self.rest.link_patience = LinkPatience::new(handshake, self.rest.calls.len());
             // A Welcome takes a commit, which may have to wait for an election.
             self.enter(Phase::Opened, now, 2 * self.rest.dialer.patience());
         }
+    }
+
+    /// The link's round trip is no longer than this.
+    pub(crate) fn measured_round_trip(&mut self, round_trip: Duration) {
+        let excess = self.rest.link_patience.measured(round_trip);
+        self.session.patience = self.session.patience.saturating_sub(excess);
     }
 
     /// Bytes have arrived, if only part of a frame.
@@ -285,7 +289,7 @@ impl Client {
         self.session.phase = phase;
         self.session.heard_at = now;
         self.session.patience = (self.rest.silence_max.saturating_mul(patience))
-            .saturating_add(self.rest.link_patience);
+            .saturating_add(self.rest.link_patience.time);
     }
 
     fn hello(&mut self, now: Moment) -> Effect {
@@ -325,7 +329,7 @@ impl Client {
             .held_over
             .take()
             .map_or_else(Vec::new, Vec::from);
-        while let Some(message) = self.next_waiting() {
+        while let Some(message) = self.next_waiting(now) {
             let start = bytes.len();
             message.encode(&mut bytes);
             if start > 0 && bytes.len() > MESSAGE_BYTES_MAX {
@@ -345,10 +349,13 @@ impl Client {
     }
 
     /// Changes of queries go first, so that a call's rows reach a query that was made before it.
-    fn next_waiting(&mut self) -> Option<ClientMessage> {
+    fn next_waiting(&mut self, now: Moment) -> Option<ClientMessage> {
         let rest = &mut *self.rest;
         (rest.queries.next_change().map(ClientMessage::Change))
-            .or_else(|| rest.calls.next_request(rest.catalog.as_deref()))
+            .or_else(|| {
+                let request = rest.calls.next_request(rest.catalog.as_deref());
+                request.inspect(|_| rest.link_patience.called(now))
+            })
             .or_else(|| rest.questions.next())
     }
 

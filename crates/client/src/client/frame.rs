@@ -211,7 +211,12 @@ impl Client {
     fn settle(&mut self, sequence: u64, outcome: Outcome) -> Result<Option<Finished>, Reason> {
         // The window has moved.
         self.session.has_work = true;
-        self.rest.calls.settle(sequence, outcome)
+        let call = self.rest.calls.settle(sequence, outcome)?;
+        let (now, pending) = (self.session.heard_at, self.rest.calls.len());
+        if let Some(took) = self.rest.link_patience.answered(now, pending) {
+            self.measured_round_trip(took);
+        }
+        Ok(call)
     }
 }
 

@@ -6,6 +6,7 @@
 mod call_limit;
 mod drive;
 mod frame;
+mod link_patience;
 mod message;
 
 pub use drive::Effect;
@@ -70,7 +71,7 @@ struct Rest {
     pending_calls_max: usize,
     silence_max: Duration,
     /// What the link of this connection adds to that.
-    link_patience: Duration,
+    link_patience: link_patience::LinkPatience,
     row_types: RowTypes,
     shared_catalog: SharedCatalog,
 }
@@ -114,7 +115,7 @@ impl Client {
             presence: config.presence,
             pending_calls_max: config.pending_calls_max,
             silence_max: config.silence_max,
-            link_patience: Duration::ZERO,
+            link_patience: Default::default(),
             row_types: config.row_types,
             shared_catalog: config.catalog,
         };

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mio::net::UdpSocket;
 use socket2::SockRef;
@@ -63,6 +63,11 @@ impl Datagrams {
 
     pub fn are_in_use(&self) -> bool {
         self.path.as_ref().is_some_and(Path::uses_datagrams)
+    }
+
+    pub fn round_trip(&self) -> Option<Duration> {
+        let path = self.path.as_ref().filter(|path| path.uses_datagrams());
+        path.map(Path::round_trip)
     }
 
     /// Takes a WebSocket message. Returns true for the first, which holds the keys.

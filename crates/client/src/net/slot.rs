@@ -87,6 +87,12 @@ impl Slot {
         {
             self.fail(error, shared, handler);
         }
+        // A client that makes no calls learns the round trip only so. Its timer is soon enough.
+        if self.timer.is_none()
+            && let Some(round_trip) = self.socket.as_ref().and_then(|socket| socket.round_trip())
+        {
+            self.client.measured_round_trip(round_trip);
+        }
         loop {
             let result = match self.client.poll(shared.now, handler) {
                 Some(effect) => self.perform(effect, token, shared),

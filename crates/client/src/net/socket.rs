@@ -125,6 +125,11 @@ impl Socket {
         traffic
     }
 
+    /// As datagrams have measured it.
+    pub fn round_trip(&self) -> Option<std::time::Duration> {
+        self.datagrams.as_ref()?.round_trip()
+    }
+
     pub fn uses_datagrams(&self) -> bool {
         self.datagrams
             .as_ref()

@@ -267,3 +267,25 @@ fn calls_beyond_the_limit_are_refused_in_order_and_without_a_number() {
     harness.receive(limit(12, None));
     assert_eq!(sequences(&mut harness), [8]);
 }
+
+#[test]
+fn a_quick_call_takes_back_the_patience_that_a_slow_handshake_gave() {
+    use std::time::Duration;
+
+    for (is_sent_again, patience_ms) in [(false, 1_620), (true, 5_100)] {
+        let mut harness = Harness::live(config());
+        pay(&mut harness, is_sent_again.into());
+        harness.effects();
+        harness.cut();
+        harness.dial();
+        harness.now = harness.now + Duration::from_millis(600);
+        harness.client.connected(harness.now);
+        harness.effects();
+        harness.receive(Frame::from(10).message(welcome(1, 1, 0)).message(resumed()));
+        pay(&mut harness, (!is_sent_again).into());
+        assert_eq!(sequences(&mut harness), [1]);
+        harness.now = harness.now + Duration::from_millis(10);
+        harness.receive(Frame::from(10).transaction(1, &[]).committed());
+        assert_eq!(harness.dial().1, Duration::from_millis(patience_ms));
+    }
+}
