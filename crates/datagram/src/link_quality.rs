@@ -18,6 +18,12 @@ const WAITING_SHARE_MAX: f32 = 0.003;
 /// A queue of this length that stands for this long stops the copies.
 const QUEUE_MAX: Duration = millis(40);
 const QUEUE_STANDS: Duration = millis(600);
+/// A frame's copies stop sooner for a queue that grows to this, and stay off for a pause. Each pause
+/// is twice as long as the last, or they would fill a thin link again as soon as it had drained.
+const QUEUE_GROWN: Duration = millis(70);
+const PAUSE_FIRST: Duration = Duration::from_secs(2);
+const PAUSE_MAX: Duration = Duration::from_secs(60);
+const PAUSE_FORGOTTEN: Duration = Duration::from_secs(10);
 /// With a longer queue, the link is left to TCP.
 const JAM: Duration = millis(300);
 const MIN_PERIOD: Duration = Duration::from_secs(30);
@@ -39,6 +45,9 @@ pub(crate) struct LinkQuality {
     recent_min: (Duration, Moment),
     queued_since: Option<Moment>,
     is_congested: bool,
+    /// The length of the latest pause in the copies, and its end.
+    pause: (Duration, Moment),
+    is_pausing: bool,
     loss: f32,
     /// As of the last acknowledgement.
     packets_missing: u16,
@@ -60,6 +69,8 @@ impl LinkQuality {
             recent_min: (Duration::MAX, Moment(0)),
             queued_since: None,
             is_congested: false,
+            pause: (Duration::ZERO, Moment(0)),
+            is_pausing: false,
             loss: 0.0,
             packets_missing: 0,
             packets_sent: 0,
@@ -93,7 +104,7 @@ impl LinkQuality {
 
     #[inline]
     pub fn copies(&self, packets_sent: u64) -> u8 {
-        match packets_sent < self.copied_until && !self.is_congested() {
+        match packets_sent < self.copied_until && !self.is_congested() && !self.is_pausing {
             true => self.copies,
             false => 0,
         }
@@ -134,11 +145,28 @@ impl LinkQuality {
         }
         self.recent_min.0 = self.recent_min.0.min(sample);
         self.round_trip_min = self.round_trip_min.min(sample);
-        let is_queued = sample - self.round_trip_min > QUEUE_MAX;
+        let queue = sample - self.round_trip_min;
+        let (is_queued, has_grown) = (
+            queue > QUEUE_MAX,
+            queue > QUEUE_GROWN && self.queued_since.is_some(),
+        );
         self.queued_since = is_queued.then(|| self.queued_since.unwrap_or(now));
         self.is_congested = self
             .queued_since
             .is_some_and(|since| now.since(since) >= QUEUE_STANDS);
+        if self.is_congested || has_grown {
+            self.pause_copies(now);
+        }
+        self.is_pausing = now < self.pause.1;
+    }
+
+    fn pause_copies(&mut self, now: Moment) {
+        let length = match self.pause {
+            (length, _) if self.is_pausing => length,
+            (_, end) if now.since(end) > PAUSE_FORGOTTEN => PAUSE_FIRST,
+            (length, _) => (2 * length).clamp(PAUSE_FIRST, PAUSE_MAX),
+        };
+        self.pause = (length, now + length);
     }
 
     pub fn hear_missing(&mut self, packets_missing: u16, packets_sent: u64) {

@@ -437,6 +437,19 @@ fn copies_do_not_flood_a_thin_link() {
 }
 
 #[test]
+fn copies_stay_off_on_a_link_that_has_room_only_for_the_frames() {
+    let thin = Link {
+        bytes_per_ms: Some(8),
+        loss: [0.02; 2],
+        ..GOOD
+    };
+    let mut rig = Rig::new(thin, 4);
+    rig.play(300);
+    let wait = rig.wait_at(CLIENT, 700);
+    assert!(wait < 60, "{wait} ms");
+}
+
+#[test]
 fn any_link_delivers_every_message_once_and_in_order() {
     for seed in 0..150 {
         let (mut rig, mut random) = (Rig::new(GOOD, seed), fastrand::Rng::with_seed(!seed));
