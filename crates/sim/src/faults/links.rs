@@ -4,7 +4,7 @@ use worldkeep_schema::Moment;
 
 use super::Fault;
 use crate::agenda::millis;
-use crate::machines::Weather;
+use crate::machines::{Distance, Weather};
 use crate::simulation::Simulation;
 
 impl Simulation {
@@ -67,6 +67,14 @@ impl Simulation {
             }
         }
         Some(())
+    }
+
+    pub(super) fn move_apart(&mut self, until: Moment) {
+        self.network.distance = Some(Distance {
+            until,
+            far_machines: self.agenda.random.u32(..),
+            one_way: millis(self.agenda.pick(&[5, 30, 40, 80])),
+        });
     }
 
     pub(super) fn worsen_weather(&mut self, until: Moment) {

@@ -21,7 +21,7 @@ use worldkeep_schema::Moment;
 pub(crate) use operator::Operator;
 
 use crate::agenda::{Event, millis};
-use crate::machines::{Death, MachineEvent, Thread};
+use crate::machines::{Death, MachineEvent, Ration, Thread};
 use crate::players::PlayerEvent;
 use crate::simulation::{Phase, Simulation};
 
@@ -60,6 +60,7 @@ faults! {
     Amnesia => "lone standby loses its disk",
     Rollback => "all disks go back to a snapshot",
     FullDisk => "full disk",
+    RationedDisk => "rationed disk",
     Pause => "process paused",
     /// One thread alone. For the log's thread, this is a sync that hangs.
     Stall => "thread stalled",
@@ -67,6 +68,8 @@ faults! {
     CutOneWay => "one-way cut",
     CutLink => "link cut",
     ResetLink => "link reset",
+    /// Some machines move up to 160 ms from the rest.
+    Distance => "machines far apart",
     BadWeather => "loss, repeats and reordering",
     Scatter => "all voters cut off",
     /// Also happens whenever a voter starts, in the runs that have it.
@@ -222,11 +225,16 @@ impl Simulation {
             Fault::Amnesia => self.begin_amnesia()?,
             Fault::Rollback => self.take_snapshot(length)?,
             Fault::FullDisk => self.fill_disks(machine, length),
+            Fault::RationedDisk => {
+                let syncs = self.agenda.pick(&[1, 4, 30]);
+                self.machines[machine].ration = Some(Ration::new(syncs, until));
+            }
             Fault::Pause | Fault::Stall => self.pause(machine, fault == Fault::Pause, until)?,
             Fault::Isolate => self.isolate(machine, until),
             Fault::CutOneWay => self.cut_one_way(machine, other, until),
             Fault::CutLink => self.cut_both_ways(machine, other, until),
             Fault::ResetLink => self.break_link(machine, other, millis(20)),
+            Fault::Distance => self.move_apart(until),
             Fault::BadWeather => self.worsen_weather(until),
             Fault::Scatter => self.scatter(),
             Fault::Echo => self.echo(machine),

@@ -4,6 +4,7 @@ mod datagrams;
 mod deadlines;
 mod network;
 mod process;
+mod ration;
 mod sockets;
 mod turn;
 
@@ -18,8 +19,9 @@ use worldkeep_logic::NativeCompiler;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Principal, Timestamp};
 
-pub(crate) use network::{Network, Weather};
+pub(crate) use network::{Distance, Network, Weather};
 pub(crate) use process::{Process, Thread};
+pub(crate) use ration::Ration;
 pub(crate) use sockets::{Connection, Downward, Upward};
 
 use crate::agenda::{Agenda, Event, millis};
@@ -78,6 +80,7 @@ pub(crate) struct Machine {
     pub old_disks: Vec<MemoryDisk>,
     /// Machines differ, so that either the primary or a standby can be the last to sync.
     pub sync_delay_max: Duration,
+    pub ration: Option<Ration>,
     pub wall_skew_micros: i64,
 }
 
@@ -101,6 +104,7 @@ impl Machine {
             disk_is_limited: false,
             old_disks: Vec::new(),
             sync_delay_max: Duration::from_micros(agenda.pick(&[300, 3_000, 30_000])),
+            ration: None,
             wall_skew_micros: agenda.random.i64(-50_000..50_000),
         }
     }

@@ -25,6 +25,7 @@ pub(crate) struct Network {
     /// By sender and receiver.
     pub cuts: BTreeMap<(usize, usize), Cut>,
     pub weather: Option<Weather>,
+    pub distance: Option<Distance>,
     last_arrival: BTreeMap<(usize, usize, Lane), Moment>,
     /// The latest messages that each voter's machine got from other voters, and some older ones.
     past: BTreeMap<usize, Vec<(Peer, Bytes)>>,
@@ -43,6 +44,14 @@ pub(crate) struct Weather {
     /// Each of loss, repetition and delay hits one message in this many.
     pub odds: u32,
     pub delay_max: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Distance {
+    pub until: Moment,
+    /// One bit for each machine.
+    pub far_machines: u32,
+    pub one_way: Duration,
 }
 
 impl Network {
@@ -153,6 +162,14 @@ impl Simulation {
             self.agenda.now,
             self.agenda.soon(self.scenario.network_delay_max),
         );
+        if let Some(distance) = self
+            .network
+            .distance
+            .filter(|distance| now < distance.until)
+        {
+            let is_far = |machine: usize| distance.far_machines >> machine & 1 == 1;
+            arrival = arrival + distance.one_way * u32::from(is_far(machine) != is_far(target));
+        }
         match self.network.cut_between(machine, target, now) {
             Some(cut) if cut.holds_messages => arrival = arrival.max(cut.until),
             Some(_) => return,

@@ -7,7 +7,7 @@ use worldkeep_engine::{Link, Mail, Part, Post, ToCommitted, ToReplica, ToWriter}
 use worldkeep_log::{Done, Job};
 use worldkeep_schema::{Clock, Moment, Timestamp};
 
-use super::{Death, Process, Thread};
+use super::{Death, Machine, Process, Thread};
 use crate::agenda::millis;
 use crate::check::{Oracle, Verdict, broken, check};
 use crate::simulation::{Phase, Simulation};
@@ -67,6 +67,25 @@ impl Simulation {
                 now + wake.since(clock.now).max(TURN_MIN),
                 &mut self.agenda,
             );
+        }
+        let has_synced = |mail: &Mail| {
+            matches!(
+                mail,
+                Mail::Replica(ToReplica::Event(ReplicaEvent::Disk(Done::Synced { .. })))
+            )
+        };
+        let Machine {
+            process: Some(process),
+            ration,
+            ..
+        } = &mut self.machines[number]
+        else {
+            unreachable!("it is taking a turn");
+        };
+        if let Some(ration) = ration.as_mut().filter(|_| post.iter().any(has_synced))
+            && let Some(until) = ration.take(now)
+        {
+            process.pause(thread, until, &mut self.agenda);
         }
         for letter in post.drain(..) {
             self.route(number, letter)
