@@ -7,6 +7,7 @@
 
 mod committed;
 mod config;
+mod epoch_stamp;
 mod messages;
 mod shard;
 

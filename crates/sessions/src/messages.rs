@@ -92,6 +92,8 @@ pub(crate) enum News {
         epoch: u64,
         window: Option<CallWindow>,
     },
+    /// An encoded `Schema` message.
+    Schema(Bytes),
     /// Encoded items that announce no offset.
     Items(Bytes),
     /// Like `Items`, but large enough to be counted as a snapshot is.

@@ -1,5 +1,6 @@
 //! The schema as players and administrators receive it, encoded once.
 
+use crate::epoch_stamp::without_stamp;
 use bytes::Bytes;
 use std::collections::VecDeque;
 use worldkeep_protocol::{Hello, QueryError, QueryErrorKind, ServerMessage, ops};
@@ -50,7 +51,7 @@ impl Schemas {
         let positional = (hello.queries.iter())
             .find(|(_, query)| query.parameters.iter().any(|it| it.1.is_positional()));
         match positional {
-            Some((id, _)) if !known.any(|hash| *hash == hello.schema_hash) => Err(QueryError {
+            Some((id, _)) if !known.any(|hash| without_stamp(*hash) == without_stamp(hello.schema_hash)) => Err(QueryError {
                 query: Some(*id),
                 kind: QueryErrorKind::Invalid,
                 reason: "the schema has changed, and a value that is given by position may mean something else now".into(),

@@ -5,6 +5,7 @@ use super::members::Stage;
 use super::reads::{item, send_block};
 use super::start::{Asked, Start};
 use super::{Committed, Loaded};
+use crate::epoch_stamp::{EpochStamp, last_outcome_of_another};
 use crate::messages::{Greeting, News, Notice, Release};
 use std::iter::Peekable;
 use worldkeep_protocol::{CloseReason, ServerMessage, Welcome, WelcomeExtension, ops};
@@ -57,9 +58,11 @@ impl Committed {
         } else {
             &schemas.players
         };
-        // Only a client of release 0.1.0 gives values by position.
+        let (mut is_stamped, mut withheld) = (false, 0);
         if extension.is_none() {
             (schemas.check_positions(hello)).map_err(CloseReason::BadQuery)?;
+            is_stamped = EpochStamp::new(stream_id, epoch).is_some();
+            withheld = last_outcome_of_another(hello, stream).unwrap_or(0);
         }
         let asked = Asked::new(&hello.queries, extension)?;
         let start = asked.start(
@@ -76,7 +79,7 @@ impl Committed {
         }
         self.players.set_has_queries(member, has_queries);
 
-        let acknowledged = acknowledged.max(stream.acknowledged());
+        let acknowledged = acknowledged.max(stream.acknowledged()).max(withheld);
         let welcome = Welcome {
             world: *id,
             identity: principal.identity,
@@ -99,8 +102,8 @@ impl Committed {
                 window,
             },
         );
-        if schema.hash != hello.schema_hash {
-            release.tell(viewer, News::Items(schema.item.clone()));
+        if schema.hash != hello.schema_hash || is_stamped {
+            release.tell(viewer, News::Schema(schema.item.clone()));
         }
         let mut outcomes = stream
             .outcomes()

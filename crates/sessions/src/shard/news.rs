@@ -60,7 +60,7 @@ impl Shard {
                         } else {
                             players
                         };
-                        self.hear(now, slot as u32, &News::Items(items.clone()));
+                        self.hear(now, slot as u32, &News::Schema(items.clone()));
                     }
                 }
             }
@@ -163,7 +163,12 @@ impl Shard {
             (News::Welcome { .. }, _) | (_, Phase::Greeting | Phase::Opening | Phase::Ended) => {
                 return;
             }
-            (News::Items(items), Phase::Live(_)) => frame.items().extend_from_slice(items),
+            (News::Schema(item), Phase::Live(session))
+                if !session.is_extended && let Some(stamp) = session.requests.epoch_stamp() =>
+            {
+                stamp.write_schema(item, frame.items());
+            }
+            (News::Items(items) | News::Schema(items), Phase::Live(_)) => frame.items().extend_from_slice(items),
             (News::Bulk(item), Phase::Live(session))
                 if session.is_extended && item.len() > piece_bytes =>
             {

@@ -5,6 +5,7 @@
 
 use super::call_limit::CallLimit;
 use super::usual_rate::UsualRate;
+use crate::epoch_stamp::EpochStamp;
 use crate::messages::CallWindow;
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -99,6 +100,10 @@ impl Requests {
             limit: CallLimit::default(),
             rate: UsualRate::default(),
         }
+    }
+
+    pub fn epoch_stamp(&self) -> Option<EpochStamp> {
+        EpochStamp::new(self.stream, self.epoch)
     }
 
     pub fn is_idle(&self) -> bool {

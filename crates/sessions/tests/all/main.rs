@@ -10,3 +10,4 @@ mod players;
 mod requests;
 mod rig;
 mod suspended;
+mod twins;

@@ -249,7 +249,7 @@ fn an_old_client_that_missed_a_publish_keeps_a_positional_value_only_if_it_means
     let sword = || Value::Enum(0, Box::new(Value::Struct(Vec::new())));
     rig.publish(native_module(&armoury::shouting::MODULE).to_vec());
     assert_eq!(come_back(&mut rig, hash, sword()), ["snapshot"]);
-    let unknown = hash + 1;
+    let unknown = !hash;
     assert_eq!(come_back(&mut rig, unknown, sword()), ["closed"]);
     rig.publish(native_module(&armoury::reordered::MODULE).to_vec());
     assert_eq!(come_back(&mut rig, hash, sword()), ["closed"]);
