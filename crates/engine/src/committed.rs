@@ -3,7 +3,6 @@
 use crate::restore::Restorer;
 use crate::{Config, Mail, Part, Post, ToCommitted, ToReplica, ToShard};
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 use worldkeep_cluster::{DurableBatch, Event, ImageId, Mark, Restore};
 use worldkeep_schema::{Clock, Codec, Moment};
@@ -101,24 +100,21 @@ impl CommittedPart {
 
     /// Returns whether the whole batch is applied.
     fn apply(&mut self, now: Moment, batch: &DurableBatch, post: &mut Post) -> bool {
-        let runs = self.world().map(World::runs_checksum);
-        // Held, so that a later schema of this batch cannot be given the same address.
-        let schema = self.world().map(|world| Arc::clone(world.schema()));
         let staged_bytes = self
             .world()
             .filter(|it| it.has_staged())
             .map(World::memory_bytes);
         let records = &batch.records()[self.applied_bytes..];
-        match self.committed.apply_while_room(records) {
-            Ok(bytes) => self.applied_bytes += bytes,
-            Err(error) => self.restorer.fail_to_replay(batch, &error, post),
-        }
-        if self.is_serving && runs != self.world().map(World::runs_checksum) {
+        let taken = self.committed.apply_while_room(records);
+        let taken = taken
+            .inspect_err(|error| self.restorer.fail_to_replay(batch, error, post))
+            .unwrap_or_default();
+        self.applied_bytes += taken.bytes;
+        if self.is_serving && taken.has_step {
             self.stepping_since.get_or_insert(now);
         }
         let began = self.migrating_since.unwrap_or(now);
-        if schema.as_ref().map(Arc::as_ptr) != self.world().map(|world| Arc::as_ptr(world.schema()))
-        {
+        if taken.has_publish {
             self.last_migration_began = Some(began);
             let left = self.world().map_or(0, World::memory_bytes);
             let freed = staged_bytes.unwrap_or(0).saturating_sub(left);

@@ -11,7 +11,7 @@ mod epoch_stamp;
 mod messages;
 mod shard;
 
-pub use committed::{Committed, CommittedOutput, CommittedStatus};
+pub use committed::{Committed, CommittedOutput, CommittedStatus, Taken};
 pub use config::Config;
 pub use messages::{Ask, Release};
 pub use shard::{

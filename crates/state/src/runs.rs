@@ -89,11 +89,6 @@ impl World {
         self.known_table(RUNS).len()
     }
 
-    /// Changes whenever a run begins, takes a step or ends.
-    pub fn runs_checksum(&self) -> u64 {
-        self.known_table(RUNS).checksum()
-    }
-
     /// By call, and then the oldest first.
     pub fn failures(&self) -> impl Iterator<Item = Run> {
         self.rows_in_order(FAILURES).map(stored)

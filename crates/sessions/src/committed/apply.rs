@@ -13,30 +13,41 @@ use worldkeep_views::Viewer;
 /// A release takes no further record past this share of what all together may hold.
 const RELEASES_MIN: usize = 16;
 
+/// What the records held that one call took.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Taken {
+    pub bytes: usize,
+    pub has_publish: bool,
+    /// Whether a run began, took a step or ended.
+    pub has_step: bool,
+}
+
 impl Committed {
     /// Takes the records of a durable batch. After an error the world is not to be trusted.
     pub fn apply(&mut self, records: &[u8]) -> Result<(), RecordError> {
         self.apply_up_to(records, usize::MAX).map(drop)
     }
 
-    /// Like [`Committed::apply`], but stops when the shards have enough to read. Returns how many
-    /// bytes it took. Poll before passing it the rest.
-    pub fn apply_while_room(&mut self, records: &[u8]) -> Result<usize, RecordError> {
+    /// Like [`Committed::apply`], but stops when the shards have enough to read. Poll before
+    /// passing it the rest.
+    pub fn apply_while_room(&mut self, records: &[u8]) -> Result<Taken, RecordError> {
         self.releases.reclaim();
         match self.is_backlogged() {
-            true => Ok(0),
+            true => Ok(Taken::default()),
             false => self.apply_up_to(records, self.config.release_bytes_max / RELEASES_MIN),
         }
     }
 
-    fn apply_up_to(&mut self, records: &[u8], release_bytes: usize) -> Result<usize, RecordError> {
-        let mut reader = Reader::new(records);
+    fn apply_up_to(&mut self, records: &[u8], release_bytes: usize) -> Result<Taken, RecordError> {
+        let (mut reader, mut taken) = (Reader::new(records), Taken::default());
         while !reader.is_empty() && self.releases.open.size() <= release_bytes {
             let loaded = self
                 .loaded
                 .as_mut()
                 .expect("a world is loaded before its log");
             loaded.world.apply_next(&mut reader, &mut self.applied)?;
+            taken.has_publish |= self.applied.published.is_some();
+            taken.has_step |= self.applied.changes_runs;
             if let Some(offset) = self.applied.offset {
                 self.publish_transaction(offset);
             }
@@ -47,7 +58,8 @@ impl Committed {
                 self.act_on(receipt);
             }
         }
-        Ok(records.len() - reader.rest().len())
+        taken.bytes = records.len() - reader.rest().len();
+        Ok(taken)
     }
 
     fn publish_transaction(&mut self, offset: Offset) {

@@ -13,6 +13,8 @@ mod suspended;
 mod turns;
 mod welcome;
 
+pub use apply::Taken;
+
 use crate::messages::{Ask, Greeting, News, Notice, Question, Release};
 use crate::{Config, ViewsConfig};
 use behind::Behind;

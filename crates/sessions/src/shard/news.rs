@@ -164,11 +164,14 @@ impl Shard {
                 return;
             }
             (News::Schema(item), Phase::Live(session))
-                if !session.is_extended && let Some(stamp) = session.requests.epoch_stamp() =>
+                if !session.is_extended
+                    && let Some(stamp) = session.requests.epoch_stamp() =>
             {
                 stamp.write_schema(item, frame.items());
             }
-            (News::Items(items) | News::Schema(items), Phase::Live(_)) => frame.items().extend_from_slice(items),
+            (News::Items(items) | News::Schema(items), Phase::Live(_)) => {
+                frame.items().extend_from_slice(items)
+            }
             (News::Bulk(item), Phase::Live(session))
                 if session.is_extended && item.len() > piece_bytes =>
             {

@@ -338,7 +338,7 @@ fn a_backlog_of_records_is_applied_no_faster_than_the_shards_read() {
     let mut rest = &records[..];
     while !rest.is_empty() {
         let mut unread = Vec::new();
-        while let bytes @ 1.. = rig.committed.apply_while_room(rest).unwrap() {
+        while let bytes @ 1.. = rig.committed.apply_while_room(rest).unwrap().bytes {
             rest = &rest[bytes..];
             let mut output = CommittedOutput::default();
             rig.committed.poll(rig.clock.now, &mut output);

@@ -8,10 +8,14 @@ use worldkeep_sessions::Config;
 /// As the client of `peer` comes back if it has had no outcome.
 fn come_back(rig: &mut Rig, peer: Peer) -> Peer {
     let heard = rig.heard(peer);
-    let hash = heard.messages.iter().rev().find_map(|message| match message {
-        ServerMessage::Schema { hash, .. } => Some(*hash),
-        _ => None,
-    });
+    let hash = heard
+        .messages
+        .iter()
+        .rev()
+        .find_map(|message| match message {
+            ServerMessage::Schema { hash, .. } => Some(*hash),
+            _ => None,
+        });
     join(rig, peer, hash.unwrap(), Some(heard.offset))
 }
 
@@ -26,7 +30,11 @@ fn join(rig: &mut Rig, earlier: Peer, schema_hash: u64, offset: Option<Offset>) 
         acknowledged: 0,
         offset,
     });
-    rig.join(Hello { resume, schema_hash, ..hello(1, &[]) })
+    rig.join(Hello {
+        resume,
+        schema_hash,
+        ..hello(1, &[])
+    })
 }
 
 fn call(rig: &mut Rig, peer: Peer) {
