@@ -125,6 +125,11 @@ impl<A: Copy + Eq> Path<A> {
         self.route.is_some()
     }
 
+    /// The address that datagrams go to now. On a node, it has answered a challenge.
+    pub fn route(&self) -> Option<A> {
+        self.route
+    }
+
     pub fn round_trip(&self) -> Duration {
         self.quality.round_trip()
     }

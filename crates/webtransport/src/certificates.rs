@@ -56,7 +56,8 @@ impl ResolvesServerCert for Certificates {
 
 impl Certificate {
     fn new(week: u32) -> Self {
-        let mut params = CertificateParams::default();
+        // Nobody checks the name, but Chromium refuses a certificate without one.
+        let mut params = CertificateParams::new(["worldkeep.invalid".to_owned()]).expect("a name");
         let start = rcgen::date_time_ymd(1970, 1, 1) + WEEK * week;
         (params.not_before, params.not_after) = (start - MARGIN, start + WEEK + MARGIN);
         let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).expect("ring has P-256");

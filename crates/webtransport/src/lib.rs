@@ -4,10 +4,11 @@
 //! connection with one WebTransport session. A tunnel knows nothing of players or keys. Whoever
 //! opens the datagrams says which tunnels have brought a genuine one, and the others are soon closed.
 
+mod addresses;
 mod certificates;
+mod http3;
 mod server;
 mod settings;
-mod tunnel;
 
 pub use certificates::Certificates;
 pub use server::{Host, Server, TunnelId};

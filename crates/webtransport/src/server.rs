@@ -5,20 +5,28 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quinn_proto::{ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, Transmit};
+use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, Transmit};
 
-use crate::tunnel::Tunnel;
-use crate::{Certificates, settings};
+use crate::addresses::Addresses;
+use crate::{Certificates, http3, settings};
 
 /// A tunnel has this long, and this many datagrams, to bring a genuine one.
 const TRIAL: Duration = Duration::from_secs(5);
 const TRIAL_DATAGRAMS: u8 = 16;
 
-/// Names a tunnel of one [`Server`], and no later one.
+/// Names a tunnel of one [`Server`], and no later one, at one address of its browser's.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct TunnelId {
     handle: usize,
-    serial: u64,
+    serial: u32,
+    address: u32,
+}
+
+impl TunnelId {
+    /// Whether the two differ at most in the address.
+    pub fn is_same_tunnel(self, other: TunnelId) -> bool {
+        (self.handle, self.serial) == (other.handle, other.serial)
+    }
 }
 
 /// What a [`Server`] needs from its thread.
@@ -39,13 +47,14 @@ pub struct Server<H: Host> {
     endpoint: Endpoint,
     entries: HashMap<usize, Box<Entry<H::Place>>>,
     timers: BTreeSet<(Instant, usize)>,
-    serial: u64,
+    serial: u32,
     packet: Vec<u8>,
 }
 
 struct Entry<Place> {
-    tunnel: Tunnel,
-    serial: u64,
+    quic: Connection,
+    addresses: Addresses,
+    serial: u32,
     trial: Option<Trial<Place>>,
     timer: Option<Instant>,
 }
@@ -75,13 +84,29 @@ impl<H: Host> Server<H> {
     /// Takes whatever came to the socket.
     pub fn receive(&mut self, now: Instant, from: SocketAddr, packet: &[u8], host: &mut H) {
         self.packet.clear();
-        let event = (self.endpoint).handle(now, from, None, None, packet.into(), &mut self.packet);
-        let response = match event {
-            Some(DatagramEvent::ConnectionEvent(ConnectionHandle(handle), event)) => {
+        let mut route =
+            |from| (self.endpoint).handle(now, from, None, None, packet.into(), &mut self.packet);
+        let response = match route(from) {
+            Some(DatagramEvent::ConnectionEvent(ConnectionHandle(handle), mut event)) => {
                 let entry = self.entries.get_mut(&handle).expect("kept until drained");
-                entry.tunnel.heard(from, packet.len());
-                entry.tunnel.quic.handle_event(event);
-                return self.drive(now, handle, host);
+                // QUIC knows only the first address, for the reason given with `Addresses`.
+                let first = entry.quic.remote_address();
+                if from != first
+                    && let Some(DatagramEvent::ConnectionEvent(_, disguised)) = route(first)
+                {
+                    event = disguised;
+                }
+                entry.quic.handle_event(event);
+                let (serial, address) = (entry.serial, entry.addresses.heard(from, packet.len()));
+                while let Some(datagram) = http3::next_datagram(&mut entry.quic) {
+                    match entry.trial.as_mut().map(|trial| &mut trial.datagrams_left) {
+                        Some(0) => continue,
+                        Some(left) => *left -= 1,
+                        None => {}
+                    }
+                    host.deliver(TunnelId { handle, serial, address }, &datagram);
+                }
+                return self.drive(now, handle, None, host);
             }
             Some(DatagramEvent::NewConnection(incoming)) => self.consider(now, incoming, host),
             Some(DatagramEvent::Response(response)) => Some(response),
@@ -108,9 +133,10 @@ impl<H: Host> Server<H> {
                 Ok(accepted) => accepted,
                 Err(error) => return error.response,
             };
-        self.serial += 1;
+        self.serial = self.serial.wrapping_add(1);
         let entry = Entry {
-            tunnel: Tunnel::new(quic),
+            addresses: Addresses::new(quic.remote_address()),
+            quic,
             serial: self.serial,
             trial: Some(Trial {
                 ends: now + TRIAL,
@@ -120,13 +146,14 @@ impl<H: Host> Server<H> {
             timer: None,
         };
         self.entries.insert(handle, Box::new(entry));
-        self.drive(now, handle, host);
+        self.drive(now, handle, None, host);
         None
     }
 
-    /// The datagram leaves in a packet of its own, so that two copies are not lost as one.
+    /// The datagram leaves in a packet of its own, so that two copies are not lost as one. An
+    /// address that is not proved gets no more bytes than came from there.
     pub fn send(&mut self, now: Instant, id: TunnelId, datagram: &[u8], host: &mut H) {
-        self.change(now, id, host, |entry| entry.tunnel.send(datagram));
+        self.change(now, id, host, |entry| http3::send(&mut entry.quic, datagram));
     }
 
     /// The tunnel has brought a genuine datagram, and may stay.
@@ -134,8 +161,13 @@ impl<H: Host> Server<H> {
         self.change(now, id, host, |entry| entry.trial = None);
     }
 
+    /// The browser has answered a challenge that was sent to this address.
+    pub fn prove_address(&mut self, now: Instant, id: TunnelId, host: &mut H) {
+        self.change(now, id, host, |entry| entry.addresses.prove(id.address));
+    }
+
     pub fn close(&mut self, now: Instant, id: TunnelId, host: &mut H) {
-        self.change(now, id, host, |entry| entry.tunnel.close(now));
+        self.change(now, id, host, |entry| http3::close(&mut entry.quic, now));
     }
 
     /// Does what is due, and returns when more is.
@@ -144,10 +176,10 @@ impl<H: Host> Server<H> {
         for (_, handle) in due {
             let entry = self.entries.get_mut(&handle).expect("it has a timer");
             match entry.trial.take_if(|trial| trial.ends <= now) {
-                Some(_) => entry.tunnel.close(now),
-                None => entry.tunnel.quic.handle_timeout(now),
+                Some(_) => http3::close(&mut entry.quic, now),
+                None => entry.quic.handle_timeout(now),
             }
-            self.drive(now, handle, host);
+            self.drive(now, handle, None, host);
         }
         self.timers.first().map(|&(due, _)| due)
     }
@@ -162,36 +194,31 @@ impl<H: Host> Server<H> {
         let entry = self.entries.get_mut(&id.handle);
         if let Some(entry) = entry.filter(|entry| entry.serial == id.serial) {
             change(entry);
-            self.drive(now, id.handle, host);
+            self.drive(now, id.handle, Some(id.address), host);
         }
     }
 
-    fn drive(&mut self, now: Instant, handle: usize, host: &mut H) {
+    fn drive(&mut self, now: Instant, handle: usize, address: Option<u32>, host: &mut H) {
         let entry = self.entries.get_mut(&handle).expect("the caller found it");
-        let (tunnel, serial) = (&mut entry.tunnel, entry.serial);
-        while let Some(datagram) = tunnel.next_datagram() {
-            match entry.trial.as_mut().map(|trial| &mut trial.datagrams_left) {
-                Some(0) => continue,
-                Some(left) => *left -= 1,
-                None => {}
-            }
-            host.deliver(TunnelId { handle, serial }, &datagram);
-        }
-        tunnel.answer(now);
-        while let Some(event) = tunnel.quic.poll_endpoint_events() {
+        let quic = &mut entry.quic;
+        http3::answer(quic, now);
+        while let Some(event) = quic.poll_endpoint_events() {
             // The endpoint hears of the end below, since it then gives the handle to another.
             if !event.is_drained()
                 && let Some(answer) = self.endpoint.handle_event(ConnectionHandle(handle), event)
             {
-                tunnel.quic.handle_event(answer);
+                quic.handle_event(answer);
             }
         }
-        let send = |to, packet: &[u8]| host.send_packet(to, packet);
-        tunnel.transmit(now, &mut self.packet, send);
+        self.packet.clear();
+        while let Some(Transmit { size, .. }) = quic.poll_transmit(now, 1, &mut self.packet) {
+            host.send_packet(entry.addresses.destination(address, size), &self.packet[..size]);
+            self.packet.clear();
+        }
 
         let trial_ends = entry.trial.as_ref().map(|trial| trial.ends);
-        let is_over = tunnel.quic.is_closed() && trial_ends.is_none();
-        let timers = [tunnel.quic.poll_timeout(), trial_ends];
+        let is_over = quic.is_closed() && trial_ends.is_none();
+        let timers = [quic.poll_timeout(), trial_ends];
         let timer = timers.into_iter().flatten().min().filter(|_| !is_over);
         if timer != entry.timer {
             if let Some(earlier) = std::mem::replace(&mut entry.timer, timer) {

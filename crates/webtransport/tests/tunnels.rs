@@ -257,23 +257,28 @@ fn tunnels_on_trial_are_few_short_and_thin() {
 }
 
 #[test]
-fn a_new_address_gets_no_more_than_it_sent_until_it_has_answered() {
+fn a_new_address_gets_no_more_than_it_sent_until_it_is_proved() {
     let mut rig = Rig::new();
-    let id = rig.open_confirmed();
-    (rig.clients[0].address, rig.clients[0].is_deaf) = (address(2), true);
+    let first = rig.open_confirmed();
+    rig.clients[0].address = address(2);
+    rig.say(0, &[1; 40]);
+    let (moved, _) = rig.outside.delivered.pop().unwrap();
+    assert!(moved != first && moved.is_same_tunnel(first));
+    // A challenge is smaller than what it answers.
+    (rig.server).send(rig.now, moved, &[2; 27], &mut rig.outside);
+    rig.run(20);
+    assert_eq!(rig.clients[0].quic.datagrams().recv().unwrap().len(), 28);
     for size in [1, 1, 500, 1200, 1, 1200] {
         rig.say(0, &vec![1; size]);
         for _ in 0..5 {
-            assert!(!rig.reaches(id, 0));
+            rig.reaches(moved, 0);
+            assert!(!rig.reaches(first, 0));
             assert!(rig.outside.balances[&address(2)] >= 0);
         }
     }
 
-    (rig.clients[0].address, rig.clients[0].is_deaf) = (address(3), false);
-    // A challenge is a few bytes larger than one probe.
-    (0..2).for_each(|_| rig.say(0, &[1; 1200]));
-    rig.run(100);
-    assert!((0..20).all(|_| rig.reaches(id, 0)));
+    rig.server.prove_address(rig.now, moved, &mut rig.outside);
+    assert!((0..20).all(|_| rig.reaches(moved, 0)));
 }
 
 #[test]

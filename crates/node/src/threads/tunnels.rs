@@ -50,6 +50,7 @@ impl Queued {
 enum Order {
     Send(Queued),
     Confirm,
+    ProveAddress,
     Close,
 }
 
@@ -63,7 +64,9 @@ pub(crate) struct Tunnels {
 
 /// Keeps a tunnel open until it is dropped.
 pub(crate) struct KeptTunnel {
-    pub tunnel: Tunnel,
+    tunnel: Tunnel,
+    /// At the address that was proved last.
+    proved: Option<Tunnel>,
     thread: Address,
 }
 
@@ -102,11 +105,23 @@ impl Tunnels {
         }
     }
 
-    /// For a tunnel that has brought a genuine datagram.
-    pub fn keep(&self, tunnel: Tunnel) -> KeptTunnel {
-        let thread = Arc::clone(&self.threads[tunnel.thread].0);
-        thread.send((tunnel.id, Order::Confirm));
-        KeptTunnel { tunnel, thread }
+    /// The tunnel has brought a genuine datagram, so it takes the place of any other in `kept`.
+    pub fn keep(&self, kept: &mut Option<KeptTunnel>, tunnel: Tunnel, is_proved: bool) {
+        let thread = &self.threads[tunnel.thread].0;
+        kept.take_if(|KeptTunnel { tunnel: other, .. }| {
+            other.thread != tunnel.thread || !other.id.is_same_tunnel(tunnel.id)
+        });
+        let kept = kept.get_or_insert_with(|| {
+            thread.send((tunnel.id, Order::Confirm));
+            KeptTunnel {
+                tunnel,
+                proved: None,
+                thread: Arc::clone(thread),
+            }
+        });
+        if is_proved && kept.proved.replace(tunnel) != Some(tunnel) {
+            thread.send((tunnel.id, Order::ProveAddress));
+        }
     }
 }
 
@@ -145,6 +160,7 @@ impl Thread {
                     match order {
                         Order::Send(queued) => server.send(now, id, &queued.datagram, &mut self),
                         Order::Confirm => server.confirm(now, id, &mut self),
+                        Order::ProveAddress => server.prove_address(now, id, &mut self),
                         Order::Close => server.close(now, id, &mut self),
                     }
                 }

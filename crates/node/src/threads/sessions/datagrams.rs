@@ -145,10 +145,9 @@ impl Datagrams {
     /// A genuine datagram has come from there.
     #[inline]
     pub fn heard(&self, client: &mut ClientPath, from: Peer) {
-        if let Peer::Tunnel(tunnel) = from
-            && (client.tunnel.as_ref()).is_none_or(|kept| kept.tunnel != tunnel)
-        {
-            client.tunnel = Some(self.ports.tunnels.keep(tunnel));
+        if let Peer::Tunnel(tunnel) = from {
+            let is_proved = client.path.route() == Some(from);
+            (self.ports.tunnels).keep(&mut client.tunnel, tunnel, is_proved);
         }
     }
 
