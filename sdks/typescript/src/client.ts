@@ -12,6 +12,7 @@ import {
   type Work,
 } from "./calls.js";
 import { bytes, counter, encode } from "./codec.js";
+import { openBrowserSocket } from "./datagram/socket.js";
 import { CallDef, type TableDef } from "./definitions.js";
 import { Dialer } from "./dialer.js";
 import { CallError, type Outcome, QueryError } from "./errors.js";
@@ -57,6 +58,8 @@ export interface ClientOptions {
   readonly frameBudgetMs?: number;
   /** The longest wait between two attempts to connect. Default: 2,000. */
   readonly retryDelayMaxMs?: number;
+  /** Keeps a browser from using datagrams. Node, and a socket from `openSocket`, never do. */
+  readonly websocketOnly?: boolean;
   /** Makes the WebSocket, for instance with a certificate authority of your own in Node. */
   readonly openSocket?: (url: string) => Socket;
 }
@@ -110,7 +113,7 @@ export class Client {
         }),
       silenceMaxMs: options.silenceMaxMs ?? 3 * wire.NODE_HEARTBEAT_MS,
       frameBudgetMs: options.frameBudgetMs,
-      openSocket: options.openSocket ?? ((url) => new WebSocket(url)),
+      openSocket: options.openSocket ?? ((url) => openBrowserSocket(url, !options.websocketOnly)),
     });
   }
 
@@ -145,6 +148,11 @@ export class Client {
   set token(token: string) {
     if (token !== this.state.token) this.state.calls.tokenChanged();
     this.state.token = token;
+  }
+
+  /** Whether small calls go by datagram now. Otherwise the WebSocket carries them. */
+  get usesDatagrams(): boolean {
+    return this.session.usesDatagrams;
   }
 
   /** Payload bytes from all connections. */

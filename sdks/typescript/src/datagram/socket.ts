@@ -1,0 +1,139 @@
+/** A browser's WebSocket with datagrams beside it, which a session sees as one socket. */
+
+import { DecodeError, Reader } from "../binary.js";
+import type { Socket } from "../session.js";
+import { Path } from "./path.js";
+import { Tunnel } from "./tunnel.js";
+
+const SUBPROTOCOL = "worldkeep.webtransport.1";
+/** A browser fails unless one of its offers is chosen. A server that takes any takes the first. */
+const OFFERS = ["worldkeep.1", SUBPROTOCOL];
+const HASH_BYTES = 32;
+
+export function openBrowserSocket(url: string, wantsDatagrams: boolean): Socket {
+  // A page that is not a secure context has none either.
+  const hasDatagrams = wantsDatagrams && typeof WebTransport !== "undefined";
+  return hasDatagrams ? new DatagramSocket(url) : new WebSocket(url);
+}
+
+class DatagramSocket implements Socket {
+  binaryType = "arraybuffer";
+  private readonly webSocket: WebSocket;
+  private readonly listeners = new Map<string, (event: never) => void>();
+  private readonly ending = new AbortController();
+  private path: Path | null = null;
+  private tunnel: Tunnel | null = null;
+  private timer: ReturnType<typeof setTimeout> | undefined;
+  private timerDue = Infinity;
+
+  constructor(url: string) {
+    const webSocket = new WebSocket(url, OFFERS);
+    const { signal } = this.ending;
+    this.webSocket = webSocket;
+    webSocket.binaryType = "arraybuffer";
+    webSocket.onopen = () => {
+      if (webSocket.protocol !== SUBPROTOCOL) this.emit("open", {});
+    };
+    webSocket.onmessage = ({ data }) => {
+      if (webSocket.protocol !== SUBPROTOCOL || typeof data === "string") {
+        return this.emit("message", { data });
+      }
+      const bytes = new Uint8Array(data as ArrayBuffer);
+      this.take((now) => this.path?.receiveReliable(now, bytes) ?? this.start(now, url, bytes));
+    };
+    webSocket.onerror = (event) => this.emit("error", event);
+    webSocket.onclose = (event) => this.emit("close", event);
+    globalThis.document?.addEventListener("visibilitychange", () => this.finishIfHidden(), {
+      signal,
+    });
+  }
+
+  get usesDatagrams(): boolean {
+    return this.path?.usesDatagrams ?? false;
+  }
+
+  /** Each event has one listener. */
+  addEventListener(name: string, listener: (event: never) => void): void {
+    this.listeners.set(name, listener);
+  }
+
+  send(data: Uint8Array<ArrayBuffer>): void {
+    if (this.path) this.path.send(performance.now(), data);
+    else this.webSocket.send(data);
+    this.poll();
+    this.finishIfHidden();
+  }
+
+  close(): void {
+    this.path?.finish(performance.now());
+    this.ending.abort();
+    clearTimeout(this.timer);
+    this.tunnel?.close();
+    this.webSocket.close();
+  }
+
+  /** The node's first message has the keys, and the hashes of two certificates. */
+  private start(now: number, url: string, message: Uint8Array): [] {
+    const reader = new Reader(message);
+    const path = new Path(now, reader, {
+      sendDatagram: (datagram) => this.tunnel?.send(datagram),
+      sendReliably: (piece) => this.webSocket.send(piece),
+    });
+    const hashes = [reader.take(HASH_BYTES).slice(), reader.take(HASH_BYTES).slice()];
+    this.path = path;
+    this.tunnel = new Tunnel(url, hashes, {
+      opened: () => {
+        path.probeAfresh();
+        this.poll();
+      },
+      received: (datagram) => this.take((now) => path.receiveDatagram(now, datagram)),
+    });
+    this.emit("open", {});
+    return [];
+  }
+
+  private take(receive: (now: number) => Uint8Array[]): void {
+    if (this.ending.signal.aborted) return;
+    let messages: Uint8Array[];
+    try {
+      messages = receive(performance.now());
+    } catch (error) {
+      if (!(error instanceof DecodeError)) throw error;
+      this.emit("error", { message: `the node broke the datagram format: ${error.message}` });
+      return;
+    }
+    this.poll();
+    for (const data of messages) this.emit("message", { data });
+    if (this.path?.hasWebSocketDied) {
+      this.emit("error", { message: "the WebSocket has died, though datagrams still pass" });
+    }
+  }
+
+  private poll(): void {
+    const { path } = this;
+    const now = performance.now();
+    if (!path || this.ending.signal.aborted) return;
+    if (path.nextWake <= now) path.poll(now);
+    // A timer that comes early costs less than setting one for each datagram.
+    const due = path.nextWake;
+    if (due >= this.timerDue) return;
+    clearTimeout(this.timer);
+    this.timerDue = due;
+    this.timer = setTimeout(
+      () => {
+        this.timerDue = Infinity;
+        this.poll();
+      },
+      Math.ceil(due - now),
+    );
+  }
+
+  /** A hidden page's timers are late, and it may be closing. TCP repeats without them. */
+  private finishIfHidden(): void {
+    if (globalThis.document?.hidden) this.path?.finish(performance.now());
+  }
+
+  private emit(name: string, event: object): void {
+    this.listeners.get(name)?.(event as never);
+  }
+}
