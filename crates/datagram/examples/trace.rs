@@ -117,7 +117,11 @@ fn main() {
                 }
             }
             inputs.extend((seed % 4 == 2 && random.u16(..5000) == 0).then_some((1, Input::Finish)));
-            inputs.extend(under_way.extract_if(..(ms + 1, 0), |_, _| true).map(|(_, input)| input));
+            inputs.extend(
+                under_way
+                    .extract_if(..(ms + 1, 0), |_, _| true)
+                    .map(|(_, input)| input),
+            );
             for (from, input) in inputs {
                 for (is_datagram, bytes) in step(&mut ends[from], ms, input, from == 1) {
                     let times = match is_datagram {

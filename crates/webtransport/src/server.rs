@@ -5,7 +5,9 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, Transmit};
+use quinn_proto::{
+    Connection, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, Transmit,
+};
 
 use crate::addresses::Addresses;
 use crate::{Certificates, http3, settings};
@@ -104,7 +106,14 @@ impl<H: Host> Server<H> {
                         Some(left) => *left -= 1,
                         None => {}
                     }
-                    host.deliver(TunnelId { handle, serial, address }, &datagram);
+                    host.deliver(
+                        TunnelId {
+                            handle,
+                            serial,
+                            address,
+                        },
+                        &datagram,
+                    );
                 }
                 return self.drive(now, handle, None, host);
             }
@@ -153,7 +162,9 @@ impl<H: Host> Server<H> {
     /// The datagram leaves in a packet of its own, so that two copies are not lost as one. An
     /// address that is not proved gets no more bytes than came from there.
     pub fn send(&mut self, now: Instant, id: TunnelId, datagram: &[u8], host: &mut H) {
-        self.change(now, id, host, |entry| http3::send(&mut entry.quic, datagram));
+        self.change(now, id, host, |entry| {
+            http3::send(&mut entry.quic, datagram)
+        });
     }
 
     /// The tunnel has brought a genuine datagram, and may stay.
@@ -212,7 +223,10 @@ impl<H: Host> Server<H> {
         }
         self.packet.clear();
         while let Some(Transmit { size, .. }) = quic.poll_transmit(now, 1, &mut self.packet) {
-            host.send_packet(entry.addresses.destination(address, size), &self.packet[..size]);
+            host.send_packet(
+                entry.addresses.destination(address, size),
+                &self.packet[..size],
+            );
             self.packet.clear();
         }
 

@@ -46,7 +46,9 @@ pub(crate) fn endpoint(number: u8, certificates: Arc<Certificates>) -> Endpoint 
         .datagram_send_buffer_size(WINDOW_BYTES / 4)
         .congestion_controller_factory(Arc::new(FixedWindow));
     let mut server = ServerConfig::with_crypto(Arc::new(tls));
-    server.transport_config(Arc::new(transport)).migration(false);
+    server
+        .transport_config(Arc::new(transport))
+        .migration(false);
 
     let mut config = EndpointConfig::default();
     // Otherwise a packet's first byte could be below 64, where the port's other datagrams start.
