@@ -8,6 +8,7 @@ use std::time::Duration;
 use worldkeep_schema::Moment;
 
 const FIRST_DELAY: Duration = Duration::from_millis(40);
+const CONNECT_PATIENCE_MIN: Duration = Duration::from_millis(100);
 /// A session shorter than this counts as a failure, or a node that takes clients only to drop
 /// them would be hammered.
 const STABLE_AFTER: Duration = Duration::from_secs(1);
@@ -22,6 +23,8 @@ pub(crate) struct Dialer {
     failures: u32,
     timeouts: u32,
     live_since: Option<Moment>,
+    /// Set from when a live node falls silent until another is live.
+    connect_patience: Option<Duration>,
     delay_max: Duration,
     random: fastrand::Rng,
 }
@@ -42,6 +45,7 @@ impl Dialer {
             failures: 0,
             timeouts: 0,
             live_since: None,
+            connect_patience: None,
             // With no delay at all, a connection that fails at once would never let the driver go.
             delay_max: config.retry_delay_max.max(Duration::from_millis(1)),
             random,
@@ -50,6 +54,17 @@ impl Dialer {
 
     pub fn live(&mut self, now: Moment) {
         self.live_since.get_or_insert(now);
+        self.connect_patience = None;
+    }
+
+    /// Other nodes may have gone with it, as when a zone is lost. A machine accepts a connection
+    /// within a round trip however busy its node is, so each can be passed over quickly, once.
+    pub fn fell_silent(&mut self, round_trip: Duration) {
+        self.connect_patience = Some(CONNECT_PATIENCE_MIN + 3 * round_trip);
+    }
+
+    pub fn connect_patience(&self) -> Option<Duration> {
+        (self.connect_patience).filter(|_| (self.failures as usize) < self.node_count)
     }
 
     pub fn patience(&self) -> u32 {

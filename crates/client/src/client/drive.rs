@@ -158,6 +158,12 @@ impl Client {
         self.give_up_at().is_some_and(|at| at <= now)
     }
 
+    /// For the latest [`Effect::Connect`]: how long TCP's own handshake may take, if a driver that
+    /// can tell should give up sooner than the client would.
+    pub fn connect_patience(&self) -> Option<Duration> {
+        self.rest.dialer.connect_patience()
+    }
+
     /// The WebSocket is open.
     pub fn connected(&mut self, now: Moment) {
         if self.session.phase == Phase::Opening {
@@ -222,6 +228,9 @@ impl Client {
         }
         if self.is_out_of_patience(now) {
             self.rest.dialer.timed_out();
+            if self.session.phase == Phase::Live {
+                (self.rest.dialer).fell_silent(self.rest.link_patience.round_trip());
+            }
             self.lose(now, Reason::Silent, handler);
         }
         if std::mem::take(&mut self.session.must_disconnect) {

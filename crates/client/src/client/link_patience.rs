@@ -29,6 +29,11 @@ impl LinkPatience {
         }
     }
 
+    /// The round trip that it allows for.
+    pub fn round_trip(&self) -> Duration {
+        self.time / ROUND_TRIPS
+    }
+
     pub fn called(&mut self, now: Moment) {
         if std::mem::take(&mut self.may_time) {
             self.called_at = Some(now);

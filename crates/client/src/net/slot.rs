@@ -188,6 +188,7 @@ impl Slot {
         let Some(socket) = &mut self.socket else {
             return Ok(());
         };
+        socket.check_connected(shared.now)?;
         let written = socket.write(shared.turn());
         match (written, &mut self.backlog) {
             (Err(error), Some(backlog)) => _ = backlog.ending.get_or_insert(error),
@@ -213,7 +214,8 @@ impl Slot {
                 };
                 self.setup.dialled = Some((at, address));
                 let options = &self.setup.options;
-                let socket = Socket::connect(&resolver.endpoint, address, options, shared.instant)?;
+                let mut socket = Socket::connect(&resolver.endpoint, address, options, shared.instant)?;
+                socket.connect_by = self.client.connect_patience().map(|time| shared.now + time);
                 self.socket
                     .insert(socket)
                     .register(&shared.registry, token)?;

@@ -51,6 +51,8 @@ pub(crate) struct Socket {
     /// The end of the stream is waiting, and no further event will announce it.
     ending: bool,
     connecting: bool,
+    /// When to give up, if it is still `connecting`.
+    pub connect_by: Option<Moment>,
     /// On loopback there are no packets to spare, and a late acknowledgement costs a timer.
     #[cfg(target_os = "linux")]
     is_remote: bool,
@@ -84,6 +86,7 @@ impl Socket {
             readable: false,
             ending: false,
             connecting: true,
+            connect_by: None,
             #[cfg(target_os = "linux")]
             is_remote: !address.ip().is_loopback(),
         };
@@ -183,7 +186,18 @@ impl Socket {
     /// When `write` has something to send again, or to acknowledge.
     #[inline]
     pub fn next_wake(&self) -> Option<Moment> {
-        self.datagrams.as_ref()?.next_wake()
+        match self.connecting {
+            true => self.connect_by,
+            false => self.datagrams.as_ref()?.next_wake(),
+        }
+    }
+
+    pub fn check_connected(&self, now: Moment) -> io::Result<()> {
+        // The event that tells of it may be waiting behind other sockets'.
+        match self.connecting && self.connect_by.is_some_and(|by| by <= now) {
+            true => (self.tcp.peer_addr().map(drop)).map_err(|_| io::ErrorKind::TimedOut.into()),
+            false => Ok(()),
+        }
     }
 
     /// Hands `sink` what has arrived. Returns whether the WebSocket had any byte, even part of a

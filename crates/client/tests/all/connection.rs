@@ -27,6 +27,19 @@ fn a_silent_node_is_left_at_once_for_a_random_other() {
 }
 
 #[test]
+fn after_a_silence_each_other_node_is_passed_over_quickly_once() {
+    let mut harness = Harness::live(config());
+    assert_eq!(harness.client.connect_patience(), None);
+    let patiences = [(); 4].map(|()| {
+        harness.dial();
+        let patience = harness.client.connect_patience();
+        harness.cut();
+        patience.map(|time| time.as_millis())
+    });
+    assert_eq!(patiences, [Some(100), Some(100), None, None]);
+}
+
+#[test]
 fn retries_go_round_all_nodes_with_a_bounded_growing_delay() {
     let mut harness = Harness::live(config());
     let attempt = |_| {
