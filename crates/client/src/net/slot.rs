@@ -214,7 +214,8 @@ impl Slot {
                 };
                 self.setup.dialled = Some((at, address));
                 let options = &self.setup.options;
-                let mut socket = Socket::connect(&resolver.endpoint, address, options, shared.instant)?;
+                let mut socket =
+                    Socket::connect(&resolver.endpoint, address, options, shared.instant)?;
                 socket.connect_by = self.client.connect_patience().map(|time| shared.now + time);
                 self.socket
                     .insert(socket)

@@ -18,13 +18,17 @@ const SYNCS_MIN: u32 = 4;
 const GAP_MAX: Duration = Duration::from_millis(8);
 /// The gap shrinks to nothing in this time, slowly at first, in case the ration has been raised.
 const LIFETIME: Duration = Duration::from_secs(120);
+/// A pause of this length renews the allowance as a stall does.
+const QUIET_MIN: Duration = Duration::from_millis(250);
 const STALL_MEMORY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct SyncGap {
     usual: Duration,
-    /// When the last stall ended, and how many syncs have ended since.
-    last_stall: Option<(Moment, u32)>,
+    stalled_at: Option<Moment>,
+    synced_at: Moment,
+    /// When the last stall or quiet spell ended, and how many syncs have ended since.
+    stretch: (Moment, u32),
     /// The gap, and when it was found.
     found: (Duration, Moment),
 }
@@ -39,9 +43,7 @@ impl SyncGap {
 
     /// Whether there is a gap, or a stall has just shown that the disk has no room for more.
     pub fn has_found_limit(&self, now: Moment) -> bool {
-        let has_just_stalled = self
-            .last_stall
-            .is_some_and(|(at, _)| now.since(at) < STALL_MEMORY);
+        let has_just_stalled = (self.stalled_at).is_some_and(|at| now.since(at) < STALL_MEMORY);
         has_just_stalled || !self.at(now).is_zero()
     }
 
@@ -49,19 +51,21 @@ impl SyncGap {
         let has_stalled = took >= STALL_MIN.max(STALL_FACTOR * self.usual);
         // The limit keeps a stall from passing for usual, and lets a disk that stays slow do so.
         self.usual = (7 * self.usual + took.min(2 * self.usual + STALL_MIN / 8)) / 8;
-        if let Some((_, syncs)) = &mut self.last_stall {
-            *syncs = syncs.saturating_add(1);
+        let started = now - took;
+        if started.since(std::mem::replace(&mut self.synced_at, now)) >= QUIET_MIN {
+            self.stretch = (started, 0);
         }
+        self.stretch.1 = self.stretch.1.saturating_add(1);
         if !has_stalled {
             return;
         }
-        // The allowance was spent at both ends, so what lies between was all that the disk gives.
-        if let Some((last, syncs)) = self.last_stall.replace((now, 0)) {
-            let gap = now.since(last) / syncs * 5 / 4;
-            let is_frequent = now.since(last) <= STALL_SHARE * took;
-            if is_frequent && syncs >= SYNCS_MIN && gap <= GAP_MAX.min(took / 2) {
-                self.found = (gap.max(self.at(now)), now);
-            }
+        self.stalled_at = Some(now);
+        // The allowance had been renewed at both ends, so what lies between was all that the disk gives.
+        let (began, syncs) = std::mem::replace(&mut self.stretch, (now, 0));
+        let gap = now.since(began) / syncs * 5 / 4;
+        let is_frequent = now.since(began) <= STALL_SHARE * took;
+        if is_frequent && syncs >= SYNCS_MIN && gap <= GAP_MAX.min(took / 2) {
+            self.found = (gap.max(self.at(now)), now);
         }
     }
 }

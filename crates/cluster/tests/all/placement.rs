@@ -200,6 +200,18 @@ fn syncs_are_spread_to_fit_a_rationed_disk_until_the_ration_ends() {
     }
 }
 
+#[test]
+fn one_stall_after_a_quiet_spell_shows_a_ration() {
+    let mut cluster = warm(11);
+    let primary = cluster.roles()[0];
+    cluster.run(ms(1_000));
+    cluster.machine(primary).disk_latency = Duration::from_micros(400);
+    cluster.machine(primary).disk_ration = Some(Ration::per_second(300));
+    let before = cluster.status(primary).counters.slow_syncs;
+    load(&mut cluster, primary, 50, ms(5_000));
+    assert_eq!(cluster.status(primary).counters.slow_syncs - before, 1);
+}
+
 /// Each sync takes from 2.5 to 7.5 ms.
 #[test]
 fn on_slow_disks_a_call_waits_for_no_more_than_two_syncs() {
