@@ -13,24 +13,32 @@ impl Shard {
     pub(super) fn seal_overflowed(&mut self, now: Moment) {
         let mut burst_bytes = 0;
         while let Some(slot) = self.overflowed.pop() {
-            let slot = slot as usize;
-            let (connection, frame) = (&mut self.connections[slot], &mut self.frames[slot]);
-            if !matches!(connection.phase, Phase::Live(_)) {
-                continue;
-            }
-            frame.limit = self.config.frame_bytes();
-            if !frame.has_overflowed() {
-                continue;
-            }
-            let bytes = frame.bytes().len();
-            frame.seal_live(&mut connection.sealed);
-            match self.check_lag(now, slot) {
-                Ok(()) if self.connections[slot].burst_since.is_some() => burst_bytes += bytes,
-                Ok(()) => {}
-                Err(reason) => self.close(ConnectionId(slot as u32), reason),
-            }
+            burst_bytes += self.seal_if_overflowed(now, slot);
         }
         self.count_held(burst_bytes);
+    }
+
+    /// May close the connection. Returns what it added to a burst, for [`Shard::count_held`].
+    pub(super) fn seal_if_overflowed(&mut self, now: Moment, slot: u32) -> usize {
+        let (connection, frame) = (
+            &mut self.connections[slot as usize],
+            &mut self.frames[slot as usize],
+        );
+        if !matches!(connection.phase, Phase::Live(_)) {
+            return 0;
+        }
+        frame.limit = self.config.frame_bytes();
+        if !frame.has_overflowed() {
+            return 0;
+        }
+        let bytes = frame.bytes().len();
+        frame.seal_live(&mut connection.sealed);
+        match self.check_lag(now, slot as usize) {
+            Ok(()) if self.connections[slot as usize].burst_since.is_some() => return bytes,
+            Ok(()) => {}
+            Err(reason) => self.close(ConnectionId(slot), reason),
+        }
+        0
     }
 
     pub(super) fn check_lag(&mut self, now: Moment, slot: usize) -> Result<(), CloseReason> {
@@ -40,19 +48,19 @@ impl Shard {
         let waiting = self.frames[slot].bytes().len()
             + connection.sealed.live_bytes()
             + blocked.map_or(0, |blocked| blocked.live_bytes);
-        self.sweep.note_outbox(waiting);
         // Another frame may fill before the next check.
-        let waiting = waiting + config.frame_bytes();
-        connection.burst_since =
-            (waiting > config.outbox_bytes_max).then(|| connection.burst_since.unwrap_or(now));
+        let by_next_check = waiting + config.frame_bytes();
+        connection.burst_since = (by_next_check > config.outbox_bytes_max)
+            .then(|| connection.burst_since.unwrap_or(now));
         let is_lagging = connection.burst_since.is_some_and(|since| {
             stalled_for > config.burst_stall_max
                 || now.since(since) > config.stall_max
-                || waiting > config.burst_bytes_max
+                || by_next_check > config.burst_bytes_max
         });
-        match is_lagging || stalled_for > config.stall_max {
-            true => Err(CloseReason::Lagging),
-            false => Ok(()),
+        if is_lagging || stalled_for > config.stall_max {
+            return Err(CloseReason::Lagging);
         }
+        self.sweep.note_outbox(waiting);
+        Ok(())
     }
 }
