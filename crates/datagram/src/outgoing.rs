@@ -82,6 +82,17 @@ impl Outgoing {
         self.kept_from..self.end()
     }
 
+    /// Where the next message will go, and where the first and last flights are. Zero for none.
+    #[inline]
+    pub fn addresses(&self) -> [usize; 4] {
+        let of = |flight: Option<&Flight>| flight.map_or(0, |at| std::ptr::from_ref(at).addr());
+        let end = match self.kept.capacity() {
+            0 => [0; 2],
+            _ => [0, 64].map(|further| self.kept.as_ptr_range().end.addr() + further),
+        };
+        [end[0], end[1], of(self.flights.front()), of(self.flights.back())]
+    }
+
     pub fn acknowledged(&self) -> u64 {
         self.acknowledged
     }

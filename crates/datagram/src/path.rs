@@ -48,7 +48,7 @@ enum End<A> {
         node: A,
         prober: Prober,
     },
-    Node(Box<Challenger<A>>),
+    Node(Challenger<A>),
 }
 
 #[derive(Default)]
@@ -98,7 +98,7 @@ impl<A: Copy + Eq> Path<A> {
 
     /// `secret` must be drawn from a secure generator, and is told to nobody.
     pub fn to_client(now: Moment, keys: &Keys, secret: [u8; 32]) -> Self {
-        let end = End::Node(Box::new(Challenger::new(now, secret)));
+        let end = End::Node(Challenger::new(now, secret));
         Self::new(now, keys.to_client, keys.to_node, end)
     }
 
@@ -139,6 +139,13 @@ impl<A: Copy + Eq> Path<A> {
     #[inline]
     pub fn take_delay(&mut self) -> Option<(Moment, Duration)> {
         self.quality.delay.take()
+    }
+
+    /// The memory outside this value that a packet will touch, for an owner that fetches it ahead.
+    /// Zero stands for none.
+    #[inline]
+    pub fn memory_apart(&self) -> [usize; 4] {
+        self.outgoing.addresses()
     }
 
     fn is_client(&self) -> bool {

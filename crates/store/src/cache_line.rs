@@ -3,6 +3,8 @@
 //! A large world does not fit in the caches, and one thread that waits for each miss in turn is
 //! idle for most of the time. Fetching for several calls at once lets their misses overlap.
 
+const LINE_BYTES: usize = 64;
+
 /// An address that is only ever a hint, so it does no harm once what was there has moved.
 /// The default is none.
 #[derive(Clone, Copy, Debug, Default)]
@@ -16,9 +18,14 @@ impl CacheLine {
     }
 
     #[inline]
+    pub fn at(address: usize) -> Self {
+        CacheLine(address)
+    }
+
+    #[inline]
     #[must_use]
     pub fn next(self) -> Self {
-        CacheLine(self.0.wrapping_add(64))
+        CacheLine(self.0.wrapping_add(LINE_BYTES))
     }
 
     /// Does nothing on processors other than x86-64 and AArch64.
@@ -72,6 +79,16 @@ impl Burst {
         }
         self.lines[self.count % BURST_LINES] = line;
         self.count += 1;
+    }
+
+    /// Adds every line in which a part of `item` lies.
+    #[inline]
+    pub fn add_whole<T: ?Sized>(&mut self, item: &T) {
+        let (start, bytes) = (CacheLine::of(item).0, size_of_val(item));
+        if bytes > 0 {
+            let lines = start / LINE_BYTES..(start + bytes).div_ceil(LINE_BYTES);
+            lines.for_each(|line| self.add(CacheLine(line * LINE_BYTES)));
+        }
     }
 
     #[inline(never)]

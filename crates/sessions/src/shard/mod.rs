@@ -36,8 +36,8 @@ pub trait Sockets {
     /// Takes the whole frame, as one binary message.
     fn send(&mut self, connection: ConnectionId, frame: &[u8]) -> Sent;
 
-    /// A hint that this connection, which may have ended, is among the next to be sent to.
-    fn prefetch(&self, _connection: ConnectionId) {}
+    /// A hint that these connections, which may have ended, are among the next to be sent to.
+    fn prefetch(&self, _connections: &[ConnectionId]) {}
 
     /// Ends a connection once all that `send` took is written, or that has taken too long.
     fn close(&mut self, connection: ConnectionId);

@@ -24,6 +24,7 @@ use worldkeep_schema::Moment;
 const BURST: Duration = Duration::from_millis(4);
 /// The least sleep while waiting for budget, so that frames leave in groups.
 const TICK: Duration = Duration::from_millis(1);
+const UPCOMING_MAX: usize = 32;
 
 /// The share of its time that a thread may spend on frames that have not waited.
 const SHARE_AT_ONCE: f32 = 0.05;
@@ -38,6 +39,8 @@ pub(super) struct Pacer {
     held: VecDeque<Held>,
     urgent: VecDeque<Entry>,
     held_turn: bool,
+    /// How many of the first held frames [`Pacer::take_upcoming`] has named.
+    named: usize,
     hold_max: Duration,
     /// By the operator's limit.
     nanos_per_frame_min: u64,
@@ -67,6 +70,7 @@ impl Pacer {
             held: VecDeque::new(),
             urgent: VecDeque::new(),
             held_turn: false,
+            named: 0,
             hold_max: config.hold_max,
             nanos_per_frame_min: nanos_per_frame,
             nanos_per_frame,
@@ -102,7 +106,10 @@ impl Pacer {
             // The queues take turns, so that a long snapshot cannot starve live traffic.
             self.held_turn = self.urgent.is_empty() || !self.held_turn;
             let entry = match self.held_turn && self.held_due().is_some_and(|due| due <= now) {
-                true => self.held.pop_front()?.entry,
+                true => {
+ self.named = self.named.saturating_sub(1);
+ self.held.pop_front()?.entry
+}
                 false => self.urgent.pop_front()?,
             };
             let frame = &mut frames[entry.slot as usize];
@@ -114,9 +121,14 @@ impl Pacer {
         }
     }
 
-    /// The slots of the held frames, the first to leave first. Some may have left already.
-    pub fn upcoming(&self) -> impl Iterator<Item = u32> {
-        self.held.iter().map(|held| held.entry.slot)
+    /// The slots of the next held frames to leave, or none while some that it named still wait.
+    pub fn take_upcoming(&mut self) -> impl Iterator<Item = u32> {
+        let mut count = 0;
+        if self.named == 0 {
+            count = self.held.len().min(UPCOMING_MAX);
+            self.named = count;
+        }
+        self.held.range(..count).map(|held| held.entry.slot)
     }
 
     /// Counts a frame that was written. Debt is capped, or a spell over the budget would hold

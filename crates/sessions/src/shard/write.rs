@@ -3,13 +3,12 @@
 use super::{Blocked, ConnectionId, Phase, Sent, Shard, Sockets};
 use std::time::Duration;
 use worldkeep_schema::Moment;
-use worldkeep_store::CacheLine;
+use worldkeep_store::Burst;
 
 /// Frames written before calls and new releases get their turn.
 const FRAMES_PER_FLUSH: usize = 96;
-const CACHE_LINE_BYTES: usize = 64;
 /// Of a longer frame, the processor fetches the rest by itself.
-const PREFETCHED_LINES_MAX: usize = 8;
+const PREFETCHED_BYTES_MAX: usize = 512;
 
 impl Shard {
     /// Writes frames that are due. Call [`Shard::poll`] afterwards: there may be more.
@@ -56,22 +55,25 @@ impl Shard {
         }
     }
 
-    /// Has the next two frames' memory fetched while the kernel is busy with this one.
-    fn prefetch_upcoming(&self, sockets: &impl Sockets) {
-        let mut upcoming = self.pacer.upcoming();
-        if let Some(slot) = upcoming.next() {
-            let lines = self.frames[slot as usize].bytes().chunks(CACHE_LINE_BYTES);
-            (lines.take(PREFETCHED_LINES_MAX)).for_each(|line| CacheLine::of(line).prefetch());
-            sockets.prefetch(ConnectionId(slot));
+    /// The kernel's work on each frame pushes the others out of the cache, and waiting for many
+    /// at once takes little longer than for one.
+    fn prefetch_upcoming(&mut self, sockets: &impl Sockets) {
+        let upcoming: Vec<_> = self.pacer.take_upcoming().map(ConnectionId).collect();
+        if upcoming.is_empty() {
+            return;
         }
-        if let Some(slot) = upcoming.next() {
-            let connection = &self.connections[slot as usize];
-            CacheLine::of(&self.frames[slot as usize]).prefetch();
-            CacheLine::of(&connection.phase).prefetch();
-            CacheLine::of(&connection.sealed).prefetch();
-            CacheLine::of(&connection.blocked).prefetch();
-            CacheLine::of(&connection.written_at).prefetch();
+        let slots = upcoming.iter().map(|connection| connection.0 as usize);
+        let mut burst = Burst::default();
+        for slot in slots.clone() {
+            burst.add_whole(&self.frames[slot]);
+            burst.add_whole(&self.connections[slot]);
         }
+        burst.fetch();
+        for bytes in slots.map(|slot| self.frames[slot].bytes()) {
+            burst.add_whole(&bytes[..bytes.len().min(PREFETCHED_BYTES_MAX)]);
+        }
+        burst.fetch();
+        sockets.prefetch(&upcoming);
     }
 
     fn write_frame(&mut self, now: Moment, slot: u32, sockets: &mut impl Sockets) {

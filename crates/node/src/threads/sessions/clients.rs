@@ -17,7 +17,7 @@ use worldkeep_net::{Scratch, Wire, websocket};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Clock, Moment};
 use worldkeep_sessions::Shard;
-use worldkeep_store::CacheLine;
+use worldkeep_store::{Burst, CacheLine};
 
 use super::datagrams::{self, Datagrams, Output, Peer};
 use super::reading::Inbound;
@@ -27,6 +27,8 @@ use crate::clock;
 
 const READ_BYTES: usize = 16 << 10;
 const DATAGRAMS_PER_TURN: usize = 512;
+/// How many paths' memory is fetched side by side.
+const PATHS_AT_ONCE: usize = 32;
 /// Frames that wait longer show that the packet budget has no room.
 const HOLD_WITH_ROOM_MAX: Duration = Duration::from_millis(7);
 pub(super) const FRAME_BYTES_KEPT: usize = 256 << 10;
@@ -56,6 +58,7 @@ pub(super) struct Clients {
     held_bytes: usize,
     scratch: Scratch,
     frame: Vec<u8>,
+    received: Vec<[u8; DATAGRAM_BYTES_MAX]>,
 }
 
 #[derive(Clone, Copy)]
@@ -93,6 +96,7 @@ impl Clients {
             held_bytes: 0,
             scratch: Scratch::new(READ_BYTES),
             frame: Vec::new(),
+            received: vec![[0; _]; PATHS_AT_ONCE],
         }
     }
 
@@ -205,15 +209,36 @@ impl Clients {
     }
 
     fn read_datagrams(&mut self, clock: Clock, shard: &mut Shard) {
-        let mut buffer = [0; DATAGRAM_BYTES_MAX];
-        for _ in 0..DATAGRAMS_PER_TURN {
+        let mut buffers = std::mem::take(&mut self.received);
+        for _ in 0..DATAGRAMS_PER_TURN / PATHS_AT_ONCE {
             let Some(datagrams) = self.datagrams.as_mut().filter(|each| each.is_readable) else {
-                return;
+                break;
             };
-            if let Some((datagram, from)) = datagrams.receive(&mut buffer) {
+            let received: Vec<_> = (buffers.iter_mut())
+                .map_while(|buffer| datagrams.receive(buffer))
+                .collect();
+            let keys = received.iter().map(|(bytes, _)| Datagrams::key_of(bytes));
+            self.prefetch_sockets(keys.flatten());
+            for (datagram, from) in received {
                 self.take_datagram(clock, from, datagram, shard);
             }
         }
+        self.received = buffers;
+    }
+
+    /// The kernel's work pushes a client out of the cache between two of its packets. Each step
+    /// here needs the last one's memory, so each is taken for all the sockets before the next.
+    fn prefetch_sockets(&self, keys: impl Iterator<Item = usize> + Clone) {
+        let sockets = keys.filter_map(|key| self.sockets.get(key));
+        let paths = (sockets.clone()).filter_map(|socket| socket.inbound.as_ref()?.path.as_deref());
+        let mut burst = Burst::default();
+        sockets.for_each(|socket| burst.add_whole(socket));
+        burst.fetch();
+        paths.clone().for_each(|client| burst.add_whole(client));
+        burst.fetch();
+        let lines = paths.flat_map(|client| client.path.memory_apart());
+        lines.for_each(|address| burst.add(CacheLine::at(address)));
+        burst.fetch();
     }
 
     #[inline]
@@ -234,20 +259,18 @@ impl Clients {
     pub fn tend_paths(&mut self, now: Moment, shard: &mut Shard) -> Option<Moment> {
         let datagrams = self.datagrams.as_mut()?;
         datagrams.has_room = shard.hold(now) <= HOLD_WITH_ROOM_MAX;
-        while let Some((due, key)) = (self.datagrams.as_mut()?).take_timer(now) {
-            let inbound = self
-                .sockets
-                .get_mut(key)
-                .and_then(|socket| socket.inbound.as_mut());
-            let client = inbound.and_then(|inbound| inbound.path.as_mut());
-            if client.is_some_and(|client| client.takes_timer(due))
-                && let Some(Err(_)) = self.drive_path(now, key, |_, _| {})
-            {
-                self.disconnect(key, shard);
+        for keys in datagrams.timers.take_due(now).chunks(PATHS_AT_ONCE) {
+            self.prefetch_sockets(keys.iter().copied());
+            for &key in keys {
+                if self.sockets.contains(key)
+                    && let Some(Err(_)) = self.drive_path(now, key, |_, _| {})
+                {
+                    self.disconnect(key, shard);
+                }
             }
         }
         self.flush_datagrams();
-        self.datagrams.as_ref()?.next_timer()
+        self.datagrams.as_ref()?.timers.next()
     }
 
     pub fn flush_datagrams(&mut self) {
@@ -409,19 +432,12 @@ impl Sockets for Clients {
         }
     }
 
-    fn prefetch(&self, connection: ConnectionId) {
-        if let End::Socket(key) = self.ends[connection.0 as usize]
-            && let Some(socket) = self.sockets.get(key)
-        {
-            match socket
-                .inbound
-                .as_ref()
-                .and_then(|inbound| inbound.path.as_deref())
-            {
-                Some(client) => CacheLine::of(client).prefetch(),
-                None => CacheLine::of(&socket.wire).prefetch(),
-            }
-        }
+    fn prefetch(&self, connections: &[ConnectionId]) {
+        let key = |connection: &ConnectionId| match self.ends[connection.0 as usize] {
+            End::Socket(key) => Some(key),
+            End::InProcess(_) => None,
+        };
+        self.prefetch_sockets(connections.iter().filter_map(key));
     }
 
     fn close(&mut self, connection: ConnectionId) {

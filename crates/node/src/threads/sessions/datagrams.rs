@@ -1,7 +1,5 @@
 //! A session thread's UDP socket, and the times at which its connections' paths need a turn.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -14,13 +12,12 @@ use worldkeep_datagram::{Carriers, DATAGRAM_BYTES_MAX, Keys, Path, PathId};
 use worldkeep_net::{Scratch, Wire, XdpSender, websocket};
 use worldkeep_schema::{Codec, Moment};
 
+use super::timers::Timers;
 use crate::threads::tunnels::{KeptTunnel, Tunnel, Tunnels};
 
 pub(super) const TOKEN: Token = Token(usize::MAX - 1);
 /// A datagram's first byte names its thread. Higher values are QUIC's.
 pub(crate) const THREADS_MAX: usize = 64;
-/// Timers are rounded up to this, so that one wake-up serves many.
-const TICK_MICROS: u64 = 2000;
 
 /// How a client has said that it will send its datagrams.
 #[derive(Clone, Copy)]
@@ -60,8 +57,7 @@ pub(super) struct Datagrams {
     pub is_readable: bool,
     /// Whether the packet budget has room for copies that leave alone.
     pub has_room: bool,
-    /// An entry stays when its path's turn moves later. It comes early then, and is set again.
-    timers: BinaryHeap<Reverse<(Moment, usize)>>,
+    pub timers: Timers,
     outgoing: Vec<u8>,
     message: Vec<u8>,
     frame: Vec<u8>,
@@ -70,8 +66,6 @@ pub(super) struct Datagrams {
 /// One connection's path.
 pub(super) struct ClientPath {
     pub path: Path<Peer>,
-    /// Its earliest entry among the timers.
-    timer: Option<Moment>,
     /// Set while it is counted among the clients on datagrams.
     counted_in: Option<Arc<DatagramCounts>>,
     /// The last to have brought a genuine datagram, so that a client keeps just one open.
@@ -92,7 +86,7 @@ impl Datagrams {
             thread: thread as u8,
             is_readable: false,
             has_room: true,
-            timers: BinaryHeap::new(),
+            timers: Timers::new(),
             outgoing: Vec::new(),
             message: Vec::new(),
             frame: Vec::new(),
@@ -115,7 +109,6 @@ impl Datagrams {
         (
             Box::new(ClientPath {
                 path,
-                timer: None,
                 counted_in: None,
                 tunnel: None,
             }),
@@ -156,16 +149,6 @@ impl Datagrams {
         self.ports.xdp.iter_mut().for_each(XdpSender::flush);
     }
 
-    pub fn next_timer(&self) -> Option<Moment> {
-        self.timers.peek().map(|&Reverse((due, _))| due)
-    }
-
-    /// A timer that is due, and its socket's key. That socket may be gone.
-    pub fn take_timer(&mut self, now: Moment) -> Option<(Moment, usize)> {
-        self.next_timer().filter(|&due| due <= now)?;
-        self.timers.pop().map(|Reverse(timer)| timer)
-    }
-
     /// Runs `act` on a path, then does what is due on it and sets its timer.
     #[inline]
     pub fn drive(
@@ -193,11 +176,7 @@ impl Datagrams {
             self.counts.clients.fetch_add(1, Ordering::Relaxed);
             client.counted_in = Some(Arc::clone(&self.counts));
         }
-        let wake = wake.map(|wake| Moment(wake.0.max(now.0 + 1).next_multiple_of(TICK_MICROS)));
-        if let Some(wake) = wake.filter(|&wake| client.timer.is_none_or(|timer| wake < timer)) {
-            client.timer = Some(wake);
-            self.timers.push(Reverse((wake, key)));
-        }
+        self.timers.set(now, key, wake);
         result
     }
 }
@@ -213,11 +192,6 @@ impl ClientPath {
     fn uncount(&mut self) -> bool {
         let counts = self.counted_in.take();
         counts.is_some_and(|counts| counts.clients.fetch_sub(1, Ordering::Relaxed) > 0)
-    }
-
-    /// Returns false for an entry that an earlier one has replaced.
-    pub fn takes_timer(&mut self, due: Moment) -> bool {
-        self.timer.take_if(|timer| *timer == due).is_some()
     }
 }
 

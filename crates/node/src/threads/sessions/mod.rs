@@ -5,6 +5,7 @@
 mod clients;
 mod datagrams;
 mod reading;
+mod timers;
 
 use std::io;
 use std::sync::Arc;
