@@ -90,7 +90,12 @@ impl Outgoing {
             0 => [0; 2],
             _ => [0, 64].map(|further| self.kept.as_ptr_range().end.addr() + further),
         };
-        [end[0], end[1], of(self.flights.front()), of(self.flights.back())]
+        [
+            end[0],
+            end[1],
+            of(self.flights.front()),
+            of(self.flights.back()),
+        ]
     }
 
     pub fn acknowledged(&self) -> u64 {

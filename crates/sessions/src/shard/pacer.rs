@@ -26,9 +26,11 @@ const BURST: Duration = Duration::from_millis(4);
 const TICK: Duration = Duration::from_millis(1);
 const UPCOMING_MAX: usize = 32;
 
-/// The share of its time that a thread may spend on frames that have not waited.
-const SHARE_AT_ONCE: f32 = 0.05;
-/// How long they must have waited for it to spend all. The share grows with the square of the wait.
+/// So few frames a second are not worth saving, unless they take more than this share of the time.
+const FEW_FRAMES: f32 = 10_000.0;
+const SHARE_AT_ONCE: f32 = 0.2;
+/// How long frames must have waited for a thread to spend all its time on them. Its share grows
+/// with the square of the wait.
 const HOLD_FOR_ALL: Duration = Duration::from_millis(12);
 /// A frame's cost is averaged over about this many.
 const COST_FRAMES: f32 = 2000.0;
@@ -107,9 +109,9 @@ impl Pacer {
             self.held_turn = self.urgent.is_empty() || !self.held_turn;
             let entry = match self.held_turn && self.held_due().is_some_and(|due| due <= now) {
                 true => {
- self.named = self.named.saturating_sub(1);
- self.held.pop_front()?.entry
-}
+                    self.named = self.named.saturating_sub(1);
+                    self.held.pop_front()?.entry
+                }
                 false => self.urgent.pop_front()?,
             };
             let frame = &mut frames[entry.slot as usize];
@@ -143,7 +145,8 @@ impl Pacer {
         let cost = (took.as_nanos() as f32 / frames as f32).min(COST_NANOS_MAX);
         self.cost_nanos += (cost - self.cost_nanos) * frames as f32 / COST_FRAMES;
         let waited = self.hold(now).div_duration_f32(HOLD_FOR_ALL);
-        let share = SHARE_AT_ONCE + (1.0 - SHARE_AT_ONCE) * waited * waited;
+        let at_once = SHARE_AT_ONCE.min(FEW_FRAMES * self.cost_nanos / 1e9);
+        let share = at_once + (1.0 - at_once) * waited * waited;
         self.nanos_per_frame = self
             .nanos_per_frame_min
             .max((self.cost_nanos / share) as u64);

@@ -49,19 +49,20 @@ fn over_the_budget_frames_grow_and_none_waits_past_the_limit() {
 
 #[test]
 fn the_budget_follows_what_a_frame_costs() {
-    // 100,000 frames a second would show each transaction at once.
-    for (cost_nanos, frames_expected) in [
-        (400, 990..1001),
-        (1000, 350..750),
-        (10_000, 140..240),
-        (40_000, 90..200),
+    // 1,000 frames a second for each watcher would show each transaction at once.
+    for (count, cost_micros, frames_expected) in [
+        (9, 15, 990..1001),
+        (9, 50, 400..800),
+        (100, 1, 240..400),
+        (100, 10, 160..230),
+        (100, 40, 100..150),
     ] {
         let mut rig = Rig::new(Config {
             frames_per_second: u64::MAX,
             ..Config::default()
         });
-        rig.frame_cost = Duration::from_nanos(cost_nanos);
-        let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, 100));
+        rig.frame_cost = Duration::from_micros(cost_micros);
+        let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, count));
         (0..1000).for_each(|_| rig.write(author, 1, 8));
         rig.run_ms(36);
         for watcher in watchers {
@@ -69,7 +70,7 @@ fn the_budget_follows_what_a_frame_costs() {
             let frames = rig.wire(watcher).frames.len() - 2;
             assert!(
                 frames_expected.contains(&frames),
-                "{frames} frames at {cost_nanos} ns"
+                "{frames} frames for {count} at {cost_micros} µs"
             );
         }
     }

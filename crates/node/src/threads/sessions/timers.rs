@@ -30,7 +30,9 @@ impl Timers {
         if key >= self.due.len() {
             self.due.resize(key + 1, NEVER);
         }
-        let due = due.map_or(NEVER, |due| due.0.max(now.0 + 1).next_multiple_of(TICK_MICROS));
+        let due = due.map_or(NEVER, |due| {
+            due.0.max(now.0 + 1).next_multiple_of(TICK_MICROS)
+        });
         self.due[key] = due;
         self.earliest = self.earliest.min(due);
     }
@@ -61,7 +63,14 @@ impl Timers {
 #[test]
 fn a_key_is_due_once_at_the_last_time_that_was_set() {
     let (mut timers, ms) = (Timers::new(), |count: u64| Moment(count * 1000));
-    for (key, due) in [(5, Some(3)), (1, Some(9)), (2, Some(3)), (5, Some(20)), (3, Some(1)), (3, None)] {
+    for (key, due) in [
+        (5, Some(3)),
+        (1, Some(9)),
+        (2, Some(3)),
+        (5, Some(20)),
+        (3, Some(1)),
+        (3, None),
+    ] {
         timers.set(ms(0), key, due.map(ms));
     }
     assert!(timers.take_due(ms(3)).is_empty());

@@ -4,6 +4,7 @@
 //! it grows. One client's delay is its own link's, and a steady spread of delays is how these
 //! clients are. Only a rise that many of them show at once is the node's to answer.
 
+use super::{FEW_FRAMES, TICK};
 use std::time::Duration;
 use worldkeep_schema::Moment;
 
@@ -23,8 +24,8 @@ const STEP: f32 = 1.25;
 const FURTHER_STEP: f32 = 1.6;
 /// The hold halves in this time, in case the network has room again.
 const HALF_LIFE: Duration = Duration::from_secs(12);
-/// A client's frames that are further apart than this would not be joined by any hold.
-const FRAME_PERIOD_MAX: Duration = Duration::from_millis(80);
+/// If a client gets fewer frames a second, no hold would join them.
+const CLIENT_RATE_MIN: f32 = 12.0;
 
 #[derive(Default)]
 pub(super) struct Congestion {
@@ -67,7 +68,7 @@ impl Congestion {
         let (hold, since) = self.step;
         if !self.hold.is_zero() {
             self.hold = hold.mul_f32(0.5f32.powf(now.since(since).div_duration_f32(HALF_LIFE)));
-            if self.hold < super::TICK {
+            if self.hold < TICK {
                 self.hold = Duration::ZERO;
             }
         }
@@ -88,8 +89,8 @@ impl Congestion {
         let rise = delay - self.usual_with(now, delay);
         let is_draining = rise < std::mem::replace(&mut self.last_rise, rise).mul_f32(0.9);
         let (start, frames) = std::mem::replace(&mut self.window_start, (now, load.frames));
-        let frames_each = (load.frames - frames) as f32 / load.connections as f32;
-        let is_busy = now.since(start) <= FRAME_PERIOD_MAX.mul_f32(frames_each);
+        let rate = (load.frames - frames) as f32 / now.since(start).as_secs_f32();
+        let is_busy = rate > FEW_FRAMES.max(CLIENT_RATE_MIN * load.connections as f32);
         // To hold frames for longer than they would queue is no gain.
         let hold = load.hold.max(self.hold);
         if rise > RISE_MIN.max(hold) && is_busy && !is_draining {
@@ -187,8 +188,8 @@ mod tests {
     }
 
     #[test]
-    fn frames_that_no_hold_would_join_are_not_held() {
-        let log = play(1000.0, 250.0, |_| 0.0);
+    fn few_frames_are_not_held_whatever_the_delay() {
+        let log = play(1000.0, 60.0, |_| 0.0);
         assert_eq!(p99(log.iter().map(|(hold, _)| *hold)), 0.0);
     }
 }
