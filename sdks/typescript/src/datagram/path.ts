@@ -199,17 +199,17 @@ export class Path {
 
   /** When to send the stream's end again and ask what has come. */
   private get questionDue(): number {
-    return Math.max(this.unansweredSince, this.askedAt) + this.quality.answerTime;
+    return Math.max(this.unansweredSince, this.askedAt) + wholeMicros(this.quality.answerTime);
   }
 
   private get failureDue(): number {
-    return this.unansweredSince + policy.PATIENCE + 2 * this.quality.roundTripUnjammed;
+    return this.unansweredSince + policy.PATIENCE + wholeMicros(2 * this.quality.roundTripUnjammed);
   }
 
   /** When to ask by datagram for a sign of life by WebSocket, which may have died in silence. */
   private get checkDue(): number {
     if (!this.usesDatagrams || !this.awaitsWebSocket) return Infinity;
-    return this.check.askedAt + policy.QUESTION_GAP + this.quality.roundTrip;
+    return this.check.askedAt + policy.QUESTION_GAP + wholeMicros(this.quality.roundTrip);
   }
 
   private followRoute(now: number, challenge: Uint8Array | undefined): void {
@@ -340,6 +340,11 @@ export class Path {
     const bytesMin = packet.isProbe ? policy.DATAGRAM_BYTES_MAX : 0;
     this.carriers.sendDatagram(this.sealer.seal(writePacket(packet), bytesMin));
   }
+}
+
+/** Rounds as the Rust client's clock does. */
+function wholeMicros(ms: number): number {
+  return Math.floor(ms * 1000) / 1000;
 }
 
 function* pieces([start, end]: Range): Iterable<Range> {

@@ -5,6 +5,8 @@ const SILENCE_MAX_MS = 3000;
 /** Between attempts. Each that fails leaves a line in the browser's console. */
 const DIAL_GAP_FIRST_MS = 1000;
 const DIAL_GAP_MAX_MS = 60_000;
+/** The gaps start over only after this, since a node forgets a jam with each new tunnel. */
+const LASTED_MS = 30_000;
 /** For a page that is busy. The default of 1 would drop all but the last. */
 const DATAGRAMS_QUEUED_MAX = 512;
 /** By then, an older one has been sent again. */
@@ -73,12 +75,13 @@ export class Tunnel {
       });
       const reader = datagrams.readable.getReader();
       this.writer = datagrams.writable.getWriter();
+      const lastsAt = performance.now() + LASTED_MS;
       this.listener.opened();
       for (;;) {
         const { value } = await reader.read();
         if (!value || this.transport !== transport) return;
         this.unansweredSince = Infinity;
-        this.dialGapMs = DIAL_GAP_FIRST_MS;
+        if (performance.now() > lastsAt) this.dialGapMs = DIAL_GAP_FIRST_MS;
         // An error of the listener's must be reported, and is none of the tunnel's.
         queueMicrotask(() => this.listener.received(value));
       }
