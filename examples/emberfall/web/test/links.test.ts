@@ -162,3 +162,44 @@ test("datagrams that are in flight when the primary dies each count once", LIMIT
   assert.equal(await timber(), before + 3);
   assert.notEqual((await state()).node, 0);
 });
+
+for (const websocketOnly of [false, true]) {
+  const carrier = websocketOnly ? "its WebSocket" : "datagrams";
+  test(`a hidden tab on ${carrier} leaves a frozen node`, LIMIT, async (t) => {
+    const nodes = (await world.nodes()).toReversed();
+    const page = await openTab(t);
+    const urls = nodes.map(({ url }) => url);
+    const { player, state, onDatagrams, trade } = await join(page, urls, { websocketOnly });
+    if (!websocketOnly) await onDatagrams();
+    await (await openTab(t)).bringToFront();
+    await eventually(async () => assert.ok(await page.evaluate(() => document.hidden)));
+    const chain = await page.evaluateHandle(() => {
+      const chain = { runs: 0 };
+      setInterval(() => chain.runs++, 100);
+      return chain;
+    });
+    const runs = () => chain.evaluate(({ runs }) => runs);
+    // Chromium runs such a timer once a minute, unless the page has a WebTransport session.
+    await eventually(async () => {
+      const before = await runs();
+      await sleep(3000);
+      assert.ok(!websocketOnly || (await runs()) === before, "timers are not held");
+    });
+
+    const frozen = nodes[(await state()).node]?.pid ?? assert.fail("it is on no node");
+    const [runsBefore, frozenAt] = [await runs(), performance.now()];
+    const leaving = await player.evaluateHandle(({ client }) => [
+      new Promise((left) => client.on("connected", left)),
+    ]);
+    process.kill(frozen, "SIGSTOP");
+    try {
+      await leaving.evaluate(([left]) => left);
+      t.diagnostic(`it left after ${Math.round(performance.now() - frozenAt)} ms`);
+      // With timers like that one it would have needed three: to look, look again, and connect.
+      assert.ok(!websocketOnly || (await runs()) - runsBefore < 2);
+      await trade(2);
+    } finally {
+      process.kill(frozen, "SIGCONT");
+    }
+  });
+}
