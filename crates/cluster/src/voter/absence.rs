@@ -229,7 +229,11 @@ impl Voter {
             {
                 Standing::Out
             }
-            (Standing::Returning, Some(Standing::Returning | Standing::In), _) => Standing::In,
+            (Standing::Returning, Some(Standing::In), _) => Standing::In,
+            // The primary goes last, so the third serves only once both have let it in.
+            (Standing::Returning, Some(Standing::Returning), _) if consensus.primary().is_none() => {
+                Standing::In
+            }
             _ => standing,
         };
         if next != standing {

@@ -97,7 +97,10 @@ impl Voter {
                 is_main,
                 relay_address,
             } => {
+                // An unchecked disk may be from an erased history.
+                if let Phase::Running(_) = self.phase {
                 self.feed.follow(cx, edge, after, is_main, relay_address);
+}
             }
             Message::Report(report) => {
                 self.feed.report(cx, edge, report);

@@ -304,3 +304,19 @@ fn a_voter_that_answers_only_while_one_of_the_pair_is_down_stays_out() {
     cluster.start(standby);
     cluster.round_trip(standby);
 }
+
+#[test]
+fn a_voter_that_serves_again_can_stand_in_for_the_primary_at_once() {
+    let (mut cluster, [primary, standby, third]) = pair_and_third(15);
+    cluster.network.cuts = [(third, standby)].into();
+    cluster.run_until(ms(2_000), "both need it again", |cluster| {
+        !has_out(cluster, primary, third) && !has_out(cluster, standby, third)
+    });
+    // The primary's next word to the standby is lost.
+    cluster.network.cuts = [(primary, standby)].into();
+    cluster.run(ms(20));
+    cluster.network.cuts.clear();
+    cluster.run_until(ms(5_000), "it serves", |cluster| cluster.is_serving(third));
+    cluster.cut_power(primary);
+    cluster.round_trip(standby);
+}

@@ -378,3 +378,22 @@ fn a_disk_of_the_erased_history_that_cannot_win_says_so_while_the_others_go_on()
         empty_disk(&mut cluster);
     }
 }
+
+/// Its checkpoint, and the log before that, may be from an erased history.
+#[test]
+fn a_voter_feeds_no_edge_until_its_log_is_checked() {
+    let mut cluster = Cluster::new(1, tiny(), 1);
+    cluster.run(ms(500));
+    let source = cluster.source(FIRST_EDGE).unwrap();
+    cluster.isolate(FIRST_EDGE);
+    let released = cluster.status(FIRST_EDGE).released;
+    cluster.submit(source, 140_000);
+    cluster.run_until(ms(1_000), "a checkpoint", |cluster| {
+        cluster.status(source).checkpoint.unwrap().index > released
+    });
+    VOTERS.into_iter().for_each(|voter| cluster.kill(voter));
+    cluster.network.cuts.clear();
+    cluster.start(source);
+    cluster.run(ms(2_000));
+    assert_eq!(cluster.status(FIRST_EDGE).released, released);
+}
