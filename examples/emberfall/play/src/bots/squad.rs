@@ -254,14 +254,14 @@ impl<'a> Squad<'a> {
         let shift = (crate::random::mix(self.players.start.into()) % period as u64) as i64;
         self.frame_start = Timestamp(((clock.now().0 - shift) / period + 1) * period + shift);
         clock.sleep_until(self.frame_start);
+        // A frame can be longer than the warning of a fault, whose victims would pass for healthy.
+        self.take_cues();
         let deadline = self.frame_start + FRAME_BUDGET;
         while self.roster.serve(Duration::ZERO, self.briefing)? && clock.now() < deadline {}
         Ok(())
     }
 
-    fn do_chores(&mut self) -> Result<()> {
-        self.next_chores = self.now() + CHORES_PERIOD;
-        self.roster.scorer.mark();
+    fn take_cues(&mut self) {
         while let Ok(cue) = self.cues.try_recv() {
             match cue {
                 Cue::Fault(notice) => self.troubles.hear(notice, &mut self.roster),
@@ -282,6 +282,12 @@ impl<'a> Squad<'a> {
                 }
             }
         }
+    }
+
+    fn do_chores(&mut self) -> Result<()> {
+        self.next_chores = self.now() + CHORES_PERIOD;
+        self.roster.scorer.mark();
+        self.take_cues();
         self.troubles.tend(&mut self.roster);
         self.attendance
             .tend(&mut self.roster, &self.troubles, self.briefing)?;
