@@ -53,18 +53,19 @@ impl NodeProcess {
         self.0.id()
     }
 
+    /// Returns from [`Signal::STOP`] only once it has taken effect. On a busy machine, a process
+    /// can run on for a while.
     pub fn signal(&mut self, signal: Signal) {
         // Once the child was reaped, its number may belong to another process.
-        if self.exit_status().is_none() {
-            _ = rustix::process::kill_process(Pid::from_child(&self.0), signal);
+        if self.exit_status().is_some() {
+            return;
         }
-    }
-
-    /// A signal is only a request: on a busy machine, a process can run on for a while after it.
-    pub fn wait_until_frozen(&self) {
-        let changes = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
-        // This fails only for a process that has ended and been waited for.
-        _ = rustix::process::waitid(WaitId::Pid(Pid::from_child(&self.0)), changes);
+        let pid = Pid::from_child(&self.0);
+        _ = rustix::process::kill_process(pid, signal);
+        if signal == Signal::STOP {
+            let changes = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            _ = rustix::process::waitid(WaitId::Pid(pid), changes);
+        }
     }
 
     pub fn exit_status(&mut self) -> Option<ExitStatus> {

@@ -282,9 +282,6 @@ impl LocalCluster {
     /// Freezes a node, with its sockets open.
     pub fn pause(&mut self, node: usize) {
         self.signal(node, Signal::STOP);
-        if let Some(process) = &self.nodes[node].process {
-            process.wait_until_frozen();
-        }
         self.nodes[node].paused = true;
     }
 
