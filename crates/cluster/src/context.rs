@@ -8,6 +8,7 @@ use worldkeep_log::Job;
 use worldkeep_schema::{Clock, Moment, WorldId};
 
 use crate::incarnation::Incarnations;
+use crate::owed::Owed;
 use crate::peers::Peers;
 use crate::wire::{self, Message, Payload};
 use crate::{Config, Counters, Effect, Fatal, Lane, Peer, Tuning};
@@ -25,6 +26,7 @@ pub(crate) struct Context {
     pub unchecked_term: u64,
     pub counters: Counters,
     pub peers: Peers,
+    pub owed: Owed,
     pub rng: fastrand::Rng,
     /// The last reading of it.
     pub wall_clock: Clock,
@@ -46,6 +48,7 @@ impl Context {
             unchecked_term: 0,
             counters: Counters::default(),
             peers: Peers::default(),
+            owed: Owed::default(),
             rng: fastrand::Rng::with_seed(config.boot),
             wall_clock: Clock::default(),
             real_now: None,
@@ -124,6 +127,12 @@ impl Context {
 
     pub fn disk(&mut self, job: Job) {
         self.emit(Effect::Disk(job));
+    }
+
+    /// For a sync or a read that this voter cannot go on without.
+    pub fn await_disk(&mut self, job: Job) {
+        self.owed.asked(self.now, &job);
+        self.disk(job);
     }
 
     pub fn send(&mut self, to: impl Into<Peer>, message: Message) {

@@ -16,6 +16,7 @@ mod feed;
 mod incarnation;
 mod inputs;
 mod log;
+mod owed;
 mod peers;
 mod release;
 mod roster;

@@ -7,7 +7,6 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 
 use worldkeep_log::{Entry, Job, Position};
-use worldkeep_schema::Moment;
 
 use crate::Tuning;
 use crate::context::Context;
@@ -33,8 +32,8 @@ pub(crate) struct Log {
     runs: VecDeque<Vec<Entry>>,
     /// Indexes that a reader missed. Raft reads through a shared reference.
     missed: RefCell<Vec<u64>>,
-    /// The token, first index and start of each read under way.
-    reads: Vec<(u64, u64, Moment)>,
+    /// The token and first index of each read under way.
+    reads: Vec<(u64, u64)>,
     /// The last entry that the disk could not read. Readers wait until it has been pruned.
     unreadable: u64,
 }
@@ -212,11 +211,11 @@ impl Log {
         let last = self.evicted_through();
         for first in self.missed.take() {
             let on_disk = first > self.base.index.max(self.unreadable) && first <= last;
-            let asked = self.reads.iter().any(|(_, asked, _)| *asked == first);
+            let asked = self.reads.iter().any(|(_, asked)| *asked == first);
             if on_disk && !asked && self.reads.len() < RUNS_MAX {
                 let token = cx.token();
-                self.reads.push((token, first, cx.now));
-                cx.disk(Job::Read {
+                self.reads.push((token, first));
+                cx.await_disk(Job::Read {
                     token,
                     first,
                     last,
@@ -226,16 +225,11 @@ impl Log {
         }
     }
 
-    /// When the oldest read under way was asked for.
-    pub fn reading_since(&self) -> Option<Moment> {
-        self.reads.iter().map(|(.., since)| *since).min()
-    }
-
     pub fn fetched(&mut self, token: u64, entries: Vec<Entry>) {
-        let Some(read) = self.reads.iter().position(|(asked, ..)| *asked == token) else {
+        let Some(read) = self.reads.iter().position(|(asked, _)| *asked == token) else {
             return;
         };
-        let (_, first, _) = self.reads.swap_remove(read);
+        let (_, first) = self.reads.swap_remove(read);
         if !entries.is_empty() {
             self.runs.truncate(RUNS_MAX - 1);
             self.runs.push_front(entries);

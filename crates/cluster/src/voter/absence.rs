@@ -231,7 +231,9 @@ impl Voter {
             }
             (Standing::Returning, Some(Standing::In), _) => Standing::In,
             // The primary goes last, so the third serves only once both have let it in.
-            (Standing::Returning, Some(Standing::Returning), _) if consensus.primary().is_none() => {
+            (Standing::Returning, Some(Standing::Returning), _)
+                if consensus.primary().is_none() =>
+            {
                 Standing::In
             }
             _ => standing,

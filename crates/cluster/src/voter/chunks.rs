@@ -22,8 +22,6 @@ pub(super) struct Loader {
     requested: u64,
     /// The tokens of the reads under way, which end in order.
     reads: VecDeque<u64>,
-    /// When the oldest of them became the oldest.
-    moved_at: Moment,
 }
 
 impl Loader {
@@ -33,27 +31,18 @@ impl Loader {
             manifest,
             requested: 0,
             reads: VecDeque::new(),
-            moved_at: cx.now,
         }
-    }
-
-    /// Since when the disk has owed a chunk.
-    pub fn reading_since(&self) -> Option<Moment> {
-        (!self.reads.is_empty()).then_some(self.moved_at)
     }
 
     /// Returns whether the image is loaded.
     pub fn advance(&mut self, cx: &mut Context, release: &mut Release) -> bool {
         let position = self.manifest.position.0;
-        if self.reads.is_empty() {
-            self.moved_at = cx.now;
-        }
         while self.requested < self.manifest.chunk_count
             && (self.reads.len() as u64) < chunks_in_window(&cx.tuning, &self.manifest)
             && release.has_room(cx)
         {
             let token = cx.token();
-            cx.disk(Job::ReadChunk {
+            cx.await_disk(Job::ReadChunk {
                 token,
                 position,
                 chunk: self.requested,
@@ -80,7 +69,6 @@ impl Loader {
             .pop_front_if(|expected| *expected == token)
             .is_some()
         {
-            self.moved_at = cx.now;
             match data {
                 Some(data) => release.image_chunk(cx, data),
                 None => cx.stop(Fatal::Unreadable("the checkpoint".into())),

@@ -11,6 +11,7 @@ use crate::{Effect, Fatal};
 
 impl Voter {
     pub(super) fn disk_answered(&mut self, cx: &mut Context, done: Done) {
+        cx.owed.answered(cx.now, &done);
         match done {
             Done::Synced { token } => {
                 self.store.synced(cx, token);

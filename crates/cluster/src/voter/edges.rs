@@ -99,8 +99,8 @@ impl Voter {
             } => {
                 // An unchecked disk may be from an erased history.
                 if let Phase::Running(_) = self.phase {
-                self.feed.follow(cx, edge, after, is_main, relay_address);
-}
+                    self.feed.follow(cx, edge, after, is_main, relay_address);
+                }
             }
             Message::Report(report) => {
                 self.feed.report(cx, edge, report);

@@ -320,7 +320,6 @@ impl Voter {
         {
             self.checkpoints.image_loaded(&self.release);
         }
-        self.store.loading_since = self.loader.as_ref().and_then(Loader::reading_since);
         let contact = self.phase.consensus().and_then(Consensus::contact);
         if let Some(contact) = contact.filter(|new| self.route.is_none_or(|old| new.at > old.at)) {
             self.release.sight(cx, contact.commit);

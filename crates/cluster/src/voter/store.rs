@@ -124,8 +124,6 @@ struct Sync {
 pub(super) struct Store {
     pub log: Log,
     pub disk_low: bool,
-    /// Since when the disk has owed a chunk of the checkpoint that is being loaded.
-    pub loading_since: Option<Moment>,
     metadata: Metadata,
     committed: Position,
     lost_through: Position,
@@ -193,7 +191,6 @@ impl Store {
             lost_through: disk.lost_through,
             stranded: Stranded::new(&disk.stranded),
             disk_low: false,
-            loading_since: None,
             metadata,
             latest: Ticket::default(),
             requested: Ticket::default(),
@@ -443,7 +440,7 @@ impl Store {
                 index: self.log.end().index,
                 started: cx.now,
             });
-            cx.disk(Job::Sync {
+            cx.await_disk(Job::Sync {
                 token: self.latest.0,
             });
         }
@@ -521,13 +518,7 @@ impl Store {
 
     /// How long the disk has owed an answer. A read counts, since no sync need follow it.
     pub fn waited(&self, cx: &Context) -> Duration {
-        let syncing_since = self.syncs.front().map(|sync| sync.started);
-        let oldest = syncing_since
-            .into_iter()
-            .chain(self.log.reading_since())
-            .chain(self.loading_since)
-            .min();
-        oldest.map_or(Duration::ZERO, |since| cx.now.since(since))
+        cx.owed.longest(cx.now)
     }
 
     pub fn is_stalled(&self, cx: &Context) -> bool {
