@@ -126,7 +126,11 @@ impl Shard {
             session.requests.settle(now, sequence, &mut self.uplink);
             ops::write_committed(self.frames[slot as usize].transaction(offset, tag), value);
             session.tell_limit(&mut self.frames[slot as usize]);
-            self.send_soon(now, slot);
+            // Not at once, since a publish's new schema belongs in the same frame.
+            if self.frames[slot as usize].has_overflowed() {
+                self.overflowed.push(slot);
+            }
+            self.send_soon(slot);
         }
     }
 
@@ -213,13 +217,13 @@ impl Shard {
         if frame.bytes().len() > piece_bytes && connection.blocked.is_none() {
             frame.seal(&mut connection.sealed);
         }
-        self.send_soon(now, slot);
-    }
-
-    fn send_soon(&mut self, now: Moment, slot: u32) {
-        self.pacer.hurry(slot, &mut self.frames[slot as usize]);
-        self.advance_session(slot);
+        self.send_soon(slot);
         let burst_bytes = self.seal_if_overflowed(now, slot);
         self.count_held(burst_bytes);
+    }
+
+    fn send_soon(&mut self, slot: u32) {
+        self.pacer.hurry(slot, &mut self.frames[slot as usize]);
+        self.advance_session(slot);
     }
 }
