@@ -14,9 +14,11 @@ const PAUSE_MAX: Duration = Duration::from_secs(2);
 const PAUSE_CALLS: u32 = 3;
 /// The limit grows by one for so many calls that run.
 const RUNS_PER_STEP: u32 = 2;
-/// It is lifted this long after a pause.
-const CALM_AFTER: Duration = Duration::from_secs(1);
-/// When no connection has had a refusal for this long, there is room, and time counts more.
+/// It is lifted this long after a pause,
+const CALM_AFTER: Duration = Duration::from_secs(3);
+/// or after any connection's last refusal. Sooner, the pauses themselves may be why there is room.
+const ALL_CALM_AFTER: Duration = Duration::from_secs(1);
+/// When no connection has had a refusal for this long, pauses pass more quickly.
 const ROOM_AFTER: Duration = Duration::from_millis(150);
 const HASTE: u32 = 3;
 /// So many calls, and as many as are on the way, may cross the news of a pause.
@@ -89,7 +91,8 @@ impl CallLimit {
         };
         let hastened = now + now.since(refused_at + ROOM_AFTER) * HASTE;
         limit.is_paused &= hastened < limit.pause_ends;
-        if !holds_some && hastened >= limit.pause_ends + CALM_AFTER {
+        let calm_at = (limit.pause_ends + CALM_AFTER).min(refused_at + ALL_CALM_AFTER);
+        if !holds_some && now >= calm_at {
             self.limit = None;
         }
     }
