@@ -75,10 +75,13 @@ impl Writer {
         }
     }
 
+    /// One call of each in turn, since it is a player's first refusal that holds its client back.
     fn next_to_refuse(&mut self) -> Option<Payer> {
         let (load_clock, patience) = (self.lead.load.clock(), self.patience());
         let (lines, late) = (self.lead.turns.players(), &mut self.lead.shedding.late);
-        while (late.pop_front_if(|&mut it| !lines.is_late(it, patience, load_clock))).is_some() {}
-        late.front().copied()
+        let mut players = std::iter::from_fn(|| late.pop_front());
+        let player = players.find(|&player| lines.is_late(player, patience, load_clock))?;
+        late.push_back(player);
+        Some(player)
     }
 }

@@ -12,6 +12,8 @@ use worldkeep_schema::Moment;
 /// How much queue is allowed, beyond twice the time that the way takes when it is empty.
 const QUEUE_TIME: Duration = Duration::from_millis(50);
 const BYTES_MIN: u64 = 16 << 10;
+/// So little is no queue to speak of.
+const ALONE_BYTES: u64 = 4 << 10;
 /// While there is no sign of a queue, the window may be doubled, and raised by this much at least.
 const BURST_BYTES: u64 = 64 << 10;
 /// A record that takes this much longer than on an empty way has met a queue,
@@ -40,6 +42,7 @@ pub(crate) struct Window {
     half: (Moment, u64),
     /// From writing to hearing that it is applied, with no queue on the way.
     delay: Option<Duration>,
+    delay_rose_at: Moment,
     round_trip: Duration,
     was_late: bool,
     has_queue: bool,
@@ -54,7 +57,7 @@ struct Step {
 struct Slice {
     end: u64,
     at: Moment,
-    /// Whether so little was before it that it can have met no queue to speak of.
+    /// Whether no more than [`ALONE_BYTES`] were before it.
     is_alone: bool,
 }
 
@@ -63,12 +66,13 @@ impl Window {
         if now >= self.half.0 {
             self.half = (now + HALF_TIME, self.written);
         }
+        let is_alone = self.written - self.applied <= ALONE_BYTES;
         self.written += bytes as u64;
         if self.applied_index.is_some() {
             self.on_the_way.push_back(Slice {
                 end: self.written,
                 at: now,
-                is_alone: self.written - self.applied <= 2 * BYTES_MIN,
+                is_alone,
             });
         }
     }
@@ -111,8 +115,13 @@ impl Window {
         // A slow way can only be told from a narrow one while it is nearly empty. The least time
         // would not do: behind nodes that often stall, the window would be far too small.
         let delay = self.delay.unwrap_or(took);
-        if is_alone || took <= delay {
+        // It rises once for each trip, or it would follow a queue as that grows.
+        let may_rise = is_alone && at >= self.delay_rose_at;
+        if may_rise || took <= delay {
             self.delay = Some((3 * delay + took) / 4);
+        }
+        if may_rise && took > delay {
+            self.delay_rose_at = now;
         }
         // It may have had to wait for the sync before its own.
         let is_late = took > delay + delay.saturating_sub(self.round_trip) + LATE;
