@@ -6,6 +6,7 @@
 use crate::Writer;
 use crate::lines::Patience;
 use crate::turns::{Payer, Turn};
+use hashbrown::HashSet;
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_schema::Moment;
@@ -25,7 +26,7 @@ pub(crate) struct Shedding {
     /// One alone may follow a mere standstill.
     was_too_long: bool,
     overloaded_until: Moment,
-    /// Those whom the last check found late, and who have yet to be refused.
+    /// Those whom a check found late, in the order in which they are to be refused.
     late: VecDeque<Payer>,
 }
 
@@ -37,6 +38,7 @@ impl Writer {
                 self.lead.shedding.was_too_long,
                 self.lead.shedding.size_bytes,
             ) = (false, 0);
+            self.lead.shedding.late.clear();
             return;
         }
         self.lead.turns.players().expected_cost = self.lead.load.mean_cost();
@@ -68,8 +70,13 @@ impl Writer {
         let size = lines.size_bytes();
         let cleared = std::mem::replace(&mut shedding.size_bytes, size).saturating_sub(size);
         let is_clearing = cleared as f64 * CLEARING_MAX.div_duration_f64(passed) >= size as f64;
-        shedding.late = lines.late_senders(patience, load_clock).into();
-        let is_too_long = !is_clearing && (!shedding.late.is_empty() || lines.round() > wait_max);
+        let known = HashSet::<Payer>::from_iter(shedding.late.iter().copied());
+        let late = lines.late_senders(patience, load_clock);
+        let is_anyone_late = !late.is_empty();
+        for player in late.into_iter().filter(|player| !known.contains(player)) {
+            shedding.late.push_front(player);
+        }
+        let is_too_long = !is_clearing && (is_anyone_late || lines.round() > wait_max);
         if std::mem::replace(&mut shedding.was_too_long, is_too_long) && is_too_long {
             shedding.overloaded_until = self.ledger.now + OVERLOAD_LASTS;
         }

@@ -15,6 +15,8 @@ use worldkeep_schema::{Codec, DecodeError, Identity, Reader, StreamId};
 use worldkeep_state::{CallInput, Input};
 
 const TURN_INPUTS_MAX: usize = 1024;
+/// So many turns in a row may go to reading while players wait in line.
+const READING_TURNS_MAX: u32 = 8;
 /// While the writer has room, a sender is charged no more than this at once. It is less than an
 /// account holds, so whoever happens to meet a pause of the writer keeps its place.
 const CHARGE_WITH_ROOM_MAX: Duration = Duration::from_millis(2);
@@ -79,6 +81,8 @@ pub(crate) struct Turns {
     lines: [Lines<Payer>; KINDS.len()],
     /// What this slice has cost so far.
     spent: Duration,
+    /// How many of the latest turns have gone to reading.
+    reading_turns: u32,
     /// The bytes of records that have been paid for.
     bytes_counted: u64,
     /// The start of the next [`PIECE`].
@@ -161,16 +165,28 @@ impl Writer {
                 self.serve_lines(kind);
             }
             Kind::Rechecks | Kind::Administrators => self.serve_lines(kind),
-            Kind::Players => {
-                self.stopwatch.mark_cpu();
-                self.read_inputs();
-                // Whoever has used least may be among those that are still to be read.
-                if self.lead.intake.is_empty() {
-                    self.shed();
-                    self.serve_lines(kind);
-                }
+            Kind::Players => self.take_players_turn(),
+        }
+    }
+
+    /// Whoever has used least may be among those that are still to be read, so reading goes first.
+    /// But only outcomes hold clients back, so a flood of inputs gets every other turn at most.
+    fn take_players_turn(&mut self) {
+        self.stopwatch.mark_cpu();
+        if self.lead.turns.reading_turns >= READING_TURNS_MAX {
+            self.lead.turns.reading_turns -= 1;
+        } else {
+            self.read_inputs();
+            let (is_read, turns) = (self.lead.intake.is_empty(), &mut self.lead.turns);
+            let took_turn = !is_read || turns.spent >= SLICE / 2;
+            let keeps_others = self.lead.load.is_crowded() && !turns.players().is_empty();
+            turns.reading_turns = u32::from(took_turn && keeps_others) * (turns.reading_turns + 1);
+            if !is_read {
+                return;
             }
         }
+        self.shed();
+        self.serve_lines(Kind::Players);
     }
 
     fn read_inputs(&mut self) {

@@ -8,6 +8,9 @@ use std::time::Duration;
 use worldkeep_schema::Moment;
 use worldkeep_schema::limits::REQUESTS_IN_FLIGHT_MAX;
 
+/// So many in a row get a connection paused, even if it keeps its usual rate. Those that come
+/// together count as one.
+const REFUSALS_MAX: u32 = 3;
 const PAUSE_FIRST: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 /// A pause is as long as so many calls have lately taken to get their turns.
@@ -27,6 +30,8 @@ const CROSSING_CALLS: u32 = 8;
 #[derive(Default)]
 pub(super) struct CallLimit {
     limit: Option<Limit>,
+    refusals_in_a_row: u32,
+    refused_at: Moment,
     /// What the client last heard.
     told: Option<u32>,
     /// How many more requests may have been numbered before it heard.
@@ -58,6 +63,7 @@ impl CallLimit {
 
     #[inline]
     pub fn note_run(&mut self) {
+        self.refusals_in_a_row = 0;
         if let Some(limit) = &mut self.limit {
             limit.ran = (limit.ran + 1).min(RUNS_PER_STEP * REQUESTS_IN_FLIGHT_MAX as u32);
         }
@@ -65,13 +71,15 @@ impl CallLimit {
 
     /// Pauses grow while few calls run between them. `seed` keeps clients out of step.
     pub fn note_refusal(&mut self, now: Moment, is_surging: bool, seed: u64) {
+        let is_apart = std::mem::replace(&mut self.refused_at, now) < now;
+        self.refusals_in_a_row = self.refusals_in_a_row.saturating_add(is_apart.into());
         let (longest, ran_before) = match &self.limit {
             Some(limit) if limit.is_paused => return,
             Some(limit) => (
                 now.since(limit.paused_at) * PAUSE_CALLS / (limit.ran + 1),
                 (limit.ran + limit.ran_before) / 4,
             ),
-            None if is_surging => (PAUSE_FIRST, 0),
+            None if is_surging || self.refusals_in_a_row >= REFUSALS_MAX => (PAUSE_FIRST, 0),
             None => return,
         };
         let percent = 25 + (seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32 % 76;

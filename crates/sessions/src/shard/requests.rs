@@ -50,6 +50,8 @@ pub(super) struct Requests {
     /// Set by a refusal for being over budget. New requests then wait for [`Requests::retry`], so
     /// that a client in a tight loop cannot fill the log with refusals.
     throttled: bool,
+    /// Whether the oldest request was sent again alone. The others follow once it has had its turn.
+    is_probing: bool,
     limit: CallLimit,
     rate: UsualRate,
 }
@@ -97,6 +99,7 @@ impl Requests {
             window,
             waiting_since: Moment(0),
             throttled: false,
+            is_probing: false,
             limit: CallLimit::default(),
             rate: UsualRate::default(),
         }
@@ -200,6 +203,8 @@ impl Requests {
     pub fn settle_overloaded(&mut self, now: Moment, sequence: u64, uplink: &mut Uplink) {
         if sequence > self.settled {
             uplink.refused_at = now;
+            // The writer is slow, and would be slower for copies of the others.
+            self.is_probing = false;
             let seed = self.stream.0.rotate_left(20) ^ sequence;
             (self.limit).note_refusal(now, self.rate.note_refusal(), seed);
             self.forget(now, sequence, uplink);
@@ -232,7 +237,8 @@ impl Requests {
         self.waiting_since = now;
         (self.sent, self.sent_bytes) = (self.sent - 1, self.sent_bytes - size as usize);
         self.free_places(self.sent.min(1));
-        self.send_from(self.sent_bytes, uplink);
+        let may_be_lost = std::mem::take(&mut self.is_probing);
+        self.send_from(if may_be_lost { 0 } else { self.sent_bytes }, uplink);
     }
 
     /// Counts the next request as passed on, if it may be. A player's connections share the room
@@ -275,11 +281,13 @@ impl Requests {
     pub fn retry(&mut self, now: Moment, after: Duration, uplink: &mut Uplink) {
         self.note_closed_time(now);
         (self.limit).advance(now, uplink.refused_at, self.sent < self.sizes.len());
-        if self.throttled || now.since(self.waiting_since) >= after {
-            self.resend(now, uplink);
-        } else {
-            self.send_from(self.sent_bytes, uplink);
+        // If all were sent again, a writer that is behind would soon do nothing but read copies.
+        if self.sent > 0 && now.since(self.waiting_since) >= after {
+            (self.waiting_since, self.is_probing) = (now, true);
+            (uplink.inputs()).extend(self.pending.range(..self.sizes[0] as usize));
         }
+        self.throttled = false;
+        self.send_from(self.sent_bytes, uplink);
         if self.is_idle() {
             self.pending.shrink_to(256);
         }
@@ -287,7 +295,7 @@ impl Requests {
 
     pub fn resend(&mut self, now: Moment, uplink: &mut Uplink) {
         self.waiting_since = now;
-        self.throttled = false;
+        (self.throttled, self.is_probing) = (false, false);
         self.send_from(0, uplink);
     }
 

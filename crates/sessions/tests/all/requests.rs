@@ -43,6 +43,26 @@ fn a_lost_request_is_sent_again_and_runs_once() {
 }
 
 #[test]
+fn only_the_oldest_request_is_sent_again_until_it_has_had_its_turn() {
+    let mut rig = Rig::new(Config::default());
+    let author = rig.join(hello(1, &[]));
+    rig.has_primary = false;
+    (0..50).for_each(|id| rig.request(author, rig.writing(id, vec![1; 1000])));
+    rig.run_ms(10);
+    let mut output = ShardOutput::default();
+    for _ in 0..60 {
+        rig.clock.now = rig.clock.now + std::time::Duration::from_millis(25);
+        rig.shard.poll(rig.clock.now, &mut output);
+    }
+    let bytes: usize = output.inputs.iter().map(|piece| piece.len()).sum();
+    assert!((1000..2000).contains(&bytes), "{bytes}");
+
+    rig.has_primary = true;
+    rig.run_ms(1_000);
+    assert_eq!(rig.heard(author).outcomes.len(), 50);
+}
+
+#[test]
 fn a_resume_brings_missed_transactions_and_outcomes_in_order() {
     let mut rig = Rig::new(Config::default());
     let (other, first) = (rig.join(hello(2, &[])), rig.join(hello(1, &[NOTES])));

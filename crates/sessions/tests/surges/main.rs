@@ -8,7 +8,7 @@ mod way;
 
 use fastrand::Rng;
 use game::Act;
-use rig::{Rig, STEP};
+use rig::{LAP, Rig, STEP};
 use std::time::Duration;
 use way::Speed;
 use worldkeep_schema::{Moment, Outcome};
@@ -84,6 +84,8 @@ struct Surge {
     /// The commits a second that the narrow part has room for in the surge.
     room: f64,
     call_micros: u64,
+    /// What the writer takes to read an input, and again to run or refuse it if it had to wait.
+    reading: Duration,
     speeds: [Speed; 3],
     /// For how long the feed stands still, a second into the surge.
     standstill: Duration,
@@ -133,6 +135,7 @@ impl Surge {
     /// Calls count for the second in which they were made.
     fn play(&self, random: &mut Rng) -> Vec<Second> {
         let mut rig = Rig::new(PLAYERS, self.speeds);
+        LAP.set(self.reading);
         let rates =
             Vec::from_iter((0..=PLAYERS).map(|_| CALLS_PER_SECOND * self.crowd.draw_rate(random)));
         let before = self.crowd.before();
@@ -315,4 +318,23 @@ fn a_feed_that_stutters_gets_nobody_refused_while_there_is_room() {
         seconds.iter().map(|second| second.refused).sum::<usize>()
     });
     assert_eq!(refusals, [0; 3]);
+}
+
+#[test]
+fn a_writer_that_cannot_even_read_a_surge_recovers() {
+    // The surge brings a call every 30 µs.
+    for reading_micros in [20, 30, 40] {
+        let surge = Surge {
+            seconds: 4,
+            times: 8.0,
+            text_bytes: 100,
+            call_micros: 30,
+            reading: Duration::from_micros(reading_micros),
+            ..Surge::default()
+        };
+        let seconds = surge.play(&mut Rng::with_seed(reading_micros));
+        let after = &seconds[surge.crowd.before() + surge.seconds + RECOVERY..];
+        assert!(after.iter().all(|second| second.refused == 0));
+        assert!(p99(after) <= Duration::from_millis(10), "{:?}", p99(after));
+    }
 }

@@ -2,6 +2,7 @@
 
 use crate::game::{self, SPENT};
 use crate::way::{Batch, Part, Speed};
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,11 @@ use worldkeep_writer::{Effect, Writer, WriterConfig};
 pub const STEP: Duration = Duration::from_millis(1);
 const REPORT_PERIOD_MICROS: u64 = 10_000;
 const TERM: u64 = 1;
+
+thread_local! {
+    /// What the writer takes between two looks at its stopwatch, as to read an input or to refuse it.
+    pub static LAP: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
 
 pub struct Rig {
     pub now: Moment,
@@ -87,7 +93,10 @@ impl Rig {
             clients: (0..=players).map(client).collect(),
             finished: Vec::new(),
             writer: Writer::new(WriterConfig {
-                stopwatch: Some(|| SPENT.get()),
+                stopwatch: Some(|| {
+                    SPENT.set(SPENT.get() + LAP.get());
+                    SPENT.get()
+                }),
                 cpu_clock: None,
                 ..WriterConfig::default()
             }),
