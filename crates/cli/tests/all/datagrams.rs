@@ -132,3 +132,18 @@ fn a_large_answer_comes_whole_to_a_client_and_over_http() {
         100
     );
 }
+
+/// A browser fails unless one of its offers is chosen.
+#[test]
+fn a_browser_is_granted_a_subprotocol_whether_or_not_the_node_takes_datagrams() {
+    let options = options().configure(|node, config| config.clients.datagrams = node == 0);
+    let world = World::without_module(options);
+    for (node, expected) in [(0, "worldkeep.webtransport.1"), (1, "worldkeep.1")] {
+        let url = format!("{}/v1/connect", world.cluster.urls()[node]);
+        let request = tungstenite::ClientRequestBuilder::new(url.parse().unwrap())
+            .with_sub_protocol("worldkeep.1")
+            .with_sub_protocol("worldkeep.webtransport.1");
+        let (_, response) = tungstenite::connect(request).unwrap();
+        assert_eq!(response.headers()["sec-websocket-protocol"], expected);
+    }
+}
