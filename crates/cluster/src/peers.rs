@@ -13,10 +13,13 @@ use crate::wire::{Message, TimeQuestion};
 const PING_PERIOD: Duration = Duration::from_millis(500);
 /// How long a measurement counts, and how long a silent peer is remembered.
 const MEMORY: Duration = Duration::from_secs(10);
+/// A peer is far if it is this much further away than the nearest voter.
+const FAR_MIN: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(crate) struct Peers {
     links: BTreeMap<Peer, Link>,
+    crowded_voter: Option<Duration>,
 }
 
 struct Link {
@@ -38,6 +41,22 @@ impl Peers {
             .filter(|(_, link)| now.since(link.pinged_at) < MEMORY)
             .filter_map(|(peer, link)| Some((*peer, link.shortest?)))
             .collect()
+    }
+
+    /// The round trip to the only other voter that is near, if it would feed over half its fanout.
+    pub fn crowded_voter(&self) -> Option<Duration> {
+        self.crowded_voter
+    }
+
+    fn find_crowded_voter(&mut self, now: Moment, fanout: usize) {
+        let (voters, edges): (Vec<_>, Vec<_>) = (self.round_trips(now).into_iter())
+            .partition(|(peer, _)| matches!(peer, Peer::Voter(_)));
+        let nearest = voters.iter().map(|(_, round_trip)| *round_trip).min();
+        self.crowded_voter = nearest.filter(|nearest| {
+            let is_near = |(_, round_trip): &&(Peer, Duration)| *round_trip < *nearest + FAR_MIN;
+            voters.iter().filter(is_near).count() == 1
+                && edges.iter().filter(is_near).count() > fanout / 2
+        });
     }
 
     /// When part of a message last came from this peer.
@@ -96,5 +115,8 @@ fn measure(cx: &mut Context, peer: Peer, question: TimeQuestion) {
         link.round_trips.retain(|(at, _)| now.since(*at) < MEMORY);
         link.round_trips.push_back((now, took));
         link.shortest = link.round_trips.iter().map(|(_, took)| *took).min();
+        if let Peer::Voter(_) = peer {
+            cx.peers.find_crowded_voter(now, cx.tuning.voter_fanout);
+        }
     }
 }

@@ -323,6 +323,8 @@ pub(crate) struct Beacon {
     pub lagging: bool,
     pub term: u64,
     pub primary: Option<VoterId>,
+    /// The source is the primary, and leaves edges to the standbys if it can.
+    pub is_last_resort: bool,
     /// The highest index that is known to be durable.
     pub tip: u64,
     pub roster_version: u64,

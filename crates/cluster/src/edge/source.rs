@@ -38,8 +38,13 @@ pub(super) struct Source {
 ///
 /// That part counts for a little less, so that an edge beside a far voter stays with it, and the
 /// feed crosses the long link once.
-pub(super) fn distance(cx: &Context, peer: Peer, onward: Duration, is_primary: bool) -> Duration {
-    let toll = PRIMARY_TOLL * u32::from(is_primary);
+pub(super) fn distance(
+    cx: &Context,
+    peer: Peer,
+    onward: Duration,
+    is_last_resort: bool,
+) -> Duration {
+    let toll = PRIMARY_TOLL * u32::from(is_last_resort);
     cx.peers.round_trip(peer).unwrap_or_default() + onward * 3 / 4 + toll
 }
 
@@ -65,14 +70,18 @@ impl Source {
         matches!(self.peer, Peer::Voter(_))
     }
 
-    pub fn is_primary(&self) -> bool {
-        let primary = self.beacon.as_ref().and_then(|beacon| beacon.primary);
-        primary.map(Peer::from) == Some(self.peer)
+    pub fn is_last_resort(&self) -> bool {
+        (self.beacon.as_ref()).is_some_and(|beacon| beacon.is_last_resort)
     }
 
     pub fn distance(&self, cx: &Context) -> Duration {
         let onward = self.beacon.as_ref().map(Beacon::distance);
-        distance(cx, self.peer, onward.unwrap_or_default(), self.is_primary())
+        distance(
+            cx,
+            self.peer,
+            onward.unwrap_or_default(),
+            self.is_last_resort(),
+        )
     }
 
     /// The round trip to the primary by this source.

@@ -86,6 +86,7 @@ impl Upstream {
             }
             None => beacon.route = None,
         }
+        beacon.is_last_resort = false;
         beacon.path.push(self.id);
         beacon
     }
@@ -109,8 +110,8 @@ impl Upstream {
 
     pub fn would_take(&mut self, cx: &Context, voter: VoterId, offer: &Offer) -> bool {
         let (peer, beacon) = (Peer::from(voter), &offer.beacon);
-        let is_primary = beacon.primary == Some(voter);
-        let offered = distance(cx, peer, beacon.distance(), is_primary);
+        let is_last_resort = beacon.is_last_resort;
+        let offered = distance(cx, peer, beacon.distance(), is_last_resort);
         if let Some(source) = self.source(peer) {
             source.children = Some(offer.children);
         }
@@ -132,7 +133,7 @@ impl Upstream {
                 .primary
                 .and_then(|primary| cx.peers.round_trip(primary))
                 .is_some();
-            let is_makeshift = is_primary || (is_measured && Some(offered) > primary);
+            let is_makeshift = is_last_resort || (is_measured && Some(offered) > primary);
             return !is_makeshift
                 || cx
                     .now
@@ -154,7 +155,7 @@ impl Upstream {
         ![self.main(), self.second()].contains(&Some(peer))
             && self.invitation.is_none()
             && cx.peers.round_trip(peer).is_some()
-            && (is_nearer || (is_vacant && suits_second_place(cx, main, offered, is_primary)))
+            && (is_nearer || (is_vacant && suits_second_place(cx, main, offered, is_last_resort)))
     }
 
     pub fn advance(
@@ -232,7 +233,7 @@ impl Upstream {
         let main = self.main.as_ref().filter(|main| main.works(cx));
         let is_useless = |second: &mut Source| {
             let suits =
-                |main| suits_second_place(cx, main, second.distance(cx), second.is_primary());
+                |main| suits_second_place(cx, main, second.distance(cx), second.is_last_resort());
             second.is_gone(cx) || (second.works(cx) && main.is_some_and(|main| !suits(main)))
         };
         if let Some(second) = self.second.take_if(is_useless) {
@@ -394,8 +395,13 @@ fn nearly(distance: Duration) -> Duration {
     distance + distance / 8 + 2 * DISTANCE_MARGIN
 }
 
-fn suits_second_place(cx: &Context, main: &Source, distance: Duration, is_primary: bool) -> bool {
-    !is_primary && distance <= nearly(main.distance(cx))
+fn suits_second_place(
+    cx: &Context,
+    main: &Source,
+    distance: Duration,
+    is_last_resort: bool,
+) -> bool {
+    !is_last_resort && distance <= nearly(main.distance(cx))
 }
 
 fn part_from(cx: &mut Context, peer: Peer) {

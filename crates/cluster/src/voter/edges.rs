@@ -57,12 +57,18 @@ impl Voter {
 
     fn beacon(&self, cx: &mut Context) -> Beacon {
         let (primary, durable) = (self.primary_id(cx), self.durable());
-        let distance = primary.and_then(|primary| cx.peers.round_trip(primary));
+        let is_primary = primary == Some(self.store.id());
+        // A primary that takes the place of a far standby passes for the near one's equal.
+        let distance = match is_primary {
+            true => cx.peers.crowded_voter(),
+            false => primary.and_then(|primary| cx.peers.round_trip(primary)),
+        };
         Beacon {
             route: primary.map(|_| self.inputs.stamp()),
             lagging: self.is_poor_source(cx),
             term: self.store.term(),
             primary,
+            is_last_resort: is_primary && distance.is_none(),
             tip: self.route.map_or(0, |contact| contact.commit).max(durable),
             roster_version: self.store.roster().map_or(0, Roster::version),
             distance_micros: distance.unwrap_or_default().as_micros() as u32,

@@ -324,6 +324,23 @@ fn edges_are_fed_by_the_voters_that_are_near_them() {
 }
 
 #[test]
+fn the_primary_shares_many_edges_with_a_standby_whose_fellow_is_far() {
+    let mut cluster = Cluster::new(15, Tuning::default(), 0);
+    let edges = edge_names(24);
+    add_edges(&mut cluster, &edges);
+    let roles @ [primary, near, far] = cluster.roles();
+    let here = [&edges[..], &[primary, near]].concat();
+    for (round_trip, expected) in [(60, [12, 12, 0]), (0, [0, 12, 12])] {
+        cluster.network.separate(&here, &[far], ms(round_trip));
+        cluster.run_loaded(ms(16_000));
+        for _ in 0..20 {
+            cluster.run_loaded(ms(100));
+            assert_eq!(roles.map(|voter| cluster.status(voter).children), expected);
+        }
+    }
+}
+
+#[test]
 fn a_near_edge_is_never_fed_through_a_far_one() {
     for seed in 0..4 {
         let mut cluster = Cluster::new(seed, deep_tree(), 0);
