@@ -6,6 +6,7 @@
 
 extern crate self as worldkeep_schema;
 
+mod allowance;
 mod codec;
 mod definition;
 mod ids;
@@ -24,6 +25,7 @@ mod validate;
 mod value;
 mod widening;
 
+pub use allowance::Allowance;
 pub use codec::{Codec, write_bytes, write_varint};
 pub use definition::{
     Access, CallDef, IndexDef, IndexKind, Schema, TableDef, TableKind, Visibility,

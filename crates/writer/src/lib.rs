@@ -8,7 +8,6 @@
 //! every [`Writer::next_effect`].
 
 mod admission;
-mod allowance;
 mod backlog;
 mod calls;
 mod clock;

@@ -4,13 +4,12 @@
 //! allowance is fullest goes next. An allowance that is full is forgotten, so accounts are exact
 //! and still few.
 
-use crate::allowance::Allowance;
 use crate::shares::{SHARE_CLOCK_SCALE, account};
 use hashbrown::HashMap;
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::Hash;
 use std::time::Duration;
-use worldkeep_schema::Moment;
+use worldkeep_schema::{Allowance, Moment};
 
 /// While the writer has room, every account fills by one part in this many of the time.
 const SHARE_WITH_ROOM: u32 = 10;

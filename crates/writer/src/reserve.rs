@@ -4,11 +4,10 @@
 //! wait that long. So what a call takes beyond [`BRIEF_CALL`] comes out of a reserve that fills very
 //! slowly. While that is overdrawn, only the calls that drew on it are refused.
 
-use crate::allowance::Allowance;
 use crate::load::WORK_MAX;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use worldkeep_schema::{CallId, Identity, Moment};
+use worldkeep_schema::{Allowance, CallId, Identity, Moment};
 
 pub(crate) const BRIEF_CALL: Duration = Duration::from_millis(5);
 /// More than any one call is charged, so that a single accident has no consequence.

@@ -3,7 +3,6 @@
 //! A step is cheap here and may be dear on a node that keeps rankings of its rows. So nodes report
 //! what steps cost them, and the pause that follows a step is set by whoever found it dearest.
 
-use crate::allowance::Allowance;
 use crate::calls::{Sender, Ticket, request_cause};
 use crate::shares::Kind;
 use crate::timers::{FAILURE_PAUSE, SLEEP_MAX, SLICE_TIMERS_MAX, Undone};
@@ -11,7 +10,7 @@ use crate::{SLICE, Writer};
 use std::time::Duration;
 use worldkeep_logic::{Failure, limits};
 use worldkeep_protocol::TimerCommand;
-use worldkeep_schema::{Moment, Outcome, Refusal};
+use worldkeep_schema::{Allowance, Moment, Outcome, Refusal};
 use worldkeep_state::{FAILURES_MAX, Run};
 
 /// Steps take one part in this many of the time of the writer, or of the node that is slowest.

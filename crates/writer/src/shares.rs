@@ -4,9 +4,8 @@
 //! fill only as fast as the writer gets through the work, so a share that one kind leaves goes to
 //! the others. [`Lines`](crate::lines::Lines) shares a kind's time among its senders the same way.
 
-use crate::allowance::Allowance;
 use std::time::Duration;
-use worldkeep_schema::Moment;
+use worldkeep_schema::{Allowance, Moment};
 
 /// A call can take less than a microsecond, so the clocks of these allowances count nanoseconds.
 pub(crate) const SHARE_CLOCK_SCALE: u32 = 1000;

@@ -2,12 +2,11 @@
 //! disconnect hook.
 
 use crate::Writer;
-use crate::allowance::Allowance;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_logic::limits::LOG_LINE_BYTES_MAX;
 use worldkeep_logic::{Failure, Level, LogLine};
-use worldkeep_schema::{CallId, Reader, Type, Value};
+use worldkeep_schema::{Allowance, CallId, Reader, Type, Value};
 
 /// A tick may be rejected 100,000 times a second. Each name gets 100 lines at once, then 10 a second.
 const LINES: Allowance = Allowance::new(Duration::from_secs(10), 1);

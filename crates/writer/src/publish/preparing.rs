@@ -1,12 +1,11 @@
 //! Takes the steps of a migration that is prepared while calls go on.
 
 use super::bad_module;
-use crate::allowance::Allowance;
 use crate::modules::Compiled;
 use crate::{SLICE, Writer};
 use std::time::Duration;
 use worldkeep_logic::migration::Preparation;
-use worldkeep_schema::{Moment, Refusal};
+use worldkeep_schema::{Allowance, Moment, Refusal};
 
 /// Steps take one part in this many of the writer's time, and about as much of each node's.
 const STEP_SHARE: u32 = 4;

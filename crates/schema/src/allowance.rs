@@ -1,12 +1,12 @@
 //! An account of time that fills at a steady rate. Whatever must be rationed can be given one.
 
 use std::time::Duration;
-use worldkeep_schema::Moment;
+use crate::Moment;
 
 /// It starts full. Work may begin while the balance is not negative, and is charged its whole cost
 /// afterwards, so the cost need not be known ahead and the long-run share is exact.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Allowance {
+pub struct Allowance {
     holds: Duration,
     share: u32,
     full_at: Moment,
@@ -14,7 +14,7 @@ pub(crate) struct Allowance {
 
 impl Allowance {
     /// It holds `holds` at most, and fills by one part in `share` of the time that passes.
-    pub(crate) const fn new(holds: Duration, share: u32) -> Self {
+    pub const fn new(holds: Duration, share: u32) -> Self {
         Allowance {
             holds,
             share,
@@ -23,7 +23,7 @@ impl Allowance {
     }
 
     #[inline]
-    pub(crate) fn spend(&mut self, now: Moment, cost: Duration) {
+    pub fn spend(&mut self, now: Moment, cost: Duration) {
         self.full_at = Moment(
             self.full_at
                 .max(now)
@@ -33,12 +33,12 @@ impl Allowance {
     }
 
     #[inline]
-    pub(crate) fn full_at(&self) -> Moment {
+    pub fn full_at(&self) -> Moment {
         self.full_at
     }
 
     #[inline]
-    pub(crate) fn overdrawn_until(&self) -> Moment {
+    pub fn overdrawn_until(&self) -> Moment {
         Moment(
             self.full_at
                 .0
@@ -54,12 +54,12 @@ impl Allowance {
     }
 
     #[inline]
-    pub(crate) fn is_overdrawn(&self, now: Moment) -> bool {
+    pub fn is_overdrawn(&self, now: Moment) -> bool {
         now < self.overdrawn_until()
     }
 
     /// Spends unless the allowance is overdrawn, and returns whether it did.
-    pub(crate) fn try_spend(&mut self, now: Moment, cost: Duration) -> bool {
+    pub fn try_spend(&mut self, now: Moment, cost: Duration) -> bool {
         let allowed = !self.is_overdrawn(now);
         if allowed {
             self.spend(now, cost);
@@ -68,7 +68,7 @@ impl Allowance {
     }
 
     /// A full allowance is the same as a new one, so it can be forgotten.
-    pub(crate) fn is_full(&self, now: Moment) -> bool {
+    pub fn is_full(&self, now: Moment) -> bool {
         self.full_at <= now
     }
 }
