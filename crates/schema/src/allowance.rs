@@ -1,7 +1,7 @@
 //! An account of time that fills at a steady rate. Whatever must be rationed can be given one.
 
-use std::time::Duration;
 use crate::Moment;
+use std::time::Duration;
 
 /// It starts full. Work may begin while the balance is not negative, and is charged its whole cost
 /// afterwards, so the cost need not be known ahead and the long-run share is exact.

@@ -1,20 +1,21 @@
 //! What each player's standing queries cost in commits, and whose have cost too much.
 //!
-//! A commit cannot wait, so this work cannot be paced, only ended. A player has a share of the
-//! thread, and may run a millisecond ahead of it. Anything more delays the others, and comes out of
-//! a reserve that fills so slowly that such delays stay out of their 99th percentile.
+//! A commit cannot wait, so this work cannot be paced, only ended. In each period a player may use
+//! its share of the thread. Anything more delays the others, and comes out of a reserve that fills
+//! so slowly that such delays stay out of their 99th percentile.
 //!
-//! A player pays for its own views' moves, and for the topics and groups that it alone holds.
-//! Work on rows that may be hidden from it is counted, but never billed.
+//! Matching knows no players: it counts its work on [meters](Meter). Each player who holds a meter
+//! pays for all of it, so a bill does not show whether anybody else watches the same rows. Bills are
+//! only added up when the meters' total says that somebody may be over.
 //! Time is the world's, so a node that is catching up charges what a live one does.
 
 use crate::budget::{Limits, TIME_PER_ROW};
-use fastrand::Rng;
+use crate::meter::Meter;
+use foldhash::fast::FixedState;
 use hashbrown::HashMap;
-use std::cell::{Cell, RefCell};
-use std::num::NonZeroU64;
+use std::collections::BTreeMap;
 use std::time::Duration;
-use worldkeep_schema::{Principal, Timestamp};
+use worldkeep_schema::{Allowance, Identity, Moment, Timestamp};
 
 /// A player's work may take one part in this many of the thread's time.
 pub const TIME_SHARE: u32 = 20;
@@ -23,226 +24,298 @@ pub const BRIEF_HOLD: Duration = Duration::from_millis(1);
 /// What a player holds it for beyond that may take one part in this many.
 pub const LONG_HOLD_SHARE: u32 = 500;
 pub const BRIEF_WORK: usize = BRIEF_HOLD.div_duration_f64(TIME_PER_ROW).round() as usize;
+const PERIOD_MICROS: u64 = BRIEF_HOLD.as_micros() as u64 * TIME_SHARE as u64;
 
-/// The share also grows with each row written to a public table, and at least with each commit, by this much divided among the viewers, within these
-/// bounds. So a player may always see every commit, and a few players may use the whole thread.
+/// The share also grows with each row written to a public table, and at least with each commit, by
+/// this much divided among the viewers, within these bounds. So a player may always see every
+/// commit, and a few players may use the whole thread.
 const WORK_PER_WRITTEN_ROW: usize = 2048;
 const WORK_PER_WRITTEN_ROW_BOUNDS: (usize, usize) = (8, 128);
-/// Work is billed in pieces of this size, each to whoever's work ends it. That is right on average,
-/// and spares most commits from asking who holds a topic.
-const SAMPLE_WORK: usize = 1024;
-const DEBTS_KEPT_MIN: usize = 64;
 
-/// A player's identity, shortened. Administrators pay for nothing.
-#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
-pub(crate) struct Payer(NonZeroU64);
+type ByPlayer<T> = HashMap<Identity, T, FixedState>;
 
-/// Counts the holds on something, and knows if they are all one player's.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Holders {
-    first: Option<Payer>,
-    /// Never more than `first` really has.
-    of_first: u32,
-    count: u32,
-}
-
-/// Why all of a player's viewers must be evicted at the end of this commit.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub(crate) enum Stop {
-    Overdrawn,
-    /// One of its joins or rankings ran out of budget.
-    TooLarge,
-}
-
+#[derive(Default)]
 pub(crate) struct Accounts {
     reserve: usize,
-    time: Timestamp,
-    /// Each player's part of the rows that earlier commits wrote, and of this one's. It may run that
-    /// much further ahead in this one, or a large commit would be work that nobody can afford.
-    earned_by_rows: u64,
-    earning: u64,
-    until_sample: Cell<isize>,
-    unbilled: Cell<usize>,
-    books: RefCell<Books>,
-    /// In this commit, and how many of them [`Accounts::next_stopped`] has given.
-    stopped: RefCell<Vec<(Payer, Stop)>>,
-    stopped_seen: Cell<usize>,
+    now: Moment,
+    /// How many times each player holds each meter.
+    holds: BTreeMap<(Meter, Identity), u32>,
+    /// The most that a player pays for each unit on [`Meter::WrittenRows`].
+    rate_max: usize,
+    period: Period,
+    /// Only those that are not full.
+    reserves: ByPlayer<Reserve>,
+    overdrawn: Vec<Identity>,
+    total: usize,
 }
 
-struct Books {
-    /// Random gaps keep a regular workload from having its samples fall on others.
-    gaps: Rng,
-    gaps_total: usize,
-    debts: HashMap<Payer, Debt>,
-    tidy_at: usize,
+#[derive(Default)]
+struct Period {
+    number: u64,
+    /// What each player may use.
+    share: usize,
+    readings: HashMap<Meter, usize, FixedState>,
+    /// A player's own work, less what its meters had counted before it held them.
+    own: ByPlayer<isize>,
+    own_max: isize,
+    /// The most that meters can have cost any player, and the same with everybody's own work.
+    metered: usize,
+    total: usize,
+    /// Nobody can be overdrawn until the total has passed this.
+    safe: usize,
 }
 
-/// Each amount is paid once a player's earnings, of that kind, have reached it.
-#[derive(Clone, Copy, Default)]
-struct Debt {
-    share: u64,
-    reserve: u64,
-    /// Until the reserve is whole again.
-    barred: bool,
+struct Reserve {
+    allowance: Allowance,
+    /// Until it is full again.
+    is_barred: bool,
 }
 
-impl Payer {
-    pub fn of(principal: Principal) -> Option<Payer> {
-        let bits = u128::from_le_bytes(principal.identity.0);
-        let folded = NonZeroU64::new(bits as u64 ^ (bits >> 64) as u64);
-        (!principal.admin).then(|| Payer(folded.unwrap_or(NonZeroU64::MAX)))
-    }
+fn moment(time: Timestamp) -> Moment {
+    Moment(time.0.try_into().unwrap_or(0))
 }
 
-impl Holders {
-    #[inline]
-    pub fn add(&mut self, holder: Option<Payer>) {
-        if self.of_first == 0 {
-            self.first = holder;
-        }
-        self.of_first += u32::from(self.first == holder);
-        self.count += 1;
-    }
-
-    #[inline]
-    pub fn remove(&mut self, holder: Option<Payer>) {
-        self.of_first = (self.of_first).saturating_sub(u32::from(self.first == holder));
-        self.count -= 1;
-    }
-
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.count == 0
-    }
-
-    #[inline]
-    pub fn payer(&self) -> Option<Payer> {
-        (self.first).filter(|_| self.count > 0 && self.of_first == self.count)
-    }
+pub(crate) fn time_of(work: usize) -> Duration {
+    TIME_PER_ROW * work.try_into().unwrap_or(u32::MAX)
 }
 
 impl Accounts {
     pub fn new(limits: &Limits) -> Accounts {
-        Accounts {
+        let mut accounts = Accounts {
             reserve: limits.standing_reserve,
-            time: Timestamp(0),
-            earned_by_rows: 0,
-            earning: 0,
-            until_sample: Cell::new(SAMPLE_WORK as isize),
-            unbilled: Cell::new(0),
-            books: RefCell::new(Books {
-                gaps: Rng::with_seed(0),
-                gaps_total: SAMPLE_WORK,
-                debts: HashMap::new(),
-                tidy_at: DEBTS_KEPT_MIN,
-            }),
-            stopped: RefCell::default(),
-            stopped_seen: Cell::new(0),
-        }
+            ..Accounts::default()
+        };
+        accounts.begin_period(0);
+        accounts
     }
 
     #[inline]
-    pub fn begin_commit(&mut self, time: Timestamp, written_rows: usize, viewers: usize) {
+    pub fn now(&self) -> Moment {
+        self.now
+    }
+
+    #[inline]
+    pub fn set_time(&mut self, time: Timestamp) {
+        let now = moment(time);
+        if now.0 / PERIOD_MICROS != self.period.number {
+            self.end_period();
+            self.begin_period(now.0 / PERIOD_MICROS);
+        }
+        self.now = now;
+    }
+
+    #[inline]
+    pub fn begin_commit(&mut self, written_rows: usize, viewers: usize) {
         let (least, most) = WORK_PER_WRITTEN_ROW_BOUNDS;
         let each = (WORK_PER_WRITTEN_ROW >> (viewers | 1).ilog2()).clamp(least, most);
-        self.earned_by_rows += std::mem::replace(&mut self.earning, (written_rows * each) as u64);
-        self.time = time;
-        self.stopped.get_mut().clear();
-        self.stopped_seen.set(0);
-    }
-
-    #[inline]
-    pub fn charge(&self, work: usize, payer: impl FnOnce() -> Option<Payer>) {
-        self.until_sample
-            .set(self.until_sample.get() - work as isize);
-        if self.until_sample.get() <= 0 {
-            self.bill(payer());
+        self.period.share += written_rows * each;
+        self.period.safe += written_rows * each;
+        if self.rate_max > 0 {
+            self.read(Meter::WrittenRows, written_rows, self.rate_max);
+            self.find_overdrawn();
         }
     }
 
+    /// Bills those who hold `meter`.
     #[inline]
-    pub fn count_unbilled(&self, work: usize) {
-        self.unbilled.set(self.unbilled.get() + work);
+    pub fn count(&mut self, meter: Meter, work: usize) {
+        self.read(meter, work, 1);
     }
 
-    /// All the work so far, billed or not.
-    pub fn work(&self) -> usize {
-        self.charged() + self.unbilled.get()
+    #[inline]
+    fn read(&mut self, meter: Meter, units: usize, rate_max: usize) {
+        *self.period.readings.entry(meter).or_default() += units;
+        self.period.metered += units * rate_max;
+        self.period.total += units * rate_max;
+        self.total += units * rate_max;
     }
 
-    /// What each player has earned since time began.
-    pub fn earned(&self) -> u64 {
-        earned(self.time, TIME_SHARE) + self.earned_by_rows
+    /// Bills one player, for work that is its own.
+    #[inline]
+    pub fn charge(&mut self, player: Identity, work: usize) {
+        self.adjust(player, work as isize);
+        self.period.total += work;
+        self.total += work;
     }
 
-    /// The work that was billed, whoever paid.
-    pub fn charged(&self) -> usize {
-        self.books.borrow().gaps_total - self.until_sample.get() as usize
+    /// The player is billed from now on. It pays once, however many times it holds the meter.
+    pub fn hold(&mut self, meter: Meter, player: Identity) {
+        self.change_holds(meter, player, 1);
     }
 
-    pub fn stop(&self, payer: Payer, stop: Stop) {
-        if self.stop_of(Some(payer)).is_none() {
-            self.stopped.borrow_mut().push((payer, stop));
+    pub fn release(&mut self, meter: Meter, player: Identity) {
+        self.change_holds(meter, player, -1);
+    }
+
+    /// Changes what a player pays for each written row.
+    #[inline]
+    pub fn change_rate(&mut self, player: Identity, from: u32, to: u32) {
+        if from != to {
+            self.change_holds(Meter::WrittenRows, player, to as i32 - from as i32);
         }
     }
 
+    /// Returns whether there are more of those than before.
     #[inline]
-    pub fn stop_of(&self, payer: Option<Payer>) -> Option<Stop> {
-        let stopped = self.stopped.borrow();
-        (stopped.iter()).find_map(|&(other, stop)| (Some(other) == payer).then_some(stop))
+    pub fn find_overdrawn(&mut self) -> bool {
+        self.period.total > self.period.safe && self.add_up_early()
     }
 
-    #[inline]
-    pub fn has_stopped_any(&self) -> bool {
-        !self.stopped.borrow().is_empty()
+    pub fn forget_overdrawn(&mut self) {
+        self.overdrawn.clear();
     }
 
-    /// Gives each player who was stopped once.
+    /// All their viewers must be evicted, in this commit or the next.
     #[inline]
-    pub fn next_stopped(&self) -> Option<Payer> {
-        let (payer, _) = *self.stopped.borrow().get(self.stopped_seen.get())?;
-        self.stopped_seen.set(self.stopped_seen.get() + 1);
-        Some(payer)
+    pub fn overdrawn(&self) -> &[Identity] {
+        &self.overdrawn
+    }
+
+    /// The meters of overdrawn players, each with how many times they hold it.
+    pub fn meters_of_overdrawn(&self) -> BTreeMap<Meter, u32> {
+        let mut meters = BTreeMap::new();
+        for ((meter, player), count) in &self.holds {
+            if self.overdrawn.contains(player) {
+                *meters.entry(*meter).or_default() += count;
+            }
+        }
+        meters
     }
 
     /// How long a player who ran out has to wait.
-    pub fn barred_for(&self, payer: Payer, now: Timestamp) -> Option<Duration> {
-        let debt = *self.books.borrow().debts.get(&payer)?;
-        let owed = debt.reserve.saturating_sub(earned(now, LONG_HOLD_SHARE));
-        let time = TIME_PER_ROW * LONG_HOLD_SHARE * owed.try_into().unwrap_or(u32::MAX);
-        (debt.barred && owed > 0).then_some(time)
+    pub fn barred_for(&self, player: Identity, now: Timestamp) -> Option<Duration> {
+        let reserve = self.reserves.get(&player).filter(|it| it.is_barred)?;
+        Some(reserve.allowance.full_at().since(moment(now))).filter(|wait| !wait.is_zero())
+    }
+
+    /// What a player has used in this period.
+    pub fn used_by(&self, player: Identity) -> usize {
+        self.add_up().get(&player).map_or(0, |&used| used as usize)
+    }
+
+    /// All that has been billed so far, with each meter counted once.
+    pub fn total(&self) -> usize {
+        self.total
+    }
+
+    fn change_holds(&mut self, meter: Meter, player: Identity, change: i32) {
+        let count = self.holds.entry((meter, player)).or_default();
+        let before = *count;
+        *count = before.strict_add_signed(change);
+        let after = *count;
+        if after == 0 {
+            self.holds.remove(&(meter, player));
+        }
+        if meter == Meter::WrittenRows {
+            self.rate_max = self.rate_max.max(after as usize);
+        }
+        if let Some(&reading) = self.period.readings.get(&meter) {
+            self.adjust(
+                player,
+                (rate(meter, before) - rate(meter, after)) * reading as isize,
+            );
+        }
+    }
+
+    #[inline]
+    fn adjust(&mut self, player: Identity, work: isize) {
+        let own = self.period.own.entry(player).or_default();
+        *own += work;
+        self.period.own_max = self.period.own_max.max(*own);
+    }
+
+    fn holders(&self, meter: Meter) -> impl Iterator<Item = (Identity, u32)> {
+        let all = (meter, Identity([0; 16]))..=(meter, Identity([u8::MAX; 16]));
+        (self.holds.range(all)).map(|(&(_, player), &count)| (player, count))
+    }
+
+    fn add_up(&self) -> ByPlayer<isize> {
+        let mut used = self.period.own.clone();
+        for (&meter, &reading) in &self.period.readings {
+            for (player, count) in self.holders(meter) {
+                *used.entry(player).or_default() += rate(meter, count) * reading as isize;
+            }
+        }
+        used
+    }
+
+    /// Stops those who have used all that they can, without waiting for the end of the period.
+    #[cold]
+    fn add_up_early(&mut self) -> bool {
+        let (share, count) = (self.period.share, self.overdrawn.len());
+        let mut slack = share + self.least_reserve();
+        for (player, used) in self.add_up() {
+            let (used, limit) = (used.max(0) as usize, share + self.reserve_of(player));
+            if used > limit {
+                self.draw(player, used - share);
+                self.adjust(player, -(used as isize));
+            } else {
+                slack = slack.min(limit - used);
+            }
+        }
+        self.period.safe = self.period.total + slack;
+        self.overdrawn.len() > count
+    }
+
+    /// As the period began, so that it does not matter when it is asked.
+    fn reserve_of(&self, player: Identity) -> usize {
+        let start = Moment(self.period.number * PERIOD_MICROS);
+        let reserve = self.reserves.get(&player);
+        let owed = reserve.map_or(Duration::ZERO, |it| it.allowance.full_at().since(start));
+        let owed = owed.as_nanos() / (TIME_PER_ROW * LONG_HOLD_SHARE).as_nanos();
+        self.reserve.saturating_sub(owed as usize)
+    }
+
+    fn least_reserve(&self) -> usize {
+        let reserves = self.reserves.keys().map(|&player| self.reserve_of(player));
+        reserves.min().unwrap_or(self.reserve)
     }
 
     #[cold]
-    fn bill(&self, payer: Option<Payer>) {
-        let (books, mut work) = (&mut *self.books.borrow_mut(), 0);
-        while self.until_sample.get() <= 0 {
-            let gap = books.gaps.u32(1..2 * SAMPLE_WORK as u32);
-            (self.until_sample).set(self.until_sample.get() + gap as isize);
-            books.gaps_total += gap as usize;
-            work += SAMPLE_WORK as u64;
+    fn end_period(&mut self) {
+        let (now, share) = (self.now, self.period.share);
+        self.reserves.retain(|_, it| !it.allowance.is_full(now));
+        if self.period.metered + self.period.own_max as usize > share {
+            for (player, used) in self.add_up() {
+                if used > share as isize {
+                    self.draw(player, used as usize - share);
+                }
+            }
         }
-        let Some(payer) = payer else { return };
-        let share = self.earned();
-        let reserve = earned(self.time, LONG_HOLD_SHARE);
-        if books.debts.len() >= books.tidy_at {
-            (books.debts).retain(|_, debt| debt.share > share || debt.reserve > reserve);
-            books.tidy_at = DEBTS_KEPT_MIN.max(2 * books.debts.len());
-        }
-        let debt = books.debts.entry(payer).or_default();
-        let ahead = debt.share.saturating_sub(share) + work;
-        let excess = ahead.saturating_sub(BRIEF_WORK as u64 + self.earning);
-        debt.barred &= debt.reserve > reserve;
-        debt.share = share + ahead - excess;
-        debt.reserve = debt.reserve.max(reserve) + excess;
-        if debt.reserve - reserve > self.reserve as u64 {
-            debt.barred = true;
-            self.stop(payer, Stop::Overdrawn);
+        let rates = self
+            .holders(Meter::WrittenRows)
+            .map(|(_, rate)| rate as usize);
+        self.rate_max = rates.max().unwrap_or(0);
+    }
+
+    fn begin_period(&mut self, number: u64) {
+        let period = &mut self.period;
+        period.readings.clear();
+        period.own.clear();
+        (period.number, period.own_max, period.metered, period.total) = (number, 0, 0, 0);
+        period.share = BRIEF_WORK;
+        self.period.safe = BRIEF_WORK + self.least_reserve();
+    }
+
+    fn draw(&mut self, player: Identity, work: usize) {
+        let is_overdrawn = work > self.reserve_of(player);
+        let reserve = self.reserves.entry(player).or_insert(Reserve {
+            allowance: Allowance::new(time_of(self.reserve), LONG_HOLD_SHARE),
+            is_barred: false,
+        });
+        reserve.allowance.spend(self.now, time_of(work));
+        if is_overdrawn {
+            reserve.is_barred = true;
+            self.overdrawn.push(player);
         }
     }
 }
 
-/// The work that fits in one part in `share` of all time so far.
-fn earned(time: Timestamp, share: u32) -> u64 {
-    (time.since(Timestamp(0)).as_nanos() / (TIME_PER_ROW * share).as_nanos()) as u64
+/// What a player pays for each unit on a meter that it holds so many times.
+fn rate(meter: Meter, holds: u32) -> isize {
+    (if meter == Meter::WrittenRows {
+        holds
+    } else {
+        holds.min(1)
+    }) as isize
 }

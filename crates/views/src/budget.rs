@@ -94,7 +94,7 @@ impl Default for Limits {
 /// Scans end early once it is spent, so whoever made it must [`Budget::check`] it before trusting
 /// what they found.
 pub(crate) struct Budget {
-    limit: Cell<usize>,
+    limit: usize,
     spent: Cell<usize>,
     /// The work on rows that may be hidden, which has a limit of its own. `None` if the reader may
     /// see every row, or if this budget is for that work.
@@ -110,7 +110,7 @@ impl Budget {
     #[inline]
     pub fn with(limit: usize, hidden: Option<HiddenWork>) -> Budget {
         Budget {
-            limit: Cell::new(limit),
+            limit,
             spent: Cell::new(0),
             hidden,
         }
@@ -127,21 +127,14 @@ impl Budget {
         self.spend(self.left() + usize::from(!self.is_exhausted()));
     }
 
-    /// Once exhausted it stays so, since a scan may have ended early.
-    pub fn raise(&self, work: usize) {
-        if !self.is_exhausted() {
-            self.limit.set(self.limit.get() + work);
-        }
-    }
-
     #[inline]
     pub fn is_exhausted(&self) -> bool {
-        self.spent.get() > self.limit.get()
+        self.spent.get() > self.limit
     }
 
     #[inline]
     pub fn limit(&self) -> usize {
-        self.limit.get()
+        self.limit
     }
 
     /// The work that was really done.
@@ -160,7 +153,7 @@ impl Budget {
         let overshoot = self
             .spent
             .get()
-            .saturating_sub(self.limit.get().saturating_add(1));
+            .saturating_sub(self.limit.saturating_add(1));
         self.spent.get() - overshoot % PREPAID_ROWS_MAX + excess
     }
 
@@ -170,7 +163,7 @@ impl Budget {
     }
 
     pub fn left(&self) -> usize {
-        self.limit.get().saturating_sub(self.spent.get())
+        self.limit.saturating_sub(self.spent.get())
     }
 
     /// Copying more than this exhausts the budget, or is too much to send at once.
@@ -180,7 +173,7 @@ impl Budget {
     }
 
     pub fn check(&self) -> Result<(), QueryError> {
-        Budget::check_work(self.spent.get(), self.limit.get())
+        Budget::check_work(self.spent.get(), self.limit)
     }
 
     #[inline]

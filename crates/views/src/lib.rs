@@ -18,6 +18,7 @@ mod fanout;
 mod flat_map;
 mod gathered;
 mod history;
+mod meter;
 mod once;
 mod plans;
 mod read;

@@ -3,7 +3,7 @@
 //! The replay is the live code on an audience of one, reading the world as it was, so it is exact
 //! for every shape of query. It visits only the commits that touch that viewer's topics.
 
-use crate::accounts::{Accounts, BRIEF_WORK};
+use crate::accounts::BRIEF_WORK;
 use crate::audience::{Audience, Request, Rows, Subscription};
 use crate::budget::Budget;
 use crate::read::Snapshot;
@@ -113,12 +113,12 @@ pub(crate) fn replay(
     start.budget.prepay(0, binding.spent());
     fanout.run(&deltas, steps, |_, _| {});
     let commits = (start.world.offset().0 - start.offset.0) as usize;
-    let rent = audience.rent(VIEWER).saturating_mul(commits);
-    start.budget.prepay(rent.min(start.budget.left() + 1), 0);
+    let tries = audience.rate(VIEWER).saturating_mul(commits);
+    start.budget.prepay(tries.min(start.budget.left() + 1), 0);
     // The history mixes hidden rows with all others, so only what the client gets is charged for.
     let missed = changed.ok().and_then(|_| {
         start.on(Meter::Hidden, |apart| {
-            run(apart, start.budget, (audience, fanout), &limits)
+            run(apart, start.budget, (audience, fanout))
         })
     });
     missed.filter(|_| !start.budget.is_exhausted())
@@ -128,11 +128,9 @@ fn run(
     start: Snapshot,
     charged: &Budget,
     (mut audience, mut fanout): (Audience, Fanout),
-    limits: &Limits,
 ) -> Option<Vec<Transaction>> {
     let mut deltas = Deltas::default();
     let (mut pending, mut missed, mut bytes) = (BTreeSet::new(), Vec::new(), 0);
-    let accounts = Accounts::new(limits);
     note_commits(start, &audience, &mut pending);
     while let Some(offset) = pending.pop_first() {
         if start.budget.is_exhausted() || charged.is_exhausted() {
@@ -141,12 +139,17 @@ fn run(
         let (tag, changes) = start.history.commit(offset, start.catalog);
         let work = CHANGE_WORK * changes.clone().count().saturating_sub(1);
         deltas.clear();
-        let (after, work_before) = ((start.at(offset), &accounts), accounts.work());
+        let after = start.at(offset);
         let (steps, ()) = deltas.record(|deltas| audience.commit(after, changes, deltas));
         let mut ops = Vec::new();
         fanout.run(&deltas, steps, |_, more| ops.extend_from_slice(more));
-        let rebound = std::mem::take(&mut audience.work);
-        start.budget.spend(work + accounts.work() - work_before);
+        let [searched, tried, rebound] = [
+            &mut audience.work,
+            &mut audience.tried,
+            &mut audience.bindings,
+        ]
+        .map(std::mem::take);
+        start.budget.spend(work + searched + tried);
         bytes += ops.len() + tag.len();
         if !audience.evicted.is_empty() || bytes > OUTBOX_BYTES_MAX / 2 {
             return None;

@@ -24,7 +24,7 @@ impl Committed {
     /// For a viewer that did not get the transaction at `offset`.
     pub(super) fn fall_behind(&mut self, viewer: Viewer, offset: Offset, eviction: &Eviction) {
         let allowed = match eviction {
-            Eviction::SchemaChanged => Ok(()),
+            Eviction::SchemaChanged | Eviction::Postponed => Ok(()),
             Eviction::TooLarge(_) => self.check_may_watch(viewer),
             Eviction::Overdrawn => Err(eviction.to_string()),
         };
@@ -33,7 +33,7 @@ impl Committed {
         }
         let behind = Behind {
             offset: Offset(offset.0 - 1),
-            may_replay: false,
+            may_replay: *eviction == Eviction::Postponed,
             outcomes: Vec::new(),
             waiting: Vec::from_iter(self.stop_reading(viewer)),
         };

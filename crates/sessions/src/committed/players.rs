@@ -1,8 +1,8 @@
 //! Whose read comes next, and how much of this node one identity may take on all its connections.
 //!
 //! Reads share one thread with everyone's live traffic, so identities take turns, and each has a
-//! share of the time. A brief read delays nobody noticeably. The rest of a long one does, so it
-//! comes out of a reserve that fills very slowly; without it, only brief reads go on.
+//! share of the time. A brief read or a slice delays nobody noticeably. Binding a query can take
+//! longer, so that comes out of a reserve that fills very slowly; without it, only brief reads go on.
 //! Administrators take turns too, but have no limits.
 
 use super::members::Member;
@@ -10,7 +10,7 @@ use super::turns::Work;
 use crate::messages::CallWindow;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
-use worldkeep_schema::{Identity, Moment, Principal};
+use worldkeep_schema::{Allowance, Identity, Moment, Principal};
 use worldkeep_views::{BRIEF_HOLD, LONG_HOLD_SHARE, TIME_SHARE, Viewer};
 
 /// How much of the thread's time a player may take ahead of each share.
@@ -21,6 +21,7 @@ const ATTEMPT_MAX: Duration = BRIEF_HOLD.saturating_mul(2);
 /// A connection costs a commit, and a new stream is kept for an hour.
 pub(super) const LOGINS_AT_ONCE: u32 = 1024;
 pub(super) const LOGINS_PER_SECOND: u32 = 200;
+const LOGIN_SPACING: Duration = Duration::from_millis(1000 / LOGINS_PER_SECOND as u64);
 /// Each one multiplies what the player's subscriptions cost the session threads.
 pub(super) const WATCHING_MAX: u32 = 16;
 
@@ -47,11 +48,25 @@ struct Player {
     long: VecDeque<(Viewer, Work)>,
     /// Whether one of them is being read in slices.
     is_reading: bool,
-    /// When each allowance will be whole again.
-    share_whole: Moment,
-    reserve_whole: Moment,
-    logins_whole: Moment,
+    account: Account,
     due: Option<Due>,
+}
+
+struct Account {
+    share: Allowance,
+    reserve: Allowance,
+    logins: Allowance,
+}
+
+impl Default for Account {
+    fn default() -> Self {
+        Account {
+            share: Allowance::new(AHEAD_OF_SHARE, TIME_SHARE),
+            reserve: Allowance::new(RESERVE, LONG_HOLD_SHARE),
+            // The last one overdraws it.
+            logins: Allowance::new(LOGIN_SPACING * (LOGINS_AT_ONCE - 1), 1),
+        }
+    }
 }
 
 fn key(principal: Principal) -> Key {
@@ -60,11 +75,11 @@ fn key(principal: Principal) -> Key {
 
 impl Player {
     fn brief_at(&self) -> Moment {
-        self.share_whole - AHEAD_OF_SHARE * TIME_SHARE
+        self.account.share.overdrawn_until()
     }
 
     fn long_at(&self) -> Moment {
-        self.reserve_whole - RESERVE * LONG_HOLD_SHARE
+        self.account.reserve.overdrawn_until()
     }
 
     fn may_be_long(&self, now: Moment) -> bool {
@@ -75,8 +90,15 @@ impl Player {
         match (self.queue.is_empty(), self.long.is_empty()) {
             (false, _) => Some(self.brief_at()),
             (true, false) => (!self.is_reading).then(|| self.brief_at().max(self.long_at())),
-            (true, true) => (self.connections == 0)
-                .then(|| (self.share_whole.max(self.reserve_whole)).max(self.logins_whole)),
+            (true, true) => {
+                let Account {
+                    share,
+                    reserve,
+                    logins,
+                } = &self.account;
+                let full_at = [share, reserve, logins].map(Allowance::full_at);
+                full_at.into_iter().max().filter(|_| self.connections == 0)
+            }
         }
     }
 }
@@ -93,13 +115,9 @@ impl Players {
 
     /// Counts a new connection, unless the player has made too many of late.
     pub fn admit(&mut self, now: Moment, principal: Principal) -> bool {
-        let spacing = Duration::from_secs(1) / LOGINS_PER_SECOND;
         let player = self.players.entry(key(principal)).or_default();
-        if self.paced && !principal.admin {
-            if player.logins_whole.since(now) > spacing * (LOGINS_AT_ONCE - 1) {
-                return false;
-            }
-            player.logins_whole = player.logins_whole.max(now) + spacing;
+        if self.paced && !principal.admin && !player.account.logins.try_spend(now, LOGIN_SPACING) {
+            return false;
         }
         player.connections += 1;
         true
@@ -184,13 +202,12 @@ impl Players {
     /// Also sends the player to the back of the line. Of the `cost`, so much was `held` in one go.
     pub fn charge(&mut self, now: Moment, principal: Principal, cost: Duration, held: Duration) {
         if self.paced && !principal.admin {
-            let player = self.player(principal);
-            player.share_whole = player.share_whole.max(now) + cost * TIME_SHARE;
+            let account = &mut self.player(principal).account;
+            account.share.spend(now, cost);
             // An empty reserve always fills, or a client that kept trying would never be served.
-            if player.long_at() <= now {
-                let long = held.saturating_sub(ATTEMPT_MAX);
-                player.reserve_whole = player.reserve_whole.max(now) + long * LONG_HOLD_SHARE;
-            }
+            account
+                .reserve
+                .try_spend(now, held.saturating_sub(ATTEMPT_MAX));
         }
         self.schedule(now, principal);
     }

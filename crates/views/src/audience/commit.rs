@@ -1,14 +1,15 @@
 //! One transaction: binds again the viewers whose anchors it changed, and writes the operations.
 
 use super::long_read::is_shadow;
-use super::matching::Matching;
+use super::matching::{Matched, Matching, report};
 use super::routing::{Hit, Router, merge};
 use super::shift::{HiddenTables, Shift};
 use super::subscription::distinct;
-use super::{Audience, TopicIds, WatcherId, held, rent_of};
-use crate::accounts::{Accounts, Stop};
+use super::{Audience, TopicIds, Watcher, WatcherId, held};
+use crate::accounts::time_of;
 use crate::budget::{Budget, work};
 use crate::deltas::{Sides, Span, Step, TopicId};
+use crate::meter::Meter;
 use crate::read::Snapshot;
 use crate::topics::{GroupId, Subject};
 use crate::{Deltas, Eviction};
@@ -19,9 +20,9 @@ use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_state::Change;
 use worldkeep_store::{CacheLine, SlotId};
 
-/// How many requests' worth of binding hidden rows may cause for one viewer, ahead of its share,
-/// before it is billed after all. Only a costly query whose permissions keep changing gets there.
-const UNBILLED_REQUESTS_MAX: u64 = 8;
+/// A commit may always move views for this much work for each row that it writes. So each avatar that
+/// it moves takes its own view along, however many they are.
+const MOVE_WORK_PER_WRITTEN_ROW: usize = 2048;
 
 type Shifts = Vec<(WatcherId, Shift)>;
 /// Watchers, each with an anchor of its own that changed.
@@ -42,85 +43,95 @@ impl Audience {
             || interest.anchors.iter().any(is_followed)
     }
 
-    /// Bills what [`Audience::commit`] would for a change that concerns nobody. A hidden row in the
-    /// same commit decides which of the two runs.
-    #[inline]
-    pub fn charge_unconcerned(&self, accounts: &Accounts, change: &Change) {
-        let interest = self.topics.interest(change.table);
-        let anchors =
-            (interest.anchors.iter()).filter(|id| self.topics[**id].is_followed_in(change));
-        for group in anchors
-            .chain(&interest.selecting)
-            .map(|&id| &self.topics[id])
-        {
-            if !group.is_guarded {
-                accounts.charge(work::SEARCH, || group.holders.payer());
-            }
-        }
-    }
-
-    /// `after` is the world that `changes` led to. Its budget is for following shared links; each
-    /// view and each ranking that moves has one of its own.
+    /// `after` is the world that `changes` led to. Its budget is not used: each search, each view and
+    /// each ranking that moves has one of its own.
     #[inline]
     pub fn commit<'a>(
         &mut self,
-        (after, accounts): (Snapshot<'a, '_>, &Accounts),
+        after: Snapshot<'a, '_>,
         changes: impl Iterator<Item = Change<'a>> + Clone,
         deltas: &mut Deltas,
     ) {
-        let router = Router::new(after, accounts);
+        let mut router = Router::new(after, &self.limits);
         // Binding comes first, so that the topics that it makes are matched with all the others.
-        let mut broken_groups = SmallVec::new();
-        let disturbed = self.disturbed_anchors(&router, changes.clone(), &mut broken_groups);
-        let mut shifts = Shifts::new();
-        for anchors in disturbed.chunk_by(|left, right| left.0 == right.0) {
-            shifts.extend(self.rebind(&router, anchors, deltas));
+        let disturbed = self.disturbed_anchors(&mut router, changes.clone());
+        let (mut shifts, mut moves_max) = (Shifts::new(), 0);
+        if !disturbed.is_empty() {
+            // Once for binding them, and once for their rows.
+            moves_max = self.limits.commit_work_max / 2
+                + changes.clone().count() * MOVE_WORK_PER_WRITTEN_ROW;
+            let until = self.commit_work() + moves_max;
+            for anchors in disturbed.chunk_by(|left, right| left.0 == right.0) {
+                if self.has_time_for(anchors[0].0, until, deltas) {
+                    shifts.extend(self.rebind(after, anchors, deltas));
+                    report(&mut router, &mut self.accounts, &mut self.topics);
+                }
+            }
         }
-        let mut matching = Matching::new(router, std::mem::take(&mut self.hits));
-        matching.broken_groups = broken_groups;
-        matching.run(&mut self.topics, changes.clone(), &self.limits);
-        let overgrown = self.count(after.catalog, &matching);
-        if overgrown
-            || accounts.has_stopped_any()
-            || !matching.broken_groups.is_empty()
-            || !matching.broken_rankings.is_empty()
-        {
-            self.evict_broken(&mut matching, overgrown, &shifts, deltas);
-        }
-        if !shifts.is_empty() {
-            self.write_shifts(&matching, &shifts, deltas);
-        }
-        if !self.started_reads.is_empty() {
-            let shifted = shifts.iter().map(|(id, _)| *id);
-            self.fold_into_reads((after, &matching), changes, shifted);
-        }
-        self.work += matching.router.work.get();
-        for hits in matching
-            .hits
-            .chunk_by_mut(|left, right| left.row == right.row)
-        {
-            self.write_shared(
-                after.catalog,
-                &matching.rows[hits[0].row as usize],
-                hits,
+        let matching = Matching::new(
+            &mut router,
+            &mut self.accounts,
+            std::mem::take(&mut self.hits),
+        );
+        let mut matched = matching.run(&mut self.topics, changes.clone(), &self.limits);
+        self.work += router.searched.get();
+        self.tried += router.tried.get();
+        let (overgrown, broken) = (self.count(after.catalog, &matched), router.broken.get_mut());
+        if overgrown || !broken.is_empty() || !self.accounts.overdrawn().is_empty() {
+            self.evict_broken(
+                (distinct(std::mem::take(broken)), overgrown),
+                &shifts,
                 deltas,
             );
         }
-        self.hits = matching.hits;
+        if !shifts.is_empty() {
+            self.write_shifts(
+                (after, &matched),
+                (&shifts, self.commit_work() + moves_max),
+                deltas,
+            );
+        }
+        if !self.started_reads.is_empty() {
+            let shifted = shifts.iter().map(|(id, _)| *id);
+            self.fold_into_reads((after, &matched), changes, shifted);
+        }
+        for hits in (matched.hits).chunk_by_mut(|left, right| left.row == right.row) {
+            let change = &matched.rows[hits[0].row as usize];
+            self.write_shared(after.catalog, change, hits, deltas);
+        }
+        self.hits = matched.hits;
         self.hits.clear();
         self.topics.sweep();
+    }
+
+    /// Evicts the watcher if its player is overdrawn, or once this commit's moves have taken the
+    /// work up to `until`.
+    #[inline]
+    fn has_time_for(&mut self, id: WatcherId, until: usize, deltas: &mut Deltas) -> bool {
+        let watcher = &self.watchers[SlotId(id)];
+        if self.is_overdrawn(watcher) && !watcher.evicted {
+            self.evict(id, Eviction::Overdrawn, deltas);
+        } else if self.commit_work() > until && !watcher.evicted && !is_shadow(watcher.viewer) {
+            self.evict(id, Eviction::Postponed, deltas);
+        }
+        !self.watchers[SlotId(id)].evicted
+    }
+
+    #[inline]
+    fn is_overdrawn(&self, watcher: &Watcher) -> bool {
+        watcher
+            .payer()
+            .is_some_and(|payer| self.accounts.overdrawn().contains(&payer))
     }
 
     /// Sorted and distinct.
     #[inline]
     fn disturbed_anchors<'a>(
         &mut self,
-        router: &Router<'a, '_>,
+        router: &mut Router<'a, '_>,
         changes: impl Iterator<Item = Change<'a>>,
-        broken_groups: &mut SmallVec<[GroupId; 2]>,
     ) -> Disturbed {
         let mut anchors = SmallVec::<[TopicId; 4]>::new();
-        router.unlist_stopped(&mut self.topics);
         for change in changes {
             for &id in &self.topics.interest(change.table).anchors {
                 let group = &self.topics[id];
@@ -132,12 +143,9 @@ impl Audience {
                         .drain(..)
                         .filter(|hit| used || hit.sides != Sides::BOTH);
                     anchors.extend(disturbing.map(|hit| hit.topic));
-                    if group.tested.len() > 1 && router.after.budget.is_exhausted() {
-                        broken_groups.push(id);
-                    }
                 }
             }
-            router.unlist_stopped(&mut self.topics);
+            report(router, &mut self.accounts, &mut self.topics);
         }
         if anchors.is_empty() {
             return Disturbed::new();
@@ -154,16 +162,13 @@ impl Audience {
     /// Binds again one watcher's queries that follow `anchors`. Returns how its topics shift.
     fn rebind(
         &mut self,
-        router: &Router,
+        after: Snapshot,
         anchors: &[(WatcherId, TopicId)],
         deltas: &mut Deltas,
     ) -> Option<(WatcherId, Shift)> {
         let id = anchors[0].0;
         let watcher = &mut self.watchers[SlotId(id)];
-        let payer = watcher.payer;
-        if router.accounts.stop_of(payer).is_some() {
-            return None;
-        }
+        let payer = watcher.payer();
         for subscription in &watcher.subscriptions {
             CacheLine::of(subscription).prefetch();
             CacheLine::of(subscription).next().prefetch();
@@ -174,9 +179,7 @@ impl Audience {
         let (mut hidden, mut billed, mut bound) = (HiddenTables::default(), 0, Ok(()));
         for subscription in &mut watcher.subscriptions {
             let is_disturbed = |&topic: &TopicId| anchors.binary_search(&(id, topic)).is_ok();
-            let is_disturbed = subscription.topics.iter().any(is_disturbed)
-                && bound.is_ok()
-                && router.accounts.stop_of(payer).is_none();
+            let is_disturbed = subscription.topics.iter().any(is_disturbed) && bound.is_ok();
             hidden.add(subscription, is_disturbed);
             if !is_disturbed {
                 continue;
@@ -187,40 +190,38 @@ impl Audience {
             );
             // What a request could bind must not fail because a hidden row has it bound again.
             let budget = Budget::new(before.map_or(work_left, |_| self.limits.request_work_max));
-            let after = router.after.spending(&budget);
+            let after = after.spending(&budget);
             bound = subscription
                 .bind(after, &mut self.topics, (watcher.principal.identity, &old))
                 .map(drop);
             hidden.add(subscription, true);
+            self.work += budget.spent();
+            let now = self.accounts.now();
             if before.is_none() || before != subscription.fingerprint() || bound.is_err() {
-                router.charge(&budget, budget.charge(), payer);
                 billed += budget.charge();
                 bound = bound.and(Budget::check_work(billed, self.limits.commit_work_max));
-            } else {
-                let earned = router.accounts.earned();
-                watcher.rebound_until = watcher.rebound_until.max(earned) + budget.spent() as u64;
-                let unbilled_max = UNBILLED_REQUESTS_MAX * self.limits.request_work_max as u64;
-                let is_too_much = watcher.rebound_until - earned > unbilled_max;
-                router.charge(&budget, if is_too_much { budget.spent() } else { 0 }, payer);
+            } else if !(watcher.hidden_bindings).try_spend(now, time_of(budget.spent())) {
+                payer.inspect(|&payer| self.accounts.charge(payer, budget.spent()));
             }
         }
+        self.bindings += 1;
         let new = held(&watcher.subscriptions);
-        self.rents.set(id, payer, rent_of(&watcher.subscriptions));
         self.rehold(id, &old, &new, deltas);
         let subscriptions = &self.watchers[SlotId(id)].subscriptions;
         let checked = bound
             .and_then(|()| self.check_held_bytes(subscriptions))
             .and_then(|()| self.count_topics(subscriptions));
-        match checked {
-            Ok(_) if billed == 0 => {}
-            Ok(count) => router.accounts.charge(count * work::HELD_TOPIC, || payer),
-            Err(error) => {
-                self.evict(id, Eviction::TooLarge(error), deltas);
-                return None;
-            }
+        let holding = checked.as_ref().map_or(0, |count| count * work::HELD_TOPIC);
+        self.tried += holding;
+        if let (Some(payer), 1..) = (payer, billed) {
+            self.accounts.charge(payer, billed + holding);
+        }
+        if let Err(error) = checked {
+            self.evict(id, Eviction::TooLarge(error), deltas);
+            return None;
         }
         let [old, new]: [TopicIds; 2] = [old, new].map(|held| self.watched(&held).collect());
-        let shuffle = self.next_shuffle(router.after);
+        let shuffle = self.next_shuffle(after);
         (old != new).then_some((
             id,
             Shift {
@@ -234,7 +235,7 @@ impl Audience {
 
     /// Keeps the selections' row counts, and drops their encoded rows. Returns whether one grew past the limit.
     #[inline]
-    fn count(&mut self, catalog: &Catalog, matching: &Matching) -> bool {
+    fn count(&mut self, catalog: &Catalog, matching: &Matched) -> bool {
         let mut overgrown = false;
         (matching.hits.iter()).for_each(|hit| self.topics.mark_changed(hit.topic));
         let is_stored = |hit: &Hit| {
@@ -262,19 +263,16 @@ impl Audience {
     #[cold]
     fn evict_broken(
         &mut self,
-        matching: &mut Matching,
-        overgrown: bool,
+        (meters, overgrown): (SmallVec<[Meter; 1]>, bool),
         shifts: &Shifts,
         deltas: &mut Deltas,
     ) {
-        let accounts = matching.router.accounts;
-        let groups = distinct(std::mem::take(&mut matching.broken_groups));
         let is_incomplete = |id: &TopicId| {
             let topic = &self.topics[*id];
-            groups.binary_search(&topic.group).is_ok()
-                || matching.broken_rankings.contains(id)
-                || accounts.stop_of(topic.holders.payer()).is_some()
-                || (accounts.stop_of(self.topics[topic.group].holders.payer())).is_some()
+            let mut is_incomplete = meters.binary_search(&Meter::Group(topic.group)).is_ok();
+            (self.topics)
+                .for_each_meter(*id, |it| is_incomplete |= meters.binary_search(&it).is_ok());
+            is_incomplete || !topic.listed
         };
         let is_broken = |id: &TopicId| {
             let topic = &self.topics[*id];
@@ -283,30 +281,37 @@ impl Audience {
                 || (topic.row_count).is_some_and(|count| count as usize > self.limits.rows_max)
         };
         let mut broken = self.watchers_with(|watcher| {
-            accounts.stop_of(watcher.payer).is_some() && !watcher.subscriptions.is_empty()
+            self.is_overdrawn(watcher) && !watcher.subscriptions.is_empty()
         });
-        // Reading every watcher's topics takes milliseconds, which a stopped player must not cause.
-        if overgrown || !groups.is_empty() || !matching.broken_rankings.is_empty() {
+        // Reading every watcher's topics takes milliseconds, which an overdrawn player must not cause.
+        if overgrown || !meters.is_empty() {
             broken.extend(self.watchers_with(|watcher| {
                 (watcher.subscriptions.iter()).any(|s| s.topics.iter().any(is_broken))
             }));
         }
-        let leaving = (shifts.iter()).filter(|(_, shift)| shift.old.iter().any(is_broken));
+        let leaving = (shifts.iter()).filter(|(id, shift)| {
+            !self.watchers[SlotId(*id)].evicted && shift.old.iter().any(is_broken)
+        });
         broken.extend(leaving.map(|(id, _)| id));
         for id in distinct::<[_; 1]>(broken.into()) {
-            let eviction = match accounts.stop_of(self.watchers[SlotId(id)].payer) {
-                Some(Stop::Overdrawn) => Eviction::Overdrawn,
-                _ => Eviction::TooLarge(too_large(
+            let eviction = match self.is_overdrawn(&self.watchers[SlotId(id)]) {
+                true => Eviction::Overdrawn,
+                false => Eviction::TooLarge(too_large(
                     "the view has too many rows, or one commit moved too many",
                 )),
             };
             self.evict(id, eviction, deltas);
         }
+        self.accounts.forget_overdrawn();
     }
 
     /// A viewer whose topics shift gets its own operations, since the shared ones would be wrong.
-    fn write_shifts(&mut self, matching: &Matching, shifts: &Shifts, deltas: &mut Deltas) {
-        let (router, after) = (&matching.router, matching.router.after);
+    fn write_shifts(
+        &mut self,
+        (after, matching): (Snapshot, &Matched),
+        (shifts, until): (&Shifts, usize),
+        deltas: &mut Deltas,
+    ) {
         let mut by_topic = SmallVec::<[Hit; 8]>::from_slice(&matching.hits);
         by_topic.sort_unstable_by_key(|hit| hit.topic);
         let touched = matching
@@ -316,12 +321,8 @@ impl Audience {
         let touched: SmallVec<[(TableId, &[u8]); 4]> = distinct(touched.collect());
         for &(id, ref shift) in shifts {
             let watcher = &self.watchers[SlotId(id)];
-            let (viewer, principal, payer) = (watcher.viewer, watcher.principal, watcher.payer);
-            if watcher.evicted || is_shadow(viewer) {
-                continue;
-            }
-            if router.accounts.stop_of(payer).is_some() {
-                self.evict(id, Eviction::Overdrawn, deltas);
+            let (viewer, principal, payer) = (watcher.viewer, watcher.principal, watcher.payer());
+            if is_shadow(viewer) || !self.has_time_for(id, until, deltas) {
                 continue;
             }
             if deltas.ops.len() > self.limits.deltas_bytes_max {
@@ -337,32 +338,31 @@ impl Audience {
                 &own_hits(shift, &by_topic),
                 &mut deltas.ops,
             );
-            let moved_start = deltas.ops.len();
             shift.write_moved_rows(
                 after.spending(&budget),
                 &mut self.topics,
                 &touched,
                 (&mut deltas.ops, SNAPSHOT_BYTES_MAX),
             );
-            let copying = (deltas.ops.len() - moved_start) / work::BYTES_PER_ROW;
-            router.charge(&budget, budget.charge() + copying, payer);
+            let copying = (deltas.ops.len() - start) / work::BYTES_PER_ROW;
+            self.work += budget.spent();
+            self.tried += copying;
+            payer.inspect(|&payer| self.accounts.charge(payer, budget.charge() + copying));
+            self.accounts.find_overdrawn();
             let bytes = deltas.ops.len() - start;
-            match (budget.check()).and_then(|()| self.check_size(principal, &shift.new, bytes)) {
-                Ok(()) if router.accounts.stop_of(payer).is_none() => {
-                    deltas.steps.push(Step::Own {
-                        viewer,
-                        ops: Span::since(start, &deltas.ops),
-                    })
+            let checked =
+                (budget.check()).and_then(|()| self.check_size(principal, &shift.new, bytes));
+            let eviction = match checked {
+                _ if self.is_overdrawn(&self.watchers[SlotId(id)]) => Eviction::Overdrawn,
+                Err(error) => Eviction::TooLarge(error),
+                Ok(()) => {
+                    let ops = Span::since(start, &deltas.ops);
+                    deltas.steps.push(Step::Own { viewer, ops });
+                    continue;
                 }
-                checked => {
-                    deltas.ops.truncate(start);
-                    let eviction = match (router.accounts.stop_of(payer), checked) {
-                        (None, Err(error)) => Eviction::TooLarge(error),
-                        _ => Eviction::Overdrawn,
-                    };
-                    self.evict(id, eviction, deltas);
-                }
-            }
+            };
+            deltas.ops.truncate(start);
+            self.evict(id, eviction, deltas);
         }
     }
 

@@ -2,24 +2,36 @@
 //!
 //! They are read only if a value has gained its first partner for some topic, or lost its last.
 
-use super::matching::{LINK_WORK_PER_ROW, Matching};
-use crate::accounts::{Holders, Payer};
+use super::matching::Matching;
 use crate::budget::{Budget, work};
+use crate::meter::Meter;
 use crate::read::{Snapshot, conceal_order};
 use crate::topics::{Fit, Group, GroupId, Topics};
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet};
+use std::cell::RefCell;
 use worldkeep_query::{Filter, Key, Table};
 use worldkeep_schema::{ColumnMask, Offset};
 use worldkeep_state::Change;
 
-/// A group with more distinct filters on one link takes any partner as mattering to one of them.
-const FILTERS_TRIED_MAX: usize = 64;
+/// Of finding out whether a partner is the first or the last, which may be known already.
+const DECISION_PRICE: usize = 2 * work::LOOKUP;
 /// A row's key is tested in a fraction of the time that reading it counts for.
 const UNINDEXED_ROWS_PER_WORK: usize = 8;
 
+/// What one commit has followed so far.
+#[derive(Default)]
+pub(super) struct Joins {
+    /// The work of each search for rows, and whether they could all be routed.
+    searches: HashMap<Filter, (usize, bool), FixedState>,
+    /// The meters that have counted each.
+    counted: HashSet<(Meter, Filter), FixedState>,
+    steady: RefCell<Steady>,
+    unindexed: Vec<Unindexed>,
+}
+
 /// The values of some columns whose rows a rule's link needs, and no index finds.
-pub(super) struct Unindexed {
+struct Unindexed {
     group: GroupId,
     columns: ColumnMask,
     keys: HashSet<Key>,
@@ -27,7 +39,7 @@ pub(super) struct Unindexed {
 
 /// Whether the rows with some key have one that passes a filter, both before and after the commit.
 /// Finding out passes all its changes under that key, so it is done once.
-pub(super) type Steady = HashMap<(Filter, Filter), bool, FixedState>;
+type Steady = HashMap<(Filter, Filter), bool, FixedState>;
 
 /// One image of a changed row, as the far side of one link.
 struct Partner<'p> {
@@ -36,6 +48,8 @@ struct Partner<'p> {
     /// Its other image, if that joins the same rows.
     twin: Option<&'p [u8]>,
     on: &'p [(usize, usize)],
+    /// The columns that changed, unless it has come, gone or moved.
+    changed: Option<ColumnMask>,
 }
 
 impl Partner<'_> {
@@ -61,7 +75,7 @@ impl Partner<'_> {
         }
         let key = (peers, filter.clone());
         let steady = known.get(&key).copied().unwrap_or_else(|| is_steady(&key));
-        // A search that ended early must not mislead a group with another budget.
+        // A search that ended early must not mislead one with another budget.
         if !after.budget.is_exhausted() {
             known.insert(key, steady);
         }
@@ -69,13 +83,12 @@ impl Partner<'_> {
     }
 }
 
-impl<'a> Matching<'a, '_> {
+impl<'a> Matching<'a, '_, '_> {
     pub(super) fn add_joined(&mut self, topics: &mut Topics, id: GroupId, change: &Change) {
         let (group, after) = (&topics[id], self.router.after);
         let near = after.catalog.table(group.form.table);
-        self.router
-            .charge_for(group, work::SEARCH, || group.holders.payer());
-        let mut joined_rows = Vec::new();
+        self.router.count_try(None, work::SEARCH);
+        let mut searches = Vec::new();
         for (position, link) in group.search().links.iter().enumerate() {
             let is_moved = (link.on.iter()).any(|&(_, column)| change.columns.contains(column));
             let matters = is_moved || change.columns.intersects(group.tested[1 + position]);
@@ -96,107 +109,125 @@ impl<'a> Matching<'a, '_> {
                     row,
                     twin: other.filter(|_| !is_moved || nulls.is_some()),
                     on: if nulls.is_some() { &[] } else { &link.on },
+                    changed: (!is_moved).then_some(change.columns),
                 };
-                let on = link.on.iter().map(|&(near, far)| (far, near));
-                let joined = || {
-                    nulls
-                        .cloned()
-                        .or_else(|| Filter::joining(near, (partner.table, row), on))
-                };
-                let payer = self.payer_for(topics, (group, position), &partner);
-                let Some((payer, joined)) = payer.and_then(|payer| Some((payer, joined()?))) else {
+                let meters = self.meters_decided(topics, (group, position), &partner);
+                if meters.is_empty() {
                     continue;
-                };
-                let (payer, first) = (payer.filter(|_| !link.kind.of_rule), joined_rows.len());
-                if !near.is_indexed_by(joined.equal) {
-                    self.note_unindexed(id, joined);
-                } else if self
-                    .joined
-                    .insert(((!link.kind.of_rule).then_some((id, payer)), joined.clone()))
-                {
-                    self.router
-                        .follow_links((group, payer), after, |after: Snapshot| {
-                            let mut rows = Vec::from_iter(after.scan(&joined));
-                            if group.is_guarded {
-                                conceal_order(&mut rows);
-                            }
-                            joined_rows.extend(rows.into_iter().map(|row| (row, payer)));
-                        });
-                    let count = joined_rows.len() - first;
-                    // Snapshots in their place would cost as much again for each viewer.
-                    (after.budget)
-                        .raise(usize::from(link.kind.of_rule) * count * LINK_WORK_PER_ROW);
-                    let work = count * work::UNWRITTEN_ROW;
-                    self.router.charge_piece(work, payer, group.is_guarded);
                 }
+                let on = link.on.iter().map(|&(near, far)| (far, near));
+                let joined =
+                    (nulls.cloned()).or_else(|| Filter::joining(near, (partner.table, row), on));
+                searches.extend(joined.map(|joined| (joined, meters, link.kind.of_rule)));
             }
         }
         let is_guarded = group.is_guarded;
-        for (row, payer) in joined_rows {
-            self.add_unwritten(topics, (near.id(), row), payer, is_guarded);
+        for (joined, meters, is_of_rule) in searches {
+            if !near.is_indexed_by(joined.equal) {
+                self.note_unindexed(id, joined);
+                continue;
+            }
+            let (work, is_done) = self.add_rows_of(topics, &joined);
+            for meter in meters {
+                self.router
+                    .broken
+                    .get_mut()
+                    .extend((!is_done).then_some(meter));
+                if !is_of_rule && self.joins.counted.insert((meter, joined.clone())) {
+                    self.router.count_search((meter, is_guarded), work);
+                }
+            }
         }
-        if after.budget.is_exhausted() {
-            self.broken_groups.push(id);
-        }
+        self.report(topics);
     }
 
-    /// Who pays for the topics whose rows `partner` may decide. `None` if there are no such topics.
-    fn payer_for(
+    /// Does that once in a commit. Returns its price, and whether it could be finished.
+    fn add_rows_of(&mut self, topics: &mut Topics, joined: &Filter) -> (usize, bool) {
+        if let Some(&known) = self.joins.searches.get(joined) {
+            return known;
+        }
+        let (router, most) = (&self.router, self.router.search_work_max);
+        let (rows, work) = router.search(router.after, (0, most), |after| {
+            let mut rows = Vec::from_iter(after.scan(joined));
+            if !after.catalog.table(joined.table).is_public() {
+                conceal_order(&mut rows);
+            }
+            rows
+        });
+        let price = work + rows.as_ref().map_or(0, Vec::len) * work::UNWRITTEN_ROW;
+        let is_done = rows.is_some_and(|rows| self.add_unwritten(topics, joined.table, rows));
+        self.joins.searches.insert(joined.clone(), (price, is_done));
+        (price, is_done)
+    }
+
+    /// The meters of the topics whose rows `partner` may decide.
+    fn meters_decided(
         &self,
         topics: &Topics,
         (group, position): (&Group, usize),
         partner: &Partner,
-    ) -> Option<Option<Payer>> {
-        let may_decide = |filter: &Filter, payer| {
-            let mut decides = false;
-            self.router.charge_for(group, work::SEARCH, || payer);
-            self.router
-                .follow_links((group, payer), self.router.after, |after| {
-                    decides = partner.may_decide(after, filter, &mut self.steady.borrow_mut());
-                });
-            decides
-        };
-        if group.search().driver != Some(position) {
-            let (payer, mut filters) = (group.holders.payer(), group.link_filters(position));
-            let are_many = payer.is_none() && filters.len() > FILTERS_TRIED_MAX;
-            return (are_many || filters.any(|filter| may_decide(filter, payer))).then_some(payer);
-        }
-        let mut payers = Holders::default();
-        group.near(partner.table, partner.row, |topic, fit| {
-            let (topic, payer) = (&topics[topic], topics[topic].holders.payer());
-            if fit == Fit::No {
-                self.router.charge_for(group, work::SEARCH, || payer);
-            } else if may_decide(&topic.selection().links[position].filter, payer) {
-                payers.add(payer);
+    ) -> Vec<Meter> {
+        let (router, mut meters) = (&self.router, Vec::new());
+        let mut try_filter = |filter: &Filter, meter| {
+            // Only the columns that other topics test may have led here.
+            if partner
+                .changed
+                .is_some_and(|columns| !columns.intersects(filter.columns()))
+            {
+                return router.count_try(None, work::SEARCH);
             }
-        });
-        (!payers.is_empty()).then(|| payers.payer())
+            if !filter.matches(partner.table, partner.row) {
+                return router.count_try((!group.is_guarded).then_some(meter), work::SEARCH);
+            }
+            router.count_try((!group.is_guarded).then_some(meter), DECISION_PRICE);
+            let decides = router.search_for((meter, true), router.after, |after| {
+                partner.may_decide(after, filter, &mut self.joins.steady.borrow_mut())
+            });
+            meters.extend((decides == Some(true)).then_some(meter));
+        };
+        if group.search().driver == Some(position) {
+            group.near(partner.table, partner.row, |topic, fit| match fit {
+                Fit::No => router.count_try(None, work::SEARCH),
+                _ => try_filter(
+                    &topics[topic].selection().links[position].filter,
+                    Meter::Topic(topic),
+                ),
+            });
+        } else {
+            let filters = group.link_filters(position, (partner.table, partner.row));
+            filters.for_each(|(filter, meter)| try_filter(filter, meter));
+        }
+        meters
     }
 
     fn note_unindexed(&mut self, group: GroupId, joined: Filter) {
         let is_it = |other: &Unindexed| (other.group, other.columns) == (group, joined.equal);
-        let position = self.unindexed.iter().position(is_it).unwrap_or_else(|| {
-            self.unindexed.push(Unindexed {
-                group,
-                columns: joined.equal,
-                keys: HashSet::new(),
+        let position = self
+            .joins
+            .unindexed
+            .iter()
+            .position(is_it)
+            .unwrap_or_else(|| {
+                self.joins.unindexed.push(Unindexed {
+                    group,
+                    columns: joined.equal,
+                    keys: HashSet::new(),
+                });
+                self.joins.unindexed.len() - 1
             });
-            self.unindexed.len() - 1
-        });
-        self.unindexed[position].keys.insert(joined.key);
+        self.joins.unindexed[position].keys.insert(joined.key);
     }
 
     /// Passes once over a table for all the values that the commit changed, or over the rows that
     /// are watched if those are fewer. All such passes together may take `work_max`.
-    #[cold]
     pub(super) fn add_unindexed(&mut self, topics: &mut Topics, work_max: usize) {
-        let budget = Budget::new(work_max.saturating_mul(UNINDEXED_ROWS_PER_WORK));
+        let budget = Budget::with(work_max.saturating_mul(UNINDEXED_ROWS_PER_WORK), None);
         let after = self.router.after.spending(&budget);
         for Unindexed {
             group,
             columns,
             keys,
-        } in std::mem::take(&mut self.unindexed)
+        } in std::mem::take(&mut self.joins.unindexed)
         {
             let table = after.catalog.table(topics[group].form.table);
             let whole = Filter::all(table.id());
@@ -213,17 +244,10 @@ impl<'a> Matching<'a, '_> {
             let mut rows =
                 Vec::from_iter(candidates.filter(|row| keys.contains(&table.key_of(row, columns))));
             conceal_order(&mut rows);
-            (self.router.after.budget).raise(rows.len() * LINK_WORK_PER_ROW);
-            for row in rows {
-                if budget.is_exhausted() || self.router.after.budget.is_exhausted() {
-                    break;
-                }
-                self.add_unwritten(topics, (table.id(), row), None, true);
-            }
-            if budget.is_exhausted() || self.router.after.budget.is_exhausted() {
-                self.broken_groups.push(group);
+            if budget.is_exhausted() || !self.add_unwritten(topics, table.id(), rows) {
+                self.router.broken.get_mut().push(Meter::Group(group));
             }
         }
-        self.router.count_unbilled(budget.spent());
+        (self.router.searched).set(self.router.searched.get() + budget.spent());
     }
 }

@@ -5,7 +5,7 @@
 //! the others, a slice at a time. When the last pass ends, what has been gathered is exact at that
 //! offset, and the viewer takes over its shadow's queries.
 
-use super::matching::Matching;
+use super::matching::Matched;
 use super::overlaps::Overlaps;
 use super::shift::{HiddenTables, for_each_row};
 use super::{Audience, Request, Rows, Shapes, TopicIds, WatcherId, at_most, held, lacking};
@@ -345,7 +345,7 @@ impl Audience {
             })
         });
         if finished.is_ok() && read.rows != Rows::Try {
-            (watcher.viewer, watcher.payer) = (viewer, self.payer_of(watcher.principal));
+            watcher.viewer = viewer;
             self.install(watcher, deltas);
         }
         self.abandon_read(viewer);
@@ -380,7 +380,7 @@ impl Audience {
     #[cold]
     pub(super) fn fold_into_reads<'a>(
         &mut self,
-        (after, matching): (Snapshot<'a, '_>, &Matching<'a, '_>),
+        (after, matching): (Snapshot<'a, '_>, &Matched<'a>),
         changes: impl Iterator<Item = Change<'a>> + Clone,
         shifted: impl Iterator<Item = WatcherId> + Clone,
     ) {
@@ -412,7 +412,7 @@ impl Progress {
     fn fold(
         &mut self,
         context: (Snapshot, &Topics, Option<&Answer>),
-        matching: &Matching,
+        matching: &Matched,
         moved_to: Option<[TopicIds; 2]>,
     ) {
         let (snapshot, topics, _) = context;

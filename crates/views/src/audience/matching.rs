@@ -3,81 +3,92 @@
 //! The affected rows are those that it wrote, those joined to them through a link, and those that
 //! a ranking's boundary passes over. No other row enters or leaves any topic.
 
-use super::joining::{Steady, Unindexed};
+use super::joining::Joins;
 use super::routing::{Hit, Router, merge};
 use crate::Limits;
-use crate::accounts::Payer;
-use crate::budget::{Budget, work};
+use crate::accounts::Accounts;
+use crate::budget::work;
 use crate::deltas::{Sides, TopicId};
-use crate::topics::{Boundary, GroupId, Move, Role, Topics};
+use crate::meter::Meter;
+use crate::topics::{Boundary, Move, QUICK_WORK_PER_ROW, Role, Topics};
 use foldhash::fast::FixedState;
 use hashbrown::HashSet;
 use smallvec::SmallVec;
 use std::cell::RefCell;
-use worldkeep_query::Filter;
 use worldkeep_schema::{ColumnMask, TableId};
 use worldkeep_state::Change;
 
-/// Added to the budget for shared links, for each row that they did not ask to have routed.
-pub(crate) const LINK_WORK_PER_ROW: usize = 64;
+/// What a commit may always spend on a row that a link or a ranking has it route.
+pub(super) const LINK_WORK_PER_ROW: usize = 64;
+/// So much of routing a row that was not written goes on no meter. Another player may be the cause.
+const UNMETERED_WORK_PER_ROW: usize = 256;
+/// For each row that takes a free place in a ranking that keeps its own order. It stands for reading
+/// the candidates again, which comes at a time that depends on when the ranking was made.
+const REPLACEMENT_PRICE: usize = 256;
 
-type Cause = (GroupId, Option<Payer>);
-
-pub(super) struct Matching<'a, 'b> {
-    pub router: Router<'a, 'b>,
+pub(super) struct Matching<'a, 'b, 'r> {
+    pub router: &'r mut Router<'a, 'b>,
     /// Those that some topic has. A row that was not written is its own old and new value.
     pub rows: SmallVec<[Change<'a>; 4]>,
     /// Sorted by row, with one at most for each row and topic.
     pub hits: Vec<Hit>,
-    /// Too much had to be read to keep these exact.
-    pub broken_groups: SmallVec<[GroupId; 2]>,
-    pub broken_rankings: Vec<TopicId>,
+    accounts: &'r mut Accounts,
     /// The stored rows that have been matched. Filled only if rows that were not written may be.
     known: HashSet<(TableId, &'a [u8]), FixedState>,
     feeds_hit: bool,
     /// Kept for its capacity.
     sort_key: RefCell<Vec<u8>>,
-    /// The searches that links have caused, and for whom unless a rule did.
-    pub joined: HashSet<(Option<Cause>, Filter), FixedState>,
-    pub steady: RefCell<Steady>,
-    pub unindexed: Vec<Unindexed>,
+    pub joins: Joins,
 }
 
-impl<'a, 'b> Matching<'a, 'b> {
+/// What is left of a [`Matching`] once it has run.
+pub(super) struct Matched<'a> {
+    pub rows: SmallVec<[Change<'a>; 4]>,
+    pub hits: Vec<Hit>,
+}
+
+impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
     /// `hits` is an empty buffer.
     #[inline]
-    pub fn new(router: Router<'a, 'b>, hits: Vec<Hit>) -> Self {
+    pub fn new(router: &'r mut Router<'a, 'b>, accounts: &'r mut Accounts, hits: Vec<Hit>) -> Self {
         Matching {
             router,
             rows: SmallVec::new(),
             hits,
-            broken_groups: SmallVec::new(),
-            broken_rankings: Vec::new(),
+            accounts,
             known: HashSet::default(),
             feeds_hit: false,
             sort_key: RefCell::default(),
-            joined: HashSet::default(),
-            steady: RefCell::default(),
-            unindexed: Vec::new(),
+            joins: Joins::default(),
         }
     }
 
     #[inline]
     pub fn run(
+        mut self,
+        topics: &mut Topics,
+        changes: impl Iterator<Item = Change<'a>> + Clone,
+        limits: &Limits,
+    ) -> Matched<'a> {
+        let mut linked = false;
+        for change in changes.clone() {
+            linked |= !topics.interest(change.table).linking.is_empty();
+            self.add(topics, change);
+        }
+        if linked || self.feeds_hit {
+            self.follow(topics, changes, limits);
+        }
+        let (rows, hits) = (self.rows, self.hits);
+        Matched { rows, hits }
+    }
+
+    /// Adds the rows that the changes reach through links and rankings.
+    fn follow(
         &mut self,
         topics: &mut Topics,
         changes: impl Iterator<Item = Change<'a>> + Clone,
         limits: &Limits,
     ) {
-        let mut linked = false;
-        self.router.unlist_stopped(topics);
-        for change in changes.clone() {
-            linked |= !topics.interest(change.table).linking.is_empty();
-            self.add(topics, change);
-        }
-        if !linked && !self.feeds_hit {
-            return;
-        }
         let written = changes
             .clone()
             .filter_map(|change| Some((change.table, change.new?)));
@@ -91,12 +102,17 @@ impl<'a, 'b> Matching<'a, 'b> {
                 );
             }
         }
-        if !self.unindexed.is_empty() {
-            self.add_unindexed(topics, limits.commit_work_max);
-        }
+        self.add_unindexed(topics, limits.commit_work_max);
         if self.feeds_hit {
             self.rank(topics, limits);
         }
+        self.report(topics);
+    }
+
+    /// Hands over the meters' readings.
+    #[inline]
+    pub fn report(&mut self, topics: &mut Topics) {
+        report(self.router, self.accounts, topics);
     }
 
     #[inline]
@@ -106,67 +122,57 @@ impl<'a, 'b> Matching<'a, 'b> {
             let (group, before) = (&topics[id], self.hits.len());
             (self.router).find_hits((topics, id), (row, &change), &mut self.hits);
             self.feeds_hit |= self.hits.len() > before && group.form.role == Role::Feed;
-            if group.tested.len() > 1 && self.router.after.budget.is_exhausted() {
-                self.broken_groups.push(id);
-            }
         }
         if self.hits.len() > first {
             self.rows.push(change);
         }
-        self.router.unlist_stopped(topics);
+        self.report(topics);
     }
 
-    /// Adds a stored row for `payer`'s sake, unless it has been matched already.
+    /// Adds stored rows, unless they have been matched already. Returns false if it took too long.
     pub fn add_unwritten(
         &mut self,
         topics: &mut Topics,
-        (table, row): (TableId, &'a [u8]),
-        payer: Option<Payer>,
-        is_guarded: bool,
-    ) {
-        let Router {
-            accounts, after, ..
-        } = self.router;
-        if accounts.stop_of(payer).is_none() && self.known.insert((table, row)) {
-            (after.budget).raise(payer.map_or(0, |_| LINK_WORK_PER_ROW));
-            let change = Change {
-                table,
-                old: Some(row),
-                new: Some(row),
-                columns: ColumnMask(0),
-            };
-            self.router.is_free = is_guarded;
-            self.add(topics, change);
-            self.router.is_free = false;
+        table: TableId,
+        rows: Vec<&'a [u8]>,
+    ) -> bool {
+        let mut paid_until = self.router.work() + self.router.sure_work(0);
+        for row in rows {
+            if self.known.insert((table, row)) {
+                let change = Change {
+                    table,
+                    old: Some(row),
+                    new: Some(row),
+                    columns: ColumnMask(0),
+                };
+                self.router.unmetered_until = self.router.work() + UNMETERED_WORK_PER_ROW;
+                self.add(topics, change);
+                self.router.unmetered_until = 0;
+            }
+            paid_until += LINK_WORK_PER_ROW;
+            if !self
+                .router
+                .draw(self.router.work().saturating_sub(paid_until))
+            {
+                return false;
+            }
+            paid_until = paid_until.max(self.router.work());
         }
+        true
     }
 
     /// Moves the boundaries, then replaces the hits on feeds with hits on their rankings.
     fn rank(&mut self, topics: &mut Topics, limits: &Limits) {
         let mut boundaries_before = Vec::new();
         // A ranking that must be read again would cost as much in its viewers' snapshots.
-        let mut shared_work_left = limits.request_work_max.max(limits.commit_work_max);
+        let work_max = limits.request_work_max.max(limits.commit_work_max);
         for hits in self
             .ranking_hits(topics)
             .chunk_by(|left, right| left.topic == right.topic)
         {
-            let (ranking, payer) = (hits[0].topic, topics[hits[0].topic].holders.payer());
-            if self.router.accounts.stop_of(payer).is_some() {
-                continue;
-            }
-            let own_work = limits.commit_work_max.min(hits.len() * LINK_WORK_PER_ROW);
-            let budget = Budget::new(match payer {
-                Some(_) => limits.commit_work_max,
-                None => own_work + shared_work_left,
-            });
-            let contest = &topics[ranking].ranking().expect("a ranking").contest;
-            let is_guarded = (contest.feeds.iter()).any(|&feed| topics.group_of(feed).is_guarded);
-            boundaries_before.extend(self.move_boundary(topics, hits, (&budget, is_guarded)));
-            self.router.settle(&budget, payer, is_guarded);
-            if payer.is_none() {
-                shared_work_left = budget.left().min(shared_work_left);
-                self.broken_rankings
-                    .extend(budget.is_exhausted().then_some(ranking));
+            if topics[hits[0].topic].listed {
+                boundaries_before.extend(self.move_boundary(topics, hits, work_max));
+                self.report(topics);
             }
         }
         let ranked = self.ranking_hits(topics).into_iter().map(|hit| {
@@ -176,10 +182,28 @@ impl<'a, 'b> Matching<'a, 'b> {
             Hit { sides, ..hit }
         });
         let ranked: Vec<Hit> = ranked.filter(|hit| hit.sides != Sides::NEITHER).collect();
+        for hits in ranked.chunk_by(|left, right| left.topic == right.topic) {
+            self.count_moves(topics, hits);
+        }
         self.hits
             .retain(|hit| topics[hit.group].form.role != Role::Feed);
         self.hits.extend(ranked);
         merge(&mut self.hits, 0);
+    }
+
+    /// Counts the price of the rows that one ranking's boundary has let in or out.
+    fn count_moves(&self, topics: &Topics, hits: &[Hit]) {
+        let (id, mut price) = (hits[0].topic, 0);
+        let ranking = topics[id].ranking().expect("a ranking");
+        for hit in hits.iter().filter(|hit| hit.sides != Sides::BOTH) {
+            let is_unwritten = self.rows[hit.row as usize].columns.is_empty();
+            let is_replacement =
+                is_unwritten && hit.sides.after() && ranking.standing.capacity() > 0;
+            price += ranking.contest.feeds.len() * work::LOOKUP
+                + usize::from(is_unwritten) * work::UNWRITTEN_ROW
+                + usize::from(is_replacement) * REPLACEMENT_PRICE;
+        }
+        (self.router).count_search((Meter::Topic(id), is_guarded(topics, id)), price);
     }
 
     /// For each ranking, the rows that any of its feeds has. Sorted by ranking.
@@ -191,17 +215,12 @@ impl<'a, 'b> Matching<'a, 'b> {
             .filter(|hit| topics[hit.group].form.role == Role::Feed)
         {
             for &ranking in &topics[hit.topic].followers {
-                let (topic, ranking) = (TopicId(ranking), &topics[TopicId(ranking)]);
-                let (group, payer) = (ranking.group, ranking.holders.payer());
-                if self.router.accounts.stop_of(payer).is_none() {
-                    self.router
-                        .charge_for(&topics[hit.group], work::RANKED_ROW, || payer);
-                    hits.push(Hit {
-                        topic,
-                        group,
-                        ..*hit
-                    });
-                }
+                let (topic, group) = (TopicId(ranking), topics[TopicId(ranking)].group);
+                hits.push(Hit {
+                    topic,
+                    group,
+                    ..*hit
+                });
             }
         }
         merge(&mut hits, 0);
@@ -232,14 +251,20 @@ impl<'a, 'b> Matching<'a, 'b> {
         &mut self,
         topics: &mut Topics,
         hits: &[Hit],
-        (budget, is_guarded): (&Budget, bool),
+        work_max: usize,
     ) -> Option<(TopicId, Boundary)> {
         let id = hits[0].topic;
         let growth: i32 = hits
             .iter()
             .map(|&hit| self.within(topics, hit, None).growth())
             .sum();
-        let (after, payer) = (self.router.after, topics[id].holders.payer());
+        let (after, contest) = (self.router.after, &topics[id].ranking()?.contest);
+        let (table, limit, meter) = (contest.table, contest.limit, Meter::Topic(id));
+        let is_guarded = is_guarded(topics, id);
+        let is_written = |hit: &&Hit| !self.rows[hit.row as usize].columns.is_empty();
+        let compared = hits.iter().filter(is_written).count() * work::RANKED_ROW;
+        self.router
+            .count_try(Some(meter).filter(|_| !is_guarded), compared);
         if topics[id].born == after.offset {
             return None;
         }
@@ -251,22 +276,57 @@ impl<'a, 'b> Matching<'a, 'b> {
                 new.filter(|_| hit.sides.after()),
             ]
         });
-        let Move { from, crossed } =
-            topics.with_standing((after.spending(budget), id), |standing, field| {
+        let (moved, work) = self.router.search(after, (hits.len(), work_max), |after| {
+            topics.with_standing((after, id), |standing, field| {
                 let table = after.catalog.table(field.contest.table);
                 standing.note((table, &field.contest.order), changes);
                 standing.settle(field, count)
-            });
-        if budget.is_exhausted() {
-            return None;
+            })
+        });
+        let crossed = moved.as_ref().map_or(0, |moved| moved.crossed.len());
+        // Where the boundary stood depends on when the ranking was made, so short steps have a price.
+        let ranking = topics[id].ranking()?;
+        let steps = (2 + crossed + hits.len()) * ranking.contest.feeds.len();
+        if moved.is_none() || ranking.standing.capacity() == 0 && work > steps * QUICK_WORK_PER_ROW
+        {
+            self.router.count_search((meter, is_guarded), work);
         }
-        let contest = &topics[id].ranking()?.contest;
-        let (table, limit) = (contest.table, contest.limit);
-        topics[id].row_count = Some(limit.min(count + crossed.len()) as u32);
-        (self.router).charge_piece(crossed.len() * work::UNWRITTEN_ROW, payer, is_guarded);
-        for row in crossed {
-            self.add_unwritten(topics, (table, row), payer, is_guarded);
+        topics[id].row_count = Some(limit.min(count + crossed) as u32);
+        let from = moved.and_then(|Move { from, crossed }| {
+            self.add_unwritten(topics, table, crossed).then_some(from)
+        });
+        self.router
+            .broken
+            .get_mut()
+            .extend(from.is_none().then_some(meter));
+        Some((id, from??))
+    }
+}
+
+fn is_guarded(topics: &Topics, ranking: TopicId) -> bool {
+    let contest = &topics[ranking].ranking().expect("a ranking").contest;
+    (contest.feeds.iter()).any(|&feed| topics.group_of(feed).is_guarded)
+}
+
+/// Hands over the meters' readings. The rest of the commit does nothing for the topics that only
+/// overdrawn players hold.
+#[inline]
+pub(super) fn report(router: &mut Router, accounts: &mut Accounts, topics: &mut Topics) {
+    while let Some((meter, work)) = router.readings.get_mut().pop() {
+        accounts.count(meter, work);
+    }
+    if accounts.find_overdrawn() {
+        unlist_those_of_overdrawn(accounts, topics);
+    }
+}
+
+#[cold]
+fn unlist_those_of_overdrawn(accounts: &Accounts, topics: &mut Topics) {
+    for (meter, holds) in accounts.meters_of_overdrawn() {
+        if let Meter::Topic(topic) = meter
+            && topics[topic].holders == holds
+        {
+            topics.unlist(topic);
         }
-        Some((id, from?))
     }
 }

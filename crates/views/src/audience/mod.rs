@@ -5,16 +5,15 @@ mod joining;
 mod long_read;
 mod matching;
 mod overlaps;
-mod rent;
 mod routing;
 mod shift;
 mod subscription;
+mod tries;
 
 pub(crate) use long_read::ReadRows;
-pub(crate) use matching::LINK_WORK_PER_ROW;
 pub(crate) use subscription::{Subscription, blame};
 
-use crate::accounts::Payer;
+use crate::accounts::{Accounts, TIME_SHARE, time_of};
 use crate::budget::work;
 use crate::deltas::TopicId;
 use crate::read::Snapshot;
@@ -23,27 +22,33 @@ use crate::{Deltas, Eviction, Limits, Viewer};
 use hashbrown::hash_map::Entry;
 use hashbrown::{HashMap, HashSet};
 use long_read::{LongRead, is_shadow};
-use rent::{Rents, rent_of};
 use routing::Hit;
 use shift::{HiddenTables, Shift};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use subscription::distinct;
+use tries::rate_of;
 use worldkeep_protocol::{Query, QueryError, QueryErrorKind, QueryId};
 use worldkeep_query::{Catalog, Order, Plan, too_large};
 use worldkeep_schema::limits::{QUERIES_MAX, SNAPSHOT_BYTES_MAX};
-use worldkeep_schema::{Codec, ColumnMask, Principal, TableId};
+use worldkeep_schema::{Allowance, Codec, ColumnMask, Identity, Principal, TableId};
 use worldkeep_store::{Slab, SlotId};
+
+/// How many requests' worth of binding hidden rows may cause for one viewer, ahead of its share,
+/// before it is billed after all. Only a costly query whose permissions keep changing gets there.
+const UNBILLED_REQUESTS_MAX: usize = 8;
 
 pub(crate) struct Audience {
     pub topics: Topics,
     pub evicted: Vec<(Viewer, Eviction)>,
-    /// Rows read in commits.
+    pub accounts: Accounts,
+    /// Of commits: the rows read, all other work, and the views bound again.
     pub work: usize,
+    pub tried: usize,
+    pub bindings: usize,
     limits: Limits,
     watchers: Slab<Watcher>,
     by_viewer: HashMap<Viewer, WatcherId>,
-    rents: Rents,
     /// By their viewers, each of which has one at most.
     reads: HashMap<Viewer, LongRead>,
     started_reads: Vec<Viewer>,
@@ -60,14 +65,24 @@ type TopicIds = SmallVec<[TopicId; 64]>;
 struct Watcher {
     viewer: Viewer,
     principal: Principal,
-    payer: Option<Payer>,
+    is_paced: bool,
+    /// What its player pays for each written row.
+    rate: u32,
     subscriptions: Box<[Subscription]>,
     /// The queries that could not be served, each encoded. They count toward its limits.
     suspended: Box<[(QueryId, Box<[u8]>)]>,
     /// It holds no topics, and its cache is stale.
     evicted: bool,
-    /// Its share has paid for the bindings that hidden rows caused once it has earned this much.
-    rebound_until: u64,
+    /// For the bindings that hidden rows cause.
+    hidden_bindings: Allowance,
+}
+
+impl Watcher {
+    /// A shadow's work may depend on hidden rows, and ends with its read.
+    #[inline]
+    fn payer(&self) -> Option<Identity> {
+        (self.is_paced && !is_shadow(self.viewer)).then_some(self.principal.identity)
+    }
 }
 
 /// What a change of queries does about the rows that enter and leave.
@@ -107,11 +122,13 @@ impl Audience {
         Audience {
             topics: Topics::new(&limits),
             evicted: Vec::new(),
+            accounts: Accounts::new(&limits),
             work: 0,
+            tried: 0,
+            bindings: 0,
             limits,
             watchers: Slab::default(),
             by_viewer: HashMap::new(),
-            rents: Rents::default(),
             reads: HashMap::new(),
             started_reads: Vec::new(),
             shuffles: 0,
@@ -119,8 +136,19 @@ impl Audience {
         }
     }
 
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.watchers.is_empty()
+    }
+
+    #[inline]
+    pub fn commit_work(&self) -> usize {
+        self.work + self.tried
+    }
+
+    /// Without the shadows.
     pub fn len(&self) -> usize {
-        self.watchers.len()
+        self.watchers.len() - self.reads.len()
     }
 
     pub fn queries_of(&self, viewer: Viewer) -> Option<(Principal, Vec<(QueryId, Query)>)> {
@@ -173,15 +201,16 @@ impl Audience {
                 Rows::Ignore => {}
                 // Queries were admitted a change at a time, so together they may cost more than a
                 // request may. The rest then stay uncounted, which is no reason to refuse them.
-                Rows::Count => shift.count_rows(snapshot, &mut self.topics),
+                Rows::Count => {
+                    let counted = shift.count_rows(snapshot, &mut self.topics);
+                    self.check_size(change.watcher.principal, &shift.new[..counted], 0)?;
+                }
                 _ => {
                     shift.write_moved_rows(snapshot, &mut self.topics, &[], out);
                     snapshot.budget.spend(ops.len() / work::BYTES_PER_ROW);
                     snapshot.budget.check()?;
+                    self.check_size(change.watcher.principal, &shift.new, ops.len())?;
                 }
-            }
-            if rows != Rows::Ignore {
-                self.check_size(change.watcher.principal, &shift.new, ops.len())?;
             }
             if rows != Rows::Try {
                 self.install(change.watcher, deltas);
@@ -199,7 +228,14 @@ impl Audience {
         request: Request,
     ) -> Result<PlannedChange, QueryError> {
         let known = self.watcher(request.viewer);
-        let current_rebound = known.map_or(0, |watcher| watcher.rebound_until);
+        let unbilled = time_of(
+            self.limits
+                .request_work_max
+                .saturating_mul(UNBILLED_REQUESTS_MAX),
+        );
+        let hidden_bindings = known.map_or(Allowance::new(unbilled, TIME_SHARE), |it| {
+            it.hidden_bindings
+        });
         let current = known.filter(|_| request.rows == Rows::Send);
         let old = current.map_or(TopicIds::new(), |watcher| held(&watcher.subscriptions));
         let (kept, mut subscriptions) = merge(current, &request)?;
@@ -242,11 +278,12 @@ impl Audience {
         let watcher = Watcher {
             viewer: request.viewer,
             principal: request.principal,
-            payer: self.payer_of(request.principal),
+            is_paced: self.limits.paced && !request.principal.admin,
+            rate: 0,
             subscriptions: subscriptions.into(),
             suspended,
             evicted: false,
-            rebound_until: current_rebound,
+            hidden_bindings,
         };
         Ok(PlannedChange {
             watcher,
@@ -254,10 +291,6 @@ impl Audience {
             shapes,
             limit,
         })
-    }
-
-    fn payer_of(&self, principal: Principal) -> Option<Payer> {
-        Payer::of(principal).filter(|_| self.limits.paced)
     }
 
     /// Those of `held` whose rows a client keeps. It drops a table that changes its shape by itself.
@@ -270,12 +303,9 @@ impl Audience {
     }
 
     /// Adds a watcher, or replaces the one for its viewer.
-    fn install(&mut self, watcher: Watcher, deltas: &mut Deltas) {
-        let (new, rent) = (
-            held(&watcher.subscriptions),
-            rent_of(&watcher.subscriptions),
-        );
-        let payer = watcher.payer;
+    fn install(&mut self, mut watcher: Watcher, deltas: &mut Deltas) {
+        let new = held(&watcher.subscriptions);
+        watcher.rate = self.watcher(watcher.viewer).map_or(0, |known| known.rate);
         let (id, old) = match self.by_viewer.entry(watcher.viewer) {
             Entry::Occupied(known) => {
                 let old = std::mem::replace(&mut self.watchers[SlotId(*known.get())], watcher);
@@ -286,7 +316,6 @@ impl Audience {
                 TopicIds::new(),
             ),
         };
-        self.rents.set(id, payer, rent);
         self.rehold(id, &old, &new, deltas);
     }
 
@@ -294,6 +323,11 @@ impl Audience {
     fn next_shuffle(&mut self, snapshot: Snapshot) -> u64 {
         self.shuffles += 1;
         fastrand::Rng::with_seed(snapshot.world.checksum() ^ self.shuffles).u64(..)
+    }
+
+    /// What a viewer's queries cost for each written row.
+    pub fn rate(&self, viewer: Viewer) -> usize {
+        (self.watcher(viewer)).map_or(0, |watcher| rate_of(&watcher.subscriptions, &self.topics))
     }
 
     fn watcher(&self, viewer: Viewer) -> Option<&Watcher> {
@@ -347,10 +381,7 @@ impl Audience {
             self.topics.prefetch(topic);
             self.topics.prefetch_subject(topic);
         }
-        subscriptions
-            .iter_mut()
-            .for_each(|s| s.topics = SmallVec::new());
-        self.rents.set(id, None, 0);
+        subscriptions.iter_mut().for_each(Subscription::unbind);
         self.rehold(id, &old, &[], deltas);
     }
 
@@ -358,9 +389,20 @@ impl Audience {
     fn rehold(&mut self, id: WatcherId, old: &[TopicId], new: &[TopicId], deltas: &mut Deltas) {
         let removed: TopicIds = lacking(old, new).collect();
         let added: TopicIds = lacking(new, old).collect();
-        let Watcher { viewer, payer, .. } = self.watchers[SlotId(id)];
-        (added.iter()).for_each(|&topic| self.topics.hold(topic, id, payer));
-        (removed.iter()).for_each(|&topic| self.topics.release(topic, id, payer));
+        (added.iter()).for_each(|&topic| self.topics.hold(topic, id));
+        (removed.iter()).for_each(|&topic| self.topics.release(topic, id));
+        let (watcher, accounts) = (&mut self.watchers[SlotId(id)], &mut self.accounts);
+        if let Some(payer) = watcher.payer() {
+            for &topic in &added {
+                (self.topics).for_each_meter(topic, |meter| accounts.hold(meter, payer));
+            }
+            for &topic in &removed {
+                (self.topics).for_each_meter(topic, |meter| accounts.release(meter, payer));
+            }
+            let rate = rate_of(&watcher.subscriptions, &self.topics) as u32;
+            accounts.change_rate(payer, std::mem::replace(&mut watcher.rate, rate), rate);
+        }
+        let viewer = watcher.viewer;
         deltas.rewatch(viewer, self.watched(&removed), self.watched(&added));
     }
 

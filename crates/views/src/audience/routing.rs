@@ -1,18 +1,25 @@
-//! Finds the topics of one group that have a row, and charges those who hold them.
+//! Finds the topics of one group that have a row, and counts that work on their meters.
 //!
-//! A group that reads a table with a rule is not charged for, since the row may be hidden.
+//! Work on a group that reads a table with a rule goes on no meter unless it is long, since the row
+//! may be hidden.
 
-use crate::accounts::{Accounts, Payer, Stop};
+use super::matching::LINK_WORK_PER_ROW;
+use crate::Limits;
 use crate::budget::{Budget, work};
 use crate::deltas::{Sides, TopicId};
+use crate::meter::Meter;
 use crate::read::{PREPAID_ROWS_MAX, Snapshot};
-use crate::topics::{Fit, Group, GroupId, Topics};
+use crate::topics::{Fit, GroupId, Topics};
 use foldhash::fast::FixedState;
 use hashbrown::HashSet;
-use std::cell::Cell;
+use smallvec::SmallVec;
+use std::cell::{Cell, RefCell};
 use worldkeep_query::{Filter, Link};
 use worldkeep_schema::Offset;
 use worldkeep_state::Change;
+
+/// The long searches of one commit may together take this many times what one may.
+const LONG_SEARCHES_MAX: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Hit {
@@ -26,26 +33,34 @@ pub(super) struct Hit {
 
 /// For one transaction.
 pub(super) struct Router<'a, 'b> {
-    /// The world after the transaction. Its budget is for the links that several players share.
+    /// The world after the transaction. Each search replaces its budget.
     pub after: Snapshot<'a, 'b>,
-    pub accounts: &'b Accounts,
-    /// For each link that one player pays for.
-    link_work_max: usize,
-    /// Done outside the shared budget.
-    pub work: Cell<usize>,
-    /// Set while a row is routed for a reason that may be hidden.
-    pub is_free: bool,
+    pub search_work_max: usize,
+    /// What is left for searches that are not short. A short one never fails.
+    long_work_left: Cell<usize>,
+    /// For the accounts to take.
+    pub readings: RefCell<SmallVec<[(Meter, usize); 4]>>,
+    /// Too much had to be read to keep the topics with these meters exact.
+    pub broken: RefCell<SmallVec<[Meter; 1]>>,
+    /// Of searches, and of all else.
+    pub searched: Cell<usize>,
+    pub tried: Cell<usize>,
+    /// No meter counts until so much work has been done.
+    pub unmetered_until: usize,
 }
 
 impl<'a, 'b> Router<'a, 'b> {
     #[inline]
-    pub fn new(after: Snapshot<'a, 'b>, accounts: &'b Accounts) -> Self {
+    pub fn new(after: Snapshot<'a, 'b>, limits: &Limits) -> Self {
         Router {
             after,
-            accounts,
-            link_work_max: after.budget.left(),
-            work: Cell::new(0),
-            is_free: false,
+            search_work_max: limits.commit_work_max,
+            long_work_left: Cell::new(limits.commit_work_max.saturating_mul(LONG_SEARCHES_MAX)),
+            readings: RefCell::default(),
+            broken: RefCell::default(),
+            searched: Cell::new(0),
+            tried: Cell::new(0),
+            unmetered_until: 0,
         }
     }
 
@@ -58,9 +73,11 @@ impl<'a, 'b> Router<'a, 'b> {
         hits: &mut Vec<Hit>,
     ) {
         let (group, first) = (&topics[id], hits.len());
-        self.charge_for(group, work::SEARCH, || group.holders.payer());
+        self.count_try(None, work::SEARCH);
         let mut find = |snapshot, value, sides| {
-            self.for_each_topic(snapshot, (topics, group), value, |topic| {
+            // Whether one try does for both sides depends on the columns that other topics test.
+            let tries = 1 + usize::from(sides == Sides::BOTH);
+            self.for_each_topic(snapshot, (topics, id), (value, tries), |topic| {
                 hits.push(Hit {
                     row,
                     topic,
@@ -93,19 +110,26 @@ impl<'a, 'b> Router<'a, 'b> {
     fn for_each_topic(
         &self,
         snapshot: Snapshot<'a, '_>,
-        (topics, group): (&Topics, &Group),
-        row: &[u8],
+        (topics, id): (&Topics, GroupId),
+        (row, tries): (&[u8], usize),
         mut visit: impl FnMut(TopicId),
     ) {
+        let group = &topics[id];
         let (search, table) = (group.search(), snapshot.catalog.table(group.form.table));
         let mut hiding = HashSet::default();
+        let is_metered = group.is_metered();
         let mut check = |topic: TopicId, fit: Fit| {
-            let payer = || topics[topic].holders.payer();
-            if fit == Fit::No {
-                self.charge_for(group, work::SEARCH, payer);
-            } else if fit == Fit::Sure || self.selects(snapshot, (topics, topic), row, &mut hiding)
-            {
-                self.charge_for(group, work::HIT, payer);
+            let meter = is_metered.then_some(Meter::Topic(topic));
+            // What the index can rule out or be sure of depends on the other topics.
+            match fit {
+                Fit::No => return self.count_try(None, work::SEARCH),
+                Fit::Maybe if !search.boxed => {
+                    self.count_try(meter, tries * topics[topic].selection().filter.work(row));
+                }
+                Fit::Maybe | Fit::Sure => {}
+            }
+            if fit == Fit::Sure || self.selects(snapshot, (topics, topic), row, &mut hiding) {
+                self.count_try(meter, tries * work::HIT);
                 visit(topic);
             }
         };
@@ -114,14 +138,14 @@ impl<'a, 'b> Router<'a, 'b> {
         };
         let far = snapshot.catalog.table(link.table);
         if let Some(joined) = Filter::joining(far, (table, row), link.on.iter().copied()) {
-            self.follow_links((group, group.holders.payer()), snapshot, |snapshot| {
+            self.search_for((Meter::Group(id), group.is_guarded), snapshot, |snapshot| {
                 (snapshot.scan(&joined)).for_each(|partner| group.near(far, partner, &mut check));
             });
         }
     }
 
     /// `hiding` are the rules' links that the row has failed. Trying them again for each topic would
-    /// let players use up the budget for shared links exactly when a hidden row fits their guess.
+    /// make a commit longer exactly when a hidden row fits a player's guess.
     fn selects<'t>(
         &self,
         snapshot: Snapshot<'a, '_>,
@@ -129,94 +153,86 @@ impl<'a, 'b> Router<'a, 'b> {
         row: &[u8],
         hiding: &mut HashSet<&'t Link, FixedState>,
     ) -> bool {
-        let (selection, payer) = (topics[id].selection(), topics[id].holders.payer());
-        let group = topics.group_of(id);
-        self.charge_for(group, selection.filter.work(row), || payer);
-        if selection.links.is_empty() {
-            return snapshot.selects(selection, row);
-        }
+        let selection = topics[id].selection();
         let table = snapshot.catalog.table(selection.filter.table);
         if !selection.filter.matches(table, row)
             || selection.links.iter().any(|link| hiding.contains(link))
         {
             return false;
         }
-        let mut selects = false;
-        self.follow_links((group, payer), snapshot, |snapshot| {
-            let failed = snapshot.failed_link(selection, row);
-            selects = failed.is_none();
-            let is_sure = payer.is_none() && !snapshot.budget.is_exhausted();
-            hiding.extend(failed.filter(|link| is_sure && link.kind.of_rule));
-        });
-        selects
+        if selection.links.is_empty() {
+            return true;
+        }
+        let meter = (Meter::Topic(id), topics.group_of(id).is_guarded);
+        let failed = self.search_for(meter, snapshot, |at| at.failed_link(selection, row));
+        hiding.extend(failed.flatten().filter(|link| link.kind.of_rule));
+        failed.is_some_and(|link| link.is_none())
     }
 
-    /// What one player pays for gets a budget of its own, so that it cannot break the others' joins.
-    /// It is left undone once that player is stopped.
-    pub fn follow_links(
+    /// Runs a search for the topics with one meter. `None` if it was too long, which breaks them.
+    pub fn search_for<T>(
         &self,
-        (group, payer): (&Group, Option<Payer>),
+        (meter, is_guarded): (Meter, bool),
         snapshot: Snapshot<'a, '_>,
-        follow: impl FnOnce(Snapshot<'a, '_>),
-    ) {
-        let Some(payer) = payer else {
-            return follow(snapshot);
-        };
-        if self.accounts.stop_of(Some(payer)).is_some() {
-            return;
+        search: impl FnOnce(Snapshot<'a, '_>) -> T,
+    ) -> Option<T> {
+        if self.broken.borrow().last() == Some(&meter) {
+            return None;
         }
-        let budget = Budget::new(self.link_work_max);
-        follow(snapshot.spending(&budget));
-        self.settle(&budget, Some(payer), group.is_guarded);
+        let (found, work) = self.search(snapshot, (0, self.search_work_max), search);
+        self.count_search((meter, is_guarded), work);
+        self.broken
+            .borrow_mut()
+            .extend(found.is_none().then_some(meter));
+        found
     }
 
-    /// Charges for a piece of the matching, and stops its payer if it could not be finished.
-    pub fn settle(&self, budget: &Budget, payer: Option<Payer>, is_guarded: bool) {
-        self.work.set(self.work.get() + budget.spent());
-        self.charge_piece(budget.spent(), payer, is_guarded);
-        if let Some(payer) = payer.filter(|_| budget.is_exhausted()) {
-            self.accounts.stop(payer, Stop::TooLarge);
-        }
+    /// Returns its work too. It may take `most`, of which a short part and as much as `rows` are worth
+    /// are sure.
+    pub fn search<T>(
+        &self,
+        snapshot: Snapshot<'a, '_>,
+        (rows, most): (usize, usize),
+        search: impl FnOnce(Snapshot<'a, '_>) -> T,
+    ) -> (Option<T>, usize) {
+        let sure = self.sure_work(rows);
+        let budget = Budget::with(most.min(sure + self.long_work_left.get()), None);
+        let found = search(snapshot.spending(&budget));
+        self.searched.set(self.searched.get() + budget.spent());
+        self.draw(budget.spent().saturating_sub(sure));
+        ((!budget.is_exhausted()).then_some(found), budget.spent())
     }
 
-    /// For following one link or moving one boundary. If hidden rows may have a part in that, it is
-    /// billed only as far as it is long, which keeps a player from holding the thread for free.
-    pub fn charge_piece(&self, work: usize, payer: Option<Payer>, is_guarded: bool) {
-        let free = if is_guarded || self.is_free {
-            work.min(PREPAID_ROWS_MAX)
-        } else {
-            0
-        };
-        self.accounts.count_unbilled(free);
-        self.accounts.charge(work - free, || payer);
+    pub fn sure_work(&self, rows: usize) -> usize {
+        PREPAID_ROWS_MAX.min(self.search_work_max) + rows * LINK_WORK_PER_ROW
     }
 
-    /// Counts the work of `budget`, and bills `price` for it.
-    pub fn charge(&self, budget: &Budget, price: usize, payer: Option<Payer>) {
-        self.work.set(self.work.get() + budget.spent());
-        self.accounts
-            .count_unbilled(budget.spent().saturating_sub(price));
-        self.accounts.charge(price, || payer);
+    /// Takes from what is left for long work, and returns whether there was enough.
+    pub fn draw(&self, work: usize) -> bool {
+        let left = self.long_work_left.get();
+        self.long_work_left.set(left.saturating_sub(work));
+        work <= left
     }
 
-    pub fn count_unbilled(&self, work: usize) {
-        self.work.set(self.work.get() + work);
-        self.accounts.count_unbilled(work);
+    pub fn work(&self) -> usize {
+        self.searched.get() + self.tried.get()
+    }
+
+    /// If hidden rows may have a part in a search, only what makes it long is counted. That keeps a
+    /// player from holding the thread for free.
+    pub fn count_search(&self, (meter, is_guarded): (Meter, bool), work: usize) {
+        let is_free = is_guarded || self.work() < self.unmetered_until;
+        let work = work.saturating_sub(usize::from(is_free) * PREPAID_ROWS_MAX);
+        self.readings
+            .borrow_mut()
+            .extend((work > 0).then_some((meter, work)));
     }
 
     #[inline]
-    pub fn charge_for(&self, group: &Group, work: usize, payer: impl FnOnce() -> Option<Payer>) {
-        match group.is_guarded || self.is_free {
-            true => self.accounts.count_unbilled(work),
-            false => self.accounts.charge(work, payer),
-        }
-    }
-
-    /// Keeps the next rows from paying for the topics of players who were just stopped.
-    #[inline]
-    pub fn unlist_stopped(&self, topics: &mut Topics) {
-        while let Some(payer) = self.accounts.next_stopped() {
-            topics.unlist_those_of(payer);
+    pub fn count_try(&self, meter: Option<Meter>, work: usize) {
+        self.tried.set(self.tried.get() + work);
+        if let Some(meter) = meter.filter(|_| self.work() >= self.unmetered_until) {
+            self.readings.borrow_mut().push((meter, work));
         }
     }
 }

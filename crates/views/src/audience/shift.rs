@@ -2,10 +2,10 @@
 
 use super::overlaps::Overlaps;
 use super::{Subscription, TopicIds, lacking};
-use crate::budget::work;
+use crate::budget::{Budget, work};
 use crate::deltas::TopicId;
 use crate::read::{Snapshot, conceal_order};
-use crate::topics::{ENCODED_BYTES_MAX, Subject, Topics};
+use crate::topics::{ENCODED_BYTES_MAX, Field, QUICK_WORK_PER_ROW, Subject, Topics};
 use smallvec::SmallVec;
 use worldkeep_query::Meter;
 use worldkeep_schema::TableId;
@@ -103,11 +103,12 @@ impl Shift {
             if let Some(ops) = topics.encoded(topic, added).filter(|_| overlaps.are_none()) {
                 out.extend_from_slice(ops);
                 let rows = topics[topic].row_count.expect("encoded rows were counted");
-                snapshot
-                    .budget
-                    .spend(usize::from(meter == Meter::Open) + rows as usize);
-                if meter == Meter::Open {
-                    snapshot.budget.charge_as_unshared(work::LOOKUP - 1);
+                snapshot.budget.spend(rows as usize);
+                match meter {
+                    Meter::Open => snapshot.budget.charge_as_unshared(work::LOOKUP),
+                    _ => snapshot.on(meter, |it| {
+                        _ = it.budget.spend(work::LOOKUP + rows as usize)
+                    }),
                 }
             } else {
                 let besides = (overlaps, rows_of(touched, table));
@@ -158,8 +159,11 @@ impl Shift {
         let (alone, own_group) = (overlaps.are_none(), topics[topic].group);
         // A topic that nobody holds is about to be dropped, or may be one player's own rows.
         let conceals = self.hidden.meter(table.id()) == Meter::Hidden;
-        let mut keeps =
-            alone && !topics[topic].holders.is_empty() && (conceals || !group.is_guarded);
+        let mut keeps = alone && topics[topic].holders > 0 && (conceals || !group.is_guarded);
+        // What the next viewer saves by that must be known, since it is charged all the same.
+        if let Subject::Selection(selection) = &topics[topic].subject {
+            keeps = keeps && snapshot.is_direct(selection);
+        }
         let mut written = 0;
         let (start, mut count, mut kept) = (out.len(), 0, SmallVec::<[&[u8]; 64]>::new());
         let visit = |row: &'a [u8]| {
@@ -167,8 +171,9 @@ impl Shift {
             let is_touched = touched
                 .binary_search_by(|(_, other)| (*other).cmp(row))
                 .is_ok();
-            if !is_touched
-                && (alone || !overlaps.any(snapshot, topics, (table, row, own_group), reports))
+            // A touched row is tried too, since another player's topic may have had it touched.
+            if (alone || !overlaps.any(snapshot, topics, (table, row, own_group), reports))
+                && !is_touched
             {
                 write(row, added, out);
                 written += 1;
@@ -209,21 +214,34 @@ impl Shift {
         written
     }
 
-    /// Counts the rows of those new topics that have not been counted.
-    pub fn count_rows(&self, snapshot: Snapshot, topics: &mut Topics) {
-        for &topic in &self.new {
-            if topics[topic].row_count.is_none() {
-                let mut count = 0;
-                let meter = self.hidden.meter(topics.group_of(topic).form.table);
-                snapshot.on(meter, |snapshot| {
-                    for_each_row(snapshot, topics, topic, |_| {
+    /// Counts the rows of the new topics. Returns for how many of them the budget was enough.
+    pub fn count_rows(&self, snapshot: Snapshot, topics: &mut Topics) -> usize {
+        let count_one = |&&topic: &&TopicId| {
+            let meter = self.hidden.meter(topics.group_of(topic).form.table);
+            let mut count = 0;
+            snapshot.on(meter, |snapshot| {
+                match (&topics[topic].subject, topics[topic].row_count) {
+                    (Subject::Selection(selection), Some(known))
+                        if snapshot.is_direct(selection) =>
+                    {
+                        count = known;
+                        snapshot
+                            .budget
+                            .charge_as_unshared(work::LOOKUP + known as usize);
+                    }
+                    _ => for_each_row(snapshot, topics, topic, |_| {
                         count += 1;
                         true
-                    })
-                });
-                topics[topic].row_count = Some(count).filter(|_| !snapshot.budget.is_exhausted());
+                    }),
+                }
+            });
+            let is_counted = !snapshot.budget.is_exhausted();
+            if is_counted {
+                topics[topic].row_count = Some(count);
             }
-        }
+            is_counted
+        };
+        self.new.iter().take_while(count_one).count()
     }
 }
 
@@ -268,7 +286,17 @@ pub(super) fn for_each_row<'a>(
             }
         }
         Subject::Ranking(ranking) => {
-            let rows = topics.with_field(snapshot, &ranking.contest, |f| ranking.standing.rows(f));
+            // It costs what its encoded rows do, unless it has to be sorted afresh.
+            let apart = Budget::with(usize::MAX / 2, None);
+            let read = |field: &Field<'a, '_, '_>| ranking.standing.rows(field);
+            let rows = topics.with_field(snapshot.spending(&apart), &ranking.contest, read);
+            let is_quick = ranking.standing.capacity() > 0
+                || apart.spent() <= (1 + rows.len()) * QUICK_WORK_PER_ROW;
+            snapshot.budget.spend(if is_quick {
+                work::LOOKUP + rows.len()
+            } else {
+                apart.spent()
+            });
             rows.into_iter().all(visit);
         }
     }

@@ -1,13 +1,14 @@
 //! One standing query of one viewer, and the topics that it comes to.
 
 use super::TopicIds;
-use super::rent::Tries;
+use super::tries::Tries;
 use crate::budget::work;
 use crate::deltas::TopicId;
 use crate::plans::Prepared;
 use crate::read::Snapshot;
 use crate::topics::{Contest, Role, Topics};
 use foldhash::quality::FixedState;
+use hashbrown::HashSet;
 use smallvec::{Array, SmallVec};
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -29,6 +30,7 @@ pub(crate) struct Subscription {
     /// Those that it watches and those that it follows. Sorted and distinct.
     pub topics: SmallVec<[TopicId; 10]>,
     topic_bytes: u32,
+    forms_max: u16,
     /// A one-off query applies its `LIMIT` by itself, and needs no ranking.
     pub is_one_off: bool,
     guarded: Option<Box<Guarded>>,
@@ -53,6 +55,8 @@ struct Follower<'a, 'b, 't> {
     held: &'t [TopicId],
     found: TopicIds,
     bytes: usize,
+    /// At least as many as it has found, and what the last had, if a key is all that it asks.
+    forms: (usize, Option<(TableId, ColumnMask, Role)>),
     guarded: Guarded,
 }
 
@@ -65,6 +69,7 @@ impl Subscription {
             parameters: query.parameters.to_bytes()[..].into(),
             topics: SmallVec::new(),
             topic_bytes: 0,
+            forms_max: 0,
             is_one_off: false,
             guarded: None,
         }
@@ -102,6 +107,12 @@ impl Subscription {
         self.guarded.as_ref().map(|guarded| guarded.fingerprint)
     }
 
+    /// At least the number of times that a commit looks for its topics, for a row of any one table.
+    #[inline]
+    pub fn forms_max(&self) -> usize {
+        self.forms_max.into()
+    }
+
     #[inline]
     pub fn tries(&self) -> &[Tries] {
         self.guarded.as_ref().map_or(&[], |guarded| &guarded.tries)
@@ -112,6 +123,11 @@ impl Subscription {
     pub fn hidden_reading(&self) -> Option<(TableId, usize)> {
         let (guarded, plan) = (self.guarded.as_ref()?, &self.prepared.plan);
         plan.hides_rows().then(|| (plan.table(), guarded.covered))
+    }
+
+    /// It then costs nothing.
+    pub fn unbind(&mut self) {
+        (self.topics, self.forms_max, self.guarded) = Default::default();
     }
 
     /// Replaces its topics, holding and releasing none. Unchanged on an error.
@@ -128,12 +144,14 @@ impl Subscription {
             held,
             found: TopicIds::new(),
             bytes: 0,
+            forms: (0, None),
             guarded: Guarded::default(),
         };
         let covered_before = snapshot.budget.covered();
         let bound = self.find_topics(&mut follower, viewer);
         let limit = bound.map_err(|error| blame(self.id, error))?;
         self.topic_bytes = follower.bytes.try_into().unwrap_or(u32::MAX);
+        self.forms_max = follower.forms.0.try_into().unwrap_or(u16::MAX);
         self.topics = distinct(follower.found)[..].into();
         if self.prepared.plan.has_rules() {
             follower.guarded.covered = snapshot.budget.covered() - covered_before;
@@ -167,14 +185,19 @@ impl Subscription {
                 Some((limit, order)) => {
                     let first = follower.found.len();
                     follower.add_all((snapshot, meter), Role::Feed, selections);
+                    let (mut seen, found) = (HashSet::new(), follower.found[first..].iter());
                     let contest = Contest {
                         table: plan.table(),
-                        feeds: distinct(TopicIds::from(&follower.found[first..]))[..].into(),
+                        feeds: found.copied().filter(|&feed| seen.insert(feed)).collect(),
                         order,
                         limit,
                     };
                     if !snapshot.budget.is_exhausted() {
-                        let ranking = follower.topics.ranking(snapshot, plan.columns(), contest);
+                        let ranking = (follower.topics).ranking(
+                            snapshot,
+                            (plan.columns(), contest),
+                            follower.held,
+                        );
                         follower.found.extend(ranking);
                     }
                 }
@@ -190,6 +213,11 @@ impl Follower<'_, '_, '_> {
         if meter == Meter::Open {
             self.bytes += selection.bytes();
             self.guarded.topic_count += 1;
+        }
+        let (filter, links) = (&selection.filter, selection.links.len());
+        let form = (links + filter.tests.len() == 0).then_some((filter.table, filter.equal, role));
+        if form.is_none() || form != self.forms.1 {
+            self.forms = (self.forms.0 + 1 + links, form);
         }
         let count_before = self.topics.len();
         let topic = self.topics.selection(snapshot, role, selection);
@@ -272,7 +300,7 @@ impl<'a> Anchors<'a> for Follower<'a, '_, '_> {
         let count = search.filters.len() * search.copies;
         self.guarded.topic_count += count;
         self.bytes += count * search.bytes;
-        let is_exact = search.tests == 0 && search.links.is_empty();
+        let is_exact = search.tests == 0 && search.links.is_empty() && !search.is_sorted;
         let hasher = FixedState::default();
         for filter in &search.filters[..if is_exact { 1 } else { search.filters.len() }] {
             let ranges = filter
@@ -286,6 +314,7 @@ impl<'a> Anchors<'a> for Follower<'a, '_, '_> {
                 search.links,
             );
             self.guarded.tries.push(Tries {
+                table: filter.table,
                 form: hasher.hash_one(form) as u32,
                 key: hasher.hash_one(&filter.key) as u32,
                 count: if is_exact { 0 } else { search.copies as u32 },

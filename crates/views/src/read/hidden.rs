@@ -35,7 +35,7 @@ pub(crate) struct HiddenWork {
     /// The world's, once there is enough work for a draw to matter.
     checksum: Cell<u64>,
     prepaid: Cell<usize>,
-    /// The part of that which stands for what other viewers' topics saved.
+    /// What was charged for work that other viewers' topics saved.
     saved: Cell<usize>,
     /// The work that the prices stand for.
     covered: Cell<usize>,
@@ -136,10 +136,8 @@ impl Budget {
     /// Charges for work that another viewer's topic saved. Hidden rows may decide what others watch.
     #[inline]
     pub fn charge_as_unshared(&self, work: usize) {
-        if let Some(hidden) = &self.hidden {
-            hidden.saved.set(hidden.saved.get() + work);
-            self.prepay(work, 0);
-        }
+        (self.hidden.iter()).for_each(|hidden| hidden.saved.set(hidden.saved.get() + work));
+        self.spend(work);
     }
 
     /// All that was charged in that way.

@@ -164,6 +164,15 @@ impl<'a, 'b> Snapshot<'a, 'b> {
         });
     }
 
+    /// Whether reading `selection` costs one look-up, and then one for each of its rows.
+    pub fn is_direct(self, selection: &Selection) -> bool {
+        let filter = &selection.filter;
+        selection.links.is_empty()
+            && !self.catalog.table(filter.table).holds_events()
+            && filter.tests.is_empty()
+            && path::is_keyed(self.catalog.table(filter.table), filter)
+    }
+
     /// Whether `selection` has `row`, which need not be stored.
     #[inline]
     pub fn selects(self, selection: &Selection, row: &[u8]) -> bool {

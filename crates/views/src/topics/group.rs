@@ -4,18 +4,19 @@
 //! topics with those keys, and from there through an R-tree to those whose ranges hold it. So a
 //! commit pays for each form of query on its tables, but not for queries that it does not touch.
 
+use super::GroupId;
 use super::boxes::{Boxes, DIMENSIONS_MAX, Extent, Point, Stabbed};
 use crate::FlatMap;
-use crate::accounts::Holders;
 use crate::deltas::TopicId;
 use crate::encoder::Encoder;
+use crate::meter::Meter;
 use foldhash::fast::FixedState;
 use foldhash::quality::RandomState;
 use hashbrown::HashMap;
 use smallvec::SmallVec;
 use std::hash::BuildHasher;
 use std::ops::Bound;
-use worldkeep_query::{Catalog, Filter, Link, LinkKind, Scalar, Selection, Table};
+use worldkeep_query::{Catalog, Filter, Key, Link, LinkKind, Scalar, Selection, Table};
 use worldkeep_schema::{ColumnMask, TableId};
 use worldkeep_state::Change;
 use worldkeep_store::{Slab, SlotId};
@@ -61,7 +62,7 @@ pub(crate) struct Search {
     /// Whether having the key is all that a topic asks of a row.
     pub exact: bool,
     /// Whether the key and the indexed ranges are.
-    boxed: bool,
+    pub boxed: bool,
 }
 
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
@@ -79,15 +80,17 @@ pub(crate) struct Group {
     pub topic_count: usize,
     /// Whether it reads a table whose rows may be hidden from its holders.
     pub is_guarded: bool,
-    /// Of all its topics.
-    pub holders: Holders,
     /// By the code of each key.
     buckets: FlatMap<Bucket>,
     trees: Slab<Boxes>,
     hasher: RandomState,
-    /// For each link but the driver, its filters and how many topics have each.
-    link_filters: Vec<HashMap<Filter, usize, FixedState>>,
+    /// For each link but the driver, by the columns that they fix and then by their keys.
+    link_filters: Vec<FixedMap<u128, FixedMap<Key, LinkFilters>>>,
 }
+
+type FixedMap<K, V> = HashMap<K, V, FixedState>;
+/// Each with its meter, and how many topics have it.
+type LinkFilters = FixedMap<Filter, (Meter, usize)>;
 
 #[derive(Clone, Copy)]
 enum Bucket {
@@ -187,6 +190,17 @@ impl Search {
         (self.driver).map_or(&selection.filter, |link| &selection.links[link].filter)
     }
 
+    /// The filters of the links that are not the driver.
+    fn followed_filters<'s>(
+        &self,
+        selection: &'s Selection,
+    ) -> impl Iterator<Item = (usize, &'s Filter)> + use<'s> {
+        let (driver, filters) = (self.driver, selection.links.iter().map(|link| &link.filter));
+        filters
+            .enumerate()
+            .filter(move |(position, _)| driver != Some(*position))
+    }
+
     fn extent(&self, selection: &Selection) -> Extent {
         let mut extent = Extent::default();
         for (ends, (_, from, to)) in extent.iter_mut().zip(self.filter(selection).ranges()) {
@@ -216,7 +230,6 @@ impl Group {
             },
             tested: SmallVec::from_elem(ColumnMask(0), 1 + links),
             topic_count: 0,
-            holders: Holders::default(),
             buckets: FlatMap::default(),
             trees: Slab::default(),
             hasher: RandomState::default(),
@@ -234,14 +247,29 @@ impl Group {
         self.encoder.as_ref().expect("a group that viewers watch")
     }
 
-    pub fn insert<'s>(&mut self, topic: TopicId, selection_of: impl Fn(TopicId) -> &'s Selection) {
+    pub fn insert<'s>(
+        &mut self,
+        (id, topic): (GroupId, TopicId),
+        selection_of: impl Fn(TopicId) -> &'s Selection,
+    ) {
         let selection = selection_of(topic);
         for (tested, filter) in self.tested.iter_mut().zip(selection.filters()) {
             tested.0 |= filter.columns().0;
         }
-        self.count_link_filters(selection, 1);
+        for (position, filter) in self.search().followed_filters(selection) {
+            let keyed = self.link_filters[position]
+                .entry(filter.equal.0)
+                .or_default();
+            let filters = keyed.entry(filter.key.clone()).or_default();
+            let meter = Meter::of_link(id, position, filter);
+            filters.entry(filter.clone()).or_insert((meter, 0)).1 += 1;
+        }
         let (code, extent) = (self.code(selection), self.search().extent(selection));
         let tree = match self.buckets.get(code) {
+            // A tree even for one, so that its ranges rule out the same rows whoever shares its key.
+            None if !self.search().ranges.is_empty() => {
+                self.trees.insert(Boxes::new(self.search().ranges.len()))
+            }
             None => return self.buckets.insert(code, Bucket::One(topic)),
             Some(Bucket::Many(tree)) => tree,
             Some(Bucket::One(other)) => {
@@ -255,7 +283,10 @@ impl Group {
     }
 
     pub fn remove(&mut self, topic: TopicId, selection: &Selection) {
-        self.count_link_filters(selection, -1);
+        for (position, filter) in self.search().followed_filters(selection) {
+            self.forget_link_filter(position, filter)
+                .expect("a filter that was counted");
+        }
         let code = self.code(selection);
         if let Bucket::Many(tree) = self.buckets.get(code).expect("an indexed topic") {
             self.trees[tree].remove(topic);
@@ -267,23 +298,34 @@ impl Group {
         self.buckets.remove(code);
     }
 
-    #[inline]
-    fn count_link_filters(&mut self, selection: &Selection, change: isize) {
-        for (position, link) in selection.links.iter().enumerate() {
-            if self.search().driver != Some(position) {
-                let filters = &mut self.link_filters[position];
-                let count = filters.entry(link.filter.clone()).or_default();
-                *count = count.strict_add_signed(change);
-                if *count == 0 {
-                    filters.remove(&link.filter);
-                }
-            }
+    fn forget_link_filter(&mut self, position: usize, filter: &Filter) -> Option<()> {
+        let keyed = self.link_filters[position].get_mut(&filter.equal.0)?;
+        let filters = keyed.get_mut(&filter.key)?;
+        let (_, count) = filters.get_mut(filter)?;
+        *count -= 1;
+        if *count == 0 {
+            filters.remove(filter);
         }
+        if filters.is_empty() {
+            keyed.remove(&filter.key);
+        }
+        if keyed.is_empty() {
+            self.link_filters[position].remove(&filter.equal.0);
+        }
+        Some(())
     }
 
-    /// Of a link that is not the driver.
-    pub fn link_filters(&self, position: usize) -> impl ExactSizeIterator<Item = &Filter> {
-        self.link_filters[position].keys()
+    /// Those with the key of `row`, on a link that is not the driver.
+    pub fn link_filters(
+        &self,
+        position: usize,
+        (table, row): (&Table, &[u8]),
+    ) -> impl Iterator<Item = (&Filter, Meter)> {
+        let by_columns = self.link_filters[position].iter();
+        let keyed = by_columns.filter_map(move |(columns, keyed)| {
+            keyed.get(&table.key_of(row, ColumnMask(*columns)))
+        });
+        keyed.flatten().map(|(filter, (meter, _))| (filter, *meter))
     }
 
     #[inline]
@@ -340,10 +382,18 @@ impl Group {
     /// Whether a change to one of its rows can matter to a group of anchors.
     #[inline]
     pub fn is_followed_in(&self, change: &Change) -> bool {
-        self.uses(change.columns)
+        // What is metered must not depend on the columns that other topics test.
+        self.is_metered()
+            || self.uses(change.columns)
             || change.columns.intersects(self.tested[0])
             || change.old.is_none()
             || change.new.is_none()
+    }
+
+    /// Whether trying a row against one of its topics is counted on that topic's meter.
+    #[inline]
+    pub fn is_metered(&self) -> bool {
+        !self.search().exact && !self.is_guarded
     }
 
     /// Whether its followers are bound to any of these columns.

@@ -11,12 +11,12 @@ mod ranking;
 
 pub(crate) use encoded::ENCODED_BYTES_MAX;
 pub(crate) use group::{Fit, Group, Role};
-pub(crate) use ranking::{Boundary, Contest, Field, Move, Ranking, Standing};
+pub(crate) use ranking::{Boundary, Contest, Field, Move, QUICK_WORK_PER_ROW, Ranking, Standing};
 
 use crate::Limits;
-use crate::accounts::{Holders, Payer};
 use crate::budget::work;
 use crate::deltas::TopicId;
+use crate::meter::Meter;
 use crate::read::Snapshot;
 use encoded::{Encoded, Freshness};
 use group::{Form, sole_code};
@@ -58,9 +58,9 @@ pub(crate) struct Topic {
     /// `None` until its rows are first read, and always for anchors and feeds.
     pub row_count: Option<u32>,
     /// Whether changed rows and new bindings can find it.
-    listed: bool,
-    /// Watchers.
-    pub holders: Holders,
+    pub listed: bool,
+    /// How many watchers hold it.
+    pub holders: u32,
     encoded: Encoded,
     /// The offset at which it was made.
     pub born: Offset,
@@ -234,27 +234,38 @@ impl Topics {
         }
         let form = Form::of(role, &selection);
         let topic = self.add(snapshot, hash, form, Subject::Selection(selection));
-        let group = &mut self.groups[self.topics[topic.slot()].group.slot()];
-        group.insert(topic, |topic| self.topics[topic.slot()].selection());
+        let id = self[topic].group;
+        let group = &mut self.groups[id.slot()];
+        group.insert((id, topic), |topic| self.topics[topic.slot()].selection());
         topic
     }
 
-    /// `None` if the snapshot's budget runs out.
+    /// `None` if the snapshot's budget runs out. Unless it is among `held`, which is sorted, it
+    /// costs the same whether or not it exists.
     pub fn ranking(
         &mut self,
         snapshot: Snapshot,
-        columns: ColumnMask,
-        contest: Contest,
+        (columns, contest): (ColumnMask, Contest),
+        held: &[TopicId],
     ) -> Option<TopicId> {
         let role = Role::Rows(columns);
         let hash = self.hash(role, &contest);
         let same =
             |subject: &Subject| matches!(subject, Subject::Ranking(r) if r.contest == contest);
-        if let Some(known) = self.find(hash, role, same) {
-            return Some(known);
+        let known = self.find(hash, role, same);
+        if known.is_some_and(|known| held.binary_search(&known).is_ok()) {
+            return known;
         }
-        let (standing, row_count) = self.with_field(snapshot, &contest, Standing::open);
+        let opened = self.with_field(snapshot, &contest, |field| {
+            field.pay_to_open(known.is_none())
+        });
+        if known.is_some() {
+            snapshot.budget.charge_as_unshared(work::TOPIC);
+        }
         snapshot.budget.check().ok()?;
+        let Some((standing, row_count)) = opened.filter(|_| known.is_none()) else {
+            return known;
+        };
         self.ordered_room -= standing.capacity();
         let form = Form {
             table: contest.table,
@@ -270,43 +281,48 @@ impl Topics {
     }
 
     /// A watcher holds a topic once at most.
-    pub fn hold(&mut self, id: TopicId, watcher: u32, payer: Option<Payer>) {
+    pub fn hold(&mut self, id: TopicId, watcher: u32) {
         let topic = &mut self.topics[id.slot()];
-        let group = &mut self.groups[topic.group.slot()];
-        topic.holders.add(payer);
-        group.holders.add(payer);
-        if let Role::Anchor { .. } = group.form.role {
+        topic.holders += 1;
+        if let Role::Anchor { .. } = self.groups[topic.group.slot()].form.role {
             topic.followers.push(watcher);
         }
     }
 
-    pub fn release(&mut self, id: TopicId, watcher: u32, payer: Option<Payer>) {
+    pub fn release(&mut self, id: TopicId, watcher: u32) {
         let topic = &mut self.topics[id.slot()];
-        let group = &mut self.groups[topic.group.slot()];
-        topic.holders.remove(payer);
-        group.holders.remove(payer);
-        if let Role::Anchor { .. } = group.form.role {
+        topic.holders -= 1;
+        if let Role::Anchor { .. } = self.groups[topic.group.slot()].form.role {
             topic.unfollow(watcher);
         }
-        if topic.holders.is_empty() {
+        if topic.holders == 0 {
             self.maybe_unheld.push(id);
         }
     }
 
-    /// Hides the topics that `payer` alone holds, ahead of its eviction at the end of a commit.
-    #[cold]
-    pub fn unlist_those_of(&mut self, payer: Payer) {
-        let topics = self.topics.iter();
-        let own = topics.filter(|(_, topic)| topic.holders.payer() == Some(payer));
-        for id in Vec::from_iter(own.map(|(slot, _)| TopicId(slot.0))) {
-            self.unlist(id);
+    /// Visits the meters that count work for a topic. It has none if a key is all that it asks.
+    #[inline]
+    pub fn for_each_meter(&self, id: TopicId, mut visit: impl FnMut(Meter)) {
+        let topic = &self[id];
+        let Some(search) = &self[topic.group].form.search else {
+            return visit(Meter::Topic(id));
+        };
+        if search.exact {
+            return;
+        }
+        visit(Meter::Topic(id));
+        for (position, link) in topic.selection().links.iter().enumerate() {
+            visit(match search.driver == Some(position) {
+                true => Meter::Group(topic.group),
+                false => Meter::of_link(topic.group, position, &link.filter),
+            });
         }
     }
 
     #[inline]
     pub fn sweep(&mut self) {
         while let Some(id) = self.maybe_unheld.pop() {
-            let is_unheld = |topic: &Topic| topic.holders.is_empty() && topic.followers.is_empty();
+            let is_unheld = |topic: &Topic| topic.holders == 0 && topic.followers.is_empty();
             if self.topics.get(id.slot()).is_some_and(is_unheld) {
                 self.remove(id);
             }
@@ -364,7 +380,7 @@ impl Topics {
                     born: snapshot.offset,
                     row_count: None,
                     listed: true,
-                    holders: Holders::default(),
+                    holders: 0,
                     encoded: Encoded::default(),
                     followers: SmallVec::new(),
                 })
@@ -377,7 +393,8 @@ impl Topics {
         topic
     }
 
-    fn unlist(&mut self, id: TopicId) {
+    /// Commits then do nothing for it, so all who hold it must be evicted.
+    pub fn unlist(&mut self, id: TopicId) {
         if !std::mem::take(&mut self[id].listed) {
             return;
         }

@@ -6,18 +6,21 @@
 //! in that order, and else along an order that the ranking keeps for itself.
 
 use super::kept_order::KeptOrder;
+use crate::budget::{Budget, work};
 use crate::deltas::TopicId;
 use crate::read::{Place, Snapshot, Start};
 use worldkeep_query::{Order, Selection, Table};
 use worldkeep_schema::TableId;
 
+/// Opening a ranking may take this many times its price before the rest is charged too.
+const WORK_PER_PRICE: usize = 4;
 /// A step along an index takes less work than this for each row.
-const QUICK_WORK_PER_ROW: usize = 32;
+pub(crate) const QUICK_WORK_PER_ROW: usize = 32;
 
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
 pub(crate) struct Contest {
     pub table: TableId,
-    /// Sorted and distinct.
+    /// Distinct, and in the order of binding. That of their ids would depend on what others watch.
     pub feeds: Box<[TopicId]>,
     pub order: Order,
     pub limit: usize,
@@ -82,6 +85,31 @@ impl<'a> Field<'a, '_, '_> {
         Boundary(last.map(|row| Place::new(self.table(), &self.contest.order, row)))
     }
 
+    /// Charges what opening the ranking costs, and opens it if that `is_needed` or has no price.
+    pub fn pay_to_open(&self, is_needed: bool) -> Option<(Standing, usize)> {
+        let (budget, contest) = (self.snapshot.budget, self.contest);
+        let prices = (self.feeds.iter()).map(|feed| {
+            self.snapshot
+                .price_of_first_rows(feed, (&contest.order, contest.limit))
+        });
+        let Some(price) = prices.sum::<Option<usize>>() else {
+            return Some(Standing::open(self));
+        };
+        if !is_needed {
+            budget.charge_as_unshared(price);
+            return None;
+        }
+        budget.spend(price).then_some(())?;
+        let covered = WORK_PER_PRICE * (price + KeptOrder::capacity_for(0, price) * work::LOOKUP);
+        let apart = Budget::with(covered.saturating_add(budget.left()), None);
+        let opened = Standing::open(&Field {
+            snapshot: self.snapshot.spending(&apart),
+            ..*self
+        });
+        budget.spend(apart.spent().saturating_sub(covered));
+        Some(opened)
+    }
+
     /// `None` if an index has the order, or if there is no room.
     fn capacity_to_keep(&self) -> Option<usize> {
         let (snapshot, contest) = (self.snapshot, self.contest);
@@ -99,7 +127,7 @@ impl Standing {
     }
 
     /// Reads a ranking afresh, and returns how many rows it has.
-    pub fn open(field: &Field) -> (Standing, usize) {
+    fn open(field: &Field) -> (Standing, usize) {
         let mut standing = Standing::default();
         let row_count = standing.fill(field, 0).crossed.len();
         // A table that is small now says nothing of later.

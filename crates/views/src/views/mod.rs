@@ -5,8 +5,7 @@ mod turns;
 
 pub use turns::Turn;
 
-use crate::accounts::{Accounts, Payer};
-use crate::audience::{Audience, LINK_WORK_PER_ROW, Rows, Shapes, Subscription, at_most, blame};
+use crate::audience::{Audience, Rows, Shapes, Subscription, at_most, blame};
 use crate::budget::Budget;
 use crate::history::History;
 use crate::plans::Plans;
@@ -22,7 +21,7 @@ use turns::{Unfinished, Wanted};
 use worldkeep_protocol::{Query, QueryChange, QueryError, QueryId, TableShape};
 use worldkeep_query::{Catalog, Table};
 use worldkeep_schema::limits::{QUERIES_MAX, TRANSACTION_BYTES_MAX};
-use worldkeep_schema::{ColumnMask, Offset, Principal, TableDef};
+use worldkeep_schema::{ColumnMask, Identity, Offset, Principal, TableDef};
 use worldkeep_state::{Applied, Change, Published, World};
 
 pub struct Views {
@@ -30,7 +29,6 @@ pub struct Views {
     plans: Plans,
     audience: Audience,
     allowance: Allowance,
-    accounts: Accounts,
     limits: Limits,
     turn: Option<Turn>,
     cut_short: bool,
@@ -76,6 +74,8 @@ pub enum Eviction {
     TooLarge(QueryError),
     /// Its player's standing queries cost too much. See [`Views::barred_for`].
     Overdrawn,
+    /// The commit had no time left to move its view. See [`Views::catch_up`].
+    Postponed,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -132,7 +132,6 @@ impl Views {
             plans: Plans::default(),
             audience: Audience::new(limits),
             allowance: Allowance::new(world.offset(), &limits),
-            accounts: Accounts::new(&limits),
             limits,
             turn: None,
             cut_short: false,
@@ -160,7 +159,8 @@ impl Views {
     fn write_commit(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
         (self.past.history).append(world.offset(), applied.tag(), changes_of(applied));
         (self.past.rule_indexes).apply(&self.past.catalog, changes_of(applied));
-        if self.audience.len() == 0 {
+        self.audience.accounts.set_time(world.time());
+        if self.audience.is_empty() {
             return;
         }
         let (catalog, mut public_rows, mut concerns) = (&self.past.catalog, 0, false);
@@ -168,22 +168,21 @@ impl Views {
             public_rows += usize::from(catalog.table(change.table).is_public());
             concerns = concerns || self.audience.may_concern(catalog, &change);
         }
-        (self.accounts).begin_commit(world.time(), public_rows.max(1), self.audience.len());
-        self.audience.collect_rent(world.offset(), &self.accounts);
-        if concerns || self.accounts.has_stopped_any() {
-            return self.route(world, applied, deltas);
+        let viewers = self.audience.len();
+        (self.audience.accounts).begin_commit(public_rows.max(1), viewers);
+        if concerns || !self.audience.accounts.overdrawn().is_empty() {
+            self.route(world, applied, deltas);
         }
-        let charge = |change| self.audience.charge_unconcerned(&self.accounts, &change);
-        changes_of(applied).for_each(charge);
     }
 
     #[inline(never)]
     fn route(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
-        let written = applied.changes().len() + applied.events().len();
-        let budget = Budget::new(self.limits.commit_work_max + written * LINK_WORK_PER_ROW);
-        let after = (self.past.latest(world, &budget), &self.accounts);
-        self.audience.commit(after, changes_of(applied), deltas);
-        self.work += budget.spent();
+        let unused = Budget::with(0, None);
+        (self.audience).commit(
+            self.past.latest(world, &unused),
+            changes_of(applied),
+            deltas,
+        );
     }
 
     #[cold]
@@ -339,7 +338,8 @@ impl Views {
 
     /// For how long a player who was [overdrawn](Eviction::Overdrawn) should get no subscription.
     pub fn barred_for(&self, world: &World, principal: Principal) -> Option<Duration> {
-        (self.accounts).barred_for(Payer::of(principal)?, world.time())
+        let barred_for = (self.audience.accounts).barred_for(principal.identity, world.time());
+        barred_for.filter(|_| !principal.admin)
     }
 
     /// The viewers that did not get the latest commit, and will get no more. Each needs a
@@ -367,12 +367,17 @@ impl Views {
 
     /// What standing queries have been billed for commits, in rows, whoever paid.
     pub fn billed(&self) -> usize {
-        self.accounts.charged()
+        self.audience.accounts.total()
+    }
+
+    /// What one player has been billed for them since the present period of accounting began.
+    pub fn billed_to(&self, player: Identity) -> usize {
+        self.audience.accounts.used_by(player)
     }
 
     /// The work of all commits so far, billed or not.
     pub fn commit_work(&self) -> usize {
-        self.accounts.work()
+        self.audience.commit_work()
     }
 
     pub fn statistics(&self) -> Statistics {
@@ -451,6 +456,7 @@ impl fmt::Display for Eviction {
                 f.write_str("a publish changed a table or a rule that its queries read")
             }
             Eviction::TooLarge(error) => error.fmt(f),
+            Eviction::Postponed => f.write_str("one commit moved too many views"),
             Eviction::Overdrawn => f.write_str(
                 "this player's subscriptions cost more than its share of each commit; \
                  narrow them or add an index",

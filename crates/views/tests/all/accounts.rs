@@ -141,12 +141,39 @@ fn nobody_pays_for_seeing_every_commit_or_for_an_occasional_large_move() {
 }
 
 #[test]
-fn an_administrator_or_a_topic_that_players_share_is_not_ended() {
-    for clients in [&[ADMIN][..], &[3, 4]] {
-        let mut stage = stage(Limits::default());
-        (clients.iter()).for_each(|&client| stage.set(client, 0, UNINDEXED_TOP).unwrap());
-        assert_eq!(play(&mut stage, 200), None);
-    }
+fn a_costly_topic_ends_a_player_as_soon_whoever_shares_it_and_never_an_administrator() {
+    let [admin, alone, with_player, with_admin] =
+        [&[ADMIN][..], &[3], &[3, 4], &[3, ADMIN]].map(|clients| {
+            let mut stage = stage(Limits::default());
+            (clients.iter()).for_each(|&client| stage.set(client, 0, UNINDEXED_TOP).unwrap());
+            let ended_at = play(&mut stage, 200);
+            let players = clients.iter().filter(|&&client| client != ADMIN);
+            assert!(stage.evicted.iter().map(|(client, _)| client).eq(players));
+            ended_at
+        });
+    assert!(admin.is_none() && alone.is_some());
+    assert_eq!([with_player, with_admin], [alone; 2]);
+}
+
+#[test]
+fn a_commit_moves_only_so_many_followers_and_the_others_get_it_afterwards() {
+    const AROUND: &str =
+        "SELECT u.* FROM unit u JOIN unit me ON u.x BETWEEN me.x AND me.x + 300 WHERE me.id = 0";
+    let mut stage = stage(Limits::default());
+    let followers = 1000..2000;
+    (followers.clone()).for_each(|client| stage.set(client, 0, AROUND).unwrap());
+    let before = stage.views.commit_work();
+    stage.put("unit", row![0, 2, 5, 0]);
+    let work = stage.views.commit_work() - before;
+    assert!(work < 120_000, "{work}; all the moves take a million");
+    assert!(stage.told(BYSTANDER).contains("unit 0"));
+    assert!(stage.catch_up() > 800 && stage.evicted.is_empty());
+    assert!(
+        followers
+            .into_iter()
+            .all(|client| stage.told(client) == stage.told(1000))
+    );
+    assert_eq!(stage.caches[&1999].rows().len(), 302);
 }
 
 #[test]

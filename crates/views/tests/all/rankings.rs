@@ -5,6 +5,7 @@ use crate::stage::Stage;
 use crate::tables::{numbers, schema};
 use fastrand::Rng;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 #[test]
 fn the_latest_lines_of_a_long_chat_need_no_ordered_index() {
@@ -33,6 +34,7 @@ fn a_queue_is_read_again_only_when_its_spare_rows_run_out() {
         .unwrap();
     let work = stage.work(|stage| {
         for n in 0..2000 {
+            stage.pass(Duration::from_millis(1));
             stage.commit(|writes| writes.delete("job", n));
             assert_eq!(stage.told(1), format!("+job {}, -job {n}", n + 5));
         }

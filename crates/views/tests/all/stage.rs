@@ -229,6 +229,28 @@ impl Stage {
             .collect()
     }
 
+    /// Replays the latest commit for the clients that it postponed, and returns for how many it could.
+    pub fn catch_up(&mut self) -> usize {
+        let (from, evicted) = (
+            Offset(self.world.offset().0 - 1),
+            std::mem::take(&mut self.evicted),
+        );
+        let count = evicted.len();
+        for (client, why) in evicted {
+            let replay =
+                || (self.views).catch_up(&self.world, viewer(client), from, &mut self.deltas);
+            let Some(resumed) = (why == Eviction::Postponed).then(replay).flatten() else {
+                self.evicted.push((client, why));
+                continue;
+            };
+            assert!(self.run(resumed.steps).is_empty());
+            for (.., ops) in resumed.transactions {
+                self.caches.get_mut(&client).unwrap().apply(&ops);
+            }
+        }
+        count - self.evicted.len()
+    }
+
     /// Makes a request as a node does. `None` if it must be read in slices, and then made again.
     pub fn in_turn<T>(&mut self, client: u32, request: impl FnOnce(&mut Stage) -> T) -> Option<T> {
         let (viewer, may_be_long) = (viewer(client), true);

@@ -5,6 +5,7 @@
 mod generate;
 mod proportion;
 mod sqlite;
+mod two_audiences;
 mod two_histories;
 mod two_worlds;
 
@@ -269,6 +270,8 @@ impl<'t> Run<'t> {
     }
 
     fn check_commit(&mut self) {
+        let count = self.stage.catch_up();
+        self.count("postponed", count);
         let evicted = std::mem::take(&mut self.stage.evicted);
         for client in 0..CLIENTS {
             if self.clients[client as usize].away.is_some() {
