@@ -69,3 +69,13 @@ The changed timing also made one of the earlier random runs fail, with no voter 
 entry with the voter that a roster in its log was replacing. Its disk was then lost, the loss was accepted, and the edges that had
 that entry stopped. No record was lost. A later primary now sends that voter no entries, and that voter does not stand. The roster's
 own entry can still commit on the primary and the voter that leaves.
+
+## Two stops in 100,000 simulator seeds and more
+
+One seed of 100,000 left the world down with two good voters. An answer of the absent voter arrived over 4 s late, just as one of the pair
+restarted. The other took it for a return, and so needed the third again, for good. A return now takes an answer to a query that was
+sent after the last step, and a partner that is running.
+
+Two of the next 50,000 lost the primary 16 and 40 ms after the third had begun to serve again. A test shows how that stops the world: the
+standby waits for the primary's last word before it lets the third in. One of the pair must be the last to know. That is now the
+primary, without which the third does not serve.
