@@ -79,8 +79,7 @@ pub struct Tuning {
     /// How many feed messages a node sends in a second, to all its edges together. Second copies
     /// may take as many again.
     pub feed_messages_per_second: u32,
-    /// The least time between two messages in which an edge passes inputs upward, unless its
-    /// source has sent it something in between.
+    /// The longest that an edge keeps inputs, to pass them upward with others.
     pub input_interval: Duration,
 }
 

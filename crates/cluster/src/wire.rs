@@ -330,6 +330,8 @@ pub(crate) struct Beacon {
     pub roster_version: u64,
     /// The source's own round trip to the primary.
     pub distance_micros: u32,
+    /// The least time between two of its feed's messages to one edge.
+    pub round_micros: u32,
     /// The longest that a message to one of its edges has lately waited on the link.
     pub queue_millis: u16,
     /// How long ago the source last had word of two voters that hear each other.

@@ -23,16 +23,18 @@ impl Edge {
         }
         // Answering the feed keeps a source's incoming messages as few as its outgoing ones, and
         // lets each carry TCP's acknowledgement of the other.
+        let source = self.upstream.source(main).expect("it is the main one");
+        let arrived_by_main = source.arrived();
         let interval = match self.is_fed {
             true => Duration::ZERO,
-            false => cx.tuning.input_interval,
+            false => source.input_interval(cx),
         };
         let bundles = self.inputs.take_due(cx, interval);
         self.is_fed &= bundles.is_empty();
         let progress = self.reporter.take_due(cx, !bundles.is_empty());
         let report = Report {
             end,
-            arrived_by_main: self.upstream.source(main).map_or(0, |main| main.arrived()),
+            arrived_by_main,
             released,
             serving: self.release.is_serving(),
             descendants: self.feed.descendants(),

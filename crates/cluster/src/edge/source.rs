@@ -103,6 +103,14 @@ impl Source {
         self.arrived_bytes += bytes;
     }
 
+    /// How long calls wait for a message of its feed to answer. Slow disks make those rare, and it
+    /// can take in as many messages as it may send.
+    pub fn input_interval(&self, cx: &Context) -> Duration {
+        let round = self.beacon.as_ref().map_or(0, |beacon| beacon.round_micros);
+        let longest = cx.tuning.input_interval;
+        (Duration::from_micros(round.into()) * 5 / 4).clamp(longest / 8, longest)
+    }
+
     pub fn arrived(&self) -> u64 {
         self.arrived
     }

@@ -173,6 +173,7 @@ impl Feed {
         }
         let beacon = &Beacon {
             queue_millis: self.queue(cx).as_millis() as u16,
+            round_micros: self.round.as_micros() as u32,
             ..beacon.clone()
         };
         if (beacon.route, beacon.lagging) != self.told {

@@ -249,6 +249,18 @@ fn a_standby_that_pauses_is_not_felt_and_no_call_runs_twice() {
     assert!(*longest < ms(12), "{longest:?}");
 }
 
+/// Each sync takes from 2.5 to 7.5 ms.
+#[test]
+fn calls_do_not_wait_at_an_edge_for_a_feed_that_slow_disks_make_rare() {
+    let mut cluster = Cluster::new(16, Tuning::default(), 0);
+    (VOTERS.iter()).for_each(|voter| cluster.machine(*voter).disk_latency = ms(5));
+    add_edges(&mut cluster, &edge_names(1));
+    cluster.latencies.clear();
+    play(&mut cluster, 50, ms(10_000));
+    let mean = cluster.latencies.iter().sum::<Duration>() / cluster.latencies.len() as u32;
+    assert!(mean < Duration::from_micros(10_500), "{mean:?}");
+}
+
 #[test]
 fn no_second_copy_is_sent_while_the_main_sources_are_on_time() {
     let mut cluster = Cluster::new(14, Tuning::default(), 0);
