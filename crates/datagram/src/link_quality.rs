@@ -18,8 +18,9 @@ const WAITING_SHARE_MAX: f32 = 0.003;
 /// A queue of this length that stands for this long stops the copies.
 const QUEUE_MAX: Duration = millis(40);
 const QUEUE_STANDS: Duration = millis(600);
-/// A frame's copies stop sooner for a queue that grows to this, and stay off for a pause. Each pause
-/// is twice as long as the last, or they would fill a thin link again as soon as it had drained.
+/// After either that or a queue that grows to this, a frame's copies pause. In the first pause one
+/// may still ride, since the delay is most often a passing spell. Each further pause is twice as
+/// long, or a thin link would fill again as soon as it had drained.
 const QUEUE_GROWN: Duration = millis(70);
 const PAUSE_FIRST: Duration = Duration::from_secs(2);
 const PAUSE_MAX: Duration = Duration::from_secs(60);
@@ -103,8 +104,14 @@ impl LinkQuality {
     }
 
     #[inline]
+    pub fn is_pausing(&self) -> bool {
+        self.is_pausing
+    }
+
+    #[inline]
     pub fn copies(&self, packets_sent: u64) -> u8 {
-        match packets_sent < self.copied_until && !self.is_congested() && !self.is_pausing {
+        match packets_sent < self.copied_until && !self.is_congested() {
+            true if self.is_pausing => u8::from(self.pause.0 == PAUSE_FIRST),
             true => self.copies,
             false => 0,
         }

@@ -233,7 +233,11 @@ impl Rig {
 
     /// Sixty small frames a second, a large one now and then, and a call or two.
     fn play(&mut self, seconds: u64) {
-        for _ in 0..seconds * 1000 {
+        self.play_ms(seconds * 1000);
+    }
+
+    fn play_ms(&mut self, ms: u64) {
+        for _ in 0..ms {
             self.step();
             match self.random.u32(..10_000) {
                 0..600 => self.send(NODE, 20),
@@ -447,6 +451,26 @@ fn copies_stay_off_on_a_link_that_has_room_only_for_the_frames() {
     rig.play(300);
     let wait = rig.wait_at(CLIENT, 700);
     assert!(wait < 60, "{wait} ms");
+}
+
+#[test]
+fn spells_of_delay_do_not_leave_frames_without_a_copy() {
+    let mut rig = Rig::new(
+        Link {
+            delay_ms: 75,
+            loss: [0.05; 2],
+            ..GOOD
+        },
+        4,
+    );
+    for _ in 0..20 {
+        for (delay_ms, ms) in [(75, 15_000), (125, 550)] {
+            rig.link.delay_ms = delay_ms;
+            rig.play_ms(ms);
+        }
+    }
+    let wait = rig.wait_at(CLIENT, 985);
+    assert!(wait <= 125, "{wait} ms");
 }
 
 #[test]

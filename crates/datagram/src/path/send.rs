@@ -81,7 +81,7 @@ impl<A: Copy + Eq> Path<A> {
         self.repair(now, carriers);
         self.check_websocket(now, carriers);
         if let Some(to) = self.route {
-            while has_room
+            while self.copies_alone(has_room)
                 && now >= self.sending.copies_after
                 && let Some(range) =
                     (self.outgoing).take_due_copy(now, self.policies().0, PIECE_BYTES_MAX)
@@ -119,7 +119,7 @@ impl<A: Copy + Eq> Path<A> {
         let copy = self
             .outgoing
             .next_copy_due(self.policies().0)
-            .filter(|_| has_room);
+            .filter(|_| self.copies_alone(has_room));
         let copy = copy.map(|due| due.max(self.sending.copies_after));
         [
             probe,
@@ -132,6 +132,11 @@ impl<A: Copy + Eq> Path<A> {
         .into_iter()
         .flatten()
         .min()
+    }
+
+    #[inline]
+    fn copies_alone(&self, has_room: bool) -> bool {
+        has_room && (self.policies().0.always_copies || !self.quality.is_pausing())
     }
 
     fn tend_route(&mut self, now: Moment, carriers: &mut impl Carriers<A>) {
