@@ -50,3 +50,14 @@ would break the promise that the cache shows a call when it returns.
 duplicated, reloaded and reconnected 400 times and the primary was paused four times. In that one run no call ran twice or
 was told a wrong outcome, and the 531 evictions ended with the faults. 117 calls finished as `id_taken`, and 909 as unknown.
 A twin acknowledges outcomes that it does not need, so the other page cannot always have them.
+
+**Twins of 0.1.0** read no marks, and do not send a call again that the Welcome counts as run, so the node has nothing to compare.
+With that release's TypeScript SDK, two tabs that bought for 15 s took each other's outcome in 2 of 1,191 calls.
+
+| Option | Result |
+| --- | --- |
+| Understate `next_sequence`, so that the client sends its calls again | Only reasoned about. A new call with the same arguments would get an old outcome. |
+| Withhold outcomes after two takeovers of a live stream | Only reasoned about. A lone client on a poor link does that too. |
+| Put the epoch into the schema's hash, which the client repeats and does not save | Chosen. None of 831 calls took another's outcome, and 21 ended as unknown. It costs a schema for each reconnect. |
+
+A tab that has only loaded its save shows no epoch. Withholding from all of those would take the outcomes from every ordinary reload.

@@ -85,5 +85,35 @@ A profile shows no single cause. Charging each call to its sender's exact accoun
 in the pass that forgets full accounts. A record grew from 32.9 to 36.2 bytes, probably since stream IDs are now large, and
 replay, which charges nobody, was slower too, by 2 to 14%. The rest was not traced.
 
-Hashed accounts would be cheaper, but they gave players a stranger's refusals. Untried: stream IDs written as a distance
-from the term's first, and forgetting accounts by swapping two tables.
+Hashed accounts would be cheaper, but they gave players a stranger's refusals. Two changes won back a part. A record names its
+stream [by a distance](histories.md), and has 32.3 bytes against 0.1.0's 32.4. While no player waits, brief calls are charged in pieces
+of 30 µs, which took charging from about 5% of the profile to 1.5%.
+
+On a busy machine, builds on separate cores differed by a fifth either way. So eight pairs of the two builds each shared one core, with
+eight seeds. This version then ran 0.89 to 0.96 times as many calls as 0.1.0 in WebAssembly, with a median of 0.93; natively 0.94, and
+in replay 0.97. **So it is still slower.** The profile is flat. The benchmark keeps large stream IDs, and reading long numbers takes 1.6% of it,
+against 0.7%.
+
+| Tried, in noisier runs | Median against 0.1.0 |
+| --- | --- |
+| Remembering the last stream that was found, and fetching the index line of a counter's next value | 0.93, from 0.82 to 1.04; not kept |
+| One codegen unit for the writer, state, store and logic | 0.70, from 0.60 to 0.92; not kept |
+
+## What each piece of prefetching is worth
+
+One build had a switch for each piece. The machine was busy, so compare within a column. The first two are medians of five runs of the
+writer's benchmark, in thousands of calls a second. The others are `./bench transfers` through three voters, in µs of CPU for each call,
+two or three runs each.
+
+| Without | Emberfall's mix | Its replay | Transfers: the primary's writer | All three committed threads |
+| --- | --- | --- | --- | --- |
+| nothing | 480 | 1,654 | 1.61 to 1.62 | 2.2 to 2.6 |
+| the learner of key arguments | 437 | | 1.94 to 2.31 | |
+| streams' trails | 409 | | 1.44 to 1.66 | |
+| all of the writer's | 332 | | 2.13 to 2.15 | |
+| replay's fetching of secondary indexes | | 1,393 | | |
+| all of replay's | | 920 | | 3.5 to 3.6 |
+
+In whole runs of Emberfall with 20,000 players, the committed threads took 1.72 to 1.83 times the writers' CPU, and 1.89 to 2.14 times
+without the prefetching of views and members. So each of these shows on some workload, and none was deleted. The session threads took 74 to 77 s
+with their prefetching and without. That settles nothing: the packet budget spends what is saved, and frames were not counted.
