@@ -48,7 +48,37 @@ The price is that the path lives and dies with its WebSocket. A reset ends both,
 
 [The review](datagram-review.md) found two more faults. [Performance](../docs/performance.md#lossy-links) has the figures.
 
-## Not built
+## Where the tail comes from
 
-Browsers still use the WebSocket alone: WebTransport is not built. The simulator does not carry its clients by datagram. The
-path has its own simulated link in `crates/datagram/tests/links.rs`, and the outside check plays on it under faults.
+At 2% loss, p99 is about the median wait of a lost frame, which is the time to the next one. The real path was played over the
+simulated link of `crates/datagram/tests/links.rs`, with 60 frames a second, in 300 runs of 30 s. Each cell has the added wait
+in ms at p99 and p99.9, and then the packets a second. A fade is 10 ms in which all is lost.
+
+| Copies that leave alone | 20 ms, 2% | The same in fades | 150 ms, 5% | The same in fades |
+| --- | --- | --- | --- | --- |
+| After 20, 40 and 60 ms, as at first | 13, 20; 88 | 20, 46; 89 | 20, 82; 97 | 150, 223; 99 |
+| The first always after 12 ms, the second after 30 | 12, 15; 100 | 20, 39; 100 | 12, 60; 112 | 149, 206; 115 |
+| One after 16, or two after 10 and 20 | 13, 20; 93 | 20, 43; 94 | 10, 41; 126 | 150, 221; 131 |
+| One after 20, or two after 12 and 40; the last counts only after half of its delay (kept) | 11, 20; 91 | 14, 30; 91 | 12, 34; 110 | 26, 142; 112 |
+
+I expected an earlier timer to lower p99 at 2%. It takes off a millisecond for 14% more packets, which is more than a WebSocket
+sends. What helped was spacing: copies that rode in the next packets were often within one fade of the original. The price is 11%
+more bytes at 2% loss. Fades of 30 ms at 150 ms still add 183 ms at p99. The copy of a full packet used to wait for a ride that
+could not come; it now leaves sooner, which took the 97th percentile of large frames from 18 ms to 5 for no more packets.
+
+## Thin links, again
+
+With 1,000 players behind 40 Mbit/s and 2% loss, on a busy host, p99 was 766 ms, against 379 on WebSockets. Copies came back at
+the first round trip without a queue, and built it again. On the simulated link at 64 kbit/s, pauses that double took the median
+wait from 55 ms to 13, and the 90th percentile from 266 to 65. Without any copies they were 11 and 35.
+
+- Pausing at one slow round trip took jitter for a queue: with 30 ms of it each way, p99 went from 30 ms to 206. It now takes two.
+- A pause without any copy made a passing spell of delay costly at 150 ms and 5%. One riding copy in every pause cured that, but took
+  the median at 48 kbit/s from 28 ms to 111. Only the first pause has it now.
+- At 48 kbit/s, where the frames alone take about three quarters of the link, p99 is 1.4 s with or without copies. That is not solved.
+
+## A change of address
+
+The node learns of it from the client's next acknowledgement, within 200 ms. If none is due or it is lost, the client's probe at
+600 ms used to meet a node that had just given up and was resting. The rest now applies only to the address that failed. Two
+round trips would need a client that asks sooner, which costs packets whenever a world is quiet.

@@ -35,3 +35,15 @@ milliseconds. Judging only by what clients see would have missed both.
 The first was caught by at most 1 seed in 500 until the simulator learned to replay old messages at a restarted voter and
 to strike just after a vote. The other three need so exact an order of events that random faults are a poor guard, and the
 directed tests are what holds them.
+
+## In the datagram path
+
+These were planted in 0d3f473, and met the same 500 seeds. One seed failed there without a bug, for another cause, and is left out.
+
+| Bug | Seeds that fail (first) | What they say |
+| --- | --- | --- |
+| Falling back to the WebSocket does not repeat what datagrams may have lost | 18 (8) | a piece leaves a gap |
+| Early bytes are not moved up when a gap closes | over 55 (1) | the node broke the protocol |
+| A route that has just opened does not send what is kept | **0** | |
+
+The simulator misses the third, since it does not judge how long a client waits.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use worldkeep_admin::Relay;
-use worldkeep_client::{Client, ClientId, Config, Event, Pool, SocketOptions, Status};
+use worldkeep_client::{Client, ClientId, Conditions, Config, Event, Pool, SocketOptions, Status};
 use worldkeep_schema::Value;
 
 use crate::world::{PATIENCE, World, options};
@@ -115,6 +115,29 @@ fn play_goes_on_through_loss_a_firewall_and_a_change_of_address() {
             .clients_on_datagrams
     };
     assert_eq!(counted(), 1);
+}
+
+/// Emberfall's `cut` rests on this.
+#[test]
+fn a_black_hole_swallows_datagrams_too() {
+    let world = World::start(options());
+    let (mut player, _relay) = join(&world);
+    player.buy(1);
+    let Player { pool, id, .. } = &mut player;
+    let (id, black_hole) = (*id, true);
+    pool.set_conditions(
+        id,
+        Conditions {
+            black_hole,
+            ..Conditions::default()
+        },
+    );
+    let till = vec![Value::String("stall".into())];
+    pool.client_mut(id).call_dynamic("buy", till).unwrap();
+    let bytes = pool.client(id).bytes_received();
+    player.poll_until("the WebSocket's turn", |pool, id| !pool.uses_datagrams(id));
+    assert_eq!(player.pool.client(id).bytes_received(), bytes);
+    assert_eq!(world.sales(0, "stall"), 1);
 }
 
 #[test]
