@@ -24,8 +24,8 @@ use worldkeep_admin::{LocalCluster, LocalOptions};
 use worldkeep_config::{Encryption, NodeConfig, Peer, Peers};
 
 const VOTERS: usize = 3;
-/// Of a process's limit on open files, this share may go to players' sockets.
-const SOCKET_SHARE: f64 = 0.75;
+/// Of a process's limit on open files, a quarter but at most this many are not for players' sockets.
+const SPARE_FILES_MAX: u64 = 2000;
 const OPEN_FILES_ASSUMED_MAX: u64 = 20_000;
 /// Few enough for a crowd, where each player hears of every call.
 const PLAYERS_PER_BOT_THREAD: usize = 150;
@@ -135,8 +135,8 @@ pub fn play(layout: &Layout, script: &Script) -> Result<LocalRun> {
 
 fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
     let players = script.workload()?.players as usize;
-    let sockets_max =
-        (machine::open_files_max().min(OPEN_FILES_ASSUMED_MAX) as f64 * SOCKET_SHARE) as usize;
+    let files = machine::open_files_max().min(OPEN_FILES_ASSUMED_MAX);
+    let sockets_max = (files - (files / 4).min(SPARE_FILES_MAX)) as usize;
     let (server_cores, bot_cores) = match &layout.server_cpus {
         Some(cpus) => {
             let others = cpus.others().context("--server-cpus")?;

@@ -192,3 +192,16 @@ fn a_socket_that_the_workload_drops_as_the_run_ends_is_not_a_healthy_disconnect(
     let counted = report["phases"][1]["healthy_disconnects"].as_u64().unwrap();
     assert!(counted <= explained.sum(), "{counted} have no reason");
 }
+
+#[test]
+#[ignore = "needs root and `ip`"]
+fn datagrams_that_are_sent_by_xdp_reach_the_players() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut run = leader("run", directory.path(), &crate::steady(5));
+    run.args(["--transport", "xdp", "--report", "report.json"]);
+    assert!(run.status().unwrap().success());
+    let report = std::fs::read(directory.path().join("report.json")).unwrap();
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    assert_eq!(report["phases"][0]["players_on_datagrams"], 60);
+    assert_eq!(report["audit"]["clients_checked"], 60);
+}
