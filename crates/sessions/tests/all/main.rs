@@ -5,6 +5,7 @@ mod armoury;
 mod bad_input;
 mod game;
 mod history;
+mod long_reads;
 mod outboxes;
 mod players;
 mod requests;
