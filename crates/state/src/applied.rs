@@ -30,6 +30,8 @@ pub struct Applied {
 pub struct Published {
     /// Tables whose rows were all replaced. These rows are not listed as changes.
     pub rewritten: Vec<TableId>,
+    /// For some of those, the columns that have the same names and values as before.
+    pub kept_columns: Vec<(TableId, Vec<String>)>,
     pub dropped: Vec<TableId>,
     pub schema_changed: bool,
 }

@@ -123,6 +123,9 @@ fn flattened(fields: &[Field]) -> Vec<Field> {
     parts.flatten().collect()
 }
 
+/// Stands where a rewritten table's id would, ahead of what [`Migration::keep_columns`] says.
+const KEPT_COLUMNS: TableId = TableId(u16::MAX);
+
 /// A change of schema, in its logged form.
 #[derive(Debug)]
 pub struct Migration {
@@ -140,6 +143,11 @@ impl Migration {
     /// Replaces all rows of a table with the `count` that [`Migration::push_row`] gives next.
     pub fn rewrite(&mut self, table: TableId, count: usize) {
         (Some(table), count as u64).encode(&mut self.bytes);
+    }
+
+    /// Says which columns of a table that is rewritten keep their names and their values.
+    pub fn keep_columns(&mut self, table: TableId, names: Vec<String>) {
+        (Some(KEPT_COLUMNS), (table, names)).encode(&mut self.bytes);
     }
 
     pub fn push_row(&mut self, row: &[u8]) {
@@ -227,7 +235,8 @@ impl World {
     ) -> Result<Published, RecordError> {
         let schema = Schema::decode(reader)?;
         schema.validate().map_err(mismatch)?;
-        let built = build_tables(&schema, reader)?;
+        let mut kept_columns = Vec::new();
+        let built = build_tables(&schema, reader, &mut kept_columns)?;
         let old = self.schema().clone();
         let mut rewritten: Vec<TableId> = built.iter().map(|table| table.def().id).collect();
         let mut drafted = Vec::new();
@@ -276,6 +285,7 @@ impl World {
             .map_or(Ok(()), |problem| Err(mismatch(problem)))?;
         Ok(Published {
             rewritten,
+            kept_columns,
             dropped,
             schema_changed,
         })
@@ -324,9 +334,17 @@ impl World {
     }
 }
 
-fn build_tables(schema: &Schema, reader: &mut Reader<'_>) -> Result<Vec<Table>, RecordError> {
+fn build_tables(
+    schema: &Schema,
+    reader: &mut Reader<'_>,
+    kept_columns: &mut Vec<(TableId, Vec<String>)>,
+) -> Result<Vec<Table>, RecordError> {
     let (mut built, mut scratch) = (Vec::<Table>::new(), Vec::new());
     while let Some(id) = Option::<TableId>::decode(reader)? {
+        if id == KEPT_COLUMNS {
+            kept_columns.push(Codec::decode(reader)?);
+            continue;
+        }
         let def = schema
             .table(id)
             .filter(|_| built.iter().all(|table| table.def().id != id));

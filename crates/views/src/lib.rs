@@ -9,6 +9,7 @@
 //! a transaction, and never a value from a transaction after which it may not see that row.
 
 mod accounts;
+mod alterations;
 mod audience;
 mod budget;
 mod deltas;

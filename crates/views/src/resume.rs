@@ -18,7 +18,7 @@ use worldkeep_schema::{Offset, Principal};
 const CHANGE_WORK: usize = 12;
 /// All resumes together may take this much for each commit, so that a storm of them falls back to
 /// snapshots before it can double the cost of committing.
-const ALLOWANCE_PER_COMMIT: usize = 16;
+const WORK_PER_COMMIT: usize = 16;
 /// How many resumes of the greatest cost can be saved up for.
 const BURST: usize = 10;
 /// Any resume may take this much, which is what a few seconds in a busy place cost. In a storm the
@@ -33,7 +33,7 @@ const VIEWER: Viewer = Viewer { shard: 0, slot: 0 };
 pub type Transaction = (Offset, Vec<u8>, Vec<u8>);
 
 /// The work that resumes may still do. It is refilled by commits, since a core has no clock.
-pub(crate) struct Allowance {
+pub(crate) struct StormBudget {
     work_max: usize,
     used: usize,
     /// On resumes that got only [`WORK_MIN`] and failed. It has a limit of the same size.
@@ -41,9 +41,9 @@ pub(crate) struct Allowance {
     as_of: Offset,
 }
 
-impl Allowance {
-    pub fn new(as_of: Offset, limits: &Limits) -> Allowance {
-        Allowance {
+impl StormBudget {
+    pub fn new(as_of: Offset, limits: &Limits) -> StormBudget {
+        StormBudget {
             work_max: limits.resume_work_max,
             used: 0,
             wasted: 0,
@@ -59,7 +59,7 @@ impl Allowance {
         attempt: impl FnOnce(&Budget) -> Option<T>,
     ) -> Option<T> {
         let commits = (now.0 - std::mem::replace(&mut self.as_of, now).0) as usize;
-        let earned = commits.saturating_mul(ALLOWANCE_PER_COMMIT);
+        let earned = commits.saturating_mul(WORK_PER_COMMIT);
         self.used = self.used.saturating_sub(earned);
         self.wasted = self.wasted.saturating_sub(earned);
         let total = self.work_max.saturating_mul(BURST);

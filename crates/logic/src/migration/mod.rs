@@ -140,6 +140,8 @@ impl Plan {
             migration.rewrite(id, 0);
         }
         for (&id, rewrite) in &self.rewrites {
+            let new = self.schema.table(id).expect("a table that stays");
+            migration.keep_columns(id, rewrite.kept_columns(new));
             if world.draft(id).is_some() && !self.drafts_given_up.contains(&id) {
                 continue;
             }

@@ -320,6 +320,14 @@ impl Rewrite {
         }
     }
 
+    /// The names of the columns of `new` that are copied from columns with those names.
+    pub fn kept_columns(&self, new: &TableDef) -> Vec<String> {
+        let kept = new.columns.iter().enumerate().filter(|(position, column)| {
+            matches!(self.source(*position), Some(Source::Old(old, Recode::Copy(_))) if self.old.columns[*old].name == column.name)
+        });
+        kept.map(|(_, column)| column.name.clone()).collect()
+    }
+
     /// The new row, if that takes none of the module's code and the row fits.
     pub fn recoded(&self, old_row: &[u8]) -> Option<Vec<u8>> {
         let (Method::Recode(recode), mut row) = (&self.method, Vec::new()) else {

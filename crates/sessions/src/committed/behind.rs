@@ -50,7 +50,11 @@ impl Committed {
     /// An outcome must not come before the changes that its call made.
     pub(super) fn tell_outcome(&mut self, viewer: Viewer, sequence: u64, outcome: Outcome) {
         match self.behind.get_mut(&viewer) {
-            Some(behind) => behind.outcomes.push((sequence, outcome)),
+            Some(behind) => {
+                behind.outcomes.push((sequence, outcome));
+                // A publish can leave thousands behind, and most of them are waiting for nothing.
+                self.players.hurry(self.principal_of(viewer));
+            }
             None => (self.releases.open).tell(viewer, News::Outcome { sequence, outcome }),
         }
     }

@@ -221,6 +221,11 @@ impl Players {
         self.schedule_key(now, key(principal));
     }
 
+    /// Sends the player to the front of the line, as far as its account allows.
+    pub fn hurry(&mut self, principal: Principal) {
+        self.schedule(Moment(0), principal);
+    }
+
     fn schedule_key(&mut self, now: Moment, key: Key) {
         let player = self.players.get_mut(&key).expect("a known player");
         self.scheduled += 1;

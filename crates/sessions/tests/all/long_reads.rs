@@ -10,10 +10,14 @@ use worldkeep_sessions::{Config, ViewsConfig};
 const FIRST_NOTE: &str = "SELECT * FROM note WHERE id = 0";
 
 fn blocks(rig: &Rig, peer: Peer) -> Vec<Block> {
-    let blocks = rig.heard(peer).messages.into_iter().filter_map(|it| match it {
-        ServerMessage::BlockStart(block) => Some(block),
-        _ => None,
-    });
+    let blocks = rig
+        .heard(peer)
+        .messages
+        .into_iter()
+        .filter_map(|it| match it {
+            ServerMessage::BlockStart(block) => Some(block),
+            _ => None,
+        });
     blocks.collect()
 }
 
@@ -33,12 +37,18 @@ fn others_get_their_commits_while_a_large_snapshot_is_read() {
     rig.write(other, 0, 1);
     let [heard, other] = [reader, other].map(|peer| rig.heard(peer));
     let later = |offset: &&_| **offset > blocks(&rig, reader)[0].offset;
-    assert!(heard.transactions.iter().eq(other.transactions.iter().filter(later)));
+    assert!(
+        heard
+            .transactions
+            .iter()
+            .eq(other.transactions.iter().filter(later))
+    );
 }
 
 #[test]
 fn a_client_that_waits_for_a_snapshot_hears_of_no_later_offset_or_outcome() {
-    const FOLLOWER: &str = "SELECT n.* FROM note n JOIN note me ON n.text > me.text WHERE me.id = 0";
+    const FOLLOWER: &str =
+        "SELECT n.* FROM note n JOIN note me ON n.text > me.text WHERE me.id = 0";
     // The view cannot be moved in a commit, and reading it again takes very many turns.
     let views = ViewsConfig {
         commit_work_max: 10,
@@ -50,7 +60,11 @@ fn a_client_that_waits_for_a_snapshot_hears_of_no_later_offset_or_outcome() {
     let viewer = rig.join(hello(1, &[FOLLOWER]));
     rig.run_ms(100);
     let call = rig.world().schema().call_named("fill").unwrap().id;
-    let arguments = Fill { first: 1, count: 20_000 }.to_bytes();
+    let arguments = Fill {
+        first: 1,
+        count: 20_000,
+    }
+    .to_bytes();
     rig.request(author, Action::Call { call, arguments });
     rig.run_ms(3);
     let before = rig.world().offset();
@@ -65,12 +79,16 @@ fn a_client_that_waits_for_a_snapshot_hears_of_no_later_offset_or_outcome() {
     rig.run_ms(30_000);
     assert_eq!(blocks(&rig, viewer)[1].offset, rig.world().offset());
     let outcomes = rig.heard(viewer).outcomes;
-    assert!(matches!(outcomes[..], [Outcome::Committed { .. }, Outcome::Committed { .. }]));
+    assert!(matches!(
+        outcomes[..],
+        [Outcome::Committed { .. }, Outcome::Committed { .. }]
+    ));
 }
 
 #[test]
 fn followers_that_a_commit_has_no_time_for_get_every_transaction_all_the_same() {
-    const FOLLOWER: &str = "SELECT n.* FROM note n JOIN note me ON n.text = me.text WHERE me.id = 0";
+    const FOLLOWER: &str =
+        "SELECT n.* FROM note n JOIN note me ON n.text = me.text WHERE me.id = 0";
     let mut rig = rig_with_notes(2000);
     let author = rig.join(hello(0, &[]));
     let followers = Vec::from_iter((1..200).map(|player| rig.join(hello(player, &[FOLLOWER]))));
@@ -80,7 +98,14 @@ fn followers_that_a_commit_has_no_time_for_get_every_transaction_all_the_same() 
         rig.request(author, rig.writing(0, vec![1 - text]));
     }
     rig.run_ms(1);
-    let has_all = |rig: &Rig, peer| rig.heard(peer).transactions.iter().filter(|it| **it > before).count() == 2;
+    let has_all = |rig: &Rig, peer| {
+        rig.heard(peer)
+            .transactions
+            .iter()
+            .filter(|it| **it > before)
+            .count()
+            == 2
+    };
     assert!(!followers.iter().all(|&peer| has_all(&rig, peer)));
     rig.run_ms(500);
     assert!(followers.iter().all(|&peer| has_all(&rig, peer)));

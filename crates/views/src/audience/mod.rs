@@ -14,6 +14,7 @@ pub(crate) use long_read::ReadRows;
 pub(crate) use subscription::{Subscription, blame};
 
 use crate::accounts::{Accounts, TIME_SHARE, time_of};
+use crate::alterations::{Alterations, Effect};
 use crate::budget::work;
 use crate::deltas::TopicId;
 use crate::read::Snapshot;
@@ -26,6 +27,7 @@ use routing::Hit;
 use shift::{HiddenTables, Shift};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use subscription::distinct;
 use tries::rate_of;
 use worldkeep_protocol::{Query, QueryError, QueryErrorKind, QueryId};
@@ -344,17 +346,19 @@ impl Audience {
         }
     }
 
-    /// Evicts the viewers whose queries or rules read any of `tables`.
-    pub fn evict_readers(&mut self, tables: &HashSet<TableId>, deltas: &mut Deltas) {
-        let reads = |s: &Subscription| {
-            s.prepared
-                .plan
-                .tables_read()
-                .iter()
-                .any(|t| tables.contains(t))
-        };
-        for id in self.watchers_with(|watcher| watcher.subscriptions.iter().any(reads)) {
-            self.evict(id, Eviction::SchemaChanged, deltas);
+    /// Evicts the viewers whose queries or rules read a table that a publish has altered.
+    pub fn evict_altered(&mut self, alterations: Alterations, deltas: &mut Deltas) {
+        let mut known = HashMap::new();
+        for id in self.watchers_with(|_| true) {
+            let effects = self.watchers[SlotId(id)].subscriptions.iter().map(|it| {
+                let plan = known.entry(Arc::as_ptr(&it.prepared));
+                *plan.or_insert_with(|| alterations.effect_on(&it.prepared))
+            });
+            match effects.max() {
+                None | Some(Effect::None) => {}
+                Some(Effect::SameRows) => self.evict(id, Eviction::Postponed, deltas),
+                Some(Effect::OtherRows) => self.evict(id, Eviction::SchemaChanged, deltas),
+            }
         }
         self.topics.sweep();
     }

@@ -5,30 +5,31 @@ mod turns;
 
 pub use turns::Turn;
 
+use crate::alterations::Alterations;
 use crate::audience::{Audience, Rows, Shapes, Subscription, at_most, blame};
 use crate::budget::Budget;
 use crate::history::History;
 use crate::plans::Plans;
 use crate::read::Snapshot;
-use crate::resume::{self, Allowance, Transaction};
+use crate::resume::{self, StormBudget, Transaction};
 use crate::rule_indexes::RuleIndexes;
 use crate::{Deltas, Limits, Steps, Viewer};
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use std::fmt;
 use std::time::Duration;
 use suspension::Trial;
 use turns::{Unfinished, Wanted};
 use worldkeep_protocol::{Query, QueryChange, QueryError, QueryId, TableShape};
-use worldkeep_query::{Catalog, Table};
+use worldkeep_query::Catalog;
 use worldkeep_schema::limits::{QUERIES_MAX, TRANSACTION_BYTES_MAX};
-use worldkeep_schema::{ColumnMask, Identity, Offset, Principal, TableDef};
+use worldkeep_schema::{ColumnMask, Identity, Offset, Principal};
 use worldkeep_state::{Applied, Change, Published, World};
 
 pub struct Views {
     past: Past,
     plans: Plans,
     audience: Audience,
-    allowance: Allowance,
+    storm_budget: StormBudget,
     limits: Limits,
     turn: Option<Turn>,
     cut_short: bool,
@@ -37,7 +38,7 @@ pub struct Views {
     work: usize,
     /// What long reads were charged for their slices.
     sliced: usize,
-    /// Of replays, which pass hidden rows. Only the allowance of all resumes bounds it.
+    /// Of replays, which pass hidden rows. Only the budget of all resumes bounds it.
     uncharged: usize,
     /// Charged, but not done, because topics were shared.
     saved: usize,
@@ -47,6 +48,8 @@ pub struct Views {
 struct Past {
     catalog: Catalog,
     history: History,
+    /// A cache from before this offset may hold rows of another schema.
+    schema_since: Offset,
     rule_indexes: RuleIndexes,
 }
 
@@ -74,7 +77,8 @@ pub enum Eviction {
     TooLarge(QueryError),
     /// Its player's standing queries cost too much. See [`Views::barred_for`].
     Overdrawn,
-    /// The commit had no time left to move its view. See [`Views::catch_up`].
+    /// The commit had no time left to move its view, or its queries must only be planned again.
+    /// See [`Views::catch_up`].
     Postponed,
 }
 
@@ -127,11 +131,12 @@ impl Views {
             past: Past {
                 rule_indexes: RuleIndexes::new(&catalog, world),
                 catalog,
+                schema_since: world.offset(),
                 history: History::new(world.offset(), limits.history_bytes_max),
             },
             plans: Plans::default(),
             audience: Audience::new(limits),
-            allowance: Allowance::new(world.offset(), &limits),
+            storm_budget: StormBudget::new(world.offset(), &limits),
             limits,
             turn: None,
             cut_short: false,
@@ -199,38 +204,24 @@ impl Views {
         if !published.schema_changed && published.rewritten.is_empty() && !oversized {
             return self.write_commit(world, applied, deltas);
         }
-        let catalog = catalog_of(world);
-        let altered = |old: &&Table| {
-            catalog
-                .get(old.id())
-                .is_none_or(|new| !reads_alike(old, new))
-        };
-        let mut tables: HashSet<_> = self
-            .past
-            .catalog
-            .tables()
-            .filter(altered)
-            .map(Table::id)
-            .collect();
-        tables.extend(&published.rewritten);
-        tables.extend(
-            changes_of(applied)
-                .filter(|_| oversized)
-                .map(|change| change.table),
-        );
-        self.audience.evict_readers(&tables, deltas);
+        let old = std::mem::replace(&mut self.past.catalog, catalog_of(world));
+        let mut alterations = Alterations::new(&old, &self.past.catalog, published);
+        for change in changes_of(applied).filter(|_| oversized) {
+            alterations.add_whole(change.table);
+        }
+        self.audience.evict_altered(alterations, deltas);
         self.audience.void_reads();
         self.trials
             .values_mut()
             .for_each(|trial| *trial = Trial::default());
-        self.past.rule_indexes = RuleIndexes::new(&catalog, world);
-        self.past.catalog = catalog;
+        self.past.rule_indexes = RuleIndexes::new(&self.past.catalog, world);
         self.plans = Plans::default();
+        self.past.schema_since = world.offset();
+        // Those who have the same rows as before get this transaction by a replay.
+        (self.past.history).restart(Offset(world.offset().0 - u64::from(!oversized)));
         if !oversized {
-            self.past.history.restart(Offset(world.offset().0 - 1));
             self.write_commit(world, applied, deltas);
         }
-        self.past.history.restart(world.offset());
     }
 
     /// Adds, replaces and drops queries at once, or on an error changes nothing.
@@ -268,12 +259,25 @@ impl Views {
 
     /// Adds a viewer whose cache holds the result of `queries` at the offset `from`.
     /// `None` if what it missed is forgotten or too costly to replay; it is not added then.
-    /// The viewer must be new or evicted.
     pub fn resume(
         &mut self,
         world: &World,
         viewer: Viewer,
         principal: Principal,
+        queries: &[(QueryId, Query)],
+        from: Offset,
+        deltas: &mut Deltas,
+    ) -> Result<Option<Resumed>, QueryError> {
+        if from < self.past.schema_since {
+            return Ok(None);
+        }
+        self.resume_from(world, (viewer, principal), queries, from, deltas)
+    }
+
+    fn resume_from(
+        &mut self,
+        world: &World,
+        (viewer, principal): (Viewer, Principal),
         queries: &[(QueryId, Query)],
         from: Offset,
         deltas: &mut Deltas,
@@ -324,7 +328,7 @@ impl Views {
             .queries_of(viewer)
             .expect("a viewer that was added");
         let suspended = self.audience.suspended(viewer, |_| true);
-        let resumed = self.resume(world, viewer, principal, &queries, from, deltas);
+        let resumed = self.resume_from(world, (viewer, principal), &queries, from, deltas);
         resumed.ok()?.inspect(|_| self.suspend(viewer, &suspended))
     }
 
@@ -386,7 +390,7 @@ impl Views {
             topics: self.audience.topics.len(),
             groups: self.audience.topics.group_count(),
             history_bytes: self.past.history.bytes(),
-            history_start: self.past.history.start(),
+            history_start: self.past.history.start().max(self.past.schema_since),
         }
     }
 
@@ -430,7 +434,7 @@ impl Views {
         } else {
             usize::MAX
         };
-        self.allowance.spend(world.offset(), work_max, |budget| {
+        self.storm_budget.spend(world.offset(), work_max, |budget| {
             let start = self.past.latest(world, budget).at(from);
             let missed = resume::replay(start, self.limits, principal, set.to_vec());
             self.work += budget.open_charge();
@@ -440,15 +444,6 @@ impl Views {
     }
 }
 
-/// Whether a query means the same on both. Indexes decide only how fast it is answered.
-fn reads_alike(old: &Table, new: &Table) -> bool {
-    let without_indexes = |table: &Table| TableDef {
-        indexes: Vec::new(),
-        ..table.definition().clone()
-    };
-    without_indexes(old) == without_indexes(new)
-}
-
 impl fmt::Display for Eviction {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -456,7 +451,7 @@ impl fmt::Display for Eviction {
                 f.write_str("a publish changed a table or a rule that its queries read")
             }
             Eviction::TooLarge(error) => error.fmt(f),
-            Eviction::Postponed => f.write_str("one commit moved too many views"),
+            Eviction::Postponed => f.write_str("a commit left its view for later"),
             Eviction::Overdrawn => f.write_str(
                 "this player's subscriptions cost more than its share of each commit; \
                  narrow them or add an index",

@@ -162,6 +162,9 @@ impl Views {
         from: Offset,
         snapshot: &mut Subscribed,
     ) {
+        if from < self.past.schema_since {
+            return;
+        }
         let (principal, mut queries) =
             (self.audience.queries_of(viewer)).expect("a viewer that was added");
         let mut plans = self.audience.plans_of(viewer);

@@ -1,9 +1,9 @@
 //! A publish evicts the viewers whose queries it changes, and no others.
 
 use crate::row;
-use crate::stage::identity;
+use crate::stage::{Stage, identity};
 use crate::stories::guildmates;
-use crate::tables::{encode, game, numbers};
+use crate::tables::{encode, game, numbers, schema};
 use worldkeep_protocol::{Query, QueryId};
 use worldkeep_schema::{Schema, TableDef, TableId, Visibility};
 use worldkeep_state::Migration;
@@ -111,4 +111,49 @@ fn a_migration_larger_than_any_call_is_sent_as_a_snapshot() {
     stage.resnapshot(1).unwrap();
     stage.put("score", row![7, 8]);
     assert_eq!(stage.told(1), "~score 7 8");
+}
+
+#[test]
+fn a_rewrite_sends_no_snapshot_to_those_whose_rows_stay_the_same() {
+    let tables = |columns| {
+        schema([
+            numbers("item", columns).hashed("owner"),
+            numbers("hero", "id"),
+        ])
+    };
+    let mut stage = Stage::new(tables("id owner gold"));
+    stage.fill("item", 3, |n| row![n, n, 5]);
+    stage.fill("hero", 3, |n| row![n]);
+    let same = [
+        "SELECT id, owner FROM item",
+        "SELECT * FROM hero WHERE id IN (SELECT owner FROM item WHERE id > 1)",
+    ];
+    let other = [
+        "SELECT * FROM item",
+        "SELECT gold FROM item",
+        "SELECT id FROM item WHERE GOLD = 5",
+    ];
+    for (client, text) in (10..).zip(same.into_iter().chain(other)) {
+        stage.set(client, 0, text).unwrap();
+    }
+    let (before, after) = (stage.world.offset(), tables("id worth owner gold"));
+    let (item, mut migration) = (&after.tables[0], Migration::new(&after));
+    migration.keep_columns(item.id, vec!["id".into(), "owner".into()]);
+    migration.rewrite(item.id, 3);
+    let rows = (0..3).map(|n| row![n, 9, n, 500]);
+    rows.for_each(|row| migration.push_row(&encode(item, &row)));
+    stage.publish(migration, |writes| writes.put("item", row![2, 9, 1, 500]));
+    assert_eq!(stage.catch_up(), same.len());
+    assert_eq!(
+        stage.evicted,
+        [12, 13, 14].map(|client| (client, Eviction::SchemaChanged))
+    );
+    assert_eq!(
+        [stage.told(10), stage.told(11)],
+        ["~item 2 1", "+hero 1, -hero 2"]
+    );
+    let queries = [(QueryId(0), Query::new(other[1]))];
+    assert!(stage.resume(20, &queries, before).unwrap().is_none());
+    stage.put("item", row![7, 0, 2, 0]);
+    assert_eq!([stage.told(10), stage.told(11)], ["+item 7 2", "+hero 2"]);
 }

@@ -1,0 +1,113 @@
+//! Tells which queries a publish gives other rows, and which it only needs to have planned again.
+
+use crate::plans::Prepared;
+use hashbrown::HashMap;
+use worldkeep_query::{Catalog, Table};
+use worldkeep_schema::{Field, TableDef, TableId, Visibility};
+use worldkeep_state::Published;
+
+/// The tables that queries cannot go on reading as they were planned.
+pub(crate) struct Alterations<'c> {
+    old: &'c Catalog,
+    new: &'c Catalog,
+    /// With the names of the columns that have come, gone or changed. `None` if more than that has.
+    tables: HashMap<TableId, Option<Vec<&'c str>>>,
+}
+
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) enum Effect {
+    None,
+    /// It has the same rows in the same shape, but columns may have moved.
+    SameRows,
+    OtherRows,
+}
+
+impl<'c> Alterations<'c> {
+    pub fn new(old: &'c Catalog, new: &'c Catalog, published: &Published) -> Self {
+        let mut tables = HashMap::new();
+        for before in old.tables().map(Table::definition) {
+            let after = new.get(before.id).map(Table::definition);
+            let is_rewritten = published.rewritten.contains(&before.id);
+            if is_rewritten || after.is_none_or(|after| !reads_alike(before, after)) {
+                let changed = after.and_then(|after| changed_columns(before, after, published));
+                tables.insert(before.id, changed);
+            }
+        }
+        Alterations { old, new, tables }
+    }
+
+    /// For a table whose changes are too many to be sent.
+    pub fn add_whole(&mut self, table: TableId) {
+        self.tables.insert(table, None);
+    }
+
+    pub fn effect_on(&self, Prepared { text, plan }: &Prepared) -> Effect {
+        let read = plan.tables_read().iter();
+        let altered = Vec::from_iter(read.clone().filter_map(|table| self.tables.get(table)));
+        if altered.is_empty() {
+            return Effect::None;
+        }
+        // A column that no text names cannot matter, even by hiding one of another table.
+        let rules =
+            read.filter_map(
+                |&table| match &self.old.table(table).definition().visibility {
+                    Visibility::Rule(rule) => Some(&rule[..]),
+                    _ => None,
+                },
+            );
+        let is_in_name = |letter: char| letter.is_ascii_alphanumeric() || letter == '_';
+        let words = (rules.chain([&text[..]])).flat_map(|text| text.split(|it| !is_in_name(it)));
+        let is_named = |name: &&str| words.clone().any(|word| word.eq_ignore_ascii_case(name));
+        if (altered.iter()).any(|changed| changed.as_ref().is_none_or(|it| it.iter().any(is_named)))
+        {
+            return Effect::OtherRows;
+        }
+        let (old, new) = (self.old.table(plan.table()), self.new.table(plan.table()));
+        let chosen = old.shape(plan.columns()).columns;
+        let takes_all = plan.columns() == old.all_columns() && text.contains('*');
+        let changed = self
+            .tables
+            .get(&plan.table())
+            .into_iter()
+            .flatten()
+            .flatten();
+        let is_chosen = |name: &&str| takes_all || chosen.iter().any(|it| it.name == *name);
+        let columns = (new.definition().columns.iter()).filter(|it| is_chosen(&&it.name[..]));
+        match columns.eq(&chosen) && !changed.clone().any(is_chosen) {
+            true => Effect::SameRows,
+            false => Effect::OtherRows,
+        }
+    }
+}
+
+/// Indexes decide only how fast a query is answered.
+fn reads_alike(old: &TableDef, new: &TableDef) -> bool {
+    is_same_but_for_columns(old, new) && old.columns == new.columns
+}
+
+fn is_same_but_for_columns(old: &TableDef, new: &TableDef) -> bool {
+    (&old.name, old.kind, &old.visibility) == (&new.name, new.kind, &new.visibility)
+        && key_of(old).eq(key_of(new))
+}
+
+fn key_of(table: &TableDef) -> impl Iterator<Item = &Field> {
+    table.key.iter().map(|&at| &table.columns[usize::from(at)])
+}
+
+fn changed_columns<'c>(
+    old: &'c TableDef,
+    new: &'c TableDef,
+    published: &Published,
+) -> Option<Vec<&'c str>> {
+    let copied = (published.kept_columns.iter()).find(|(table, _)| *table == old.id);
+    let is_kept = |column: &Field| match published.rewritten.contains(&old.id) {
+        true => {
+            copied.is_some_and(|(_, names)| names.contains(&column.name))
+                && [old, new].iter().all(|it| it.columns.contains(column))
+        }
+        false => (old.columns.iter().zip(&new.columns)).any(|both| both == (column, column)),
+    };
+    let changed = (old.columns.iter().chain(&new.columns)).filter(|column| !is_kept(column));
+    (is_same_but_for_columns(old, new) && key_of(old).all(is_kept))
+        .then(|| changed.map(|column| &column.name[..]).collect())
+}
