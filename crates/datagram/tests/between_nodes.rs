@@ -250,6 +250,26 @@ fn tcp_carries_the_stream_where_datagrams_or_large_ones_are_dropped() {
 }
 
 #[test]
+fn one_direction_may_use_datagrams_while_the_other_cannot() {
+    let mut link = Link::new(6, ms(80));
+    link.ways[0].datagram_bytes_max = 1_300;
+    link.play(ms(5_000));
+    assert_eq!(link.use_datagrams(), [false, true]);
+    assert!(link.delay(1_000) < ms(42), "{:?}", link.delay(1_000));
+}
+
+#[test]
+fn nothing_waits_for_datagrams_that_began_behind_a_backlog_on_tcp() {
+    let mut link = Link::new(7, ms(80));
+    link.run(ms(90), [0, 0]);
+    link.run(STEP, [10 << 20, 0]);
+    link.run(ms(40), [0, 0]);
+    link.change(|way| way.loss = 1.0);
+    link.play(ms(100));
+    link.assert_all_arrives();
+}
+
+#[test]
 fn datagrams_leave_a_congested_link_to_tcp() {
     let troubles: [fn(&mut Way); 2] =
         [|way| way.bytes_per_second = 2_400_000, |way| way.loss = 0.1];

@@ -57,7 +57,9 @@ struct Route<A> {
     challenger: Challenger<A>,
     /// On the end that dialled: the other's address, and when to probe it next.
     probe: Option<(A, Moment)>,
-    response: Option<(A, [u8; 8])>,
+    /// Where the last genuine datagram came from. Unless that is proved, it gets only answers.
+    heard_from: Option<A>,
+    response: Option<[u8; 8]>,
     /// The size of the latest challenge.
     tried_bytes: usize,
     length: Length,
@@ -92,6 +94,7 @@ impl<A: Copy + Eq> LinkPath<A> {
             opener: Opener::new(theirs),
             challenger: Challenger::new(now, secret),
             probe: dialled.map(|address| (address, now)),
+            heard_from: None,
             response: None,
             tried_bytes: 0,
             length: Length::default(),
@@ -143,6 +146,7 @@ impl<A: Copy + Eq> LinkPath<A> {
         let Ok((receipt, body)) = <(Receipt, Body)>::decode(&mut reader) else {
             return;
         };
+        route.heard_from = Some(from);
         let newest = self.sender.acknowledged(now, &receipt);
         let round_trip = route.length.round_trip();
         if let Some(open) = &mut route.open {
@@ -159,7 +163,7 @@ impl<A: Copy + Eq> LinkPath<A> {
             // Parity has had its chance at what was sent this long ago.
             Body::Gaps(gaps) => self.sender.missed(&gaps, now - round_trip * 9 / 8),
             Body::Challenge(value) => {
-                route.response = Some((from, value));
+                route.response = Some(value);
                 if route.probe.is_none() {
                     (route.challenger).consider(now, from, datagram_bytes, round_trip);
                 }
@@ -204,7 +208,7 @@ impl<A: Copy + Eq> LinkPath<A> {
             None => self.sender.hand_to_tcp(carriers),
         }
         if let Some(gaps) = self.receiver.take_due_gaps(now, round_trip / 8)
-            && let Some(to) = route.challenger.proved
+            && let Some(to) = route.heard_from
         {
             route.send(to, &receipt, &Body::Gaps(gaps), &[], carriers);
         }
@@ -221,7 +225,7 @@ impl<A: Copy + Eq> Route<A> {
         receipt: &Receipt,
         carriers: &mut impl LinkCarriers<A>,
     ) {
-        if let Some((to, value)) = self.response.take() {
+        if let Some((to, value)) = self.heard_from.zip(self.response.take()) {
             self.send(to, receipt, &Body::Response(value), &[], carriers);
         }
         if let Some((address, due)) = self.probe.as_mut().filter(|(_, due)| now >= *due) {

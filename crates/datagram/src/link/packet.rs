@@ -7,8 +7,9 @@ pub(super) const TCP_HEADER_BYTES: usize = 12;
 /// Of a receipt and the body of a piece or of parity, for a stream of under 2^56 bytes.
 pub(super) const FIELDS_BYTES_MAX: usize = (8 + 4 + 3) + (1 + 8 + 3);
 pub(super) const GAPS_MAX: usize = 8;
-/// Datagrams carry nothing further than this beyond what has come in order.
-pub(super) const AHEAD_BYTES_MAX: u64 = 8 << 20;
+/// Datagrams carry nothing further than this beyond what has come in order. More is a transfer,
+/// which TCP is made for.
+pub(super) const AHEAD_BYTES_MAX: u64 = 4 << 20;
 /// The most of the stream that one parity covers.
 pub(super) const GROUP_BYTES_MAX: usize = 24 << 10;
 

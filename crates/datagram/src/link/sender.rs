@@ -13,8 +13,6 @@ use super::packet::{
 };
 use crate::policy::millis;
 
-/// More than this is a transfer, which TCP is made for.
-const BACKLOG_BYTES_MAX: usize = 4 << 20;
 const BUFFER_BYTES_KEPT: usize = 512 << 10;
 /// So much may leave in each period, which spares routers' and sockets' buffers.
 const BURST_BYTES: usize = 48 << 10;
@@ -89,7 +87,7 @@ impl Sender {
     }
 
     pub fn has_backlog(&self) -> bool {
-        self.unsent_bytes() > BACKLOG_BYTES_MAX
+        self.sent + self.unsent_bytes() as u64 - self.acknowledged > AHEAD_BYTES_MAX
     }
 
     /// For how long acknowledgements have stood still, while some were due.
@@ -206,10 +204,7 @@ impl Sender {
 
     fn next_new(&mut self, now: Moment, limits: &Limits) -> Option<Range<u64>> {
         let range = self.sent..self.sent + self.unsent_bytes().min(limits.piece_bytes) as u64;
-        if range.is_empty()
-            || range.end - self.seen.max(self.kept) > limits.window_bytes
-            || range.end - self.acknowledged > AHEAD_BYTES_MAX
-        {
+        if range.is_empty() || range.end - self.seen.max(self.kept) > limits.window_bytes {
             return None;
         }
         if self.pieces.is_empty() {
