@@ -120,6 +120,23 @@ test("old bindings read a widened column as before, while its values fit", async
   assert.match(endings.join(), /a value in `hero` does not fit/);
 });
 
+test("a splice edits the world's encoding, and passes over unknown columns", async (context) => {
+  const { socket, rows } = await live(context);
+  const columns = [
+    ["name", "string"],
+    ["gold", "u8"],
+    ["id", "u32"],
+  ] as const;
+  const narrow = new TableDef("hero", columns, ["id"]);
+  socket.receive(new Frame(10, narrow).snapshot(11, [{ name: "a", gold: 200, id: 1 }]));
+  const frame = new Frame(11, narrow).transaction();
+  frame.writer.number(8 * (65_536 + 1) + 2);
+  const [key, mask, name, gold] = [1, 0b011, [1, 1, 1, 1, 98], [1, 0, 1, 1, 201]];
+  frame.writer.raw(Uint8Array.of(key, mask, ...name, ...gold));
+  socket.receive(frame);
+  assert.deepEqual(rows(), [hero(1, 201)]);
+});
+
 test("bindings read a table whose integers have 8 bits", async (context) => {
   const { socket, client, endings, rows } = await live(context);
   const columns = heroes.columns.map(

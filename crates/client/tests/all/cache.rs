@@ -2,7 +2,7 @@
 
 use crate::frames::{Frame, shape};
 use crate::harness::{Harness, Hero, config, hero, heroes};
-use worldkeep_client::protocol::{Block, ServerMessage};
+use worldkeep_client::protocol::{Block, ServerMessage, ops};
 use worldkeep_client::schema::{Codec, Offset, Row, Type};
 use worldkeep_client::{Cause, Change, Client, Config, Event, Reason, Status};
 
@@ -266,4 +266,36 @@ fn a_row_type_with_8_bit_integers_reads_wider_ones_while_they_fit() {
         harness.seen.endings[..],
         [Reason::Incompatible(_)]
     ));
+}
+
+#[test]
+fn a_splice_edits_the_worlds_encoding_and_passes_over_columns_that_the_row_lacks() {
+    #[derive(Clone, Codec, Row)]
+    #[row(table = "hero")]
+    struct Narrow {
+        name: String,
+        gold: u8,
+        #[key]
+        id: u32,
+    }
+    let narrow = |name: &str, gold| Narrow {
+        name: name.into(),
+        gold,
+        id: 1,
+    };
+    let (old, new, shape) = (narrow("a", 200), narrow("b", 201), shape::<Narrow>(3));
+    let rows = Frame::default().insert(&shape, &old);
+    let mut frame = Frame::from(10)
+        .block(11, true, std::slice::from_ref(&shape), rows)
+        .transaction(1, &[]);
+    ops::write_splice(
+        &mut frame.0,
+        shape.table,
+        &shape.layout(),
+        &old.to_bytes(),
+        &new.to_bytes(),
+    );
+    let mut harness = Harness::live(config());
+    harness.receive(frame);
+    assert_eq!(harness.rows(), [hero(1, 201)]);
 }
