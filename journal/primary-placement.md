@@ -31,6 +31,10 @@ The rests come from a test in which slowness follows the role. It allows 14 move
 The test's disk allows so many syncs in each 100 ms, and a sync takes 0.4 ms. With 1,000 calls a second for 130 simulated seconds,
 the p99 of a commit was 3.1 ms at 600 syncs a second, 4.9 ms at 300, and 10.3 ms at 200.
 
+On separate machines with no ration at all, every voter then had a gap of 3.8 to 5.5 ms before play began, and kept it. From 3 to 11
+stalls had set it, probably among the seeding's large syncs. So large syncs are now no evidence, and a first gap is a short trial.
+That costs a disk which is really rationed one more stall.
+
 A checkpoint syncs every 256 KiB, and so spent the ration by itself. Through one of 32 MiB at 300 syncs a second, the p99 was 140 ms.
 With the checkpoint paced it is 7.6 ms.
 

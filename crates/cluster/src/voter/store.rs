@@ -372,6 +372,7 @@ impl Store {
         entries
             .iter()
             .for_each(|entry| self.log.append(entry.clone()));
+        (self.gap).appended(entries.iter().map(|entry| entry.data.len()).sum());
         self.change(cx, Job::Append(entries));
     }
 

@@ -20,6 +20,10 @@ const GAP_MAX: Duration = Duration::from_millis(8);
 const LIFETIME: Duration = Duration::from_secs(120);
 /// A pause of this length renews the allowance as a stall does.
 const QUIET_MIN: Duration = Duration::from_millis(250);
+/// A first gap goes this soon, since any disk stalls now and then. A ration brings the stalls back.
+const TRIAL: Duration = Duration::from_secs(12);
+/// Larger syncs stall for their bytes, which no gap would make fewer.
+const SYNC_BYTES_MAX: usize = 64 << 10;
 const STALL_MEMORY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -29,16 +33,30 @@ pub(super) struct SyncGap {
     synced_at: Moment,
     /// When the last stall or quiet spell ended, and how many syncs have ended since.
     stretch: (Moment, u32),
+    stretch_bytes: usize,
     /// The gap, and when it was found.
     found: (Duration, Moment),
+    /// Whether stalls came back as an earlier gap shrank.
+    is_confirmed: bool,
 }
 
 impl SyncGap {
     /// The least time from the start of one sync to that of the next.
     pub fn at(&self, now: Moment) -> Duration {
         let (gap, found_at) = self.found;
-        let age = now.since(found_at).div_duration_f64(LIFETIME).min(1.0);
+        let age = now
+            .since(found_at)
+            .div_duration_f64(self.lifetime())
+            .min(1.0);
         gap.mul_f64(1.0 - age * age)
+    }
+
+    fn lifetime(&self) -> Duration {
+        if self.is_confirmed { LIFETIME } else { TRIAL }
+    }
+
+    pub fn appended(&mut self, bytes: usize) {
+        self.stretch_bytes = self.stretch_bytes.saturating_add(bytes);
     }
 
     /// Whether there is a gap, or a stall has just shown that the disk has no room for more.
@@ -53,7 +71,7 @@ impl SyncGap {
         self.usual = (7 * self.usual + took.min(2 * self.usual + STALL_MIN / 8)) / 8;
         let started = now - took;
         if started.since(std::mem::replace(&mut self.synced_at, now)) >= QUIET_MIN {
-            self.stretch = (started, 0);
+            (self.stretch, self.stretch_bytes) = ((started, 0), 0);
         }
         self.stretch.1 = self.stretch.1.saturating_add(1);
         if !has_stalled {
@@ -64,8 +82,35 @@ impl SyncGap {
         let (began, syncs) = std::mem::replace(&mut self.stretch, (now, 0));
         let gap = now.since(began) / syncs * 5 / 4;
         let is_frequent = now.since(began) <= STALL_SHARE * took;
-        if is_frequent && syncs >= SYNCS_MIN && gap <= GAP_MAX.min(took / 2) {
-            self.found = (gap.max(self.at(now)), now);
+        let are_small = std::mem::take(&mut self.stretch_bytes) / syncs as usize <= SYNC_BYTES_MAX;
+        if is_frequent && are_small && syncs >= SYNCS_MIN && gap <= GAP_MAX.min(took / 2) {
+            let (gap, age) = (gap.max(self.at(now)), now.since(self.found.1));
+            let is_recent = !self.found.0.is_zero() && age <= self.lifetime() + TRIAL;
+            self.is_confirmed = is_recent && (self.is_confirmed || age >= TRIAL / 6);
+            self.found = (gap, now);
         }
+    }
+}
+
+#[test]
+fn only_stalls_of_small_syncs_that_return_set_a_lasting_gap() {
+    let ms = Duration::from_millis;
+    let cases = [
+        (1000, 1, [true, false]),
+        (1000, 2, [true, true]),
+        (200_000, 2, [false, false]),
+    ];
+    for (bytes, disturbances, has_gap) in cases {
+        let (mut gap, mut now) = (SyncGap::default(), Moment(0));
+        for _ in 0..disturbances {
+            now = now + ms(3000);
+            for took in [[1; 20].as_slice(), &[30]].concat().repeat(3) {
+                now = now + ms(took);
+                gap.appended(bytes);
+                gap.synced(now, ms(took));
+            }
+        }
+        let found = [0, 20_000].map(|later| !gap.at(now + ms(later)).is_zero());
+        assert_eq!(found, has_gap, "{disturbances} times with {bytes} bytes");
     }
 }
