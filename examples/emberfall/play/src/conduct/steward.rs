@@ -16,6 +16,8 @@ use worldkeep_schema::{Call, Offset, Outcome, Timestamp};
 /// take many times longer than it should, and must still meet the writer's deadline.
 const ROWS_PER_CALL: usize = 1000;
 const CALLS_IN_FLIGHT: usize = 32;
+/// A stall of a virtual machine can count as a call's own time. A failed call leaves no trace.
+const FAILURES_PER_TABLE_MAX: u32 = 3;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Steward {
@@ -56,7 +58,7 @@ impl Steward {
         mut rows: impl Iterator<Item = R>,
         call: fn(Vec<R>) -> C,
     ) -> Result<u64> {
-        let (mut count, mut next_label) = (0, 0);
+        let (mut count, mut next_label, mut failures) = (0, 0, 0);
         let (mut in_flight, mut again) = (hashbrown::HashMap::new(), Vec::new());
         loop {
             while in_flight.len() < CALLS_IN_FLIGHT {
@@ -79,6 +81,10 @@ impl Steward {
                 match (in_flight.remove(&label), outcome) {
                     (_, Some(Outcome::Committed { .. })) => {}
                     (call, Some(Outcome::Refused(refusal))) if refusal.is_temporary() => {
+                        again.extend(call)
+                    }
+                    (call, Some(Outcome::Failed(_))) if failures < FAILURES_PER_TABLE_MAX => {
+                        failures += 1;
                         again.extend(call)
                     }
                     (_, outcome) => bail!("{} ended with {outcome:?}", C::NAME),
