@@ -51,3 +51,16 @@ Those that passed the floor used up the allowance for failed tries, and then nob
 The floor is now 18,000, and four successes make up for one failure. Of 13,000, 12,997 resume after 4 s. The price is that such a
 resume took 1.3 ms where the fall back to a snapshot took 0.2 (a debug build on a busy machine), so a long storm lasts longer. The
 history also keeps its oldest block while resumes read it, up to four times its size, so that the queue does not outlive it.
+
+## At the peak's call rate
+
+Real processes on one busy VM played 61,000 to 64,000 calls a second, and then every socket was dropped at once. The bots were changed for the
+occasion, to time each absence up to its resume or snapshot.
+
+| Players and nodes | Away for under 2 s | Of those, resumed | Of all, resumed |
+| --- | --- | --- | --- |
+| 8,000 on 3 voters | 8,000 | 99.5% | 99.5% |
+| the same | 7,556 | 99.7% | 98.9% |
+| 16,000 on 4 edges | 15,087 | 99.9% | 99.5% |
+
+An earlier run, in which deliveries came up to 3.4 s late and absences were not timed, resumed 94.0% of all.
