@@ -15,6 +15,8 @@ use crate::{Certificates, http3, settings};
 /// A tunnel has this long, and this many datagrams, to bring a genuine one.
 const TRIAL: Duration = Duration::from_secs(5);
 const TRIAL_DATAGRAMS: u8 = 16;
+/// A packet has room for hundreds, each of which would cost a session thread as much as a packet.
+const DATAGRAMS_PER_PACKET_MAX: usize = 8;
 
 /// Names a tunnel of one [`Server`], and no later one, at one address of its browser's.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -67,6 +69,22 @@ struct Trial<Place> {
     _place: Place,
 }
 
+impl<Place> Entry<Place> {
+    /// Hands over the datagrams of the last packet, and drops those that are too many.
+    fn deliver(&mut self, mut deliver: impl FnMut(&[u8])) {
+        let datagrams = std::iter::from_fn(|| http3::next_datagram(&mut self.quic));
+        for (count, datagram) in datagrams.enumerate() {
+            match self.trial.as_mut().map(|trial| &mut trial.datagrams_left) {
+                _ if count >= DATAGRAMS_PER_PACKET_MAX => continue,
+                Some(0) => continue,
+                Some(left) => *left -= 1,
+                None => {}
+            }
+            deliver(&datagram);
+        }
+    }
+}
+
 impl<H: Host> Server<H> {
     /// `number` is the first byte of each connection ID that it issues.
     pub fn new(number: u8, certificates: Arc<Certificates>) -> Self {
@@ -90,7 +108,9 @@ impl<H: Host> Server<H> {
             |from| (self.endpoint).handle(now, from, None, None, packet.into(), &mut self.packet);
         let response = match route(from) {
             Some(DatagramEvent::ConnectionEvent(ConnectionHandle(handle), mut event)) => {
-                let entry = self.entries.get_mut(&handle).expect("kept until drained");
+                let Some(entry) = self.entries.get_mut(&handle) else {
+                    return;
+                };
                 // QUIC knows only the first address, for the reason given with `Addresses`.
                 let first = entry.quic.remote_address();
                 if from != first
@@ -99,22 +119,12 @@ impl<H: Host> Server<H> {
                     event = disguised;
                 }
                 entry.quic.handle_event(event);
-                let (serial, address) = (entry.serial, entry.addresses.heard(from, packet.len()));
-                while let Some(datagram) = http3::next_datagram(&mut entry.quic) {
-                    match entry.trial.as_mut().map(|trial| &mut trial.datagrams_left) {
-                        Some(0) => continue,
-                        Some(left) => *left -= 1,
-                        None => {}
-                    }
-                    host.deliver(
-                        TunnelId {
-                            handle,
-                            serial,
-                            address,
-                        },
-                        &datagram,
-                    );
-                }
+                let id = TunnelId {
+                    handle,
+                    serial: entry.serial,
+                    address: entry.addresses.heard(from, packet.len()),
+                };
+                entry.deliver(|datagram| host.deliver(id, datagram));
                 return self.drive(now, handle, None, host);
             }
             Some(DatagramEvent::NewConnection(incoming)) => self.consider(now, incoming, host),

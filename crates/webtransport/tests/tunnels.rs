@@ -226,6 +226,19 @@ fn a_confirmed_tunnel_carries_full_datagrams_until_it_is_closed() {
 }
 
 #[test]
+fn one_packet_cannot_pass_for_a_flood() {
+    let mut rig = Rig::new();
+    rig.open_confirmed();
+    for _ in 0..200 {
+        let mut datagrams = rig.clients[0].quic.datagrams();
+        datagrams.send(vec![0, 1].into(), true).unwrap();
+    }
+    rig.run(20);
+    rig.say(0, &[2]);
+    assert_eq!(rig.outside.delivered.len(), 8 + 1);
+}
+
+#[test]
 fn a_forged_address_leaves_nothing_behind_and_gets_less_than_it_sent() {
     let mut rig = Rig::new();
     (0..50).for_each(|_| rig.dial().is_deaf = true);
@@ -248,6 +261,9 @@ fn tunnels_on_trial_are_few_short_and_thin() {
         (client.quic).close(rig.now, 0u8.into(), Default::default());
     }
     rig.run(2000);
+    for packet in rig.sent.clone() {
+        rig.inject(address(100), &packet);
+    }
     assert_eq!(Rc::strong_count(&rig.outside.places) - 1, PLACES);
     rig.dial();
     rig.run(15_000);
