@@ -4,7 +4,7 @@
  * and then `NUMBER:TOKEN` for each bot that gets a pair of tabs, one of them without datagrams.
  *
  * A tab signs in as that bot and watches what it does. The audit must know every change, so the
- * tab's own calls are the kind that is rejected, whose outcome is committed like any other.
+ * tab's own calls are the kind that is rejected, which waits for earlier commits but makes none.
  */
 
 import { once } from "node:events";

@@ -32,7 +32,9 @@ export class Tunnel {
     private readonly listener: TunnelListener,
   ) {
     const { protocol, hostname, port } = new URL(socketUrl);
-    this.url = `https://${hostname}:${port || (protocol === "wss:" ? 443 : 80)}/`;
+    // Chromium tries only a name's first address. For this name that is IPv6, and a node's default is not.
+    const host = hostname === "localhost" ? "127.0.0.1" : hostname;
+    this.url = `https://${host}:${port || (protocol === "wss:" ? 443 : 80)}/`;
   }
 
   /** The datagram is dropped unless a session is open. Only sending makes one. */
