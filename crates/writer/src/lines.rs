@@ -31,6 +31,8 @@ pub(crate) struct Lines<K> {
     lines: HashMap<K, Line>,
     order: BTreeMap<Place, K>,
     places_taken: u64,
+    /// Each line by a time on the load clock, from which it takes the shorter patience to be late.
+    watch: BTreeMap<Due, K>,
     size_bytes: usize,
     /// What an input is taken to cost before it has run.
     pub(crate) expected_cost: Duration,
@@ -39,7 +41,11 @@ pub(crate) struct Lines<K> {
 /// When the sender's allowance is full, with its line's weight, and then the order of arrival.
 type Place = (Moment, u64);
 
+/// A time, and then the order in which lines began.
+type Due = (Duration, u64);
+
 struct Line {
+    due: Due,
     place: Place,
     inputs: VecDeque<SetAside>,
     /// That of the latest input. What it adds to a cost counts ahead of the turn, since at the start
@@ -56,12 +62,17 @@ pub(crate) struct SetAside {
     own_time_before: Duration,
 }
 
-/// How long an input may wait: with a weight that may be chance, and with more.
-pub(crate) type Patience = [Duration; 2];
+/// How long an input may wait.
+#[derive(Clone, Copy)]
+pub(crate) struct Patience {
+    pub(crate) calm: Duration,
+    /// If its sender calls more than usual. It is no longer.
+    pub(crate) surging: Duration,
+}
 
 impl Line {
-    fn is_late(&self, patience: Patience, load_clock: Duration) -> bool {
-        self.wait(load_clock) > patience[usize::from(self.weight > WEIGHT_BY_CHANCE_MAX)]
+    fn is_calm(&self) -> bool {
+        self.weight <= WEIGHT_BY_CHANCE_MAX
     }
 
     /// For how long the first input has waited for anything but its sender's earlier ones.
@@ -82,6 +93,7 @@ impl<K> Default for Lines<K> {
             lines: HashMap::new(),
             order: BTreeMap::new(),
             places_taken: 0,
+            watch: BTreeMap::new(),
             size_bytes: 0,
             expected_cost: Duration::ZERO,
         }
@@ -138,8 +150,11 @@ impl<K: Copy + Eq + Hash> Lines<K> {
 
     pub(crate) fn push(&mut self, sender: K, input: &[u8], weight: u32, since: Duration) {
         if !self.has_line(sender) {
+            let place = self.take_place(sender, weight);
+            self.watch.insert((since, place.1), sender);
             let line = Line {
-                place: self.take_place(sender, weight),
+                due: (since, place.1),
+                place,
                 inputs: VecDeque::new(),
                 weight,
                 own_time: Duration::ZERO,
@@ -172,16 +187,33 @@ impl<K: Copy + Eq + Hash> Lines<K> {
         (self.lines.get(&sender)).map_or(Duration::ZERO, |line| line.wait(load_clock))
     }
 
-    pub(crate) fn is_late(&self, sender: K, patience: Patience, load_clock: Duration) -> bool {
-        (self.lines.get(&sender)).is_some_and(|line| line.is_late(patience, load_clock))
+    /// Whether the sender who is first in line keeps its usual rate.
+    pub(crate) fn is_first_calm(&self) -> bool {
+        (self.order.first_key_value()).is_some_and(|(_, sender)| self.lines[sender].is_calm())
     }
 
-    /// In the order of their turns.
-    pub(crate) fn late_senders(&self, patience: Patience, load_clock: Duration) -> Vec<K> {
-        let late = (self.lines.iter()).filter(|(_, line)| line.is_late(patience, load_clock));
-        let mut late = Vec::from_iter(late.map(|(&sender, line)| (line.place, sender)));
-        late.sort_unstable_by_key(|&(place, _)| place);
-        late.into_iter().map(|(_, sender)| sender).collect()
+    /// A sender whose first input is late. Each comes once before any comes twice.
+    pub(crate) fn next_late(&mut self, patience: Patience, load_clock: Duration) -> Option<K> {
+        let due_before = load_clock.checked_sub(patience.surging)?;
+        loop {
+            let sender = (self.watch.first_entry())
+                .filter(|first| first.key().0 < due_before)?
+                .remove();
+            let line = self.lines.get_mut(&sender).expect("only lines are watched");
+            let limit = match line.is_calm() {
+                true => patience.calm,
+                false => patience.surging,
+            };
+            let left = limit.checked_sub(line.wait(load_clock));
+            // Its weight may rise meanwhile, and its patience fall.
+            line.due.0 = left.map_or(due_before - Duration::from_nanos(1), |left| {
+                due_before + left.min(patience.calm / 4)
+            });
+            self.watch.insert(line.due, sender);
+            if left.is_none() {
+                return Some(sender);
+            }
+        }
     }
 
     /// Takes a sender's first input. [`Lines::end_turn`] must follow.
@@ -193,13 +225,17 @@ impl<K: Copy + Eq + Hash> Lines<K> {
 
     /// Moves the sender to the place that its account now gives it.
     pub(crate) fn end_turn(&mut self, sender: K, took: Duration) {
-        let mut line = self.lines.remove(&sender).expect("its turn had begun");
+        let line = self.lines.get_mut(&sender).expect("its turn had begun");
         self.order.remove(&line.place);
-        if !line.inputs.is_empty() {
-            line.place = self.take_place(sender, line.weight);
-            line.own_time += took;
-            self.lines.insert(sender, line);
+        if line.inputs.is_empty() {
+            self.watch.remove(&line.due);
+            self.lines.remove(&sender);
+            return;
         }
+        line.own_time += took;
+        let weight = line.weight;
+        let place = self.take_place(sender, weight);
+        self.lines.get_mut(&sender).expect("it has inputs").place = place;
     }
 
     fn take_place(&mut self, sender: K, weight: u32) -> Place {

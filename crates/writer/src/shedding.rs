@@ -3,11 +3,10 @@
 //! Whoever has used least goes first, so it is the heaviest callers whose turn does not come. A
 //! call is refused once it has waited too long for the others, unless the lines are clearing.
 
-use crate::Writer;
+use crate::{SLICE, Writer};
 use crate::lines::Patience;
-use crate::turns::{Payer, Turn};
-use hashbrown::HashSet;
-use std::collections::VecDeque;
+use crate::shares::Kind;
+use crate::turns::Turn;
 use std::time::Duration;
 use worldkeep_schema::Moment;
 
@@ -26,69 +25,57 @@ pub(crate) struct Shedding {
     /// One alone may follow a mere standstill.
     was_too_long: bool,
     overloaded_until: Moment,
-    /// Those whom a check found late, in the order in which they are to be refused.
-    late: VecDeque<Payer>,
 }
 
 impl Writer {
-    /// Refusals are records too, so it stops when the slice is spent.
-    pub(crate) fn shed(&mut self) {
+    /// Refusals are records too, so it makes about a slice of them. Returns whether it spent the slice.
+    pub(crate) fn shed(&mut self) -> bool {
         if self.lead.turns.players().is_empty() {
             (
                 self.lead.shedding.was_too_long,
                 self.lead.shedding.size_bytes,
             ) = (false, 0);
-            self.lead.shedding.late.clear();
-            return;
+            return false;
         }
         self.lead.turns.players().expected_cost = self.lead.load.mean_cost();
         if self.lead.load.clock() - self.lead.shedding.checked_at >= CHECK_PERIOD {
             self.check_lines();
         }
-        while self.ledger.now < self.lead.shedding.overloaded_until
-            && !self.slice_is_spent()
-            && let Some(player) = self.next_to_refuse()
-        {
+        if self.ledger.now >= self.lead.shedding.overloaded_until {
+            return false;
+        }
+        // A refusal can cost as much as a call, and a flood of them must not make calm calls late.
+        let start = self.spent();
+        while self.spent() < start + SLICE / 8 && self.lead.turns.players().is_first_calm() {
+            self.serve_first(Kind::Players);
+        }
+        let end = self.spent() + SLICE.max(4 * (self.spent() - start));
+        // Once overload is plain, those who call more than usual learn of it sooner.
+        let (calm, surging) = (self.config.wait_max, self.config.wait_max / 2);
+        let (patience, load_clock) = (Patience { calm, surging }, self.lead.load.clock());
+        while let Some(player) = self.lead.turns.players().next_late(patience, load_clock) {
             self.lead.shedding.overloaded_until = self.ledger.now + OVERLOAD_LASTS;
             self.lead.load.note_crowding();
             self.serve(player, Turn::Missed);
+            if self.spent() >= end {
+                break;
+            }
         }
-    }
-
-    /// Once overload is plain, those who call more than usual learn of it sooner.
-    fn patience(&self) -> Patience {
-        let is_overloaded = self.ledger.now < self.lead.shedding.overloaded_until;
-        let wait_max = self.config.wait_max;
-        [wait_max, wait_max / (1 + u32::from(is_overloaded))]
+        self.spent() > start && self.slice_is_spent()
     }
 
     fn check_lines(&mut self) {
         let (load_clock, wait_max) = (self.lead.load.clock(), self.config.wait_max);
-        let patience = self.patience();
         let (lines, shedding) = (self.lead.turns.players(), &mut self.lead.shedding);
         let passed = load_clock - std::mem::replace(&mut shedding.checked_at, load_clock);
         let size = lines.size_bytes();
         let cleared = std::mem::replace(&mut shedding.size_bytes, size).saturating_sub(size);
         let is_clearing = cleared as f64 * CLEARING_MAX.div_duration_f64(passed) >= size as f64;
-        let known = HashSet::<Payer>::from_iter(shedding.late.iter().copied());
-        let late = lines.late_senders(patience, load_clock);
-        let is_anyone_late = !late.is_empty();
-        for player in late.into_iter().filter(|player| !known.contains(player)) {
-            shedding.late.push_front(player);
-        }
+        let (calm, surging) = (wait_max, wait_max);
+        let is_anyone_late = (lines.next_late(Patience { calm, surging }, load_clock)).is_some();
         let is_too_long = !is_clearing && (is_anyone_late || lines.round() > wait_max);
         if std::mem::replace(&mut shedding.was_too_long, is_too_long) && is_too_long {
             shedding.overloaded_until = self.ledger.now + OVERLOAD_LASTS;
         }
-    }
-
-    /// One call of each in turn, since it is a player's first refusal that holds its client back.
-    fn next_to_refuse(&mut self) -> Option<Payer> {
-        let (load_clock, patience) = (self.lead.load.clock(), self.patience());
-        let (lines, late) = (self.lead.turns.players(), &mut self.lead.shedding.late);
-        let mut players = std::iter::from_fn(|| late.pop_front());
-        let player = players.find(|&player| lines.is_late(player, patience, load_clock))?;
-        late.push_back(player);
-        Some(player)
     }
 }

@@ -145,6 +145,11 @@ impl Writer {
         self.lead.turns.spent >= SLICE
     }
 
+    /// What this slice has cost so far.
+    pub(crate) fn spent(&self) -> Duration {
+        self.lead.turns.spent
+    }
+
     fn has_work(&mut self, kind: Kind) -> bool {
         !self.lead.turns.lines(kind).is_empty()
             || match kind {
@@ -177,16 +182,17 @@ impl Writer {
             self.lead.turns.reading_turns -= 1;
         } else {
             self.read_inputs();
-            let (is_read, turns) = (self.lead.intake.is_empty(), &mut self.lead.turns);
-            let took_turn = !is_read || turns.spent >= SLICE / 2;
+            let is_read = self.lead.intake.is_empty();
+            let (took_turn, turns) = (!is_read || self.spent() >= SLICE / 2, &mut self.lead.turns);
             let keeps_others = self.lead.load.is_crowded() && !turns.players().is_empty();
             turns.reading_turns = u32::from(took_turn && keeps_others) * (turns.reading_turns + 1);
             if !is_read {
                 return;
             }
         }
-        self.shed();
-        self.serve_lines(Kind::Players);
+        if !self.shed() {
+            self.serve_lines(Kind::Players);
+        }
     }
 
     fn read_inputs(&mut self) {
@@ -220,22 +226,23 @@ impl Writer {
     /// Runs at least one input, if any waits.
     fn serve_lines(&mut self, kind: Kind) {
         for _ in 0..TURN_INPUTS_MAX {
-            let Some(payer) = self.lead.turns.lines(kind).first() else {
-                return;
-            };
-            if kind == Kind::Players {
-                let wait = self
-                    .lead
-                    .turns
-                    .players()
-                    .wait(payer, self.lead.load.clock());
-                self.lead.load.note_wait(wait);
-            }
-            self.serve(payer, Turn::Come);
-            if self.slice_is_spent() {
+            if !self.serve_first(kind) || self.slice_is_spent() {
                 return;
             }
         }
+    }
+
+    /// Returns whether anyone was waiting.
+    pub(crate) fn serve_first(&mut self, kind: Kind) -> bool {
+        let Some(payer) = self.lead.turns.lines(kind).first() else {
+            return false;
+        };
+        if kind == Kind::Players {
+            let wait = (self.lead.turns.players()).wait(payer, self.lead.load.clock());
+            self.lead.load.note_wait(wait);
+        }
+        self.serve(payer, Turn::Come);
+        true
     }
 
     /// Runs or refuses the first input in a line.

@@ -24,7 +24,7 @@ const ALL_CALM_AFTER: Duration = Duration::from_secs(1);
 /// When no connection has had a refusal for this long, pauses pass more quickly.
 const ROOM_AFTER: Duration = Duration::from_millis(150);
 const HASTE: u32 = 3;
-/// So many calls, and as many as are on the way, may cross the news of a pause.
+/// So many calls, and as many as are on the way, may cross the news of a limit.
 const CROSSING_CALLS: u32 = 8;
 
 #[derive(Default)]
@@ -92,6 +92,20 @@ impl CallLimit {
         });
     }
 
+    /// For a surging connection whose call has waited long. While others are being refused, its own
+    /// refusal is sure to come, and need not be waited for.
+    pub fn foresee_refusal(&mut self, now: Moment, refused_at: Moment) {
+        if self.limit.is_none() && now < refused_at + ROOM_AFTER {
+            self.limit = Some(Limit {
+                paused_at: now - PAUSE_FIRST / PAUSE_CALLS,
+                pause_ends: now,
+                is_paused: false,
+                ran: 0,
+                ran_before: 0,
+            });
+        }
+    }
+
     /// `refused_at` is the time of the shard's latest refusal.
     pub fn advance(&mut self, now: Moment, refused_at: Moment, holds_some: bool) {
         let Some(limit) = &mut self.limit else {
@@ -119,7 +133,7 @@ impl CallLimit {
     pub fn take_change(&mut self, on_the_way: usize) -> Option<Option<u32>> {
         let calls = self.calls();
         let told = std::mem::replace(&mut self.told, calls);
-        if calls == Some(0) && told != calls {
+        if told != calls && (told.is_none() || calls == Some(0)) {
             self.crossing = told.unwrap_or(CROSSING_CALLS + on_the_way as u32);
         }
         (told != calls).then_some(calls)

@@ -10,7 +10,7 @@ const RECENT: f32 = 0.5;
 const USUAL: f32 = 30.0;
 /// A call counts towards the usual rate in full up to this weight, and less beyond it.
 const USUAL_WEIGHT: f32 = 2.0;
-/// A refused connection is taken to be surging at this weight. One refusal alone gives about 3.
+/// A connection is taken to be surging at this weight. One refusal alone gives about 3.
 const SURGING_WEIGHT: f32 = 9.0;
 /// It bounds what a player can gain by always being busy.
 const WEIGHT_MAX: f32 = 16.0;
@@ -53,6 +53,10 @@ impl UsualRate {
     /// Returns whether the connection is.
     pub fn note_refusal(&mut self) -> bool {
         self.recent_calls += 1.0;
+        self.is_surging()
+    }
+
+    pub fn is_surging(&self) -> bool {
         self.weight() >= SURGING_WEIGHT
     }
 
