@@ -33,6 +33,7 @@ pub(crate) struct Lines<K> {
     places_taken: u64,
     /// Each line by a time on the load clock, from which it takes the shorter patience to be late.
     watch: BTreeMap<Due, K>,
+    count: u32,
     size_bytes: usize,
     /// What an input is taken to cost before it has run.
     pub(crate) expected_cost: Duration,
@@ -94,6 +95,7 @@ impl<K> Default for Lines<K> {
             order: BTreeMap::new(),
             places_taken: 0,
             watch: BTreeMap::new(),
+            count: 0,
             size_bytes: 0,
             expected_cost: Duration::ZERO,
         }
@@ -109,6 +111,11 @@ impl<K: Copy + Eq + Hash> Lines<K> {
     /// The time that one input of each waiting sender takes.
     pub(crate) fn round(&self) -> Duration {
         self.expected_cost * self.order.len() as u32
+    }
+
+    /// The time that all the inputs take.
+    pub(crate) fn total(&self) -> Duration {
+        self.expected_cost * self.count
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
@@ -162,6 +169,7 @@ impl<K: Copy + Eq + Hash> Lines<K> {
             self.lines.insert(sender, line);
         }
         let line = self.lines.get_mut(&sender).expect("a line was made");
+        self.count += 1;
         self.size_bytes += input.len();
         line.inputs.push_back(SetAside {
             input: input.into(),
@@ -219,6 +227,7 @@ impl<K: Copy + Eq + Hash> Lines<K> {
     /// Takes a sender's first input. [`Lines::end_turn`] must follow.
     pub(crate) fn take(&mut self, sender: K) -> Option<SetAside> {
         let taken = self.lines.get_mut(&sender)?.inputs.pop_front()?;
+        self.count -= 1;
         self.size_bytes -= taken.input.len();
         Some(taken)
     }

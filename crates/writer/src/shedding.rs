@@ -3,10 +3,10 @@
 //! Whoever has used least goes first, so it is the heaviest callers whose turn does not come. A
 //! call is refused once it has waited too long for the others, unless the lines are clearing.
 
-use crate::{SLICE, Writer};
 use crate::lines::Patience;
 use crate::shares::Kind;
 use crate::turns::Turn;
+use crate::{SLICE, Writer};
 use std::time::Duration;
 use worldkeep_schema::Moment;
 
@@ -21,7 +21,7 @@ pub(crate) struct Shedding {
     /// On the load clock, and the size of the lines then.
     checked_at: Duration,
     size_bytes: usize,
-    /// Whether the last check found a wait or a round too long, in lines that were not clearing.
+    /// Whether the last check found a wait or the lines too long, and those not clearing.
     /// One alone may follow a mere standstill.
     was_too_long: bool,
     overloaded_until: Moment,
@@ -73,7 +73,12 @@ impl Writer {
         let is_clearing = cleared as f64 * CLEARING_MAX.div_duration_f64(passed) >= size as f64;
         let (calm, surging) = (wait_max, wait_max);
         let is_anyone_late = (lines.next_late(Patience { calm, surging }, load_clock)).is_some();
-        let is_too_long = !is_clearing && (is_anyone_late || lines.round() > wait_max);
+        // Without a queue after the writer, long lines may be what a standstill has left.
+        let work = match self.lead.window.has_queue() {
+            true => lines.total(),
+            false => lines.round(),
+        };
+        let is_too_long = !is_clearing && (is_anyone_late || work > wait_max);
         if std::mem::replace(&mut shedding.was_too_long, is_too_long) && is_too_long {
             shedding.overloaded_until = self.ledger.now + OVERLOAD_LASTS;
         }

@@ -125,6 +125,10 @@ impl Window {
         }
         // It may have had to wait for the sync before its own.
         let is_late = took > delay + delay.saturating_sub(self.round_trip) + LATE;
+        // The head of a burst is on time even on a narrow way, so it says nothing until the rest follows.
+        if !is_late && is_alone && self.written - self.applied > BYTES_MIN {
+            return;
+        }
         let was_late = std::mem::replace(&mut self.was_late, is_late);
         self.has_queue = is_late && (was_late || now.since(start) < STANDSTILL);
     }

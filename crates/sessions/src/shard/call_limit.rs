@@ -134,7 +134,7 @@ impl CallLimit {
         let calls = self.calls();
         let told = std::mem::replace(&mut self.told, calls);
         if told != calls && (told.is_none() || calls == Some(0)) {
-            self.crossing = told.unwrap_or(CROSSING_CALLS + on_the_way as u32);
+            self.crossing = (self.crossing).max(told.unwrap_or(CROSSING_CALLS + on_the_way as u32));
         }
         (told != calls).then_some(calls)
     }

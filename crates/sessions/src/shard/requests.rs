@@ -205,8 +205,6 @@ impl Requests {
     pub fn settle_overloaded(&mut self, now: Moment, sequence: u64, uplink: &mut Uplink) {
         if sequence > self.settled {
             uplink.refused_at = now;
-            // The writer is slow, and would be slower for copies of the others.
-            self.is_probing = false;
             let seed = self.stream.0.rotate_left(20) ^ sequence;
             (self.limit).note_refusal(now, self.rate.note_refusal(), seed);
             self.forget(now, sequence, uplink);
@@ -224,7 +222,7 @@ impl Requests {
     /// The limit on calls, if it has changed. Only for a client that is then told.
     #[inline]
     pub fn take_limit(&mut self) -> Option<Option<u32>> {
-        self.limit.take_change(self.sent)
+        self.limit.take_change(self.sizes.len())
     }
 
     fn forget(&mut self, now: Moment, sequence: u64, uplink: &mut Uplink) {
