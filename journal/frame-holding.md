@@ -98,8 +98,8 @@ The budget was a constant for each thread, and every good figure had it set by h
 | --- | --- |
 | A constant | Too high, it saturates the thread and calls wait. Too low, it holds frames beside idle CPUs |
 | A fixed share of the thread's time | Not built. A high share spends a whole core to save 2 ms in a small world, and a low one misses the peak |
-| A share that grows with the hold, from a fifth at once to all at 12 ms | Kept |
-| The queueing delay that acknowledgements show | Not built. A client that polls once a frame adds up to 17 ms of its own, and there was no narrow network to try it on. The operator's cap remains for that case |
+| A share that grows with the hold, from a fifth at once to all at 12 ms | Kept, and [changed later](#the-network-was-the-narrower) |
+| The queueing delay that acknowledgements show | Added later, as below |
 
 The thread times each flush and averages the cost over about 2,000 frames. With 40,000 players over WebSockets and TLS, on
 one saturated machine, in turn with 0.1.0 and the budget that its runner had set:
@@ -110,4 +110,37 @@ one saturated machine, in turn with 0.1.0 and the budget that its runner had set
 | Self-set (1e075f5) | 72.7, 87.6, 84.5 | 871, 798, 802 |
 
 The ranges overlap, and the last pair is much worse. Both are limited by the CPUs here, so this shows only that the rule
-reaches the same rate with no setting. It has not been run on separate machines.
+reaches the same rate with no setting.
+
+## The network was the narrower
+
+On 27 edges of 4 cores, the peak made 3.1 million frames a second with session threads that were 29% busy. Each machine's
+packets pass through one process, which saturates near 120,000 a second and then queues for seconds. Each row is one run, and
+the last was on other machines.
+
+| Budget | Frames a second | p99; p99.9 | p99 at 20 ms and 1% loss |
+| --- | --- | --- | --- |
+| By CPU alone (b8a9e49) | 3.1 million | 42.8; 235 | 709 |
+| Capped by hand | 1.9 million | 32.1; 135 | 61.7 |
+| With the two changes below (9a622b0) | 2.3 million | 34.0; 43.0 | 58.4 |
+
+**The share grows with the square of the hold.** Those edges then hold frames for about 5 ms, which saves a quarter of them.
+
+**A rise in many round trips sets a least hold.** Each path times five packets a second. A thread takes 128 of those, and compares the
+delay that two in five reach with the least such figure of the last 15 to 30 s. If it rose by more than the present hold, and by
+6 ms, the time between a client's frames grows by a quarter, or by 60% if the last step was not enough. The hold halves in 12 s.
+
+| Option | Verdict |
+| --- | --- |
+| Cut a rate, as TCP does | Only reasoned about. A stall at low load would leave a low cap for the peak that follows, while a false step of the hold costs a few ms at any load |
+| Each client's hold follows its own delay | Only reasoned about. Polling and Wi-Fi would look like a queue |
+| The lowest delay of a window | Only reasoned about. It misses a queue that half of the clients are behind |
+| Steps of a quarter only | In the test's model, a network with half the capacity needed still queued 516 ms after 5 s, since the answers come late too. With the larger second step it is 31 |
+
+No run shows how much of the gain is the second change's. It sees neither a network that drops without queueing, nor clients that
+have only WebSockets.
+
+**A mistake (f0091df).** The square at first started from a twentieth of the thread's time. Where frames are rare each costs several
+times as much, so 1,000 players were held for 6 ms, and their p99 at 2% loss rose from 42 to between 48 and 59. With bots that poll in
+step it rose from 54 to 70, probably because their delays passed for a queue. Now a thread's first 10,000 frames a second leave
+at once, and no delay is answered below that rate.

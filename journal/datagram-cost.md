@@ -1,0 +1,48 @@
+# What a datagram costs a node
+
+## The problem
+
+Datagrams were meant to hold 1.3 times the players of WebSockets on the same cores, and at first held no more. Figures marked
+*busy* are from a machine with a load average of 50 to 120, where equal runs differ by a fifth.
+
+With 30,000 players on 8 cores (*busy*), the six session threads had 71% of the samples. Two thirds of that were in `sendto`, and half
+of those in the receiving side, which loopback runs on the sender's CPU. No kernel function stood out. A third was in our own code.
+Besides its 18 frames a second, each player sent 10 packets, and its timer fired 5 times for nothing. Each of those met a cold socket,
+path, stream and list of flights, one after the other.
+
+## Our own part
+
+| Change | Result |
+| --- | --- |
+| Fetch the memory of 32 clients side by side, for frames, incoming datagrams and timers | Kept, with the next row: 11.2 µs of server CPU a frame became 9.7, in one pair of runs (*busy*) |
+| Timers in one array that is read once in a tick, in place of a heap | Kept. A time that moves is one store, and fires nothing |
+| Three session threads for each node on 8 cores, to use the idle one | 30% more frames, and a p99 of 132 ms against 100 (*busy*): two threads share a core |
+
+## The kernel's part
+
+One thread sent 120 bytes to each of 15,000 sockets, and changed its method every 1,920 packets, so the columns of a row share
+their noise. These are µs of its CPU for each packet, in two runs (*busy*).
+
+| Link | `sendto` | With "don't fragment", which spares the IP ID | And `sendmmsg` | AF_XDP |
+| --- | --- | --- | --- | --- |
+| Loopback | 5.08, 5.20 | 4.95, 5.00 | 4.86, 5.04 | |
+| A veth pair | 7.54, 5.99 | 7.43, 5.77 | 7.35, 5.73 | 4.15, 3.10 |
+| The same, with the receiving side steered to other CPUs | 10.8, 11.2 | 10.5, 11.1 | 10.5, 11.0 | 6.15, 6.42 |
+
+The two middle columns gain 2 to 4%, and the first of them would close the path on links with a small MTU. Neither was kept.
+Steering was expected to halve the cost and nearly doubled it, probably since waking a virtual CPU is dear.
+
+## AF_XDP
+
+It only sends. Receiving that way needs a program on the device, and a queue for each thread that the card's hash does not know, to save
+`recvfrom`'s 4% of a session thread. Without it there is no program, no ARP and nothing to undo after a crash. The price is that the
+operator writes two Ethernet addresses into the file. The library is `xdp`, which Quilkin uses, and which needs no C.
+
+[Performance](../docs/performance.md) has what it gains.
+
+## A caller's own result
+
+On separate machines it took 16.9 ms at p50 at the peak. Its six hops took about 8.5 by the times of TCP connects, and a sync 0.9. The
+suspects were the rests and the feed's rounds. But halving the rounds changed nothing, and a session thread's rest is 0.3 ms at those
+edges' hold. The voters' metrics showed [a gap between syncs](primary-placement.md#finding-a-ration) of 4 to 5 ms on disks that needed
+none, which the primary and a standby each waited for. No call was traced hop by hop.
