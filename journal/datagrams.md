@@ -15,11 +15,11 @@ so nothing follows a lost call to reveal the loss, and it waits for TCP's 200 ms
 | The same, with each call sent three times | 59 | 438 | the model |
 | Every packet repeats all that is unacknowledged | 40, at twice TCP's bytes | 204, at three times | the model |
 | Copies of calls, and frames that ride in one to three later packets (kept) | 42 to 49; 74 and 105 on a busy host | 175 to 200; 338 on a busy host | measured |
-| QUIC streams | not measured | | |
+| QUIC streams | 102 to 107 | 586 to 602 | [measured later](browser-datagrams.md#quic-streams-instead) |
 
 Tuned TCP halves the wait at best, and needs settings on the player's machine that a game cannot make.
 
-QUIC was not built. Its streams also ask again, which the second row bounds, and quinn's state machine alone had been measured
+QUIC was not tried at first. Its streams also ask again, which the second row bounds, and quinn's state machine alone had been measured
 at 7 µs a frame, as much as a whole TCP write.
 
 ## One stream of bytes under the session
