@@ -18,8 +18,9 @@ const CLEARING_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Shedding {
-    /// On the load clock, and the size of the lines then.
+    /// The last check's time on the load clock and on the real one, and the size of what waited then.
     checked_at: Duration,
+    checked_on: Moment,
     size_bytes: usize,
     /// Whether the last check found a wait or the lines too long, and those not clearing.
     /// One alone may follow a mere standstill.
@@ -46,7 +47,7 @@ impl Writer {
         }
         // A refusal can cost as much as a call, and a flood of them must not make calm calls late.
         let start = self.spent();
-        while self.spent() < start + SLICE / 8 && self.lead.turns.players().is_first_calm() {
+        while self.spent() < start + SLICE / 4 && self.lead.turns.players().is_first_calm() {
             self.serve_first(Kind::Players);
         }
         let end = self.spent() + SLICE.max(4 * (self.spent() - start));
@@ -68,13 +69,15 @@ impl Writer {
         let (load_clock, wait_max) = (self.lead.load.clock(), self.config.wait_max);
         let (lines, shedding) = (self.lead.turns.players(), &mut self.lead.shedding);
         let passed = load_clock - std::mem::replace(&mut shedding.checked_at, load_clock);
-        let size = lines.size_bytes();
+        let size = lines.size_bytes() + self.lead.intake.size_bytes();
         let cleared = std::mem::replace(&mut shedding.size_bytes, size).saturating_sub(size);
         let is_clearing = cleared as f64 * CLEARING_MAX.div_duration_f64(passed) >= size as f64;
         let (calm, surging) = (wait_max, wait_max);
         let is_anyone_late = (lines.next_late(Patience { calm, surging }, load_clock)).is_some();
-        // Without a queue after the writer, long lines may be what a standstill has left.
-        let work = match self.lead.window.has_queue() {
+        // Long lines may only be what a standstill has left, which the load clock did not count.
+        let now = self.ledger.now;
+        let has_run = now.since(std::mem::replace(&mut shedding.checked_on, now)) < 2 * passed;
+        let work = match has_run || self.lead.window.has_queue() {
             true => lines.total(),
             false => lines.round(),
         };

@@ -93,7 +93,7 @@ impl CallLimit {
     }
 
     /// For a surging connection whose call has waited long. While others are being refused, its own
-    /// refusal is sure to come, and need not be waited for.
+    /// refusal is likely to come, and need not be waited for.
     pub fn foresee_refusal(&mut self, now: Moment, refused_at: Moment) {
         if self.limit.is_none() && now < refused_at + ROOM_AFTER {
             self.limit = Some(Limit {

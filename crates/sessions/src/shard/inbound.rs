@@ -131,9 +131,12 @@ impl Shard {
                     || (session.requests.is_idle() && bytes <= 1024);
                 request.action = screen(request.action, connection.admin, has_room)?;
                 self.status.requests += 1;
-                session
-                    .requests
-                    .accept(now, request, mark, &mut self.uplink)?
+                let worth = (session.requests).accept(now, request, mark, &mut self.uplink)?;
+                let frame = &mut self.frames[slot as usize];
+                if session.tell_limit(frame) {
+                    self.pacer.hurry(slot, frame);
+                }
+                worth
             }
             ClientMessage::Acknowledge(through) => {
                 session.requests.acknowledge(through, &mut self.uplink)?

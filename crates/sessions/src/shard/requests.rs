@@ -19,8 +19,8 @@ use worldkeep_state::Input;
 /// A piece of inputs travels as one message between nodes. It passes this size by one connection's
 /// requests at most, which keeps it within what a link takes.
 const PIECE_BYTES: usize = 1 << 20;
-/// An overloaded writer refuses a surging player's call after about this long.
-const LONG_WAIT: Duration = Duration::from_millis(100);
+/// A call that has waited this long while others are refused is likely to be in line at the writer.
+const LONG_WAIT: Duration = Duration::from_millis(50);
 
 /// The shard's side of all connections' requests.
 #[derive(Default)]
@@ -164,6 +164,9 @@ impl Requests {
             inputs.truncate(start);
         }
         uplink.pending_bytes += size;
+        if now.since(self.waiting_since) > LONG_WAIT && self.rate.is_surging() {
+            self.limit.foresee_refusal(now, uplink.refused_at);
+        }
         Ok(Worth::Something)
     }
 
@@ -280,9 +283,6 @@ impl Requests {
     /// Sends what was held back or has waited too long, and gives back memory that is not in use.
     pub fn retry(&mut self, now: Moment, after: Duration, uplink: &mut Uplink) {
         self.note_closed_time(now);
-        if self.sent > 0 && now.since(self.waiting_since) > LONG_WAIT && self.rate.is_surging() {
-            self.limit.foresee_refusal(now, uplink.refused_at);
-        }
         (self.limit).advance(now, uplink.refused_at, self.sent < self.sizes.len());
         // If all were sent again, a writer that is behind would soon do nothing but read copies.
         if self.sent > 0 && now.since(self.waiting_since) >= after {
