@@ -119,6 +119,8 @@ pub struct VoterStatus {
     pub synced: Option<u64>,
     /// This node's disk says that it has long been silent, and that restarts can do without it.
     pub is_out: bool,
+    /// It is out, or on its way out or back, and so cannot stand in for another.
+    pub is_refused: bool,
 }
 
 /// Totals since the start.

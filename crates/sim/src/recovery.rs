@@ -22,6 +22,7 @@ impl Simulation {
     pub fn recovery(&mut self) -> Waiting {
         self.nodes_reach(Offset(0))?;
         self.replaced_voters_have_stopped()?;
+        self.absent_voters_are_back()?;
         self.players_are_done()?;
         self.timers_and_hooks_have_run()?;
         // One more commit shows that a repeating timer is alive too.
@@ -72,6 +73,18 @@ impl Simulation {
             wait_until!(
                 !can_ask,
                 "machine {old} was replaced, and has not been told"
+            );
+        }
+        Ok(())
+    }
+
+    /// With the short silence of these runs, a voter can be put out before it has stopped serving.
+    fn absent_voters_are_back(&self) -> Waiting {
+        for voter in self.operator.voters {
+            let known = (self.status(voter)).map_or(Vec::new(), |status| status.voters);
+            wait_until!(
+                self.phase == Phase::Outage || known.iter().all(|other| !other.is_refused),
+                "machine {voter} has not let another voter back in"
             );
         }
         Ok(())

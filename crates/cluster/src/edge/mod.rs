@@ -446,6 +446,7 @@ impl Edge {
                     member,
                     synced: None,
                     is_out: false,
+                    is_refused: false,
                 })
                 .collect(),
             source: self.upstream.main(),

@@ -411,6 +411,11 @@ impl Voter {
                     member: member.clone(),
                     synced: synced(member.id),
                     is_out: out == Some(member.id),
+                    is_refused: (self
+                        .store
+                        .roster()
+                        .and_then(|roster| roster.seat(member.id)))
+                    .is_some_and(|seat| self.store.refuses(seat)),
                 })
                 .collect(),
             source: None,
