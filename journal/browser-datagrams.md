@@ -46,9 +46,9 @@ QUIC sends a new address up to three times what came from there, and its challen
 
 - Chromium refuses a certificate without a name, though its hash is right. The tests with a Rust client had passed.
 - It tries only the first address of `localhost`, so tunnels to a node on 127.0.0.1 failed. The SDK now dials that address.
-- A hidden tab with only a WebSocket ran a repeating timer once a minute, and still left a frozen node after 2.8 to 3.0 s. With a
-  tunnel open its timers were not held like that, and it left after 3.2 s. Playwright's own browser never hides a page, so the tests
-  start their own.
+- A hidden tab with only a WebSocket ran a repeating timer once a minute, and still left a frozen node after 2.8 to 3.5 s. Without
+  the SDK's way round that, it took 151 s. With a tunnel open its timers were not held like that, and it left after 3.3 s.
+  Playwright's own browser never hides a page, so the tests start their own.
 - With 25 clients in each page on an overloaded machine, few had datagrams again 6 s after a failover. Chromium's delay for a page's
   pending handshakes is the likely cause. With 3 in each of 50 pages, all 150 had them again after a kill and after a freeze.
 
