@@ -21,7 +21,7 @@ vacant slot. Both only ever move a row *down*, so a scan from the last position 
 twice, which the map absorbs. The one exception was compacting a table, which took a row out of its group and put it back at the
 end. It now keeps its position.
 
-**A view that moves during its read** has the topics that it gained and lost read at once, for about what the move costs anyway.
+**A view that moves during its read** has the topics that it gained and lost read at once, up to some 4,000 rows. Past that it begins again.
 
 **A client that a commit evicts** used to get its snapshot inside that commit, with all the others. It now stays at its offset
 until its turn: its heartbeats repeat that offset and its outcomes wait.
@@ -29,7 +29,7 @@ until its turn: its heartbeats repeat that offset and its outcomes wait.
 ## Options that were thought through, and not built
 
 - Reading at a fixed offset through the history. A long read outlives the history, and each slice would rewind further.
-- Beginning again whenever the view moves. A large view that follows a walking avatar would never finish.
+- Beginning again at every move. A large view that follows a walking avatar would never finish.
 - Sending the scanned rows, and then the changes since, in one block. Clients are promised one operation for a row.
 - A tree of single rows for the map. Joining and freeing 290,000 entries at the end would be a hold of its own, so rows lie side by side in leaves.
 

@@ -83,7 +83,7 @@ impl Player {
     }
 
     fn may_be_long(&self, now: Moment) -> bool {
-        !self.is_reading && self.long_at() <= now
+        !self.is_reading && self.brief_at().max(self.long_at()) <= now
     }
 
     fn next_turn(&self) -> Option<Moment> {

@@ -8,16 +8,16 @@
 use super::matching::Matched;
 use super::overlaps::Overlaps;
 use super::shift::{HiddenTables, for_each_row};
-use super::{Audience, Request, Rows, Shapes, TopicIds, WatcherId, at_most, held, lacking};
+use super::{Audience, Request, Rows, Shapes, TopicIds, Watcher, WatcherId, at_most, held, lacking};
 use crate::budget::{Budget, work};
 use crate::deltas::TopicId;
 use crate::gathered::Gathered;
 use crate::read::{Pass, Snapshot};
 use crate::topics::{GroupId, Subject, Topics};
-use crate::{Deltas, Viewer};
+use crate::{Deltas, Eviction, Viewer};
 use hashbrown::HashMap;
 use worldkeep_protocol::QueryError;
-use worldkeep_query::{Meter, Order};
+use worldkeep_query::{Meter, Order, too_large};
 use worldkeep_schema::TableId;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_state::Change;
@@ -26,6 +26,8 @@ use worldkeep_state::Change;
 const GATHERED_ROW_WORK: usize = 5;
 /// A step takes so small a part of a slice from an index, since its rows may cost more than one each.
 const STEPS_PER_SLICE: usize = 64;
+/// A read whose view moves by more than this small a part of what a move may take begins again.
+const FOLDS_PER_MOVE: usize = 4;
 /// Marks the shard of a shadow.
 const SHADOW: u16 = 1 << 15;
 
@@ -40,6 +42,8 @@ pub(crate) struct LongRead {
     progress: Option<Progress>,
     /// It cannot be finished, and its request must begin again.
     is_void: bool,
+    /// Unless it has this, which beginning again would only repeat.
+    refusal: Option<QueryError>,
 }
 
 pub(crate) struct ReadRows {
@@ -244,6 +248,7 @@ impl Audience {
                 answer,
                 progress: None,
                 is_void: false,
+                refusal: None,
             };
             self.reads.insert(viewer, read);
         });
@@ -319,7 +324,7 @@ impl Audience {
         let read = self.reads.remove(&viewer).expect("a read that was begun");
         if read.is_void {
             self.abandon_read(viewer);
-            return None;
+            return read.refusal.map(Err);
         }
         let mut watcher = self.watcher(shadow_of(viewer)).expect("its shadow").clone();
         let Progress { gathered, new, .. } = read.progress.expect("a read that is ready");
@@ -359,10 +364,14 @@ impl Audience {
     }
 
     /// Call for each watcher that is evicted.
-    pub(super) fn void_read_of(&mut self, evicted: Viewer) {
+    pub(super) fn void_read_of(&mut self, evicted: Viewer, eviction: &Eviction) {
         let shard = evicted.shard & !SHADOW;
         if let Some(read) = self.reads.get_mut(&Viewer { shard, ..evicted }) {
             read.is_void |= is_shadow(evicted) || read.rows == Rows::Send;
+            // A subscription is refused by its player's bar, and may yet find a quiet moment.
+            if is_shadow(evicted) && read.answer.is_some() && matches!(eviction, Eviction::TooLarge(_) | Eviction::Overdrawn) {
+                read.refusal = Some(too_large("the query's rows change at too great a cost while they are read"));
+            }
         }
     }
 
@@ -391,7 +400,7 @@ impl Audience {
             if !read.is_void {
                 let has_moved = shifted.clone().any(|id| ids.contains(&Some(id)));
                 let moved_to = has_moved.then(|| self.topics_of(&read));
-                let budget = Budget::with(2 * self.limits.commit_work_max, None);
+                let budget = Budget::with(self.limits.commit_work_max / FOLDS_PER_MOVE, None);
                 let context = (after.spending(&budget), &self.topics, read.answer.as_ref());
                 let progress = read.progress.as_mut().expect("a read that has started");
                 progress.fold(context, matching, moved_to);
@@ -402,6 +411,9 @@ impl Audience {
                 }
                 read.is_void = budget.is_exhausted();
                 self.work += budget.spent();
+                if let Some(payer) = self.watcher(shadow_of(viewer)).and_then(Watcher::payer) {
+                    self.accounts.charge(payer, budget.spent());
+                }
             }
             self.reads.insert(viewer, read);
         }
@@ -422,7 +434,7 @@ impl Progress {
             moved.sort_unstable();
             (self.old, self.new) = (old, new);
             self.overlaps.clear();
-            // Those are read now, for about what the move itself costs.
+            // Those are read now, since commits will not find the rows of one that is dropped.
             let is_unmoved = |topic: &TopicId| moved.binary_search(topic).is_err();
             self.unread.retain(is_unmoved);
             self.pass.take_if(|(topic, ..)| !is_unmoved(topic));
@@ -449,7 +461,7 @@ impl Progress {
         for topic in moved {
             for_each_row(snapshot, topics, topic, |row| {
                 self.judge(context, (topic, row));
-                true
+                snapshot.budget.spend(GATHERED_ROW_WORK)
             });
         }
     }

@@ -80,10 +80,9 @@ struct Watcher {
 }
 
 impl Watcher {
-    /// A shadow's work may depend on hidden rows, and ends with its read.
     #[inline]
     fn payer(&self) -> Option<Identity> {
-        (self.is_paced && !is_shadow(self.viewer)).then_some(self.principal.identity)
+        self.is_paced.then_some(self.principal.identity)
     }
 }
 
@@ -374,8 +373,8 @@ impl Audience {
         let watcher = &mut self.watchers[SlotId(id)];
         watcher.evicted = true;
         let viewer = watcher.viewer;
+        self.void_read_of(viewer, &eviction);
         (self.evicted).extend((!is_shadow(viewer)).then_some((viewer, eviction)));
-        self.void_read_of(viewer);
     }
 
     fn release_all(&mut self, id: WatcherId, deltas: &mut Deltas) {

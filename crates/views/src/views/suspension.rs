@@ -8,7 +8,7 @@ use super::{Subscribed, Views};
 use crate::audience::{Rows, blame};
 use crate::{Deltas, Viewer};
 use hashbrown::HashSet;
-use worldkeep_protocol::{FRAME_BYTES_MAX, Query, QueryError, QueryId};
+use worldkeep_protocol::{FRAME_BYTES_MAX, Query, QueryError, QueryErrorKind, QueryId};
 use worldkeep_query::too_large;
 use worldkeep_schema::{Offset, Principal};
 use worldkeep_state::World;
@@ -16,6 +16,9 @@ use worldkeep_state::World;
 /// How many requests' worth of work may go into trying queries one at a time, and then into those
 /// that passed. They were accepted a change at a time, so together they may need more than one.
 const ROUNDS: usize = 2;
+
+/// Enough to halve the most queries that a client may have until none is left.
+const SPARE_PAUSES: usize = 12;
 
 /// The search for the queries that can be served, once they have failed together.
 #[derive(Default)]
@@ -25,6 +28,16 @@ pub(super) struct Trial {
     /// How many have been tried alone, and the work that it took.
     tried: usize,
     work: usize,
+    /// How many times it has been cut short.
+    pauses: usize,
+}
+
+impl Trial {
+    /// Whether it goes on whatever its player's account says, since it would otherwise have to begin
+    /// again. One whose reads are always interrupted must not do so for ever.
+    pub fn may_go_on(&self) -> bool {
+        self.pauses <= 2 * (self.tried + SPARE_PAUSES)
+    }
 }
 
 /// With an error for each query that it leaves out. `None` if it [was cut short](Views::was_cut_short).
@@ -50,13 +63,14 @@ impl Views {
                 Err(error) if queries.len() == 1 => Trial {
                     left_out: vec![blame(queries[0].0, error)],
                     tried: 1,
-                    work: 0,
+                    ..Trial::default()
                 },
                 Err(_) => Trial::default(),
             },
         };
         let Some(snapshot) = self.go_on_with(&mut trial, world, all, deltas) else {
             if !self.must_be_brief() {
+                trial.pauses += 1;
                 self.trials.insert(viewer, trial);
             }
             return None;
@@ -142,6 +156,10 @@ impl Views {
             ) {
                 Ok(snapshot) => return Some(snapshot),
                 Err(_) if self.cut_short => return None,
+                // It does not go with an earlier one.
+                Err(error) if error.query.is_some() && error.kind != QueryErrorKind::TooLarge => {
+                    trial.left_out.push(error);
+                }
                 Err(_) => {
                     assert!(!set.is_empty(), "a viewer without queries costs nothing");
                     let later = set[set.len() / 2..].iter();

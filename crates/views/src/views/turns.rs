@@ -4,6 +4,7 @@
 //! its rows are then read in slices. Once they are ready the caller makes the same request again,
 //! and gets the result. Outside a turn every request is done whole.
 
+use super::suspension::Trial;
 use super::{Subscribed, Views};
 use crate::audience::{ReadRows, Request, Rows, Subscription};
 use crate::budget::Budget;
@@ -75,9 +76,8 @@ impl<'w> Wanted<'w> {
 
 impl Views {
     pub fn set_turn(&mut self, turn: Option<Turn>) {
-        // A search for the queries that fit would otherwise have to begin again.
         let in_trial = |turn: Turn| Turn {
-            may_be_long: turn.may_be_long || self.trials.contains_key(&turn.viewer),
+            may_be_long: turn.may_be_long || (self.trials.get(&turn.viewer)).is_some_and(Trial::may_go_on),
             ..turn
         };
         (self.turn, self.cut_short) = (turn.map(in_trial), false);

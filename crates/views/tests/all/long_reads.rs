@@ -1,7 +1,7 @@
 //! A long read goes in slices, and is exact at its end whatever was committed between them.
 
 use crate::row;
-use crate::stage::Stage;
+use crate::stage::{Stage, identity};
 use crate::tables::{numbers, schema};
 
 const ROWS: u32 = 60_000;
@@ -72,4 +72,32 @@ fn a_query_that_has_outgrown_the_limit_is_found_and_left_out_in_slices() {
     assert_eq!(stage.in_slices(1, resnapshot, |_| {}), [0]);
     assert_eq!(stage.caches[&1].rows().len(), ROWS as usize);
     assert!(longest.get() < 50_000, "{longest:?}");
+}
+
+#[test]
+fn a_large_move_during_a_read_is_cheap_and_its_own_players_cost() {
+    const AROUND: &str = "SELECT u.* FROM unit u JOIN unit me ON u.x > me.x WHERE me.id = 0";
+    let (mut stage, mut steps) = (stage(), 1..=3);
+    let step = |stage: &mut Stage| {
+        if let Some(x) = steps.next() {
+            let billed = stage.views.billed_to(identity(1));
+            assert!(stage.work(|stage| stage.put("unit", row![0, x, 0])) < 26_000);
+            assert!(stage.views.billed_to(identity(1)) > billed + 20_000);
+        }
+    };
+    (stage.in_slices(1, |stage| stage.set(1, 0, AROUND), step)).unwrap();
+    assert_eq!(stage.caches[&1].rows().len(), ROWS as usize - 4);
+}
+
+#[test]
+fn a_one_off_query_that_makes_commits_too_costly_while_it_is_read_is_refused() {
+    const JOIN: &str = "SELECT a.* FROM unit a JOIN flag f ON f.id = a.zone";
+    let (mut stage, mut is_up) = (stage(), true);
+    stage.put("flag", row![0]);
+    let toggle = |stage: &mut Stage| {
+        is_up = !is_up;
+        stage.commit(|to| if is_up { to.put("flag", row![0]) } else { to.delete("flag", 0) });
+    };
+    let error = stage.in_slices(1, |stage| stage.ask(1, JOIN), toggle).unwrap_err();
+    assert!(error.reason.contains("while they are read"), "{error}");
 }

@@ -10,7 +10,9 @@ use crate::stage::{Stage, identity, principal};
 use crate::tables::{self, Table, encode};
 use fastrand::Rng;
 use std::collections::BTreeSet;
+use std::time::Duration;
 use worldkeep_schema::{Schema, TableDef, TableId, Type, Value};
+use worldkeep_views::Eviction;
 
 const ROWS: u32 = 3000;
 const VIEWERS: std::ops::Range<u32> = 10..50;
@@ -36,6 +38,16 @@ const BODIES: [&str; 5] = [
     "FROM {0} t WHERE t.c1 NOT IN (SELECT s.c0 FROM {1} s WHERE s.c2 = 1)",
     "FROM {0} t JOIN {1} s ON s.c0 = t.c1 WHERE s.c2 = 2",
 ];
+
+/// Each follows a row that is written often, or that is missing while its rule's list changes.
+const FOLLOWING: [(u16, &str); 3] = [
+    (0, "FROM {0} t JOIN {1} me ON t.c1 BETWEEN me.c1 AND me.c1 + 60 WHERE me.c0 = 0"),
+    (1, "FROM {1} t JOIN {0} me ON t.c0 BETWEEN me.c1 AND me.c1 + 60 WHERE me.c0 = 0"),
+    (1, "FROM {1} t JOIN {0} me ON t.c0 = me.c1 WHERE me.c0 = 1"),
+];
+const FOLLOWERS: std::ops::Range<u32> = 10..700;
+/// For binding and for moving, each with the view that passes the limit.
+const COMMIT_WORK_MAX: usize = 125_000;
 
 fn schema(rng: &mut Rng) -> Schema {
     let joined = if rng.bool() {
@@ -77,15 +89,20 @@ fn row(rng: &mut Rng, table: &TableDef, key: u32) -> Vec<Value> {
     ]
 }
 
-fn play(seed: u64) {
-    let mut rng = Rng::with_seed(seed);
-    let schema = schema(&mut rng);
+fn world(rng: &mut Rng) -> (Schema, Stage, Sqlite) {
+    let schema = schema(rng);
     let (mut stage, mut sqlite) = (Stage::new(schema.clone()), Sqlite::new(&schema));
     for table in &schema.tables {
-        let rows = Vec::from_iter((0..ROWS / 2).map(|n| row(&mut rng, table, 2 * n)));
+        let rows = Vec::from_iter((0..ROWS / 2).map(|n| row(rng, table, 2 * n)));
         stage.fill(&table.name, ROWS / 2, |n| rows[n as usize].clone());
         rows.into_iter().for_each(|row| sqlite.insert(table, row));
     }
+    (schema, stage, sqlite)
+}
+
+fn play(seed: u64) {
+    let mut rng = Rng::with_seed(seed);
+    let (schema, mut stage, mut sqlite) = world(&mut rng);
     let is_ranked = rng.bool();
     let select = Select {
         table: TableId(0),
@@ -126,4 +143,43 @@ fn play(seed: u64) {
 #[test]
 fn a_commit_costs_by_the_rows_that_it_changes_for_somebody() {
     seeds(80).for_each(play);
+}
+
+/// Returns how many views were left for later.
+fn follow(seed: u64) -> usize {
+    let mut rng = Rng::with_seed(seed);
+    let (schema, mut stage, mut sqlite) = world(&mut rng);
+    let (table, body) = rng.choice(FOLLOWING).unwrap();
+    let select = Select {
+        table: TableId(table),
+        body: body.to_owned(),
+        ..Select::default()
+    };
+    let context = format!("seed {seed}: {:?}\n{schema:?}", select.query());
+    FOLLOWERS.for_each(|client| stage.set(client, 0, select.query()).expect(&context));
+    let mut postponed = 0;
+    for table in schema.tables.iter().cycle().take(4) {
+        let (row, before) = (row(&mut rng, table, 0), stage.views.commit_work());
+        stage.pass(Duration::from_secs(1));
+        stage.commit(|writes| writes.0.upsert(table.id, &encode(table, &row)).unwrap());
+        sqlite.put(table, row);
+        let work = stage.views.commit_work() - before;
+        assert!(work <= COMMIT_WORK_MAX, "work of {work}, {context}");
+        postponed += stage.catch_up();
+        for (client, why) in std::mem::take(&mut stage.evicted) {
+            assert_eq!(why, Eviction::Postponed, "{context}");
+            stage.resnapshot(client).unwrap();
+        }
+        for client in [FOLLOWERS.start, FOLLOWERS.end - 1] {
+            let expected = sqlite.answer(&schema, &select, principal(client));
+            let expected = expected.into_iter().map(|(_, row)| (select.table, row));
+            assert_eq!(stage.caches[&client].rows(), expected.collect(), "{context}");
+        }
+    }
+    postponed
+}
+
+#[test]
+fn a_commit_is_bounded_however_many_follow_its_row() {
+    assert!(seeds(12).map(follow).sum::<usize>() > 0);
 }
