@@ -8,7 +8,9 @@
 use super::matching::Matched;
 use super::overlaps::Overlaps;
 use super::shift::{HiddenTables, for_each_row};
-use super::{Audience, Request, Rows, Shapes, TopicIds, Watcher, WatcherId, at_most, held, lacking};
+use super::{
+    Audience, Request, Rows, Shapes, TopicIds, Watcher, WatcherId, at_most, held, lacking,
+};
 use crate::budget::{Budget, work};
 use crate::deltas::TopicId;
 use crate::gathered::Gathered;
@@ -369,8 +371,13 @@ impl Audience {
         if let Some(read) = self.reads.get_mut(&Viewer { shard, ..evicted }) {
             read.is_void |= is_shadow(evicted) || read.rows == Rows::Send;
             // A subscription is refused by its player's bar, and may yet find a quiet moment.
-            if is_shadow(evicted) && read.answer.is_some() && matches!(eviction, Eviction::TooLarge(_) | Eviction::Overdrawn) {
-                read.refusal = Some(too_large("the query's rows change at too great a cost while they are read"));
+            if is_shadow(evicted)
+                && read.answer.is_some()
+                && matches!(eviction, Eviction::TooLarge(_) | Eviction::Overdrawn)
+            {
+                read.refusal = Some(too_large(
+                    "the query's rows change at too great a cost while they are read",
+                ));
             }
         }
     }

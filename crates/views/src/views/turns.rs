@@ -77,7 +77,8 @@ impl<'w> Wanted<'w> {
 impl Views {
     pub fn set_turn(&mut self, turn: Option<Turn>) {
         let in_trial = |turn: Turn| Turn {
-            may_be_long: turn.may_be_long || (self.trials.get(&turn.viewer)).is_some_and(Trial::may_go_on),
+            may_be_long: turn.may_be_long
+                || (self.trials.get(&turn.viewer)).is_some_and(Trial::may_go_on),
             ..turn
         };
         (self.turn, self.cut_short) = (turn.map(in_trial), false);

@@ -96,8 +96,16 @@ fn a_one_off_query_that_makes_commits_too_costly_while_it_is_read_is_refused() {
     stage.put("flag", row![0]);
     let toggle = |stage: &mut Stage| {
         is_up = !is_up;
-        stage.commit(|to| if is_up { to.put("flag", row![0]) } else { to.delete("flag", 0) });
+        stage.commit(|to| {
+            if is_up {
+                to.put("flag", row![0])
+            } else {
+                to.delete("flag", 0)
+            }
+        });
     };
-    let error = stage.in_slices(1, |stage| stage.ask(1, JOIN), toggle).unwrap_err();
+    let error = stage
+        .in_slices(1, |stage| stage.ask(1, JOIN), toggle)
+        .unwrap_err();
     assert!(error.reason.contains("while they are read"), "{error}");
 }

@@ -41,8 +41,14 @@ const BODIES: [&str; 5] = [
 
 /// Each follows a row that is written often, or that is missing while its rule's list changes.
 const FOLLOWING: [(u16, &str); 3] = [
-    (0, "FROM {0} t JOIN {1} me ON t.c1 BETWEEN me.c1 AND me.c1 + 60 WHERE me.c0 = 0"),
-    (1, "FROM {1} t JOIN {0} me ON t.c0 BETWEEN me.c1 AND me.c1 + 60 WHERE me.c0 = 0"),
+    (
+        0,
+        "FROM {0} t JOIN {1} me ON t.c1 BETWEEN me.c1 AND me.c1 + 60 WHERE me.c0 = 0",
+    ),
+    (
+        1,
+        "FROM {1} t JOIN {0} me ON t.c0 BETWEEN me.c1 AND me.c1 + 60 WHERE me.c0 = 0",
+    ),
     (1, "FROM {1} t JOIN {0} me ON t.c0 = me.c1 WHERE me.c0 = 1"),
 ];
 const FOLLOWERS: std::ops::Range<u32> = 10..700;
@@ -173,7 +179,11 @@ fn follow(seed: u64) -> usize {
         for client in [FOLLOWERS.start, FOLLOWERS.end - 1] {
             let expected = sqlite.answer(&schema, &select, principal(client));
             let expected = expected.into_iter().map(|(_, row)| (select.table, row));
-            assert_eq!(stage.caches[&client].rows(), expected.collect(), "{context}");
+            assert_eq!(
+                stage.caches[&client].rows(),
+                expected.collect(),
+                "{context}"
+            );
         }
     }
     postponed

@@ -2,7 +2,7 @@
 
 use crate::evidence::{Digest, Table};
 use emberfall_module::{Avatar, Cell, Character, Guild, Item, Market, Monster, Node, Offer, Stamp};
-use worldkeep_schema::{Codec, DecodeError, Offset, RequestId};
+use worldkeep_schema::{Codec, DecodeError, Offset, Reader, RequestId};
 
 #[derive(Clone, Debug, Default)]
 pub struct Commit {
@@ -143,9 +143,10 @@ impl Fact {
                 (Subject::Character { id, guild }, gold, 0)
             }
             Table::Item => {
+                // A publish during the run may have added columns at the end.
                 let Item {
                     owner, quantity, ..
-                } = Item::from_bytes(row)?;
+                } = Item::decode(&mut Reader::new(row))?;
                 (Subject::Item { owner }, 0, quantity)
             }
             Table::Guild => {
