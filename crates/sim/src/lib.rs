@@ -15,7 +15,9 @@ mod recovery;
 mod scenario;
 mod seeds;
 mod simulation;
+mod surge;
 
 pub use check::{Promise, Violation};
 pub use faults::fault_names;
 pub use seeds::{Report, Tally, run_seed, run_seeds};
+pub use surge::FIRST_SURGE_SEED;

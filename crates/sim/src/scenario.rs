@@ -85,6 +85,17 @@ fn read_stopwatch() -> Duration {
     reading
 }
 
+pub(crate) fn set_stopwatch(node: &mut Config, lap: Duration) {
+    node.writer.stopwatch = Some(read_stopwatch);
+    node.writer.cpu_clock = None;
+    STOPWATCH.set((Duration::ZERO, lap));
+}
+
+/// What the writers have taken so far.
+pub(crate) fn writers_time() -> Duration {
+    STOPWATCH.get().0
+}
+
 fn draw_node(agenda: &mut Agenda) -> Config {
     let cluster = worldkeep_cluster::Config::new(0, Vec::new());
     let mut node = Config::new(cluster, agenda.pick(&[1, 1, 2]), 0);
@@ -100,13 +111,9 @@ fn draw_node(agenda: &mut Agenda) -> Config {
     tuning.voter_fanout = tuning.fanout;
     tuning.feed_messages_per_second = agenda.pick(&[50, 4_000]);
 
+    let lap = Duration::from_micros(agenda.pick(&[0, 20, 3_000]));
+    set_stopwatch(&mut node, lap);
     let writer = &mut node.writer;
-    writer.stopwatch = Some(read_stopwatch);
-    writer.cpu_clock = None;
-    STOPWATCH.set((
-        Duration::ZERO,
-        Duration::from_micros(agenda.pick(&[0, 20, 3_000])),
-    ));
     writer.run_ahead_bytes_max = agenda.pick(&[512, 64 << 20]);
     writer.migration_step_rows = agenda.pick(&[1, 4, 256]);
     writer.queue_bytes_max = agenda.pick(&[4 << 10, 64 << 20]);

@@ -12,6 +12,7 @@ use crate::faults::{FaultEvent, Faults, Operator};
 use crate::machines::{Connection, Machine, MachineEvent, Network, VOTER_MACHINES};
 use crate::players::{Player, PlayerEvent};
 use crate::scenario::Scenario;
+use crate::surge::{FIRST_SURGE_SEED, Surge};
 
 /// For founding a world without faults, and for recovering once the last fault has ended.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -41,6 +42,7 @@ impl Phase {
 pub(crate) struct Simulation {
     pub agenda: Agenda,
     pub scenario: Scenario,
+    pub surge: Option<Surge>,
     pub phase: Phase,
     pub phase_start: Moment,
     phase_end: Moment,
@@ -61,9 +63,11 @@ pub(crate) struct Simulation {
 impl Simulation {
     pub fn new(seed: u64, tracing: bool) -> Self {
         let mut agenda = Agenda::new(seed, tracing);
-        let scenario = Scenario::draw(&mut agenda);
-        agenda.trace(format_args!("{scenario:?}"));
+        let mut scenario = Scenario::draw(&mut agenda);
+        let surge = (seed >= FIRST_SURGE_SEED).then(|| Surge::draw(&mut scenario, &mut agenda));
+        agenda.trace(format_args!("{scenario:?}, {surge:?}"));
         Simulation {
+            surge,
             phase: Phase::Founding,
             phase_start: agenda.now,
             phase_end: agenda.now + PATIENCE,
@@ -129,6 +133,9 @@ impl Simulation {
                 if self.scenario.faults_from_start || self.oracle.model.edition.is_some() =>
             {
                 self.enter(Phase::Storm, self.scenario.storm);
+                if let Some(surge) = &mut self.surge {
+                    surge.start = self.agenda.now;
+                }
                 self.agenda
                     .within(self.scenario.fault_gap_max, Event::Fault(FaultEvent::Next));
                 self.agenda
@@ -161,6 +168,12 @@ impl Simulation {
                 ),
                 Ok(()) if self.phase == Phase::Outage => return Ok(true),
                 Ok(()) if self.agenda.now < self.faults.end => {}
+                Ok(()) if let Some(surge) = &mut self.surge => {
+                    if self.scenario.faults.is_empty() {
+                        surge.judge(&mut self.agenda)?;
+                    }
+                    return Ok(true);
+                }
                 Ok(()) if self.scenario.has_absences => {
                     self.enter(Phase::Squall, millis(6_000));
                     self.lose_voter_for_good();

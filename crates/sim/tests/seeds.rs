@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use worldkeep_sim::{Tally, run_seed, run_seeds};
+use worldkeep_sim::{FIRST_SURGE_SEED, Tally, run_seed, run_seeds};
 
 /// If one of these stops happening, the seeds pass for the wrong reason.
 const MUST_HAPPEN: &[&str] = &[
@@ -64,6 +64,17 @@ fn the_fixed_seeds_keep_every_promise() {
     {
         assert!(tally.0.get(what) > Some(&0), "no seed had any of: {what}");
     }
+}
+
+#[test]
+fn clusters_recover_from_random_surges() {
+    let (mut tally, mut failures) = (Tally::default(), Vec::new());
+    run_seeds(FIRST_SURGE_SEED..FIRST_SURGE_SEED + 12, 2, |report| {
+        tally.merge(&report.tally);
+        failures.extend(report.violation.map(|it| format!("{}: {it}", report.seed)));
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(tally.0.get("calls refused in a surge") > Some(&0));
 }
 
 #[test]

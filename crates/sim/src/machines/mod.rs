@@ -41,6 +41,7 @@ pub(crate) enum MachineEvent {
     },
     Turn(Thread),
     Dial,
+    Arriving(Peer),
     Message {
         from: Peer,
         to: Peer,
@@ -138,6 +139,9 @@ impl Simulation {
                 self.meet_doom(machine)
             }
             MachineEvent::Dial => self.dial(machine),
+            MachineEvent::Arriving(peer) => {
+                self.post_to(machine, worldkeep_cluster::Event::Arriving(peer))
+            }
             MachineEvent::Message { from, to, message } => self.deliver(machine, from, to, message),
             MachineEvent::LinkLost { boot, peer } if self.boot(machine) == Some(boot) => {
                 self.link_lost(machine, peer)

@@ -16,6 +16,8 @@ use crate::agenda::{Event, millis};
 use crate::simulation::Simulation;
 
 const REDIAL: Duration = millis(50);
+/// How often a node hears that a message is still arriving on a narrow link.
+const PART_GAP: Duration = millis(10);
 const ECHOES_MAX: usize = 48;
 
 #[derive(Default)]
@@ -181,6 +183,14 @@ impl Simulation {
             .entry((machine, target, lane))
             .or_default();
         *last = arrival.max(*last);
+        if let (Some(surge), Peer::Edge(_), Lane::Bulk) = (&self.surge, to, lane) {
+            let mut part_at = *last;
+            *last = *last + surge.link_time(message.len());
+            while part_at + PART_GAP < *last {
+                part_at = part_at + PART_GAP;
+                (self.agenda).at(part_at, Event::Machine(target, MachineEvent::Arriving(from)));
+            }
+        }
         arrival = *last;
         let event = || {
             Event::Machine(

@@ -58,6 +58,8 @@ pub(crate) struct Mailbox {
     pub socket_events: Vec<(usize, Upward)>,
     pub next_turn: Option<Moment>,
     pub paused_until: Moment,
+    /// How much of the mail a thread of limited speed has spent its time on.
+    pub worked_on: Option<usize>,
 }
 
 pub(crate) struct Process {

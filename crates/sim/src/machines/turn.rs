@@ -10,6 +10,7 @@ use worldkeep_schema::{Clock, Moment, Timestamp};
 use super::{Death, Machine, Process, Thread};
 use crate::agenda::millis;
 use crate::check::{Oracle, Verdict, broken, check};
+use crate::scenario::writers_time;
 use crate::simulation::{Phase, Simulation};
 
 /// The wall clock at the start of a run: some time in 2027.
@@ -32,6 +33,18 @@ impl Simulation {
             return Ok(());
         }
         let mut mail = std::mem::take(&mut mailbox.mail);
+        if let Some(surge) = &self.surge {
+            // Work takes its time before anything comes of it.
+            if let Some(worked_on) = mailbox.worked_on.take() {
+                mailbox.mail = mail.split_off(worked_on);
+                process.wake(thread, now + TURN_MIN, &mut self.agenda);
+            } else if let Some((letters, time)) = surge.next_work(&mail) {
+                (mailbox.worked_on, mailbox.mail) = (Some(letters), mail);
+                process.pause(thread, now + time, &mut self.agenda);
+                return Ok(());
+            }
+        }
+        let writers_time_before = writers_time();
         let clock = Clock {
             now: Moment(now.0.wrapping_add(process.clock_lead_micros)),
             wall: Timestamp(EPOCH_MICROS + now.0 as i64 + machine.wall_skew_micros),
@@ -53,6 +66,7 @@ impl Simulation {
             (process.commit(clock, &mut post, &self.oracle))
                 .map_err(|violation| violation.at(number))?;
         }
+        mail.append(&mut process.mailbox(thread).mail);
         process.mailbox(thread).mail = mail;
         if let Thread::Shard(shard) = thread {
             self.write_sockets(number, shard, clock);
@@ -61,7 +75,11 @@ impl Simulation {
             .process
             .as_mut()
             .expect("it is taking a turn");
-        if let Some(wake) = process.poll(thread, clock, &mut post) {
+        let wake = process.poll(thread, clock, &mut post);
+        if self.surge.is_some() {
+            process.mailbox(thread).paused_until = now + (writers_time() - writers_time_before);
+        }
+        if let Some(wake) = wake {
             process.wake(
                 thread,
                 now + wake.since(clock.now).max(TURN_MIN),

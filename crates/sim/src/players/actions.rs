@@ -17,7 +17,13 @@ const PENDING_MAX: usize = 24;
 impl Simulation {
     pub(super) fn act(&mut self, number: usize) {
         let has_module = self.oracle.model.edition.is_some();
-        let gap_max = if has_module && !self.phase.awaits_recovery() {
+        let surge = self.surge.as_mut().filter(|_| self.phase == Phase::Storm);
+        let surge = surge.filter(|_| number != 0);
+        let (surge_step, surge_gap_max) =
+            (surge.map(|surge| surge.next_call(self.agenda.now, self.calls_made + 1))).unzip();
+        let gap_max = if let Some(gap_max) = surge_gap_max {
+            gap_max
+        } else if has_module && !self.phase.awaits_recovery() {
             self.scenario.action_gap_max
         } else {
             millis(100)
@@ -49,6 +55,8 @@ impl Simulation {
             _ if awaits_module && is_idle => self.publish(number),
             _ if awaits_module => {}
             Phase::Calm | Phase::Outage => self.have_last_word(number),
+            _ if let Some(step) = surge_step => self.call(number, step),
+            _ if self.surge.is_some() => {}
             Phase::Founding | Phase::Storm | Phase::Squall => self.act_at_random(number),
         }
     }
@@ -106,7 +114,7 @@ impl Simulation {
         self.calls_made += 1;
         let (serial, regrets) = (
             self.calls_made,
-            self.phase == Phase::Storm && self.agenda.one_in(30),
+            self.phase == Phase::Storm && self.surge.is_none() && self.agenda.one_in(30),
         );
         let client = self.client(number);
         let ticket = client

@@ -94,7 +94,7 @@ impl Simulation {
         config.token = player.identity.to_string();
         config.presence = player.identity != 0;
         config.saved = player.saved.clone();
-        config.manual_acknowledge = self.agenda.one_in(4);
+        config.manual_acknowledge = self.surge.is_none() && self.agenda.one_in(4);
         config.seed = Some(self.agenda.random.u64(..));
         config.retry_delay_max = millis(300);
         player.client = Some(Client::new(config));
@@ -216,6 +216,9 @@ impl Simulation {
                     update.cause, update.offset
                 )),
                 other => self.agenda.trace(format_args!("p{number} {other:?}")),
+            }
+            if let Some(surge) = &mut self.surge {
+                surge.observe(now, &event);
             }
             if verdict.is_ok() {
                 verdict = witness.observe(client, &event, &self.oracle, &mut self.agenda.tally);
