@@ -109,7 +109,10 @@ impl Surge {
     /// A sync takes all that waits, whereas batches are applied one by one.
     pub fn next_work(&self, mail: &[Mail]) -> Option<(usize, Duration)> {
         let is_batch = |at: &usize| matches!(mail[*at], Mail::Committed(ToCommitted::Durable(_)));
-        let mail = &mail[..(0..mail.len()).filter(is_batch).nth(1).unwrap_or(mail.len())];
+        let mail = &mail[..(0..mail.len())
+            .filter(is_batch)
+            .nth(1)
+            .unwrap_or(mail.len())];
         let each = mail.iter().map(|letter| match letter {
             Mail::Disk(Job::Append(entries)) => {
                 self.time_for(Narrow::Disk, entries.iter().map(|it| it.data.len()).sum())

@@ -183,6 +183,10 @@ impl Writer {
         } else {
             self.read_inputs();
             let is_read = self.lead.intake.is_empty();
+            if !is_read {
+                // Otherwise nothing would show crowding while all who send are in line already.
+                self.note_first_wait();
+            }
             let (took_turn, turns) = (!is_read || self.spent() >= SLICE / 2, &mut self.lead.turns);
             let keeps_others = self.lead.load.is_crowded() && !turns.players().is_empty();
             turns.reading_turns = u32::from(took_turn && keeps_others) * (turns.reading_turns + 1);
@@ -234,15 +238,19 @@ impl Writer {
 
     /// Returns whether anyone was waiting.
     pub(crate) fn serve_first(&mut self, kind: Kind) -> bool {
-        let Some(payer) = self.lead.turns.lines(kind).first() else {
-            return false;
+        let first = match kind {
+            Kind::Players => self.note_first_wait(),
+            _ => self.lead.turns.lines(kind).first(),
         };
-        if kind == Kind::Players {
-            let wait = (self.lead.turns.players()).wait(payer, self.lead.load.clock());
-            self.lead.load.note_wait(wait);
-        }
-        self.serve(payer, Turn::Come);
-        true
+        first.map(|payer| self.serve(payer, Turn::Come)).is_some()
+    }
+
+    /// Returns the player who is first in line.
+    fn note_first_wait(&mut self) -> Option<Payer> {
+        let (lines, load) = (self.lead.turns.players(), &mut self.lead.load);
+        let player = lines.first()?;
+        load.note_wait(lines.wait(player, load.clock()));
+        Some(player)
     }
 
     /// Runs or refuses the first input in a line.

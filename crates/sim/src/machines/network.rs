@@ -188,7 +188,10 @@ impl Simulation {
             *last = *last + surge.link_time(message.len());
             while part_at + PART_GAP < *last {
                 part_at = part_at + PART_GAP;
-                (self.agenda).at(part_at, Event::Machine(target, MachineEvent::Arriving(from)));
+                (self.agenda).at(
+                    part_at,
+                    Event::Machine(target, MachineEvent::Arriving(from)),
+                );
             }
         }
         arrival = *last;
