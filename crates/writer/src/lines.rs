@@ -113,6 +113,10 @@ impl<K: Copy + Eq + Hash> Lines<K> {
         self.expected_cost * self.order.len() as u32
     }
 
+    pub(crate) fn count(&self) -> u32 {
+        self.count
+    }
+
     /// The time that all the inputs take.
     pub(crate) fn total(&self) -> Duration {
         self.expected_cost * self.count

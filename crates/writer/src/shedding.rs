@@ -42,7 +42,9 @@ impl Writer {
         if self.lead.load.clock() - self.lead.shedding.checked_at >= CHECK_PERIOD {
             self.check_lines();
         }
-        if self.ledger.now >= self.lead.shedding.overloaded_until {
+        // A call that waits alone delays nobody, and its refusal would keep the overload alive.
+        let is_alone = self.lead.turns.players().count() == 1;
+        if is_alone || self.ledger.now >= self.lead.shedding.overloaded_until {
             return false;
         }
         // A refusal can cost as much as a call, and a flood of them must not make calm calls late.
