@@ -22,6 +22,11 @@ const LIFETIME: Duration = Duration::from_secs(120);
 const QUIET_MIN: Duration = Duration::from_millis(250);
 /// A first gap goes this soon, since any disk stalls now and then. A ration brings the stalls back.
 const TRIAL: Duration = Duration::from_secs(12);
+/// A stall this long that takes half of the time needs no trial.
+const PLAIN_STALL: Duration = Duration::from_millis(60);
+/// Stalls must have cost this many times the gap that is to prevent them. Otherwise the odd short one
+/// would set a gap, and each later one would widen it.
+const STALLED_GAPS_MIN: u32 = 12;
 /// Larger syncs stall for their bytes, which no gap would make fewer.
 const SYNC_BYTES_MAX: usize = 64 << 10;
 const STALL_MEMORY: Duration = Duration::from_secs(5);
@@ -34,6 +39,8 @@ pub(super) struct SyncGap {
     /// When the last stall or quiet spell ended, and how many syncs have ended since.
     stretch: (Moment, u32),
     stretch_bytes: usize,
+    /// The sum of the frequent stalls since the gap was last set.
+    stalled_for: Duration,
     /// The gap, and when it was found.
     found: (Duration, Moment),
     /// Whether stalls came back as an earlier gap shrank.
@@ -83,11 +90,17 @@ impl SyncGap {
         let gap = now.since(began) / syncs * 5 / 4;
         let is_frequent = now.since(began) <= STALL_SHARE * took;
         let are_small = std::mem::take(&mut self.stretch_bytes) / syncs as usize <= SYNC_BYTES_MAX;
-        if is_frequent && are_small && syncs >= SYNCS_MIN && gap <= GAP_MAX.min(took / 2) {
+        self.stalled_for = took + self.stalled_for * u32::from(is_frequent && are_small);
+        let is_worth_it = gap
+            <= GAP_MAX
+                .min(took / 2)
+                .min(self.stalled_for / STALLED_GAPS_MIN);
+        if is_frequent && are_small && syncs >= SYNCS_MIN && is_worth_it {
             let (gap, age) = (gap.max(self.at(now)), now.since(self.found.1));
             let is_recent = !self.found.0.is_zero() && age <= self.lifetime() + TRIAL;
-            self.is_confirmed = is_recent && (self.is_confirmed || age >= TRIAL / 6);
-            self.found = (gap, now);
+            let is_plain = took >= PLAIN_STALL && now.since(began) <= 2 * took;
+            self.is_confirmed = is_plain || (is_recent && (self.is_confirmed || age >= TRIAL / 6));
+            (self.found, self.stalled_for) = ((gap, now), Duration::ZERO);
         }
     }
 }
@@ -112,5 +125,19 @@ fn only_stalls_of_small_syncs_that_return_set_a_lasting_gap() {
         }
         let found = [0, 20_000].map(|later| !gap.at(now + ms(later)).is_zero());
         assert_eq!(found, has_gap, "{disturbances} times with {bytes} bytes");
+    }
+}
+
+#[test]
+fn the_odd_short_stall_sets_no_gap_and_a_plain_one_a_lasting_gap() {
+    let ms = Duration::from_millis;
+    for (period, stall, has_gap) in [(3, 10, false), (1, 100, true)] {
+        let (mut gap, mut now) = (SyncGap::default(), Moment(0) + ms(1000));
+        for took in [[0; 30].as_slice(), &[stall]].concat() {
+            now = now + ms(period + took);
+            gap.synced(now, ms(took));
+        }
+        let found = [0, 20_000].map(|later| !gap.at(now + ms(later)).is_zero());
+        assert_eq!(found, [has_gap; 2]);
     }
 }
