@@ -84,7 +84,10 @@ impl Writer {
             false => lines.round(),
         };
         let is_too_long = !is_clearing && (is_anyone_late || work > wait_max);
-        if std::mem::replace(&mut shedding.was_too_long, is_too_long) && is_too_long {
+        // On a narrow way, the calls that run until the next check delay every refusal behind them.
+        let is_plain = self.lead.window.has_queue() && work > 2 * wait_max;
+        let was_too_long = std::mem::replace(&mut shedding.was_too_long, is_too_long);
+        if is_too_long && (was_too_long || is_plain) {
             shedding.overloaded_until = self.ledger.now + OVERLOAD_LASTS;
         }
     }
