@@ -210,6 +210,13 @@ impl<'a> Squad<'a> {
     }
 
     fn drain(&mut self, timeline: &Timeline, played_until: Offset) -> Result<()> {
+        let lateness = self.now().since(timeline.end());
+        if lateness >= DRAIN_PATIENCE {
+            self.roster.scorer.results.evidence.complaints.push(format!(
+                "the bots made their last calls {} s late, which left no time for outcomes",
+                lateness.as_secs()
+            ));
+        }
         while self.now() < timeline.end() + DRAIN_PATIENCE {
             self.listen(None)?;
             let Roster {
