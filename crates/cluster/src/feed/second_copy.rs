@@ -20,8 +20,8 @@ const REST_MIN: Duration = Duration::from_secs(4);
 const REST_MAX: Duration = Duration::from_secs(128);
 /// Shorter delays of the main source are the usual waits of busy machines.
 const LATE_MIN: Duration = Duration::from_millis(3);
-/// A delay shows only a round trip after it began, so the copy goes on for this many more. On a
-/// long link it is then already under way at the next delay.
+/// A delay shows only a round trip after it began, so on a long link the copy goes on for about
+/// this many more. It is then already under way at the next delay.
 const NEEDED_ROUND_TRIPS: u32 = 100;
 
 #[derive(Default)]
@@ -65,7 +65,8 @@ impl SecondCopy {
         // An edge may keep its report for a while, so silence takes longer to count.
         let silence = 2 * cx.tuning.input_interval;
         if (self.awaited).is_some_and(|(_, due)| reported_at >= due || cx.is_due(due + silence)) {
-            self.needed_until = cx.now + QUEUE_MIN + NEEDED_ROUND_TRIPS * round_trip(cx);
+            let long_part = round_trip(cx).saturating_sub(LATE_MIN);
+            self.needed_until = cx.now + QUEUE_MIN + NEEDED_ROUND_TRIPS * long_part;
         }
     }
 
