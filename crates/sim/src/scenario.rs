@@ -123,6 +123,8 @@ fn draw_node(agenda: &mut Agenda) -> Config {
 
     node.views.history_bytes_max = agenda.pick(&[512, 8 << 10, 1 << 20]);
     node.views.commit_work_max = agenda.pick(&[3, 100_000, 100_000]);
+    // Where images go in tiny chunks, reads go in tiny slices.
+    node.views.brief_work = node.views.brief_work.min(node.image_chunk_bytes / 4);
     node.views.resume_work_max = agenda.pick(&[60, 100_000, 100_000]);
 
     let sessions = &mut node.sessions;
