@@ -80,13 +80,14 @@ impl StormBudget {
     }
 }
 
-/// The transactions after `start`'s offset, or `None` if they cost or hold too much.
+/// What `rows` asks for at `start`'s offset, and the transactions after it. `None` if they cost or
+/// hold too much.
 pub(crate) fn replay(
     start: Snapshot,
     limits: Limits,
     principal: Principal,
-    set: Vec<Subscription>,
-) -> Option<Vec<Transaction>> {
+    (set, rows): (Vec<Subscription>, Rows),
+) -> Option<(Vec<u8>, Vec<Transaction>)> {
     let (mut deltas, mut fanout) = (Deltas::default(), Fanout::new(0));
     let mut audience = Audience::new(Limits {
         commit_work_max: limits.commit_work_max.min(start.budget.left()),
@@ -99,7 +100,7 @@ pub(crate) fn replay(
         principal,
         drop: &[],
         set,
-        rows: Rows::Ignore,
+        rows,
     };
     // Its prices are for reading rows, which a replay does not, so they must not decide the outcome.
     let binding = Budget::new(
@@ -116,9 +117,9 @@ pub(crate) fn replay(
     let tries = audience.rate(VIEWER).saturating_mul(commits);
     start.budget.prepay(tries.min(start.budget.left() + 1), 0);
     // The history mixes hidden rows with all others, so only what the client gets is charged for.
-    let missed = changed.ok().and_then(|_| {
+    let missed = changed.ok().and_then(|(ops, _)| {
         start.on(Meter::Hidden, |apart| {
-            run(apart, start.budget, (audience, fanout))
+            Some((ops, run(apart, start.budget, (audience, fanout))?))
         })
     });
     missed.filter(|_| !start.budget.is_exhausted())

@@ -9,13 +9,14 @@ use super::{Committed, Loaded};
 use crate::messages::{News, Notice};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Offset, Outcome};
-use worldkeep_views::{Eviction, Viewer};
+use worldkeep_views::{Eviction, Subscribed, Viewer};
 
 pub(super) struct Behind {
     /// The last offset that it got.
     offset: Offset,
-    /// Whether to try to send it the transactions that it has missed.
-    may_replay: bool,
+    /// Where to try to replay from, and whether it needs a snapshot there. So it skips no
+    /// transaction for having waited.
+    replay: Option<(Offset, bool)>,
     outcomes: Vec<(u64, Outcome)>,
     pub waiting: Vec<Work>,
 }
@@ -33,7 +34,11 @@ impl Committed {
         }
         let behind = Behind {
             offset: Offset(offset.0 - 1),
-            may_replay: *eviction == Eviction::Postponed,
+            replay: match eviction {
+                Eviction::Postponed => Some((Offset(offset.0 - 1), false)),
+                Eviction::SchemaChanged => Some((offset, true)),
+                _ => None,
+            },
             outcomes: Vec::new(),
             waiting: Vec::from_iter(self.stop_reading(viewer)),
         };
@@ -62,13 +67,27 @@ impl Committed {
     /// `None` if it was cut short.
     pub(super) fn catch_up(&mut self, viewer: Viewer) -> Option<()> {
         let behind = self.behind.get_mut(&viewer).expect("only those catch up");
-        let (from, may_replay) = (behind.offset, std::mem::take(&mut behind.may_replay));
+        let (from, replay) = (behind.offset, behind.replay.take());
         let may_suspend = self.members.get(viewer).is_some_and(|it| it.may_suspend);
         let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
         let release = &mut self.releases.open;
-        let replayed = may_replay.then(|| views.catch_up(world, viewer, from, &mut release.deltas));
-        if let Some(resumed) = replayed.flatten() {
-            release.notices.push(Notice::Watching(resumed.steps));
+        if let Some((offset, with_snapshot)) = replay
+            && let Some(resumed) =
+                views.catch_up(world, viewer, (offset, with_snapshot), &mut release.deltas)
+        {
+            let (steps, ops, shapes) = (resumed.steps, resumed.snapshot, resumed.shapes);
+            if with_snapshot {
+                self.snapshots += 1;
+                send_block(
+                    release,
+                    viewer,
+                    offset,
+                    true,
+                    Subscribed { steps, ops, shapes },
+                );
+            } else {
+                release.notices.push(Notice::Watching(steps));
+            }
             for (offset, tag, ops) in resumed.transactions {
                 release.tell(viewer, News::Replay { offset, tag, ops });
             }

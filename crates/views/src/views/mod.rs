@@ -66,6 +66,8 @@ pub struct Subscribed {
 pub struct Resumed {
     pub steps: Steps,
     pub shapes: Vec<TableShape>,
+    /// The snapshot from which the transactions go on, if [`Views::catch_up`] was to make one.
+    pub snapshot: Vec<u8>,
     /// Each missed transaction that touches the queries: its offset, its tag and its operations.
     pub transactions: Vec<Transaction>,
 }
@@ -271,7 +273,13 @@ impl Views {
         if from < self.past.schema_since {
             return Ok(None);
         }
-        self.resume_from(world, (viewer, principal), queries, from, deltas)
+        self.resume_from(
+            world,
+            (viewer, principal),
+            queries,
+            (from, Rows::Ignore),
+            deltas,
+        )
     }
 
     fn resume_from(
@@ -279,12 +287,12 @@ impl Views {
         world: &World,
         (viewer, principal): (Viewer, Principal),
         queries: &[(QueryId, Query)],
-        from: Offset,
+        from: (Offset, Rows),
         deltas: &mut Deltas,
     ) -> Result<Option<Resumed>, QueryError> {
         self.request(principal, |views, budget| {
             let set = views.prepare(principal, queries, budget)?;
-            let Some(transactions) = views.replay(world, principal, &set, from) else {
+            let Some((ops, transactions)) = views.replay(world, principal, &set, from) else {
                 return Ok(None);
             };
             let request = Wanted::new(viewer, principal, queries, Rows::Count).request(set);
@@ -295,6 +303,7 @@ impl Views {
             Ok(Some(Resumed {
                 steps,
                 shapes,
+                snapshot: ops,
                 transactions,
             }))
         })
@@ -315,20 +324,26 @@ impl Views {
         self.snapshot(world, viewer, principal, &queries, deltas)
     }
 
-    /// Resumes an evicted viewer from the last offset that it got. `None` leaves it evicted.
+    /// Resumes an evicted viewer from the last offset that it got, or `with_snapshot` from a snapshot
+    /// at an earlier offset than the latest. `None` leaves it evicted.
     pub fn catch_up(
         &mut self,
         world: &World,
         viewer: Viewer,
-        from: Offset,
+        (from, with_snapshot): (Offset, bool),
         deltas: &mut Deltas,
     ) -> Option<Resumed> {
+        let rows = if with_snapshot {
+            Rows::SendAll
+        } else {
+            Rows::Ignore
+        };
         let (principal, queries) = self
             .audience
             .queries_of(viewer)
             .expect("a viewer that was added");
         let suspended = self.audience.suspended(viewer, |_| true);
-        let resumed = self.resume_from(world, (viewer, principal), &queries, from, deltas);
+        let resumed = self.resume_from(world, (viewer, principal), &queries, (from, rows), deltas);
         resumed.ok()?.inspect(|_| self.suspend(viewer, &suspended))
     }
 
@@ -424,10 +439,10 @@ impl Views {
         world: &World,
         principal: Principal,
         set: &[Subscription],
-        from: Offset,
-    ) -> Option<Vec<Transaction>> {
+        (from, rows): (Offset, Rows),
+    ) -> Option<(Vec<u8>, Vec<Transaction>)> {
         if !(self.past.history.start()..world.offset()).contains(&from) {
-            return (from == world.offset()).then(Vec::new);
+            return (from == world.offset() && rows == Rows::Ignore).then(Default::default);
         }
         let work_max = if self.must_be_brief() {
             self.limits.brief_work
@@ -436,7 +451,7 @@ impl Views {
         };
         self.storm_budget.spend(world.offset(), work_max, |budget| {
             let start = self.past.latest(world, budget).at(from);
-            let missed = resume::replay(start, self.limits, principal, set.to_vec());
+            let missed = resume::replay(start, self.limits, principal, (set.to_vec(), rows));
             self.work += budget.open_charge();
             self.uncharged += budget.spent().saturating_sub(budget.open_charge());
             missed

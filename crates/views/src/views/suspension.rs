@@ -200,13 +200,14 @@ impl Views {
         let Ok(mut set) = set else {
             return;
         };
-        let mut missed = self.replay(world, principal, &set, from);
+        let replay = |views: &mut Views, set: &[_]| {
+            Some(views.replay(world, principal, set, (from, Rows::Ignore))?.1)
+        };
+        let mut missed = replay(self, &set);
         // One of these may be at fault itself. Finding it is cheap only for a single commit.
         if missed.is_none() && set.len() > 1 && from.next() == world.offset() {
-            set.retain(|one| {
-                (self.replay(world, principal, std::slice::from_ref(one), from)).is_some()
-            });
-            missed = self.replay(world, principal, &set, from);
+            set.retain(|one| replay(self, std::slice::from_ref(one)).is_some());
+            missed = replay(self, &set);
         }
         let events = Vec::from_iter(missed.into_iter().flatten().flat_map(|(.., ops)| ops));
         if snapshot.ops.len() + events.len() <= FRAME_BYTES_MAX {

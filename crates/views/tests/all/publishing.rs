@@ -1,5 +1,6 @@
 //! A publish evicts the viewers whose queries it changes, and no others.
 
+use crate::cache::Cache;
 use crate::row;
 use crate::stage::{Stage, identity};
 use crate::stories::guildmates;
@@ -7,7 +8,7 @@ use crate::tables::{encode, game, numbers, schema};
 use worldkeep_protocol::{Query, QueryId};
 use worldkeep_schema::{Schema, TableDef, TableId, Visibility};
 use worldkeep_state::Migration;
-use worldkeep_views::Eviction;
+use worldkeep_views::{Deltas, Eviction, Viewer};
 
 fn altered(name: &str, alter: impl FnOnce(&mut TableDef)) -> Schema {
     let mut schema = game();
@@ -156,4 +157,16 @@ fn a_rewrite_sends_no_snapshot_to_those_whose_rows_stay_the_same() {
     assert!(stage.resume(20, &queries, before).unwrap().is_none());
     stage.put("item", row![7, 0, 2, 0]);
     assert_eq!([stage.told(10), stage.told(11)], ["+item 7 2", "+hero 2"]);
+
+    // One who waits for its snapshot gets it as of the publish, and then what has happened since.
+    let (from, deltas) = ((before.next(), true), &mut Deltas::default());
+    let late = (stage.views)
+        .catch_up(&stage.world, Viewer { shard: 0, slot: 6 }, from, deltas)
+        .unwrap();
+    let mut cache = Cache::default();
+    cache.reshape(late.shapes);
+    cache.apply(&late.snapshot);
+    assert_eq!(cache.rows().len(), 3);
+    (late.transactions.iter()).for_each(|(.., ops)| cache.apply(ops));
+    assert_eq!(cache.told, ["+item 7 0 2 0"]);
 }

@@ -237,8 +237,9 @@ impl Stage {
         );
         let count = evicted.len();
         for (client, why) in evicted {
-            let replay =
-                || (self.views).catch_up(&self.world, viewer(client), from, &mut self.deltas);
+            let replay = || {
+                (self.views).catch_up(&self.world, viewer(client), (from, false), &mut self.deltas)
+            };
             let Some(resumed) = (why == Eviction::Postponed).then(replay).flatten() else {
                 self.evicted.push((client, why));
                 continue;

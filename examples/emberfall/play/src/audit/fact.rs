@@ -96,7 +96,7 @@ impl std::ops::AddAssign for Wealth {
 }
 
 impl Fact {
-    pub fn decode(table: Table, row: &[u8]) -> Result<Self, DecodeError> {
+    pub fn decode(table: Table, mut row: &[u8]) -> Result<Self, DecodeError> {
         let (subject, gold, goods) = match table {
             Table::Avatar => {
                 let Avatar {
@@ -143,10 +143,11 @@ impl Fact {
                 (Subject::Character { id, guild }, gold, 0)
             }
             Table::Item => {
-                // A publish during the run may have added columns at the end.
+                // A publish during the run may add columns at the end, which the bots do not see.
+                row = Reader::new(row).span(|known| Item::decode(known).map(drop))?;
                 let Item {
                     owner, quantity, ..
-                } = Item::decode(&mut Reader::new(row))?;
+                } = Item::from_bytes(row)?;
                 (Subject::Item { owner }, 0, quantity)
             }
             Table::Guild => {
