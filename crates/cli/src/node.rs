@@ -20,7 +20,7 @@ use crate::terminal::error_line;
 pub struct Node {
     /// The node's TOML file
     file: PathBuf,
-    /// Only check the file, and the keys and certificate that it names
+    /// Only check the file, and the keys, certificate and data directory that it names
     #[arg(long)]
     check: bool,
     /// End at once when standard input closes, so that the node cannot outlive its parent
@@ -32,7 +32,7 @@ impl Node {
     pub fn run(self) -> Result<()> {
         let config = load_config(&self.file)?;
         if self.check {
-            worldkeep_node::check_credentials(&config)
+            worldkeep_node::check_files(&config)
                 .with_context(|| self.file.display().to_string())?;
             show!("{} is valid", self.file.display());
             return Ok(());

@@ -33,7 +33,7 @@ use std::net::SocketAddr;
 pub use follow::{Followed, Follower, follow};
 pub use node::Exit;
 pub use process::{program_path, resident_bytes};
-pub use start::{check_credentials, run};
+pub use start::{check_files, run};
 
 /// Says why the process that a restart would start cannot run. It may block.
 pub type SuccessorCheck = Box<dyn Fn() -> Result<(), String> + Send + Sync>;

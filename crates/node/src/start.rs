@@ -70,9 +70,10 @@ pub fn run(config: NodeConfig, check_successor: SuccessorCheck) -> Result<Exit, 
     Ok(exit?)
 }
 
-/// Reads the keys and the certificate that a node's file names, as a start would.
-pub fn check_credentials(config: &NodeConfig) -> Result<(), NodeError> {
-    credentials(config).map(drop)
+/// Checks the keys, the certificate and the data directory that a node's file names.
+pub fn check_files(config: &NodeConfig) -> Result<(), NodeError> {
+    credentials(config)?;
+    Ok(config.data.as_deref().map_or(Ok(()), RealDisk::check)?)
 }
 
 fn credentials(config: &NodeConfig) -> Result<(WorldKeys, Option<TlsAcceptor>), NodeError> {

@@ -6,6 +6,8 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+use rustix::fs::Access;
+
 use super::{Disk, DiskFile};
 use crate::Error;
 
@@ -23,6 +25,18 @@ impl RealDisk {
         let directory = Arc::new(Mutex::new(Arc::new(lock(path)?)));
         let path = std::path::absolute(path).map_err(failed("find", path))?;
         Ok(RealDisk { path, directory })
+    }
+
+    /// Finds what would keep [`RealDisk::open`] from making or writing the directory. It changes
+    /// nothing and takes no lock, since the node that is to be replaced may be running.
+    pub fn check(path: &Path) -> Result<(), Error> {
+        let path = std::path::absolute(path).map_err(failed("find", path))?;
+        let mut existing = path.ancestors().filter(|it| it.symlink_metadata().is_ok());
+        let nearest = existing.next().expect("the root exists");
+        // The dot makes anything but a directory fail.
+        let rights = Access::READ_OK | Access::WRITE_OK | Access::EXEC_OK;
+        let allowed = rustix::fs::access(nearest.join("."), rights).map_err(io::Error::from);
+        allowed.map_err(failed("make or write the directory", &path))
     }
 
     /// The directory at the path. One that was deleted or moved away is made anew, so that a voter

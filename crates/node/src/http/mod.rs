@@ -21,6 +21,7 @@ mod purge;
 mod queries;
 mod session;
 mod timers;
+mod unread_body;
 mod upgrade;
 
 use std::sync::Arc;
@@ -48,6 +49,7 @@ use freshness::Freshness;
 use health::Probe;
 use pool::Pool;
 use queries::LargeAnswers;
+use unread_body::DrainOnDrop;
 
 const TLS_HANDSHAKE_RECORD: u8 = 22;
 const TLS_HANDSHAKE_MAX: Duration = Duration::from_secs(10);
@@ -129,8 +131,8 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/admin/hand-over", post(admin::hand_over))
         .route("/v1/admin/replace-voter", post(admin::replace_voter))
         .route("/v1/admin/remove-voter", post(admin::remove_voter))
-        .route("/health", get(health::health))
-        .route("/ready", get(health::ready))
+        .route("/health", get(health::health).options(health::health))
+        .route("/ready", get(health::ready).options(health::ready))
         .route("/metrics", get(metrics::metrics))
         .fallback(async || {
             HttpError::new(StatusCode::NOT_FOUND, "not_found", "there is no such path")
@@ -171,7 +173,7 @@ async fn serve_connection(
             request.extensions_mut().insert(Arc::clone(&ticket));
             let room = room.for_request();
             request.extensions_mut().insert(Arc::clone(&room));
-            let answer = routes.call(request);
+            let answer = routes.call(request.map(|body| DrainOnDrop::new(body, headers_time_max)));
             async move { (answer.await, room).0 }
         });
     let mut http = hyper::server::conn::http1::Builder::new();
@@ -202,7 +204,10 @@ async fn demand_tls() -> impl IntoResponse {
 
 /// Pages from anywhere may call, since nothing here trusts a cookie or the caller's address.
 async fn allow_any_origin(request: Request, next: Next) -> Response {
-    let mut response = if request.method() == Method::OPTIONS {
+    // HAProxy checks a server with `OPTIONS` too, but only a browser names the method to follow.
+    let is_check = matches!(request.uri().path(), "/health" | "/ready")
+        && !(request.headers()).contains_key(header::ACCESS_CONTROL_REQUEST_METHOD);
+    let mut response = if request.method() == Method::OPTIONS && !is_check {
         let allowed = [
             (
                 header::ACCESS_CONTROL_ALLOW_HEADERS,
