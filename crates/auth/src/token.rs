@@ -16,6 +16,19 @@ pub(crate) const PLAYER_ISSUER: &str = "worldkeep:player";
 pub(crate) const GUEST_ISSUER: &str = "worldkeep:guest";
 pub(crate) const PROBE_ISSUER: &str = "worldkeep:probe";
 pub(crate) const ADMIN_ISSUER: &str = "worldkeep:admin";
+pub(crate) const READER_ISSUER: &str = "worldkeep:reader";
+pub(crate) const METRICS_ISSUER: &str = "worldkeep:metrics";
+
+/// How much of its key's power a token has. Each scope includes those before it.
+///
+/// A limited scope has an issuer of its own. A claim would do too, but a node that did not know
+/// the claim would take the token for an administrator's.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub enum Scope {
+    Metrics,
+    Read,
+    Full,
+}
 
 /// Mints tokens of one kind.
 pub struct Signer {
@@ -43,7 +56,17 @@ impl Signer {
 
     /// Reads only `admin.key` from the directory `keys`.
     pub fn for_admins(keys: &Path) -> Result<Self, KeyError> {
-        Ok(Self::new(ADMIN_ISSUER, &read_secret(keys, ADMIN_KEY_FILE)?))
+        Self::for_scope(keys, Scope::Full)
+    }
+
+    /// The same, for tokens that may do only so much of what an administrator may.
+    pub fn for_scope(keys: &Path, scope: Scope) -> Result<Self, KeyError> {
+        let issuer = match scope {
+            Scope::Metrics => METRICS_ISSUER,
+            Scope::Read => READER_ISSUER,
+            Scope::Full => ADMIN_ISSUER,
+        };
+        Ok(Self::new(issuer, &read_secret(keys, ADMIN_KEY_FILE)?))
     }
 
     /// Guests have an issuer of their own, so that no guest can share a player's identity.
@@ -51,7 +74,7 @@ impl Signer {
         Self::new(GUEST_ISSUER, &keys.player_secret)
     }
 
-    /// For a node's checks of its own readiness, whose identity no player can have.
+    /// For a node's own sessions, whose identity no player can have.
     pub fn for_probes(keys: &WorldKeys) -> Self {
         Self::new(PROBE_ISSUER, &keys.admin_secret)
     }

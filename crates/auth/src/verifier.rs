@@ -9,7 +9,8 @@ use worldkeep_schema::Principal;
 
 use crate::oidc::Provider;
 use crate::token::{
-    ADMIN_ISSUER, AUDIENCE, GUEST_ISSUER, PLAYER_ISSUER, PROBE_ISSUER, identity_of,
+    ADMIN_ISSUER, AUDIENCE, GUEST_ISSUER, METRICS_ISSUER, PLAYER_ISSUER, PROBE_ISSUER,
+    READER_ISSUER, Scope, identity_of,
 };
 use crate::{TokenClock, WorldKeys, crypto};
 
@@ -35,6 +36,8 @@ pub enum TokenError {
     Expired,
     #[error("the token is not valid yet")]
     NotYetValid,
+    #[error("the token is limited to metrics or to reading, over HTTP")]
+    Limited,
     /// The only error that a retry may cure.
     #[error("the token's signing key is not known; the issuer's keys are being fetched")]
     UnknownKey,
@@ -49,6 +52,15 @@ impl From<jsonwebtoken::errors::Error> for TokenError {
             _ => Self::Malformed,
         }
     }
+}
+
+/// What a valid token says of its holder.
+#[derive(Clone, Debug)]
+pub struct Holder {
+    /// It holds only within the scope.
+    pub principal: Principal,
+    pub scope: Scope,
+    pub subject: String,
 }
 
 #[derive(Deserialize)]
@@ -106,24 +118,40 @@ impl Verifier {
         (iss == GUEST_ISSUER && self.verify(token).is_ok()).then_some(sub)
     }
 
-    /// Who holds `token`.
+    /// Who holds `token`, unless it is a limited one.
     pub fn verify(&self, token: &str) -> Result<Principal, TokenError> {
+        let holder = self.holder(token)?;
+        (holder.scope == Scope::Full)
+            .then_some(holder.principal)
+            .ok_or(TokenError::Limited)
+    }
+
+    /// Who holds `token`. The caller must enforce the scope.
+    pub fn holder(&self, token: &str) -> Result<Holder, TokenError> {
         // The unchecked issuer only chooses the key, and the signature then vouches for it.
         let Claims { iss, sub, aud } = jsonwebtoken::dangerous::insecure_decode_claims(token)?;
+        let scope = match iss.as_str() {
+            METRICS_ISSUER => Scope::Metrics,
+            READER_ISSUER => Scope::Read,
+            _ => Scope::Full,
+        };
+        // A node's probe must get in whatever the game thinks of strangers.
+        let admin = iss == ADMIN_ISSUER || iss == PROBE_ISSUER || scope != Scope::Full;
         match iss.as_str() {
             GUEST_ISSUER if !self.guests => Err(TokenError::NoGuests),
             PLAYER_ISSUER | GUEST_ISSUER => check(token, &self.player_key, &self.own_rules),
-            ADMIN_ISSUER | PROBE_ISSUER => check(token, &self.admin_key, &self.own_rules),
+            _ if admin => check(token, &self.admin_key, &self.own_rules),
             issuer => self.check_foreign(issuer, &aud, token),
         }?;
         self.check_lifetime(token)?;
         if sub.is_empty() {
             return Err(TokenError::Malformed);
         }
-        Ok(Principal {
-            identity: identity_of(&iss, &sub),
-            // A node's probe must get in whatever the game thinks of strangers.
-            admin: iss == ADMIN_ISSUER || iss == PROBE_ISSUER,
+        let identity = identity_of(&iss, &sub);
+        Ok(Holder {
+            principal: Principal { identity, admin },
+            scope,
+            subject: sub,
         })
     }
 

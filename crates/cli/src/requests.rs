@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use serde_json::Value;
 use worldkeep_admin::{Api, ApiError, Fleet};
-use worldkeep_auth::Signer;
+use worldkeep_auth::{Scope, Signer};
 
 use crate::call;
 use crate::consent::{Consent, ask_at_terminal};
@@ -194,11 +194,17 @@ impl Query {
 #[derive(Args)]
 pub struct Token {
     /// Whose token it is; the same subject always has the same identity
-    #[arg(required_unless_present = "admin", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    #[arg(required_unless_present = "scope", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     subject: Option<String>,
     /// Sign with the administrators' key
-    #[arg(long)]
+    #[arg(long, group = "scope")]
     admin: bool,
+    /// The same, but it may only run queries, and read the status, logs and metrics
+    #[arg(long, group = "scope")]
+    read: bool,
+    /// The same, but it may only read /metrics
+    #[arg(long, group = "scope")]
+    metrics: bool,
     /// How long it is valid
     #[arg(long, default_value_t = 24)]
     hours: u32,
@@ -209,10 +215,11 @@ pub struct Token {
 
 impl Token {
     pub fn run(self) -> Result<()> {
-        let signer = if self.admin {
-            Signer::for_admins(&self.keys)
-        } else {
-            Signer::for_players(&self.keys)
+        let signer = match self {
+            Token { admin: true, .. } => Signer::for_admins(&self.keys),
+            Token { read: true, .. } => Signer::for_scope(&self.keys, Scope::Read),
+            Token { metrics: true, .. } => Signer::for_scope(&self.keys, Scope::Metrics),
+            _ => Signer::for_players(&self.keys),
         }?;
         let subject = self.subject.as_deref().unwrap_or("admin");
         progress(&format!("identity {}", signer.identity(subject)));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use worldkeep_auth::{
-    Signer, TokenClock, TokenError, Verifier, WorldKeys, guest_subject, random_bytes,
+    Holder, Signer, TokenClock, TokenError, Verifier, WorldKeys, guest_subject, random_bytes,
 };
 use worldkeep_config::SignIn;
 use worldkeep_engine::{Authenticator, SignedIn};
@@ -35,10 +35,12 @@ impl Doorkeeper {
     }
 
     pub fn verify(&self, token: &str) -> Result<Principal, CloseReason> {
-        self.verifier.verify(token).map_err(|error| match error {
-            TokenError::UnknownKey => CloseReason::Unavailable(error.to_string()),
-            _ => CloseReason::Unauthenticated(error.to_string()),
-        })
+        self.verifier.verify(token).map_err(close_reason)
+    }
+
+    /// Also takes a limited token. The caller must enforce its scope.
+    pub fn holder(&self, token: &str) -> Result<Holder, CloseReason> {
+        self.verifier.holder(token).map_err(close_reason)
     }
 
     pub fn probe_token(&self) -> String {
@@ -70,6 +72,14 @@ impl Doorkeeper {
                 None => signer.sign(subject, GUEST_TOKEN_LIFETIME),
             }),
         })
+    }
+}
+
+fn close_reason(error: TokenError) -> CloseReason {
+    match error {
+        TokenError::UnknownKey => CloseReason::Unavailable(error.to_string()),
+        TokenError::Limited => CloseReason::Denied(error.to_string()),
+        _ => CloseReason::Unauthenticated(error.to_string()),
     }
 }
 

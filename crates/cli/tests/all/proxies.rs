@@ -11,7 +11,11 @@ use crate::world::{World, fails, options, program, succeeds};
 fn status_of(world: &World, head: &str, body_bytes: usize) -> String {
     let url = world.cluster.admin(0).url().to_owned();
     let mut socket = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
-    write!(socket, "{head}\r\nhost: x\r\ncontent-length: {body_bytes}\r\n\r\n").unwrap();
+    write!(
+        socket,
+        "{head}\r\nhost: x\r\ncontent-length: {body_bytes}\r\n\r\n"
+    )
+    .unwrap();
     socket.write_all(&vec![b' '; body_bytes]).unwrap();
     let mut line = String::new();
     BufReader::new(socket).read_line(&mut line).unwrap();
@@ -37,7 +41,9 @@ fn a_check_by_options_tells_of_a_drained_node() {
     let world = World::start(options());
     let check = "OPTIONS /ready HTTP/1.0";
     assert_eq!(status_of(&world, check, 0), "200");
-    (world.cluster.admin(0)).post::<Value>("/v1/admin/drain", &json!({})).unwrap();
+    (world.cluster.admin(0))
+        .post::<Value>("/v1/admin/drain", &json!({}))
+        .unwrap();
     assert_eq!(status_of(&world, check, 0), "503");
     let preflight = format!("{check}\r\naccess-control-request-method: GET");
     assert_eq!(status_of(&world, &preflight, 0), "204");

@@ -16,7 +16,7 @@ use worldkeep_schema::{Codec, Outcome, Refusal};
 
 use super::calls::{refusal_error, unknown};
 use super::error::{Answer, Json};
-use super::extract::{Admin, JsonBody, Options, read_body};
+use super::extract::{Admin, JsonBody, Observer, Options, read_body};
 use super::{Gateway, HttpError, Shared};
 use crate::clock;
 use crate::threads::visit;
@@ -24,7 +24,7 @@ use crate::threads::visit;
 /// Lets the answer to a restart leave before the process does.
 const RESTART_DELAY: Duration = Duration::from_millis(100);
 
-pub(super) async fn status(State(gateway): Shared, _: Admin) -> Answer {
+pub(super) async fn status(State(gateway): Shared, _: Observer) -> Answer {
     Json::ok(gateway.node.status().await)
 }
 
@@ -36,7 +36,7 @@ pub(super) struct LogOptions {
 
 pub(super) async fn logs(
     State(gateway): Shared,
-    _: Admin,
+    _: Observer,
     Options(options): Options<LogOptions>,
 ) -> Answer {
     Json::ok(gateway.node.router.module_log.after(options.after))

@@ -10,6 +10,7 @@ use axum::http::{StatusCode, header};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
+use worldkeep_auth::{Holder, Scope};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::Principal;
 
@@ -21,67 +22,90 @@ pub(super) const JSON_BYTES_MAX: usize = 512 << 10;
 const JSON_TIME_MAX: Duration = Duration::from_secs(20);
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
-/// The holder of a valid token.
+/// The holder of a valid token that is not limited.
 pub(super) struct Caller {
     pub token: String,
     pub principal: Principal,
 }
 
-impl FromRequestParts<Arc<Gateway>> for Caller {
-    type Rejection = HttpError;
-
-    async fn from_request_parts(
-        request: &mut Parts,
-        gateway: &Arc<Gateway>,
-    ) -> Result<Self, HttpError> {
-        let credentials = request
-            .headers
-            .get(header::AUTHORIZATION)
-            .and_then(|value| value.to_str().ok()?.split_once(' '));
-        let Some((_, token)) =
-            credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-        else {
-            return Err(CloseReason::Unauthenticated(
-                "send the header `Authorization: Bearer TOKEN`".into(),
-            )
-            .into());
-        };
-        let principal = gateway.node.doorkeeper.verify(token.trim())?;
-        match request
-            .extensions
-            .get::<Arc<Ticket>>()
-            .and_then(|ticket| ticket.over_limit.as_ref())
-        {
-            Some(limit) if !principal.admin => {
-                Err(CloseReason::OverLimit(limit.to_string()).into())
-            }
-            _ => Ok(Self {
-                token: token.trim().to_owned(),
-                principal,
-            }),
-        }
-    }
-}
-
-/// The holder of a token signed with the administrators' key.
+/// The holder of an administrator's token that is not limited.
 pub(super) struct Admin(pub Caller);
 
-impl FromRequestParts<Arc<Gateway>> for Admin {
-    type Rejection = HttpError;
+/// A [`Caller`], or the holder of a reading token. A handler that takes one must only read.
+pub(super) struct Viewer(pub Caller);
 
-    async fn from_request_parts(
-        request: &mut Parts,
-        gateway: &Arc<Gateway>,
-    ) -> Result<Self, HttpError> {
-        match Caller::from_request_parts(request, gateway).await? {
-            caller if caller.principal.admin => Ok(Self(caller)),
-            _ => Err(HttpError::new(
-                StatusCode::FORBIDDEN,
-                "forbidden",
-                "this needs an administrator's token",
-            )),
+/// An administrator, or the holder of a reading token.
+pub(super) struct Observer;
+
+/// An [`Observer`], or the holder of a token for metrics.
+pub(super) struct Scraper;
+
+/// Says which tokens an extractor takes: the least scope, and whether only an administrator's.
+macro_rules! takes {
+    ($name:ty, $scope:ident, admin: $admin:literal, $make:expr) => {
+        impl FromRequestParts<Arc<Gateway>> for $name {
+            type Rejection = HttpError;
+
+            async fn from_request_parts(
+                request: &mut Parts,
+                gateway: &Arc<Gateway>,
+            ) -> Result<Self, HttpError> {
+                sign_in(request, gateway, Scope::$scope, $admin).map($make)
+            }
         }
+    };
+}
+
+takes!(Caller, Full, admin: false, |caller| caller);
+takes!(Admin, Full, admin: true, Admin);
+takes!(Viewer, Read, admin: false, Viewer);
+takes!(Observer, Read, admin: true, |_| Observer);
+takes!(Scraper, Metrics, admin: true, |_| Scraper);
+
+fn sign_in(
+    request: &Parts,
+    gateway: &Gateway,
+    least_scope: Scope,
+    needs_admin: bool,
+) -> Result<Caller, HttpError> {
+    let credentials = request
+        .headers
+        .get(header::AUTHORIZATION)
+        .and_then(|value| value.to_str().ok()?.split_once(' '));
+    let Some((_, token)) = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+    else {
+        let advice = "send the header `Authorization: Bearer TOKEN`";
+        return Err(CloseReason::Unauthenticated(advice.into()).into());
+    };
+    let (token, doorkeeper) = (token.trim(), &gateway.node.doorkeeper);
+    let Holder {
+        principal, scope, ..
+    } = doorkeeper.holder(token)?;
+    let ticket = request.extensions.get::<Arc<Ticket>>();
+    if let Some(limit) = ticket.and_then(|ticket| ticket.over_limit.as_ref())
+        && !principal.admin
+    {
+        return Err(CloseReason::OverLimit(limit.to_string()).into());
     }
+    let problem = match scope {
+        _ if needs_admin && !principal.admin => "this needs an administrator's token",
+        Scope::Metrics if scope < least_scope => "this token is limited to metrics",
+        Scope::Read if scope < least_scope => "this token is limited to reading",
+        Scope::Full => {
+            return Ok(Caller {
+                token: token.to_owned(),
+                principal,
+            });
+        }
+        // No session takes a limited token, so the node reads for its holder.
+        _ => {
+            return Ok(Caller {
+                token: doorkeeper.probe_token(),
+                principal,
+            });
+        }
+    };
+    Err(HttpError::new(StatusCode::FORBIDDEN, "forbidden", problem))
 }
 
 /// A body of JSON, whatever its content type says. An empty one counts as `{}`.

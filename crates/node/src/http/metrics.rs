@@ -7,15 +7,15 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use worldkeep_admin::{CallCost, Role, Status};
 
-use super::extract::Admin;
+use super::extract::Scraper;
 use super::{HttpError, Shared};
 
 pub(super) async fn metrics(
     State(gateway): Shared,
-    admin: Result<Admin, HttpError>,
+    scraper: Result<Scraper, HttpError>,
 ) -> Result<impl IntoResponse, HttpError> {
     if !gateway.node.config.admin.public_metrics {
-        admin?;
+        scraper?;
     }
     Ok((
         [(header::CONTENT_TYPE, "text/plain; version=0.0.4")],

@@ -16,7 +16,7 @@ use worldkeep_schema::{
 };
 
 use super::error::Json;
-use super::extract::{Caller, JSON_BYTES_MAX, JsonBody, Options};
+use super::extract::{Caller, JSON_BYTES_MAX, JsonBody, Options, Viewer};
 use super::freshness::READ_AGE_MAX;
 use super::{Gateway, HttpError, Shared};
 
@@ -36,7 +36,7 @@ pub(super) struct QueryBody {
 
 pub(super) async fn query(
     State(gateway): Shared,
-    caller: Caller,
+    Viewer(caller): Viewer,
     JsonBody(body): JsonBody<QueryBody>,
 ) -> Result<Response, HttpError> {
     let mut query = Query::new(body.query);
@@ -206,7 +206,7 @@ pub(super) struct SchemaOptions {
 
 pub(super) async fn schema(
     State(gateway): Shared,
-    caller: Caller,
+    Viewer(caller): Viewer,
     Options(options): Options<SchemaOptions>,
 ) -> Result<Response, HttpError> {
     gateway.freshness.wait(&gateway.node, READ_AGE_MAX).await?;
