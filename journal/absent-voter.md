@@ -79,3 +79,6 @@ sent after the last step, and a partner that is running.
 Two of the next 50,000 lost the primary 16 and 40 ms after the third had begun to serve again. A test shows how that stops the world: the
 standby waits for the primary's last word before it lets the third in. One of the pair must be the last to know. That is now the
 primary, without which the third does not serve.
+
+In a later seed the standby began to put out a voter that was back at work with the primary. It went by the primary's word of
+the silence, which was taken back only if the standby had asked. It now always is.

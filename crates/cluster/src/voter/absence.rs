@@ -88,6 +88,8 @@ pub(super) struct Absence {
     answered_at: Option<Moment>,
     /// When it last answered a query that was sent since this voter's last step.
     returned_at: Option<Moment>,
+    /// When this voter last found it silent.
+    missed_at: Option<Moment>,
     /// Drawn anew with each step. Zero until the watch begins.
     challenge: u64,
     /// What the partner last said, and when.
@@ -252,7 +254,10 @@ impl Voter {
             let is_settled = view.standing == Standing::In && !view.finds_silent;
             !is_settled && cx.is_recent(Some(at), cx.tuning.patience())
         });
-        if (next != Standing::In || is_silent || is_asked)
+        // Word of a silence counts for a while, so its end is told for as long.
+        absence.missed_at = is_silent.then_some(cx.now).or(absence.missed_at);
+        let was_missed = cx.is_recent(absence.missed_at, cx.tuning.patience());
+        if (next != Standing::In || was_missed || is_asked)
             && self.store.is_lineage_synced()
             && cx.tick(&mut absence.next_message, cx.tuning.election_timeout)
         {

@@ -320,3 +320,20 @@ fn a_voter_that_serves_again_can_stand_in_for_the_primary_at_once() {
     cluster.cut_power(primary);
     cluster.round_trip(standby);
 }
+
+#[test]
+fn a_voter_takes_back_its_word_that_the_third_is_silent() {
+    let mut cluster = Cluster::new(16, Tuning::default(), 0);
+    let [primary, standby, third] = cluster.roles();
+    cluster.network.cuts = [(third, primary)].into();
+    cluster.run(ms(1_000));
+    cluster.isolate(third);
+    // Only the primary has missed it for 30 s, and it is back before the standby has.
+    cluster.run(ms(29_200));
+    cluster.network.cuts = [(third, standby)].into();
+    for _ in 0..200 {
+        cluster.run_loaded(ms(10));
+        let voters = cluster.status(standby).voters;
+        assert!(voters.iter().all(|voter| !voter.is_refused));
+    }
+}
