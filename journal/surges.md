@@ -1,5 +1,7 @@
 # Pressure travels back to the client
 
+The window below remains. [A limit on calls](call-limit.md) replaced the pauses and the charge for refusals, and takes up what is not solved here.
+
 **Problem.** The writer could run a second ahead of the log, and any distance ahead of the edges. A surge therefore queued where
 nobody could choose whom to serve. Refusals are records too, and filled a narrow feed by themselves.
 
