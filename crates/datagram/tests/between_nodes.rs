@@ -10,6 +10,8 @@ const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
+/// The ends have the addresses 0 and 1.
+const STRANGER: u8 = 2;
 const STEP: Duration = Duration::from_micros(500);
 /// In each step, for a feed of 2.3 MB a second.
 const PEAK_BYTES: usize = 1_150;
@@ -31,6 +33,10 @@ struct Way {
     datagrams: Vec<(Moment, Vec<u8>)>,
     tcp_bytes: usize,
     datagram_bytes: usize,
+    /// The share of datagrams whose copy comes first, from `STRANGER`.
+    raced: f64,
+    /// What this way's sender has had from `STRANGER`, less what it has sent there.
+    owed_to_stranger: usize,
     pushed: usize,
     delivered: usize,
     /// Where each push ended, and when it was made.
@@ -55,8 +61,13 @@ impl LinkCarriers<u8> for Way {
         }
     }
 
-    fn datagram(&mut self, _: u8, bytes: &[u8]) {
+    fn datagram(&mut self, to: u8, bytes: &[u8]) {
         assert!(bytes.len() <= self.segment_bytes);
+        if to == STRANGER {
+            let owed = self.owed_to_stranger.checked_sub(bytes.len());
+            self.owed_to_stranger = owed.expect("a stranger got more than it sent");
+            return;
+        }
         self.datagram_bytes += bytes.len();
         let at = self.arrival(bytes.len());
         if self.rng.f64() >= self.loss && bytes.len() <= self.datagram_bytes_max {
@@ -108,6 +119,8 @@ impl Link {
                 datagrams: Vec::new(),
                 tcp_bytes: 0,
                 datagram_bytes: 0,
+                raced: 0.0,
+                owed_to_stranger: 0,
                 pushed: 0,
                 delivered: 0,
                 pushes: VecDeque::new(),
@@ -125,7 +138,8 @@ impl Link {
         for _ in 0..duration.as_micros() / STEP.as_micros() {
             self.now = self.now + STEP;
             let now = self.now;
-            for (side, way) in self.ways.iter_mut().enumerate() {
+            for side in 0..2 {
+                let [way, back] = self.ways.get_disjoint_mut([side, 1 - side]).unwrap();
                 way.now = now;
                 if bytes[side] > 0 {
                     let new = (way.pushed..way.pushed + bytes[side]).map(byte_at);
@@ -148,6 +162,10 @@ impl Link {
                     other.receive_tcp(now, &bytes, &mut deliver);
                 }
                 for (_, mut datagram) in way.datagrams.extract_if(.., |(at, _)| *at <= now) {
+                    if way.raced > 0.0 && way.rng.f64() < way.raced {
+                        back.owed_to_stranger += datagram.len();
+                        other.receive_datagram(now, STRANGER, &mut datagram.clone(), &mut deliver);
+                    }
                     other.receive_datagram(now, side as u8, &mut datagram, &mut deliver);
                 }
                 while let Some((_, at)) = way.pushes.pop_front_if(|(end, _)| *end <= way.delivered)
@@ -282,6 +300,19 @@ fn datagrams_leave_a_congested_link_to_tcp() {
         let sent = link.ways[0].datagram_bytes - before;
         assert!(sent < 60 * 2_300_000 / 10, "{sent}");
         assert!(link.delay(1_000) < ms(700), "{:?}", link.delay(1_000));
+    }
+}
+
+#[test]
+fn an_address_that_copies_datagrams_gets_no_more_than_it_sent() {
+    for side in 0..2 {
+        for (warm_up_ms, raced) in [(0, 1.0), (3_000, 1.0), (3_000, 0.3)] {
+            let mut link = Link::new(8, ms(80));
+            link.run(ms(warm_up_ms), [1, 1]);
+            (link.ways[side].raced, link.ways[side].loss) = (raced, 0.03);
+            link.run(ms(5_000), [1, 1]);
+            link.assert_all_arrives();
+        }
     }
 }
 

@@ -59,6 +59,9 @@ struct Route<A> {
     probe: Option<(A, Moment)>,
     /// Where the last genuine datagram came from. Unless that is proved, it gets only answers.
     heard_from: Option<A>,
+    /// What has come from there, less what went. Whoever sees a datagram can send it on first,
+    /// under another's address.
+    bytes_owed: usize,
     response: Option<[u8; 8]>,
     /// The size of the latest challenge.
     tried_bytes: usize,
@@ -95,6 +98,7 @@ impl<A: Copy + Eq> LinkPath<A> {
             challenger: Challenger::new(now, secret),
             probe: dialled.map(|address| (address, now)),
             heard_from: None,
+            bytes_owed: 0,
             response: None,
             tried_bytes: 0,
             length: Length::default(),
@@ -146,7 +150,10 @@ impl<A: Copy + Eq> LinkPath<A> {
         let Ok((receipt, body)) = <(Receipt, Body)>::decode(&mut reader) else {
             return;
         };
-        route.heard_from = Some(from);
+        if route.heard_from.replace(from) != Some(from) {
+            route.bytes_owed = 0;
+        }
+        route.bytes_owed = route.bytes_owed.saturating_add(datagram_bytes);
         let newest = self.sender.acknowledged(now, &receipt);
         let round_trip = route.length.round_trip();
         if let Some(open) = &mut route.open {
@@ -233,7 +240,7 @@ impl<A: Copy + Eq> Route<A> {
             (self.challenger).consider(now, *address, DATAGRAM_BYTES_MAX, self.length.round_trip());
         }
         if let Some((value, to, bytes_max)) = self.challenger.take_owed(now) {
-            self.tried_bytes = carriers.segment_bytes().min(bytes_max);
+            self.tried_bytes = carriers.segment_bytes().min(bytes_max).min(self.room(to));
             self.write(receipt, &Body::Challenge(value));
             let padded = self.tried_bytes.saturating_sub(TAG_BYTES);
             self.packet.resize(padded.max(self.packet.len()), 0);
@@ -247,14 +254,28 @@ impl<A: Copy + Eq> Route<A> {
         };
         self.challenger.proved = Some(from);
         self.length.measured(round_trip);
-        let suits = self.length.is_long()
-            && !has_met_queue(round_trip, self.length.round_trip())
-            && self.tried_bytes >= DATAGRAM_BYTES_MIN;
-        if self.open.is_none() && suits {
+        if self.tried_bytes < DATAGRAM_BYTES_MIN {
+            return;
+        }
+        let piece_bytes = self.tried_bytes - HEADER_BYTES - FIELDS_BYTES_MAX - TAG_BYTES;
+        if let Some(open) = &mut self.open {
+            // The first challenge had to leave room for a response.
+            open.piece_bytes = open.piece_bytes.max(piece_bytes);
+        } else if self.length.is_long() && !has_met_queue(round_trip, self.length.round_trip()) {
             self.open = Some(Open {
                 congestion: Congestion::new(now),
-                piece_bytes: self.tried_bytes - HEADER_BYTES - FIELDS_BYTES_MAX - TAG_BYTES,
+                piece_bytes,
             });
+        }
+    }
+
+    /// How many bytes may go to that address.
+    fn room(&self, to: A) -> usize {
+        let dialled = self.probe.map(|(address, _)| address);
+        match Some(to) {
+            to if to == self.challenger.proved || to == dialled => usize::MAX,
+            to if to == self.heard_from => self.bytes_owed,
+            _ => 0,
         }
     }
 
@@ -280,6 +301,13 @@ impl<A: Copy + Eq> Route<A> {
     }
 
     fn seal(&mut self, to: A, carriers: &mut impl LinkCarriers<A>) {
+        let bytes = self.packet.len() + TAG_BYTES;
+        if bytes > self.room(to) {
+            return;
+        }
+        if self.heard_from == Some(to) {
+            self.bytes_owed = self.bytes_owed.saturating_sub(bytes);
+        }
         self.sealer.seal(&mut self.packet, HEADER_BYTES);
         carriers.datagram(to, &self.packet);
     }
