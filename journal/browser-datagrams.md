@@ -20,6 +20,15 @@ QUIC encrypts already, so a session could be bound to its client once and then c
 
 A tunnel then needs no proof of its own. The first genuine datagram is the proof, and the request need not even be parsed.
 
+## Asking for a tunnel
+
+A browser first asked by a WebSocket subprotocol. Chromium fails a connection when none of its offers is chosen, so behind a proxy
+that drops that header, a game that had worked could not connect at all. A test through such a relay hung.
+
+Trying again without the offer was not built: a browser does not say why a WebSocket failed, so every attempt on a dead node would
+be made twice. The browser now asks in the query, sends its Hello at once, and learns the answer from the node's first message.
+Whatever a proxy drops, the two ends then agree.
+
 ## The library, and its threads
 
 wtransport was read and not tried. It runs tasks and channels for each connection, and has `expect`s in its handling of what a peer

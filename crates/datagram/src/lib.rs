@@ -26,6 +26,8 @@ pub use seal::{Keys, PathId};
 /// A client asks for this WebSocket subprotocol. If the node agrees, its first message is the
 /// [`Keys`], and all later ones in both directions are pieces.
 pub const SUBPROTOCOL: &str = "worldkeep.datagrams.1";
+/// Means the same as no subprotocol.
+pub const PLAIN_SUBPROTOCOL: &str = "worldkeep.1";
 /// Fits the smallest IPv6 link, and a WebTransport datagram.
 pub const DATAGRAM_BYTES_MAX: usize = 1200;
 /// What a WebSocket's piece adds to the message in it, at most.

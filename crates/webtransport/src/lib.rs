@@ -13,6 +13,9 @@ mod settings;
 pub use certificates::Certificates;
 pub use server::{Host, Server, TunnelId};
 
-/// A browser asks for this WebSocket subprotocol. It differs from the one for UDP only in that
-/// the keys are followed by [`Certificates::hashes`].
-pub const SUBPROTOCOL: &str = "worldkeep.webtransport.1";
+/// A browser asks for a tunnel by this in its WebSocket's query. It cannot offer a subprotocol,
+/// since it fails to connect if a proxy drops that.
+pub const QUERY: &str = "webtransport=1";
+/// Starts the message with a browser's keys and [`Certificates::hashes`]. No frame starts so,
+/// since it is a varint that is not in its shortest form.
+pub const KEYS_MARK: [u8; 2] = [0x80, 0];

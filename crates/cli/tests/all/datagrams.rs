@@ -5,8 +5,11 @@ use std::time::Duration;
 use serde_json::json;
 use worldkeep_admin::Relay;
 use worldkeep_client::{Client, ClientId, Conditions, Config, Event, Pool, SocketOptions, Status};
-use worldkeep_schema::Value;
+use worldkeep_protocol::VERSION;
+use worldkeep_protocol::ops::read_item;
+use worldkeep_schema::{Reader, Value};
 
+use crate::sockets::hello;
 use crate::world::{PATIENCE, World, options};
 
 struct Player {
@@ -156,17 +159,27 @@ fn a_large_answer_comes_whole_to_a_client_and_over_http() {
     );
 }
 
-/// A browser fails unless one of its offers is chosen.
 #[test]
-fn a_browser_is_granted_a_subprotocol_whether_or_not_the_node_takes_datagrams() {
+fn a_browser_sends_a_plain_hello_whether_or_not_the_node_takes_datagrams() {
     let options = options().configure(|node, config| config.clients.datagrams = node == 0);
-    let world = World::without_module(options);
-    for (node, expected) in [(0, "worldkeep.webtransport.1"), (1, "worldkeep.1")] {
-        let url = format!("{}/v1/connect", world.cluster.urls()[node]);
-        let request = tungstenite::ClientRequestBuilder::new(url.parse().unwrap())
-            .with_sub_protocol("worldkeep.1")
-            .with_sub_protocol("worldkeep.webtransport.1");
-        let (_, response) = tungstenite::connect(request).unwrap();
-        assert_eq!(response.headers()["sec-websocket-protocol"], expected);
+    let world = World::start(options);
+    for node in [0, 1] {
+        let url = format!("{}/v1/connect?a&webtransport=1", world.cluster.urls()[node]);
+        let (mut socket, _) = tungstenite::connect(url).unwrap();
+        let token = world.cluster.player_token("ann");
+        socket.send(hello(VERSION, token, None)).unwrap();
+        let mut message = socket.read().unwrap().into_data();
+        assert_eq!(message.starts_with(&[0x80, 0]), node == 0);
+        if node == 0 {
+            assert_eq!(message.len(), 2 + 4 + 4 * 32);
+            message = socket.read().unwrap().into_data();
+        }
+        let mut frame = Reader::new(&message);
+        // A piece's position and the frame's length, and then the frame's offset.
+        for _ in 0..if node == 0 { 3 } else { 1 } {
+            frame.varint().unwrap();
+        }
+        let item = format!("{:?}", read_item(&mut frame));
+        assert!(item.contains("Welcome"), "{item}");
     }
 }

@@ -24,7 +24,7 @@ fn open(world: &World) -> Socket {
         .0
 }
 
-fn hello(version: u32, token: String, query: Option<&str>) -> Message {
+pub fn hello(version: u32, token: String, query: Option<&str>) -> Message {
     let queries = query
         .map(|text| (QueryId(1), text.into()))
         .into_iter()

@@ -7,7 +7,7 @@ use tungstenite::handshake::client::{Response, generate_key};
 use tungstenite::handshake::derive_accept_key;
 use tungstenite::handshake::machine::TryParse;
 use tungstenite::protocol::frame::coding::OpCode;
-use worldkeep_datagram::SUBPROTOCOL;
+use worldkeep_datagram::{PLAIN_SUBPROTOCOL, SUBPROTOCOL};
 use worldkeep_protocol::FRAME_BYTES_MAX;
 use worldkeep_websocket::{self as framing, Ending, Listener};
 
@@ -42,7 +42,8 @@ impl Decoder {
     pub fn start(endpoint: &Endpoint, wants_path: bool, output: &mut Vec<u8>) -> Self {
         let key = generate_key();
         let protocol = match wants_path {
-            true => format!("Sec-WebSocket-Protocol: {SUBPROTOCOL}\r\n"),
+            // A proxy that ends the WebSocket may agree to the first offer, whatever it is.
+            true => format!("Sec-WebSocket-Protocol: {PLAIN_SUBPROTOCOL}, {SUBPROTOCOL}\r\n"),
             false => String::new(),
         };
         let request = format!(
@@ -131,7 +132,8 @@ fn check_response(upgrade: &Upgrade) -> io::Result<Option<(usize, bool)>> {
         tokens.any(|listed| listed.trim().eq_ignore_ascii_case(token))
     };
     let has_path = upgrade.wants_path && values("Sec-WebSocket-Protocol").eq([SUBPROTOCOL]);
-    let protocols = values("Sec-WebSocket-Protocol").filter(|_| !has_path);
+    let protocols =
+        values("Sec-WebSocket-Protocol").filter(|name| !has_path && *name != PLAIN_SUBPROTOCOL);
     let mut extras = values("Sec-WebSocket-Extensions").chain(protocols);
     if !lists("Upgrade", "websocket")
         || !lists("Connection", "upgrade")
@@ -188,6 +190,26 @@ mod tests {
             assert_eq!(messages, [vec![1], vec![2, 3], long.clone()]);
             assert!(decoder.upgrade.is_none() && decoder.frames.held_bytes() == 0);
         }
+    }
+
+    #[test]
+    fn a_proxy_that_takes_the_first_offer_gives_a_plain_connection() {
+        let mut request = Vec::new();
+        let mut decoder = Decoder::start(&"node:1".parse().unwrap(), true, &mut request);
+        let request = String::from_utf8(request).unwrap();
+        let (_, offers) = request.split_once("Sec-WebSocket-Protocol: ").unwrap();
+        let response = format!(
+            "HTTP/1.1 101 OK\r\nUpgrade: websocket\r\nConnection: upgrade\r\n\
+             Sec-WebSocket-Accept: {}\r\nSec-WebSocket-Protocol: {}\r\n\r\n",
+            decoder.upgrade.as_ref().unwrap().accept_key,
+            offers.split([',', '\r']).next().unwrap()
+        );
+        let mut is_plain = false;
+        let mut sink = |incoming: Incoming| {
+            is_plain = matches!(incoming, Incoming::Opened { has_path: false });
+        };
+        decoder.feed(response.as_bytes(), &mut sink).unwrap();
+        assert!(is_plain);
     }
 
     #[test]

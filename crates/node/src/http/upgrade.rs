@@ -18,11 +18,10 @@ use crate::node::Node;
 use crate::threads::Letter;
 use crate::threads::sessions::{Carrier, NewSocket, ToSessions};
 
-/// The best comes first. A browser fails unless one of its offers is chosen, so it adds the last.
-const SUBPROTOCOLS: [(&str, Option<Carrier>); 3] = [
+/// The best comes first.
+const SUBPROTOCOLS: [(&str, Option<Carrier>); 2] = [
     (worldkeep_datagram::SUBPROTOCOL, Some(Carrier::Udp)),
-    (worldkeep_webtransport::SUBPROTOCOL, Some(Carrier::Tunnel)),
-    ("worldkeep.1", None),
+    (worldkeep_datagram::PLAIN_SUBPROTOCOL, None),
 ];
 
 pub(super) async fn connect(
@@ -42,7 +41,10 @@ pub(super) async fn connect(
     let agreed = SUBPROTOCOLS.into_iter().find(|(name, carrier)| {
         offers.contains(name) && (carrier.is_none() || gateway.node.config.clients.datagrams)
     });
+    let mut query = request.uri().query().unwrap_or_default().split('&');
+    let wants_tunnel = query.any(|part| part == worldkeep_webtransport::QUERY);
     let carrier = agreed.and_then(|(_, carrier)| carrier);
+    let carrier = carrier.or(wants_tunnel.then_some(Carrier::Tunnel));
     if let Some((name, _)) = agreed {
         (response.headers_mut()).insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(name));
     }

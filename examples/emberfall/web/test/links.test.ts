@@ -82,10 +82,10 @@ async function join(page: Page, nodes: string[], options: Partial<ClientOptions>
 const PATIENT = { silenceMaxMs: PATIENCE_MS };
 const LIMIT = { timeout: 3 * PATIENCE_MS };
 
-async function joinThroughRelay(t: TestContext, loss = 0) {
+async function joinThroughRelay(t: TestContext, loss = 0, dropped: RegExp | null = null) {
   const [node] = await world.nodes();
   const relay = await startRelay(node.url);
-  relay.loss = loss;
+  Object.assign(relay, { loss, dropped });
   t.after(relay.stop);
   return { relay, ...(await join(await openTab(t), [relay.url], PATIENT)) };
 }
@@ -140,6 +140,14 @@ test("the WebSocket serves where datagrams are blocked, missing or unwanted", LI
     await trade(20);
     const { usesDatagrams, disconnects } = await state();
     assert.deepEqual([usesDatagrams, disconnects], [false, []]);
+  }
+});
+
+test("a proxy that drops part of the request keeps nobody from playing", LIMIT, async (t) => {
+  for (const dropped of [/^Sec-WebSocket-Protocol:.*\r\n/im, /\?\S*/]) {
+    const { state, trade } = await joinThroughRelay(t, 0, dropped);
+    await trade(20);
+    assert.deepEqual((await state()).disconnects, []);
   }
 });
 

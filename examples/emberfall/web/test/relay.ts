@@ -22,6 +22,8 @@ export async function startRelay(nodeUrl: string) {
     /** The share of datagrams that is lost, each way. */
     loss: 0,
     webSocketBytes: 0,
+    /** What it takes out of each WebSocket's request, as a proxy may. */
+    dropped: null as RegExp | null,
     /** As when a router starts over: datagrams come from new ports, and old connections hang. */
     move() {
       forgetMappings();
@@ -42,11 +44,16 @@ export async function startRelay(nodeUrl: string) {
       [far, near],
     ] as const) {
       streams.add(from.setNoDelay());
-      from.on("error", () => to.destroy()).pipe(to);
+      from.on("error", () => to.destroy());
       from.on("data", (bytes) => {
         relay.webSocketBytes += bytes.length;
       });
     }
+    far.pipe(near);
+    near.once("data", (request) => {
+      far.write(request.toString("latin1").replace(relay.dropped ?? "", ""), "latin1");
+      near.pipe(far);
+    });
   });
   const passes = () => Math.random() >= relay.loss;
   udp.on("message", (datagram, from) => {

@@ -5,9 +5,10 @@ import type { Socket } from "../session.js";
 import { Path } from "./path.js";
 import { Tunnel } from "./tunnel.js";
 
-const SUBPROTOCOL = "worldkeep.webtransport.1";
-/** A browser fails unless one of its offers is chosen. A server that takes any takes the first. */
-const OFFERS = ["worldkeep.1", SUBPROTOCOL];
+/** Not a subprotocol, since a browser fails to connect if a proxy drops that. */
+const QUERY = "webtransport=1";
+/** Starts the node's first message if it agrees. No frame starts so. */
+const KEYS_MARK = [0x80, 0];
 const HASH_BYTES = 32;
 
 export function openBrowserSocket(url: string, wantsDatagrams: boolean): Socket {
@@ -27,18 +28,16 @@ class DatagramSocket implements Socket {
   private timerDue = Infinity;
 
   constructor(url: string) {
-    const webSocket = new WebSocket(url, OFFERS);
+    const webSocket = new WebSocket(`${url}${url.includes("?") ? "&" : "?"}${QUERY}`);
     const { signal } = this.ending;
     this.webSocket = webSocket;
     webSocket.binaryType = "arraybuffer";
-    webSocket.onopen = () => {
-      if (webSocket.protocol !== SUBPROTOCOL) this.emit("open", {});
-    };
+    webSocket.onopen = () => this.emit("open", {});
     webSocket.onmessage = ({ data }) => {
-      if (webSocket.protocol !== SUBPROTOCOL || typeof data === "string") {
-        return this.emit("message", { data });
-      }
+      if (typeof data === "string") return this.emit("message", { data });
       const bytes = new Uint8Array(data as ArrayBuffer);
+      const isPlain = !this.path && KEYS_MARK.some((byte, at) => bytes[at] !== byte);
+      if (isPlain) return this.emit("message", { data });
       this.take((now) => this.path?.receiveReliable(now, bytes) ?? this.start(now, url, bytes));
     };
     webSocket.onerror = (event) => this.emit("error", event);
@@ -57,6 +56,7 @@ class DatagramSocket implements Socket {
     this.listeners.set(name, listener);
   }
 
+  /** A session sends only its Hello before it hears the node, and the node takes that as it is. */
   send(data: Uint8Array<ArrayBuffer>): void {
     if (this.path) this.path.send(performance.now(), data);
     else this.webSocket.send(data);
@@ -74,7 +74,7 @@ class DatagramSocket implements Socket {
 
   /** The node's first message has the keys, and the hashes of two certificates. */
   private start(now: number, url: string, message: Uint8Array): [] {
-    const reader = new Reader(message);
+    const reader = new Reader(message.subarray(KEYS_MARK.length));
     const path = new Path(now, reader, {
       sendDatagram: (datagram) => this.tunnel?.send(datagram),
       sendReliably: (piece) => this.webSocket.send(piece),
@@ -88,7 +88,6 @@ class DatagramSocket implements Socket {
       },
       received: (datagram) => this.take((now) => path.receiveDatagram(now, datagram)),
     });
-    this.emit("open", {});
     return [];
   }
 

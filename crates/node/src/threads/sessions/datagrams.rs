@@ -11,6 +11,7 @@ use worldkeep_auth::random_bytes;
 use worldkeep_datagram::{Carriers, DATAGRAM_BYTES_MAX, Keys, Path, PathId};
 use worldkeep_net::{Scratch, Wire, XdpSender, websocket};
 use worldkeep_schema::{Codec, Moment};
+use worldkeep_webtransport::KEYS_MARK;
 
 use super::timers::Timers;
 use crate::threads::tunnels::{KeptTunnel, Tunnel, Tunnels};
@@ -66,6 +67,8 @@ pub(super) struct Datagrams {
 /// One connection's path.
 pub(super) struct ClientPath {
     pub path: Path<Peer>,
+    /// A browser sends its first message before it knows that it has a path.
+    pub awaits_plain_message: bool,
     /// Set while it is counted among the clients on datagrams.
     counted_in: Option<Arc<DatagramCounts>>,
     /// The last to have brought a genuine datagram, so that a client keeps just one open.
@@ -104,11 +107,13 @@ impl Datagrams {
         let path = Path::to_client(now, &keys, random_bytes());
         let mut told = keys.to_bytes();
         if let Carrier::Tunnel = carrier {
-            told.extend(self.ports.tunnels.certificate_hashes().as_flattened());
+            let hashes = self.ports.tunnels.certificate_hashes();
+            told = [&KEYS_MARK[..], &told, hashes.as_flattened()].concat();
         }
         (
             Box::new(ClientPath {
                 path,
+                awaits_plain_message: matches!(carrier, Carrier::Tunnel),
                 counted_in: None,
                 tunnel: None,
             }),

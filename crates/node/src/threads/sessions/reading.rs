@@ -155,6 +155,9 @@ impl Listener for Delivery<'_> {
         let Some(client) = &mut self.path else {
             return deliver(bytes);
         };
+        if std::mem::take(&mut client.awaits_plain_message) {
+            return deliver(bytes);
+        }
         if let Err(violation) = (client.path).receive_reliable(self.clock.now, bytes, &mut deliver)
         {
             close_for(&violation, self.connection, self.shard);
