@@ -43,3 +43,26 @@ stop half way. They keep the reserve that all long reads had. The finished resul
 The SQLite oracle plays 150 more worlds with slices of a row or two, and some 14,000 commits between them. It passed at
 its first run, but for a floor on that count that I had guessed too high. Its tables never grow enough to be compacted, so a separate test
 deletes 40,000 of 60,000 rows during a read.
+
+## What was measured
+
+All on 16 cores of a 32-core VM that was running builds and other benchmarks, one run each. `./bench abuse` had a p99 of 15 to 18 ms
+for calls with no abuser at all, so small differences say nothing. The figures are the p99 of the others' small queries, in ms, beside
+one connection and beside 1,000.
+
+| Kind | First version; alone 4.3 | With shadows billed; alone 6.8 |
+| --- | --- | --- |
+| `large-queries` | 5.8, 7.3 | 9.1, 19 |
+| `scans`; `sorts` | 6.5, 6.1; 6.6, 12 | |
+| `everything`; `overlaps`; `forms` | 6.2, 7.8; 6.6, 7.5; 7.4, 7.4 | |
+| `rankings` | 7.1, 9.5 | |
+| `followers` | 115, 114 | 9.2, 16 |
+| `wide-joins` | 21, 113 | 4.9, 6.3 |
+
+The longest wait beside `large-queries` was 15 ms in the first run and 40 in the second.
+
+**A wrong guess.** I billed a shadow to nobody, since hidden rows can decide whether a read is long, and since a read soon ends. But a costly shadow
+makes commits slow, and slices come between commits, so its read does not soon end. A shadow now costs its player what a subscription does.
+
+In `cargo bench -p worldkeep-views -- game`, run twice side by side with the code from before slices and meters, a commit took 2.11 and 1.75 µs
+before, and 1.82 and 1.73 after. One that moves a view took 23.4 and 19.6, then 20.4 and 19.6.

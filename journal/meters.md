@@ -49,3 +49,16 @@ cheaper, but it would skip transactions, and show a player how many others follo
 
 The same replay serves a publish. A client whose queries name and select no changed column is planned again and replayed to
 from just before it. The log says which columns a rewrite copied, since a node cannot tell that from the two schemas.
+
+## When to make the snapshot that a publish forces
+
+Emberfall's bots take `SELECT * FROM item`, so adding a column gives all of them a snapshot. Both ways were built. `./bench item` ran once for each, with
+12,000 players on three voters, on 16 cores of a busy VM. With no publish, the longest wait of a call was 40 to 47 ms.
+
+| The snapshot is | Longest wait of a call | Deliveries |
+| --- | --- | --- |
+| as of the client's turn | 229 ms | those of up to a second or two are in the snapshot instead |
+| as of the publish, and the rest is replayed (af4f7af) | 1,696 ms | all come, with a p99 of 1,073 ms in that phase |
+
+The first is kept, except for clients of release 0.1.0, whose snapshots cannot carry the events that they would miss. The first run's audit failed
+because it hashed the new column, which the bots do not see; the second's was clean. Adding an index gave 78 and 101 ms.

@@ -14,8 +14,7 @@ use worldkeep_views::{Eviction, Subscribed, Viewer};
 pub(super) struct Behind {
     /// The last offset that it got.
     offset: Offset,
-    /// Where to try to replay from, and whether it needs a snapshot there. So it skips no
-    /// transaction for having waited.
+    /// Where to try to replay from, and whether it needs a snapshot there.
     replay: Option<(Offset, bool)>,
     outcomes: Vec<(u64, Outcome)>,
     pub waiting: Vec<Work>,
@@ -36,7 +35,9 @@ impl Committed {
             offset: Offset(offset.0 - 1),
             replay: match eviction {
                 Eviction::Postponed => Some((Offset(offset.0 - 1), false)),
-                Eviction::SchemaChanged => Some((offset, true)),
+                // It takes several times as long as a later snapshot, which has the events meanwhile
+                // for any client but one of release 0.1.0.
+                Eviction::SchemaChanged if !self.may_suspend(viewer) => Some((offset, true)),
                 _ => None,
             },
             outcomes: Vec::new(),
@@ -64,11 +65,15 @@ impl Committed {
         }
     }
 
+    fn may_suspend(&mut self, viewer: Viewer) -> bool {
+        self.members.get(viewer).is_some_and(|it| it.may_suspend)
+    }
+
     /// `None` if it was cut short.
     pub(super) fn catch_up(&mut self, viewer: Viewer) -> Option<()> {
         let behind = self.behind.get_mut(&viewer).expect("only those catch up");
         let (from, replay) = (behind.offset, behind.replay.take());
-        let may_suspend = self.members.get(viewer).is_some_and(|it| it.may_suspend);
+        let may_suspend = self.may_suspend(viewer);
         let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
         let release = &mut self.releases.open;
         if let Some((offset, with_snapshot)) = replay
