@@ -36,18 +36,18 @@ disk by making each sync sleep for its bytes. Every audit was clean, and no clie
 
 | Narrowest | Commits a second | p99 to an outcome, ms | Calm calls refused |
 | --- | --- | --- | --- |
-| Feed: 10,000 players, 8 edges, 100 Mbit/s; before, 35,300, 506 ms and 2.3% | 46,000; 45,500 | 401; 313 | 0.4%; 0.2% |
+| Feed: 10,000 players, 8 edges, 100 Mbit/s; before, 35,300, 506 ms and 2.3% | 46,000; 45,500; 45,500 | 401; 313; 234 | 0.4%; 0.2%; 0.4% |
 | Feed: 3,000 players, 4 edges, 10 Mbit/s, with two checks before the first refusal | 5,600 to 6,500 | 498 to 799 | 3.8 to 8.1% |
 | The same with one check (kept) | 10,100; 5,800; 5,600 | 1,835; 428; 340 | 0.8%; 6.2%; 4.6% |
-| Disk: 3,000 players, 500 kB/s | 7,800; 8,300; 8,300 | 590; 303; 330 | 2.1%; 1.1%; 1.6% |
-| Views: 3,000 players | 27,200; 25,100 | 340; 371 | 0; 0 |
-| Session threads: 3,000 players; the second run had room | 25,200; 30,800 | 545; 309 | 0; 0 |
-| Writer: 3,000 players | 15,600; 11,800 | 180; 193 | 0.4%; 3.5% |
+| Disk: 3,000 players, 500 kB/s | 7,800; 8,300; 8,300; 8,300 | 590; 303; 330; 348 | 2.1%; 1.1%; 1.6%; 1.6% |
+| Views: 3,000 players | 30,200; 27,200; 25,100 | 254; 340; 371 | 0; 0; 0 |
+| Session threads: 3,000 players; the first and last runs had room | 31,900; 25,200; 30,800 | 65; 545; 309 | 0; 0; 0 |
+| Writer: 3,000 players | 15,600; 11,800; 13,600 | 180; 193; 257 | 0.4%; 3.5%; 0.8% |
 | Writer: 3,000 players, too slow even for their usual calls | 2,600 | 259 | 20% |
 | Writer: 10,000 players, with the bots 264 ms late | 12,300 | 1,319 | 28% |
 | Writer: 40,000 players on 27 edges of their own, at 6ffc06b; at fac48bb with larger voters | 63,500; 81,400 | 1,344; 848 | 33%; 7.2% |
 
-Refusals ended within a second or two of the surge. The best steady rate was found only for the last row, where it was 119,000 a
+Refusals ended within a second or two of the surge, except with the writer that was too slow and in the run that took 1,835 ms. The best steady rate was found only for the last row, where it was 119,000 a
 second with no refusals and 150,000 with some.
 
 **Not solved.**
@@ -61,4 +61,5 @@ second with no refusals and 150,000 with some.
 - Nothing holds the writer back for a narrow network between a node and its clients, and no surge was played on one.
 
 A run with faults once ended with 1,013 calls without an outcome. Its bots were 86 s late, and their wait for outcomes ends 30 s after the
-schedule, so they did not wait at all. Such a run still fails, and now says why.
+schedule, so they did not wait at all. Such a run still fails, and now says why. With the same workload and seeds, and
+bots that kept up, the audit was clean.
