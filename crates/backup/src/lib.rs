@@ -68,7 +68,7 @@ pub struct Gap {
 
 impl Gap {
     /// What lies between the last record of `old` and the image `new`.
-    fn between(old: &World, new: &World) -> Result<Option<Gap>, BackupError> {
+    pub fn between(old: &World, new: &World) -> Result<Option<Gap>, BackupError> {
         let (after, resumes) = (old.offset(), new.offset());
         if resumes < after || new.has_passed(old.history_mark()) == Some(false) {
             return Err(BackupError::OtherHistory { after });

@@ -1,6 +1,6 @@
 //! `worldkeep backup`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -17,7 +17,8 @@ use crate::terminal::{progress, stop_flag};
 const FLUSH_PERIOD: Duration = Duration::from_millis(50);
 const SYNC_PERIOD: Duration = Duration::from_secs(1);
 /// How long a backup that must catch up waits for a cluster that sends it nothing.
-const SILENCE_MAX: Duration = Duration::from_secs(30);
+pub const SILENCE_MAX: Duration = Duration::from_secs(30);
+pub const DEFAULT_CONFIG: &str = ".worldkeep/voter1/node.toml";
 
 #[derive(Args)]
 pub struct Backup {
@@ -27,7 +28,7 @@ pub struct Backup {
     #[arg(
         long,
         value_name = "FILE",
-        default_value = ".worldkeep/voter1/node.toml"
+        default_value = DEFAULT_CONFIG
     )]
     config: PathBuf,
     /// Go on recording every commit until Ctrl-C, so that any offset can be restored
@@ -49,17 +50,23 @@ struct Transfer {
     synced_at: Instant,
 }
 
+/// Follows the world of the node whose file this is.
+pub fn follow(config: &Path, from_oldest_checkpoint: bool) -> Result<Follower> {
+    let config = load_config(config).context("--config must name a node's file")?;
+    start_logging(&Log {
+        level: "warn".to_owned(),
+        ..Log::default()
+    })?;
+    let mut follower = worldkeep_node::follow(&config)?;
+    if from_oldest_checkpoint {
+        follower.start_from_oldest_checkpoint();
+    }
+    Ok(follower)
+}
+
 impl Backup {
     pub fn run(self) -> Result<()> {
-        let config = load_config(&self.config).context("--config must name a node's file")?;
-        start_logging(&Log {
-            level: "warn".to_owned(),
-            ..Log::default()
-        })?;
-        let (stop, mut follower) = (stop_flag()?, worldkeep_node::follow(&config)?);
-        if self.keep_history {
-            follower.start_from_oldest_checkpoint();
-        }
+        let (stop, follower) = (stop_flag()?, follow(&self.config, self.keep_history)?);
         let name = self.file.display();
         let recorder =
             Recorder::create(&self.file).with_context(|| format!("cannot create {name}"))?;

@@ -11,6 +11,7 @@ mod accept_loss;
 mod backup;
 mod call;
 mod consent;
+mod data;
 mod develop;
 mod init;
 mod local;
@@ -61,6 +62,8 @@ enum Command {
     Query(requests::Query),
     /// Show how a query is answered, what that costs, and the indexes that it lacks
     Explain(requests::Query),
+    /// Print each commit's rows before and after, with its call, caller and time
+    Changes(data::Changes),
     /// Run a failed timer again, or cancel one
     #[command(subcommand)]
     Timer(timers::Timer),
@@ -110,6 +113,7 @@ fn main() -> ExitCode {
         Command::Call(command) => command.run(),
         Command::Query(command) => command.run(),
         Command::Explain(command) => command.explain(),
+        Command::Changes(command) => command.run(),
         Command::Timer(command) => command.run(),
         Command::Token(command) => command.run(),
         Command::Status(command) => command.run(),

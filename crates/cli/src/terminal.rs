@@ -31,6 +31,18 @@ pub fn output_is_closed() -> bool {
     OUTPUT_CLOSED.load(Ordering::Relaxed)
 }
 
+/// For such a command that writes by itself, whose error may only say that nobody reads.
+pub fn unless_unread(result: anyhow::Result<()>) -> anyhow::Result<()> {
+    let is_unread = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
+    result.or_else(|error| {
+        error
+            .downcast_ref()
+            .is_some_and(is_unread)
+            .then_some(())
+            .ok_or(error)
+    })
+}
+
 pub fn progress(line: &str) {
     _ = writeln!(io::stderr(), "{line}");
 }
@@ -38,17 +50,21 @@ pub fn progress(line: &str) {
 /// Players' text must not be able to steer an operator's terminal, start a line of its own, or
 /// reorder one. The escapes are JSON's, so a JSON text keeps its meaning.
 pub fn printable_line(text: &str) -> String {
-    let escape = |c: char| match c {
-        '\n' => "\\n".to_owned(),
-        '\r' => "\\r".to_owned(),
-        '\t' => "\\t".to_owned(),
-        // The controls, the separators of lines and paragraphs, and the overrides of direction.
-        '\0'..='\x1f' | '\x7f'..='\u{9f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => {
-            format!("\\u{:04x}", u32::from(c))
+    let mut line = String::with_capacity(text.len());
+    for c in text.chars() {
+        match c {
+            '\n' => line += "\\n",
+            '\r' => line += "\\r",
+            '\t' => line += "\\t",
+            // The controls, the separators of lines and paragraphs, and the overrides of direction.
+            '\0'..='\x1f'
+            | '\x7f'..='\u{9f}'
+            | '\u{2028}'..='\u{202e}'
+            | '\u{2066}'..='\u{2069}' => line += &format!("\\u{:04x}", u32::from(c)),
+            _ => line.push(c),
         }
-        _ => c.to_string(),
-    };
-    text.chars().map(escape).collect()
+    }
+    line
 }
 
 /// For messages whose line breaks are the program's own.

@@ -2,11 +2,13 @@
 
 mod backups;
 mod bans;
+mod changes;
 mod commands;
 mod consent;
 mod console;
 mod damage;
 mod datagrams;
+mod guild;
 mod http;
 mod limited_tokens;
 mod load;
