@@ -53,4 +53,4 @@ library slowed or rationed `fdatasync`, and slowed `getaddrinfo`. No separate ma
 | All disks allow 300 syncs a second; 1,000 players | p99 is 79 ms with release 0.1.0, and 32 ms with this version's debug build. Other changes lie between the two. |
 | Names take 5 s to look up, and all voters restart | Ready after 5.7 s. Release 0.1.0 is not ready in 20 s. |
 
-Not done: reading a checkpoint back and preparing a segment are not paced, and a commit still waits for the sync before its own.
+[Later work](slow-disks.md) paced the rest of the disk's work.

@@ -58,7 +58,7 @@ ago could overtake the main one, and make a bundle that it never carried look li
 - **0.1% loss misses its 130 ms above the plain run by 5 to 16.** One lost packet holds TCP up for a round trip, so each link is held
   about a seventh of the time, and both together too often. The sockets showed no limit from either window.
 - Sending to a far edge only 32 times in a round trip, for fewer packets to lose, gave 131 to 152 ms and cost 3 ms at the median. It
-  was not kept. A feed by datagrams, which can repeat a packet without waiting, was not built.
+  was not kept. [Datagrams](long-links.md) came later, as did sending the second copy only when it is needed.
 - A second copy was taken for a standing queue while TCP gathered speed at the start of a run. The rule now allows eight round trips.
 - Edges first balanced by the counts in their beacons. On a narrow link those are seconds old, and 48 MB took 77 MB to deliver.
   The counts now come with the voters' offers, which wait behind nothing.
