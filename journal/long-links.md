@@ -43,9 +43,9 @@ The price is about 1 ms of p99 in the simulation, where the quicker of two copie
 On separate machines a hop varies by more than the 3 ms that count as late. With a copy kept on for 100 round trips, standbys sent 33 to 54
 MB/s where one copy is about 30. Only the part of a round trip above 3 ms now counts for that. This was not measured there again.
 
-A surge through 20 Mbit/s for each standby, with 4,000 players on 8 edges, made 68,889 and 68,401 commits in 10 s. With second copies
-compiled out it made 90,775 and 72,251. That is 76% and 95%. In the first of those runs one edge was all but idle, so
-that pair may not have had the same feed to carry. It was not run again.
+A surge through 20 Mbit/s for each standby, with 4,000 players on 8 edges, made 68,889, 68,401 and 68,220 commits in 10 s. With second copies
+compiled out it made 90,775, 72,251 and 72,051. That is 76%, 95% and 95%. In the first of those runs one edge was all but idle, so
+that pair may not have had the same feed to carry.
 
 ## A far voter
 
