@@ -131,6 +131,8 @@ enum Language {
     Rust,
     #[value(alias = "ts")]
     Typescript,
+    #[value(alias = "cs")]
+    Csharp,
 }
 
 impl Generate {
@@ -144,6 +146,7 @@ impl Generate {
         let source = match self.language {
             Language::Rust => worldkeep_codegen::rust(&schema),
             Language::Typescript => worldkeep_codegen::typescript(&schema),
+            Language::Csharp => worldkeep_codegen::csharp(&schema),
         }?;
         let Some(out) = &self.out else {
             show!("{}", source.trim_end());

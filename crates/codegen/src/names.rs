@@ -26,11 +26,16 @@ pub struct NamedType<'a> {
 
 impl<'a> Names<'a> {
     pub fn new(schema: &'a Schema) -> Self {
+        Names::avoiding(schema, &[])
+    }
+
+    /// `reserved` has further names that one language needs.
+    pub fn avoiding(schema: &'a Schema, reserved: &[&str]) -> Self {
         let mut names = Names {
             tables: Vec::new(),
             calls: Vec::new(),
             types: Vec::new(),
-            taken: RESERVED.map(String::from).into(),
+            taken: RESERVED.iter().chain(reserved).map(|&name| name.into()).collect(),
         };
         let calls = || {
             schema
@@ -64,16 +69,7 @@ impl<'a> Names<'a> {
     }
 
     fn take(&mut self, wanted: &str, suffix: &str) -> String {
-        let mut base = wanted.to_upper_camel_case();
-        if !base.starts_with(|first: char| first.is_ascii_alphabetic()) {
-            base.insert_str(0, suffix);
-        }
-        let numbered = (2..).map(|number| format!("{base}{suffix}{number}"));
-        let mut candidates = [base.clone(), format!("{base}{suffix}")]
-            .into_iter()
-            .chain(numbered);
-        let free = candidates.find(|name| self.taken.insert(name.clone()));
-        free.expect("the candidates do not run out")
+        take_name(&mut self.taken, wanted, suffix)
     }
 
     fn visit_fields(&mut self, fields: &'a [Field]) {
@@ -122,6 +118,20 @@ impl<'a> Names<'a> {
         self.types.push(NamedType { name, ty, is_row });
     }
 }
+
+/// A name like `wanted` that was not in `taken`, and now is.
+pub fn take_name(taken: &mut BTreeSet<String>, wanted: &str, suffix: &str) -> String {
+        let mut base = wanted.to_upper_camel_case();
+        if !base.starts_with(|first: char| first.is_ascii_alphabetic()) {
+            base.insert_str(0, suffix);
+        }
+        let numbered = (2..).map(|number| format!("{base}{suffix}{number}"));
+        let mut candidates = [base.clone(), format!("{base}{suffix}")]
+            .into_iter()
+            .chain(numbered);
+        let free = candidates.find(|name| taken.insert(name.clone()));
+        free.expect("the candidates do not run out")
+    }
 
 /// Whether the fields are called 0, 1, 2 and so on. That holds for none at all, too.
 pub fn is_tuple(fields: &[Field]) -> bool {

@@ -1,5 +1,5 @@
-//! Bindings for a schema full of clashes and odd shapes. Both files are committed: the Rust one is
-//! compiled here, and the TypeScript one with the SDK's tests.
+//! Bindings for a schema full of clashes and odd shapes. The files are committed: the Rust one is
+//! compiled here, and the others with their SDKs' tests.
 
 #[rustfmt::skip]
 #[path = "awkward/bindings.rs"]
@@ -114,6 +114,42 @@ fn the_committed_bindings_are_current() {
     ] {
         check_file(rust, &worldkeep_codegen::rust(schema).unwrap());
         check_file(typescript, &worldkeep_codegen::typescript(schema).unwrap());
+    }
+}
+
+/// Names that C# has a use for, or that become one name in its style.
+fn schema_for_csharp() -> Schema {
+    let names = "value Value to_string _ 0 item0 class system tables all calls game sdk value__";
+    let clashing = |ty: Type| Vec::from_iter(names.split(' ').map(|it| Field::new(it, ty.clone())));
+    let plain = Type::enumeration("Codecs", clashing(Type::unit()));
+    let mut variants = clashing(Type::U8);
+    variants.push(Field::new("Inline", Type::structure("", clashing(plain))));
+    let mut columns = clashing(Type::U32);
+    let key = Vec::from_iter(0..columns.len() as u16);
+    columns.extend(fields([
+        ("union", Type::enumeration("Value", variants)),
+        ("never", Type::enumeration("Bindings", Vec::new())),
+    ]));
+    let mut schema = schema();
+    schema.tables.push(table(9, "worldkeep", columns, &key));
+    for (id, name) in (10..).zip(names.split(' ')) {
+        let own = fields([(name, Type::Bool)]);
+        schema.tables.push(table(id, name, own.clone(), &[0]));
+        (schema.calls).push(call(id.into(), name, own, Type::U8, Access::Anyone));
+    }
+    schema
+}
+
+#[test]
+fn the_committed_csharp_bindings_are_current() {
+    let compiler = NativeCompiler::new().with(&MODULE);
+    let conformance = compiler.compile(&native_module(&MODULE)).unwrap();
+    for (schema, name) in [
+        (&schema_for_csharp(), "Awkward"),
+        (&conformance.description().schema, "Conformance"),
+    ] {
+        let path = format!("sdks/csharp/tests/Generated/{name}.cs");
+        check_file(&path, &worldkeep_codegen::csharp(schema).unwrap());
     }
 }
 
