@@ -150,7 +150,10 @@ fn union(names: &Names, name: &str, variants: &Composite) -> (String, String) {
                 member = members[0]
             ),
         };
-        codecs.push(format!("{payload}.Variant<Game::{name}>({:?})", variant.name));
+        codecs.push(format!(
+            "{payload}.Variant<Game::{name}>({:?})",
+            variant.name
+        ));
     }
     let head = format!("public abstract partial class {name}");
     let codec = invoke("Sdk::Codec.Union", [format!("{:?}", variants.name)], codecs);

@@ -35,7 +35,11 @@ impl<'a> Names<'a> {
             tables: Vec::new(),
             calls: Vec::new(),
             types: Vec::new(),
-            taken: RESERVED.iter().chain(reserved).map(|&name| name.into()).collect(),
+            taken: RESERVED
+                .iter()
+                .chain(reserved)
+                .map(|&name| name.into())
+                .collect(),
         };
         let calls = || {
             schema
@@ -121,17 +125,17 @@ impl<'a> Names<'a> {
 
 /// A name like `wanted` that was not in `taken`, and now is.
 pub fn take_name(taken: &mut BTreeSet<String>, wanted: &str, suffix: &str) -> String {
-        let mut base = wanted.to_upper_camel_case();
-        if !base.starts_with(|first: char| first.is_ascii_alphabetic()) {
-            base.insert_str(0, suffix);
-        }
-        let numbered = (2..).map(|number| format!("{base}{suffix}{number}"));
-        let mut candidates = [base.clone(), format!("{base}{suffix}")]
-            .into_iter()
-            .chain(numbered);
-        let free = candidates.find(|name| taken.insert(name.clone()));
-        free.expect("the candidates do not run out")
+    let mut base = wanted.to_upper_camel_case();
+    if !base.starts_with(|first: char| first.is_ascii_alphabetic()) {
+        base.insert_str(0, suffix);
     }
+    let numbered = (2..).map(|number| format!("{base}{suffix}{number}"));
+    let mut candidates = [base.clone(), format!("{base}{suffix}")]
+        .into_iter()
+        .chain(numbered);
+    let free = candidates.find(|name| taken.insert(name.clone()));
+    free.expect("the candidates do not run out")
+}
 
 /// Whether the fields are called 0, 1, 2 and so on. That holds for none at all, too.
 pub fn is_tuple(fields: &[Field]) -> bool {

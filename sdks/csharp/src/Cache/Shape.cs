@@ -1,0 +1,28 @@
+using System.Linq;
+
+namespace Worldkeep
+{
+    /// <summary>How a table's rows are encoded for this client: the columns that its queries chose.</summary>
+    internal sealed class Shape
+    {
+        public readonly int Id;
+        public readonly string Name;
+        public readonly WireType Row;
+        public readonly int[] Key;
+        private readonly byte[] encoding;
+
+        public Shape(Reader reader)
+        {
+            int start = reader.Position;
+            (Id, Name) = ((int)reader.Varint(ushort.MaxValue), reader.String());
+            reader.Variant(2);
+            Row = WireType.ReadFields(reader);
+            Key = reader.List(r => r.Variant(Row.Fields.Count));
+            encoding = new Reader().Over(reader.Buffer, start, reader.Position - start).Raw(reader.Position - start);
+        }
+
+        public static Shape[] ReadAll(Reader reader) => reader.List(r => new Shape(r));
+
+        public bool IsSameAs(Shape other) => other != null && encoding.SequenceEqual(other.encoding);
+    }
+}

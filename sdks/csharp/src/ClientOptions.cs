@@ -1,0 +1,54 @@
+using System;
+using System.Collections.Generic;
+using System.Net.Security;
+using System.Threading;
+using System.Threading.Tasks;
+
+namespace Worldkeep
+{
+    public sealed class ClientOptions
+    {
+        /// <summary>Addresses such as `wss://a.example:7400`.</summary>
+        public IEnumerable<string> Nodes { get; set; } = Array.Empty<string>();
+
+        /// <summary>Without one, the client is a new guest.</summary>
+        public string Token { get; set; } = "";
+
+        /// <summary>The row types, usually the generated `Tables.All`. Other tables are cached as <see cref="DynamicRow"/>s.</summary>
+        public IEnumerable<TableDef> Tables { get; set; } = Array.Empty<TableDef>();
+
+        /// <summary>Asked for the same player's new token when a node refuses the old one.</summary>
+        public Func<Task<string>> FreshToken { get; set; }
+
+        /// <summary>The position in `Nodes` to start at. It is random if not set.</summary>
+        public int? PreferredNode { get; set; }
+
+        /// <summary>What <see cref="Client.Save"/> returned in an earlier process of the same identity.</summary>
+        public byte[] Saved { get; set; }
+
+        /// <summary>If set, the world keeps outcomes until <see cref="Client.Acknowledge"/>.</summary>
+        public bool ManualAcknowledge { get; set; }
+
+        /// <summary>Whether the session counts as its player being online.</summary>
+        public bool Presence { get; set; } = true;
+
+        /// <summary>Turns datagrams off.</summary>
+        public bool WebSocketOnly { get; set; }
+
+        /// <summary>Decides on the certificate of a `wss://` node, in place of the system's authorities. It runs on another thread.</summary>
+        public RemoteCertificateValidationCallback ValidateCertificate { get; set; }
+
+        /// <summary>How long a node may be silent, beyond what a long link adds.</summary>
+        public TimeSpan SilenceMax { get; set; } = TimeSpan.FromSeconds(1.5);
+
+        public TimeSpan RetryDelayMax { get; set; } = TimeSpan.FromSeconds(2);
+
+        /// <summary>With so many calls pending, another one throws.</summary>
+        public int PendingCallsMax { get; set; } = 4096;
+
+        internal Func<Uri, ClientOptions, FrameDecoder, ManualResetEventSlim, Link> OpenLink { get; set; } =
+            (address, options, decoder, arrival) => new SocketLink(address, options, decoder, arrival);
+
+        internal ClientOptions Copy() => (ClientOptions)MemberwiseClone();
+    }
+}

@@ -1,0 +1,108 @@
+using System;
+using System.Diagnostics;
+using System.Threading;
+
+namespace Worldkeep
+{
+    internal static class Clock
+    {
+        private static readonly Stopwatch Watch = Stopwatch.StartNew();
+
+        /// <summary>In milliseconds.</summary>
+        public static double Now => Watch.ElapsedTicks * (1000.0 / Stopwatch.Frequency);
+    }
+
+    /// <summary>One connection. Its own threads decode what comes, and all that happens reaches the session as steps.</summary>
+    internal abstract class Link
+    {
+        /// <summary>While the game is this many bytes behind, the link reads no more, and the node treats it as any slow reader.</summary>
+        private const int BacklogMax = 1 << 20;
+
+        public readonly FrameDecoder Decoder;
+        private readonly ManualResetEventSlim arrival;
+        private readonly Reader frame = new Reader();
+        private readonly object room = new object();
+        /// <summary>The bytes that have been decoded, and how many of those the game has caught up with.</summary>
+        private long decoded, taken;
+        private double heardAt;
+        private int decoders;
+        private bool hasEnded;
+        private volatile bool isClosed;
+
+        protected Link(FrameDecoder decoder, ManualResetEventSlim arrival) => (Decoder, this.arrival) = (decoder, arrival);
+
+        public double HeardAt => Volatile.Read(ref heardAt);
+
+        public bool IsDecoding => Volatile.Read(ref decoders) > 0;
+
+        public virtual bool UsesDatagrams => false;
+
+        protected bool IsClosed => isClosed;
+
+        /// <summary>Sends the first bytes as one message. It never waits.</summary>
+        public abstract void Send(byte[] bytes, int count);
+
+        public virtual void Close()
+        {
+            isClosed = true;
+            lock (room) Monitor.PulseAll(room);
+        }
+
+        /// <summary>The game has taken some steps.</summary>
+        public void StepsTaken()
+        {
+            lock (room)
+            {
+                if (taken == decoded || !Decoder.Steps.IsEmpty) return;
+                taken = decoded;
+                Monitor.PulseAll(room);
+            }
+        }
+
+        protected void Heard() => Volatile.Write(ref heardAt, Clock.Now);
+
+        protected void Opened(double handshake) => Post(session => session.Opened(handshake));
+
+        /// <summary>The session hears of it after the frames before it, since the last one may say why.</summary>
+        protected void End(Exception error)
+        {
+            var reason = error as ConnectionException ?? new ConnectionException(error is DecodeException ? EndReason.Protocol : EndReason.Network, error.Message, error);
+            lock (Decoder)
+            {
+                Post(session => throw reason);
+                hasEnded = true;
+            }
+        }
+
+        private void Post(Action<Session> action)
+        {
+            Decoder.Then(action);
+            arrival.Set();
+        }
+
+        /// <summary>Frames must be given in order.</summary>
+        protected void Decode(byte[] bytes, int start, int count)
+        {
+            Interlocked.Increment(ref decoders);
+            lock (Decoder)
+            {
+                try
+                {
+                    if (!hasEnded) Decoder.Decode(frame.Over(bytes, start, count));
+                }
+                catch (Exception error)
+                {
+                    End(error);
+                }
+            }
+            lock (room)
+            {
+                decoded += count;
+                arrival.Set();
+                while (decoded - taken > BacklogMax && !isClosed) Monitor.Wait(room);
+            }
+            Heard();
+            Interlocked.Decrement(ref decoders);
+        }
+    }
+}

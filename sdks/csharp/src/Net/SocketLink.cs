@@ -1,0 +1,266 @@
+using System;
+using System.IO;
+using System.Net;
+using System.Net.Security;
+using System.Net.Sockets;
+using System.Threading;
+
+namespace Worldkeep
+{
+    /// <summary>
+    /// A WebSocket with datagrams beside it. One thread reads each socket and a third writes to the WebSocket, so the game
+    /// never waits for the network.
+    /// </summary>
+    internal sealed class SocketLink : Link, ICarriers
+    {
+        private const string Subprotocol = "worldkeep.datagrams.1";
+        /// <summary>A proxy that ends the WebSocket may agree to the first offer, whatever it is.</summary>
+        private static readonly string[] Offers = { "worldkeep.1", Subprotocol };
+        /// <summary>How many milliseconds a closed link has to write what is left.</summary>
+        private const int LingerMax = 1000;
+        /// <summary>A buffer that one large message has grown past this is given back.</summary>
+        private const int KeptBytesMax = 1 << 20;
+
+        /// <summary>Guards the fields below. Nothing that may wait is done under it.</summary>
+        private readonly object gate = new object();
+        private readonly Timer timer;
+        private Socket tcp, udp;
+        private WebSocket webSocket;
+        private DatagramPath path;
+        private double timerDue = double.PositiveInfinity;
+        private Writer output = new Writer();
+        /// <summary>The frames that the path has delivered, each after its length.</summary>
+        private Writer inbox = new Writer();
+        /// <summary>Held by the thread that decodes the inbox, which keeps the frames in order.</summary>
+        private readonly Reader draining = new Reader();
+        private Writer drained = new Writer();
+
+        public SocketLink(Uri address, ClientOptions options, FrameDecoder decoder, ManualResetEventSlim arrival) : base(decoder, arrival)
+        {
+            timer = new Timer(_ => Wake());
+            Start("socket", () => ReadWebSocket(address, options));
+        }
+
+        public override bool UsesDatagrams => path?.UsesDatagrams ?? false;
+
+        public override void Send(byte[] bytes, int count)
+        {
+            lock (gate)
+            {
+                if (path == null) SendReliably(bytes, count);
+                else path.Send(Clock.Now, bytes, count);
+                PollPath();
+            }
+        }
+
+        public override void Close()
+        {
+            lock (gate)
+            {
+                path?.Finish(Clock.Now);
+                base.Close();
+                Monitor.PulseAll(gate);
+                timer.Change(webSocket == null ? 0 : LingerMax, Timeout.Infinite);
+            }
+        }
+
+        /// <summary>Closing a socket may wait for its readers, so the game's thread never does it.</summary>
+        private void CloseSockets()
+        {
+            tcp?.Close();
+            udp?.Close();
+            timer.Dispose();
+        }
+
+        private void Start(string name, Action run) => new Thread(() =>
+        {
+            try
+            {
+                run();
+            }
+            catch (Exception error)
+            {
+                // On a thread of its own, any exception would end the game's process.
+                if (!IsClosed) End(error);
+            }
+        })
+        { Name = $"worldkeep {name}", IsBackground = true }.Start();
+
+        private Socket Keep(ref Socket field, Socket socket)
+        {
+            lock (gate)
+            {
+                if (!IsClosed) return field = socket;
+            }
+            socket.Close();
+            throw Ending.Closed();
+        }
+
+        private Stream Connect(Uri address, ClientOptions options)
+        {
+            bool isSecure = address.Scheme is "wss" or "https";
+            Exception failure = new IOException($"{address.Host} has no address");
+            foreach (var host in Dns.GetHostAddresses(address.IdnHost))
+            {
+                try
+                {
+                    Keep(ref tcp, new Socket(host.AddressFamily, SocketType.Stream, ProtocolType.Tcp) { NoDelay = true })
+                        .Connect(host, address.Port >= 0 ? address.Port : isSecure ? 443 : 80);
+                }
+                catch (SocketException error)
+                {
+                    tcp?.Close();
+                    failure = error;
+                    continue;
+                }
+                if (!isSecure) return new NetworkStream(tcp);
+                var secure = new SslStream(new NetworkStream(tcp), false, options.ValidateCertificate);
+                secure.AuthenticateAsClient(address.IdnHost);
+                return secure;
+            }
+            throw failure;
+        }
+
+        private void ReadWebSocket(Uri address, ClientOptions options)
+        {
+            double started = Clock.Now;
+            var stream = Connect(address, options);
+            var socket = new WebSocket(stream, Heard, payload => Write(WebSocket.Pong, payload, payload.Length));
+            var (message, reader) = (new Writer(), new Reader());
+            bool hasPath = socket.Upgrade(address, options.WebSocketOnly ? Array.Empty<string>() : Offers) == Subprotocol;
+            lock (gate) webSocket = socket;
+            Start("writer", () => WriteWebSocket(stream));
+            if (hasPath)
+            {
+                socket.Read(message);
+                OpenPath(reader.Over(message));
+            }
+            Opened(Clock.Now - started);
+            while (!IsClosed)
+            {
+                socket.Read(message);
+                if (hasPath) Receive(reader.Over(message), isDatagram: false);
+                else Decode(message.Buffer, 0, message.Length);
+                message = Reused(message);
+            }
+        }
+
+        private static Writer Reused(Writer buffer) => buffer.Buffer.Length > KeptBytesMax ? new Writer() : buffer.Clear();
+
+        private void WriteWebSocket(Stream stream)
+        {
+            try
+            {
+                for (var writing = new Writer(); ; writing = Reused(writing))
+                {
+                    lock (gate)
+                    {
+                        while (output.Length == 0 && !IsClosed) Monitor.Wait(gate);
+                        (writing, output) = (output, writing);
+                    }
+                    if (writing.Length == 0) break;
+                    stream.Write(writing.Buffer, 0, writing.Length);
+                }
+                CloseSockets();
+            }
+            catch (IOException)
+            {
+                // The reader reports it, after any frame that says why.
+            }
+        }
+
+        private void Write(int opcode, byte[] payload, int count)
+        {
+            lock (gate)
+            {
+                webSocket.Frame(output, opcode, payload, count);
+                Monitor.PulseAll(gate);
+            }
+        }
+
+        public void SendReliably(byte[] bytes, int count) => Write(WebSocket.Binary, bytes, count);
+
+        public void SendDatagram(byte[] bytes, int count) => udp?.Send(bytes, 0, count, SocketFlags.None, out _);
+
+        public void Deliver(byte[] bytes, int start, int count) => inbox.Count(count).Raw(bytes, start, count);
+
+        private void OpenPath(Reader keys)
+        {
+            try
+            {
+                Keep(ref udp, new Socket(tcp.AddressFamily, SocketType.Dgram, ProtocolType.Udp)).Connect(tcp.RemoteEndPoint);
+                udp.Blocking = false;
+                Start("datagrams", ReadDatagrams);
+            }
+            catch (SocketException)
+            {
+                // No datagram passes, so the WebSocket carries everything.
+                udp?.Close();
+                udp = null;
+            }
+            lock (gate)
+            {
+                path = new DatagramPath(Clock.Now, keys, this);
+                PollPath();
+            }
+        }
+
+        private void ReadDatagrams()
+        {
+            const int waitMicros = 250_000;
+            var (datagram, reader) = (new byte[2 * Policy.DatagramBytesMax], new Reader());
+            while (!IsClosed)
+            {
+                if (!udp.Poll(waitMicros, SelectMode.SelectRead)) continue;
+                int count = udp.Receive(datagram, 0, datagram.Length, SocketFlags.None, out var error);
+                if (error == SocketError.Success) Receive(reader.Over(datagram, 0, count), isDatagram: true);
+                // Such as a closed port, which the probes find out about. The pause keeps a lasting error from spinning.
+                else Thread.Sleep(1);
+            }
+        }
+
+        private void Receive(Reader bytes, bool isDatagram)
+        {
+            lock (gate)
+            {
+                if (IsClosed) return;
+                if (isDatagram) path?.ReceiveDatagram(Clock.Now, bytes);
+                else path.ReceiveReliable(Clock.Now, bytes);
+                PollPath();
+            }
+            lock (draining)
+            {
+                lock (gate) (inbox, drained) = (Reused(drained), inbox);
+                for (draining.Over(drained); draining.Left > 0;)
+                {
+                    int count = draining.Length();
+                    Decode(draining.Buffer, draining.Skip(count), count);
+                }
+            }
+            if (path?.HasWebSocketDied == true) throw new IOException("the WebSocket has died, though datagrams still pass");
+        }
+
+        private void Wake()
+        {
+            lock (gate)
+            {
+                timerDue = double.PositiveInfinity;
+                PollPath();
+                if (!IsClosed) return;
+            }
+            CloseSockets();
+        }
+
+        private void PollPath()
+        {
+            if (path == null || IsClosed) return;
+            double now = Clock.Now;
+            if (path.NextWake <= now) path.Poll(now);
+            // A timer that comes early costs less than setting one for each datagram.
+            double due = path.NextWake;
+            if (due >= timerDue) return;
+            timerDue = due;
+            timer.Change((int)Math.Ceiling(Math.Max(due - now, 0)), Timeout.Infinite);
+        }
+    }
+}

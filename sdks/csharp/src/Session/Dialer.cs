@@ -1,0 +1,71 @@
+using System;
+using System.Collections.Generic;
+using System.Linq;
+
+namespace Worldkeep
+{
+    /// <summary>Which node to try next, and when. Times are in milliseconds.</summary>
+    /// <remarks>
+    /// The first retry is at once and goes to a random other node, so that a lost node's clients spread out. Later ones go
+    /// round the list, with a growing, jittered delay.
+    /// </remarks>
+    internal sealed class Dialer
+    {
+        private const double FirstDelay = 40;
+        /// <summary>A shorter session counts as a failure, or a node that only drops clients would be hammered.</summary>
+        private const double StableAfter = 1000;
+        private const int PatienceMax = 4;
+
+        private readonly Uri[] addresses;
+        private readonly int? preferred;
+        private readonly double delayMax;
+        // Mono seeds from the clock, which would send clients that start together the same way.
+        private readonly Random random = new Random(Guid.NewGuid().GetHashCode());
+        private int failures, timeouts;
+        private double? liveSince;
+
+        public Dialer(IEnumerable<string> nodes, int? preferred, double delayMax)
+        {
+            (addresses, this.preferred, this.delayMax) = (nodes.Select(AddressOf).ToArray(), preferred, delayMax);
+            if (addresses.Length == 0) throw new ArgumentException("the list of nodes is empty");
+            if (preferred < 0) throw new ArgumentException("the preferred node is a position in the list of nodes");
+            Node = (preferred ?? random.Next()) % addresses.Length;
+        }
+
+        public int Node { get; private set; }
+
+        public Uri Address => addresses[Node];
+
+        /// <summary>
+        /// Timeouts grow by this factor, so that a slow link gets through in the end. They grow only once as many attempts have
+        /// timed out as there are nodes: one dead node must stay cheap.
+        /// </summary>
+        public int Patience => Math.Min(1 + timeouts / addresses.Length, PatienceMax);
+
+        public void Live(double now) => liveSince ??= now;
+
+        public void TimedOut() => timeouts++;
+
+        public void ForgetFailures() => failures = timeouts = 0;
+
+        /// <summary>Picks the next node, and returns when to try it.</summary>
+        public double Lost(double now, bool isNodeAtFault)
+        {
+            if (now - liveSince >= StableAfter) ForgetFailures();
+            liveSince = null;
+            int step = failures == 0 ? 1 + random.Next(addresses.Length - 1) : 1;
+            Node = (isNodeAtFault ? Node + step : preferred ?? Node) % addresses.Length;
+            if (++failures == 1) return now;
+            return now + Math.Min(FirstDelay * Math.Pow(2, failures - 2), delayMax) * (0.5 + random.NextDouble() / 2);
+        }
+
+        private static Uri AddressOf(string node)
+        {
+            bool isUrl = Uri.TryCreate(node.Contains("://") ? node : $"ws://{node}", UriKind.Absolute, out var url);
+            if (!isUrl || url.Scheme is not ("ws" or "wss" or "http" or "https"))
+                throw new ArgumentException($"bad node address `{node}`; write it like ws://HOST:PORT");
+            string path = url.AbsolutePath.TrimEnd('/');
+            return new Uri(url, (path.EndsWith(Wire.Path, StringComparison.Ordinal) ? path : path + Wire.Path) + url.Query);
+        }
+    }
+}

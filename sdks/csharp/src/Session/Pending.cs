@@ -1,0 +1,87 @@
+using System;
+using System.Collections.Generic;
+using System.Runtime.CompilerServices;
+using System.Runtime.ExceptionServices;
+
+namespace Worldkeep
+{
+    /// <summary>
+    /// An answer to come. Look at <see cref="IsDone"/> each frame, or `await` it: the code after that runs inside
+    /// <see cref="Client.Poll(TimeSpan)"/>, on the game's thread.
+    /// </summary>
+    public class Pending<T> : INotifyCompletion
+    {
+        private readonly Callbacks callbacks;
+        private Action continuations;
+        private T result;
+
+        internal Pending(Callbacks callbacks) => this.callbacks = callbacks;
+
+        public bool IsDone { get; private set; }
+
+        /// <summary>A <see cref="QueryException"/>, or a <see cref="ConnectionException"/> if the client stopped first. Otherwise null.</summary>
+        public Exception Error { get; private set; }
+
+        /// <summary>Throws <see cref="Error"/> if there is one.</summary>
+        public T Result => IsDone && Error == null ? result : throw Error ?? new InvalidOperationException("the answer has not come yet");
+
+        public bool IsCompleted => IsDone;
+
+        public Pending<T> GetAwaiter() => this;
+
+        public T GetResult() => Result;
+
+        /// <summary>Runs `continuation` in the poll that brings the answer, or now if it has come.</summary>
+        public void OnCompleted(Action continuation)
+        {
+            if (IsDone) continuation();
+            else continuations += continuation;
+        }
+
+        /// <summary>Only the first time counts.</summary>
+        internal void Settle(T value, Exception error = null)
+        {
+            if (IsDone) return;
+            (IsDone, result, Error) = (true, value, error);
+            if (continuations != null) callbacks.Defer(continuations);
+            continuations = null;
+        }
+    }
+
+    /// <summary>Runs the game's code. What that throws is kept until the poll ends, so the client never stops halfway through a step.</summary>
+    internal sealed class Callbacks
+    {
+        private readonly Queue<Action> deferred = new Queue<Action>();
+        private List<Exception> thrown;
+
+        public bool HasThrown => thrown != null;
+
+        public void Defer(Action action) => deferred.Enqueue(action);
+
+        public void Raise<T>(Action<T> handlers, T argument)
+        {
+            try
+            {
+                handlers?.Invoke(argument);
+            }
+            catch (Exception error)
+            {
+                (thrown ??= new List<Exception>()).Add(error);
+            }
+        }
+
+        public void Raise(Action handlers) => Raise(action => action?.Invoke(), handlers);
+
+        public void RunDeferred()
+        {
+            while (deferred.Count > 0) Raise(deferred.Dequeue());
+        }
+
+        public void Rethrow()
+        {
+            var errors = thrown;
+            thrown = null;
+            if (errors != null) ExceptionDispatchInfo.Capture(errors.Count == 1 ? errors[0] : new AggregateException(errors)).Throw();
+        }
+    }
+}

@@ -1,0 +1,136 @@
+using System;
+using System.Collections.Generic;
+
+namespace Worldkeep
+{
+    /// <summary>A one-off query's rows, in the query's order if it has one.</summary>
+    public sealed class QueryRows<TRow>
+    {
+        internal QueryRows(ulong offset, TRow[] rows) => (Offset, Rows) = (offset, rows);
+
+        public ulong Offset { get; }
+
+        public IReadOnlyList<TRow> Rows { get; }
+    }
+
+    internal sealed class RowsAnswer
+    {
+        public readonly uint Ticket;
+        public readonly QueryException Error;
+        public readonly Shape Shape;
+        private readonly ulong offset;
+        private readonly int count;
+        private readonly byte[] rows;
+
+        public RowsAnswer(Reader reader)
+        {
+            Ticket = reader.U32();
+            if (reader.Bool()) Error = QueryException.Read(reader);
+            else (offset, Shape, count, rows) = (reader.Varint(), new Shape(reader), reader.Int(), reader.Bytes());
+        }
+
+        public QueryRows<TRow> Read<TRow>(TableDef<TRow> def) where TRow : struct
+        {
+            if (def.Name != Shape.Name) throw new ArgumentException($"the query selects from `{Shape.Name}`, not `{def.Name}`");
+            var (reader, rowReader, read) = (new Reader(rows), new RowReader<TRow>(Shape, def), new List<TRow>());
+            while (read.Count < count) read.Add(rowReader.ReadRow(reader));
+            reader.Finish();
+            return new QueryRows<TRow>(offset, read.ToArray());
+        }
+    }
+
+    internal sealed class FoundAnswer
+    {
+        public readonly RequestId Request;
+        private readonly WireOutcome outcome;
+        private readonly uint? call;
+        private readonly ulong mark;
+
+        public FoundAnswer(Reader reader)
+        {
+            Request = new RequestId(reader.Varint(), reader.Varint());
+            outcome = reader.Variant(3) switch
+            {
+                0 => WireOutcome.Read(reader),
+                1 => new WireOutcome { Kind = OutcomeKind.Pending },
+                _ => new WireOutcome { Kind = OutcomeKind.Gone },
+            };
+            (call, mark) = (reader.Bool() ? reader.U32() : (uint?)null, reader.Varint());
+        }
+
+        /// <summary>Gives the result these types only if it was written in them.</summary>
+        public Outcome Read(Catalog catalog, Signature signature)
+        {
+            if (mark != 0) signature = catalog?.Adapted(signature) ?? signature;
+            uint id = catalog?.Resolve(signature) ?? Catalog.NoSuchCall;
+            // An outcome from release 0.1.0 has no mark, and comes with the lowest id that no call has. A call above that may
+            // have replaced one with other types.
+            bool fits = id != Catalog.NoSuchCall && (mark != 0 ? id == call : id < call);
+            return new Outcome(Request, 0, fits ? signature : null, outcome);
+        }
+    }
+
+    /// <summary>One-off queries and look-ups that have no answer yet. A node answers them in order.</summary>
+    internal sealed class Questions
+    {
+        /// <summary>`Take` returns false for an answer to another question.</summary>
+        private readonly List<(byte[] Message, Func<object, bool> Take, Action<Exception> Fail)> open = new();
+        private int sent;
+        private uint nextTicket;
+
+        public void Ask<TRow>(Query query, Func<Shape, TableDef<TRow>> def, Pending<QueryRows<TRow>> pending) where TRow : struct
+        {
+            uint ticket = nextTicket++;
+            var message = new Writer().Start(ClientMessage.Query).Varint(ticket).Raw(query.Encode());
+            Wire.CheckSize("the query", message.Length, Wire.QueryBytesMax);
+            Push<RowsAnswer, QueryRows<TRow>>(message, pending, rows => rows.Ticket == ticket, rows => rows.Error == null ? rows.Read(def(rows.Shape)) : throw rows.Error);
+        }
+
+        public void LookUp<T>(RequestId request, Func<FoundAnswer, T> read, Pending<T> pending) => Push(
+            new Writer().Start(ClientMessage.ExtendedLookup).Varint(request.Stream).Varint(request.Sequence),
+            pending,
+            found => found.Request.Equals(request),
+            read);
+
+        private void Push<TAnswer, T>(Writer message, Pending<T> pending, Func<TAnswer, bool> fits, Func<TAnswer, T> read)
+        {
+            bool Take(object given)
+            {
+                if (!(given is TAnswer answer && fits(answer))) return false;
+                try
+                {
+                    pending.Settle(read(answer));
+                }
+                catch (Exception error) when (error is QueryException or ConnectionException or DecodeException or ArgumentException)
+                {
+                    // The cache is not touched, so only this question fails.
+                    pending.Settle(default, error);
+                }
+                return true;
+            }
+            open.Add((message.ToArray(), Take, error => pending.Settle(default, error)));
+        }
+
+        public void AskAgain() => sent = 0;
+
+        public bool WriteNext(Writer writer)
+        {
+            if (sent == open.Count || sent >= Wire.UnansweredMax) return false;
+            writer.Raw(open[sent++].Message);
+            return true;
+        }
+
+        public void Answer(object answer)
+        {
+            if (sent == 0 || !open[0].Take(answer)) throw Ending.Broken("an answer to no question");
+            open.RemoveAt(0);
+            sent--;
+        }
+
+        public void Stop(Exception error)
+        {
+            foreach (var question in open) question.Fail(error);
+            open.Clear();
+        }
+    }
+}

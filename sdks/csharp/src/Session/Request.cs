@@ -1,0 +1,118 @@
+using System;
+
+namespace Worldkeep
+{
+    /// <summary>What is to become of a request that has no outcome yet. A save has these numbers.</summary>
+    internal enum Intent
+    {
+        Run,
+        Cancel,
+        /// <summary>
+        /// It was saved before it had a number, so it may have run under any. It is cancelled, which keeps its place among the
+        /// calls, and finishes as unknown.
+        /// </summary>
+        ReportUnknown,
+    }
+
+    /// <summary>A call or a publish without an outcome.</summary>
+    internal sealed class Request
+    {
+        public static readonly CallDef<Unit, string, string> Publish = new CallDef<Unit, string, string>("", Codec.Unit, Codec.String, Codec.String);
+
+        /// <summary>A stream is kept for an hour after its last use. So if it is gone this soon after a save, no other client with that save has run a call on it.</summary>
+        private static readonly TimeSpan SaveAgeMax = TimeSpan.FromMinutes(30);
+
+        public Signature Signature;
+        /// <summary>A call's arguments or an encoded publish. A save does not hold the latter, so it is null after one.</summary>
+        public byte[] Body;
+        public ulong Label;
+        /// <summary>`0-0` until it has a number.</summary>
+        public RequestId Id;
+        /// <summary>0 matches any.</summary>
+        public ulong Mark;
+        /// <summary>The only identity that it may run under, once that is known.</summary>
+        public Identity? Owner;
+        /// <summary>The token that it was made under was replaced before any node had said whose it was.</summary>
+        public bool IsOwnerUnknown;
+        public bool MayHaveRun;
+        /// <summary>When a save first had it under its number. Its types must stay those of the save.</summary>
+        public DateTime? SavedOn;
+        /// <summary>The node's limit kept it from a number when it was saved. It was cancelled for that, since a restart could not find its outcome.</summary>
+        public bool IsBarredByLimit;
+        /// <summary>The outcome under its number is another request's.</summary>
+        public bool IsIdTaken;
+        public Intent Intent;
+        /// <summary>Null if it comes from a save, so that nobody waits for it.</summary>
+        public Action<Outcome, Exception> Settle;
+
+        public bool HasNumber => Id.Sequence != 0;
+
+        public bool IsPublish => Signature == Publish.Signature;
+
+        /// <summary>Whether it may have run on a stream that is now gone.</summary>
+        public bool IsInDoubt => MayHaveRun || DateTime.UtcNow - SavedOn > SaveAgeMax;
+
+        public void Cancel()
+        {
+            if (Intent == Intent.Run) Intent = Intent.Cancel;
+        }
+
+        public Outcome Finish(WireOutcome wire)
+        {
+            // A cancellation is of the ID, whoever sent it.
+            bool isCancelled = wire.Refusal == Refusal.Cancelled;
+            if (Intent == Intent.ReportUnknown) (Id, wire) = (default, WireOutcome.Unknown);
+            // Once it has a number, the log and saves know it as a cancellation under that ID.
+            else if (IsBarredByLimit && isCancelled && !HasNumber) wire = WireOutcome.Refused(Refusal.Overloaded);
+            else if (IsIdTaken && !isCancelled) wire = WireOutcome.IdTaken;
+            var outcome = new Outcome(Id, Label, Signature, wire);
+            Settle?.Invoke(outcome, null);
+            return outcome;
+        }
+
+        public void Save(Writer writer)
+        {
+            writer.Varint(Id.Sequence).Varint(Label).Bool(!IsPublish);
+            if (!IsPublish)
+            {
+                Signature.Arguments.Write(writer.String(Signature.Name));
+                Signature.Value.Write(writer);
+                Signature.Error.Write(writer);
+                writer.Bytes(Body);
+            }
+            writer.Varint(Mark).Count((int)Intent);
+        }
+
+        public static Request Restore(Reader reader, ulong stream)
+        {
+            ulong sequence = reader.Varint();
+            var request = new Request { Label = reader.Varint(), Signature = Publish.Signature, MayHaveRun = sequence != 0 };
+            if (sequence != 0) request.Id = new RequestId(stream, sequence);
+            if (reader.Bool())
+            {
+                request.Signature = new Signature(reader.String(), WireType.Read(reader), WireType.Read(reader), WireType.Read(reader));
+                request.Body = reader.Bytes();
+            }
+            (request.Mark, request.Intent) = (reader.Varint(), (Intent)reader.Variant(3));
+            if (sequence == 0 && request.Intent == Intent.Run) request.Intent = Intent.ReportUnknown;
+            return request;
+        }
+    }
+
+    /// <summary>
+    /// A call that has been made. Every way for it to end is a result. It has an error only if the client stops first: the
+    /// call is then cancelled, but may have run.
+    /// </summary>
+    public sealed class PendingCall<TValue, TError> : Pending<Outcome<TValue, TError>>
+    {
+        private readonly Request request;
+
+        internal PendingCall(Callbacks callbacks, Request request) : base(callbacks) => this.request = request;
+
+        /// <summary>Known at once, or when the client is welcomed on a stream or its node's limit on calls has room.</summary>
+        public RequestId? Request => request.HasNumber ? request.Id : (RequestId?)null;
+
+        /// <summary>Stops it from being sent, or sent again. It finishes as refused unless a copy got through.</summary>
+        public void Cancel() => request.Cancel();
+    }
+}

@@ -1,0 +1,260 @@
+using System;
+using System.Collections.Generic;
+using System.Linq;
+
+namespace Worldkeep
+{
+    /// <summary>The client's stream of requests.</summary>
+    /// <remarks>
+    /// A request keeps its sequence number from the moment that it may have been sent, and is sent again under that number
+    /// until its outcome arrives, so it runs at most once. Numbers are given out only after a node has said where the stream
+    /// stands: a save may be older than the stream.
+    ///
+    /// Two clients that share a save can give one number to two requests. So a request also has a mark, the epoch of the
+    /// connection that numbered it, and takes only an outcome with that mark.
+    /// </remarks>
+    internal sealed class Requests
+    {
+        /// <summary>One eviction may be by a late copy of this client's own Hello. Two mean another client.</summary>
+        private const int EvictionsMax = 2;
+        private static readonly byte[] SaveSignature = Reader.Utf8.GetBytes("worldkeep save 2");
+
+        public Catalog Catalog;
+        /// <summary>How often another connection has taken the stream over.</summary>
+        public int Evictions;
+        private readonly bool manualAcknowledge;
+        /// <summary>Those that have a number come first.</summary>
+        private readonly List<Request> pending = new List<Request>();
+        private Identity world;
+        /// <summary>0 for none.</summary>
+        private ulong stream;
+        /// <summary>0 until a node has welcomed this process on the stream.</summary>
+        private ulong nextSequence;
+        /// <summary>That of the latest Welcome.</summary>
+        private ulong epoch;
+        /// <summary>Whose the token is, if a node has said so.</summary>
+        private Identity? identity;
+        /// <summary>How many of `pending` need no sending on this connection.</summary>
+        private int sent;
+
+        public Requests(bool manualAcknowledge) => this.manualAcknowledge = manualAcknowledge;
+
+        public int Count => pending.Count;
+
+        /// <summary>What the world may forget. It follows `Settled`, unless the game moves it by hand.</summary>
+        public ulong Acknowledged { get; private set; }
+
+        /// <summary>Every outcome up to here has been reported.</summary>
+        public ulong Settled { get; private set; }
+
+        /// <summary>The outcome that this connection brings next.</summary>
+        public ulong Expected { get; private set; }
+
+        /// <summary>While so many calls are pending, new ones get no number. They can then be refused here, which costs the world nothing.</summary>
+        public uint? Limit { get; private set; }
+
+        /// <summary>Whether the stream is to be left to another client, so that new calls wait for a new one.</summary>
+        private bool IsLeaving => Evictions >= EvictionsMax;
+
+        /// <summary>Whether it is leaving, and no call depends on the stream any more.</summary>
+        public bool MustLeaveNow => IsLeaving && Oldest?.HasNumber != true;
+
+        /// <summary>Calls finish in order, so one without a number waits for those before it.</summary>
+        public bool HasOneToRefuse => Limit != null && Oldest?.HasNumber == false;
+
+        private Request Oldest => pending.Count > 0 ? pending[0] : null;
+
+        public void TokenChanged()
+        {
+            identity = null;
+            foreach (var request in pending) request.IsOwnerUnknown = request.Owner == null;
+        }
+
+        public void Acknowledge() => Acknowledged = Settled;
+
+        public void Push(Request request)
+        {
+            request.Owner = identity;
+            Adapt(request);
+            if (pending.Count == 0 || pending[pending.Count - 1].HasNumber) Number(request, pending.Count);
+            pending.Add(request);
+        }
+
+        private void Number(Request request, int position)
+        {
+            if (nextSequence == 0 || IsLeaving || position >= Limit) return;
+            (request.Id, request.Mark) = (new RequestId(stream, nextSequence++), epoch);
+        }
+
+        /// <summary>If it is lifted, the calls that have not been refused by now are sent after all.</summary>
+        public void SetLimit(uint? limit)
+        {
+            bool isLifted = Limit != null && limit == null;
+            Limit = limit;
+            if (isLifted) NumberHeld();
+        }
+
+        /// <summary>As far as the limit allows.</summary>
+        public void NumberHeld()
+        {
+            for (int at = 0; at < pending.Count; at++)
+            {
+                if (!pending[at].HasNumber) Number(pending[at], at);
+            }
+        }
+
+        public Outcome NextRefused() => HasOneToRefuse
+            ? FinishOldest(WireOutcome.Refused(Oldest.Intent == Intent.Run ? Refusal.Overloaded : Refusal.Cancelled))
+            : null;
+
+        public byte[] Save(HistoryMark? history)
+        {
+            foreach (var request in pending)
+            {
+                if (request.HasNumber) request.SavedOn ??= DateTime.UtcNow;
+                else if (Limit != null && request.Intent == Intent.Run) (request.Intent, request.IsBarredByLimit) = (Intent.Cancel, true);
+            }
+            var writer = world.Write(new Writer().Raw(SaveSignature)).Varint(stream).Varint(Settled);
+            return HistoryMark.Write(writer, history).List(pending, request => request.Save(writer)).ToArray();
+        }
+
+        /// <summary>Returns the save's history.</summary>
+        public HistoryMark? Restore(byte[] save)
+        {
+            var reader = new Reader(save);
+            if (!reader.Raw(SaveSignature.Length).SequenceEqual(SaveSignature)) throw new DecodeException("it does not start like one");
+            (world, stream) = (new Identity(reader), reader.Varint());
+            Settled = Acknowledged = reader.Varint();
+            var history = HistoryMark.Read(reader);
+            pending.AddRange(reader.List(r => Request.Restore(r, stream)));
+            reader.Finish();
+            return history;
+        }
+
+        /// <summary>The Hello's `resume`.</summary>
+        public void WriteResume(Writer writer, ulong? offset)
+        {
+            writer.Bool(stream != 0);
+            if (stream == 0) return;
+            world.Write(writer).Varint(stream).Varint(Acknowledged).Bool(offset != null);
+            if (offset != null) writer.Varint(offset.Value);
+        }
+
+        public void Welcomed(Welcome welcome)
+        {
+            if (stream == 0) (world, stream) = (welcome.World, welcome.Stream);
+            ulong settled = Math.Max(Settled, welcome.Acknowledged);
+            if (world != welcome.World || stream != welcome.Stream || welcome.NextSequence <= settled)
+                throw Ending.Broken("the Welcome is for another stream, or has forgotten outcomes");
+            (Settled, Acknowledged, Expected) = (settled, Math.Max(Acknowledged, welcome.Acknowledged), welcome.Acknowledged + 1);
+            (epoch, identity) = (welcome.Epoch, welcome.Identity);
+            nextSequence = Math.Max(welcome.NextSequence, (pending.FindLast(request => request.HasNumber)?.Id.Sequence ?? 0) + 1);
+            foreach (var request in pending)
+            {
+                request.Owner ??= identity;
+                // A number on this stream proves that the call is this identity's.
+                if (request.Owner != identity || (request.IsOwnerUnknown && !request.HasNumber)) request.Cancel();
+                request.IsOwnerUnknown = false;
+                if (!request.HasNumber) continue;
+                // A client with the same save may have sent it.
+                request.MayHaveRun |= request.Id.Sequence < welcome.NextSequence;
+                ulong at = unchecked(request.Id.Sequence - Expected);
+                request.IsIdTaken = request.Mark != 0 && at < (ulong)welcome.Marks.Length && welcome.Marks[at] != request.Mark;
+            }
+            sent = pending.Count(request => request.HasNumber && request.Id.Sequence < welcome.NextSequence);
+            NumberHeld();
+        }
+
+        /// <summary>
+        /// After a Welcome: the next request whose outcome was acknowledged since its save. They are taken one by one, so that a
+        /// save that is made on hearing of one still holds the others.
+        /// </summary>
+        public Outcome NextForgotten()
+        {
+            if (Oldest?.HasNumber != true || Oldest.Id.Sequence > Settled) return null;
+            sent--;
+            return FinishOldest(WireOutcome.Unknown);
+        }
+
+        /// <summary>Writes the next request that the window has room for.</summary>
+        public bool WriteNext(Writer writer)
+        {
+            var request = sent < pending.Count ? pending[sent] : null;
+            if (request?.HasNumber != true || request.Id.Sequence > Acknowledged + Wire.RequestsInFlightMax) return false;
+            sent++;
+            if (!request.MayHaveRun && request.SavedOn == null) Adapt(request);
+            request.MayHaveRun = true;
+            bool isMarked = request.Mark != 0 && request.Mark != epoch;
+            writer.Start(isMarked ? ClientMessage.MarkedRequest : ClientMessage.Request).Varint(request.Id.Sequence).Varint(Acknowledged);
+            if (request.Body == null || request.Intent != Intent.Run) writer.Count((int)RequestAction.Refuse).Count((int)Refusal.Cancelled);
+            else if (request.IsPublish) writer.Count((int)RequestAction.PublishWithConsent).Raw(request.Body);
+            // The id is found for each attempt, since a publish may come between two.
+            else writer.Count((int)RequestAction.Call).Varint(Catalog?.Resolve(request.Signature) ?? Catalog.NoSuchCall).Bytes(request.Body);
+            if (isMarked) writer.Varint(request.Mark);
+            return true;
+        }
+
+        /// <summary>Its outcome, and a save, then name the types that it ran with.</summary>
+        private void Adapt(Request request)
+        {
+            var adapted = Catalog?.Adapted(request.Signature) ?? request.Signature;
+            if (adapted == request.Signature) return;
+            try
+            {
+                (request.Body, request.Signature) = (request.Signature.Arguments.Convert(adapted.Arguments, request.Body), adapted);
+            }
+            catch (DecodeException)
+            {
+                // Arguments that do not fit leave it a call that the world does not have.
+            }
+        }
+
+        /// <summary>Throws unless this is the outcome that comes next.</summary>
+        public void CheckTurn(ulong sequence)
+        {
+            ulong firstUnsent = sent < pending.Count && pending[sent].HasNumber ? pending[sent].Id.Sequence : nextSequence;
+            if (sequence != Expected || sequence >= firstUnsent) throw Ending.Broken($"outcome {sequence} is out of turn");
+        }
+
+        /// <summary>Returns null for a repeat, and for a request that an earlier process made after its save.</summary>
+        public Outcome Settle(ulong sequence, WireOutcome outcome)
+        {
+            CheckTurn(sequence);
+            (Expected, Settled) = (sequence + 1, Math.Max(Settled, sequence));
+            if (!manualAcknowledge) Acknowledge();
+            if (Oldest?.Id.Sequence != sequence) return null;
+            sent--;
+            return FinishOldest(outcome);
+        }
+
+        /// <summary>Once the stream is gone: the next request that may have run on it.</summary>
+        public Outcome NextInDoubt() => Oldest?.IsInDoubt == true ? FinishOldest(WireOutcome.Unknown) : null;
+
+        /// <summary>Gives the stream up. The requests wait for a new one.</summary>
+        public void LoseStream()
+        {
+            foreach (var request in pending) (request.Id, request.SavedOn) = (default, null);
+            (world, stream, nextSequence, sent, Settled, Acknowledged, Evictions) = (default, 0, 0, 0, 0, 0, 0);
+        }
+
+        private Outcome FinishOldest(WireOutcome outcome)
+        {
+            var request = pending[0];
+            pending.RemoveAt(0);
+            return request.Finish(outcome);
+        }
+
+        /// <summary>
+        /// Lets go of those who wait. A call that they were told of no outcome for must not run later, so it is cancelled. It
+        /// stays pending, for a save or a reconnect to tell whether a copy had got through.
+        /// </summary>
+        public void Stop(ConnectionException error)
+        {
+            foreach (var request in pending)
+            {
+                if (request.Settle != null || error.Reason == EndReason.Closed) request.Cancel();
+                request.Settle?.Invoke(null, error);
+            }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+using System;
+using System.Collections;
+
+namespace Worldkeep
+{
+    // Takes the steps that a connection has decoded, on the game's thread.
+    internal sealed partial class Session
+    {
+        /// <summary>The block that is being staged.</summary>
+        private IEnumerator staging;
+
+        /// <summary>Takes at least one step if there is any, and goes on until the deadline.</summary>
+        public void TakeSteps(double deadline)
+        {
+            var taken = link;
+            try
+            {
+                while (link != null && wish == Wish.None && !Callbacks.HasThrown && TakeStep())
+                {
+                    Callbacks.RunDeferred();
+                    double now = Clock.Now;
+                    if (phase != Phase.Closing) heardAt = now;
+                    if (now >= deadline) break;
+                }
+            }
+            catch (ConnectionException error)
+            {
+                Lose(error);
+            }
+            catch (DecodeException error)
+            {
+                Lose(Ending.Broken(error.Message));
+            }
+            taken?.StepsTaken();
+        }
+
+        private bool TakeStep()
+        {
+            if (staging != null)
+            {
+                if (!staging.MoveNext()) staging = null;
+                return true;
+            }
+            if (!link.Decoder.Steps.TryDequeue(out var step)) return false;
+            switch (step.Kind)
+            {
+                case StepKind.Rows:
+                    var feed = (TableFeed)step.Subject;
+                    feed.Stage(Cache.Staged(feed.Shape.Name), (int)step.Number);
+                    break;
+                case StepKind.Transaction: CommitTransaction(step.Number, step.Tag, (WireOutcome)step.Subject); break;
+                case StepKind.Outcome:
+                    var outcome = (WireOutcome)step.Subject;
+                    if (outcome.Offset > Cache.Offset) throw Ending.Broken("a call's result came before its changes");
+                    Report(Settle(step.Number, outcome));
+                    break;
+                case StepKind.Progress: Cache.Offset = Math.Max(Cache.Offset, step.Number); break;
+                case StepKind.Block: staging = ApplyBlock((Block)step.Subject); break;
+                default: ((Action<Session>)step.Subject)(this); break;
+            }
+            return true;
+        }
+
+        private void CommitTransaction(ulong offset, byte[] tag, WireOutcome own)
+        {
+            var call = own == null ? null : Settle(Requests.Expected, own);
+            Cache.Commit(offset);
+            client.RaiseUpdated(new Update(UpdateCause.Transaction, offset, tag, call?.Offset == null ? null : call));
+            Cache.Reset();
+            Report(call);
+        }
+
+        private IEnumerator ApplyBlock(Block block)
+        {
+            if (block.Offset < Cache.Offset) throw Ending.Broken("a block is out of order");
+            if (!block.IsSnapshot) Subscriptions.ExpectBlock();
+            foreach (object step in Cache.StageBlock(block)) yield return step;
+            Cache.Commit(block.Offset, block);
+            if (block.IsSnapshot) GoLive();
+            var (leftOut, restored) = Subscriptions.BlockApplied(block);
+            client.RaiseUpdated(new Update(block.IsSnapshot ? UpdateCause.Snapshot : UpdateCause.Queries, block.Offset, Array.Empty<byte>(), null));
+            Cache.Reset();
+            client.RaiseQueryNews(leftOut, restored);
+        }
+
+        private Outcome Settle(ulong sequence, WireOutcome wire)
+        {
+            var outcome = Requests.Settle(sequence, wire);
+            // A handshake is also slow if the node was busy then, so a quick call lowers the patience.
+            if (calledAt is double at) linkPatience = Math.Min(linkPatience, RoundTripsOfPatience * (Clock.Now - at));
+            (calledAt, mayTimeCall) = (null, Requests.Count == 0);
+            return outcome;
+        }
+
+        /// <summary>Whoever waits for the call hears of it before the next one finishes, so that a save of theirs still holds that.</summary>
+        private bool Report(Outcome outcome)
+        {
+            if (outcome == null) return false;
+            client.RaiseFinished(outcome);
+            Callbacks.RunDeferred();
+            return true;
+        }
+
+        public void Welcomed(Welcome welcome)
+        {
+            Requests.Welcomed(welcome);
+            EnterTerm(welcome.Term);
+            (Identity, hasAskedForToken) = (welcome.Identity, false);
+            if (token == tokenSent) token = welcome.Token ?? token;
+            Enter(Phase.Syncing);
+            client.RaiseConnected();
+            while (Report(Requests.NextForgotten())) { }
+        }
+
+        public void Resumed(Shape[] shapes)
+        {
+            if (!isResumable || !Cache.HasShapes(shapes)) throw Ending.Broken("the session was resumed with other tables than it had");
+            GoLive();
+            client.RaiseResumed();
+        }
+
+        public void EnterTerm(ulong term) => history = new HistoryMark(term, history?.Offset ?? 0);
+
+        private void GoLive()
+        {
+            isResumable = true;
+            if (phase != Phase.Syncing) return;
+            Enter(Phase.Live);
+            Dialer.Live(Clock.Now);
+        }
+    }
+}

@@ -1,0 +1,317 @@
+using System;
+using System.Threading;
+using System.Threading.Tasks;
+
+namespace Worldkeep
+{
+    /// <summary>A client's connections: one at a time, and a new one whenever that may help. Times are in milliseconds.</summary>
+    internal sealed partial class Session
+    {
+        private enum Phase { Offline, Opening, Greeting, Syncing, Live, Closing }
+
+        private enum Recovery { Here, Elsewhere, Stop }
+
+        /// <summary>What the game has asked for, to be done between two steps.</summary>
+        private enum Wish { None, Reconnect, Close }
+
+        /// <summary>If the whole process was held up, the connection's threads get this long to catch up.</summary>
+        private const double SecondLook = 50;
+        /// <summary>A handshake is two or three round trips, and each loss on a long link costs several.</summary>
+        private const double HandshakesOfPatience = 6, RoundTripsOfPatience = 12, LinkPatienceMax = 6000;
+        /// <summary>Keeps a game that calls again on each refusal from spinning.</summary>
+        private const double RefusalDelay = 20;
+        private const double HeartbeatPeriod = 15_000;
+        /// <summary>A node drops a client that has sent nothing for this long.</summary>
+        private const double ClientSilenceMax = 90_000;
+
+        public readonly Cache Cache;
+        public readonly Requests Requests;
+        public readonly Dialer Dialer;
+        public readonly Subscriptions Subscriptions = new Subscriptions();
+        public readonly Questions Questions = new Questions();
+        public readonly Callbacks Callbacks = new Callbacks();
+        /// <summary>Set when a connection has new steps.</summary>
+        public readonly ManualResetEventSlim Arrival = new ManualResetEventSlim();
+        private readonly Client client;
+        private readonly ClientOptions options;
+        private Writer outgoing = new Writer();
+        private Link link;
+        private Phase phase;
+        private Wish wish;
+        private string token;
+        /// <summary>A Welcome renews this token, and not one that the game has set since.</summary>
+        private string tokenSent;
+        /// <summary>From asking for a fresh token until the client is welcomed, so that it asks only once.</summary>
+        private bool hasAskedForToken;
+        private Task<string> freshToken;
+        private HistoryMark? history;
+        /// <summary>Whether the cache holds exactly the results of the standing queries.</summary>
+        private bool isResumable;
+        private double connectAt, heardAt, sentAt, linkPatience;
+        /// <summary>`sentAt` by the time of day, which goes on while the machine sleeps.</summary>
+        private DateTime sentOn;
+        private double? overdueSince, refusalDue;
+        /// <summary>Only a call with no other before it is timed, and never one that is sent again.</summary>
+        private bool mayTimeCall;
+        private double? calledAt;
+
+        public Session(Client client, ClientOptions options)
+        {
+            (this.client, this.options, token) = (client, options, options.Token ?? "");
+            Cache = new Cache(options.Tables);
+            Dialer = new Dialer(options.Nodes, options.PreferredNode, options.RetryDelayMax.TotalMilliseconds);
+            Requests = new Requests(options.ManualAcknowledge);
+            try
+            {
+                if (options.Saved != null) history = Requests.Restore(options.Saved);
+            }
+            catch (DecodeException error)
+            {
+                throw new ArgumentException($"`Saved` is not what `Save` returned: {error.Message}", error);
+            }
+        }
+
+        public ConnectionException StopReason { get; private set; }
+
+        public Identity? Identity { get; private set; }
+
+        public bool UsesDatagrams => link?.UsesDatagrams ?? false;
+
+        public bool HasSteps => link?.Decoder.Steps.IsEmpty == false || staging != null;
+
+        public Status Status => StopReason != null ? Status.Stopped : phase switch
+        {
+            Phase.Offline => Status.Offline,
+            Phase.Live => Status.Live,
+            Phase.Closing => Status.Closing,
+            _ => Status.Connecting,
+        };
+
+        public string Token
+        {
+            get => token;
+            set
+            {
+                if (value != token) Requests.TokenChanged();
+                token = value;
+            }
+        }
+
+        /// <summary>For a Hello or a save.</summary>
+        public HistoryMark? History => history is HistoryMark known ? new HistoryMark(known.Term, Math.Max(known.Offset, Cache.Offset)) : history;
+
+        public void Close() => wish = Wish.Close;
+
+        public void Reconnect() => (wish, StopReason, hasAskedForToken, freshToken) = (Wish.Reconnect, null, false, null);
+
+        /// <summary>Does all that needs no step: wishes, timers and sending.</summary>
+        public void Tend()
+        {
+            double now = Clock.Now;
+            if (wish != Wish.None) Grant(now);
+            if (link != null) Watch(now);
+            if (link == null && StopReason == null && now >= connectAt) Connect(now);
+            if (phase == Phase.Live) RefuseHeld(now);
+            Flush();
+            Callbacks.RunDeferred();
+        }
+
+        private void Grant(double now)
+        {
+            var granted = wish;
+            wish = Wish.None;
+            if (granted == Wish.Reconnect)
+            {
+                Dialer.ForgetFailures();
+                connectAt = now;
+                // A logout that is under way ends first, and so settles all that waits for it.
+                if (phase == Phase.Closing) Release(Ending.Closed());
+                if (link != null) Lose(new ConnectionException(EndReason.Dropped, "the game dropped the connection"));
+                return;
+            }
+            Flush();
+            if (StopReason != null) Requests.Stop(Ending.Closed());
+            else if (phase == Phase.Live)
+            {
+                Send(outgoing.Start(ClientMessage.Acknowledge).Varint(Requests.Acknowledged).Start(ClientMessage.Goodbye).Length);
+                Enter(Phase.Closing);
+            }
+            else if (phase != Phase.Closing) Lose(Ending.Closed());
+        }
+
+        /// <summary>Says goodbye if it can, and does not wait for the answer.</summary>
+        public void Abandon()
+        {
+            Close();
+            Grant(Clock.Now);
+            if (link != null) Lose(Ending.Closed());
+            Callbacks.RunDeferred();
+        }
+
+        private void Connect(double now)
+        {
+            if (freshToken != null)
+            {
+                if (!freshToken.IsCompleted) return;
+                var answer = freshToken;
+                freshToken = null;
+                // An empty token would make the player a new guest.
+                if (answer.Status != TaskStatus.RanToCompletion || string.IsNullOrEmpty(answer.Result))
+                {
+                    Lose(new ConnectionException(EndReason.Unauthenticated, "its token was refused, and the game gave it no other", answer.Exception));
+                    return;
+                }
+                // It is the same player's, so the calls that wait for it stand.
+                token = answer.Result;
+            }
+            link = options.OpenLink(Dialer.Address, options, new FrameDecoder(Cache), Arrival);
+            linkPatience = 0;
+            Enter(Phase.Opening);
+        }
+
+        private void Enter(Phase next) => (phase, heardAt, overdueSince) = (next, Clock.Now, null);
+
+        public void Opened(double handshake)
+        {
+            linkPatience = Math.Min(HandshakesOfPatience * handshake, LinkPatienceMax);
+            (mayTimeCall, calledAt, tokenSent) = (Requests.Count == 0, null, token);
+            if (Requests.MustLeaveNow)
+            {
+                Requests.LoseStream();
+                isResumable = false;
+            }
+            link.Decoder.Announced = isResumable ? Cache.Offset : 0;
+            outgoing.Start(ClientMessage.ExtendedHello).Count(Wire.Version).String(token).Bool(options.Presence);
+            Requests.WriteResume(outgoing, isResumable ? Cache.Offset : (ulong?)null);
+            Subscriptions.WriteHello(outgoing.Varint(Requests.Catalog?.Hash ?? 0), isResumable);
+            Subscriptions.WriteHelloExtension(HistoryMark.Write(outgoing, History).Varint(Requests.Settled));
+            Questions.AskAgain();
+            Send(outgoing.Length);
+            Enter(Phase.Greeting);
+        }
+
+        /// <summary>Notices a silent node.</summary>
+        private void Watch(double now)
+        {
+            // A node is not at fault while the game is behind.
+            if (phase != Phase.Closing) heardAt = HasSteps || link.IsDecoding ? now : Math.Max(heardAt, link.HeardAt);
+            // A Welcome takes a commit, which may have to wait for an election.
+            int patience = phase >= Phase.Live ? 1 : Dialer.Patience * (phase == Phase.Greeting ? 2 : 1);
+            if (now < heardAt + patience * options.SilenceMax.TotalMilliseconds + linkPatience) overdueSince = null;
+            else if (now >= (overdueSince ??= now) + SecondLook)
+            {
+                Dialer.TimedOut();
+                Lose(new ConnectionException(EndReason.NodeSilent, "the node did not answer in time"));
+            }
+        }
+
+        private void RefuseHeld(double now)
+        {
+            if (!Requests.HasOneToRefuse) refusalDue = null;
+            else if (Requests.Limit != 0 || now >= (refusalDue ??= now + RefusalDelay))
+            {
+                refusalDue = null;
+                // A handler may make more calls.
+                for (int left = Requests.Count; left > 0 && Report(Requests.NextRefused()); left--) { }
+                // Those were held only because they came behind these.
+                Requests.NumberHeld();
+            }
+        }
+
+        /// <summary>Changes of queries go first, so that a call's rows reach a query that was made before it.</summary>
+        public void Flush()
+        {
+            if (phase != Phase.Live || wish == Wish.Reconnect) return;
+            double quiet = Clock.Now - sentAt;
+            // After a long pause the node has dropped the connection, whatever frames are still to be read. A call that was
+            // written into it would be in doubt for nothing.
+            bool isDropped = Math.Max(quiet, (DateTime.UtcNow - sentOn).TotalMilliseconds) > ClientSilenceMax;
+            if (isDropped || Requests.MustLeaveNow)
+            {
+                Lose(new ConnectionException(isDropped ? EndReason.Silent : EndReason.Superseded, ""));
+                return;
+            }
+            for (int whole = 0; Subscriptions.WriteNext(outgoing) || WriteRequest() || Questions.WriteNext(outgoing); whole = outgoing.Length)
+            {
+                if (whole > 0 && outgoing.Length > Wire.MessageBytesMax) Send(whole);
+            }
+            if (outgoing.Length == 0 && quiet >= HeartbeatPeriod) outgoing.Start(ClientMessage.Acknowledge).Varint(Requests.Acknowledged);
+            if (outgoing.Length > 0) Send(outgoing.Length);
+        }
+
+        private bool WriteRequest()
+        {
+            if (!Requests.WriteNext(outgoing)) return false;
+            if (mayTimeCall) (mayTimeCall, calledAt) = (false, Clock.Now);
+            return true;
+        }
+
+        /// <summary>Sends the first bytes of `outgoing` as one message.</summary>
+        private void Send(int count)
+        {
+            link.Send(outgoing.Buffer, count);
+            outgoing.DropFirst(count);
+            if (outgoing.Length == 0 && count > Wire.MessageBytesMax) outgoing = new Writer();
+            (sentAt, sentOn) = (Clock.Now, DateTime.UtcNow);
+        }
+
+        /// <summary>Ends the connection, and decides whether and where to try again.</summary>
+        public void Lose(ConnectionException reason)
+        {
+            if (phase == Phase.Closing && reason.Reason != EndReason.Dropped) reason = Ending.Closed();
+            link?.Close();
+            (link, phase, staging, refusalDue) = (null, Phase.Offline, null, null);
+            Cache.Reset();
+            Requests.SetLimit(null);
+            Subscriptions.Disconnected();
+            var recovery = Recover(reason.Reason);
+            if (recovery == Recovery.Stop)
+            {
+                StopReason = reason;
+                Release(reason);
+            }
+            else connectAt = Dialer.Lost(Clock.Now, recovery == Recovery.Elsewhere);
+            client.RaiseEnded(reason, recovery == Recovery.Stop);
+        }
+
+        private void Release(ConnectionException reason)
+        {
+            Requests.Stop(reason);
+            Subscriptions.Stop(reason);
+            Questions.Stop(reason);
+        }
+
+        /// <summary>`Here` means that the node was not at fault.</summary>
+        private Recovery Recover(EndReason reason)
+        {
+            switch (reason)
+            {
+                case EndReason.Protocol:
+                    isResumable = false;
+                    return Recovery.Elsewhere;
+                case EndReason.Superseded:
+                    Requests.Evictions++;
+                    return Recovery.Elsewhere;
+                case EndReason.Network or EndReason.NodeSilent or EndReason.OverLimit or EndReason.Unavailable:
+                    return Recovery.Elsewhere;
+                case EndReason.Dropped or EndReason.Lagging or EndReason.Silent:
+                case EndReason.BadQuery when Subscriptions.BlameHello():
+                    return Recovery.Here;
+                case EndReason.OtherWorld or EndReason.StreamGone:
+                    if (reason == EndReason.OtherWorld) (Cache.Offset, history) = (0, null);
+                    isResumable = false;
+                    while (Report(Requests.NextInDoubt())) { }
+                    Requests.LoseStream();
+                    return Recovery.Here;
+                case EndReason.Unauthenticated when options.FreshToken != null && !hasAskedForToken:
+                    (hasAskedForToken, freshToken) = (true, AskForToken());
+                    return Recovery.Here;
+                default:
+                    return Recovery.Stop;
+            }
+        }
+
+        /// <summary>Whatever the game's function throws ends up in the task.</summary>
+        private async Task<string> AskForToken() => await options.FreshToken().ConfigureAwait(false);
+    }
+}

@@ -1,0 +1,183 @@
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using QuerySet = System.Collections.Generic.SortedDictionary<uint, byte[]>;
+
+namespace Worldkeep
+{
+    /// <summary>The client's standing queries. A change that a connection leaves unanswered is asked for again on the next.</summary>
+    internal sealed class Subscriptions
+    {
+        private sealed class Change
+        {
+            public uint[] Drop;
+            public QuerySet Set;
+            /// <summary>Those of the changes that it took the place of, then its own. They are called in this order.</summary>
+            public List<Action<ulong, Exception>> Waiting;
+
+            public IEnumerable<uint> Named => Drop.Concat(Set.Keys);
+
+            public QuerySet ApplyTo(QuerySet queries)
+            {
+                foreach (uint id in Drop) queries.Remove(id);
+                foreach (var query in Set) queries[query.Key] = query.Value;
+                return queries;
+            }
+
+            public Writer Write(Writer writer) => WriteQueries(writer.List(Drop, id => writer.Varint(id)), Set);
+        }
+
+        /// <summary>Those of the standing queries whose rows the cache lacks, and why.</summary>
+        public readonly Dictionary<uint, QueryException> Suspended = new Dictionary<uint, QueryException>();
+        /// <summary>Those that a node has accepted.</summary>
+        private readonly QuerySet standing = new QuerySet();
+        private readonly List<Change> changes = new List<Change>();
+        private uint nextId;
+        /// <summary>How many of `changes` this connection has been told of.</summary>
+        private int sent;
+        /// <summary>How many of them went in its Hello, to be answered by its first snapshot.</summary>
+        private int inHello;
+        /// <summary>A bad query in a Hello closes the connection, so the next Hello leaves changes out and they get an ordinary refusal.</summary>
+        private bool helloRefused;
+        /// <summary>What the node has said of the next block. It takes effect with that block.</summary>
+        private (QueryException[] LeftOut, uint? Restored) announced;
+
+        public uint NewId() => nextId++;
+
+        /// <summary>A change that has to wait for a connection takes the place of one that it makes pointless.</summary>
+        public void Push(QueryChange wanted, bool mustWait, Action<ulong, Exception> answer)
+        {
+            var set = new QuerySet(wanted.Set.ToDictionary(query => query.Key, query => query.Value.Encode()));
+            var change = new Change { Drop = wanted.Drop.ToArray(), Set = set, Waiting = new List<Action<ulong, Exception>> { answer } };
+            Wire.CheckSize("the change", change.Write(new Writer()).Length, Wire.QueryBytesMax);
+            Wire.CheckSize("the queries", WriteQueries(new Writer(), change.ApplyTo(After(changes.Count))).Length, Wire.QueryBytesMax);
+            foreach (uint id in set.Keys) nextId = Math.Max(nextId, id + 1);
+            if (mustWait) CollapseInto(change);
+            changes.Add(change);
+        }
+
+        /// <summary>Removes the unsent change that sets the same queries, unless one in between drops any query or names one of these.</summary>
+        private void CollapseInto(Change next)
+        {
+            for (int at = changes.Count - 1; at >= sent; at--)
+            {
+                var earlier = changes[at];
+                if (earlier.Drop.Length > 0 || next.Drop.Length > 0) return;
+                if (!earlier.Set.Keys.Any(next.Set.ContainsKey)) continue;
+                if (!earlier.Set.Keys.SequenceEqual(next.Set.Keys)) return;
+                changes.RemoveAt(at);
+                earlier.Waiting.AddRange(next.Waiting);
+                next.Waiting = earlier.Waiting;
+                return;
+            }
+        }
+
+        /// <summary>The queries as they will be once this many changes have taken effect.</summary>
+        private QuerySet After(int count) => changes.Take(count).Aggregate(new QuerySet(standing), (queries, change) => change.ApplyTo(queries));
+
+        private static Writer WriteQueries(Writer writer, QuerySet queries) => writer.List(queries, query => writer.Varint(query.Key).Raw(query.Value));
+
+        /// <summary>The connection has ended, and all that it was told or had announced with it.</summary>
+        public void Disconnected()
+        {
+            (sent, announced) = (0, default);
+            var unanswered = changes.ToArray();
+            changes.Clear();
+            foreach (var change in unanswered)
+            {
+                CollapseInto(change);
+                changes.Add(change);
+            }
+        }
+
+        /// <summary>A client that needs a snapshot anyway asks for all its queries in one.</summary>
+        public void WriteHello(Writer writer, bool isResuming)
+        {
+            sent = inHello = isResuming || helloRefused ? 0 : changes.Count;
+            WriteQueries(writer, After(inHello));
+        }
+
+        public void WriteHelloExtension(Writer writer)
+        {
+            uint[] suspended = Suspended.Keys.Except(changes.Take(inHello).SelectMany(change => change.Named)).ToArray();
+            writer.List(suspended, id => writer.Varint(id)).Bool(inHello > 0);
+        }
+
+        public bool WriteNext(Writer writer)
+        {
+            if (sent == changes.Count || sent >= Wire.UnansweredMax) return false;
+            changes[sent++].Write(writer.Start(ClientMessage.Change));
+            return true;
+        }
+
+        public void ExpectSnapshotWithout(QueryException[] leftOut)
+        {
+            if (!leftOut.All(error => error.Query is uint id && standing.ContainsKey(id))) throw Ending.Broken("an unknown query is suspended");
+            announced = (leftOut, null);
+        }
+
+        public void ExpectRowsOf(uint id)
+        {
+            if (!Suspended.ContainsKey(id)) throw Ending.Broken("a query is restored that was not suspended");
+            announced = (null, id);
+        }
+
+        /// <summary>Checks that a block that is no snapshot has a cause.</summary>
+        public void ExpectBlock()
+        {
+            if (announced.Restored == null) ExpectAnswer();
+        }
+
+        private void ExpectAnswer()
+        {
+            if (sent <= inHello) throw Ending.Broken("an answer to no change of queries");
+        }
+
+        /// <summary>Returns what the block did besides changing rows.</summary>
+        public (QueryException[] LeftOut, uint? Restored) BlockApplied(Block block)
+        {
+            var news = (LeftOut: announced.LeftOut ?? Array.Empty<QueryException>(), announced.Restored);
+            announced = default;
+            if (block.IsSnapshot)
+            {
+                for (helloRefused = false; inHello > 0; inHello--) Answer(block.Offset, null);
+                foreach (var error in news.LeftOut) Suspended[error.Query.Value] = error;
+            }
+            else if (news.Restored is uint id) Suspended.Remove(id);
+            else Answer(block.Offset, null);
+            return news;
+        }
+
+        public void Refused(QueryException error)
+        {
+            ExpectAnswer();
+            Answer(0, error);
+        }
+
+        private void Answer(ulong offset, Exception error)
+        {
+            var oldest = changes[0];
+            changes.RemoveAt(0);
+            sent--;
+            if (error == null)
+            {
+                foreach (uint id in oldest.Named) Suspended.Remove(id);
+                oldest.ApplyTo(standing);
+            }
+            foreach (var answer in oldest.Waiting) answer(offset, error);
+        }
+
+        /// <summary>After a bad query has closed the connection: whether a plainer Hello may be the cure.</summary>
+        public bool BlameHello()
+        {
+            helloRefused |= inHello > 0;
+            return inHello > 0;
+        }
+
+        public void Stop(Exception error)
+        {
+            foreach (var answer in changes.SelectMany(change => change.Waiting)) answer(0, error);
+            changes.Clear();
+        }
+    }
+}

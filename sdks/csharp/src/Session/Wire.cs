@@ -1,0 +1,121 @@
+using System;
+using System.Collections.Generic;
+using System.Linq;
+
+namespace Worldkeep
+{
+    // The enums are in the order of their numbers on the wire.
+    internal enum ItemKind : byte { Transaction, Insert, Update, Delete, Event, Committed, Outcome, Message }
+
+    internal enum ClientMessage { Hello, Request, Acknowledge, Change, Query, Lookup, Goodbye, ExtendedHello, MarkedRequest, ExtendedLookup }
+
+    internal enum RequestAction { Call, Refuse, Publish, Timer, PublishWithConsent }
+
+    internal enum ServerMessage
+    {
+        Welcome, Close, Schema, Resumed, BlockStart, Piece, BlockEnd, ChangeRefused, Rows, Found, Progress,
+        ExtendedWelcome, ExtendedFound, Term, QueriesSuspended, QueryRestored, Part, CallLimit,
+    }
+
+    internal static class Wire
+    {
+        public const int Version = 1;
+        public const string Path = "/v1/connect";
+        public const int MessageBytesMax = 256 << 10;
+        /// <summary>All queries must fit in one Hello, beside a token.</summary>
+        public const int QueryBytesMax = MessageBytesMax - (32 << 10);
+        public const int FrameBytesMax = 32 << 20;
+        public const int ModuleBytesMax = 32 << 20;
+        public const int ArgumentBytesMax = 64 << 10;
+        public const ulong RequestsInFlightMax = 256;
+        /// <summary>A node lets 1,024 changes and questions wait for their answers. Each kind gets half.</summary>
+        public const int UnansweredMax = 512;
+
+        public static Writer Start(this Writer writer, ClientMessage message) => writer.Count((int)message);
+
+        public static void CheckSize(string what, int bytes, int limit)
+        {
+            if (bytes > limit) throw new ArgumentException($"{what} would take {bytes} bytes, over the limit of {limit}");
+        }
+    }
+
+    internal sealed class Welcome
+    {
+        /// <summary>A world's ID has the form of an identity.</summary>
+        public readonly Identity World, Identity;
+        public readonly ulong Stream, NextSequence, Acknowledged, Epoch, Term;
+        public readonly string Token;
+        public readonly ulong[] Marks;
+
+        public Welcome(Reader reader)
+        {
+            (World, Identity) = (new Identity(reader), new Identity(reader));
+            (Stream, NextSequence, Acknowledged) = (reader.Varint(), reader.Varint(), reader.Varint());
+            Token = reader.Bool() ? reader.String() : null;
+            (Epoch, Marks, Term) = (reader.Varint(), reader.List(r => r.Varint()), reader.Varint());
+        }
+    }
+
+    internal sealed class Block
+    {
+        public readonly ulong Offset;
+        public readonly bool IsSnapshot;
+        public readonly Shape[] Shapes;
+        /// <summary>The tables whose rows it replaces.</summary>
+        public TableFeed[] Filled;
+
+        public Block(Reader reader) => (Offset, IsSnapshot, Shapes) = (reader.Varint(), reader.Bool(), Shape.ReadAll(reader));
+
+        public Shape ShapeOf(string table) => Array.Find(Shapes, shape => shape.Name == table);
+    }
+
+    /// <summary>What a client needs of a schema: the calls.</summary>
+    internal sealed class Catalog
+    {
+        /// <summary>No module has this call, so the world refuses it, and that refusal is the request's fence.</summary>
+        public const uint NoSuchCall = uint.MaxValue;
+
+        public readonly ulong Hash;
+        private readonly Dictionary<string, (uint Id, Signature Signature)> calls;
+        /// <summary>Comparing types is slow, so each call remembers the last signature that fitted it.</summary>
+        private readonly Dictionary<uint, Signature> fitted = new();
+
+        public Catalog(Reader reader)
+        {
+            Hash = reader.Varint();
+            reader.List(ReadTable);
+            calls = reader.List(ReadCall).GroupBy(call => call.Signature.Name).ToDictionary(named => named.Key, named => named.First());
+        }
+
+        private static Shape ReadTable(Reader reader)
+        {
+            var shape = new Shape(reader);
+            reader.List(index => (index.String(), index.List(column => column.Int()), index.Variant(2), index.Bool()));
+            const int rule = 2;
+            if (reader.Variant(3) == rule) reader.String();
+            return shape;
+        }
+
+        private static (uint Id, Signature Signature) ReadCall(Reader reader)
+        {
+            var call = (reader.U32(), new Signature(reader.String(), WireType.ReadFields(reader), WireType.Read(reader), WireType.Read(reader)));
+            reader.Variant(3);
+            return call;
+        }
+
+        public Signature Named(string name) => calls.TryGetValue(name, out var call) ? call.Signature : null;
+
+        public uint Resolve(Signature signature)
+        {
+            if (!calls.TryGetValue(signature.Name, out var call)) return NoSuchCall;
+            if (fitted.TryGetValue(call.Id, out var known) && known == signature) return call.Id;
+            if (!call.Signature.EncodesLike(signature)) return NoSuchCall;
+            fitted[call.Id] = signature;
+            return call.Id;
+        }
+
+        /// <summary>The call under the world's types, if they differ by a widening that changes the bytes.</summary>
+        public Signature Adapted(Signature signature) =>
+            Resolve(signature) == NoSuchCall && Named(signature.Name) is Signature theirs && theirs.AgreesWith(signature) ? theirs : signature;
+    }
+}

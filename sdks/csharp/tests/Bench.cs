@@ -1,0 +1,93 @@
+using System;
+using System.Diagnostics;
+using System.Linq;
+using System.Threading;
+
+namespace Worldkeep.Tests
+{
+    /// <summary>From a frame's bytes on one thread to a handler that reads each change on another, in a table of 10,000 rows.</summary>
+    internal static class Bench
+    {
+        private const int Rows = 10_000, ChangesPerTransaction = 4, TransactionsPerFrame = 25;
+        private static readonly string Runtime = Type.GetType("Mono.Runtime") == null ? "dotnet" : "mono";
+        /// <summary>Both runtimes have it, though .NET Standard 2.0 does not.</summary>
+        private static readonly Func<long> Allocated = (Func<long>)typeof(GC).GetMethod("GetAllocatedBytesForCurrentThread").CreateDelegate(typeof(Func<long>));
+
+        private struct Mover<TKey>
+        {
+            public TKey Id;
+            public float X, Y;
+            public uint Health;
+            public string Name;
+        }
+
+        public static void Run()
+        {
+            Run("u32_key", Codec.U32, at => (uint)at);
+            Run("identity_key", Codec.Identity, at => new Identity(new Reader(Guid.NewGuid().ToByteArray())));
+            Run("string_key", Codec.String, at => $"player {at}");
+        }
+
+        private static void Run<TKey>(string name, Codec<TKey> keyCodec, Func<int, TKey> keyOf)
+        {
+            var def = new TableDef<Mover<TKey>, TKey>(
+                "mover",
+                keyCodec,
+                new[] { "id" },
+                keyCodec.Field("id", (ref Mover<TKey> it) => ref it.Id),
+                Codec.F32.Field("x", (ref Mover<TKey> it) => ref it.X),
+                Codec.F32.Field("y", (ref Mover<TKey> it) => ref it.Y),
+                Codec.U32.Field("health", (ref Mover<TKey> it) => ref it.Health),
+                Codec.String.Field("name", (ref Mover<TKey> it) => ref it.Name));
+            var node = new FakeNode(new ClientOptions { Tables = new[] { def } });
+            var rows = Enumerable.Range(0, Rows).Select(at => new Mover<TKey> { Id = keyOf(at), Health = 100, Name = "a mover" }).ToArray();
+            node.Welcome();
+            node.Block(1, def.Name, def.Row.Type, FakeNode.Inserts(def.Row, rows));
+            node.Poll();
+
+            var random = new Random(1);
+            int[] order = Enumerable.Range(0, Rows).OrderBy(_ => random.Next()).ToArray();
+            var bodies = Enumerable.Range(0, Rows / ChangesPerTransaction / TransactionsPerFrame).Select(_ => new Writer()).ToArray();
+            for (int at = 0; at < Rows; at++)
+            {
+                var body = bodies[at / ChangesPerTransaction / TransactionsPerFrame];
+                if (at % ChangesPerTransaction == 0) body.Byte((int)ItemKind.Transaction).Varint(1);
+                const int xAndY = 0b110;
+                body.Byte((int)ItemKind.Update).Raw(keyCodec.Encode(rows[order[at]].Id)).Byte(xAndY).Raw(Codec.F32.Encode(1)).Raw(Codec.F32.Encode(at));
+            }
+            Measure(node, def, bodies, rounds: 100);
+            var (rate, garbage) = Measure(node, def, bodies, rounds: 300);
+            Report(name, rate, "changes/s");
+            Report($"{name}/garbage", garbage, "bytes/change");
+        }
+
+        private static (double Rate, double Garbage) Measure<TKey>(FakeNode node, TableDef<Mover<TKey>, TKey> def, Writer[] bodies, int rounds)
+        {
+            var (table, total) = (node.Client.Cache.Table(def), (long)rounds * Rows);
+            long seen = 0, decoderBytes = 0;
+            void Count(Update update)
+            {
+                foreach (ref readonly var change in table.Changes) seen += (long)change.New.X;
+            }
+            node.Client.Updated += Count;
+            var decoder = new Thread(() =>
+            {
+                var (frame, before) = (new Writer(), Allocated());
+                for (int at = 0; at < rounds * bodies.Length; at++, node.Offset += TransactionsPerFrame)
+                    node.Link.Give(frame.Clear().Varint(node.Offset).Raw(bodies[at % bodies.Length]));
+                decoderBytes = Allocated() - before;
+            });
+            var (watch, gameBefore) = (Stopwatch.StartNew(), Allocated());
+            decoder.Start();
+            node.Client.PollUntil(() => seen >= total, TimeSpan.FromMinutes(5));
+            var (seconds, gameBytes) = (watch.Elapsed.TotalSeconds, Allocated() - gameBefore);
+            decoder.Join();
+            node.Client.Updated -= Count;
+            Check.Equal(total, seen);
+            return (total / seconds, (double)(gameBytes + decoderBytes) / total);
+        }
+
+        private static void Report(string name, double value, string unit) =>
+            Console.WriteLine($"{{\"name\": \"caches/csharp/{Runtime}/{name}\", \"value\": {value:0.##}, \"unit\": \"{unit}\"}}");
+    }
+}

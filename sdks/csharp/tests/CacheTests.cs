@@ -1,0 +1,131 @@
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using Bindings;
+
+namespace Worldkeep.Tests
+{
+    internal static class CacheTests
+    {
+        private const int Gold = 0b10;
+
+        private static Account[] Accounts(int count) => Enumerable.Range(0, count).Select(at => new Account { Id = (uint)at, Gold = 1 }).ToArray();
+
+        private static long TotalGold(FakeNode node) => node.Client.Cache.Table(Tables.Account).Rows.Sum(account => account.Gold);
+
+        private static Writer SetGold(Writer frame, int id, long gold) => frame.Byte((int)ItemKind.Update).Count(id).Byte(Gold).Zigzag(gold);
+
+        private static WireType AccountWith(params (string, WireType)[] columns) => new WireType(TypeKind.Struct, "", columns);
+
+        /// <summary>Returns how many polls without a budget it takes. The cache must show nothing of the update until the last.</summary>
+        private static int PollsToApply(FakeNode node)
+        {
+            var (before, polls) = (TotalGold(node), 0);
+            for (; node.Client.Cache.Offset < node.Offset; polls++)
+            {
+                Check.Equal((before, 0), (TotalGold(node), node.Client.Cache.Table(Tables.Account).Changes.Count));
+                node.Client.Poll(TimeSpan.Zero);
+            }
+            return polls;
+        }
+
+        public static void ALargeUpdateTakesSeveralFramesAndShowsWhole()
+        {
+            var node = new FakeNode().Live(Accounts(2000));
+            node.Link.Give(Enumerable.Range(0, 2000).Aggregate(node.Transaction(), (frame, id) => SetGold(frame, id, 2)));
+            Check.Equal((true, 4000L), (PollsToApply(node) > 10, TotalGold(node)));
+            node.Block(9, "account", Tables.Account.Row.Type, FakeNode.Inserts(Tables.Account.Row, Accounts(3000)));
+            Check.Equal((true, 3000L), (PollsToApply(node) > 10, TotalGold(node)));
+        }
+
+        public static void ASnapshotIsReportedAsItsDifference()
+        {
+            var (node, changes) = (new FakeNode().Live(Accounts(3)), new List<string>());
+            node.Client.Updated += _ => changes.AddRange(node.Client.Cache.Table(Tables.Account).Changes.Select(it => $"{it.Kind} {it.Old.Id} {it.New.Id}"));
+            var rows = new[] { new Account { Id = 0, Gold = 1 }, new Account { Id = 1, Gold = 5 }, new Account { Id = 7 } };
+            node.Block(2, "account", Tables.Account.Row.Type, FakeNode.Inserts(Tables.Account.Row, rows));
+            node.Poll();
+            Check.Equal("Update 1 1, Insert 0 7, Delete 2 0", string.Join(", ", changes));
+        }
+
+        public static void RandomTransactionsLeaveTheRowsThatTheyAddUpTo()
+        {
+            var (node, random, model) = (new FakeNode().Live(), new Random(1), new Dictionary<int, long>());
+            var table = node.Client.Cache.Table(Tables.Account);
+            for (int round = 1; round < 500; round++)
+            {
+                var frame = node.Transaction();
+                foreach (int id in Enumerable.Range(0, 40).OrderBy(_ => random.Next()).Take(random.Next(20)))
+                {
+                    if (!model.ContainsKey(id)) frame.Raw(FakeNode.Inserts(Tables.Account.Row, new[] { new Account { Id = (uint)id, Gold = model[id] = round } }));
+                    else if (random.Next(2) == 0) SetGold(frame, id, model[id] = round);
+                    else if (model.Remove(id)) frame.Byte((int)ItemKind.Delete).Count(id);
+                }
+                node.Give(frame);
+                Check.Equal((model.Count, model.Values.Sum()), (table.Rows.Count, TotalGold(node)));
+                foreach (var row in model) Check.Equal((true, row.Value), (table.TryGet((uint)row.Key, out var found), found.Gold));
+            }
+        }
+
+        public static void ABrokenTransactionChangesNothingAndCostsASnapshot()
+        {
+            var node = new FakeNode().Live(Accounts(2));
+            var reasons = new List<EndReason>();
+            node.Client.Disconnected += error => reasons.Add(error.Reason);
+            node.Give(SetGold(SetGold(node.Transaction(), 0, 50), 9, 50));
+            node.Poll();
+            Check.Equal((EndReason.Protocol, 2L, 1UL, 0UL), (reasons.Single(), TotalGold(node), node.Client.Cache.Offset, node.Link.Decoder.Announced));
+        }
+
+        public static void NoFrameMakesAPollThrowOrShowsHalfATransaction()
+        {
+            var (random, refused) = (new Random(2), 0);
+            for (int round = 0; round < 3000; round++)
+            {
+                var node = new FakeNode().Live(Accounts(2));
+                var frame = round % 2 == 0 ? SetGold(SetGold(node.Transaction(), 0, 5), 1, 5) : node.Message((ServerMessage)random.Next(19));
+                for (int left = random.Next(12); left > 0; left--) frame.Byte(random.Next(2) == 0 ? random.Next(4) : random.Next(256));
+                frame.Buffer[random.Next(frame.Length)] ^= (byte)(random.Next(2) * random.Next(256));
+                node.Client.Disconnected += _ => refused++;
+                node.Give(frame);
+                if (node.Client.Cache.Offset == 1) Check.Equal(2, TotalGold(node));
+            }
+            Check.Equal(true, refused > 1000);
+        }
+
+        public static void OldBindingsReadAGrownTableUntilAValueDoesNotFit()
+        {
+            var node = new FakeNode().Live(new Account { Id = 1, Gold = 3, Zone = 4 });
+            int changes = 0;
+            node.Client.Updated += _ => changes += node.Client.Cache.Table(Tables.Account).Changes.Count;
+            var grown = AccountWith(("id", Codec.U64.Type), ("zone", Codec.U32.Type), ("title", Codec.String.Type), ("gold", Codec.I64.Type));
+            node.Block(2, "account", grown, new Writer().Byte((int)ItemKind.Insert).Varint(1).Varint(4).String("Jarl").Zigzag(3));
+            node.Give(node.Transaction().Byte((int)ItemKind.Update).Varint(1).Byte(0b100).String("King"));
+            Check.Equal((0, 3UL), (changes, node.Client.Cache.Offset));
+            node.Give(node.Transaction().Byte((int)ItemKind.Update).Varint(1).Byte(0b10).Varint(70_000));
+            Check.Equal((EndReason.Incompatible, true), (node.Client.StopReason.Reason, node.Client.StopReason.Message.Contains("account.zone")));
+        }
+
+        public static void AMissingColumnStopsTheClientAndIsNamed()
+        {
+            var node = new FakeNode().Live();
+            node.Block(2, "account", AccountWith(("id", Codec.U32.Type), ("gold", Codec.I64.Type)), new Writer());
+            node.Poll();
+            Check.Equal("Incompatible: `account` has no column `zone`, or the queries do not select it", node.Client.StopReason.Message);
+        }
+
+        public static void AHandlerThatThrowsLosesNothing()
+        {
+            var node = new FakeNode().Live(Accounts(1));
+            var call = node.Client.Call(Calls.Transfer, default);
+            node.Poll();
+            node.Client.Updated += update => Check.Equal(null, update.Call);
+            var frame = SetGold(node.Transaction(), 0, 2).Byte(1 << 3 | (int)ItemKind.Committed).Zigzag(9);
+            node.Link.Give(SetGold(node.Transaction(frame), 0, 3));
+            Check.Throws<Exception>(node.Poll);
+            Check.Equal((2L, 9L), (TotalGold(node), call.Result.Value));
+            node.Poll();
+            Check.Equal((3L, Status.Live), (TotalGold(node), node.Client.Status));
+        }
+    }
+}

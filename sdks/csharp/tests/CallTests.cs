@@ -1,0 +1,137 @@
+using System;
+using System.Linq;
+using System.Threading.Tasks;
+using Bindings;
+
+namespace Worldkeep.Tests
+{
+    /// <summary>The rules about calls that no conformance scenario reaches.</summary>
+    internal static class CallTests
+    {
+        private static PendingCall<long, Denial> Transfer(FakeNode node, ulong label) => node.Client.Call(Calls.Transfer, new Transfer { From = (uint)label }, label);
+
+        private static void Limit(FakeNode node, uint? limit) =>
+            node.Give(limit == null ? node.Message(ServerMessage.CallLimit).Bool(false) : node.Message(ServerMessage.CallLimit).Bool(true).Varint(limit.Value));
+
+        private static string Finished(FakeNode node) => string.Join(", ", node.Finished);
+
+        public static void ACallBeyondTheLimitIsRefusedInItsOrderWithoutAnId()
+        {
+            var node = new FakeNode().Live();
+            Limit(node, 1);
+            Transfer(node, 1);
+            Transfer(node, 2);
+            node.Poll();
+            Check.Equal(("1:5(010000)", ""), (node.TakeRequests(), Finished(node)));
+            node.Commit(1, 0);
+            Check.Equal(("", "1 7-1 Committed, 2 0-0 Refused Overloaded"), (node.TakeRequests(), Finished(node)));
+        }
+
+        public static void ACallThatWasSavedWithoutAnIdNeverRunsOnceTheLimitIsLifted()
+        {
+            var node = new FakeNode().Live();
+            Limit(node, 1);
+            Transfer(node, 1);
+            Transfer(node, 2);
+            byte[] save = node.Client.Save();
+            Transfer(node, 3);
+            Limit(node, null);
+            Check.Equal("1:5(010000) 2:Cancelled 3:5(030000)", node.TakeRequests());
+            var next = new FakeNode(new ClientOptions { Tables = Tables.All, Saved = save }).Live();
+            Check.Equal("1:5(010000) 2:Cancelled", next.TakeRequests());
+        }
+
+        public static void ACallThatWasSavedBeforeTheWelcomeFinishesAsUnknown()
+        {
+            var first = new FakeNode();
+            Transfer(first, 1);
+            var node = new FakeNode(new ClientOptions { Tables = Tables.All, Saved = first.Client.Save() }).Live();
+            Check.Equal("1:Cancelled", node.TakeRequests());
+            node.Give(node.Frame().Byte(1 << 3 | (int)ItemKind.Outcome).Byte((int)OutcomeKind.Refused).Byte((int)Refusal.Cancelled));
+            Check.Equal("1 0-0 Unknown", Finished(node));
+        }
+
+        public static void WhenTheWorldGoesBackOnlyCallsThatWereSentAreUnknown()
+        {
+            var node = new FakeNode().Live();
+            Transfer(node, 1);
+            node.Poll();
+            node.Link.Give(node.Message(ServerMessage.Close).Count((int)EndReason.Unavailable).String(""));
+            node.Poll();
+            Transfer(node, 2);
+            node.Poll();
+            node.Offset = 1;
+            node.Close(EndReason.OtherWorld);
+            Check.Equal(("1 7-1 Unknown", 0UL), (Finished(node), node.Client.Cache.Offset));
+            node.Live();
+            Check.Equal("1:5(020000)", node.TakeRequests());
+        }
+
+        public static void ACallIsSentInTheWorldsWiderTypesOrRefusedByIt()
+        {
+            var narrow = new CallDef<sbyte, sbyte, string>("add", Codec.Struct("", Codec.I8.Field("n", (ref sbyte it) => ref it)), Codec.I8, Codec.String);
+            var wide = new Signature("add", new WireType(TypeKind.Struct, "", new[] { ("n", Codec.I64.Type) }), Codec.I64.Type, Codec.String.Type);
+            var node = new FakeNode();
+            var (fits, overflows) = (node.Client.Call(narrow, (sbyte)-1), node.Client.Call(narrow, (sbyte)100));
+            Transfer(node, 3);
+            node.Welcome(call: wide);
+            node.Block(1, "account", Tables.Account.Row.Type, new Writer());
+            node.Poll();
+            Check.Equal($"1:5(01) 2:5(c801) 3:{uint.MaxValue}(030000)", node.TakeRequests());
+            node.Commit(1, -100);
+            node.Commit(2, 200);
+            Check.Equal((-100, OutcomeKind.Undecodable, (ulong?)1), (fits.Result.Value, overflows.Result.Kind, overflows.Result.Offset));
+        }
+
+        public static void ALookUpDoesNotReadTheResultOfAnotherCall()
+        {
+            var node = new FakeNode().Live();
+            foreach (var (call, kind) in new[] { (5, OutcomeKind.Committed), (4, OutcomeKind.Undecodable) })
+            {
+                var found = node.Client.Lookup(new RequestId(3, 1), Calls.Transfer);
+                node.Poll();
+                node.Give(node.Message(ServerMessage.ExtendedFound).Varint(3).Varint(1).Byte(0).Byte(0).Varint(1).Bytes(new byte[1]).Bool(true).Count(call).Varint(1));
+                Check.Equal(kind, found.Result.Kind);
+            }
+        }
+
+        public static void ARefusedTokenIsRenewedOnce()
+        {
+            int asked = 0;
+            var node = new FakeNode(new ClientOptions { Token = "old", FreshToken = () => Task.FromResult($"new {++asked}") });
+            var call = Transfer(node, 1);
+            node.Close(EndReason.Unauthenticated, "expired");
+            Check.Equal(("new 1", Status.Connecting, false), (node.Client.Token, node.Client.Status, call.IsDone));
+            node.Close(EndReason.Unauthenticated, "expired");
+            Check.Equal((1, EndReason.Unauthenticated), (asked, Check.Throws<ConnectionException>(() => call.GetResult()).Reason));
+        }
+
+        public static void CodeAfterAnAwaitRunsInThePollAndSeesTheOutcome()
+        {
+            var node = new FakeNode().Live();
+            long? left = null;
+            async void Pay() => left = (await Transfer(node, 1)).Value;
+            Pay();
+            node.Poll();
+            Check.Equal(null, left);
+            node.Commit(1, 42);
+            Check.Equal(42, left);
+        }
+
+        public static void DisposeSaysGoodbyeAndStopsAtOnce()
+        {
+            var node = new FakeNode().Live();
+            var call = Transfer(node, 1);
+            node.Client.Dispose();
+            Check.Equal(((byte)ClientMessage.Goodbye, Status.Stopped, true), (node.Link.Sent.Last().Last(), node.Client.Status, call.Error != null));
+        }
+
+        public static void BadOptionsAreNamed()
+        {
+            string Refusal(ClientOptions options) => Check.Throws<ArgumentException>(() => new Client(options)).Message;
+            Check.Equal("the list of nodes is empty", Refusal(new ClientOptions()));
+            Check.Equal("bad node address `ftp://a`; write it like ws://HOST:PORT", Refusal(new ClientOptions { Nodes = new[] { "ftp://a" } }));
+            Check.Equal(true, Refusal(new ClientOptions { Nodes = new[] { "a:1" }, Saved = new byte[40] }).StartsWith("`Saved` is not"));
+        }
+    }
+}

@@ -1,0 +1,127 @@
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using System.Threading;
+using Bindings;
+
+namespace Worldkeep.Tests
+{
+    /// <summary>A client whose node the test plays, with no socket.</summary>
+    internal sealed class FakeNode
+    {
+        internal sealed class FakeLink : Link
+        {
+            public readonly List<byte[]> Sent = new List<byte[]>();
+
+            public FakeLink(FrameDecoder decoder, ManualResetEventSlim arrival) : base(decoder, arrival) => Opened(0);
+
+            public override void Send(byte[] bytes, int count) => Sent.Add(bytes.Take(count).ToArray());
+
+            public void Give(Writer frame) => Decode(frame.Buffer, 0, frame.Length);
+        }
+
+        public const ulong Stream = 7;
+
+        public readonly Client Client;
+        public readonly List<string> Finished = new List<string>();
+        public FakeLink Link;
+        /// <summary>The offset that the next frame continues from.</summary>
+        public ulong Offset;
+
+        public FakeNode(ClientOptions options = null)
+        {
+            options ??= new ClientOptions { Tables = Tables.All };
+            (options.Nodes, options.SilenceMax, options.RetryDelayMax) = (new[] { "node" }, TimeSpan.FromHours(1), TimeSpan.Zero);
+            options.OpenLink = (_, _, decoder, arrival) => Link = new FakeLink(decoder, arrival);
+            Client = new Client(options);
+            Client.Finished += outcome => Finished.Add($"{outcome.Label} {outcome.Request} {outcome}");
+            Poll();
+        }
+
+        public void Poll() => Client.Poll(TimeSpan.FromHours(1));
+
+        public Writer Frame() => new Writer().Varint(Offset);
+
+        public Writer Message(ServerMessage message) => Frame().Byte((int)ItemKind.Message).Count((int)message);
+
+        public void Give(Writer frame)
+        {
+            Link.Give(frame);
+            Poll();
+        }
+
+        /// <summary>Ends the connection, and lets the client greet on the next one.</summary>
+        public void Close(EndReason reason, string detail = null)
+        {
+            var frame = Message(ServerMessage.Close).Count((int)reason);
+            Give(detail == null ? frame : frame.String(detail));
+            Poll();
+            Offset = Link.Decoder.Announced;
+        }
+
+        /// <summary>A Welcome and a schema whose only call is `transfer`.</summary>
+        public void Welcome(ulong stream = Stream, ulong nextSequence = 1, Signature call = null)
+        {
+            Give(Message(ServerMessage.ExtendedWelcome).Raw(new byte[32]).Varint(stream).Varint(nextSequence).Varint(0).Bool(false).Varint(1).Count(0).Varint(1));
+            call ??= Calls.Transfer.Signature;
+            var schema = Fields(Message(ServerMessage.Schema).Varint(1).Count(0).Count(1).Varint(5).String(call.Name), call.Arguments);
+            call.Value.Write(schema);
+            call.Error.Write(schema);
+            Give(schema.Byte(0));
+        }
+
+        /// <summary>Of one table, whose id is 0 and whose first column is its key. The client is not polled.</summary>
+        public void Block(ulong offset, string table, WireType row, Writer operations, bool isSnapshot = true)
+        {
+            var frame = Message(ServerMessage.BlockStart).Varint(offset).Bool(isSnapshot).Count(1).Count(0).String(table).Byte(0);
+            Link.Give(Fields(frame, row).Count(1).Count(0));
+            for (var left = new Reader().Over(operations); left.Left > 0;)
+            {
+                int count = Math.Min(left.Left, 1000);
+                Link.Give(Message(ServerMessage.Piece).Count(count).Raw(left, count));
+            }
+            Link.Give(Message(ServerMessage.BlockEnd));
+            Offset = offset;
+        }
+
+        public FakeNode Live(params Account[] accounts)
+        {
+            Welcome();
+            Block(1, "account", Tables.Account.Row.Type, Inserts(Tables.Account.Row, accounts));
+            Poll();
+            return this;
+        }
+
+        public static Writer Inserts<T>(Codec<T> codec, IEnumerable<T> rows) =>
+            rows.Aggregate(new Writer(), (writer, row) => writer.Byte((int)ItemKind.Insert).Raw(codec.Encode(row)));
+
+        /// <summary>Starts the next transaction, in a new frame unless one is given.</summary>
+        public Writer Transaction(Writer frame = null)
+        {
+            frame ??= Frame();
+            Offset++;
+            return frame.Byte((int)ItemKind.Transaction).Varint(1);
+        }
+
+        public void Commit(ulong sequence, long value) =>
+            Give(Frame().Varint(sequence << 3 | (int)ItemKind.Outcome).Byte(0).Varint(Offset).Bytes(Codec.I64.Encode(value)));
+
+        /// <summary>The requests that this connection has brought since the last look, as their numbers and actions.</summary>
+        public string TakeRequests()
+        {
+            var requests = new List<string>();
+            foreach (var reader in Link.Sent.Select(message => new Reader(message)))
+            {
+                while (reader.Left > 0 && (ClientMessage)reader.Int() is ClientMessage.Request)
+                {
+                    var (sequence, _, action, id) = (reader.Varint(), reader.Varint(), (RequestAction)reader.Int(), reader.U32());
+                    requests.Add(action == RequestAction.Call ? $"{sequence}:{id}({Hex.Format(reader.Bytes())})" : $"{sequence}:{(Refusal)id}");
+                }
+            }
+            Link.Sent.Clear();
+            return string.Join(" ", requests);
+        }
+
+        private static Writer Fields(Writer writer, WireType row) => writer.List(row.Fields, field => field.Type.Write(writer.String(field.Name)));
+    }
+}

@@ -1,0 +1,63 @@
+using System;
+using System.Linq;
+using Bindings;
+
+namespace Worldkeep.Tests
+{
+    internal static class ValueTests
+    {
+        public static void AValueHasExactlyOneForm()
+        {
+            foreach (string hex in new[] { "", "80", "8000", "ffffffffffffffffff02", "0100" })
+                Check.Throws<DecodeException>(() => Codec.U64.Decode(Hex.Parse(hex)));
+            Check.Throws<DecodeException>(() => Codec.U16.Decode(Hex.Parse("808004")));
+            Check.Throws<DecodeException>(() => Codec.Bool.Decode(Hex.Parse("02")));
+            Check.Throws<DecodeException>(() => Codec.String.Decode(Hex.Parse("02c328")));
+            Check.Throws<DecodeException>(() => Codec.List(Codec.U8).Decode(Hex.Parse("ffffffff07")));
+        }
+
+        public static void AValueThatCannotBeSentIsRefusedBeforeItGetsAnId()
+        {
+            var client = new FakeNode().Live().Client;
+            foreach (string text in new[] { null, "\ud800", new string('x', 64 << 10) })
+                Check.Throws<ArgumentException>(() => client.Call(Calls.WriteNote, new WriteNote { Text = text }));
+            Check.Equal(0, client.PendingCalls);
+        }
+
+        public static void IntegersConvertWhereTheyFit()
+        {
+            foreach (sbyte value in new sbyte[] { -128, -1, 0, 1, 127 })
+            {
+                byte[] wide = Codec.I8.Type.Convert(Codec.I32.Type, Codec.I8.Encode(value));
+                Check.Equal(value, Codec.I32.Decode(wide));
+                Check.Equal(value, Codec.I8.Decode(Codec.I32.Type.Convert(Codec.I8.Type, wide)));
+            }
+            Check.Throws<DecodeException>(() => Codec.I32.Type.Convert(Codec.I8.Type, Codec.I32.Encode(128)));
+            Check.Equal("01c801", Hex.Format(Codec.Bytes.Type.Convert(Codec.List(Codec.U16).Type, Hex.Parse("01c8"))));
+            Check.Equal(false, Codec.U8.Type.AgreesWith(Codec.I16.Type) || Codec.U8.Type.EncodesLike(Codec.U16.Type));
+        }
+
+        public static void ParametersGoByName()
+        {
+            var query = new Query("").Bind("s", Codecs.Shape, new Bindings.Shape.Box { Width = 1, Height = 2 });
+            string Text(string text) => Hex.Format(Codec.String.Encode(text));
+            Check.Equal($"0001{Text("s")}0d01{Text("Box")}0d02{Text("width")}0101{Text("height")}0102", Hex.Format(query.Encode()));
+            Check.Equal($"0001{Text("t")}0601", Hex.Format(new Query("").Bind("t", Codec.Timestamp, new Timestamp(-1)).Encode()));
+        }
+
+        public static void ADatagramWithAnyChangedBitIsRefusedAndLeftAsItWas()
+        {
+            var cipher = new Cipher(new Reader(Enumerable.Range(0, 32).Select(at => (byte)at).ToArray()));
+            var sealedPacket = new Writer().Raw(new byte[70]);
+            cipher.Seal(1, sealedPacket, 2);
+            for (int bit = 0; bit < 8 * sealedPacket.Length; bit++)
+            {
+                byte[] changed = sealedPacket.ToArray();
+                changed[bit / 8] ^= (byte)(1 << (bit % 8));
+                string before = Hex.Format(changed);
+                Check.Equal((false, before), (cipher.Open(1, new Reader(changed), 2), Hex.Format(changed)));
+            }
+            Check.Equal(true, cipher.Open(1, new Reader().Over(sealedPacket), 2));
+        }
+    }
+}
