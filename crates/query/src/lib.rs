@@ -20,6 +20,7 @@ mod plan;
 mod positions;
 mod rule;
 mod scalar;
+mod summary;
 mod tree;
 
 pub use bind::{AnchorRows, Anchors, Bound, HiddenSearch, Meter, SELECTIONS_MAX};
@@ -30,3 +31,4 @@ pub use filter::{Filter, Key, Link, LinkKind, Selection, Test};
 pub use order::{Order, SortColumn};
 pub use plan::Plan;
 pub use scalar::{Comparison, Scalar};
+pub use summary::Summary;

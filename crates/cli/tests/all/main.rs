@@ -23,4 +23,5 @@ mod rollbacks;
 mod security;
 mod sign_in;
 mod sockets;
+mod summaries;
 mod world;

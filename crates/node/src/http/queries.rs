@@ -11,6 +11,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value as JsonValue, json};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use worldkeep_protocol::{CloseReason, FRAME_BYTES_MAX, MESSAGE_BYTES_MAX, Query, Rows};
+use worldkeep_query::Summary;
 use worldkeep_schema::{
     Access, Codec, Field, Reader, Schema, TableKind, Type, Value, Visibility, limits,
 };
@@ -39,16 +40,13 @@ pub(super) async fn query(
     Viewer(caller): Viewer,
     JsonBody(body): JsonBody<QueryBody>,
 ) -> Result<Response, HttpError> {
-    let mut query = Query::new(body.query);
-    for (name, json) in body.parameters.unwrap_or_default() {
-        let value = parameter(&json)
-            .map_err(|problem| HttpError::bad_request(format!("parameter `{name}`: {problem}")))?;
-        query = query.bind(name, value);
-    }
-    let mut rows = read(&gateway, &caller, query.clone(), READ_AGE_MAX).await?;
+    let summary = Summary::parse(&body.query).transpose()?;
+    let query = bind(body.query, body.parameters)?;
+    let asked = (&query, summary.as_ref());
+    let mut rows = read(&gateway, &caller, asked, READ_AGE_MAX).await?;
     // A refusal has no offset, and may be due to older rows or an older schema.
     if rows.as_ref().map_or(0, |rows| rows.offset.0) < body.min_offset {
-        rows = read(&gateway, &caller, query, Duration::ZERO).await?;
+        rows = read(&gateway, &caller, asked, Duration::ZERO).await?;
     }
     let rows = rows?;
     if rows.offset.0 < body.min_offset {
@@ -62,23 +60,45 @@ pub(super) async fn query(
             message,
         ));
     }
-    let text = match rows {
-        rows if rows.rows.len() <= INLINE_BYTES_MAX => rows_json(&rows)?.into(),
-        rows => gateway.large_answers.make(rows).await?,
+    let bytes = rows.rows.len() * summary.as_ref().map_or(1, |_| Summary::MEMORY_FACTOR);
+    let write = move || match summary {
+        Some(summary) => rows_json(&summary.fold(&rows)?),
+        None => rows_json(&rows),
+    };
+    let text = match bytes <= INLINE_BYTES_MAX {
+        true => write()?.into(),
+        false => gateway.large_answers.make(bytes, write).await?,
     };
     Ok(([(header::CONTENT_TYPE, "application/json")], text).into_response())
+}
+
+pub(super) fn bind(
+    text: String,
+    parameters: Option<Map<String, JsonValue>>,
+) -> Result<Query, HttpError> {
+    let mut query = Query::new(text);
+    for (name, json) in parameters.unwrap_or_default() {
+        let value = parameter(&json)
+            .map_err(|problem| HttpError::bad_request(format!("parameter `{name}`: {problem}")))?;
+        query = query.bind(name, value);
+    }
+    Ok(query)
 }
 
 /// The rows, or the query's own refusal, follow every commit that is older than `age`.
 async fn read(
     gateway: &Gateway,
     caller: &Caller,
-    query: Query,
+    (query, summary): (&Query, Option<&Summary>),
     age: Duration,
 ) -> Result<Result<Rows, HttpError>, HttpError> {
     // The session comes first, so that a player who is turned away causes no further commit.
     let mut session = gateway.pool.take(caller, None).await?;
     gateway.freshness.wait(&gateway.node, age).await?;
+    let mut query = query.clone();
+    if let Some(summary) = summary {
+        query.text = summary.rows_query(&session.schema);
+    }
     let rows = session.query(query).await?;
     gateway.pool.put(caller, None, session);
     Ok(rows)
@@ -105,9 +125,13 @@ impl AsRef<[u8]> for Reserved {
 }
 
 impl LargeAnswers {
-    async fn make(&self, rows: Rows) -> Result<Bytes, HttpError> {
-        let room = self.reserve(rows.rows.len())?;
-        let making = tokio::task::spawn_blocking(move || (rows_json(&rows), room).0);
+    async fn make(
+        &self,
+        row_bytes: usize,
+        write: impl FnOnce() -> Result<String, HttpError> + Send + 'static,
+    ) -> Result<Bytes, HttpError> {
+        let room = self.reserve(row_bytes)?;
+        let making = tokio::task::spawn_blocking(move || (write(), room).0);
         let text = making.await.expect("a panic ends the process")?;
         Ok(Bytes::from_owner(Reserved {
             _room: self.reserve(text.len())?,

@@ -1,10 +1,13 @@
 //! Resolves a parsed `SELECT` or a visibility rule against the schema.
 
+mod clauses;
 mod predicate;
 mod scope;
 mod term;
 mod tokens;
 
+pub(crate) use clauses::{Clause, tokens_of};
+pub(crate) use scope::find_named;
 pub(crate) use term::VIEWER;
 
 use crate::error::{Result, invalid, too_large, unsupported};

@@ -36,7 +36,7 @@ pub(super) enum Author {
 }
 
 /// Prefers the exact spelling; without quotes, case does not matter.
-fn find_named<T>(
+pub(crate) fn find_named<T>(
     name: &Ident,
     mut items: impl Iterator<Item = T> + Clone,
     name_of: impl Fn(&T) -> &str,

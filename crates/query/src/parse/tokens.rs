@@ -29,7 +29,7 @@ const REFUSED: &[&str] = &[
 ];
 
 #[derive(Debug)]
-struct Plain;
+pub(super) struct Plain;
 
 impl Dialect for Plain {
     fn is_identifier_start(&self, ch: char) -> bool {
@@ -100,7 +100,7 @@ fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
             (_, Token::Word(word)) => screen_word(word)?,
             (Some(Token::Word(name)), Token::LParen) if name.keyword == Keyword::NoKeyword => {
                 return Err(unsupported(format!(
-                    "functions such as `{name}` are not supported"
+                    "functions such as `{name}` are not supported, but for the results of a summary over HTTP"
                 )));
             }
             (_, sign) => screen_sign(sign)?,

@@ -12,5 +12,6 @@ mod refusals;
 mod stage;
 mod stories;
 mod subqueries;
+mod summaries;
 mod suspension;
 mod tables;

@@ -4,7 +4,7 @@
 
 mod generate;
 mod proportion;
-mod sqlite;
+pub mod sqlite;
 mod two_audiences;
 mod two_histories;
 mod two_worlds;

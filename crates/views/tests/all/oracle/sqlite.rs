@@ -15,7 +15,7 @@ pub struct Sqlite {
     last_id: i64,
 }
 
-fn to_sql(value: &Value) -> Sql {
+pub fn to_sql(value: &Value) -> Sql {
     match value {
         Value::Option(value) => value.as_deref().map_or(Sql::Null, to_sql),
         Value::Bool(flag) => Sql::Integer((*flag).into()),

@@ -1,0 +1,43 @@
+//! Summaries over HTTP.
+
+use serde_json::json;
+
+use crate::guild::{self, call};
+use crate::world::{World, options, refusal};
+
+#[test]
+fn each_asker_sums_only_the_rows_that_it_may_see() {
+    let world = guild::start();
+    for (player, worth) in [("ann", 5), ("ann", -2), ("bob", 40)] {
+        call(&world, player, "forge", json!([worth]));
+    }
+    let text = "SELECT COUNT(*), SUM(worth) AS total FROM item WHERE worth < :most";
+    let sum =
+        |api: worldkeep_admin::Api| api.query(text, json!({ "most": 99 })).unwrap()["rows"].clone();
+    assert_eq!(
+        sum(world.cluster.admin(0)),
+        json!([{ "count(*)": 3, "total": 43 }])
+    );
+    assert_eq!(
+        sum(world.player(0, "ann")),
+        json!([{ "count(*)": 2, "total": 3 }])
+    );
+    assert_eq!(
+        sum(world.player(0, "eve")),
+        json!([{ "count(*)": 0, "total": null }])
+    );
+}
+
+#[test]
+fn a_long_read_is_summed_whole_and_a_private_table_not_at_all() {
+    let world = World::start(options());
+    let admin = world.cluster.admin(0);
+    for first in (0..100_000).step_by(500) {
+        admin.call("hide", json!([first, 500, "x"])).unwrap();
+    }
+    let text = "SELECT text, COUNT(*), MAX(id) FROM secret GROUP BY text";
+    let expected = json!([{ "text": "x", "count(*)": 100_000, "max(id)": 99_999 }]);
+    assert_eq!(admin.query(text, json!({})).unwrap()["rows"], expected);
+    let refused = refusal(world.player(0, "ann").query(text, json!({})));
+    assert_eq!(refused, (400, "invalid_query".into()));
+}

@@ -1,0 +1,383 @@
+//! `COUNT`, `SUM`, `MIN`, `MAX` and `GROUP BY`, as a fold over the answer to a plain query.
+//!
+//! That query is the asker's own, so its rules, limits and slices hold for the summary too.
+
+use crate::Scalar;
+use crate::error::{Result, invalid, too_large, unsupported};
+use crate::parse::{Clause, find_named, tokens_of};
+use crate::scalar::{integer_limits, is_float, present_type};
+use sqlparser::ast::Ident;
+use sqlparser::tokenizer::Token;
+use std::collections::BTreeMap;
+use worldkeep_protocol::{Rows, TableShape};
+use worldkeep_schema::{Codec, Field, Reader, Schema, Type};
+
+const GROUPS_MAX: usize = 100_000;
+/// Of all groups together, so that many columns cannot multiply the memory or the time.
+const CELLS_MAX: usize = 1_000_000;
+const OUTPUTS_MAX: usize = 32;
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+enum Function {
+    Count,
+    Sum,
+    Min,
+    Max,
+}
+
+const FUNCTIONS: [(&str, Function); 4] = [
+    ("count", Function::Count),
+    ("sum", Function::Sum),
+    ("min", Function::Min),
+    ("max", Function::Max),
+];
+
+#[derive(Debug)]
+pub struct Summary {
+    /// From the table's name to the end of the condition.
+    source: String,
+    table: Option<Ident>,
+    outputs: Vec<Output>,
+    groups: Vec<Column>,
+    /// Outputs, and whether each descends.
+    order: Vec<(usize, bool)>,
+    limit: usize,
+}
+
+#[derive(Debug)]
+struct Output {
+    name: String,
+    /// `None` for a column that is grouped by.
+    function: Option<Function>,
+    /// `None` for `COUNT(*)`.
+    column: Option<Column>,
+}
+
+#[derive(Debug)]
+struct Column {
+    text: String,
+    name: Ident,
+}
+
+/// An output's value so far, and for one that is chosen from the rows, its encoding there.
+type Cell<'r> = (Scalar, &'r [u8]);
+
+fn function_of(clause: Clause<'_>) -> Option<(&'static str, Function, Clause<'_>)> {
+    let (mut word, inside) = clause.call()?;
+    let (name, function) = FUNCTIONS
+        .into_iter()
+        .find(|(name, _)| word.take_words(&[name]))?;
+    word.is_empty().then_some((name, function, inside))
+}
+
+impl Column {
+    fn parse(clause: Clause) -> Result<Column> {
+        match (clause.tokens(), clause.names().last()) {
+            ([_] | [Token::Word(_), Token::Period, Token::Word(_)], Some(name)) => Ok(Column {
+                text: clause.text(),
+                name,
+            }),
+            _ => Err(unsupported(format!(
+                "`{}` is not a column; a summary takes columns, COUNT(*), and COUNT, SUM, MIN or MAX of a column",
+                clause.text()
+            ))),
+        }
+    }
+
+    fn position(&self, shape: &TableShape) -> Result<usize> {
+        let found = find_named(&self.name, shape.columns.iter().enumerate(), |it| {
+            &it.1.name
+        });
+        Ok(found
+            .ok_or_else(|| invalid(format!("there is no column `{}`", self.text)))?
+            .0)
+    }
+}
+
+impl Output {
+    fn parse(mut clause: Clause) -> Result<Output> {
+        let alias = clause.take_from(&["AS"]).map(Clause::name).transpose()?;
+        let (name, function, column) = match function_of(clause) {
+            Some((_, Function::Count, inside)) if inside.tokens() == [Token::Mul] => {
+                ("count(*)".into(), Some(Function::Count), None)
+            }
+            Some((name, function, inside)) => {
+                let column = Column::parse(inside)?;
+                (
+                    format!("{name}({})", column.name.value),
+                    Some(function),
+                    Some(column),
+                )
+            }
+            None => {
+                let column = Column::parse(clause)?;
+                (column.name.value.clone(), None, Some(column))
+            }
+        };
+        let name = alias.map_or(name, |alias| alias.value);
+        Ok(Output {
+            name,
+            function,
+            column,
+        })
+    }
+
+    fn is_same(&self, other: &Output) -> bool {
+        let name = |it: &Output| {
+            it.column
+                .as_ref()
+                .map(|column| column.name.value.to_lowercase())
+        };
+        self.function == other.function && name(self) == name(other)
+    }
+
+    fn result_type(&self, column: &Type) -> Result<Type> {
+        let present = match (self.function, present_type(column)) {
+            (None, _) => return Ok(column.clone()),
+            (Some(Function::Count), _) => return Ok(Type::U64),
+            (Some(Function::Min | Function::Max), ty) => ty.clone(),
+            (_, Type::Duration) => Type::Duration,
+            (_, ty) if is_float(ty) => Type::F64,
+            (_, ty) => match integer_limits(ty).filter(|_| *ty != Type::Timestamp) {
+                Some((0, _)) => Type::U64,
+                Some(_) => Type::I64,
+                None => {
+                    return Err(invalid(format!(
+                        "`{}` cannot add values of type {ty}",
+                        self.name
+                    )));
+                }
+            },
+        };
+        Ok(Type::Option(Box::new(present)))
+    }
+
+    fn start(&self) -> Cell<'static> {
+        match self.function {
+            Some(Function::Count) => (Scalar::Integer(0), &[]),
+            _ => (Scalar::Null, &[]),
+        }
+    }
+
+    fn add<'r>(&self, cell: &mut Cell<'r>, (ty, bytes): (&Type, &'r [u8])) {
+        let value = match self.column {
+            Some(_) => Scalar::read(ty, bytes),
+            None => Scalar::Integer(0),
+        };
+        match (self.function, &mut cell.0, value) {
+            (_, _, Scalar::Null) => {}
+            (Some(Function::Count), Scalar::Integer(count), _) => *count += 1,
+            (Some(Function::Sum), Scalar::Integer(sum), Scalar::Integer(next)) => *sum += next,
+            (Some(Function::Sum), Scalar::Float(sum), Scalar::Float(next)) => *sum += next,
+            (Some(Function::Min), least, value) if !least.is_null() && value >= *least => {}
+            (Some(Function::Max), most, value) if value <= *most => {}
+            (_, _, value) => *cell = (value, &bytes[usize::from(matches!(ty, Type::Option(_)))..]),
+        }
+    }
+
+    fn write(&self, (value, present): &Cell, ty: &Type, out: &mut Vec<u8>) -> Result<()> {
+        match (self.function, value) {
+            (Some(Function::Sum), Scalar::Float(sum)) => Some(*sum).encode(out),
+            (Some(Function::Sum | Function::Count), _) | (_, Scalar::Null) => {
+                if !value.write(ty, out) {
+                    return Err(too_large(format!(
+                        "`{}` does not fit in 64 bits",
+                        self.name
+                    )));
+                }
+            }
+            _ => {
+                out.extend(matches!(ty, Type::Option(_)).then_some(1));
+                out.extend_from_slice(present);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Summary {
+    /// A fold may hold this many times its rows' bytes: a value and its sort key, for a group's key,
+    /// its output, its least and its greatest.
+    pub const MEMORY_FACTOR: usize = 8;
+
+    /// `None` if the text asks for no summary.
+    pub fn parse(text: &str) -> Option<Result<Summary>> {
+        let tokens = tokens_of(text)?;
+        let mut select = Clause::new(&tokens);
+        select.take_words(&["SELECT"]).then_some(())?;
+        let from = select.take_from(&["FROM"])?;
+        let is_function = |mut item: Clause| {
+            item.take_from(&["AS"]);
+            function_of(item).is_some()
+        };
+        let is_grouped = { from }.take_from(&["GROUP", "BY"]).is_some();
+        (is_grouped || select.items().into_iter().any(is_function))
+            .then(|| Summary::of_clauses(select, from))
+    }
+
+    fn of_clauses(select: Clause, mut from: Clause) -> Result<Summary> {
+        let limit = from.take_from(&["LIMIT"]).map(|limit| limit.text().parse());
+        let limit = limit
+            .transpose()
+            .or(Err(unsupported("a summary's LIMIT takes a whole number")))?;
+        let order = from.take_from(&["ORDER", "BY"]);
+        if from.take_from(&["HAVING"]).is_some() {
+            return Err(unsupported("HAVING is not supported"));
+        }
+        let groups = from
+            .take_from(&["GROUP", "BY"])
+            .map_or(Vec::new(), Clause::items);
+        let mut tables = from;
+        tables.take_from(&["WHERE"]);
+        // A query has each row once, where SQL would count it once for each partner.
+        if tables.items().len() > 1 || { tables }.take_from(&["JOIN"]).is_some() {
+            return Err(unsupported(
+                "a summary reads one table; use IN or EXISTS for the others",
+            ));
+        }
+        let mut summary = Summary {
+            source: from.text(),
+            table: tables.names().next(),
+            outputs: select
+                .items()
+                .into_iter()
+                .map(Output::parse)
+                .collect::<Result<_>>()?,
+            groups: groups
+                .into_iter()
+                .map(Column::parse)
+                .collect::<Result<_>>()?,
+            order: Vec::new(),
+            limit: limit.unwrap_or(usize::MAX),
+        };
+        let order = order.map_or(Vec::new(), Clause::items);
+        if summary
+            .outputs
+            .len()
+            .max(summary.groups.len())
+            .max(order.len())
+            > OUTPUTS_MAX
+        {
+            return Err(too_large(format!(
+                "a summary's lists have {OUTPUTS_MAX} items at most"
+            )));
+        }
+        for (position, output) in summary.outputs.iter().enumerate() {
+            let repeats = |earlier: &Output| earlier.name == output.name || earlier.is_same(output);
+            if summary.outputs[..position].iter().any(repeats) {
+                return Err(invalid(format!("`{}` is selected twice", output.name)));
+            }
+        }
+        summary.order = order
+            .into_iter()
+            .map(|item| summary.sort_by(item))
+            .collect::<Result<_>>()?;
+        Ok(summary)
+    }
+
+    fn sort_by(&self, mut item: Clause) -> Result<(usize, bool)> {
+        let mut take = |word| item.take_from(&[word]).map(Clause::is_empty);
+        let (descends, ascends) = (take("DESC"), take("ASC"));
+        let (wanted, outputs) = (Output::parse(item)?, self.outputs.iter().enumerate());
+        let named =
+            (item.name().ok()).and_then(|name| find_named(&name, outputs.clone(), |it| &it.1.name));
+        match (
+            named.or_else(|| outputs.clone().find(|it| it.1.is_same(&wanted))),
+            descends,
+            ascends,
+        ) {
+            (Some((position, _)), Some(true), None) => Ok((position, true)),
+            (Some((position, _)), None, None | Some(true)) => Ok((position, false)),
+            _ => Err(unsupported(
+                "a summary's ORDER BY takes what it selects, with ASC or DESC",
+            )),
+        }
+    }
+
+    /// The plain query whose answer [`Summary::fold`] takes. `schema` only helps to ask for less.
+    pub fn rows_query(&self, schema: &Schema) -> String {
+        let columns = self
+            .outputs
+            .iter()
+            .filter_map(|output| output.column.as_ref());
+        let mut columns = Vec::from_iter(columns.chain(&self.groups).map(|it| it.text.clone()));
+        if columns.is_empty() {
+            let table = (self.table.as_ref())
+                .and_then(|name| find_named(name, schema.tables.iter(), |table| &table.name));
+            let key = table.and_then(|table| table.columns.get(usize::from(*table.key.first()?)));
+            columns.push(key.map_or("*".into(), |key| format!("\"{}\"", key.name)));
+        }
+        format!("SELECT {} FROM {}", columns.join(", "), self.source)
+    }
+
+    pub fn fold(&self, rows: &Rows) -> Result<Rows> {
+        let (shape, layout) = (&rows.shape, rows.shape.layout());
+        let mut grouped = Vec::new();
+        for column in &self.groups {
+            let position = column.position(shape)?;
+            grouped.extend((!grouped.contains(&position)).then_some(position));
+        }
+        let (mut inputs, mut columns) = (Vec::new(), Vec::new());
+        for output in &self.outputs {
+            let input = (output.column.as_ref()).map_or(Ok(0), |column| column.position(shape))?;
+            if output.function.is_none() && !grouped.contains(&input) {
+                let name = &shape.columns[input].name;
+                return Err(invalid(format!(
+                    "`{name}` must be in GROUP BY, or inside a function"
+                )));
+            }
+            columns.push(Field::new(
+                &output.name,
+                output.result_type(layout.column_type(input))?,
+            ));
+            inputs.push(input);
+        }
+
+        let start = || Vec::from_iter(self.outputs.iter().map(Output::start));
+        let groups_max = GROUPS_MAX.min(CELLS_MAX / (inputs.len() + grouped.len()));
+        let mut groups = BTreeMap::from_iter(grouped.is_empty().then(|| (Vec::new(), start())));
+        let (mut reader, mut values) = (Reader::new(&rows.rows), Vec::new());
+        for _ in 0..rows.count {
+            values.clear();
+            values.extend(layout.split(layout.read_row(&mut reader).expect("a query's own rows")));
+            let value = |column: usize| (layout.column_type(column), values[column]);
+            let key = grouped.iter().map(|&column| value(column));
+            let key = Vec::from_iter(key.map(|(ty, bytes)| Scalar::read(ty, bytes)));
+            let cells = groups.entry(key).or_insert_with(start);
+            for ((output, cell), &input) in self.outputs.iter().zip(cells).zip(&inputs) {
+                output.add(cell, value(input));
+            }
+            if groups.len() > groups_max {
+                return Err(too_large(format!(
+                    "the summary has over {groups_max} groups"
+                )));
+            }
+        }
+
+        let mut groups = Vec::from_iter(groups.into_values());
+        groups.sort_by(|left, right| {
+            let orderings = self.order.iter().map(|&(output, descends)| match descends {
+                true => right[output].0.cmp(&left[output].0),
+                false => left[output].0.cmp(&right[output].0),
+            });
+            orderings.fold(std::cmp::Ordering::Equal, std::cmp::Ordering::then)
+        });
+        groups.truncate(self.limit);
+        let mut bytes = Vec::new();
+        for cells in &groups {
+            for ((output, cell), column) in self.outputs.iter().zip(cells).zip(&columns) {
+                output.write(cell, &column.ty, &mut bytes)?;
+            }
+        }
+        Ok(Rows {
+            offset: rows.offset,
+            shape: TableShape {
+                columns,
+                key: Vec::new(),
+                ..shape.clone()
+            },
+            count: groups.len() as u64,
+            rows: bytes,
+        })
+    }
+}

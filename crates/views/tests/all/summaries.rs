@@ -1,0 +1,186 @@
+//! Summaries, against SQLite, which reads a player's table through its rule.
+
+use crate::oracle::sqlite::to_sql;
+use crate::row;
+use crate::stage::{ADMIN, Stage, identity, principal};
+use crate::tables::{schema, table};
+use fastrand::Rng;
+use rusqlite::types::Value as Sql;
+use rusqlite::{Connection, params_from_iter};
+use worldkeep_protocol::{Query, QueryError};
+use worldkeep_query::Summary;
+use worldkeep_schema::{Reader, Type, Value};
+
+const COLUMNS: [&str; 6] = ["id", "gold", "debt", "luck", "name", "lit"];
+
+fn stage() -> Stage {
+    let optional = |ty| Type::Option(Box::new(ty));
+    let types = [
+        Type::U32,
+        Type::U64,
+        optional(Type::I16),
+        optional(Type::F32),
+        optional(Type::String),
+        Type::Bool,
+    ];
+    let mut columns = Vec::from_iter(COLUMNS.into_iter().zip(types));
+    columns.push(("owner", Type::Identity));
+    Stage::new(schema([table("purse", &columns)
+        .hashed("owner")
+        .rule("owner = :viewer")]))
+}
+
+fn summarize(stage: &mut Stage, client: u32, text: &str) -> Result<Vec<Vec<Sql>>, QueryError> {
+    let summary = Summary::parse(text).expect("a summary")?;
+    let query = Query::new(summary.rows_query(stage.world.schema()));
+    let rows = (stage.views).query_once(&stage.world, principal(client), &query)?;
+    let rows = summary.fold(&rows)?;
+    let mut reader = Reader::new(&rows.rows);
+    let mut read = |ty| to_sql(&Value::read(ty, &mut reader).unwrap());
+    let row = |_| {
+        rows.shape
+            .columns
+            .iter()
+            .map(|column| read(&column.ty))
+            .collect()
+    };
+    Ok((0..rows.count).map(row).collect())
+}
+
+/// With an order that leaves no ties, or with none.
+fn random_summary(rng: &mut Rng) -> String {
+    let mut groups = COLUMNS.to_vec();
+    rng.shuffle(&mut groups);
+    groups.truncate(rng.usize(..3));
+    let mut outputs = Vec::from_iter(groups.iter().map(|it| it.to_string()));
+    for _ in 0..rng.usize(1..5) {
+        let (function, column) = (
+            rng.choice(["COUNT", "sum", "Min", "MAX"]).unwrap(),
+            rng.choice(COLUMNS).unwrap(),
+        );
+        let output = match (function, column) {
+            ("sum", "name") => "count(*)".into(),
+            _ => format!("{function}({column})"),
+        };
+        outputs.extend((!outputs.contains(&output)).then_some(output));
+    }
+    let condition = rng.choice([
+        "",
+        "WHERE gold > 2 OR debt IS NULL",
+        "WHERE name = 'it''s' /* GROUP BY */",
+        "WHERE gold > 99",
+        "WHERE gold IN (SELECT debt FROM purse WHERE id IN (1, 2, 3))",
+    ]);
+    let mut text = format!(
+        "SELECT {} FROM purse p {}",
+        outputs.join(", "),
+        condition.unwrap()
+    );
+    if !groups.is_empty() {
+        text += &format!(" GROUP BY p.{}", groups.join(", "));
+    }
+    if rng.bool() {
+        rng.shuffle(&mut outputs);
+        outputs
+            .iter_mut()
+            .for_each(|it| *it += rng.choice(["", " ASC", " DESC"]).unwrap());
+        text += &format!(" ORDER BY {} LIMIT {}", outputs.join(", "), rng.u8(..6));
+    }
+    text
+}
+
+#[test]
+fn summaries_agree_with_sqlite_and_count_no_hidden_row() {
+    for seed in 0..40 {
+        let (rng, mut stage) = (&mut Rng::with_seed(seed), stage());
+        let sqlite = Connection::open_in_memory().unwrap();
+        let table = format!("CREATE TABLE everyone ({}, owner)", COLUMNS.join(", "));
+        sqlite.execute(&table, []).unwrap();
+        for id in 0..rng.u32(..60) {
+            let debt = rng.bool().then(|| rng.i16(-3..4));
+            // Quarters add up exactly in any order.
+            let luck = rng.bool().then(|| f32::from(rng.i8(-8..8)) / 4.0);
+            let name = rng
+                .choice([None, Some(""), Some("it's"), Some("é"), Some("z")])
+                .unwrap();
+            let row = row![
+                id,
+                rng.u64(..5),
+                debt,
+                luck,
+                name,
+                rng.bool(),
+                identity(rng.u32(1..3))
+            ];
+            let values = params_from_iter(row.iter().map(to_sql));
+            sqlite
+                .execute("INSERT INTO everyone VALUES (?, ?, ?, ?, ?, ?, ?)", values)
+                .unwrap();
+            stage.put("purse", row);
+        }
+        for client in [1, 3, ADMIN] {
+            let rule = format!("owner = x'{}' OR {}", identity(client), client == ADMIN);
+            let view = format!(
+                "DROP VIEW IF EXISTS purse; CREATE VIEW purse AS SELECT * FROM everyone WHERE {rule}"
+            );
+            sqlite.execute_batch(&view).unwrap();
+            for _ in 0..50 {
+                let text = random_summary(rng);
+                let mut statement = sqlite.prepare(&text).unwrap();
+                let width = statement.column_count();
+                let rows =
+                    statement.query_map([], |row| (0..width).map(|it| row.get(it)).collect());
+                let expected: Vec<Vec<Sql>> = rows.unwrap().map(Result::unwrap).collect();
+                assert_eq!(
+                    summarize(&mut stage, client, &text),
+                    Ok(expected),
+                    "seed {seed}: {text}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn what_cannot_be_answered_as_sql_would_is_refused() {
+    let mut stage = stage();
+    stage.fill("purse", 2, |id| {
+        row![
+            id,
+            u64::MAX,
+            None::<i16>,
+            None::<f32>,
+            "a",
+            true,
+            identity(1)
+        ]
+    });
+    for (text, expected) in [
+        ("SUM(gold) FROM purse", "does not fit"),
+        ("SUM(name) FROM purse", "cannot add"),
+        ("SUM(gold + 1) FROM purse", "is not a column"),
+        ("SUM(gold) + MAX(id) FROM purse", "is not a column"),
+        ("COUNT(DISTINCT gold) FROM purse", "is not a column"),
+        (
+            "DISTINCT gold, COUNT(*) FROM purse GROUP BY gold",
+            "is not a column",
+        ),
+        ("SUM(silver) FROM purse", "no column"),
+        ("COUNT(*) FROM wallet", "no table"),
+        ("name, COUNT(*) FROM purse", "must be in GROUP BY"),
+        ("MIN(id), MIN(id) AS again FROM purse", "twice"),
+        ("MIN(id) AS a, MAX(id) AS a FROM purse", "twice"),
+        (
+            "COUNT(*) FROM purse a JOIN purse b ON a.id = b.id",
+            "one table",
+        ),
+        ("COUNT(*) FROM purse a, purse b", "one table"),
+        ("lit FROM purse GROUP BY lit HAVING COUNT(*) > 1", "HAVING"),
+        ("lit FROM purse GROUP BY lit ORDER BY id", "what it selects"),
+        ("COUNT(*) FROM purse LIMIT 1 OFFSET 1", "whole number"),
+    ] {
+        let error = summarize(&mut stage, ADMIN, &format!("SELECT {text}")).unwrap_err();
+        assert!(error.reason.contains(expected), "{text}: {error}");
+    }
+    assert!(Summary::parse("SELECT count FROM purse WHERE name = 'SUM(x) GROUP BY'").is_none());
+}
