@@ -1,6 +1,7 @@
 //! Holds the Rust client to the suite. `npm run conformance` does the same for TypeScript.
 
 mod blocking;
+mod csharp;
 mod wide_rows;
 
 use std::process::Command;
