@@ -53,7 +53,7 @@ from just before it. The log says which columns a rewrite copied, since a node c
 ## When to make the snapshot that a publish forces
 
 Emberfall's bots take `SELECT * FROM item`, so adding a column gives all of them a snapshot. Both ways were built. `./bench item` ran once for each, with
-12,000 players on three voters, on 16 cores of a busy VM. With no publish, the longest wait of a call was 40 to 47 ms.
+12,000 players on three voters, on 16 cores of a busy VM. With no publish, the longest wait of a call was 40 to 47 ms in those runs, and 69 to 86 in a third.
 
 | The snapshot is | Longest wait of a call | Deliveries |
 | --- | --- | --- |
