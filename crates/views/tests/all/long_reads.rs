@@ -3,12 +3,17 @@
 use crate::row;
 use crate::stage::{Stage, identity};
 use crate::tables::{numbers, schema};
+use worldkeep_views::Limits;
 
 const ROWS: u32 = 60_000;
 
 fn stage() -> Stage {
+    stage_with(Limits::default())
+}
+
+fn stage_with(limits: Limits) -> Stage {
     let unit = numbers("unit", "id x zone").ordered("x").hashed("zone");
-    let mut stage = Stage::new(schema([unit, numbers("flag", "id")]));
+    let mut stage = Stage::limited(schema([unit, numbers("flag", "id")]), limits);
     stage.fill("unit", ROWS, |n| row![n, n, 0]);
     stage
 }
@@ -108,4 +113,28 @@ fn a_one_off_query_that_makes_commits_too_costly_while_it_is_read_is_refused() {
         .in_slices(1, |stage| stage.ask(1, JOIN), toggle)
         .unwrap_err();
     assert!(error.reason.contains("while they are read"), "{error}");
+}
+
+#[test]
+fn a_commit_that_moves_too_much_refuses_a_one_off_query_only_if_it_keeps_coming() {
+    const JOIN: &str = "SELECT a.* FROM unit a JOIN flag f ON f.id = a.zone";
+    for (toggles, expected) in [(1, Some(ROWS as usize)), (1000, None)] {
+        let mut stage = stage_with(Limits {
+            request_work_max: 4_000_000,
+            commit_work_max: 100,
+            paced: false,
+            ..Limits::default()
+        });
+        stage.put("flag", row![0]);
+        let mut toggles = 0..toggles;
+        let toggle = |stage: &mut Stage| {
+            if toggles.next().is_some() {
+                stage.commit(|to| to.delete("flag", 0));
+                stage.put("flag", row![0]);
+            }
+        };
+        let rows = stage.in_slices(1, |stage| stage.ask(1, JOIN), toggle);
+        let count = rows.map(|rows| rows.len());
+        assert_eq!(count.as_ref().ok(), expected.as_ref(), "{count:?}");
+    }
 }
