@@ -38,8 +38,9 @@ A refused timer must not be lost, so it waits as a run. Two mistakes showed in t
 A run is larger than a timer, and 10,000 of them used up the reserve of a small world, so their number now follows the limit.
 Then a run paid for two new timers with its own size, and the world grew by a ratchet. It now counts as the timer that it was.
 
-Disconnect hooks first passed at any size, so players who came and went could grow a full world without end. Putting the logout off
-would lose nothing, but a ban must end its session at once. So the hook fails, but only once logouts have used up a further 1/16.
+Disconnect hooks first passed at any size, so players who came and went could grow a full world without end. The hook was next made to fail
+once logouts had used up a further 1/16. But a lowered limit puts a world there at once, and a game whose hook also writes a line of
+history then kept every player who left online for good. So the logout is now put off, and only a ban's hook passes at any size.
 Passes that were stuck for memory also kept every other job from starting, the one that would delete rows included. Each job now
 gets one pass whatever the count.
 

@@ -95,7 +95,7 @@ impl Memory {
         }
     }
 
-    /// For a disconnect hook, whose changes cannot be made again later.
+    /// For a disconnect hook, whose player stays online if it is refused.
     pub(crate) fn admit_logout(&mut self, transaction: &Transaction<'_>) -> Result<(), Refusal> {
         match self.level {
             Level::Overfull => self.admit_growth(transaction),

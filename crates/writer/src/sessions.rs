@@ -11,6 +11,7 @@ use crate::Writer;
 use crate::admission::{admit_stream, is_newcomer};
 use crate::shares::Kind;
 use crate::turns::{Payer, Turn};
+use hooks::When;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
@@ -127,6 +128,10 @@ impl Writer {
     }
 
     fn try_session_input(&mut self, input: &Input, may_hook: bool) -> Result<(), NotYet> {
+        let when = match may_hook {
+            true => When::IfThereIsRoom,
+            false => When::Later,
+        };
         match *input {
             Input::Open {
                 attachment,
@@ -143,7 +148,7 @@ impl Writer {
                     stream,
                     seen,
                 ) {
-                    Ok(session) => return self.change_session(session, may_hook),
+                    Ok(session) => return self.change_session(session, when),
                     Err(reason) => self.ledger.record(&Cause::OpenRefused(attachment, reason)),
                 }
             }
@@ -162,7 +167,7 @@ impl Writer {
                     }
                     unchanged => unchanged,
                 };
-                return self.change_session(session, may_hook);
+                return self.change_session(session, when);
             }
             Input::Acknowledge {
                 stream,
@@ -318,7 +323,7 @@ impl Writer {
             return self.ledger.record(&Cause::Forget(session.stream));
         }
         let status = Status::Ended(self.ledger.time);
-        let ended = self.change_session(Session { status, ..session }, true);
+        let ended = self.change_session(Session { status, ..session }, When::IfThereIsRoom);
         assert!(ended.is_ok(), "a hook may run");
     }
 }

@@ -1,5 +1,6 @@
 //! Ends the sessions that game logic has asked to end.
 
+use super::hooks::When;
 use crate::Writer;
 use crate::shares::Kind;
 use worldkeep_protocol::CloseReason;
@@ -31,7 +32,7 @@ impl Writer {
             self.ledger
                 .record(&Cause::OpenRefused(session.attachment, denial));
             let status = Status::Ended(self.ledger.time);
-            let ended = self.change_session(Session { status, ..session }, true);
+            let ended = self.change_session(Session { status, ..session }, When::Now);
             assert!(ended.is_ok(), "a hook may run");
             self.count_work(Kind::Logins);
         }

@@ -32,13 +32,18 @@ impl Needed {
     }
 }
 
+/// When a change of session may run its hook.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(super) enum When {
+    Later,
+    IfThereIsRoom,
+    /// A ban cannot wait.
+    Now,
+}
+
 impl Writer {
     /// Records the session, with the hook that the change calls for.
-    pub(super) fn change_session(
-        &mut self,
-        session: Session,
-        may_hook: bool,
-    ) -> Result<(), NotYet> {
+    pub(super) fn change_session(&mut self, session: Session, when: When) -> Result<(), NotYet> {
         let needed = self.needed_for(&session);
         if needed.is_some() && matches!(self.modules.active(), Some(Compiled::Failed(_))) {
             self.change_session_without_logic(session);
@@ -47,9 +52,9 @@ impl Writer {
         let logic = self.modules.logic();
         match needed.filter(|needed| logic.is_some_and(|logic| logic.has_hook(needed.hook()))) {
             None => self.ledger.record(&Cause::Session(session)),
-            Some(_) if !may_hook => return Err(NotYet),
+            Some(_) if when == When::Later => return Err(NotYet),
             Some(Needed::Check) => self.check_and_open(session),
-            Some(Needed::Run(hook)) => self.run_hook(hook, session),
+            Some(Needed::Run(hook)) => self.run_hook(hook, session, when),
         }
         Ok(())
     }
@@ -84,13 +89,17 @@ impl Writer {
             .session_at(session.stream, session.epoch)
             .is_some_and(|old| old.status == Status::Attached)
         {
-            let status = Status::Lingering(self.ledger.time);
-            self.ledger
-                .record(&Cause::Session(Session { status, ..session }));
+            self.linger(session);
         }
     }
 
-    fn run_hook(&mut self, hook: Hook, session: Session) {
+    /// Leaves the session for a sweep to end, a grace period from now.
+    fn linger(&mut self, session: Session) {
+        let status = Status::Lingering(self.ledger.time);
+        (self.ledger).record(&Cause::Session(Session { status, ..session }));
+    }
+
+    fn run_hook(&mut self, hook: Hook, session: Session, when: When) {
         self.stats.hooks_run += 1;
         let context = self.context(owner_of(&session));
         let logic = self.modules.logic().expect("logic that has the hook");
@@ -99,11 +108,14 @@ impl Writer {
         self.memory.watch(&mut transaction);
         let entry = Entry::Hook(hook);
         let failure = match logic.invoke(entry, &context, &[], &mut transaction, &mut self.reply) {
+            // Without its changes, the game would take the player to be online for good.
             Ok(())
                 if hook == Hook::Disconnect
-                    && let Err(refusal) = self.memory.admit_logout(&transaction) =>
+                    && when != When::Now
+                    && self.memory.admit_logout(&transaction).is_err() =>
             {
-                Failure::Failed(refusal.to_string())
+                drop(transaction);
+                return self.linger(session);
             }
             // An administrator must be able to get in.
             Ok(())

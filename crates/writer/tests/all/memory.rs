@@ -1,4 +1,4 @@
-use crate::rig::{ADMIN, Client, Rig, millis, publish};
+use crate::rig::{ADMIN, Client, Rig, identity, millis, publish};
 use worldkeep_protocol::{Action, CloseReason};
 use worldkeep_schema::{Outcome, Refusal};
 use worldkeep_state::Input;
@@ -62,9 +62,14 @@ pub mod game {
         Ok(())
     }
 
+    #[call]
+    pub fn ban(cx: &Context, player: Identity) {
+        cx.end_sessions(player, "banned");
+    }
+
     module! {
         tables: [Upload, Visit],
-        calls: [Put, Remove, Echo, PutSoon, Breed],
+        calls: [Put, Remove, Echo, PutSoon, Breed, Ban],
         connect: visit,
         disconnect: visit,
     }
@@ -159,16 +164,42 @@ fn past_the_limit_nothing_grows_but_logouts_and_administrators_pass() {
     assert!(is_committed(&rig.ask(&mut admin, rig.call("remove", 0u64))));
 }
 
-#[test]
-fn logouts_add_nothing_to_a_world_that_is_well_past_its_limit() {
+/// Also returns how many rows it has.
+fn well_past_its_limit() -> (Rig, Client, usize) {
     let (mut rig, mut player) = limited_to(LIMIT);
     fill(&mut rig, &mut player);
     let (rows, size) = (rig.committed.row_count(), rig.committed.memory_bytes());
     set_limit(&mut rig, 1, size - size / 16, &[]);
-    let owner = rig.committed.stream(player.stream).unwrap().session().owner;
+    (rig, player, rows)
+}
+
+#[test]
+fn a_logout_that_would_add_to_a_world_well_past_its_limit_waits_for_room() {
+    let (mut rig, player, rows) = well_past_its_limit();
+    let state = |rig: &Rig| {
+        (
+            rig.committed.presences(identity(1)),
+            rig.committed.row_count(),
+        )
+    };
     rig.send_and_settle(&player.detach(true));
-    assert_eq!(rig.committed.presences(owner), 0);
-    assert_eq!(rig.committed.row_count(), rows);
+    assert_eq!(state(&rig), (1, rows));
+    rig.run_seconds(25);
+    rig.fail_over(0);
+    rig.run_seconds(25);
+    assert_eq!(state(&rig), (1, rows));
+    set_limit(&mut rig, 1, LIMIT, &[]);
+    rig.run_seconds(25);
+    assert_eq!(state(&rig), (0, rows + 1));
+}
+
+#[test]
+fn a_ban_ends_a_session_with_its_hook_however_full_the_world_is() {
+    let (mut rig, _player, rows) = well_past_its_limit();
+    let mut admin = rig.open(ADMIN, false);
+    rig.ask(&mut admin, rig.call("ban", identity(1)));
+    assert_eq!(rig.committed.presences(identity(1)), 0);
+    assert_eq!(rig.committed.row_count(), rows + 1);
 }
 
 #[test]
