@@ -186,9 +186,11 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
         listener: conduct::listen_for_workers((cluster.address(0).ip(), 0).into())?,
         workers: (players * layout.transport.files_per_player()).div_ceil(sockets_max) as u32,
     };
+    // Bots that share a core send their calls late, and that is scored against the servers.
+    let threads_max = bot_cores - bot_cores % (stage.workers as usize).min(bot_cores);
     let bot_threads = layout
         .bot_threads
-        .unwrap_or(players.div_ceil(PLAYERS_PER_BOT_THREAD).min(bot_cores));
+        .unwrap_or(players.div_ceil(PLAYERS_PER_BOT_THREAD).min(threads_max));
     let first_host = VOTERS - voter_hosts;
     let start_worker = |_| {
         start_worker(
