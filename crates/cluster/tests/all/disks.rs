@@ -90,6 +90,28 @@ fn a_primary_whose_disk_hangs_in_a_read_hands_over() {
     });
 }
 
+#[test]
+fn a_primary_whose_disk_hangs_while_it_loads_a_checkpoint_is_replaced() {
+    let mut elected = 0;
+    for hung in 1..=3 {
+        let mut cluster = Cluster::new(7, tiny(), 0);
+        cluster.submit(cluster.roles()[0], 100_000);
+        cluster.run(ms(2_000));
+        (1..=3).for_each(|voter| cluster.kill(voter));
+        cluster.machine(hung).chunks_stalled_until = cluster.now + ms(60_000);
+        (1..=3).for_each(|voter| cluster.start(voter));
+        let is_primary = |cluster: &Cluster, voter| cluster.status(voter).role == Role::Primary;
+        cluster.run_until(ms(2_000), "an election", |cluster| {
+            (1..=3).any(|voter| is_primary(cluster, voter))
+        });
+        elected += u32::from(is_primary(&cluster, hung));
+        cluster.run_until(ms(4_500), "another voter leads", |cluster| {
+            cluster.leader().is_some_and(|leader| leader != hung)
+        });
+    }
+    assert!(elected > 0, "the hung voter was never elected");
+}
+
 /// A new primary that is given no longer than an old one commits in a twelfth of these periods.
 #[test]
 fn disks_that_are_all_slower_than_a_hang_still_commit() {

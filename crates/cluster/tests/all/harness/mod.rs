@@ -82,6 +82,8 @@ pub struct Machine {
     pub disk_ration: Option<Ration>,
     pub wall_skew_micros: i64,
     pub disk_stalled_until: Moment,
+    /// The same for reads of a checkpoint alone.
+    pub chunks_stalled_until: Moment,
     pub app_stalled_until: Moment,
     paused_until: Moment,
     /// Whether the test expects a fatal effect here.

@@ -247,7 +247,10 @@ impl Cluster {
                 let syncs = usize::from(syncs) + jobs.iter().filter(is_bulk).count();
                 let start = (machine.disk_ration.as_mut())
                     .map_or(now, |ration| (0..syncs).fold(now, |at, _| ration.take(at)));
-                let done = (start + took).max(machine.disk_stalled_until);
+                let mut done = (start + took).max(machine.disk_stalled_until);
+                if jobs.iter().any(|job| matches!(job, Job::ReadChunk { .. })) {
+                    done = done.max(machine.chunks_stalled_until);
+                }
                 self.schedule(done, name, Happening::DiskWork(lane, jobs));
             }
         }
