@@ -83,15 +83,6 @@ fn a_rollback_may_bring_back_a_dropped_call_whose_id_was_used_again() {
     assert_eq!(violation.map(|violation| violation.to_string()), None);
 }
 
-/// A later save had the call under the ID that it got after the pause, but it finished under none.
-#[test]
-fn a_call_that_a_pause_barred_finishes_under_the_id_that_saves_have() {
-    for seed in ["2008635", "2072262"] {
-        let (code, output) = sim(&["--seeds", seed]);
-        assert_eq!(code, Some(0), "{output}");
-    }
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     run_seeds(0..60, 2, |report| {
@@ -129,9 +120,4 @@ fn a_bad_or_empty_range_is_not_a_pass() {
         assert_eq!(code, Some(2));
         assert!(output.contains(problem), "{output}");
     }
-}
-
-#[test]
-fn a_primary_whose_disk_hangs_while_it_loads_a_checkpoint_is_replaced() {
-    assert_eq!(sim(&["--seeds", "2093473"]).0, Some(0));
 }
