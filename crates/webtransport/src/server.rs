@@ -128,10 +128,10 @@ impl<H: Host> Server<H> {
                 return self.drive(now, handle, None, host);
             }
             Some(DatagramEvent::NewConnection(incoming)) => self.consider(now, incoming, host),
-            Some(DatagramEvent::Response(response)) => Some(response),
-            None => None,
+            // A reset or a list of versions is of no use to a browser, and any noise would draw one.
+            Some(DatagramEvent::Response(_)) | None => None,
         };
-        // quinn answers only packets of 1,200 bytes, or with less than came.
+        // quinn takes only a packet of 1,200 bytes for the start of a handshake.
         if let Some(response) = response {
             host.send_packet(response.destination, &self.packet[..response.size]);
         }

@@ -298,6 +298,17 @@ fn a_new_address_gets_no_more_than_it_sent_until_it_is_proved() {
 }
 
 #[test]
+fn noise_is_not_answered() {
+    let (mut rig, mut random) = (Rig::new(), fastrand::Rng::with_seed(1));
+    for port in 2000..4000 {
+        let packet = Vec::from_iter((0..random.usize(1..1500)).map(|_| random.u8(..)));
+        rig.inject(address(port), &packet);
+        assert_eq!(rig.outside.balances[&address(port)], packet.len() as isize);
+        rig.run(30);
+    }
+}
+
+#[test]
 fn mangled_and_replayed_packets_harm_no_tunnel_and_are_not_amplified() {
     let (mut rig, mut random) = (Rig::new(), fastrand::Rng::with_seed(1));
     let id = rig.open_confirmed();
