@@ -29,6 +29,9 @@ Trying again without the offer was not built: a browser does not say why a WebSo
 be made twice. The browser now asks in the query, sends its Hello at once, and learns the answer from the node's first message.
 Whatever a proxy drops, the two ends then agree.
 
+The Rust client now asks in the same way. A proxy that ends the WebSocket may agree to a client's first subprotocol by itself, and may
+or may not pass the offers on. No order of offers suits both kinds: with one or the other, the two ends disagree for good.
+
 ## The library, and its threads
 
 wtransport was read and not tried. It runs tasks and channels for each connection, and has `expect`s in its handling of what a peer

@@ -25,7 +25,7 @@ at 7 µs a frame, as much as a whole TCP write.
 ## One stream of bytes under the session
 
 The plan was to number frames and calls, and to put the keys in the Welcome. That would have changed the session, the
-protocol and each SDK's core. Instead, a WebSocket subprotocol turns each direction into one stream of bytes, and either
+protocol and each SDK's core. Instead, an option of the WebSocket turns each direction into one stream of bytes, and either
 carrier may bring any piece of it. The session sees the same messages in the same order, so no promise needed a new argument.
 Splitting a large frame, filling a gap and falling back in mid-game are then one operation: send this range again.
 

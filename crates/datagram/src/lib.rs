@@ -23,11 +23,12 @@ pub use link::{LINK_SIGN_OF_LIFE, LinkCarriers, LinkPath};
 pub use path::{Carriers, Path};
 pub use seal::{Keys, PathId};
 
-/// A client asks for this WebSocket subprotocol. If the node agrees, its first message is the
-/// [`Keys`], and all later ones in both directions are pieces.
-pub const SUBPROTOCOL: &str = "worldkeep.datagrams.1";
-/// Means the same as no subprotocol.
-pub const PLAIN_SUBPROTOCOL: &str = "worldkeep.1";
+/// A client asks for a path by this in its WebSocket's query. With a subprotocol, a proxy could
+/// give the two ends different answers.
+pub const QUERY: &str = "datagrams=1";
+/// If the node agrees, its first message is this and the [`Keys`]. No frame starts so, since it is a
+/// varint that is not in its shortest form. After each end's first message, all are pieces.
+pub const KEYS_MARK: [u8; 2] = [0x80, 0];
 /// Fits the smallest IPv6 link, and a WebTransport datagram.
 pub const DATAGRAM_BYTES_MAX: usize = 1200;
 /// What a WebSocket's piece adds to the message in it, at most.

@@ -48,8 +48,6 @@ pub fn run(config: NodeConfig, check_successor: SuccessorCheck) -> Result<Exit, 
         version = env!("CARGO_PKG_VERSION"),
         "started"
     );
-    let mut config = config;
-    config.clients.datagrams = takes_datagrams;
     let node = Node::new(config, router, doorkeeper, admission);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads((process::cpu_count() / 2).clamp(1, HTTP_THREADS_MAX))

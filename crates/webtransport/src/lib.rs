@@ -13,9 +13,6 @@ mod settings;
 pub use certificates::Certificates;
 pub use server::{Host, Server, TunnelId};
 
-/// A browser asks for a tunnel by this in its WebSocket's query. It cannot offer a subprotocol,
-/// since it fails to connect if a proxy drops that.
+/// A browser asks for a path by this in its WebSocket's query. It differs from one over UDP only in
+/// that the keys are followed by [`Certificates::hashes`].
 pub const QUERY: &str = "webtransport=1";
-/// Starts the message with a browser's keys and [`Certificates::hashes`]. No frame starts so,
-/// since it is a varint that is not in its shortest form.
-pub const KEYS_MARK: [u8; 2] = [0x80, 0];

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde_json::json;
+use tungstenite::handshake::server::{Request, Response};
 use worldkeep_admin::Relay;
 use worldkeep_client::{Client, ClientId, Conditions, Config, Event, Pool, SocketOptions, Status};
 use worldkeep_protocol::VERSION;
@@ -19,6 +20,18 @@ struct Player {
 }
 
 impl Player {
+    fn new(config: Config) -> Player {
+        let mut pool = Pool::new().unwrap();
+        let id = pool
+            .add(Client::new(config), SocketOptions::default())
+            .unwrap();
+        Player {
+            pool,
+            id,
+            bought: 0,
+        }
+    }
+
     fn poll_until(&mut self, what: &str, done: impl Fn(&Pool, ClientId) -> bool) {
         let started = std::time::Instant::now();
         while !done(&self.pool, self.id) {
@@ -57,15 +70,7 @@ fn join(world: &World) -> (Player, Relay) {
     let relay = Relay::start(world.cluster.address(0)).unwrap();
     let mut config = Config::new([relay.address()]).token(world.cluster.player_token("ann"));
     config.silence_max = PATIENCE;
-    let mut pool = Pool::new().unwrap();
-    let id = pool
-        .add(Client::new(config), SocketOptions::default())
-        .unwrap();
-    let mut player = Player {
-        pool,
-        id,
-        bought: 0,
-    };
+    let mut player = Player::new(config);
     player.poll_until("datagrams", is_on_datagrams);
     (player, relay)
 }
@@ -157,6 +162,41 @@ fn a_large_answer_comes_whole_to_a_client_and_over_http() {
         client.query("SELECT * FROM secret").unwrap().rows.len(),
         100
     );
+}
+
+/// The proxy agrees to a client's first subprotocol, as the npm package `ws` does, and passes on
+/// neither that nor the query.
+#[test]
+fn a_client_plays_through_a_proxy_that_ends_its_websocket() {
+    let world = World::start(options());
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let config = Config::new([listener.local_addr().unwrap().to_string()]);
+    let node = world.cluster.address(0);
+    std::thread::spawn(move || {
+        let agree = |request: &Request, mut response: Response| {
+            if let Some(offers) = request.headers().get("sec-websocket-protocol") {
+                let first = offers.to_str().unwrap().split(',').next().unwrap();
+                (response.headers_mut()).insert("sec-websocket-protocol", first.parse().unwrap());
+            }
+            Ok(response)
+        };
+        let near = tungstenite::accept_hdr(listener.accept().unwrap().0, agree).unwrap();
+        let far = std::net::TcpStream::connect(node).unwrap();
+        let (far, _) = tungstenite::client(format!("ws://{node}/v1/connect"), far).unwrap();
+        std::thread::scope(|scope| {
+            for (from, to) in [(&near, &far), (&far, &near)] {
+                scope.spawn(|| std::io::copy(&mut from.get_ref(), &mut to.get_ref()));
+            }
+        });
+    });
+    let mut config = config.token(world.cluster.player_token("ann"));
+    config.silence_max = PATIENCE;
+    let mut player = Player::new(config);
+    player.poll_until("a Welcome", |pool, id| {
+        pool.client(id).status() == Status::Live
+    });
+    player.buy(3);
+    assert_eq!(world.sales(0, "stall"), 3);
 }
 
 #[test]

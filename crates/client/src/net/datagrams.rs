@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use mio::net::UdpSocket;
 use socket2::SockRef;
-use worldkeep_datagram::{Carriers, DATAGRAM_BYTES_MAX, Keys, Path};
+use worldkeep_datagram::{Carriers, DATAGRAM_BYTES_MAX, KEYS_MARK, Keys, Path};
 use worldkeep_schema::{Codec, Moment};
 
 use super::link::Link;
@@ -20,6 +20,8 @@ pub(super) struct Datagrams {
     pub is_readable: bool,
     pub udp: Udp,
     path: Option<Path<()>>,
+    /// The Hello goes as on a plain connection, since the node may not have answered yet.
+    has_sent_hello: bool,
 }
 
 /// It is not connected, so it follows the machine to a new address.
@@ -58,6 +60,7 @@ impl Datagrams {
             is_readable: false,
             udp,
             path: None,
+            has_sent_hello: false,
         }))
     }
 
@@ -70,21 +73,25 @@ impl Datagrams {
         path.map(Path::round_trip)
     }
 
-    /// Takes a WebSocket message. Returns true for the first, which holds the keys.
+    /// Whether this WebSocket message shows that the connection is plain.
+    pub fn is_declined_by(&self, message: &[u8]) -> bool {
+        self.path.is_none() && !message.starts_with(&KEYS_MARK)
+    }
+
+    /// Takes any other WebSocket message. The first holds the keys.
     pub fn take_reliable(
         &mut self,
         now: Moment,
         message: &[u8],
         deliver: &mut impl FnMut(&[u8]),
-    ) -> io::Result<bool> {
+    ) -> io::Result<()> {
         let Some(path) = &mut self.path else {
-            let keys = Keys::from_bytes(message).map_err(io::Error::other)?;
+            let keys = Keys::from_bytes(&message[KEYS_MARK.len()..]).map_err(io::Error::other)?;
             self.path = Some(Path::to_node(now, &keys, ()));
-            return Ok(true);
+            return Ok(());
         };
         path.receive_reliable(now, message, deliver)
-            .map_err(io::Error::other)?;
-        Ok(false)
+            .map_err(io::Error::other)
     }
 
     #[inline]
@@ -151,10 +158,10 @@ impl Datagrams {
     }
 
     pub fn send(&mut self, message: &[u8], turn: Turn<'_>) {
-        let path = self
-            .path
-            .as_mut()
-            .expect("a connection opens with its keys");
+        if !std::mem::replace(&mut self.has_sent_hello, true) {
+            return encode_message(message, turn.frames);
+        }
+        let path = (self.path.as_mut()).expect("only a Hello is sent before the node is heard");
         path.send(
             turn.now,
             message,

@@ -172,7 +172,7 @@ impl Slot {
         let heard = socket.read(*instant, *now, input, &mut |incoming| match incoming {
             Incoming::Message(frame) => take(client, frame, changes),
             Incoming::Ping(ping) => socket::encode_pong(ping, output),
-            Incoming::Opened { .. } => {
+            Incoming::Opened => {
                 setup.dialled = None;
                 client.connected(*now);
             }

@@ -219,23 +219,19 @@ impl Socket {
         if !self.readable && self.link.is_none() {
             return datagrams.check_websocket(false).map(|()| false);
         }
-        let (mut datagrams, mut taken) = (self.datagrams.take(), Ok(false));
+        let (mut datagrams, mut taken) = (self.datagrams.take(), Ok(()));
         let heard = self.read_websocket(instant, buffer, &mut |incoming| match (
             incoming,
             &mut datagrams,
         ) {
             _ if taken.is_err() => {}
-            (Incoming::Opened { has_path: true }, _) => {}
-            (opened @ Incoming::Opened { .. }, _) => {
+            (Incoming::Message(message), Some(asked)) if asked.is_declined_by(message) => {
                 datagrams = None;
-                sink(opened);
+                sink(Incoming::Message(message));
             }
             (Incoming::Message(message), Some(datagrams)) => {
                 taken = datagrams
                     .take_reliable(now, message, &mut |frame| sink(Incoming::Message(frame)));
-                if let Ok(true) = taken {
-                    sink(Incoming::Opened { has_path: true });
-                }
             }
             (other, _) => sink(other),
         });

@@ -7,7 +7,7 @@ use tungstenite::handshake::client::{Response, generate_key};
 use tungstenite::handshake::derive_accept_key;
 use tungstenite::handshake::machine::TryParse;
 use tungstenite::protocol::frame::coding::OpCode;
-use worldkeep_datagram::{PLAIN_SUBPROTOCOL, SUBPROTOCOL};
+use worldkeep_datagram::QUERY;
 use worldkeep_protocol::FRAME_BYTES_MAX;
 use worldkeep_websocket::{self as framing, Ending, Listener};
 
@@ -16,10 +16,7 @@ use super::endpoint::Endpoint;
 const RESPONSE_BYTES_MAX: usize = 16 << 10;
 
 pub(crate) enum Incoming<'a> {
-    /// `has_path` if the node has agreed to datagrams.
-    Opened {
-        has_path: bool,
-    },
+    Opened,
     Message(&'a [u8]),
     Ping(&'a [u8]),
 }
@@ -33,7 +30,6 @@ pub(crate) struct Decoder {
 struct Upgrade {
     /// The answer that the server owes us.
     accept_key: String,
-    wants_path: bool,
     received: Vec<u8>,
 }
 
@@ -41,20 +37,18 @@ impl Decoder {
     /// Starts a connection by adding its upgrade request to `output`.
     pub fn start(endpoint: &Endpoint, wants_path: bool, output: &mut Vec<u8>) -> Self {
         let key = generate_key();
-        let protocol = match wants_path {
-            // A proxy that ends the WebSocket may agree to the first offer, whatever it is.
-            true => format!("Sec-WebSocket-Protocol: {PLAIN_SUBPROTOCOL}, {SUBPROTOCOL}\r\n"),
+        let query = match wants_path {
+            true => format!("?{QUERY}"),
             false => String::new(),
         };
         let request = format!(
-            "GET {} HTTP/1.1\r\nHost: {}\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
-             Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {key}\r\n{protocol}\r\n",
+            "GET {}{query} HTTP/1.1\r\nHost: {}\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
+             Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {key}\r\n\r\n",
             endpoint.path, endpoint.authority
         );
         output.extend_from_slice(request.as_bytes());
         let upgrade = Upgrade {
             accept_key: derive_accept_key(key.as_bytes()),
-            wants_path,
             received: Vec::new(),
         };
         Decoder {
@@ -67,12 +61,12 @@ impl Decoder {
         if let Some(upgrade) = &mut self.upgrade {
             let earlier = upgrade.received.len();
             upgrade.received.extend_from_slice(bytes);
-            let Some((length, has_path)) = check_response(upgrade)? else {
+            let Some(length) = check_response(upgrade)? else {
                 return Ok(());
             };
             bytes = &bytes[length - earlier..];
             self.upgrade = None;
-            sink(Incoming::Opened { has_path });
+            sink(Incoming::Opened);
         }
         (self.frames.feed_unmasked(bytes, &mut Sink(sink))).map_err(explain)
     }
@@ -108,8 +102,8 @@ fn explain(ending: Ending) -> io::Error {
     }
 }
 
-/// Returns the length of a complete, acceptable response, and whether it agrees to datagrams.
-fn check_response(upgrade: &Upgrade) -> io::Result<Option<(usize, bool)>> {
+/// Returns the length of a complete, acceptable response.
+fn check_response(upgrade: &Upgrade) -> io::Result<Option<usize>> {
     let (bytes, accept_key) = (&upgrade.received[..], upgrade.accept_key.as_str());
     let not_http = |error| invalid(format!("no HTTP answer ({error}); is the scheme right?"));
     let Some((length, response)) = Response::try_parse(bytes).map_err(not_http)? else {
@@ -131,17 +125,14 @@ fn check_response(upgrade: &Upgrade) -> io::Result<Option<(usize, bool)>> {
         let mut tokens = values(name).flat_map(|list| list.to_str().unwrap_or("").split(','));
         tokens.any(|listed| listed.trim().eq_ignore_ascii_case(token))
     };
-    let has_path = upgrade.wants_path && values("Sec-WebSocket-Protocol").eq([SUBPROTOCOL]);
-    let protocols =
-        values("Sec-WebSocket-Protocol").filter(|name| !has_path && *name != PLAIN_SUBPROTOCOL);
-    let mut extras = values("Sec-WebSocket-Extensions").chain(protocols);
+    let mut extras = values("Sec-WebSocket-Extensions").chain(values("Sec-WebSocket-Protocol"));
     if !lists("Upgrade", "websocket")
         || !lists("Connection", "upgrade")
         || extras.any(|extra| !extra.is_empty())
     {
         return Err(invalid("the server did not switch to a plain WebSocket"));
     }
-    Ok(Some((length, has_path)))
+    Ok(Some(length))
 }
 
 pub(crate) fn encode(opcode: OpCode, payload: &[u8], output: &mut Vec<u8>) {
@@ -190,26 +181,6 @@ mod tests {
             assert_eq!(messages, [vec![1], vec![2, 3], long.clone()]);
             assert!(decoder.upgrade.is_none() && decoder.frames.held_bytes() == 0);
         }
-    }
-
-    #[test]
-    fn a_proxy_that_takes_the_first_offer_gives_a_plain_connection() {
-        let mut request = Vec::new();
-        let mut decoder = Decoder::start(&"node:1".parse().unwrap(), true, &mut request);
-        let request = String::from_utf8(request).unwrap();
-        let (_, offers) = request.split_once("Sec-WebSocket-Protocol: ").unwrap();
-        let response = format!(
-            "HTTP/1.1 101 OK\r\nUpgrade: websocket\r\nConnection: upgrade\r\n\
-             Sec-WebSocket-Accept: {}\r\nSec-WebSocket-Protocol: {}\r\n\r\n",
-            decoder.upgrade.as_ref().unwrap().accept_key,
-            offers.split([',', '\r']).next().unwrap()
-        );
-        let mut is_plain = false;
-        let mut sink = |incoming: Incoming| {
-            is_plain = matches!(incoming, Incoming::Opened { has_path: false });
-        };
-        decoder.feed(response.as_bytes(), &mut sink).unwrap();
-        assert!(is_plain);
     }
 
     #[test]

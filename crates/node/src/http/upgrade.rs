@@ -5,8 +5,6 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{Extension, Request, State};
-use axum::http::HeaderValue;
-use axum::http::header::SEC_WEBSOCKET_PROTOCOL;
 use axum::response::Response;
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
@@ -18,36 +16,21 @@ use crate::node::Node;
 use crate::threads::Letter;
 use crate::threads::sessions::{Carrier, NewSocket, ToSessions};
 
-/// The best comes first.
-const SUBPROTOCOLS: [(&str, Option<Carrier>); 2] = [
-    (worldkeep_datagram::SUBPROTOCOL, Some(Carrier::Udp)),
-    (worldkeep_datagram::PLAIN_SUBPROTOCOL, None),
-];
-
 pub(super) async fn connect(
     State(gateway): Shared,
     Extension(ticket): Extension<Arc<Ticket>>,
     mut request: Request,
 ) -> Result<Response, HttpError> {
-    let mut response =
-        tungstenite::handshake::server::create_response_with_body(&request, Body::empty).map_err(
-            |error| {
-                HttpError::bad_request(format!("this path takes WebSocket connections: {error}"))
-            },
-        )?;
-    let offers = request.headers().get_all(SEC_WEBSOCKET_PROTOCOL).iter();
-    let offers = offers.flat_map(|list| list.to_str().unwrap_or_default().split(','));
-    let offers: Vec<_> = offers.map(str::trim).collect();
-    let agreed = SUBPROTOCOLS.into_iter().find(|(name, carrier)| {
-        offers.contains(name) && (carrier.is_none() || gateway.node.config.clients.datagrams)
-    });
+    let response = tungstenite::handshake::server::create_response_with_body(&request, Body::empty)
+        .map_err(|error| {
+            HttpError::bad_request(format!("this path takes WebSocket connections: {error}"))
+        })?;
     let mut query = request.uri().query().unwrap_or_default().split('&');
-    let wants_tunnel = query.any(|part| part == worldkeep_webtransport::QUERY);
-    let carrier = agreed.and_then(|(_, carrier)| carrier);
-    let carrier = carrier.or(wants_tunnel.then_some(Carrier::Tunnel));
-    if let Some((name, _)) = agreed {
-        (response.headers_mut()).insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(name));
-    }
+    let carrier = query.find_map(|part| match part {
+        worldkeep_datagram::QUERY => Some(Carrier::Udp),
+        worldkeep_webtransport::QUERY => Some(Carrier::Tunnel),
+        _ => None,
+    });
     let upgrade = hyper::upgrade::on(&mut request);
     tokio::spawn(async move {
         if let Err(error) = hand_to_sessions(&gateway.node, upgrade, ticket, carrier).await {

@@ -4,7 +4,7 @@ use super::wire::{Reader, Writer};
 use anyhow::{Result, anyhow, ensure};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
-pub const SUBPROTOCOL: &str = "worldkeep.datagrams.1";
+pub const QUERY: &str = "?datagrams=1";
 pub const DATAGRAM_BYTES_MAX: usize = 1200;
 const HEADER_BYTES: usize = 6;
 const TAG_BYTES: usize = 16;

@@ -1,7 +1,7 @@
 //! A WebSocket to one node, with or without datagrams beside it.
 
 use super::datagrams::Path;
-use super::packet::{Keys, SUBPROTOCOL};
+use super::packet::{Keys, QUERY};
 use super::udp::Udp;
 use anyhow::{Context, Result, anyhow, bail};
 use fastrand::Rng;
@@ -9,7 +9,7 @@ use std::io::{ErrorKind, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
-use tungstenite::{Bytes, ClientRequestBuilder, Error, Message, WebSocket};
+use tungstenite::{Bytes, Error, Message, WebSocket};
 
 /// Marks an error that is the node's breach of the protocol, and not just a lost connection.
 #[derive(Debug)]
@@ -27,12 +27,14 @@ pub struct Socket {
     heard_at: Instant,
     pub last_pong: Option<Bytes>,
     pub path: Option<Path>,
+    /// The first message is plain.
+    has_sent: bool,
 }
 
 impl Socket {
     /// The socket fails once the node has been silent for `patience`.
     pub fn open(node: &str, patience: Duration) -> Result<Socket> {
-        Socket::connect(node, patience, None)
+        Socket::connect(node, patience, "")
     }
 
     /// With `is_faulty`, its datagrams meet one fault after another.
@@ -42,10 +44,10 @@ impl Socket {
         is_faulty: bool,
         rng: &mut Rng,
     ) -> Result<Socket> {
-        let mut socket = Socket::connect(node, patience, Some(SUBPROTOCOL))?;
+        let mut socket = Socket::connect(node, patience, QUERY)?;
         let keys = loop {
             if let Some(message) = socket.poll()? {
-                break Keys::decode(&message)?;
+                break Keys::decode(message.strip_prefix(&[128, 0]).context("no keys came")?)?;
             }
         };
         let udp = Udp::open(socket.socket.get_ref().peer_addr()?, is_faulty, rng.fork())?;
@@ -53,7 +55,7 @@ impl Socket {
         Ok(socket)
     }
 
-    fn connect(node: &str, patience: Duration, subprotocol: Option<&str>) -> Result<Socket> {
+    fn connect(node: &str, patience: Duration, query: &str) -> Result<Socket> {
         let address = node
             .to_socket_addrs()?
             .next()
@@ -62,10 +64,7 @@ impl Socket {
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(patience))?;
         stream.set_write_timeout(Some(patience))?;
-        let request = ClientRequestBuilder::new(format!("ws://{node}/v1/connect").parse()?);
-        let request = subprotocol
-            .into_iter()
-            .fold(request, ClientRequestBuilder::with_sub_protocol);
+        let request = format!("ws://{node}/v1/connect{query}");
         let (socket, _) =
             tungstenite::client(request, stream).map_err(|error| anyhow!("{error}"))?;
         socket
@@ -77,11 +76,13 @@ impl Socket {
             heard_at: Instant::now(),
             last_pong: None,
             path: None,
+            has_sent: false,
         })
     }
 
     pub fn send(&mut self, message: Vec<u8>) -> Result<()> {
-        let Some(path) = &mut self.path else {
+        let has_sent = std::mem::replace(&mut self.has_sent, true);
+        let Some(path) = self.path.as_mut().filter(|_| has_sent) else {
             return Ok(self.socket.send(Message::binary(message))?);
         };
         path.send(&message);

@@ -8,10 +8,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use worldkeep_auth::random_bytes;
-use worldkeep_datagram::{Carriers, DATAGRAM_BYTES_MAX, Keys, Path, PathId};
+use worldkeep_datagram::{Carriers, DATAGRAM_BYTES_MAX, KEYS_MARK, Keys, Path, PathId};
 use worldkeep_net::{Scratch, Wire, XdpSender, websocket};
 use worldkeep_schema::{Codec, Moment};
-use worldkeep_webtransport::KEYS_MARK;
 
 use super::timers::Timers;
 use crate::threads::tunnels::{KeptTunnel, Tunnel, Tunnels};
@@ -67,7 +66,7 @@ pub(super) struct Datagrams {
 /// One connection's path.
 pub(super) struct ClientPath {
     pub path: Path<Peer>,
-    /// A browser sends its first message before it knows that it has a path.
+    /// A client sends its first message before it knows that it has a path.
     pub awaits_plain_message: bool,
     /// Set while it is counted among the clients on datagrams.
     counted_in: Option<Arc<DatagramCounts>>,
@@ -105,15 +104,14 @@ impl Datagrams {
             to_client: random_bytes(),
         };
         let path = Path::to_client(now, &keys, random_bytes());
-        let mut told = keys.to_bytes();
+        let mut told = [&KEYS_MARK[..], &keys.to_bytes()].concat();
         if let Carrier::Tunnel = carrier {
-            let hashes = self.ports.tunnels.certificate_hashes();
-            told = [&KEYS_MARK[..], &told, hashes.as_flattened()].concat();
+            told.extend(self.ports.tunnels.certificate_hashes().as_flattened());
         }
         (
             Box::new(ClientPath {
                 path,
-                awaits_plain_message: matches!(carrier, Carrier::Tunnel),
+                awaits_plain_message: true,
                 counted_in: None,
                 tunnel: None,
             }),
