@@ -30,8 +30,6 @@ const GATHERED_ROW_WORK: usize = 5;
 const STEPS_PER_SLICE: usize = 64;
 /// A read whose view moves by more than this small a part of what a move may take begins again.
 const FOLDS_PER_MOVE: usize = 4;
-/// A one-off query is refused once so many commits have each moved too much of it.
-const SETBACKS_MAX: usize = 8;
 /// Marks the shard of a shadow.
 const SHADOW: u16 = 1 << 15;
 
@@ -373,12 +371,10 @@ impl Audience {
         if let Some(read) = self.reads.get_mut(&Viewer { shard, ..evicted }) {
             read.is_void |= is_shadow(evicted) || read.rows == Rows::Send;
             // A subscription is refused by its player's bar, and may yet find a quiet moment.
-            if !is_shadow(evicted) || read.answer.is_none() {
-                return;
-            }
-            let setbacks = self.setbacks.entry(read.viewer).or_default();
-            *setbacks += usize::from(matches!(eviction, Eviction::TooLarge(_)));
-            if *setbacks >= SETBACKS_MAX || matches!(eviction, Eviction::Overdrawn) {
+            if is_shadow(evicted)
+                && read.answer.is_some()
+                && matches!(eviction, Eviction::Overdrawn)
+            {
                 read.refusal = Some(too_large(
                     "the query's rows change at too great a cost while they are read",
                 ));

@@ -54,8 +54,6 @@ pub(crate) struct Audience {
     /// By their viewers, each of which has one at most.
     reads: HashMap<Viewer, LongRead>,
     started_reads: Vec<Viewer>,
-    /// How often each viewer's one-off query has had to begin again because a commit moved too much.
-    pub setbacks: HashMap<Viewer, usize>,
     shuffles: u64,
     /// Kept for its capacity.
     hits: Vec<Hit>,
@@ -134,7 +132,6 @@ impl Audience {
             by_viewer: HashMap::new(),
             reads: HashMap::new(),
             started_reads: Vec::new(),
-            setbacks: HashMap::new(),
             shuffles: 0,
             hits: Vec::new(),
         }

@@ -107,7 +107,6 @@ impl Views {
     /// Gives up the viewer's request, if it is reading. What that took is charged.
     pub fn stop_reading(&mut self, viewer: Viewer) {
         self.trials.remove(&viewer);
-        self.audience.setbacks.remove(&viewer);
         if let Some(unfinished) = self.unfinished.remove(&viewer) {
             self.audience.abandon_read(viewer);
             self.charge_slices(&unfinished);

@@ -116,25 +116,21 @@ fn a_one_off_query_that_makes_commits_too_costly_while_it_is_read_is_refused() {
 }
 
 #[test]
-fn a_commit_that_moves_too_much_refuses_a_one_off_query_only_if_it_keeps_coming() {
+fn commits_that_move_too_much_only_make_a_one_off_query_begin_again() {
     const JOIN: &str = "SELECT a.* FROM unit a JOIN flag f ON f.id = a.zone";
-    for (toggles, expected) in [(1, Some(ROWS as usize)), (1000, None)] {
-        let mut stage = stage_with(Limits {
-            request_work_max: 4_000_000,
-            commit_work_max: 100,
-            paced: false,
-            ..Limits::default()
-        });
-        stage.put("flag", row![0]);
-        let mut toggles = 0..toggles;
-        let toggle = |stage: &mut Stage| {
-            if toggles.next().is_some() {
-                stage.commit(|to| to.delete("flag", 0));
-                stage.put("flag", row![0]);
-            }
-        };
-        let rows = stage.in_slices(1, |stage| stage.ask(1, JOIN), toggle);
-        let count = rows.map(|rows| rows.len());
-        assert_eq!(count.as_ref().ok(), expected.as_ref(), "{count:?}");
-    }
+    let mut stage = stage_with(Limits {
+        request_work_max: 4_000_000,
+        commit_work_max: 100,
+        ..Limits::default()
+    });
+    stage.put("flag", row![0]);
+    let mut toggles = 0..20;
+    let toggle = |stage: &mut Stage| {
+        if toggles.next().is_some() {
+            stage.commit(|to| to.delete("flag", 0));
+            stage.put("flag", row![0]);
+        }
+    };
+    let rows = stage.in_slices(1, |stage| stage.ask(1, JOIN), toggle);
+    assert_eq!(rows.unwrap().len(), ROWS as usize);
 }
