@@ -82,3 +82,8 @@ primary, without which the third does not serve.
 
 In a later seed the standby began to put out a voter that was back at work with the primary. It went by the primary's word of
 the silence, which was taken back only if the standby had asked. It now always is.
+
+The simulator was then made to wait, before it took a second voter, until nobody was refused. That also stopped it from checking
+that a voter which serves again can stand in. With the wait kept only for a voter that was put out while it still served, 2 seeds of
+20,000 failed: heartbeats that had waited in a cut link made a voter serve while it was out. After a second's silence, a heartbeat
+must now echo a new challenge, as after a restart.

@@ -33,8 +33,9 @@ pub(super) struct Consensus {
     primary: Option<Primary>,
     /// The last heartbeat of this term from a primary whose writer runs.
     contact: Option<Contact>,
-    /// Whether a heartbeat has shown that it was sent during this run. An earlier one could make
-    /// this voter serve without what had committed before it started.
+    /// Whether a heartbeat has shown that it was sent during this run, and since any long silence.
+    /// An earlier one could make this voter serve without what had committed before it started, or
+    /// while it is out.
     has_fresh_heartbeat: bool,
     /// The last term whose primary, heard during this run, told this voter to take over.
     handed_over_in: Option<u64>,
@@ -103,7 +104,7 @@ impl Consensus {
 
     /// The voter in this seat is following the restart rule, and is about to be answered.
     pub fn restarted(&mut self, cx: &mut Context, seat: Seat) {
-        self.shortcut.restarted(cx, seat);
+        self.shortcut.renew_challenge(cx, seat);
     }
 
     pub fn synced(&mut self, cx: &mut Context, store: &mut Store) {
@@ -235,6 +236,13 @@ impl Consensus {
             } => {
                 self.timer.heard_primary(cx, from, self.health.fit);
                 self.library.learn_commit(&store.log, commit.0);
+                let is_late = |last: Contact| {
+                    last.term == store.term() && !cx.is_recent(Some(last.at), cx.tuning.patience())
+                };
+                if self.has_fresh_heartbeat && self.contact.is_some_and(is_late) {
+                    self.has_fresh_heartbeat = false;
+                    self.shortcut.renew_challenge(cx, from);
+                }
                 self.has_fresh_heartbeat |=
                     takes_inputs && challenge == Some(self.shortcut.challenge(from));
                 if takes_inputs && self.has_fresh_heartbeat {

@@ -30,8 +30,8 @@ impl Shortcut {
         self.challenges[seat.0]
     }
 
-    /// Forgets all that earlier runs of this seat's voter have said, or will be heard to say.
-    pub fn restarted(&mut self, cx: &mut Context, seat: Seat) {
+    /// Forgets all that this seat's voter has said so far, though it may yet be heard to say it.
+    pub fn renew_challenge(&mut self, cx: &mut Context, seat: Seat) {
         self.challenges[seat.0] = cx.rng.u64(..);
         self.primary_synced = Position::default();
     }

@@ -337,3 +337,20 @@ fn a_voter_takes_back_its_word_that_the_third_is_silent() {
         assert!(voters.iter().all(|voter| !voter.is_refused));
     }
 }
+
+#[test]
+fn heartbeats_that_waited_in_a_cut_link_do_not_make_a_voter_that_is_out_serve() {
+    let mut cluster = Cluster::new(17, Tuning::default(), 0);
+    let [primary, _, third] = cluster.roles();
+    let delayed = cluster.record(|cluster| cluster.run(ms(200)));
+    cluster.isolate(third);
+    cluster.run(ms(35_000));
+    assert!(has_out(&cluster, primary, third));
+    cluster.replay(&delayed, third);
+    for _ in 0..100 {
+        cluster.run(ms(10));
+        assert!(!cluster.is_serving(third));
+    }
+    cluster.network.cuts.clear();
+    cluster.run_until(ms(5_000), "it serves", |cluster| cluster.is_serving(third));
+}
