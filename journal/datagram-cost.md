@@ -38,11 +38,21 @@ It only sends. Receiving that way needs a program on the device, and a queue for
 `recvfrom`'s 4% of a session thread. Without it there is no program, no ARP and nothing to undo after a crash. The price is that the
 operator writes two Ethernet addresses into the file. The library is `xdp`, which Quilkin uses, and which needs no C.
 
-[Performance](../docs/performance.md) has what it gains.
+It was to stay only if it added a fifth more players. On the same link it [adds two fifths](../docs/performance.md#players-on-8-cores-by-transport).
+
+## A regression that was the runner's
+
+At the peak on 32 cores, datagrams had a p99 of 58 to 85 ms against 0.1.0's 52 to 56, though they wrote a fifth more frames. The node was
+suspected. But each bot now has two sockets, so there were five workers instead of three, and each rounded its share of 16 threads up.
+With 15 threads the bots' lag fell from 5 ms to 1, and the p99 to 41. Keeping the bots and the servers on separate cores added nothing to that.
+
+On 8 cores the default transport still holds no more players than 0.1.0's without TLS. What UDP saves in the kernel goes on sealing, and on
+reading the acknowledgements that TCP dealt with by itself. An earlier trial's 1.3 times was not reproduced.
 
 ## A caller's own result
 
 On separate machines it took 16.9 ms at p50 at the peak. Its six hops took about 8.5 by the times of TCP connects, and a sync 0.9. The
 suspects were the rests and the feed's rounds. But halving the rounds changed nothing, and a session thread's rest is 0.3 ms at those
 edges' hold. The voters' metrics showed [a gap between syncs](primary-placement.md#finding-a-ration) of 4 to 5 ms on disks that needed
-none, which the primary and a standby each waited for. No call was traced hop by hop.
+none, which the primary and a standby each waited for. The first mend (76f8211) left gaps of 4 to 7 ms in the next run, set by single stalls.
+No call was traced hop by hop.
