@@ -6,6 +6,7 @@
 //! Inputs come in pieces of a few calls, as they do from many nodes. Times are that thread's CPU
 //! time. Each figure is one line of JSON.
 
+mod queued;
 mod script;
 mod seed;
 mod stage;
@@ -41,6 +42,9 @@ struct Options {
     /// Chooses another world and other calls.
     #[arg(long)]
     seed: Option<u64>,
+    /// Times a writer that has a queue instead.
+    #[arg(long)]
+    queued: bool,
 }
 
 fn main() -> Result<()> {
@@ -82,6 +86,10 @@ fn main() -> Result<()> {
     );
 
     let (module, compiler) = (emberfall::build_module()?, WasmCompiler::new()?);
+    if options.queued {
+        let new_stage = || Ok(Stage::new(start.clone(), compiler.compile(&module)?));
+        return (0..options.runs).try_for_each(|_| queued::run(&new_stage, &script));
+    }
     let mut runs = ["writer/native", "writer/wasm", "writer/replay"].map(|name| (name, Vec::new()));
     for _ in 0..options.runs {
         let [native, wasm, replay] = &mut runs;

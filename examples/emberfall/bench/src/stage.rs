@@ -57,45 +57,57 @@ impl Stage {
 
     /// Runs one round's inputs and timers to their end.
     pub fn play(&mut self, pieces: &[Bytes]) -> Result<()> {
-        self.clock = Clock {
-            now: self.clock.now + ROUND,
-            wall: self.clock.wall + ROUND,
+        self.pass(ROUND);
+        self.deliver(pieces)?;
+        while self.poll() {}
+        Ok(())
+    }
+
+    /// The world's time does not pass with it, but with the rounds.
+    pub fn pass(&mut self, time: Duration) {
+        self.clock.now = self.clock.now + time;
+    }
+
+    /// Begins a round.
+    pub fn deliver(&mut self, pieces: &[Bytes]) -> Result<()> {
+        self.clock.wall = self.clock.wall + ROUND;
+        self.confirm()?;
+        let alive = Input::Alive {
+            node_boot: NODE_BOOT,
         };
-        self.in_flight
-            .drain(..)
-            .try_for_each(|batch| self.writer.durable(&batch, TERM))?;
-        self.writer.inputs(
-            self.clock,
-            Input::Alive {
-                node_boot: NODE_BOOT,
-            }
-            .to_bytes()
-            .into(),
-        );
+        self.writer.inputs(self.clock, alive.to_bytes().into());
         for piece in pieces {
             self.writer.inputs(self.clock, piece.clone());
         }
-        let mut more = true;
-        while more {
-            more = self.writer.poll(self.clock) == Some(self.clock.now);
-            while let Some(effect) = self.writer.next_effect() {
-                match effect {
-                    Effect::Propose { batch, .. } => {
-                        self.log.iter_mut().for_each(|log| log.push(batch.clone()));
-                        self.in_flight.push(batch);
-                    }
-                    Effect::Compile(module) => {
-                        self.writer.compiled(
-                            module.digest(),
-                            self.logic.take().ok_or("a second module".into()),
-                        );
-                        more = true;
-                    }
-                    Effect::Log(line) => eprintln!("{}: {}", line.source, line.text),
+        Ok(())
+    }
+
+    /// Makes all that was proposed durable.
+    pub fn confirm(&mut self) -> Result<()> {
+        let mut batches = self.in_flight.drain(..);
+        Ok(batches.try_for_each(|batch| self.writer.durable(&batch, TERM))?)
+    }
+
+    /// Runs one slice, and returns whether there is more to do.
+    pub fn poll(&mut self) -> bool {
+        let mut more = self.writer.poll(self.clock) == Some(self.clock.now);
+        while let Some(effect) = self.writer.next_effect() {
+            match effect {
+                Effect::Propose { batch, .. } => {
+                    self.log.iter_mut().for_each(|log| log.push(batch.clone()));
+                    self.in_flight.push(batch);
                 }
+                Effect::Compile(module) => {
+                    self.writer.compiled(
+                        module.digest(),
+                        self.logic.take().ok_or("a second module".into()),
+                    );
+                    more = true;
+                }
+                Effect::Log(line) => eprintln!("{}: {}", line.source, line.text),
             }
         }
-        Ok(())
+        more
     }
 
     /// Appends a call that acknowledges all before it. `ahead` of the stream's calls are unsent.
