@@ -22,6 +22,12 @@ impl Allowance {
         }
     }
 
+    /// Many of one size can be kept as their [`Allowance::full_at`] alone.
+    #[inline]
+    pub const fn with_full_at(self, full_at: Moment) -> Self {
+        Allowance { full_at, ..self }
+    }
+
     #[inline]
     pub fn spend(&mut self, now: Moment, cost: Duration) {
         self.full_at = Moment(

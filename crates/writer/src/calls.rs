@@ -89,6 +89,7 @@ impl Writer {
             return self.keep_if_early(ticket, encoded, turn);
         };
         let payer = payer_of(sender.principal, call.stream);
+        let turn = self.turn_of_call(payer, call.weight, turn);
         if !self.may_run(payer, turn) {
             return self.set_aside(payer, encoded, turn);
         }

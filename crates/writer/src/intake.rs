@@ -30,6 +30,11 @@ impl Intake {
         self.pieces.get(position).map(|waiting| &waiting.inputs[..])
     }
 
+    /// The load clock when the oldest came.
+    pub(crate) fn since(&self) -> Option<Duration> {
+        self.pieces.front().map(|waiting| waiting.since)
+    }
+
     pub(crate) fn push_back(&mut self, waiting: Waiting) {
         self.size_bytes += waiting.inputs.len();
         self.pieces.push_back(waiting);

@@ -1,15 +1,18 @@
 //! Inputs that were set aside, in one line for each sender, and the accounts that say whose turn it is.
 //!
-//! A sender's account is an [`Allowance`] of the writer's time. Of those who wait, the one whose
-//! allowance is fullest goes next. An allowance that is full is forgotten, so accounts are exact
-//! and still few.
+//! A sender's account is an allowance of the writer's time. Of those who wait, the one whose
+//! allowance is fullest goes next.
 
-use crate::shares::{SHARE_CLOCK_SCALE, account};
+mod accounts;
+
+use crate::shares::SHARE_CLOCK_SCALE;
+use crate::turns::Payer;
+use accounts::Accounts;
 use hashbrown::HashMap;
 use std::collections::{BTreeMap, VecDeque};
-use std::hash::Hash;
 use std::time::Duration;
-use worldkeep_schema::{Allowance, Moment};
+use worldkeep_schema::Moment;
+use worldkeep_state::CacheLine;
 
 /// While the writer has room, every account fills by one part in this many of the time.
 const SHARE_WITH_ROOM: u32 = 10;
@@ -19,20 +22,19 @@ const MEMORY: Duration = Duration::from_secs(16);
 const LAG_MAX: Duration = Duration::from_millis(25);
 /// Senders who keep their usual rate often have a weight up to this.
 const WEIGHT_BY_CHANCE_MAX: u32 = 3;
-const ACCOUNTS_KEPT_MIN: usize = 256;
 
-pub(crate) struct Lines<K> {
-    accounts: HashMap<K, Allowance>,
-    tidy_at: usize,
+#[derive(Default)]
+pub(crate) struct Lines {
+    accounts: Accounts,
     /// From then on no account is overdrawn, and an input needs no look at its sender's.
     overdrawn_until: Moment,
     /// What the allowances fill by.
     clock: Moment,
-    lines: HashMap<K, Line>,
-    order: BTreeMap<Place, K>,
+    lines: HashMap<Payer, Line>,
+    order: BTreeMap<Place, Payer>,
     places_taken: u64,
     /// Each line by a time on the load clock, from which it takes the shorter patience to be late.
-    watch: BTreeMap<Due, K>,
+    watch: BTreeMap<Due, Payer>,
     count: u32,
     size_bytes: usize,
     /// What an input is taken to cost before it has run.
@@ -84,25 +86,7 @@ impl Line {
     }
 }
 
-impl<K> Default for Lines<K> {
-    fn default() -> Self {
-        Lines {
-            accounts: HashMap::new(),
-            tidy_at: ACCOUNTS_KEPT_MIN,
-            overdrawn_until: Moment(0),
-            clock: Moment(0),
-            lines: HashMap::new(),
-            order: BTreeMap::new(),
-            places_taken: 0,
-            watch: BTreeMap::new(),
-            count: 0,
-            size_bytes: 0,
-            expected_cost: Duration::ZERO,
-        }
-    }
-}
-
-impl<K: Copy + Eq + Hash> Lines<K> {
+impl Lines {
     #[inline]
     pub(crate) fn is_empty(&self) -> bool {
         self.order.is_empty()
@@ -111,6 +95,11 @@ impl<K: Copy + Eq + Hash> Lines<K> {
     /// The time that one input of each waiting sender takes.
     pub(crate) fn round(&self) -> Duration {
         self.expected_cost * self.order.len() as u32
+    }
+
+    /// How many senders wait.
+    pub(crate) fn senders(&self) -> usize {
+        self.order.len()
     }
 
     pub(crate) fn count(&self) -> u32 {
@@ -126,7 +115,7 @@ impl<K: Copy + Eq + Hash> Lines<K> {
         self.size_bytes
     }
 
-    pub(crate) fn has_line(&self, sender: K) -> bool {
+    pub(crate) fn has_line(&self, sender: Payer) -> bool {
         self.lines.contains_key(&sender)
     }
 
@@ -138,28 +127,23 @@ impl<K: Copy + Eq + Hash> Lines<K> {
     /// Whether an input may run as it comes: its sender is not overdrawn, and has used less than
     /// all who wait.
     #[inline]
-    pub(crate) fn is_prompt(&self, sender: K) -> bool {
+    pub(crate) fn is_prompt(&self, sender: Payer) -> bool {
         if self.order.is_empty() && self.clock >= self.overdrawn_until {
             return true;
         }
-        let allowance = self.accounts.get(&sender);
-        !allowance.is_some_and(|allowance| allowance.is_overdrawn(self.clock))
+        let allowance = self.accounts.get(sender.number());
+        !allowance.is_overdrawn(self.clock)
             && (self.order.first_key_value())
-                .is_none_or(|(&(first, _), _)| self.full_at(allowance) < first)
+                .is_none_or(|(&(first, _), _)| allowance.full_at().max(self.clock) < first)
     }
 
     #[inline]
-    pub(crate) fn charge(&mut self, sender: K, cost: Duration) {
-        if self.accounts.len() >= self.tidy_at {
-            (self.accounts).retain(|_, allowance| !allowance.is_full(self.clock));
-            self.tidy_at = ACCOUNTS_KEPT_MIN.max(2 * self.accounts.len());
-        }
-        let allowance = self.accounts.entry(sender).or_insert(account(1));
-        allowance.spend(self.clock, cost);
+    pub(crate) fn charge(&mut self, sender: Payer, cost: Duration) {
+        let allowance = self.accounts.charge(sender.number(), self.clock, cost);
         self.overdrawn_until = (self.overdrawn_until).max(allowance.overdrawn_until());
     }
 
-    pub(crate) fn push(&mut self, sender: K, input: &[u8], weight: u32, since: Duration) {
+    pub(crate) fn push(&mut self, sender: Payer, input: &[u8], weight: u32, since: Duration) {
         if !self.has_line(sender) {
             let place = self.take_place(sender, weight);
             self.watch.insert((since, place.1), sender);
@@ -186,16 +170,16 @@ impl<K: Copy + Eq + Hash> Lines<K> {
     }
 
     /// Begins the turn of the sender who has used least.
-    pub(crate) fn first(&mut self) -> Option<K> {
+    pub(crate) fn first(&mut self) -> Option<Payer> {
         let (&(full_at, _), &sender) = self.order.first_key_value()?;
-        let senders = u32::try_from(self.accounts.len().max(1)).unwrap_or(u32::MAX);
+        let senders = u32::try_from(self.accounts.count().max(1)).unwrap_or(u32::MAX);
         let lag = LAG_MAX.min(MEMORY / senders);
         self.clock = self.clock.max(full_at - lag * SHARE_CLOCK_SCALE);
         Some(sender)
     }
 
     /// Zero if the sender has no line.
-    pub(crate) fn wait(&self, sender: K, load_clock: Duration) -> Duration {
+    pub(crate) fn wait(&self, sender: Payer, load_clock: Duration) -> Duration {
         (self.lines.get(&sender)).map_or(Duration::ZERO, |line| line.wait(load_clock))
     }
 
@@ -205,7 +189,7 @@ impl<K: Copy + Eq + Hash> Lines<K> {
     }
 
     /// A sender whose first input is late. Each comes once before any comes twice.
-    pub(crate) fn next_late(&mut self, patience: Patience, load_clock: Duration) -> Option<K> {
+    pub(crate) fn next_late(&mut self, patience: Patience, load_clock: Duration) -> Option<Payer> {
         let due_before = load_clock.checked_sub(patience.surging)?;
         loop {
             let sender = (self.watch.first_entry())
@@ -229,7 +213,7 @@ impl<K: Copy + Eq + Hash> Lines<K> {
     }
 
     /// Takes a sender's first input. [`Lines::end_turn`] must follow.
-    pub(crate) fn take(&mut self, sender: K) -> Option<SetAside> {
+    pub(crate) fn take(&mut self, sender: Payer) -> Option<SetAside> {
         let taken = self.lines.get_mut(&sender)?.inputs.pop_front()?;
         self.count -= 1;
         self.size_bytes -= taken.input.len();
@@ -237,7 +221,7 @@ impl<K: Copy + Eq + Hash> Lines<K> {
     }
 
     /// Moves the sender to the place that its account now gives it.
-    pub(crate) fn end_turn(&mut self, sender: K, took: Duration) {
+    pub(crate) fn end_turn(&mut self, sender: Payer, took: Duration) {
         let line = self.lines.get_mut(&sender).expect("its turn had begun");
         self.order.remove(&line.place);
         if line.inputs.is_empty() {
@@ -251,17 +235,23 @@ impl<K: Copy + Eq + Hash> Lines<K> {
         self.lines.get_mut(&sender).expect("it has inputs").place = place;
     }
 
-    fn take_place(&mut self, sender: K, weight: u32) -> Place {
+    fn take_place(&mut self, sender: Payer, weight: u32) -> Place {
         self.places_taken += 1;
-        let expected = self.expected_cost * weight.saturating_sub(1);
-        let full_at = self.full_at(self.accounts.get(&sender)) + expected * SHARE_CLOCK_SCALE;
-        let place = (full_at, self.places_taken);
+        let place = (self.rank(sender, weight), self.places_taken);
         self.order.insert(place, sender);
         place
     }
 
+    /// The lower it is, the better the sender's claim to the next turn.
     #[inline]
-    fn full_at(&self, allowance: Option<&Allowance>) -> Moment {
-        allowance.map_or(self.clock, |allowance| allowance.full_at().max(self.clock))
+    pub(crate) fn rank(&self, sender: Payer, weight: u32) -> Moment {
+        let full_at = self.accounts.get(sender.number()).full_at();
+        full_at.max(self.clock)
+            + self.expected_cost * (weight.saturating_sub(1) * SHARE_CLOCK_SCALE)
+    }
+
+    #[inline]
+    pub(crate) fn account_line(&self, sender: Payer) -> CacheLine {
+        self.accounts.cache_line(sender.number())
     }
 }

@@ -2,11 +2,17 @@
 //!
 //! Whoever has used least goes first, so it is the heaviest callers whose turn does not come. A
 //! call is refused once it has waited too long for the others, unless the lines are clearing.
+//!
+//! Cheap calls keep their order of arrival. Of those, the heaviest callers' are refused as they are
+//! read: a larger share the longer they have waited, which holds the wait steady.
+
+mod ranks;
 
 use crate::lines::Patience;
 use crate::shares::Kind;
-use crate::turns::Turn;
+use crate::turns::{Payer, Turn};
 use crate::{SLICE, Writer};
+use ranks::Ranks;
 use std::time::Duration;
 use worldkeep_schema::Moment;
 
@@ -26,19 +32,54 @@ pub(crate) struct Shedding {
     /// One alone may follow a mere standstill.
     was_too_long: bool,
     overloaded_until: Moment,
+    ranks: Ranks,
 }
 
 impl Writer {
+    /// A call that has just been read may have missed its turn already.
+    #[inline]
+    pub(crate) fn turn_of_call(&mut self, payer: Payer, weight: u8, turn: Turn) -> Turn {
+        match (payer, turn) {
+            (Payer::Player(_), Turn::Arrived(since))
+                if self.ledger.now < self.lead.shedding.overloaded_until
+                    && self.sheds_on_arrival(payer, weight, since) =>
+            {
+                Turn::Missed
+            }
+            _ => turn,
+        }
+    }
+
+    /// The share that is refused rises from none at half of the longest wait to all at one and a half.
+    fn sheds_on_arrival(&mut self, player: Payer, weight: u8, since: Duration) -> bool {
+        let (lead, wait_max) = (&mut self.lead, self.config.wait_max);
+        let share = (lead.load.clock() - since).div_duration_f32(wait_max) - 0.5;
+        if share <= 0.0 || !lead.turns.calls_are_cheap() {
+            return false;
+        }
+        let rank = lead.turns.players().rank(player, weight.into());
+        let is_refused = lead.shedding.ranks.share_behind(rank) < share;
+        if is_refused {
+            self.note_overload();
+        }
+        is_refused
+    }
+
+    fn note_overload(&mut self) {
+        self.lead.shedding.overloaded_until = self.ledger.now + OVERLOAD_LASTS;
+        self.lead.load.note_crowding();
+    }
+
     /// Refusals are records too, so it makes about a slice of them. Returns whether it spent the slice.
     pub(crate) fn shed(&mut self) -> bool {
-        if self.lead.turns.players().is_empty() {
+        let is_read = self.lead.intake.is_empty() || !self.lead.turns.calls_are_cheap();
+        if is_read && self.lead.turns.players().is_empty() {
             (
                 self.lead.shedding.was_too_long,
                 self.lead.shedding.size_bytes,
             ) = (false, 0);
             return false;
         }
-        self.lead.turns.players().expected_cost = self.lead.load.mean_cost();
         if self.lead.load.clock() - self.lead.shedding.checked_at >= CHECK_PERIOD {
             self.check_lines();
         }
@@ -49,7 +90,10 @@ impl Writer {
         }
         // A refusal can cost as much as a call, and a flood of them must not make calm calls late.
         let start = self.spent();
-        while self.spent() < start + SLICE / 4 && self.lead.turns.players().is_first_calm() {
+        while is_read
+            && self.spent() < start + SLICE / 4
+            && self.lead.turns.players().is_first_calm()
+        {
             self.serve_first(Kind::Players);
         }
         let end = self.spent() + SLICE.max(4 * (self.spent() - start));
@@ -57,8 +101,7 @@ impl Writer {
         let (calm, surging) = (self.config.wait_max, self.config.wait_max / 2);
         let (patience, load_clock) = (Patience { calm, surging }, self.lead.load.clock());
         while let Some(player) = self.lead.turns.players().next_late(patience, load_clock) {
-            self.lead.shedding.overloaded_until = self.ledger.now + OVERLOAD_LASTS;
-            self.lead.load.note_crowding();
+            self.note_overload();
             self.serve(player, Turn::Missed);
             if self.spent() >= end {
                 break;
@@ -69,13 +112,15 @@ impl Writer {
 
     fn check_lines(&mut self) {
         let (load_clock, wait_max) = (self.lead.load.clock(), self.config.wait_max);
+        let unread_since = (self.lead.intake.since()).filter(|_| self.lead.turns.calls_are_cheap());
         let (lines, shedding) = (self.lead.turns.players(), &mut self.lead.shedding);
         let passed = load_clock - std::mem::replace(&mut shedding.checked_at, load_clock);
         let size = lines.size_bytes() + self.lead.intake.size_bytes();
         let cleared = std::mem::replace(&mut shedding.size_bytes, size).saturating_sub(size);
         let is_clearing = cleared as f64 * CLEARING_MAX.div_duration_f64(passed) >= size as f64;
         let (calm, surging) = (wait_max, wait_max);
-        let is_anyone_late = (lines.next_late(Patience { calm, surging }, load_clock)).is_some();
+        let is_anyone_late = (lines.next_late(Patience { calm, surging }, load_clock)).is_some()
+            || unread_since.is_some_and(|since| load_clock - since > wait_max);
         // Long lines may only be what a standstill has left, which the load clock did not count.
         let now = self.ledger.now;
         let has_run = now.since(std::mem::replace(&mut shedding.checked_on, now)) < 2 * passed;

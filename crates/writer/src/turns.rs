@@ -1,7 +1,8 @@
 //! One slice of the writer's time: whose work runs in it, and what each is charged.
 //!
 //! An input runs as it is read, unless its sender or its [kind](crate::shares) is ahead of the
-//! others or the writer is crowded. It is then set aside in its sender's [line](crate::lines).
+//! others, or the writer is crowded with costly calls. It is then set aside in its sender's
+//! [line](crate::lines).
 
 use crate::calls::Ticket;
 use crate::foresight::Coming;
@@ -23,6 +24,9 @@ const CHARGE_WITH_ROOM_MAX: Duration = Duration::from_millis(2);
 /// While no player waits, briefer calls are charged in pieces of this size, each to whoever's call
 /// ends it. That is right on average, and spares most calls a look at their sender's account.
 const PIECE: Duration = Duration::from_micros(30);
+/// A stay in line costs a few microseconds among many senders. Calls that are on average cheaper than
+/// this keep their order of arrival in a crowd, or a backlog would slow the writer and never clear.
+const WORTH_ORDERING: Duration = Duration::from_micros(30);
 /// Its node asks again each second for as long as the client waits, so the copy is of no more use.
 const LOGIN_WAIT_MAX: Duration = Duration::from_secs(2);
 
@@ -41,17 +45,23 @@ pub(crate) enum Payer {
 impl Hash for Payer {
     #[inline]
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        hasher.write_u128(match *self {
+        hasher.write_u128(self.number());
+    }
+}
+
+impl Payer {
+    /// It tells apart the payers of one kind.
+    #[inline]
+    pub(crate) fn number(self) -> u128 {
+        match self {
             Payer::Player(who) | Payer::Login(Some(who)) | Payer::Recheck(who) => {
                 u128::from_le_bytes(who.0)
             }
             Payer::Administrator(stream) => stream.0.into(),
             Payer::Login(None) => 0,
-        });
+        }
     }
-}
 
-impl Payer {
     #[inline]
     fn kind(self) -> Kind {
         match self {
@@ -78,7 +88,7 @@ pub(crate) enum Turn {
 pub(crate) struct Turns {
     shares: Shares,
     /// By kind. That of timers stays empty, since they wait in the world.
-    lines: [Lines<Payer>; KINDS.len()],
+    lines: [Lines; KINDS.len()],
     /// What this slice has cost so far.
     spent: Duration,
     /// How many of the latest turns have gone to reading.
@@ -99,12 +109,17 @@ impl Turns {
     }
 
     #[inline]
-    pub(crate) fn lines(&mut self, kind: Kind) -> &mut Lines<Payer> {
+    pub(crate) fn lines(&mut self, kind: Kind) -> &mut Lines {
         &mut self.lines[kind as usize]
     }
 
-    pub(crate) fn players(&mut self) -> &mut Lines<Payer> {
+    pub(crate) fn players(&mut self) -> &mut Lines {
         self.lines(Kind::Players)
+    }
+
+    #[inline]
+    pub(crate) fn calls_are_cheap(&self) -> bool {
+        self.lines[Kind::Players as usize].expected_cost < WORTH_ORDERING
     }
 }
 
@@ -178,6 +193,10 @@ impl Writer {
     /// But only outcomes hold clients back, so a flood of inputs gets every other turn at most.
     fn take_players_turn(&mut self) {
         self.stopwatch.mark_cpu();
+        self.lead.turns.players().expected_cost = self.lead.load.mean_cost();
+        if self.lead.turns.calls_are_cheap() && self.lead.load.is_crowded() {
+            return self.take_turn_in_order_of_arrival();
+        }
         if self.lead.turns.reading_turns >= READING_TURNS_MAX {
             self.lead.turns.reading_turns -= 1;
         } else {
@@ -199,8 +218,25 @@ impl Writer {
         }
     }
 
+    /// Only those who are ahead of the others wait in line, and they get the time that is left. But
+    /// whoever joins them may have caught up, and so gives the first of them a turn.
+    fn take_turn_in_order_of_arrival(&mut self) {
+        let waiting = self.lead.turns.players().senders();
+        self.read_inputs();
+        for _ in waiting..self.lead.turns.players().senders() {
+            self.serve_first(Kind::Players);
+            if self.spent() >= 2 * SLICE {
+                break;
+            }
+        }
+        if !self.shed() && self.lead.intake.is_empty() {
+            self.serve_lines(Kind::Players);
+        }
+    }
+
     fn read_inputs(&mut self) {
         self.lead.foresight.begin_slice();
+        let uses_accounts = self.lead.load.is_crowded() || !self.lead.turns.players().is_empty();
         let mut room = TURN_INPUTS_MAX;
         while room > 0
             && let Some(Waiting { inputs, since }) = self.lead.intake.pop()
@@ -211,6 +247,7 @@ impl Writer {
                 let coming = Coming {
                     rest_of_piece: reader.rest(),
                     intake: &self.lead.intake,
+                    accounts: uses_accounts.then(|| &self.lead.turns.lines[Kind::Players as usize]),
                 };
                 self.lead.foresight.before_input(coming, &self.ledger.world);
                 if self.run_input(&mut reader, Turn::Arrived(since)).is_err() {
@@ -304,11 +341,12 @@ impl Writer {
         };
         let (kind, lead) = (payer.kind(), &mut self.lead);
         let kind_may = match kind {
-            // A crowded writer reads all that has come before it chooses, or it would never get to
-            // those who wait.
+            // A writer that is crowded with costly calls reads all that has come before it chooses,
+            // or it would never get to those who wait.
             Kind::Players => {
-                !lead.load.note_wait(lead.load.clock() - since)
-                    && (lead.turns.players().is_empty() || !lead.load.is_crowded())
+                let has_waited = lead.load.note_wait(lead.load.clock() - since);
+                lead.turns.calls_are_cheap()
+                    || (!has_waited && (lead.turns.players().is_empty() || !lead.load.is_crowded()))
             }
             _ => lead.turns.shares.is_prompt(kind),
         };

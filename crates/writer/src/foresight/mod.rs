@@ -8,6 +8,8 @@ mod arguments;
 mod trails;
 
 use crate::intake::Intake;
+use crate::lines::Lines;
+use crate::turns::Payer;
 use arguments::KeyArguments;
 use trails::Trails;
 use worldkeep_schema::Reader;
@@ -42,6 +44,8 @@ struct Place {
 pub(crate) struct Coming<'a> {
     pub(crate) rest_of_piece: &'a [u8],
     pub(crate) intake: &'a Intake,
+    /// The players' lines, if each call will look at its sender's account.
+    pub(crate) accounts: Option<&'a Lines>,
 }
 
 impl<'a> Coming<'a> {
@@ -116,7 +120,12 @@ impl Foresight {
         self.inputs_until_step = CALLS_PER_STEP;
         self.prefetcher.advance(
             world,
-            |stream, burst| self.trails.want_rows(stream.session().stream, world, burst),
+            |stream, burst| {
+                self.trails.want_rows(stream.session().stream, world, burst);
+                if let Some(lines) = coming.accounts {
+                    burst.add(lines.account_line(Payer::Player(stream.owner())));
+                }
+            },
             |_, _, ()| {},
         );
         while self.inputs_ahead < (STEPS + 1) * CALLS_PER_STEP
