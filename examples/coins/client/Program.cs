@@ -46,7 +46,8 @@ void Draw()
     field[coin.At.Y][coin.At.X] = '$';
     field[me.At.Y][me.At.X] = '@';
     if (!Console.IsOutputRedirected) Console.Clear();
-    Console.WriteLine($"{string.Join<StringBuilder>("\n", field)}\nYou have {me.Coins} of {runners.Rows.Sum(runner => runner.Coins)} coins. {news}");
+    foreach (var line in field) Console.WriteLine(line);
+    Console.WriteLine($"You have {me.Coins} of {runners.Rows.Sum(runner => runner.Coins)} coins. {news}");
 }
 
 void ReadKeys()

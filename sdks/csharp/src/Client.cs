@@ -37,7 +37,8 @@ namespace Worldkeep
         /// <summary>Set if the transaction is this client's call.</summary>
         public readonly Outcome Call;
 
-        internal Update(UpdateCause cause, ulong offset, byte[] tag, Outcome call) => (Cause, Offset, Tag, Call) = (cause, offset, tag, call);
+        internal Update(UpdateCause cause, ulong offset, byte[] tag, Outcome call) =>
+            (Cause, Offset, Tag, Call) = (cause, offset, tag, call);
     }
 
     /// <summary>
@@ -54,12 +55,15 @@ namespace Worldkeep
         private bool isBusy, mustDispose;
 
         /// <summary>It starts to connect at the first poll.</summary>
-        public Client(ClientOptions options) => (session, pendingCallsMax) = (new Session(this, options.Copy()), options.PendingCallsMax);
+        public Client(ClientOptions options) =>
+            (session, pendingCallsMax) = (new Session(this, options.Copy()), options.PendingCallsMax);
 
         /// <summary>The cache has taken one whole step.</summary>
         public event Action<Update> Updated;
 
-        /// <summary>Raised once for each call, in order, when the cache shows its changes. That includes the calls of a save.</summary>
+        /// <summary>
+        /// Raised once for each call, in order, when the cache shows its changes. That includes the calls of a save.
+        /// </summary>
         public event Action<Outcome> Finished;
 
         /// <summary>A node has welcomed the client. A guest now has a fresh <see cref="Token"/>.</summary>
@@ -90,7 +94,10 @@ namespace Worldkeep
         /// <summary>Known from the first welcome on.</summary>
         public Identity? Identity => session.Identity;
 
-        /// <summary>The token for later connections. A call that has not been sent is cancelled if a new token is another identity's.</summary>
+        /// <summary>
+        /// The token for later connections. A call that has not been sent is cancelled if a new token is another
+        /// identity's.
+        /// </summary>
         public string Token
         {
             get => session.Token;
@@ -142,7 +149,10 @@ namespace Worldkeep
             }
         }
 
-        /// <summary>For a program without frames: polls until `isDone`, sleeping in between. Returns false if the time runs out first.</summary>
+        /// <summary>
+        /// For a program without frames: polls until `isDone`, sleeping in between. Returns false if the time runs out
+        /// first.
+        /// </summary>
         public bool PollUntil(Func<bool> isDone, TimeSpan timeout)
         {
             for (double end = Clock.Now + timeout.TotalMilliseconds; ;)
@@ -155,9 +165,14 @@ namespace Worldkeep
             }
         }
 
-        /// <summary>Polls until the answer has come. After a <see cref="TimeoutException"/> a call is still pending, so do not make it again.</summary>
+        /// <summary>
+        /// Polls until the answer has come. After a <see cref="TimeoutException"/> a call is still pending, so do not make
+        /// it again.
+        /// </summary>
         public T Wait<T>(Pending<T> pending, TimeSpan timeout) =>
-            PollUntil(() => pending.IsDone, timeout) ? pending.Result : throw new TimeoutException($"no answer has come in {timeout}");
+            PollUntil(() => pending.IsDone, timeout)
+                ? pending.Result
+                : throw new TimeoutException($"no answer has come in {timeout}");
 
         /// <summary>The result is the query's id, once its rows are in the cache.</summary>
         public Pending<uint> Subscribe(Query query)
@@ -166,7 +181,10 @@ namespace Worldkeep
             return Change(new QueryChange { Set = { [id] = query } }, _ => id);
         }
 
-        /// <summary>Only the rows that enter or leave are sent. Replacements that wait for a connection collapse into the last, and share its answer.</summary>
+        /// <summary>
+        /// Only the rows that enter or leave are sent. Replacements that wait for a connection collapse into the last, and
+        /// share its answer.
+        /// </summary>
         public Pending<ulong> ReplaceQuery(uint id, Query query) => ChangeQueries(new QueryChange { Set = { [id] = query } });
 
         public Pending<ulong> Unsubscribe(uint id) => ChangeQueries(new QueryChange { Drop = { id } });
@@ -177,12 +195,17 @@ namespace Worldkeep
         public uint NewQueryId() => session.Subscriptions.NewId();
 
         /// <summary>Runs a query once, and leaves the cache alone.</summary>
-        public Pending<QueryRows<TRow>> Query<TRow>(TableDef<TRow> table, Query query) where TRow : struct => Ask(query, _ => table);
+        public Pending<QueryRows<TRow>> Query<TRow>(TableDef<TRow> table, Query query) where TRow : struct =>
+            Ask(query, _ => table);
 
         public Pending<QueryRows<DynamicRow>> Query(Query query) => Ask(query, TableDef<DynamicRow>.Dynamic);
 
-        /// <summary>Calls run in the order that they are made, each at most once. `label` comes back with the outcome, even after a save.</summary>
-        public PendingCall<TValue, TError> Call<TArguments, TValue, TError>(CallDef<TArguments, TValue, TError> call, TArguments arguments, ulong label = 0)
+        /// <summary>
+        /// Calls run in the order that they are made, each at most once. `label` comes back with the outcome, even after a
+        /// save.
+        /// </summary>
+        public PendingCall<TValue, TError> Call<TArguments, TValue, TError>(
+            CallDef<TArguments, TValue, TError> call, TArguments arguments, ulong label = 0)
         {
             byte[] encoded = call.Arguments.Encode(arguments);
             Wire.CheckSize("the arguments", encoded.Length, Wire.ArgumentBytesMax);
@@ -191,42 +214,61 @@ namespace Worldkeep
 
         public PendingCall<TValue, TError> Call<TValue, TError>(CallDef<Unit, TValue, TError> call) => Call(call, default);
 
-        /// <summary>For programs without bindings, once the client has been live. <see cref="Dynamic"/> describes the values.</summary>
+        /// <summary>
+        /// For programs without bindings, once the client has been live. <see cref="Dynamic"/> describes the values.
+        /// </summary>
         public CallDef<object, object, object> CallNamed(string name)
         {
-            var call = session.Requests.Catalog?.Named(name) ?? throw new ArgumentException($"the client knows of no call `{name}` that this identity may make");
-            return new CallDef<object, object, object>(name, Dynamic.CodecOf(call.Arguments), Dynamic.CodecOf(call.Value), Dynamic.CodecOf(call.Error));
+            var call = session.Requests.Catalog?.Named(name)
+                ?? throw new ArgumentException($"the client knows of no call `{name}` that this identity may make");
+            return new CallDef<object, object, object>(name, Dynamic.CodecOf(call.Arguments), Dynamic.CodecOf(call.Value),
+                Dynamic.CodecOf(call.Error));
         }
 
         /// <summary>Asks about any request of this identity that was not acknowledged.</summary>
-        public Pending<Outcome<TValue, TError>> Lookup<TArguments, TValue, TError>(RequestId request, CallDef<TArguments, TValue, TError> call)
+        public Pending<Outcome<TValue, TError>> Lookup<TArguments, TValue, TError>(
+            RequestId request, CallDef<TArguments, TValue, TError> call)
         {
             var pending = NewPending<Outcome<TValue, TError>>();
             session.Questions.LookUp(request, found => found.Read(session.Requests.Catalog, call.Signature).As(call), pending);
             return pending;
         }
 
-        /// <summary>For administrators. The value is the report. `consent` has the names of the losses that the plan asks about.</summary>
+        /// <summary>
+        /// For administrators. The value is the report. `consent` has the names of the losses that the plan asks about.
+        /// </summary>
         public PendingCall<string, string> Publish(byte[] module, IEnumerable<string> consent = null, bool dryRun = false)
         {
             Wire.CheckSize("the module", module.Length, Wire.ModuleBytesMax);
             var body = new Writer().Bytes(module).Bool(false).Bool(dryRun);
-            return Submit(Request.Publish, body.List(consent?.ToArray() ?? Array.Empty<string>(), name => body.String(name)).ToArray(), 0);
+            body.List(consent?.ToArray() ?? Array.Empty<string>(), name => body.String(name));
+            return Submit(Request.Publish, body.ToArray(), 0);
         }
 
-        /// <summary>What <see cref="ClientOptions.Saved"/> needs to settle the pending calls in another process. One that has no ID yet finishes there as unknown.</summary>
+        /// <summary>
+        /// What <see cref="ClientOptions.Saved"/> needs to settle the pending calls in another process. One that has no ID
+        /// yet finishes there as unknown.
+        /// </summary>
         public byte[] Save() => session.Requests.Save(session.History);
 
-        /// <summary>With <see cref="ClientOptions.ManualAcknowledge"/>, lets the world forget the outcomes reported so far.</summary>
+        /// <summary>
+        /// With <see cref="ClientOptions.ManualAcknowledge"/>, lets the world forget the outcomes reported so far.
+        /// </summary>
         public void Acknowledge() => session.Requests.Acknowledge();
 
         /// <summary>Drops the connection without warning, and makes a new one. It also starts a stopped client again.</summary>
         public void Reconnect() => session.Reconnect();
 
-        /// <summary>Logs out, and <see cref="Stopped"/> follows in a poll. Calls that are pending then are cancelled, unless they have run.</summary>
+        /// <summary>
+        /// Logs out, and <see cref="Stopped"/> follows in a poll. Calls that are pending then are cancelled, unless they
+        /// have run.
+        /// </summary>
         public void Close() => session.Close();
 
-        /// <summary>Logs out and stops at once, with no further poll. If the node does not hear of it, it waits out its grace period.</summary>
+        /// <summary>
+        /// Logs out and stops at once, with no further poll. If the node does not hear of it, it waits out its grace
+        /// period.
+        /// </summary>
         public void Dispose()
         {
             mustDispose = true;
@@ -249,7 +291,8 @@ namespace Worldkeep
 
         private void CheckRunning()
         {
-            if (StopReason != null) throw new InvalidOperationException($"the client has stopped: {StopReason.Message}", StopReason);
+            if (StopReason != null)
+                throw new InvalidOperationException($"the client has stopped: {StopReason.Message}", StopReason);
         }
 
         private Pending<T> NewPending<T>()
@@ -272,10 +315,12 @@ namespace Worldkeep
             return pending;
         }
 
-        private PendingCall<TValue, TError> Submit<TArguments, TValue, TError>(CallDef<TArguments, TValue, TError> call, byte[] body, ulong label)
+        private PendingCall<TValue, TError> Submit<TArguments, TValue, TError>(
+            CallDef<TArguments, TValue, TError> call, byte[] body, ulong label)
         {
             CheckRunning();
-            if (PendingCalls >= pendingCallsMax) throw new InvalidOperationException($"{PendingCalls} calls are waiting for their outcomes already");
+            if (PendingCalls >= pendingCallsMax)
+                throw new InvalidOperationException($"{PendingCalls} calls are waiting for their outcomes already");
             var request = new Request { Signature = call.Signature, Body = body, Label = label };
             var pending = new PendingCall<TValue, TError>(session.Callbacks, request);
             request.Settle = (outcome, error) => pending.Settle(outcome?.As(call), error);
@@ -291,7 +336,8 @@ namespace Worldkeep
 
         internal void RaiseResumed() => session.Callbacks.Raise(Resumed);
 
-        internal void RaiseEnded(ConnectionException reason, bool hasStopped) => session.Callbacks.Raise(hasStopped ? Stopped : Disconnected, reason);
+        internal void RaiseEnded(ConnectionException reason, bool hasStopped) =>
+            session.Callbacks.Raise(hasStopped ? Stopped : Disconnected, reason);
 
         internal void RaiseQueryNews(QueryException[] leftOut, uint? restored)
         {

@@ -14,7 +14,9 @@ namespace Worldkeep
         /// <summary>Without one, the client is a new guest.</summary>
         public string Token { get; set; } = "";
 
-        /// <summary>The row types, usually the generated `Tables.All`. Other tables are cached as <see cref="DynamicRow"/>s.</summary>
+        /// <summary>
+        /// The row types, usually the generated `Tables.All`. Other tables are cached as <see cref="DynamicRow"/>s.
+        /// </summary>
         public IEnumerable<TableDef> Tables { get; set; } = Array.Empty<TableDef>();
 
         /// <summary>Asked for the same player's new token when a node refuses the old one.</summary>
@@ -35,7 +37,9 @@ namespace Worldkeep
         /// <summary>Turns datagrams off.</summary>
         public bool WebSocketOnly { get; set; }
 
-        /// <summary>Decides on the certificate of a `wss://` node, in place of the system's authorities. It runs on another thread.</summary>
+        /// <summary>
+        /// Decides on the certificate of a `wss://` node, in place of the system's authorities. It runs on another thread.
+        /// </summary>
         public RemoteCertificateValidationCallback ValidateCertificate { get; set; }
 
         /// <summary>How long a node may be silent, beyond what a long link adds.</summary>
@@ -46,8 +50,8 @@ namespace Worldkeep
         /// <summary>With so many calls pending, another one throws.</summary>
         public int PendingCallsMax { get; set; } = 4096;
 
-        internal Func<Uri, ClientOptions, FrameDecoder, ManualResetEventSlim, Link> OpenLink { get; set; } =
-            (address, options, decoder, arrival) => new SocketLink(address, options, decoder, arrival);
+        internal Func<Dial, ClientOptions, FrameDecoder, ManualResetEventSlim, Link> OpenLink { get; set; } =
+            (dial, options, decoder, arrival) => new SocketLink(dial, options, decoder, arrival);
 
         internal ClientOptions Copy() => (ClientOptions)MemberwiseClone();
     }

@@ -19,7 +19,8 @@ namespace Worldkeep.Tests
         }
 
         private static readonly TableDef<Purse, uint> Purses = new TableDef<Purse, uint>(
-            "account", Codec.U32, new[] { "id" }, Codec.U32.Field("id", (ref Purse it) => ref it.Id), Codec.I64.Field("gold", (ref Purse it) => ref it.Gold));
+            "account", Codec.U32, new[] { "id" }, Codec.U32.Field("id", (ref Purse it) => ref it.Id),
+                Codec.I64.Field("gold", (ref Purse it) => ref it.Gold));
 
         private sealed class TableView
         {
@@ -82,7 +83,8 @@ namespace Worldkeep.Tests
             client.Finished += outcome =>
             {
                 var fields = outcome.Name == "" ? Show(outcome, Request.Publish) : CallNamed(outcome.Name).Show(outcome);
-                (fields["request"], fields["label"], fields["cache_offset"]) = (outcome.Request, outcome.Label, client.Cache.Offset);
+                (fields["request"], fields["label"], fields["cache_offset"]) =
+                    (outcome.Request, outcome.Label, client.Cache.Offset);
                 Print("finished", fields);
             };
             client.Connected += () => Print("connected", new JsonObject { ["node"] = client.Node });
@@ -117,7 +119,8 @@ namespace Worldkeep.Tests
                 case "change":
                     var change = new QueryChange();
                     change.Drop.AddRange((command.Get("drop") as object[] ?? new object[0]).Select(Convert.ToUInt32));
-                    foreach (var query in command.Get("set") as JsonObject ?? new JsonObject()) change.Set[uint.Parse(query.Key)] = ToQuery(query.Value);
+                    foreach (var query in command.Get("set") as JsonObject ?? new JsonObject())
+                        change.Set[uint.Parse(query.Key)] = ToQuery(query.Value);
                     Answer("changed", client.ChangeQueries(change), _ => new JsonObject { ["error"] = null });
                     break;
                 case "query":
@@ -131,11 +134,14 @@ namespace Worldkeep.Tests
                 case "lookup": CallNamed((string)command["name"]).LookUp(RequestId.Parse((string)command["request"])); break;
                 case "publish": client.Publish(Hex.Parse((string)command["module"])); break;
                 case "token": client.Token = (string)command["token"]; break;
-                case "save": Print("saved", new JsonObject { ["saved"] = Hex.Format(client.Save()), ["token"] = client.Token }); break;
+                case "save":
+                    Print("saved", new JsonObject { ["saved"] = Hex.Format(client.Save()), ["token"] = client.Token });
+                    break;
                 case "report":
                     var rows = new JsonObject();
                     foreach (string name in client.Cache.TableNames) rows[name] = TableNamed(name).Rows();
-                    Print("state", new JsonObject { ["node"] = client.Node, ["identity"] = client.Identity, ["tables"] = rows, ["datagrams"] = client.UsesDatagrams });
+                    Print("state", new JsonObject { ["node"] = client.Node, ["identity"] = client.Identity, ["tables"] = rows,
+                        ["datagrams"] = client.UsesDatagrams });
                     break;
                 case "acknowledge": client.Acknowledge(); break;
                 case "reconnect": client.Reconnect(); break;
@@ -151,7 +157,8 @@ namespace Worldkeep.Tests
             ? view
             : View(client.Cache.Dynamic(name), row => Json.From(Dynamic.CodecOf(row.Type), row), client.Query);
 
-        private static TableView View<TRow>(Table<TRow> table, Func<TRow, object> show, Func<Query, Pending<QueryRows<TRow>>> ask) where TRow : struct => new TableView
+        private static TableView View<TRow>(Table<TRow> table, Func<TRow, object> show, Func<Query, Pending<QueryRows<TRow>>> ask)
+            where TRow : struct => new TableView
         {
             Rows = () => table.Rows.Select(show),
             Changes = () => table.Changes.Select(change => new JsonObject
@@ -166,7 +173,8 @@ namespace Worldkeep.Tests
 
         private CallView CallNamed(string name) => calls.TryGetValue(name, out var view) ? view : View(client.CallNamed(name)).View;
 
-        private (string Name, CallView View) View<TArguments, TValue, TError>(CallDef<TArguments, TValue, TError> def) => (def.Name, new CallView
+        private (string Name, CallView View) View<TArguments, TValue, TError>(CallDef<TArguments, TValue, TError> def) =>
+            (def.Name, new CallView
         {
             Make = command =>
             {
@@ -190,7 +198,8 @@ namespace Worldkeep.Tests
             };
         }
 
-        private static JsonObject Show(QueryException error) => new JsonObject { ["error"] = error.Kind, ["query"] = error.Query, ["message"] = error.Message };
+        private static JsonObject Show(QueryException error) =>
+            new JsonObject { ["error"] = error.Kind, ["query"] = error.Query, ["message"] = error.Message };
 
         private static JsonObject Show(ConnectionException error) => new JsonObject
         {
@@ -206,7 +215,8 @@ namespace Worldkeep.Tests
 
         private static Query ToQuery(object json) => json is not JsonObject query
             ? (string)json
-            : ((JsonObject)query["parameters"]).Aggregate(new Query((string)query["text"]), (bound, parameter) => parameter.Value switch
+            : ((JsonObject)query["parameters"]).Aggregate(new Query((string)query["text"]),
+                (bound, parameter) => parameter.Value switch
             {
                 string text => bound.Bind(parameter.Key, text),
                 decimal number => bound.Bind(parameter.Key, (long)number),

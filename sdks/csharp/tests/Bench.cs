@@ -5,13 +5,16 @@ using System.Threading;
 
 namespace Worldkeep.Tests
 {
-    /// <summary>From a frame's bytes on one thread to a handler that reads each change on another, in a table of 10,000 rows.</summary>
+    /// <summary>
+    /// From a frame's bytes on one thread to a handler that reads each change on another, in a table of 10,000 rows.
+    /// </summary>
     internal static class Bench
     {
         private const int Rows = 10_000, ChangesPerTransaction = 4, TransactionsPerFrame = 25;
         private static readonly string Runtime = Type.GetType("Mono.Runtime") == null ? "dotnet" : "mono";
         /// <summary>Both runtimes have it, though .NET Standard 2.0 does not.</summary>
-        private static readonly Func<long> Allocated = (Func<long>)typeof(GC).GetMethod("GetAllocatedBytesForCurrentThread").CreateDelegate(typeof(Func<long>));
+        private static readonly Func<long> Allocated =
+            (Func<long>)typeof(GC).GetMethod("GetAllocatedBytesForCurrentThread").CreateDelegate(typeof(Func<long>));
 
         private struct Mover<TKey>
         {
@@ -26,6 +29,27 @@ namespace Worldkeep.Tests
             Run("u32_key", Codec.U32, at => (uint)at);
             Run("identity_key", Codec.Identity, at => new Identity(new Reader(Guid.NewGuid().ToByteArray())));
             Run("string_key", Codec.String, at => $"player {at}");
+            MeasureSnapshots();
+        }
+
+        /// <summary>The longest poll with a budget of 2 ms, while 100,000 rows come and are then all replaced.</summary>
+        private static void MeasureSnapshots()
+        {
+            var (node, row, longest) = (new FakeNode().Live(new Bindings.Account()), Bindings.Tables.Account.Row, 0.0);
+            for (uint round = 2; round <= 3; round++)
+            {
+                var accounts = Enumerable.Range(0, 100_000).Select(at => new Bindings.Account { Id = (uint)at, Gold = round });
+                var inserts = FakeNode.Inserts(row, accounts);
+                GC.Collect();
+                new Thread(() => node.Block(round, "account", row.Type, inserts)).Start();
+                for (; node.Client.Cache.Offset < round; Thread.Sleep(1))
+                {
+                    double start = Clock.Now;
+                    node.Client.Poll(TimeSpan.FromMilliseconds(2));
+                    longest = Math.Max(longest, Clock.Now - start);
+                }
+            }
+            Report("snapshot/longest_poll", longest, "ms");
         }
 
         private static void Run<TKey>(string name, Codec<TKey> keyCodec, Func<int, TKey> keyOf)
@@ -40,20 +64,23 @@ namespace Worldkeep.Tests
                 Codec.U32.Field("health", (ref Mover<TKey> it) => ref it.Health),
                 Codec.String.Field("name", (ref Mover<TKey> it) => ref it.Name));
             var node = new FakeNode(new ClientOptions { Tables = new[] { def } });
-            var rows = Enumerable.Range(0, Rows).Select(at => new Mover<TKey> { Id = keyOf(at), Health = 100, Name = "a mover" }).ToArray();
+            var rows = Enumerable.Range(0, Rows).Select(at => new Mover<TKey> { Id = keyOf(at), Health = 100,
+                Name = "a mover" }).ToArray();
             node.Welcome();
             node.Block(1, def.Name, def.Row.Type, FakeNode.Inserts(def.Row, rows));
             node.Poll();
 
             var random = new Random(1);
             int[] order = Enumerable.Range(0, Rows).OrderBy(_ => random.Next()).ToArray();
-            var bodies = Enumerable.Range(0, Rows / ChangesPerTransaction / TransactionsPerFrame).Select(_ => new Writer()).ToArray();
+            var bodies = Enumerable.Range(0, Rows / ChangesPerTransaction / TransactionsPerFrame).Select(_ => new Writer())
+                .ToArray();
             for (int at = 0; at < Rows; at++)
             {
                 var body = bodies[at / ChangesPerTransaction / TransactionsPerFrame];
                 if (at % ChangesPerTransaction == 0) body.Byte((int)ItemKind.Transaction).Varint(1);
                 const int xAndY = 0b110;
-                body.Byte((int)ItemKind.Update).Raw(keyCodec.Encode(rows[order[at]].Id)).Byte(xAndY).Raw(Codec.F32.Encode(1)).Raw(Codec.F32.Encode(at));
+                body.Byte((int)ItemKind.Update).Raw(keyCodec.Encode(rows[order[at]].Id)).Byte(xAndY).Raw(Codec.F32.Encode(1))
+                    .Raw(Codec.F32.Encode(at));
             }
             Measure(node, def, bodies, rounds: 100);
             var (rate, garbage) = Measure(node, def, bodies, rounds: 300);
@@ -61,7 +88,8 @@ namespace Worldkeep.Tests
             Report($"{name}/garbage", garbage, "bytes/change");
         }
 
-        private static (double Rate, double Garbage) Measure<TKey>(FakeNode node, TableDef<Mover<TKey>, TKey> def, Writer[] bodies, int rounds)
+        private static (double Rate, double Garbage) Measure<TKey>(FakeNode node, TableDef<Mover<TKey>, TKey> def,
+            Writer[] bodies, int rounds)
         {
             var (table, total) = (node.Client.Cache.Table(def), (long)rounds * Rows);
             long seen = 0, decoderBytes = 0;

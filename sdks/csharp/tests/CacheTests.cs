@@ -9,15 +9,19 @@ namespace Worldkeep.Tests
     {
         private const int Gold = 0b10;
 
-        private static Account[] Accounts(int count) => Enumerable.Range(0, count).Select(at => new Account { Id = (uint)at, Gold = 1 }).ToArray();
+        private static Account[] Accounts(int count) =>
+            Enumerable.Range(0, count).Select(at => new Account { Id = (uint)at, Gold = 1 }).ToArray();
 
         private static long TotalGold(FakeNode node) => node.Client.Cache.Table(Tables.Account).Rows.Sum(account => account.Gold);
 
-        private static Writer SetGold(Writer frame, int id, long gold) => frame.Byte((int)ItemKind.Update).Count(id).Byte(Gold).Zigzag(gold);
+        private static Writer SetGold(Writer frame, int id, long gold) =>
+            frame.Byte((int)ItemKind.Update).Count(id).Byte(Gold).Zigzag(gold);
 
         private static WireType AccountWith(params (string, WireType)[] columns) => new WireType(TypeKind.Struct, "", columns);
 
-        /// <summary>Returns how many polls without a budget it takes. The cache must show nothing of the update until the last.</summary>
+        /// <summary>
+        /// Returns how many polls without a budget it takes. The cache must show nothing of the update until the last.
+        /// </summary>
         private static int PollsToApply(FakeNode node)
         {
             var (before, polls) = (TotalGold(node), 0);
@@ -41,7 +45,8 @@ namespace Worldkeep.Tests
         public static void ASnapshotIsReportedAsItsDifference()
         {
             var (node, changes) = (new FakeNode().Live(Accounts(3)), new List<string>());
-            node.Client.Updated += _ => changes.AddRange(node.Client.Cache.Table(Tables.Account).Changes.Select(it => $"{it.Kind} {it.Old.Id} {it.New.Id}"));
+            node.Client.Updated += _ => changes.AddRange(node.Client.Cache.Table(Tables.Account)
+                .Changes.Select(it => $"{it.Kind} {it.Old.Id} {it.New.Id}"));
             var rows = new[] { new Account { Id = 0, Gold = 1 }, new Account { Id = 1, Gold = 5 }, new Account { Id = 7 } };
             node.Block(2, "account", Tables.Account.Row.Type, FakeNode.Inserts(Tables.Account.Row, rows));
             node.Poll();
@@ -57,7 +62,9 @@ namespace Worldkeep.Tests
                 var frame = node.Transaction();
                 foreach (int id in Enumerable.Range(0, 40).OrderBy(_ => random.Next()).Take(random.Next(20)))
                 {
-                    if (!model.ContainsKey(id)) frame.Raw(FakeNode.Inserts(Tables.Account.Row, new[] { new Account { Id = (uint)id, Gold = model[id] = round } }));
+                    if (!model.ContainsKey(id))
+                        frame.Raw(FakeNode.Inserts(Tables.Account.Row,
+                            new[] { new Account { Id = (uint)id, Gold = model[id] = round } }));
                     else if (random.Next(2) == 0) SetGold(frame, id, model[id] = round);
                     else if (model.Remove(id)) frame.Byte((int)ItemKind.Delete).Count(id);
                 }
@@ -74,7 +81,8 @@ namespace Worldkeep.Tests
             node.Client.Disconnected += error => reasons.Add(error.Reason);
             node.Give(SetGold(SetGold(node.Transaction(), 0, 50), 9, 50));
             node.Poll();
-            Check.Equal((EndReason.Protocol, 2L, 1UL, 0UL), (reasons.Single(), TotalGold(node), node.Client.Cache.Offset, node.Link.Decoder.Announced));
+            Check.Equal((EndReason.Protocol, 2L, 1UL, 0UL), (reasons.Single(), TotalGold(node), node.Client.Cache.Offset,
+                node.Link.Decoder.Announced));
         }
 
         public static void NoFrameMakesAPollThrowOrShowsHalfATransaction()
@@ -83,8 +91,11 @@ namespace Worldkeep.Tests
             for (int round = 0; round < 3000; round++)
             {
                 var node = new FakeNode().Live(Accounts(2));
-                var frame = round % 2 == 0 ? SetGold(SetGold(node.Transaction(), 0, 5), 1, 5) : node.Message((ServerMessage)random.Next(19));
-                for (int left = random.Next(12); left > 0; left--) frame.Byte(random.Next(2) == 0 ? random.Next(4) : random.Next(256));
+                var frame = round % 2 == 0
+                    ? SetGold(SetGold(node.Transaction(), 0, 5), 1, 5)
+                    : node.Message((ServerMessage)random.Next(19));
+                for (int left = random.Next(12); left > 0; left--)
+                    frame.Byte(random.Next(2) == 0 ? random.Next(4) : random.Next(256));
                 frame.Buffer[random.Next(frame.Length)] ^= (byte)(random.Next(2) * random.Next(256));
                 node.Client.Disconnected += _ => refused++;
                 node.Give(frame);
@@ -98,12 +109,14 @@ namespace Worldkeep.Tests
             var node = new FakeNode().Live(new Account { Id = 1, Gold = 3, Zone = 4 });
             int changes = 0;
             node.Client.Updated += _ => changes += node.Client.Cache.Table(Tables.Account).Changes.Count;
-            var grown = AccountWith(("id", Codec.U64.Type), ("zone", Codec.U32.Type), ("title", Codec.String.Type), ("gold", Codec.I64.Type));
+            var grown = AccountWith(("id", Codec.U64.Type), ("zone", Codec.U32.Type), ("title", Codec.String.Type),
+                ("gold", Codec.I64.Type));
             node.Block(2, "account", grown, new Writer().Byte((int)ItemKind.Insert).Varint(1).Varint(4).String("Jarl").Zigzag(3));
             node.Give(node.Transaction().Byte((int)ItemKind.Update).Varint(1).Byte(0b100).String("King"));
             Check.Equal((0, 3UL), (changes, node.Client.Cache.Offset));
             node.Give(node.Transaction().Byte((int)ItemKind.Update).Varint(1).Byte(0b10).Varint(70_000));
-            Check.Equal((EndReason.Incompatible, true), (node.Client.StopReason.Reason, node.Client.StopReason.Message.Contains("account.zone")));
+            Check.Equal((EndReason.Incompatible, true), (node.Client.StopReason.Reason,
+                node.Client.StopReason.Message.Contains("account.zone")));
         }
 
         public static void AMissingColumnStopsTheClientAndIsNamed()
@@ -111,7 +124,8 @@ namespace Worldkeep.Tests
             var node = new FakeNode().Live();
             node.Block(2, "account", AccountWith(("id", Codec.U32.Type), ("gold", Codec.I64.Type)), new Writer());
             node.Poll();
-            Check.Equal("Incompatible: `account` has no column `zone`, or the queries do not select it", node.Client.StopReason.Message);
+            Check.Equal("Incompatible: `account` has no column `zone`, or the queries do not select it",
+                node.Client.StopReason.Message);
         }
 
         public static void AHandlerThatThrowsLosesNothing()

@@ -8,10 +8,12 @@ namespace Worldkeep.Tests
     /// <summary>The rules about calls that no conformance scenario reaches.</summary>
     internal static class CallTests
     {
-        private static PendingCall<long, Denial> Transfer(FakeNode node, ulong label) => node.Client.Call(Calls.Transfer, new Transfer { From = (uint)label }, label);
+        private static PendingCall<long, Denial> Transfer(FakeNode node, ulong label) =>
+            node.Client.Call(Calls.Transfer, new Transfer { From = (uint)label }, label);
 
         private static void Limit(FakeNode node, uint? limit) =>
-            node.Give(limit == null ? node.Message(ServerMessage.CallLimit).Bool(false) : node.Message(ServerMessage.CallLimit).Bool(true).Varint(limit.Value));
+            node.Give(limit == null ? node.Message(ServerMessage.CallLimit).Bool(false) : node.Message(ServerMessage.CallLimit)
+                .Bool(true).Varint(limit.Value));
 
         private static string Finished(FakeNode node) => string.Join(", ", node.Finished);
 
@@ -47,7 +49,8 @@ namespace Worldkeep.Tests
             Transfer(first, 1);
             var node = new FakeNode(new ClientOptions { Tables = Tables.All, Saved = first.Client.Save() }).Live();
             Check.Equal("1:Cancelled", node.TakeRequests());
-            node.Give(node.Frame().Byte(1 << 3 | (int)ItemKind.Outcome).Byte((int)OutcomeKind.Refused).Byte((int)Refusal.Cancelled));
+            node.Give(node.Frame().Byte(1 << 3 | (int)ItemKind.Outcome).Byte((int)OutcomeKind.Refused)
+                .Byte((int)Refusal.Cancelled));
             Check.Equal("1 0-0 Unknown", Finished(node));
         }
 
@@ -69,8 +72,10 @@ namespace Worldkeep.Tests
 
         public static void ACallIsSentInTheWorldsWiderTypesOrRefusedByIt()
         {
-            var narrow = new CallDef<sbyte, sbyte, string>("add", Codec.Struct("", Codec.I8.Field("n", (ref sbyte it) => ref it)), Codec.I8, Codec.String);
-            var wide = new Signature("add", new WireType(TypeKind.Struct, "", new[] { ("n", Codec.I64.Type) }), Codec.I64.Type, Codec.String.Type);
+            var narrow = new CallDef<sbyte, sbyte, string>("add", Codec.Struct("",
+                Codec.I8.Field("n", (ref sbyte it) => ref it)), Codec.I8, Codec.String);
+            var wide = new Signature("add", new WireType(TypeKind.Struct, "", new[] { ("n", Codec.I64.Type) }), Codec.I64.Type,
+                Codec.String.Type);
             var node = new FakeNode();
             var (fits, overflows) = (node.Client.Call(narrow, (sbyte)-1), node.Client.Call(narrow, (sbyte)100));
             Transfer(node, 3);
@@ -80,7 +85,8 @@ namespace Worldkeep.Tests
             Check.Equal($"1:5(01) 2:5(c801) 3:{uint.MaxValue}(030000)", node.TakeRequests());
             node.Commit(1, -100);
             node.Commit(2, 200);
-            Check.Equal((-100, OutcomeKind.Undecodable, (ulong?)1), (fits.Result.Value, overflows.Result.Kind, overflows.Result.Offset));
+            Check.Equal((-100, OutcomeKind.Undecodable, (ulong?)1), (fits.Result.Value, overflows.Result.Kind,
+                overflows.Result.Offset));
         }
 
         public static void ALookUpDoesNotReadTheResultOfAnotherCall()
@@ -90,7 +96,8 @@ namespace Worldkeep.Tests
             {
                 var found = node.Client.Lookup(new RequestId(3, 1), Calls.Transfer);
                 node.Poll();
-                node.Give(node.Message(ServerMessage.ExtendedFound).Varint(3).Varint(1).Byte(0).Byte(0).Varint(1).Bytes(new byte[1]).Bool(true).Count(call).Varint(1));
+                node.Give(node.Message(ServerMessage.ExtendedFound).Varint(3).Varint(1).Byte(0).Byte(0).Varint(1)
+                    .Bytes(new byte[1]).Bool(true).Count(call).Varint(1));
                 Check.Equal(kind, found.Result.Kind);
             }
         }
@@ -123,15 +130,18 @@ namespace Worldkeep.Tests
             var node = new FakeNode().Live();
             var call = Transfer(node, 1);
             node.Client.Dispose();
-            Check.Equal(((byte)ClientMessage.Goodbye, Status.Stopped, true), (node.Link.Sent.Last().Last(), node.Client.Status, call.Error != null));
+            Check.Equal(((byte)ClientMessage.Goodbye, Status.Stopped, true),
+                (node.Link.Sent.Last().Last(), node.Client.Status, call.Error != null));
         }
 
         public static void BadOptionsAreNamed()
         {
             string Refusal(ClientOptions options) => Check.Throws<ArgumentException>(() => new Client(options)).Message;
             Check.Equal("the list of nodes is empty", Refusal(new ClientOptions()));
-            Check.Equal("bad node address `ftp://a`; write it like ws://HOST:PORT", Refusal(new ClientOptions { Nodes = new[] { "ftp://a" } }));
-            Check.Equal(true, Refusal(new ClientOptions { Nodes = new[] { "a:1" }, Saved = new byte[40] }).StartsWith("`Saved` is not"));
+            Check.Equal("bad node address `ftp://a`; write it like ws://HOST:PORT",
+                Refusal(new ClientOptions { Nodes = new[] { "ftp://a" } }));
+            Check.Equal(true, Refusal(new ClientOptions { Nodes = new[] { "a:1" }, Saved = new byte[40] })
+                .StartsWith("`Saved` is not"));
         }
     }
 }

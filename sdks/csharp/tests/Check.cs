@@ -9,7 +9,8 @@ namespace Worldkeep.Tests
     {
         public static bool RunAll()
         {
-            var tests = typeof(Check).Assembly.GetTypes().Where(type => type.Name.EndsWith("Tests")).SelectMany(type => type.GetMethods(BindingFlags.Public | BindingFlags.Static));
+            var tests = typeof(Check).Assembly.GetTypes().Where(type => type.Name.EndsWith("Tests"))
+                .SelectMany(type => type.GetMethods(BindingFlags.Public | BindingFlags.Static));
             return tests.Count(test => !Passes(test)) == 0;
         }
 

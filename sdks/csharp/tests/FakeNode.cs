@@ -28,11 +28,16 @@ namespace Worldkeep.Tests
         /// <summary>The offset that the next frame continues from.</summary>
         public ulong Offset;
 
-        public FakeNode(ClientOptions options = null)
+        /// <param name="fakedLinks">If set, the options keep their nodes and periods, and open the later links themselves.</param>
+        public FakeNode(ClientOptions options = null, int? fakedLinks = null)
         {
             options ??= new ClientOptions { Tables = Tables.All };
-            (options.Nodes, options.SilenceMax, options.RetryDelayMax) = (new[] { "node" }, TimeSpan.FromHours(1), TimeSpan.Zero);
-            options.OpenLink = (_, _, decoder, arrival) => Link = new FakeLink(decoder, arrival);
+            var openOther = options.OpenLink;
+            if (fakedLinks == null)
+                (options.Nodes, options.SilenceMax, options.RetryDelayMax) =
+                    (new[] { "node" }, TimeSpan.FromHours(1), TimeSpan.Zero);
+            options.OpenLink = (dial, given, decoder, arrival) =>
+                fakedLinks-- <= 0 ? openOther(dial, given, decoder, arrival) : Link = new FakeLink(decoder, arrival);
             Client = new Client(options);
             Client.Finished += outcome => Finished.Add($"{outcome.Label} {outcome.Request} {outcome}");
             Poll();
@@ -62,9 +67,11 @@ namespace Worldkeep.Tests
         /// <summary>A Welcome and a schema whose only call is `transfer`.</summary>
         public void Welcome(ulong stream = Stream, ulong nextSequence = 1, Signature call = null)
         {
-            Give(Message(ServerMessage.ExtendedWelcome).Raw(new byte[32]).Varint(stream).Varint(nextSequence).Varint(0).Bool(false).Varint(1).Count(0).Varint(1));
+            Give(Message(ServerMessage.ExtendedWelcome).Raw(new byte[32]).Varint(stream).Varint(nextSequence).Varint(0)
+                .Bool(false).Varint(1).Count(0).Varint(1));
             call ??= Calls.Transfer.Signature;
-            var schema = Fields(Message(ServerMessage.Schema).Varint(1).Count(0).Count(1).Varint(5).String(call.Name), call.Arguments);
+            var schema = Fields(Message(ServerMessage.Schema).Varint(1).Count(0).Count(1).Varint(5).String(call.Name),
+                call.Arguments);
             call.Value.Write(schema);
             call.Error.Write(schema);
             Give(schema.Byte(0));
@@ -122,6 +129,7 @@ namespace Worldkeep.Tests
             return string.Join(" ", requests);
         }
 
-        private static Writer Fields(Writer writer, WireType row) => writer.List(row.Fields, field => field.Type.Write(writer.String(field.Name)));
+        private static Writer Fields(Writer writer, WireType row) =>
+            writer.List(row.Fields, field => field.Type.Write(writer.String(field.Name)));
     }
 }

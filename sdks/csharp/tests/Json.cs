@@ -17,7 +17,8 @@ namespace Worldkeep.Tests
         private static readonly Regex Token = new Regex(@"""(?:[^""\\]|\\.)*""|[\[\]{}]|[^\s,:\[\]{}]+");
         private const long ExactMax = (1L << 53) - 1;
 
-        public static object Parse(string text) => Parse(new Queue<string>(Token.Matches(text).Cast<Match>().Select(match => match.Value)));
+        public static object Parse(string text) =>
+            Parse(new Queue<string>(Token.Matches(text).Cast<Match>().Select(match => match.Value)));
 
         private static object Parse(Queue<string> tokens)
         {
@@ -42,7 +43,8 @@ namespace Worldkeep.Tests
         {
             null => "null",
             bool flag => flag ? "true" : "false",
-            string or Enum or RequestId or Identity => $"\"{Regex.Replace(json.ToString(), @"[^ !#-\[\]-~]", odd => $"\\u{(int)odd.Value[0]:x4}")}\"",
+            string or Enum or RequestId or Identity =>
+                $"\"{Regex.Replace(json.ToString(), @"[^ !#-\[\]-~]", odd => $"\\u{(int)odd.Value[0]:x4}")}\"",
             JsonObject fields => $"{{{string.Join(",", fields.Select(field => $"{Format(field.Key)}:{Format(field.Value)}"))}}}",
             IEnumerable items => $"[{string.Join(",", items.Cast<object>().Select(Format))}]",
             double number => number.ToString("R"),
@@ -50,9 +52,11 @@ namespace Worldkeep.Tests
         };
 
         /// <summary>As the HTTP API writes it, which is how the conformance scenarios do.</summary>
-        public static object From<T>(Codec<T> codec, T value) => FromDynamic(Dynamic.CodecOf(codec.Type).Decode(codec.Encode(value)));
+        public static object From<T>(Codec<T> codec, T value) =>
+            FromDynamic(Dynamic.CodecOf(codec.Type).Decode(codec.Encode(value)));
 
-        public static T To<T>(Codec<T> codec, object json) => codec.Decode(Dynamic.CodecOf(codec.Type).Encode(ToDynamic(codec.Type, json)));
+        public static T To<T>(Codec<T> codec, object json) =>
+            codec.Decode(Dynamic.CodecOf(codec.Type).Encode(ToDynamic(codec.Type, json)));
 
         private static object FromDynamic(object value) => value switch
         {
@@ -97,14 +101,17 @@ namespace Worldkeep.Tests
             TypeKind.Duration => new Duration(Convert.ToUInt64(json)),
             TypeKind.Identity => Identity.Parse((string)json),
             TypeKind.Option when json == null => default(Option<object>),
-            TypeKind.Option => new Option<object>(ToDynamic(type.Inner, type.Inner.Kind == TypeKind.Option ? ((object[])json)[0] : json)),
+            TypeKind.Option =>
+                new Option<object>(ToDynamic(type.Inner, type.Inner.Kind == TypeKind.Option ? ((object[])json)[0] : json)),
             TypeKind.List => ((object[])json).Select(item => ToDynamic(type.Inner, item)).ToArray(),
-            TypeKind.Struct => new DynamicRow(type, type.Fields.Select(field => ToDynamic(field.Type, ((JsonObject)json)[field.Name])).ToArray()),
+            TypeKind.Struct =>
+                new DynamicRow(type, type.Fields.Select(field => ToDynamic(field.Type, ((JsonObject)json)[field.Name])).ToArray()),
             _ => ToVariant(type, json is string name ? new KeyValuePair<string, object>(name, null) : ((JsonObject)json).Single()),
         };
 
         private static object ToVariant(WireType type, KeyValuePair<string, object> json) =>
-            new KeyValuePair<string, object>(json.Key, ToDynamic(type.Fields.Single(variant => variant.Name == json.Key).Type, json.Value));
+            new KeyValuePair<string, object>(json.Key, ToDynamic(type.Fields.Single(variant => variant.Name == json.Key).Type,
+                json.Value));
 
         private static double ToDouble(object json) => json switch
         {

@@ -31,7 +31,8 @@ namespace Worldkeep.Tests
             {
                 foreach (var (player, goal) in players.Select(player => (player, player.commits + CommitsPerLine)).ToArray())
                 {
-                    for (double end = Clock.Now + Patience.TotalMilliseconds; player.commits < goal; Thread.Sleep(10)) Check.Equal(true, Clock.Now < end);
+                    for (double end = Clock.Now + Patience.TotalMilliseconds; player.commits < goal; Thread.Sleep(10))
+                        Check.Equal(true, Clock.Now < end);
                 }
                 Console.WriteLine(players.Sum(player => player.commits));
             }
@@ -44,7 +45,8 @@ namespace Worldkeep.Tests
         {
             using var client = new Client(new ClientOptions { Nodes = nodes, Token = token });
             bool isRefused = false;
-            client.Disconnected += error => isRefused |= error.InnerException is System.Security.Authentication.AuthenticationException;
+            client.Disconnected += error =>
+                isRefused |= error.InnerException is System.Security.Authentication.AuthenticationException;
             Check.Equal(true, client.PollUntil(() => isRefused || client.Identity != null, Patience));
             Check.Equal(null, client.Identity);
         }
@@ -68,7 +70,8 @@ namespace Worldkeep.Tests
         {
             Check.Equal(true, client.PollUntil(() => client.Status == Status.Live, Patience));
             for (uint id = 0; id < Accounts; id++) Commit(Calls.Open, new Open { Id = id, Gold = Gold });
-            for (uint id = 0; id < Notes; id++) Commit(Calls.WriteNote, new WriteNote { Id = id, Owner = client.Identity.Value, Text = new string('x', 50_000) });
+            for (uint id = 0; id < Notes; id++)
+                Commit(Calls.WriteNote, new WriteNote { Id = id, Owner = client.Identity.Value, Text = new string('x', 50_000) });
         }
 
         private void Commit<TArguments, TValue, TError>(CallDef<TArguments, TValue, TError> call, TArguments arguments)
@@ -103,7 +106,8 @@ namespace Worldkeep.Tests
             while (!mustEnd)
             {
                 while (client.PendingCalls < InFlight)
-                    client.Call(Calls.Transfer, new Transfer { From = own, To = (uint)random.Next(playerCount, Accounts), Amount = 1 }, ++made);
+                    client.Call(Calls.Transfer, new Transfer { From = own, To = (uint)random.Next(playerCount, Accounts),
+                        Amount = 1 }, ++made);
                 client.PollUntil(() => client.PendingCalls < InFlight, TimeSpan.FromMilliseconds(100));
             }
             Check.Equal(true, client.PollUntil(() => client.PendingCalls == 0, Patience));
@@ -115,7 +119,8 @@ namespace Worldkeep.Tests
             var world = client.Wait(client.Query(Tables.Account, "SELECT * FROM account"), Patience);
             Check.Equal((Accounts, Gold - commits), (world.Rows.Count, world.Rows.Single(account => account.Id == own).Gold));
             Check.Equal(true, client.PollUntil(() => client.Cache.Offset >= world.Offset, Patience));
-            Check.Equal((Accounts * Gold, own == 0 ? Notes : 0), (accounts.Rows.Sum(account => account.Gold), client.Cache.Table(Tables.Note).Rows.Count));
+            Check.Equal((Accounts * Gold, own == 0 ? Notes : 0), (accounts.Rows.Sum(account => account.Gold),
+                client.Cache.Table(Tables.Note).Rows.Count));
             client.Dispose();
         }
     }

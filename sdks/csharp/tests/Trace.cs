@@ -17,12 +17,14 @@ namespace Worldkeep.Tests
 
         public static void Run()
         {
-            var (trace, counts, input) = (new Trace(), new Dictionary<string, int>(), new StreamReader(Console.OpenStandardInput()));
+            var (trace, counts, input) =
+                (new Trace(), new Dictionary<string, int>(), new StreamReader(Console.OpenStandardInput()));
             while (input.ReadLine() is string line)
             {
                 string[] parts = line.Split(' ');
                 counts[parts[1]] = counts.TryGetValue(parts[1], out int count) ? count + 1 : 1;
-                if (parts[1] is "delivered" or "sent" or "sent-reliably" or "died") Check.Equal(line, trace.output.Count > 0 ? trace.output.Dequeue() : "nothing");
+                if (parts[1] is "delivered" or "sent" or "sent-reliably" or "died")
+                    Check.Equal(line, trace.output.Count > 0 ? trace.output.Dequeue() : "nothing");
                 else trace.Take(long.Parse(parts[0]), parts[1], Hex.Parse(parts[2]));
             }
             // The six inputs and the four outputs.

@@ -1,4 +1,4 @@
-//! The game that the conformance suite plays. Both SDKs' bindings are generated from it.
+//! The game that the conformance suite plays. Every SDK's bindings are generated from it.
 
 mod common;
 

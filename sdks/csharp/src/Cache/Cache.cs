@@ -23,7 +23,8 @@ namespace Worldkeep
         public ulong Offset { get; internal set; }
 
         /// <summary>The tables that the queries select from, and those that the current update has emptied.</summary>
-        public IEnumerable<string> TableNames => tables.Values.Where(table => table.Shape != null || table.IsStaged).Select(table => table.Name).ToArray();
+        public IEnumerable<string> TableNames =>
+            tables.Values.Where(table => table.Shape != null || table.IsStaged).Select(table => table.Name).ToArray();
 
         /// <summary>It is the same object for as long as the client lives.</summary>
         public Table<TRow, TKey> Table<TRow, TKey>(TableDef<TRow, TKey> def) where TRow : struct =>
@@ -33,7 +34,8 @@ namespace Worldkeep
 
         /// <summary>A table that the client has no row type for.</summary>
         public Table<DynamicRow> Dynamic(string name) =>
-            Named(name) as Table<DynamicRow> ?? throw new ArgumentException($"`{name}` has a row type, so ask for it by its definition");
+            Named(name) as Table<DynamicRow>
+                ?? throw new ArgumentException($"`{name}` has a row type, so ask for it by its definition");
 
         private Table Named(string name)
         {
@@ -47,7 +49,8 @@ namespace Worldkeep
 
         /// <summary>Whether these are the shapes in force, so that a resumed session can go on with the rows.</summary>
         internal bool HasShapes(Shape[] shapes) =>
-            shapes.Length == tables.Values.Count(table => table.Shape != null) && shapes.All(shape => shape.IsSameAs(Named(shape.Name).Shape));
+            shapes.Length == tables.Values.Count(table => table.Shape != null)
+                && shapes.All(shape => shape.IsSameAs(Named(shape.Name).Shape));
 
         internal Table Staged(string name)
         {

@@ -33,7 +33,8 @@ namespace Worldkeep
 
         public bool Equals(RowKey other)
         {
-            if (first != other.first || second != other.second || third != other.third || rest.Length != other.rest.Length) return false;
+            if (first != other.first || second != other.second || third != other.third || rest.Length != other.rest.Length)
+                return false;
             for (int at = 0; at < rest.Length; at++)
             {
                 if (rest[at] != other.rest[at]) return false;

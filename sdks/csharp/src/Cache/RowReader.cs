@@ -23,7 +23,9 @@ namespace Worldkeep
     {
         private readonly Shape shape;
         private readonly TableDef<TRow> table;
-        /// <summary>For each of the shape's columns: its place in the row type or -1, and whether it has another type there.</summary>
+        /// <summary>
+        /// For each of the shape's columns: its place in the row type or -1, and whether it has another type there.
+        /// </summary>
         private readonly (WireType Type, int Own, bool Differs)[] columns;
         private readonly Writer converted = new Writer(), old = new Writer(), spliced = new Writer();
         private readonly Reader scratch = new Reader(), oldReader = new Reader();
@@ -35,7 +37,8 @@ namespace Worldkeep
             {
                 var theirs = shape.Row.Fields.FirstOrDefault(field => field.Name == own.Name).Type
                     ?? throw Ending.Incompatible($"`{shape.Name}` has no column `{own.Name}`, or the queries do not select it");
-                if (!theirs.AgreesWith(own.Type)) throw Ending.Incompatible($"`{shape.Name}.{own.Name}` is {theirs}, not {own.Type}");
+                if (!theirs.AgreesWith(own.Type))
+                    throw Ending.Incompatible($"`{shape.Name}.{own.Name}` is {theirs}, not {own.Type}");
             }
             columns = shape.Row.Fields.Select(field =>
             {
@@ -88,7 +91,9 @@ namespace Worldkeep
             return changed;
         }
 
-        /// <summary>Applies a splice to the row, or only reads past it. Returns whether it names a column of the row type.</summary>
+        /// <summary>
+        /// Applies a splice to the row, or only reads past it. Returns whether it names a column of the row type.
+        /// </summary>
         public bool ReadSplice(Reader reader, ref TRow row, bool applies)
         {
             bool touches = false;
@@ -130,7 +135,8 @@ namespace Worldkeep
             return mask;
         }
 
-        private static bool IsMarked(Reader reader, int mask, int column) => (reader.Buffer[mask + (column >> 3)] >> (column & 7) & 1) != 0;
+        private static bool IsMarked(Reader reader, int mask, int column) =>
+            (reader.Buffer[mask + (column >> 3)] >> (column & 7) & 1) != 0;
 
         private void ReadColumn(int at, Reader reader, ref TRow row)
         {

@@ -169,11 +169,13 @@ namespace Worldkeep
             for (int at = 0; at < store.Count; at++)
             {
                 if (at % RowsPerStep == 0) yield return null;
-                if (!hasSameKey || next.Find(store.Keys[at]) < 0) changes.Add(new Change<TRow>(ChangeKind.Delete, store.Rows[at], default));
+                if (!hasSameKey || next.Find(store.Keys[at]) < 0)
+                    changes.Add(new Change<TRow>(ChangeKind.Delete, store.Rows[at], default));
             }
         }
 
-        private static WireType KeyType(TableDef<TRow> def) => new WireType(TypeKind.Struct, "", def.Key.Select(at => def.Row.Type.Fields[at]));
+        private static WireType KeyType(TableDef<TRow> def) =>
+            new WireType(TypeKind.Struct, "", def.Key.Select(at => def.Row.Type.Fields[at]));
 
         internal override void Commit()
         {

@@ -3,7 +3,9 @@ using System.Collections.Concurrent;
 
 namespace Worldkeep
 {
-    /// <summary>Carries one table's row operations from the thread that decodes them to the game's, for one shape on one connection.</summary>
+    /// <summary>
+    /// Carries one table's row operations from the thread that decodes them to the game's, for one shape on one connection.
+    /// </summary>
     internal abstract class TableFeed
     {
         public readonly Shape Shape;
@@ -65,7 +67,8 @@ namespace Worldkeep
             {
                 int count = filling.Count;
                 filling.Put(operation.Key, operation.Row);
-                if (kind != ItemKind.Insert || filling.Count == count) throw Ending.Broken($"the first rows of `{Shape.Name}` are not all new");
+                if (kind != ItemKind.Insert || filling.Count == count)
+                    throw Ending.Broken($"the first rows of `{Shape.Name}` are not all new");
                 return false;
             }
             if (isSplice)

@@ -2,7 +2,9 @@ using System;
 
 namespace Worldkeep
 {
-    /// <summary>ChaCha20-Poly1305 (RFC 8439), in place. .NET Standard and Mono have none. No branch or index depends on a secret.</summary>
+    /// <summary>
+    /// ChaCha20-Poly1305 (RFC 8439), in place. .NET Standard and Mono have none. No branch or index depends on a secret.
+    /// </summary>
     internal sealed class Cipher
     {
         public const int TagBytes = 16;
@@ -60,7 +62,8 @@ namespace Worldkeep
             {
                 // Columns and diagonals in turn.
                 for (int a = 0, slant = round & 1; a < 4; a++)
-                    QuarterRound(ref keystream[a], ref keystream[4 + ((a + slant) & 3)], ref keystream[8 + ((a + 2 * slant) & 3)], ref keystream[12 + ((a + 3 * slant) & 3)]);
+                    QuarterRound(ref keystream[a], ref keystream[4 + ((a + slant) & 3)],
+                        ref keystream[8 + ((a + 2 * slant) & 3)], ref keystream[12 + ((a + 3 * slant) & 3)]);
             }
             for (int at = 0; at < 16; at++) keystream[at] += state[at];
         }
@@ -105,7 +108,8 @@ namespace Worldkeep
             for (; start < end; start += 16)
             {
                 Array.Clear(words, 0, 4);
-                for (int at = 0, count = Math.Min(16, end - start); at < count; at++) words[at >> 2] |= (uint)bytes[start + at] << (8 * (at & 3));
+                for (int at = 0, count = Math.Min(16, end - start); at < count; at++)
+                    words[at >> 2] |= (uint)bytes[start + at] << (8 * (at & 3));
                 AbsorbWords();
             }
         }
@@ -118,7 +122,8 @@ namespace Worldkeep
             {
                 ulong total = 0;
                 // 2^130 is 5 modulo the prime.
-                for (int limb = 0; limb < 5; limb++) total += sum[limb] * (limb <= at ? factor[at - limb] : 5 * factor[5 + at - limb]);
+                for (int limb = 0; limb < 5; limb++)
+                    total += sum[limb] * (limb <= at ? factor[at - limb] : 5 * factor[5 + at - limb]);
                 product[at] = total;
             }
             ulong carry = 0;

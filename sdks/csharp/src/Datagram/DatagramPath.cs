@@ -96,7 +96,8 @@ namespace Worldkeep
         private double FailureDue => UnansweredSince + Patience + WholeMicros(2 * quality.RoundTripUnjammed);
 
         /// <summary>When to ask by datagram for a sign of life by WebSocket, which may have died in silence.</summary>
-        private double CheckDue => UsesDatagrams && AwaitsWebSocket ? check.AskedAt + QuestionGap + WholeMicros(quality.RoundTrip) : Never;
+        private double CheckDue =>
+            UsesDatagrams && AwaitsWebSocket ? check.AskedAt + QuestionGap + WholeMicros(quality.RoundTrip) : Never;
 
         /// <summary>Rounds as the Rust client's clock does.</summary>
         private static double WholeMicros(double millis) => Math.Floor(millis * 1000) / 1000;
@@ -220,7 +221,8 @@ namespace Worldkeep
             acks.GapSince = incoming.Islands.Count > 0 ? Math.Min(acks.GapSince, now) : Never;
             bool hasMuch = incoming.Position - acks.Position >= WindowToClient / 4;
             if (incoming.Islands.Count > islandsBefore || hasMuch) acks.Due = Math.Min(acks.Due, now);
-            else if (incoming.Position > positionBefore) acks.Due = Math.Min(acks.Due, Math.Max(acks.SentAt + AckPeriod, now + AckWait));
+            else if (incoming.Position > positionBefore)
+                acks.Due = Math.Min(acks.Due, Math.Max(acks.SentAt + AckPeriod, now + AckWait));
         }
 
         private void TendRoute(double now)
@@ -229,11 +231,13 @@ namespace Worldkeep
             {
                 response = null;
                 // Twice, since the node waits for it before it uses datagrams at all.
-                for (int count = 0; count < 2; count++) SendPacket(StartPacket(now, Parts.Response).Fixed(challenge, ChallengeBytes));
+                for (int count = 0; count < 2; count++)
+                    SendPacket(StartPacket(now, Parts.Response).Fixed(challenge, ChallengeBytes));
             }
             else if (probes.Due <= now)
             {
-                probes = (now + probes.Gap, Math.Min(2 * probes.Gap, ProbeGapMax), probes.Gap == ProbeGapFirst ? now : (double?)null);
+                probes = (now + probes.Gap, Math.Min(2 * probes.Gap, ProbeGapMax),
+                    probes.Gap == ProbeGapFirst ? now : (double?)null);
                 // Its size proves that full packets pass.
                 for (StartPacket(now, Parts.Probe); packet.Length < DatagramBytesMax - Cipher.TagBytes;) packet.Byte(0);
                 SendPacket(packet);
@@ -270,7 +274,8 @@ namespace Worldkeep
             long floor = Math.Max(outgoing.KeptFrom, now - repaired.At < quality.RoundTrip + AckWait / 2 ? repaired.Until : 0);
             foreach (var gap in gaps)
             {
-                for (long start = Math.Max(gap.Start, floor), end = Math.Min(gap.End, outgoing.End); start < end && UsesDatagrams; start = floor)
+                long end = Math.Min(gap.End, outgoing.End);
+                for (long start = Math.Max(gap.Start, floor); start < end && UsesDatagrams; start = floor)
                 {
                     floor = Math.Min(start + PieceBytesMax, end);
                     if (!outgoing.MayRepeat(floor - start))
@@ -308,9 +313,11 @@ namespace Worldkeep
             var (position, islands) = (incoming.Position, incoming.Islands);
             bool hasTiming = now - timed?.At <= ushort.MaxValue;
             int gapCount = Math.Min(islands.Count, GapsMax);
-            packet.Clear().Raw(pathId).Fixed((ulong)++number, Opener.NumberBytes).Byte((int)(parts | Parts.Ack | (hasTiming ? Parts.Timing : 0)));
+            packet.Clear().Raw(pathId).Fixed((ulong)++number, Opener.NumberBytes)
+                .Byte((int)(parts | Parts.Ack | (hasTiming ? Parts.Timing : 0)));
             packet.Count(position).Count((ushort)opener.PacketsMissing).Byte(gapCount);
-            for (int at = 0; at < gapCount; at++) packet.Count(at == 0 ? 0 : islands[at - 1].End - position).Count(islands[at].Start - position);
+            for (int at = 0; at < gapCount; at++)
+                packet.Count(at == 0 ? 0 : islands[at - 1].End - position).Count(islands[at].Start - position);
             if (hasTiming) packet.Count(timed.Value.Number).Count((long)(now - timed.Value.At));
             timed = null;
             (acks.SentAt, acks.Position) = (now, position);

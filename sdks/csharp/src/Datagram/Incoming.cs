@@ -15,7 +15,9 @@ namespace Worldkeep
         public readonly List<(long Start, long End)> Islands = new List<(long, long)>();
         private readonly ICarriers carriers;
         private readonly Reader reader = new Reader();
-        /// <summary>The stream from `bufferStart` on, which is where the next message begins. It has holes between the islands.</summary>
+        /// <summary>
+        /// The stream from `bufferStart` on, which is where the next message begins. It has holes between the islands.
+        /// </summary>
         private Writer buffer = new Writer();
         private long bufferStart;
 
@@ -39,7 +41,8 @@ namespace Worldkeep
 
             long from = Math.Max(start, Position);
             buffer.Extend((int)Math.Max(end - bufferStart - buffer.Length, 0));
-            Buffer.BlockCopy(piece.Buffer, piece.Position + (int)(from - start), buffer.Buffer, (int)(from - bufferStart), (int)(end - from));
+            Buffer.BlockCopy(piece.Buffer, piece.Position + (int)(from - start), buffer.Buffer, (int)(from - bufferStart),
+                (int)(end - from));
             if (first < last) (start, end) = (Math.Min(start, Islands[first].Start), Math.Max(end, Islands[last - 1].End));
             Islands.RemoveRange(first, last - first);
             if (isEarly) Islands.Insert(first, (start, end));
@@ -57,7 +60,8 @@ namespace Worldkeep
                 carriers.Deliver(reader.Buffer, reader.Skip(length), length);
             }
             // Only datagrams part a message, and they carry no large ones.
-            if (reader.End - done >= Policy.MessageToClientMax + LengthBytesMax) throw new DecodeException("a message that came in parts is too large");
+            if (reader.End - done >= Policy.MessageToClientMax + LengthBytesMax)
+                throw new DecodeException("a message that came in parts is too large");
             buffer.DropFirst(done);
             bufferStart += done;
             if (buffer.Buffer.Length > 32 * Policy.WindowToClient) buffer = new Writer().Raw(buffer);

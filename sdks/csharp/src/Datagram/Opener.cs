@@ -26,7 +26,8 @@ namespace Worldkeep
             if (datagram.Left < NumberBytes) return false;
             int ahead = (short)((datagram.Buffer[datagram.Position] | datagram.Buffer[datagram.Position + 1] << 8) - highest);
             (number, isNewest) = (highest + ahead, ahead > 0);
-            if (number < 1 || ahead <= -ReplayWindow || seen[number % ReplayWindow] == number || !cipher.Open(number, datagram, NumberBytes)) return false;
+            if (number < 1 || ahead <= -ReplayWindow || seen[number % ReplayWindow] == number) return false;
+            if (!cipher.Open(number, datagram, NumberBytes)) return false;
             (seen[number % ReplayWindow], highest, count) = (number, Math.Max(highest, number), count + 1);
             return true;
         }

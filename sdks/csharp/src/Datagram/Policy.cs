@@ -1,13 +1,17 @@
 namespace Worldkeep
 {
-    /// <summary>The sizes and periods of a client's end of the path, in milliseconds. Each has the value of its namesake in the Rust client.</summary>
+    /// <summary>
+    /// The sizes and periods of a client's end of the path, in milliseconds. Each has the value of its namesake in the Rust
+    /// client.
+    /// </summary>
     internal static class Policy
     {
         public const double Never = double.PositiveInfinity;
         public const int DatagramBytesMax = 1200, PieceBytesMax = 1115, PieceOverheadBytes = 20, GapsMax = 4;
 
         /// <summary>Datagrams carry no more than a window beyond what was acknowledged, and no larger message.</summary>
-        public const int WindowToClient = 32 << 10, MessageToClientMax = 8 << 10, WindowToNode = 16 << 10, MessageToNodeMax = 4 << 10;
+        public const int WindowToClient = 32 << 10, MessageToClientMax = 8 << 10;
+        public const int WindowToNode = 16 << 10, MessageToNodeMax = 4 << 10;
         /// <summary>When each copy of a piece leaves alone, unless a later packet has taken it along.</summary>
         public static readonly double[] CopyDelays = { 0, 12, 60 };
         /// <summary>Messages that are closer together take each other's copies along.</summary>

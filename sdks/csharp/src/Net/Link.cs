@@ -15,7 +15,9 @@ namespace Worldkeep
     /// <summary>One connection. Its own threads decode what comes, and all that happens reaches the session as steps.</summary>
     internal abstract class Link
     {
-        /// <summary>While the game is this many bytes behind, the link reads no more, and the node treats it as any slow reader.</summary>
+        /// <summary>
+        /// While the game is this many bytes behind, the link reads no more, and the node treats it as any slow reader.
+        /// </summary>
         private const int BacklogMax = 1 << 20;
 
         public readonly FrameDecoder Decoder;
@@ -24,7 +26,7 @@ namespace Worldkeep
         private readonly object room = new object();
         /// <summary>The bytes that have been decoded, and how many of those the game has caught up with.</summary>
         private long decoded, taken;
-        private double heardAt;
+        private double heardAt, dialledAt = double.PositiveInfinity;
         private int decoders;
         private bool hasEnded;
         private volatile bool isClosed;
@@ -32,6 +34,13 @@ namespace Worldkeep
         protected Link(FrameDecoder decoder, ManualResetEventSlim arrival) => (Decoder, this.arrival) = (decoder, arrival);
 
         public double HeardAt => Volatile.Read(ref heardAt);
+
+        /// <summary>Since when it has been waiting for a machine to accept the connection. It is infinite if it is not.</summary>
+        public double DialledAt
+        {
+            get => Volatile.Read(ref dialledAt);
+            protected set => Volatile.Write(ref dialledAt, value);
+        }
 
         public bool IsDecoding => Volatile.Read(ref decoders) > 0;
 
@@ -66,7 +75,8 @@ namespace Worldkeep
         /// <summary>The session hears of it after the frames before it, since the last one may say why.</summary>
         protected void End(Exception error)
         {
-            var reason = error as ConnectionException ?? new ConnectionException(error is DecodeException ? EndReason.Protocol : EndReason.Network, error.Message, error);
+            var reason = error as ConnectionException
+                ?? new ConnectionException(error is DecodeException ? EndReason.Protocol : EndReason.Network, error.Message, error);
             lock (Decoder)
             {
                 Post(session => throw reason);

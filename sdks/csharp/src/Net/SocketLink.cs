@@ -13,9 +13,9 @@ namespace Worldkeep
     /// </summary>
     internal sealed class SocketLink : Link, ICarriers
     {
-        private const string Subprotocol = "worldkeep.datagrams.1";
-        /// <summary>A proxy that ends the WebSocket may agree to the first offer, whatever it is.</summary>
-        private static readonly string[] Offers = { "worldkeep.1", Subprotocol };
+        private const string AskForDatagrams = "datagrams=1";
+        /// <summary>A node that agrees starts its first message with these two bytes, as no frame does.</summary>
+        private const ulong KeysMark = 0x0080;
         /// <summary>How many milliseconds a closed link has to write what is left.</summary>
         private const int LingerMax = 1000;
         /// <summary>A buffer that one large message has grown past this is given back.</summary>
@@ -27,6 +27,8 @@ namespace Worldkeep
         private Socket tcp, udp;
         private WebSocket webSocket;
         private DatagramPath path;
+        /// <summary>It goes as on a plain connection, since the node may not have answered yet.</summary>
+        private bool hasSentHello;
         private double timerDue = double.PositiveInfinity;
         private Writer output = new Writer();
         /// <summary>The frames that the path has delivered, each after its length.</summary>
@@ -35,10 +37,11 @@ namespace Worldkeep
         private readonly Reader draining = new Reader();
         private Writer drained = new Writer();
 
-        public SocketLink(Uri address, ClientOptions options, FrameDecoder decoder, ManualResetEventSlim arrival) : base(decoder, arrival)
+        public SocketLink(Dial dial, ClientOptions options, FrameDecoder decoder, ManualResetEventSlim arrival)
+            : base(decoder, arrival)
         {
             timer = new Timer(_ => Wake());
-            Start("socket", () => ReadWebSocket(address, options));
+            Start("socket", () => ReadWebSocket(dial, options));
         }
 
         public override bool UsesDatagrams => path?.UsesDatagrams ?? false;
@@ -47,8 +50,9 @@ namespace Worldkeep
         {
             lock (gate)
             {
-                if (path == null) SendReliably(bytes, count);
+                if (path == null || !hasSentHello) SendReliably(bytes, count);
                 else path.Send(Clock.Now, bytes, count);
+                hasSentHello = true;
                 PollPath();
             }
         }
@@ -96,12 +100,16 @@ namespace Worldkeep
             throw Ending.Closed();
         }
 
-        private Stream Connect(Uri address, ClientOptions options)
+        private Stream Connect(Dial dial, ClientOptions options)
         {
+            var address = dial.Address;
             bool isSecure = address.Scheme is "wss" or "https";
             Exception failure = new IOException($"{address.Host} has no address");
-            foreach (var host in Dns.GetHostAddresses(address.IdnHost))
+            var hosts = Dns.GetHostAddresses(address.IdnHost);
+            for (int tried = 0; tried < hosts.Length; tried++)
             {
+                var host = hosts[(dial.Unaccepted + tried) % hosts.Length];
+                DialledAt = Clock.Now;
                 try
                 {
                     Keep(ref tcp, new Socket(host.AddressFamily, SocketType.Stream, ProtocolType.Tcp) { NoDelay = true })
@@ -113,6 +121,7 @@ namespace Worldkeep
                     failure = error;
                     continue;
                 }
+                DialledAt = double.PositiveInfinity;
                 if (!isSecure) return new NetworkStream(tcp);
                 var secure = new SslStream(new NetworkStream(tcp), false, options.ValidateCertificate);
                 secure.AuthenticateAsClient(address.IdnHost);
@@ -121,27 +130,24 @@ namespace Worldkeep
             throw failure;
         }
 
-        private void ReadWebSocket(Uri address, ClientOptions options)
+        private void ReadWebSocket(Dial dial, ClientOptions options)
         {
             double started = Clock.Now;
-            var stream = Connect(address, options);
+            var stream = Connect(dial, options);
             var socket = new WebSocket(stream, Heard, payload => Write(WebSocket.Pong, payload, payload.Length));
-            var (message, reader) = (new Writer(), new Reader());
-            bool hasPath = socket.Upgrade(address, options.WebSocketOnly ? Array.Empty<string>() : Offers) == Subprotocol;
+            string ask = options.WebSocketOnly ? "" : (dial.Address.Query == "" ? "?" : "&") + AskForDatagrams;
+            socket.Upgrade(new Uri(dial.Address.AbsoluteUri + ask));
             lock (gate) webSocket = socket;
             Start("writer", () => WriteWebSocket(stream));
-            if (hasPath)
-            {
-                socket.Read(message);
-                OpenPath(reader.Over(message));
-            }
             Opened(Clock.Now - started);
-            while (!IsClosed)
+            var (message, reader) = (new Writer(), new Reader());
+            for (bool isFirst = true; !IsClosed; isFirst = false, message = Reused(message))
             {
                 socket.Read(message);
-                if (hasPath) Receive(reader.Over(message), isDatagram: false);
+                reader.Over(message);
+                if (path != null) Receive(reader, isDatagram: false);
+                else if (isFirst && reader.Left > 2 && reader.Fixed(2) == KeysMark) OpenPath(reader);
                 else Decode(message.Buffer, 0, message.Length);
-                message = Reused(message);
             }
         }
 

@@ -24,32 +24,36 @@ namespace Worldkeep
         private readonly byte[] input = new byte[16 << 10], mask = new byte[4];
         private int inputStart, inputEnd;
 
-        public WebSocket(Stream stream, Action heard, Action<byte[]> pinged) => (this.stream, this.heard, this.pinged) = (stream, heard, pinged);
+        public WebSocket(Stream stream, Action heard, Action<byte[]> pinged) =>
+            (this.stream, this.heard, this.pinged) = (stream, heard, pinged);
 
-        /// <summary>Returns the offer that the node chose, or null.</summary>
-        public string Upgrade(Uri address, string[] offers)
+        public void Upgrade(Uri address)
         {
             var nonce = new byte[16];
             Random.GetBytes(nonce);
-            string key = Convert.ToBase64String(nonce), offer = offers.Length == 0 ? "" : $"Sec-WebSocket-Protocol: {string.Join(", ", offers)}\r\n";
-            byte[] request = Reader.Utf8.GetBytes($"GET {address.PathAndQuery} HTTP/1.1\r\nHost: {address.Authority}\r\nConnection: Upgrade\r\n"
-                + $"Upgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {key}\r\n{offer}\r\n");
+            string key = Convert.ToBase64String(nonce);
+            byte[] request = Reader.Utf8.GetBytes(
+                $"GET {address.PathAndQuery} HTTP/1.1\r\nHost: {address.Authority}\r\nConnection: Upgrade\r\n"
+                + $"Upgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {key}\r\n\r\n");
             stream.Write(request, 0, request.Length);
 
             var head = new StringBuilder();
             while (head.Length < 4 || head.ToString(head.Length - 4, 4) != "\r\n\r\n")
             {
-                if (head.Append((char)NextByte()).Length > HeadBytesMax) throw new IOException("the answer to the upgrade is too long");
+                if (head.Append((char)NextByte()).Length > HeadBytesMax)
+                    throw new IOException("the answer to the upgrade is too long");
             }
             string[] lines = head.ToString().Split(new[] { "\r\n" }, StringSplitOptions.RemoveEmptyEntries);
             string Header(string name) =>
-                lines.FirstOrDefault(line => line.StartsWith(name + ":", StringComparison.OrdinalIgnoreCase))?.Substring(name.Length + 1).Trim();
-            if (lines.FirstOrDefault()?.Split(' ').ElementAtOrDefault(1) != "101") throw new IOException($"the upgrade was answered with `{lines.FirstOrDefault()}`");
+                lines.FirstOrDefault(line => line.StartsWith(name + ":", StringComparison.OrdinalIgnoreCase))
+                    ?.Substring(name.Length + 1).Trim();
+            if (lines.FirstOrDefault()?.Split(' ').ElementAtOrDefault(1) != "101")
+                throw new IOException($"the upgrade was answered with `{lines.FirstOrDefault()}`");
             using var sha1 = new SHA1Managed();
-            string accept = Convert.ToBase64String(sha1.ComputeHash(Encoding.ASCII.GetBytes(key + AcceptSuffix))), chosen = Header("Sec-WebSocket-Protocol");
-            if (Header("Sec-WebSocket-Accept") != accept || Header("Sec-WebSocket-Extensions") != null || (chosen != null && !offers.Contains(chosen)))
+            string accept = Convert.ToBase64String(sha1.ComputeHash(Encoding.ASCII.GetBytes(key + AcceptSuffix)));
+            bool hasExtras = Header("Sec-WebSocket-Extensions") != null || Header("Sec-WebSocket-Protocol") != null;
+            if (Header("Sec-WebSocket-Accept") != accept || hasExtras)
                 throw new IOException("the answer to the upgrade is not a WebSocket's");
-            return chosen;
         }
 
         /// <summary>Waits for the next message.</summary>
@@ -61,9 +65,11 @@ namespace Worldkeep
                 int first = NextByte(), second = NextByte(), opcode = first & 0x7f;
                 ulong length = second < 126 ? (ulong)second : 0;
                 for (int left = second == 126 ? 2 : second == 127 ? 8 : 0; left > 0; left--) length = length << 8 | NextByte();
-                if (second > 127 || length > (ulong)(Wire.FrameBytesMax + 64 - message.Length)) throw new IOException("a WebSocket frame is masked or too large");
+                if (second > 127 || length > (ulong)(Wire.FrameBytesMax + 64 - message.Length))
+                    throw new IOException("a WebSocket frame is masked or too large");
                 bool isControl = opcode == Ping || opcode == Pong;
-                if (!isControl && opcode != (hasBegun ? 0 : Binary)) throw new IOException(opcode == Closing ? "the connection closed" : "a WebSocket frame is not binary");
+                if (!isControl && opcode != (hasBegun ? 0 : Binary))
+                    throw new IOException(opcode == Closing ? "the connection closed" : "a WebSocket frame is not binary");
                 var payload = isControl ? new Writer() : message;
                 for (int left = (int)length, count; left > 0; left -= count, inputStart += count)
                 {

@@ -4,6 +4,14 @@ using System.Linq;
 
 namespace Worldkeep
 {
+    /// <summary>One attempt at a node.</summary>
+    internal struct Dial
+    {
+        public Uri Address;
+        /// <summary>How many earlier attempts no machine accepted. Each starts at the next of the host's addresses.</summary>
+        public int Unaccepted;
+    }
+
     /// <summary>Which node to try next, and when. Times are in milliseconds.</summary>
     /// <remarks>
     /// The first retry is at once and goes to a random other node, so that a lost node's clients spread out. Later ones go
@@ -11,38 +19,51 @@ namespace Worldkeep
     /// </remarks>
     internal sealed class Dialer
     {
-        private const double FirstDelay = 40;
+        private const double FirstDelay = 40, AcceptPatienceMin = 100;
         /// <summary>A shorter session counts as a failure, or a node that only drops clients would be hammered.</summary>
         private const double StableAfter = 1000;
         private const int PatienceMax = 4;
 
-        private readonly Uri[] addresses;
+        private readonly Dial[] dials;
         private readonly int? preferred;
         private readonly double delayMax;
         // Mono seeds from the clock, which would send clients that start together the same way.
         private readonly Random random = new Random(Guid.NewGuid().GetHashCode());
         private int failures, timeouts;
         private double? liveSince;
+        /// <summary>Set from when a live node falls silent until another is live.</summary>
+        private double? acceptPatience;
 
         public Dialer(IEnumerable<string> nodes, int? preferred, double delayMax)
         {
-            (addresses, this.preferred, this.delayMax) = (nodes.Select(AddressOf).ToArray(), preferred, delayMax);
-            if (addresses.Length == 0) throw new ArgumentException("the list of nodes is empty");
+            (dials, this.preferred, this.delayMax) = (nodes.Select(DialOf).ToArray(), preferred, delayMax);
+            if (dials.Length == 0) throw new ArgumentException("the list of nodes is empty");
             if (preferred < 0) throw new ArgumentException("the preferred node is a position in the list of nodes");
-            Node = (preferred ?? random.Next()) % addresses.Length;
+            Node = (preferred ?? random.Next()) % dials.Length;
         }
 
         public int Node { get; private set; }
 
-        public Uri Address => addresses[Node];
+        public Dial Next => dials[Node];
+
+        /// <summary>How long TCP's own handshake may take, if the attempt should be given up sooner than usual.</summary>
+        public double? AcceptPatience => failures < dials.Length ? acceptPatience : null;
 
         /// <summary>
         /// Timeouts grow by this factor, so that a slow link gets through in the end. They grow only once as many attempts have
         /// timed out as there are nodes: one dead node must stay cheap.
         /// </summary>
-        public int Patience => Math.Min(1 + timeouts / addresses.Length, PatienceMax);
+        public int Patience => Math.Min(1 + timeouts / dials.Length, PatienceMax);
 
-        public void Live(double now) => liveSince ??= now;
+        public void Live(double now) => (liveSince, acceptPatience) = (liveSince ?? now, null);
+
+        /// <summary>
+        /// Other nodes may have gone with it, as when a zone is lost. A machine accepts a connection within a round trip however
+        /// busy its node is, so each can be passed over quickly, once.
+        /// </summary>
+        public void FellSilent(double roundTrip) => acceptPatience = AcceptPatienceMin + 3 * roundTrip;
+
+        public void Unaccepted() => dials[Node].Unaccepted++;
 
         public void TimedOut() => timeouts++;
 
@@ -53,19 +74,20 @@ namespace Worldkeep
         {
             if (now - liveSince >= StableAfter) ForgetFailures();
             liveSince = null;
-            int step = failures == 0 ? 1 + random.Next(addresses.Length - 1) : 1;
-            Node = (isNodeAtFault ? Node + step : preferred ?? Node) % addresses.Length;
+            int step = failures == 0 ? 1 + random.Next(dials.Length - 1) : 1;
+            Node = (isNodeAtFault ? Node + step : preferred ?? Node) % dials.Length;
             if (++failures == 1) return now;
             return now + Math.Min(FirstDelay * Math.Pow(2, failures - 2), delayMax) * (0.5 + random.NextDouble() / 2);
         }
 
-        private static Uri AddressOf(string node)
+        private static Dial DialOf(string node)
         {
             bool isUrl = Uri.TryCreate(node.Contains("://") ? node : $"ws://{node}", UriKind.Absolute, out var url);
             if (!isUrl || url.Scheme is not ("ws" or "wss" or "http" or "https"))
                 throw new ArgumentException($"bad node address `{node}`; write it like ws://HOST:PORT");
             string path = url.AbsolutePath.TrimEnd('/');
-            return new Uri(url, (path.EndsWith(Wire.Path, StringComparison.Ordinal) ? path : path + Wire.Path) + url.Query);
+            if (!path.EndsWith(Wire.Path, StringComparison.Ordinal)) path += Wire.Path;
+            return new Dial { Address = new Uri(url.GetLeftPart(UriPartial.Authority) + path + url.Query) };
         }
     }
 }

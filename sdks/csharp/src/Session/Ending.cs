@@ -53,7 +53,8 @@ namespace Worldkeep
                 EndReason.UnsupportedVersion => $"this node speaks protocol version {reader.U32()}",
                 EndReason.TooLarge => $"a message was over the limit of {reader.Varint()} bytes",
                 EndReason.BadQuery => QueryException.Read(reader).Message,
-                EndReason.Malformed or EndReason.Unauthenticated or EndReason.Denied or EndReason.OverLimit or EndReason.Unavailable => reader.String(),
+                EndReason.Malformed or EndReason.Unauthenticated or EndReason.Denied or EndReason.OverLimit
+                    or EndReason.Unavailable => reader.String(),
                 _ => "",
             });
         }

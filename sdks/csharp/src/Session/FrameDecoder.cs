@@ -48,7 +48,8 @@ namespace Worldkeep
             {
                 // A node that could not read the Hello does not know its offset, and may still say why.
                 bool isClose = frame.Left > 2 && frame.Byte() == (int)ItemKind.Message && frame.Byte() == (int)ServerMessage.Close;
-                throw isClose ? Ending.Read(frame) : Ending.Broken($"a frame continues from offset {from}, but the last was {Announced}");
+                if (isClose) throw Ending.Read(frame);
+                throw Ending.Broken($"a frame continues from offset {from}, but the last was {Announced}");
             }
             while (frame.Left > 0) Item(frame);
             EndTransaction(null);
@@ -70,7 +71,8 @@ namespace Worldkeep
             EndTransaction(null);
             if (kind == ItemKind.Message) Message(reader, isInParts: false);
             else if (!isWelcomed) throw Ending.Broken("the Welcome is missing");
-            else if (kind == ItemKind.Outcome) Steps.Enqueue(new Step { Kind = StepKind.Outcome, Number = argument, Subject = WireOutcome.Read(reader) });
+            else if (kind == ItemKind.Outcome)
+                Steps.Enqueue(new Step { Kind = StepKind.Outcome, Number = argument, Subject = WireOutcome.Read(reader) });
             else
             {
                 ulong offset = Announced + reader.Varint();

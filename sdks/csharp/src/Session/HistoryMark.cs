@@ -7,7 +7,8 @@ namespace Worldkeep
 
         public HistoryMark(ulong term, ulong offset) => (Term, Offset) = (term, offset);
 
-        public static HistoryMark? Read(Reader reader) => reader.Bool() ? new HistoryMark(reader.Varint(), reader.Varint()) : (HistoryMark?)null;
+        public static HistoryMark? Read(Reader reader) =>
+            reader.Bool() ? new HistoryMark(reader.Varint(), reader.Varint()) : (HistoryMark?)null;
 
         public static Writer Write(Writer writer, HistoryMark? history) =>
             history is HistoryMark mark ? writer.Bool(true).Varint(mark.Term).Varint(mark.Offset) : writer.Bool(false);

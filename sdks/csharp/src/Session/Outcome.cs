@@ -3,7 +3,10 @@ using System.Globalization;
 
 namespace Worldkeep
 {
-    /// <summary>A stream and a sequence number, written as `12-3`. It is `0-0` for a call that never had one, or was saved before that.</summary>
+    /// <summary>
+    /// A stream and a sequence number, written as `12-3`. It is `0-0` for a call that never had one, or was saved before
+    /// that.
+    /// </summary>
     public readonly struct RequestId : IEquatable<RequestId>
     {
         public readonly ulong Stream, Sequence;
@@ -77,7 +80,8 @@ namespace Worldkeep
         private static WireOutcome ReadRefusal(Refusal refusal, Reader reader) => Refused(refusal, refusal switch
         {
             Worldkeep.Refusal.TooLarge => $"the request has {reader.Varint()} bytes, over the limit of {reader.Varint()}",
-            Worldkeep.Refusal.BadArguments or Worldkeep.Refusal.BadModule or Worldkeep.Refusal.DryRun or Worldkeep.Refusal.MemoryFull => reader.String(),
+            Worldkeep.Refusal.BadArguments or Worldkeep.Refusal.BadModule or Worldkeep.Refusal.DryRun
+                or Worldkeep.Refusal.MemoryFull => reader.String(),
             _ => "",
         });
     }
@@ -110,8 +114,9 @@ namespace Worldkeep
         public Refusal? Refusal => wire.Refusal;
 
         /// <summary>Whether it was refused, and the same call may succeed later.</summary>
-        public bool IsTemporary => Refusal is Worldkeep.Refusal.Overloaded or Worldkeep.Refusal.OverBudget or Worldkeep.Refusal.DiskFull
-            or Worldkeep.Refusal.MemoryFull or Worldkeep.Refusal.PublishUnderWay;
+        public bool IsTemporary =>
+            Refusal is Worldkeep.Refusal.Overloaded or Worldkeep.Refusal.OverBudget or Worldkeep.Refusal.DiskFull
+                or Worldkeep.Refusal.MemoryFull or Worldkeep.Refusal.PublishUnderWay;
 
         /// <summary>More about a failure or a refusal. It may be empty.</summary>
         public string Message => wire.Message;
@@ -151,10 +156,12 @@ namespace Worldkeep
         }
 
         /// <summary>Throws unless the call committed.</summary>
-        public TValue Value => Kind == OutcomeKind.Committed ? value : throw new InvalidOperationException($"the call has no value: {this}");
+        public TValue Value =>
+            Kind == OutcomeKind.Committed ? value : throw new InvalidOperationException($"the call has no value: {this}");
 
         /// <summary>Throws unless the game's logic rejected the call.</summary>
-        public TError Error => Kind == OutcomeKind.Rejected ? error : throw new InvalidOperationException($"the call has no error: {this}");
+        public TError Error =>
+            Kind == OutcomeKind.Rejected ? error : throw new InvalidOperationException($"the call has no error: {this}");
 
         public override string ToString() => Kind == OutcomeKind.Rejected ? $"{Kind} {error}" : base.ToString();
     }

@@ -19,11 +19,15 @@ namespace Worldkeep
 
         public bool IsDone { get; private set; }
 
-        /// <summary>A <see cref="QueryException"/>, or a <see cref="ConnectionException"/> if the client stopped first. Otherwise null.</summary>
+        /// <summary>
+        /// A <see cref="QueryException"/>, or a <see cref="ConnectionException"/> if the client stopped first. Otherwise
+        /// null.
+        /// </summary>
         public Exception Error { get; private set; }
 
         /// <summary>Throws <see cref="Error"/> if there is one.</summary>
-        public T Result => IsDone && Error == null ? result : throw Error ?? new InvalidOperationException("the answer has not come yet");
+        public T Result =>
+            IsDone && Error == null ? result : throw Error ?? new InvalidOperationException("the answer has not come yet");
 
         public bool IsCompleted => IsDone;
 
@@ -48,7 +52,10 @@ namespace Worldkeep
         }
     }
 
-    /// <summary>Runs the game's code. What that throws is kept until the poll ends, so the client never stops halfway through a step.</summary>
+    /// <summary>
+    /// Runs the game's code. What that throws is kept until the poll ends, so the client never stops halfway through a
+    /// step.
+    /// </summary>
     internal sealed class Callbacks
     {
         private readonly Queue<Action> deferred = new Queue<Action>();
@@ -81,7 +88,8 @@ namespace Worldkeep
         {
             var errors = thrown;
             thrown = null;
-            if (errors != null) ExceptionDispatchInfo.Capture(errors.Count == 1 ? errors[0] : new AggregateException(errors)).Throw();
+            if (errors != null)
+                ExceptionDispatchInfo.Capture(errors.Count == 1 ? errors[0] : new AggregateException(errors)).Throw();
         }
     }
 }

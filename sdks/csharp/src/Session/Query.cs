@@ -30,7 +30,10 @@ namespace Worldkeep
     public sealed class Query
     {
         /// <summary>The variants of `Value` on the wire.</summary>
-        private enum Tag { Bool, Unsigned, Signed, Float, String, Bytes, Timestamp, Duration, Identity, Option, List, Struct, Enum, Named }
+        private enum Tag
+        {
+            Bool, Unsigned, Signed, Float, String, Bytes, Timestamp, Duration, Identity, Option, List, Struct, Enum, Named,
+        }
 
         private readonly int count;
         private readonly byte[] parameters;

@@ -83,7 +83,8 @@ namespace Worldkeep
             uint ticket = nextTicket++;
             var message = new Writer().Start(ClientMessage.Query).Varint(ticket).Raw(query.Encode());
             Wire.CheckSize("the query", message.Length, Wire.QueryBytesMax);
-            Push<RowsAnswer, QueryRows<TRow>>(message, pending, rows => rows.Ticket == ticket, rows => rows.Error == null ? rows.Read(def(rows.Shape)) : throw rows.Error);
+            Push<RowsAnswer, QueryRows<TRow>>(message, pending, rows => rows.Ticket == ticket,
+                rows => rows.Error == null ? rows.Read(def(rows.Shape)) : throw rows.Error);
         }
 
         public void LookUp<T>(RequestId request, Func<FoundAnswer, T> read, Pending<T> pending) => Push(
@@ -101,7 +102,8 @@ namespace Worldkeep
                 {
                     pending.Settle(read(answer));
                 }
-                catch (Exception error) when (error is QueryException or ConnectionException or DecodeException or ArgumentException)
+                catch (Exception error)
+                    when (error is QueryException or ConnectionException or DecodeException or ArgumentException)
                 {
                     // The cache is not touched, so only this question fails.
                     pending.Settle(default, error);

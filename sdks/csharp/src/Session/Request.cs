@@ -17,9 +17,13 @@ namespace Worldkeep
     /// <summary>A call or a publish without an outcome.</summary>
     internal sealed class Request
     {
-        public static readonly CallDef<Unit, string, string> Publish = new CallDef<Unit, string, string>("", Codec.Unit, Codec.String, Codec.String);
+        public static readonly CallDef<Unit, string, string> Publish =
+            new CallDef<Unit, string, string>("", Codec.Unit, Codec.String, Codec.String);
 
-        /// <summary>A stream is kept for an hour after its last use. So if it is gone this soon after a save, no other client with that save has run a call on it.</summary>
+        /// <summary>
+        /// A stream is kept for an hour after its last use. So if it is gone this soon after a save, no other client with
+        /// that save has run a call on it.
+        /// </summary>
         private static readonly TimeSpan SaveAgeMax = TimeSpan.FromMinutes(30);
 
         public Signature Signature;
@@ -37,7 +41,10 @@ namespace Worldkeep
         public bool MayHaveRun;
         /// <summary>When a save first had it under its number. Its types must stay those of the save.</summary>
         public DateTime? SavedOn;
-        /// <summary>The node's limit kept it from a number when it was saved. It was cancelled for that, since a restart could not find its outcome.</summary>
+        /// <summary>
+        /// The node's limit kept it from a number when it was saved. It was cancelled for that, since a restart could not
+        /// find its outcome.
+        /// </summary>
         public bool IsBarredByLimit;
         /// <summary>The outcome under its number is another request's.</summary>
         public bool IsIdTaken;
@@ -90,7 +97,8 @@ namespace Worldkeep
             if (sequence != 0) request.Id = new RequestId(stream, sequence);
             if (reader.Bool())
             {
-                request.Signature = new Signature(reader.String(), WireType.Read(reader), WireType.Read(reader), WireType.Read(reader));
+                request.Signature =
+                    new Signature(reader.String(), WireType.Read(reader), WireType.Read(reader), WireType.Read(reader));
                 request.Body = reader.Bytes();
             }
             (request.Mark, request.Intent) = (reader.Varint(), (Intent)reader.Variant(3));

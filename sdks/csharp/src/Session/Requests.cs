@@ -50,7 +50,10 @@ namespace Worldkeep
         /// <summary>The outcome that this connection brings next.</summary>
         public ulong Expected { get; private set; }
 
-        /// <summary>While so many calls are pending, new ones get no number. They can then be refused here, which costs the world nothing.</summary>
+        /// <summary>
+        /// While so many calls are pending, new ones get no number. They can then be refused here, which costs the world
+        /// nothing.
+        /// </summary>
         public uint? Limit { get; private set; }
 
         /// <summary>Whether the stream is to be left to another client, so that new calls wait for a new one.</summary>
@@ -112,7 +115,8 @@ namespace Worldkeep
             foreach (var request in pending)
             {
                 if (request.HasNumber) request.SavedOn ??= DateTime.UtcNow;
-                else if (Limit != null && request.Intent == Intent.Run) (request.Intent, request.IsBarredByLimit) = (Intent.Cancel, true);
+                else if (Limit != null && request.Intent == Intent.Run)
+                    (request.Intent, request.IsBarredByLimit) = (Intent.Cancel, true);
             }
             var writer = world.Write(new Writer().Raw(SaveSignature)).Varint(stream).Varint(Settled);
             return HistoryMark.Write(writer, history).List(pending, request => request.Save(writer)).ToArray();
@@ -122,7 +126,8 @@ namespace Worldkeep
         public HistoryMark? Restore(byte[] save)
         {
             var reader = new Reader(save);
-            if (!reader.Raw(SaveSignature.Length).SequenceEqual(SaveSignature)) throw new DecodeException("it does not start like one");
+            if (!reader.Raw(SaveSignature.Length).SequenceEqual(SaveSignature))
+                throw new DecodeException("it does not start like one");
             (world, stream) = (new Identity(reader), reader.Varint());
             Settled = Acknowledged = reader.Varint();
             var history = HistoryMark.Read(reader);
@@ -185,11 +190,14 @@ namespace Worldkeep
             if (!request.MayHaveRun && request.SavedOn == null) Adapt(request);
             request.MayHaveRun = true;
             bool isMarked = request.Mark != 0 && request.Mark != epoch;
-            writer.Start(isMarked ? ClientMessage.MarkedRequest : ClientMessage.Request).Varint(request.Id.Sequence).Varint(Acknowledged);
-            if (request.Body == null || request.Intent != Intent.Run) writer.Count((int)RequestAction.Refuse).Count((int)Refusal.Cancelled);
+            writer.Start(isMarked ? ClientMessage.MarkedRequest : ClientMessage.Request).Varint(request.Id.Sequence)
+                .Varint(Acknowledged);
+            if (request.Body == null || request.Intent != Intent.Run)
+                writer.Count((int)RequestAction.Refuse).Count((int)Refusal.Cancelled);
             else if (request.IsPublish) writer.Count((int)RequestAction.PublishWithConsent).Raw(request.Body);
             // The id is found for each attempt, since a publish may come between two.
-            else writer.Count((int)RequestAction.Call).Varint(Catalog?.Resolve(request.Signature) ?? Catalog.NoSuchCall).Bytes(request.Body);
+            else writer.Count((int)RequestAction.Call).Varint(Catalog?.Resolve(request.Signature) ?? Catalog.NoSuchCall)
+                .Bytes(request.Body);
             if (isMarked) writer.Varint(request.Mark);
             return true;
         }

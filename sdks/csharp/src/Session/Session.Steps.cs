@@ -78,7 +78,8 @@ namespace Worldkeep
             Cache.Commit(block.Offset, block);
             if (block.IsSnapshot) GoLive();
             var (leftOut, restored) = Subscriptions.BlockApplied(block);
-            client.RaiseUpdated(new Update(block.IsSnapshot ? UpdateCause.Snapshot : UpdateCause.Queries, block.Offset, Array.Empty<byte>(), null));
+            client.RaiseUpdated(new Update(block.IsSnapshot ? UpdateCause.Snapshot : UpdateCause.Queries, block.Offset,
+                Array.Empty<byte>(), null));
             Cache.Reset();
             client.RaiseQueryNews(leftOut, restored);
         }
@@ -92,7 +93,9 @@ namespace Worldkeep
             return outcome;
         }
 
-        /// <summary>Whoever waits for the call hears of it before the next one finishes, so that a save of theirs still holds that.</summary>
+        /// <summary>
+        /// Whoever waits for the call hears of it before the next one finishes, so that a save of theirs still holds that.
+        /// </summary>
         private bool Report(Outcome outcome)
         {
             if (outcome == null) return false;
@@ -114,7 +117,8 @@ namespace Worldkeep
 
         public void Resumed(Shape[] shapes)
         {
-            if (!isResumable || !Cache.HasShapes(shapes)) throw Ending.Broken("the session was resumed with other tables than it had");
+            if (!isResumable || !Cache.HasShapes(shapes))
+                throw Ending.Broken("the session was resumed with other tables than it had");
             GoLive();
             client.RaiseResumed();
         }

@@ -98,7 +98,8 @@ namespace Worldkeep
         }
 
         /// <summary>For a Hello or a save.</summary>
-        public HistoryMark? History => history is HistoryMark known ? new HistoryMark(known.Term, Math.Max(known.Offset, Cache.Offset)) : history;
+        public HistoryMark? History =>
+            history is HistoryMark known ? new HistoryMark(known.Term, Math.Max(known.Offset, Cache.Offset)) : history;
 
         public void Close() => wish = Wish.Close;
 
@@ -158,13 +159,14 @@ namespace Worldkeep
                 // An empty token would make the player a new guest.
                 if (answer.Status != TaskStatus.RanToCompletion || string.IsNullOrEmpty(answer.Result))
                 {
-                    Lose(new ConnectionException(EndReason.Unauthenticated, "its token was refused, and the game gave it no other", answer.Exception));
+                    Lose(new ConnectionException(EndReason.Unauthenticated,
+                        "its token was refused, and the game gave it no other", answer.Exception));
                     return;
                 }
                 // It is the same player's, so the calls that wait for it stand.
                 token = answer.Result;
             }
-            link = options.OpenLink(Dialer.Address, options, new FrameDecoder(Cache), Arrival);
+            link = options.OpenLink(Dialer.Next, options, new FrameDecoder(Cache), Arrival);
             linkPatience = 0;
             Enter(Phase.Opening);
         }
@@ -197,11 +199,18 @@ namespace Worldkeep
             if (phase != Phase.Closing) heardAt = HasSteps || link.IsDecoding ? now : Math.Max(heardAt, link.HeardAt);
             // A Welcome takes a commit, which may have to wait for an election.
             int patience = phase >= Phase.Live ? 1 : Dialer.Patience * (phase == Phase.Greeting ? 2 : 1);
-            if (now < heardAt + patience * options.SilenceMax.TotalMilliseconds + linkPatience) overdueSince = null;
+            double dialledAt = link.DialledAt;
+            bool isPassedOver = now >= dialledAt + Dialer.AcceptPatience;
+            if (!isPassedOver && now < heardAt + patience * options.SilenceMax.TotalMilliseconds + linkPatience)
+                overdueSince = null;
             else if (now >= (overdueSince ??= now) + SecondLook)
             {
-                Dialer.TimedOut();
-                Lose(new ConnectionException(EndReason.NodeSilent, "the node did not answer in time"));
+                if (!double.IsInfinity(dialledAt)) Dialer.Unaccepted();
+                if (phase == Phase.Live) Dialer.FellSilent(linkPatience / RoundTripsOfPatience);
+                if (!isPassedOver) Dialer.TimedOut();
+                Lose(isPassedOver
+                    ? new ConnectionException(EndReason.Network, "the node's machine did not accept the connection in time")
+                    : new ConnectionException(EndReason.NodeSilent, "the node did not answer in time"));
             }
         }
 
@@ -231,13 +240,16 @@ namespace Worldkeep
                 Lose(new ConnectionException(isDropped ? EndReason.Silent : EndReason.Superseded, ""));
                 return;
             }
-            for (int whole = 0; Subscriptions.WriteNext(outgoing) || WriteRequest() || Questions.WriteNext(outgoing); whole = outgoing.Length)
+            for (int whole = 0; WriteNext(); whole = outgoing.Length)
             {
                 if (whole > 0 && outgoing.Length > Wire.MessageBytesMax) Send(whole);
             }
-            if (outgoing.Length == 0 && quiet >= HeartbeatPeriod) outgoing.Start(ClientMessage.Acknowledge).Varint(Requests.Acknowledged);
+            if (outgoing.Length == 0 && quiet >= HeartbeatPeriod)
+                outgoing.Start(ClientMessage.Acknowledge).Varint(Requests.Acknowledged);
             if (outgoing.Length > 0) Send(outgoing.Length);
         }
+
+        private bool WriteNext() => Subscriptions.WriteNext(outgoing) || WriteRequest() || Questions.WriteNext(outgoing);
 
         private bool WriteRequest()
         {

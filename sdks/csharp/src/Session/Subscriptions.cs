@@ -5,7 +5,9 @@ using QuerySet = System.Collections.Generic.SortedDictionary<uint, byte[]>;
 
 namespace Worldkeep
 {
-    /// <summary>The client's standing queries. A change that a connection leaves unanswered is asked for again on the next.</summary>
+    /// <summary>
+    /// The client's standing queries. A change that a connection leaves unanswered is asked for again on the next.
+    /// </summary>
     internal sealed class Subscriptions
     {
         private sealed class Change
@@ -13,7 +15,7 @@ namespace Worldkeep
             public uint[] Drop;
             public QuerySet Set;
             /// <summary>Those of the changes that it took the place of, then its own. They are called in this order.</summary>
-            public List<Action<ulong, Exception>> Waiting;
+            public List<Action<ulong, Exception>> Waiting = new();
 
             public IEnumerable<uint> Named => Drop.Concat(Set.Keys);
 
@@ -37,7 +39,10 @@ namespace Worldkeep
         private int sent;
         /// <summary>How many of them went in its Hello, to be answered by its first snapshot.</summary>
         private int inHello;
-        /// <summary>A bad query in a Hello closes the connection, so the next Hello leaves changes out and they get an ordinary refusal.</summary>
+        /// <summary>
+        /// A bad query in a Hello closes the connection, so the next Hello leaves changes out and they get an ordinary
+        /// refusal.
+        /// </summary>
         private bool helloRefused;
         /// <summary>What the node has said of the next block. It takes effect with that block.</summary>
         private (QueryException[] LeftOut, uint? Restored) announced;
@@ -48,15 +53,19 @@ namespace Worldkeep
         public void Push(QueryChange wanted, bool mustWait, Action<ulong, Exception> answer)
         {
             var set = new QuerySet(wanted.Set.ToDictionary(query => query.Key, query => query.Value.Encode()));
-            var change = new Change { Drop = wanted.Drop.ToArray(), Set = set, Waiting = new List<Action<ulong, Exception>> { answer } };
+            var change = new Change { Drop = wanted.Drop.ToArray(), Set = set, Waiting = { answer } };
             Wire.CheckSize("the change", change.Write(new Writer()).Length, Wire.QueryBytesMax);
-            Wire.CheckSize("the queries", WriteQueries(new Writer(), change.ApplyTo(After(changes.Count))).Length, Wire.QueryBytesMax);
+            Wire.CheckSize("the queries", WriteQueries(new Writer(), change.ApplyTo(After(changes.Count))).Length,
+                Wire.QueryBytesMax);
             foreach (uint id in set.Keys) nextId = Math.Max(nextId, id + 1);
             if (mustWait) CollapseInto(change);
             changes.Add(change);
         }
 
-        /// <summary>Removes the unsent change that sets the same queries, unless one in between drops any query or names one of these.</summary>
+        /// <summary>
+        /// Removes the unsent change that sets the same queries, unless one in between drops any query or names one of
+        /// these.
+        /// </summary>
         private void CollapseInto(Change next)
         {
             for (int at = changes.Count - 1; at >= sent; at--)
@@ -73,9 +82,11 @@ namespace Worldkeep
         }
 
         /// <summary>The queries as they will be once this many changes have taken effect.</summary>
-        private QuerySet After(int count) => changes.Take(count).Aggregate(new QuerySet(standing), (queries, change) => change.ApplyTo(queries));
+        private QuerySet After(int count) =>
+            changes.Take(count).Aggregate(new QuerySet(standing), (queries, change) => change.ApplyTo(queries));
 
-        private static Writer WriteQueries(Writer writer, QuerySet queries) => writer.List(queries, query => writer.Varint(query.Key).Raw(query.Value));
+        private static Writer WriteQueries(Writer writer, QuerySet queries) =>
+            writer.List(queries, query => writer.Varint(query.Key).Raw(query.Value));
 
         /// <summary>The connection has ended, and all that it was told or had announced with it.</summary>
         public void Disconnected()
@@ -112,7 +123,8 @@ namespace Worldkeep
 
         public void ExpectSnapshotWithout(QueryException[] leftOut)
         {
-            if (!leftOut.All(error => error.Query is uint id && standing.ContainsKey(id))) throw Ending.Broken("an unknown query is suspended");
+            if (!leftOut.All(error => error.Query is uint id && standing.ContainsKey(id)))
+                throw Ending.Broken("an unknown query is suspended");
             announced = (leftOut, null);
         }
 

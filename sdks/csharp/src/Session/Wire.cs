@@ -7,7 +7,10 @@ namespace Worldkeep
     // The enums are in the order of their numbers on the wire.
     internal enum ItemKind : byte { Transaction, Insert, Update, Delete, Event, Committed, Outcome, Message }
 
-    internal enum ClientMessage { Hello, Request, Acknowledge, Change, Query, Lookup, Goodbye, ExtendedHello, MarkedRequest, ExtendedLookup }
+    internal enum ClientMessage
+    {
+        Hello, Request, Acknowledge, Change, Query, Lookup, Goodbye, ExtendedHello, MarkedRequest, ExtendedLookup,
+    }
 
     internal enum RequestAction { Call, Refuse, Publish, Timer, PublishWithConsent }
 
@@ -84,7 +87,8 @@ namespace Worldkeep
         {
             Hash = reader.Varint();
             reader.List(ReadTable);
-            calls = reader.List(ReadCall).GroupBy(call => call.Signature.Name).ToDictionary(named => named.Key, named => named.First());
+            calls = reader.List(ReadCall).GroupBy(call => call.Signature.Name)
+                .ToDictionary(named => named.Key, named => named.First());
         }
 
         private static Shape ReadTable(Reader reader)
@@ -98,7 +102,8 @@ namespace Worldkeep
 
         private static (uint Id, Signature Signature) ReadCall(Reader reader)
         {
-            var call = (reader.U32(), new Signature(reader.String(), WireType.ReadFields(reader), WireType.Read(reader), WireType.Read(reader)));
+            var call = (reader.U32(), new Signature(reader.String(), WireType.ReadFields(reader), WireType.Read(reader),
+                WireType.Read(reader)));
             reader.Variant(3);
             return call;
         }
@@ -116,6 +121,8 @@ namespace Worldkeep
 
         /// <summary>The call under the world's types, if they differ by a widening that changes the bytes.</summary>
         public Signature Adapted(Signature signature) =>
-            Resolve(signature) == NoSuchCall && Named(signature.Name) is Signature theirs && theirs.AgreesWith(signature) ? theirs : signature;
+            Resolve(signature) == NoSuchCall && Named(signature.Name) is Signature theirs && theirs.AgreesWith(signature)
+                ? theirs
+                : signature;
     }
 }

@@ -88,22 +88,29 @@ namespace Worldkeep
     {
         public static readonly Codec<bool> Bool = Scalar(TypeKind.Bool, r => r.Bool(), (w, v) => w.Bool(v));
         public static readonly Codec<byte> U8 = Scalar(TypeKind.U8, r => r.Byte(), (w, v) => w.Byte(v));
-        public static readonly Codec<ushort> U16 = Scalar(TypeKind.U16, r => (ushort)r.Varint(ushort.MaxValue), (w, v) => w.Varint(v));
+        public static readonly Codec<ushort> U16 =
+            Scalar(TypeKind.U16, r => (ushort)r.Varint(ushort.MaxValue), (w, v) => w.Varint(v));
         public static readonly Codec<uint> U32 = Scalar(TypeKind.U32, r => r.U32(), (w, v) => w.Varint(v));
         public static readonly Codec<ulong> U64 = Scalar(TypeKind.U64, r => r.Varint(), (w, v) => w.Varint(v));
         public static readonly Codec<sbyte> I8 = Scalar(TypeKind.I8, r => (sbyte)r.Byte(), (w, v) => w.Byte(v));
-        public static readonly Codec<short> I16 = Scalar(TypeKind.I16, r => (short)r.Zigzag(ushort.MaxValue), (w, v) => w.Zigzag(v));
+        public static readonly Codec<short> I16 =
+            Scalar(TypeKind.I16, r => (short)r.Zigzag(ushort.MaxValue), (w, v) => w.Zigzag(v));
         public static readonly Codec<int> I32 = Scalar(TypeKind.I32, r => (int)r.Zigzag(uint.MaxValue), (w, v) => w.Zigzag(v));
         public static readonly Codec<long> I64 = Scalar(TypeKind.I64, r => r.Zigzag(ulong.MaxValue), (w, v) => w.Zigzag(v));
         public static readonly Codec<float> F32 = Scalar(
-            TypeKind.F32, r => new FloatBits { Bits = (uint)r.Fixed(4) }.Float, (w, v) => w.Fixed(new FloatBits { Float = v }.Bits, 4));
+            TypeKind.F32,
+            r => new FloatBits { Bits = (uint)r.Fixed(4) }.Float,
+            (w, v) => w.Fixed(new FloatBits { Float = v }.Bits, 4));
         public static readonly Codec<double> F64 = Scalar(
-            TypeKind.F64, r => BitConverter.Int64BitsToDouble((long)r.Fixed(8)), (w, v) => w.Fixed((ulong)BitConverter.DoubleToInt64Bits(v), 8));
+            TypeKind.F64,
+            r => BitConverter.Int64BitsToDouble((long)r.Fixed(8)),
+            (w, v) => w.Fixed((ulong)BitConverter.DoubleToInt64Bits(v), 8));
         public static readonly Codec<string> String = Scalar(TypeKind.String, r => r.String(), (w, v) => w.String(v));
         public static readonly Codec<byte[]> Bytes = Scalar(TypeKind.Bytes, r => r.Bytes(), (w, v) => w.Bytes(v));
         public static readonly Codec<Timestamp> Timestamp = Scalar(
             TypeKind.Timestamp, r => new Timestamp(r.Zigzag(ulong.MaxValue)), (w, v) => w.Zigzag(v.Micros));
-        public static readonly Codec<Duration> Duration = Scalar(TypeKind.Duration, r => new Duration(r.Varint()), (w, v) => w.Varint(v.Micros));
+        public static readonly Codec<Duration> Duration =
+            Scalar(TypeKind.Duration, r => new Duration(r.Varint()), (w, v) => w.Varint(v.Micros));
         public static readonly Codec<Identity> Identity = Scalar(TypeKind.Identity, r => new Identity(r), (w, v) => v.Write(w));
         public static readonly Codec<Unit> Unit = Struct<Unit>("");
 
@@ -128,7 +135,8 @@ namespace Worldkeep
                 foreach (T item in items) element.Write(writer, item);
             });
 
-        public static Codec<T> Struct<T>(string name, params Field<T>[] fields) where T : struct => Record(name, () => default, fields);
+        public static Codec<T> Struct<T>(string name, params Field<T>[] fields) where T : struct =>
+            Record(name, () => default, fields);
 
         /// <summary>A struct on the wire that is a class in C#.</summary>
         public static Codec<T> Record<T>(string name, Func<T> create, params Field<T>[] fields) => new Codec<T>(
@@ -161,6 +169,7 @@ namespace Worldkeep
                 variants[number].Payload.Write(writer.Count(number), value);
             });
 
-        private static ArgumentException NoVariant(string name, object value) => new ArgumentException($"{value} is no variant of {name}");
+        private static ArgumentException NoVariant(string name, object value) =>
+            new ArgumentException($"{value} is no variant of {name}");
     }
 }

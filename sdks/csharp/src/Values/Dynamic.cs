@@ -15,7 +15,8 @@ namespace Worldkeep
         /// <param name="values">One for each field, in order.</param>
         public DynamicRow(WireType type, params object[] values)
         {
-            if (values.Length != type.Fields.Count) throw new ArgumentException($"{type} has {type.Fields.Count} fields, not {values.Length}");
+            if (values.Length != type.Fields.Count)
+                throw new ArgumentException($"{type} has {type.Fields.Count} fields, not {values.Length}");
             (Type, Values) = (type, values);
         }
 

@@ -82,7 +82,8 @@ namespace Worldkeep
             }
             if (Kind == TypeKind.Option) return Inner.GrewFrom(older.Inner, sameBytes);
             if (Kind == TypeKind.Enum ? Fields.Count < older.Fields.Count : Fields.Count != older.Fields.Count) return false;
-            return Fields.Zip(older.Fields, (ours, old) => ours.Name == old.Name && ours.Type.GrewFrom(old.Type, sameBytes)).All(grew => grew);
+            return Fields.Zip(older.Fields, (ours, old) => ours.Name == old.Name && ours.Type.GrewFrom(old.Type, sameBytes))
+                .All(grew => grew);
         }
 
         internal byte[] Convert(WireType to, byte[] bytes)
@@ -146,7 +147,8 @@ namespace Worldkeep
 
         public override string ToString()
         {
-            if (Kind >= TypeKind.Struct) return $"{Name}({string.Join(", ", Fields.Select(field => $"{field.Name}: {field.Type}"))})";
+            if (Kind >= TypeKind.Struct)
+                return $"{Name}({string.Join(", ", Fields.Select(field => $"{field.Name}: {field.Type}"))})";
             return Kind.ToString().ToLowerInvariant() + (Inner == null ? "" : $"<{Inner}>");
         }
     }

@@ -1,0 +1,88 @@
+using System;
+using System.Collections.Generic;
+using System.IO;
+using System.Linq;
+using System.Net;
+using System.Net.Sockets;
+using System.Security.Cryptography;
+using System.Text;
+using System.Threading;
+
+namespace Worldkeep.Tests
+{
+    internal static class ConnectionTests
+    {
+        private static readonly TimeSpan Patience = TimeSpan.FromMinutes(1);
+
+        private sealed class UnacceptedLink : Link
+        {
+            public UnacceptedLink(FrameDecoder decoder, ManualResetEventSlim arrival) : base(decoder, arrival) =>
+                DialledAt = Clock.Now;
+
+            public override void Send(byte[] bytes, int count) => throw new InvalidOperationException();
+        }
+
+        /// <summary>
+        /// Plays a server that answers the upgrade with these bytes, given the right key. Returns why the client left it.
+        /// </summary>
+        private static ConnectionException EndingOf(Func<string, IEnumerable<byte>> answer)
+        {
+            var listener = new TcpListener(IPAddress.Loopback, 0);
+            listener.Start();
+            using var client =
+                new Client(new ClientOptions { Nodes = new[] { listener.LocalEndpoint.ToString() }, SilenceMax = Patience });
+            ConnectionException ending = null;
+            client.Disconnected += error => ending ??= error;
+            client.Stopped += error => ending ??= error;
+            client.Flush();
+            using var stream = listener.AcceptTcpClient().GetStream();
+            listener.Stop();
+            string key = null;
+            for (var request = new StreamReader(stream); request.ReadLine() is { Length: > 0 } line;)
+            {
+                if (line.StartsWith("Sec-WebSocket-Key: ")) key = line.Split(' ')[1];
+            }
+            byte[] hash = SHA1.Create().ComputeHash(Encoding.ASCII.GetBytes(key + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11"));
+            byte[] bytes = answer(Convert.ToBase64String(hash)).ToArray();
+            stream.Write(bytes, 0, bytes.Length);
+            Check.Equal(true, client.PollUntil(() => ending != null, Patience));
+            return ending;
+        }
+
+        private static IEnumerable<byte> Upgraded(string accept, string hex) =>
+            Encoding.ASCII.GetBytes($"HTTP/1.1 101 OK\r\nsec-websocket-accept: {accept}\r\n\r\n")
+                .Concat(Hex.Parse(hex.Replace(" ", "")));
+
+        public static void AFrameMayComeInFragmentsAroundAPing()
+        {
+            Check.Equal("Denied: no", EndingOf(accept => Upgraded(accept, "0202 0007  8901 ff  8005 0104026e6f")).Message);
+        }
+
+        public static void AWrongServerIsNamed()
+        {
+            Check.Equal("Network: the upgrade was answered with `HTTP/1.1 404 Not Found`",
+                EndingOf(_ => Encoding.ASCII.GetBytes("HTTP/1.1 404 Not Found\r\n\r\n")).Message);
+            Check.Equal("Network: the answer to the upgrade is not a WebSocket's", EndingOf(_ => Upgraded("other", "")).Message);
+            Check.Equal("Network: a WebSocket frame is not binary", EndingOf(accept => Upgraded(accept, "8101 61")).Message);
+            Check.Equal("Network: a WebSocket frame is masked or too large",
+                EndingOf(accept => Upgraded(accept, "827f 7fffffffffffffff")).Message);
+        }
+
+        public static void AfterASilenceAMachineThatDoesNotAcceptIsPassedOverOnceAndThenItsNextAddressIsTried()
+        {
+            var (endings, dials) = (new List<EndReason>(), new List<Dial>());
+            var options = new ClientOptions { Nodes = new[] { "a", "b" }, PreferredNode = 0,
+                SilenceMax = TimeSpan.FromMilliseconds(500) };
+            options.OpenLink = (dial, _, decoder, arrival) =>
+            {
+                dials.Add(dial);
+                return new UnacceptedLink(decoder, arrival);
+            };
+            var node = new FakeNode(options, fakedLinks: 1).Live();
+            node.Client.Disconnected += error => endings.Add(error.Reason);
+            node.Client.PollUntil(() => dials.Count == 3, Patience);
+            Check.Equal("NodeSilent Network NodeSilent", string.Join(" ", endings));
+            Check.Equal("b0 a0 b1", string.Join(" ", dials.Select(dial => dial.Address.Host + dial.Unaccepted)));
+        }
+    }
+}
