@@ -47,12 +47,11 @@ impl Timers {
         if self.earliest <= now.0 {
             let mut earliest = NEVER;
             for (key, due) in self.due.iter_mut().enumerate() {
-                if *due < earliest {
-                    match *due <= now.0 {
-                        true => _ = (keys.push(key), *due = NEVER),
-                        false => earliest = *due,
-                    }
+                if *due <= now.0 {
+                    keys.push(key);
+                    *due = NEVER;
                 }
+                earliest = earliest.min(*due);
             }
             self.earliest = earliest;
         }
