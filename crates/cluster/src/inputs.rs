@@ -17,6 +17,8 @@ pub(crate) struct Inputs {
     waiting: Vec<(Option<Label>, Bytes)>,
     sent_at: Option<Moment>,
     bundles_sent: u64,
+    /// All that has come to this node as the primary, second copies included.
+    arrived_bytes: u64,
     /// On the primary: the number of the last bundle taken from each edge, and when.
     taken: BTreeMap<EdgeId, (u64, Moment)>,
     /// Names the present way to the primary, for the edges below this node.
@@ -70,6 +72,7 @@ impl Inputs {
     /// On the primary: passes what waits to the writer.
     pub fn deliver(&mut self, cx: &mut Context) {
         for (label, inputs) in std::mem::take(&mut self.waiting) {
+            self.arrived_bytes += inputs.len() as u64;
             if label.is_none_or(|label| self.is_first(cx, label)) {
                 cx.emit(Effect::Inputs(inputs));
             }
@@ -98,6 +101,10 @@ impl Inputs {
     /// Drops what has nowhere to go. Sessions send it again when the route changes.
     pub fn discard(&mut self) {
         self.waiting.clear();
+    }
+
+    pub fn arrived_bytes(&self) -> u64 {
+        self.arrived_bytes
     }
 
     pub fn stamp(&self) -> u64 {

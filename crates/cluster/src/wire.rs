@@ -224,7 +224,9 @@ pub(crate) struct Checkup {
     pub commit_micros: Option<u32>,
     /// Whether a queue on its links adds to that.
     pub is_queued: bool,
-    /// Whether its link to the third voter has just carried several times the log's rate.
+    /// The bytes of its log, and of the inputs that it took as the primary, in the last few periods.
+    pub load_bytes: u64,
+    /// Whether its link to the third voter has just carried several times the primary's load.
     pub has_wide_link: bool,
     /// The least for which it would take over.
     pub asks: Gain,

@@ -22,7 +22,7 @@ const CHECKUP_AGE_MAX: Duration = Duration::from_millis(350);
 const MEAN_PERIODS: u32 = 10;
 /// A round trip that is this much longer than the link has waited in a queue.
 const QUEUE_MIN: Duration = Duration::from_millis(5);
-/// A link is tested once the primary's queue has stood for so many periods, with a second of the log
+/// A link is tested once the primary's queue has stood for so many periods, with a second of its load
 /// at its rate in those. So a link that is as narrow as the primary's is kept busy for no longer.
 const RATE_PERIODS: u32 = 4;
 const TEST_BYTES_MAX: u64 = 256 << 10;
@@ -38,8 +38,8 @@ pub(super) struct CommitTimes {
     /// The latest figure, and the mean of the recent ones. `None` while no other voter is heard.
     own: Option<(Duration, Duration)>,
     is_queued: bool,
-    /// The total of the log's bytes in each of the last rounds.
-    log_bytes: VecDeque<u64>,
+    /// The total of the log's and the inputs' bytes in each of the last rounds.
+    load_bytes: VecDeque<u64>,
 }
 
 #[derive(Default)]
@@ -106,13 +106,12 @@ impl CommitTimes {
         let is_needed = self.links[third.0].queued.is_some_and(|(first, last)| {
             cx.is_recent(Some(last), CHECKUP_AGE_MAX) && last.since(first) >= RATE_PERIODS * PERIOD
         });
+        let load_bytes = (self.links[third.0].checkup(cx)).map_or(0, |checkup| checkup.load_bytes);
         let link = &mut self.links[seat.0];
         if !is_needed || cx.now < link.next_test {
             return;
         }
-        let ends = self.log_bytes.front().zip(self.log_bytes.back());
-        let logged = ends.map_or(0, |(first, last)| last - first);
-        let rate = (logged as f64 / (RATE_PERIODS * PERIOD).as_secs_f64()).max(1.0);
+        let rate = (load_bytes as f64 / (RATE_PERIODS * PERIOD).as_secs_f64()).max(1.0);
         let bytes = (rate as u64).min(TEST_BYTES_MAX);
         let allowed = Duration::from_secs_f64(bytes as f64 / rate / TEST_MARGIN);
         // Its time tells it from the plain ping.
@@ -127,16 +126,16 @@ impl CommitTimes {
     }
 
     /// Returns whether a round was due, and so whether there are new figures.
-    pub fn advance(&mut self, cx: &mut Context, store: &Store, log_bytes: u64, asks: Gain) -> bool {
+    pub fn advance(&mut self, cx: &mut Context, store: &Store, load_bytes: u64, asks: Gain) -> bool {
         let Some(own) = store.seat() else {
             return false;
         };
         if !cx.tick(&mut self.next_round, PERIOD) {
             return false;
         }
-        self.log_bytes.push_back(log_bytes);
-        if self.log_bytes.len() > RATE_PERIODS as usize + 1 {
-            self.log_bytes.pop_front();
+        self.load_bytes.push_back(load_bytes);
+        if self.load_bytes.len() > RATE_PERIODS as usize + 1 {
+            self.load_bytes.pop_front();
         }
         self.measure(cx, store, own);
         for seat in own.others() {
@@ -149,6 +148,7 @@ impl CommitTimes {
                 sync_micros: store.sync_time(cx).as_micros() as u32,
                 commit_micros: highest.map(|time| time.as_micros().min(u32::MAX.into()) as u32),
                 is_queued: self.is_queued,
+                load_bytes: load_bytes - self.load_bytes[0],
                 has_wide_link: cx.is_recent(self.links[third.0].passed_test_at, TEST_AGE_MAX),
                 asks,
             };

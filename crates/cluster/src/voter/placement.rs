@@ -91,7 +91,9 @@ impl Voter {
             false => Gain::Unattainable,
         };
         let times = &mut self.commit_times;
-        if !times.advance(cx, &self.store, self.release.emitted_bytes(), asks) {
+        // Calls that are refused or sent again fill links, and add little to the log.
+        let load_bytes = self.release.emitted_bytes() + self.inputs.arrived_bytes();
+        if !times.advance(cx, &self.store, load_bytes, asks) {
             return;
         }
         let leading = consensus.primary().filter(|primary| primary.is_leading());

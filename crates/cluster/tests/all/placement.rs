@@ -132,6 +132,20 @@ fn the_primary_stays_where_no_other_voter_is_healthier() {
 }
 
 #[test]
+fn calls_that_fill_any_link_move_nothing_though_they_add_little_to_the_log() {
+    for (seed, bytes) in (0..).zip([1_100, 1_500, 3_000]) {
+        let mut cluster = warm(seed);
+        let [primary, standbys @ ..] = cluster.roles();
+        cluster.network.bytes_per_second = Some(1_000_000);
+        for _ in 0..8_000 {
+            (standbys.iter()).for_each(|standby| cluster.submit_repeats(*standby, bytes));
+            load(&mut cluster, primary, 10, ms(1));
+        }
+        assert_eq!(cluster.referee.terms_led(), 1, "{bytes} bytes");
+    }
+}
+
+#[test]
 fn brief_stalls_of_its_disk_do_not_move_the_primary() {
     let mut cluster = warm(4);
     let [primary, standby, _] = cluster.roles();

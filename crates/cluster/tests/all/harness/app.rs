@@ -12,6 +12,8 @@ use worldkeep_schema::{Codec, Reader};
 use super::referee::Referee;
 
 const IMAGE_CHUNKS: u64 = 7;
+/// The id of inputs that leave no record, like repeats of calls that the writer has already.
+pub const REPEAT: u64 = 0;
 
 #[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
 pub struct State {
@@ -129,6 +131,9 @@ impl App {
         let (mut reader, mut proposal) = (Reader::new(inputs), Vec::new());
         while !reader.is_empty() {
             let Input { id, bytes } = Input::decode(&mut reader).expect("inputs were garbled");
+            if id == REPEAT {
+                continue;
+            }
             let record = Record {
                 after: state.hash,
                 input: id,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use worldkeep_cluster::Event;
 use worldkeep_schema::Codec;
 
-use super::app::Input;
+use super::app::{Input, REPEAT};
 use super::{Cluster, Name, ms};
 
 impl Cluster {
@@ -24,6 +24,13 @@ impl Cluster {
             .insert(input.id, (input, now, now));
         self.inject(name, Event::Inputs(input.to_bytes().into()));
         input.id
+    }
+
+    /// Sends so many bytes of inputs that add nothing to the log.
+    pub fn submit_repeats(&mut self, name: Name, bytes: usize) {
+        let (id, padding) = (REPEAT, 0);
+        let one = Input { id, bytes: padding }.to_bytes();
+        self.inject(name, Event::Inputs(one.repeat(bytes / one.len()).into()));
     }
 
     /// Runs for a while, with an input on some serving node every two milliseconds.
