@@ -176,7 +176,10 @@ impl History {
         let request = event["request"].as_str().and_then(|id| id.split_once('-'));
         let (stream, sequence) = request.context("no request ID")?;
         let sequence = sequence.parse()?;
-        if let Some((last_stream, last)) = self.finished.replace((stream.into(), sequence)) {
+        // Any number of calls can finish without an ID.
+        if sequence > 0
+            && let Some((last_stream, last)) = self.finished.replace((stream.into(), sequence))
+        {
             ensure!(
                 last_stream != stream || last < sequence,
                 "request {last} has finished already"

@@ -2,6 +2,7 @@
 //! the scenarios describes them and the adapter.
 
 mod adapter;
+mod limiter;
 mod pattern;
 mod scenario;
 

@@ -1,6 +1,7 @@
 //! A scenario's steps, and how each is played.
 
 use crate::adapter::{Adapter, PATIENCE, rows_of};
+use crate::limiter::Limiter;
 use crate::pattern::Variables;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
@@ -36,6 +37,7 @@ enum Action {
     Cache(Value),
     Carrier(Carrier),
     SpoilDatagrams(u8),
+    Limit(Option<u32>),
     Fault(Fault),
 }
 
@@ -72,6 +74,7 @@ struct Play<'a> {
     clients: BTreeMap<String, Adapter>,
     /// For the clients that asked for them, one before each node.
     relays: BTreeMap<String, Vec<Relay>>,
+    limiter: Limiter,
     variables: Variables,
     /// To be restarted at the end.
     harmed: Vec<usize>,
@@ -95,6 +98,7 @@ pub fn play(
         command,
         clients: BTreeMap::new(),
         relays: BTreeMap::new(),
+        limiter: Limiter::default(),
         variables: Variables(variables.map(|(name, value)| (name.into(), value)).into()),
         harmed: Vec::new(),
     };
@@ -156,6 +160,13 @@ impl Play<'_> {
             Action::SpoilDatagrams(percent) => {
                 self.tell_relays(client, |relay| relay.spoil_datagrams(*percent))
             }
+            Action::Limit(limit) => {
+                self.limiter.set(*limit);
+                // The answer comes behind the limit.
+                let client = self.client(client)?;
+                client.send(&json!({"do": "query", "query": "SELECT * FROM account"}))?;
+                client.next("rows").map(drop)
+            }
             Action::Fault(fault) => self.fault(client, *fault),
         }
     }
@@ -176,6 +187,12 @@ impl Play<'_> {
                 .map(|relay| format!("ws://{}", relay.address())))
             .collect();
             self.relays.insert(client.into(), relays);
+        }
+        if command["limited"] == true {
+            for node in 0..self.cluster.node_count() {
+                let address = self.limiter.relay(self.cluster.address(node))?;
+                command["nodes"][node] = json!(format!("ws://{address}"));
+            }
         }
         if command["token"].is_null() {
             command["token"] = json!(

@@ -1,0 +1,80 @@
+//! Stands between a client and the nodes, and tells the client of a limit on calls as a node would.
+//! Real overload would set one at no certain moment.
+
+use anyhow::{Context, Result};
+use std::io::{BufRead, BufReader, Write};
+use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::thread::spawn;
+use tungstenite::protocol::frame::coding::{Data, OpCode};
+use tungstenite::protocol::frame::{Frame, FrameSocket};
+use worldkeep_protocol::ServerMessage;
+use worldkeep_schema::{Codec, Reader};
+
+const MESSAGE_ITEM: u8 = 7;
+
+#[derive(Clone, Default)]
+pub struct Limiter {
+    /// The items to put first in the next frame.
+    news: Arc<Mutex<Vec<u8>>>,
+}
+
+impl Limiter {
+    pub fn set(&self, limit: Option<u32>) {
+        let mut news = self.news.lock().expect("no holder panics");
+        news.push(MESSAGE_ITEM);
+        ServerMessage::CallLimit(limit).encode(&mut news);
+    }
+
+    /// Returns the address that stands for `node`.
+    pub fn relay(&self, node: SocketAddr) -> Result<SocketAddr> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        let (address, limiter) = (listener.local_addr()?, self.clone());
+        spawn(move || {
+            for client in listener.incoming().flatten() {
+                let limiter = limiter.clone();
+                spawn(move || {
+                    _ = limiter.carry(&client, node);
+                    client.shutdown(Shutdown::Both)
+                });
+            }
+        });
+        Ok(address)
+    }
+
+    fn carry(&self, mut client: &TcpStream, node: SocketAddr) -> Result<()> {
+        let mut node = TcpStream::connect(node)?;
+        client.set_nodelay(true)?;
+        node.set_nodelay(true)?;
+        let mut from_client = BufReader::new(client.try_clone()?);
+        let mut from_node = BufReader::new(node.try_clone()?);
+        // Frames that went by datagram would be sealed.
+        let request = read_head(&mut from_client)?.replace("worldkeep.datagrams.", "none.");
+        node.write_all(request.as_bytes())?;
+        client.write_all(read_head(&mut from_node)?.as_bytes())?;
+        spawn(move || {
+            _ = std::io::copy(&mut from_client, &mut node);
+            node.shutdown(Shutdown::Write)
+        });
+        let (mut from_node, mut to_client) = (FrameSocket::new(from_node), FrameSocket::new(client));
+        while let Some(mut frame) = from_node.read(None)? {
+            let binary = OpCode::Data(Data::Binary);
+            if frame.header().opcode == binary {
+                let news = std::mem::take(&mut *self.news.lock().expect("no holder panics"));
+                let mut reader = Reader::new(frame.payload());
+                let offset = u64::decode(&mut reader)?.to_bytes();
+                frame = Frame::message([&offset, &news, reader.rest()].concat(), binary, true);
+            }
+            to_client.send(frame)?;
+        }
+        Ok(())
+    }
+}
+
+fn read_head(input: &mut impl BufRead) -> Result<String> {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        (input.read_line(&mut head)?.checked_sub(1)).context("the connection has closed")?;
+    }
+    Ok(head)
+}
