@@ -126,7 +126,13 @@ impl CommitTimes {
     }
 
     /// Returns whether a round was due, and so whether there are new figures.
-    pub fn advance(&mut self, cx: &mut Context, store: &Store, load_bytes: u64, asks: Gain) -> bool {
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        store: &Store,
+        load_bytes: u64,
+        asks: Gain,
+    ) -> bool {
         let Some(own) = store.seat() else {
             return false;
         };

@@ -1,5 +1,6 @@
 //! Three voters and an edge on this machine, run as an operator would run them.
 
+mod long_link;
 pub mod node;
 mod relay;
 
@@ -25,13 +26,13 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn found(directory: &Path, small_disks: bool) -> Result<Cluster> {
+    pub fn found(directory: &Path, small_disks: bool, long_links: bool) -> Result<Cluster> {
         run(Command::new(bundled("worldkeep"))
             .arg("init")
             .arg(directory))?;
         let mut cluster = Cluster {
             nodes: Vec::new(),
-            network: Network::default(),
+            network: Network::new(long_links),
             target: Target::new(&directory.join("keys"), Vec::new())?,
             directory: directory.into(),
             subnet: [fastrand::u8(16..), fastrand::u8(..)],

@@ -1,7 +1,9 @@
 //! Carries the links between nodes, so that any direction of any of them can be cut.
 //!
 //! A cut holds bytes back and closes nothing, as a dead cable does. What was held arrives late.
+//! Datagrams pass only where the links are long, and a cut loses them.
 
+use super::long_link::{self, LongLinks};
 use anyhow::Result;
 use std::collections::HashSet;
 use std::io::{Read, Write};
@@ -12,20 +14,30 @@ use std::time::Duration;
 
 const POLL: Duration = Duration::from_millis(10);
 
-type Direction = (usize, usize);
-type Cuts = Mutex<HashSet<Direction>>;
+pub type Direction = (usize, usize);
+pub type Cuts = Mutex<HashSet<Direction>>;
 
 /// Its threads end when it is dropped.
-#[derive(Default)]
-pub struct Network(Arc<Cuts>);
+pub struct Network {
+    cuts: Arc<Cuts>,
+    pub long_links: Option<Arc<LongLinks>>,
+}
 
 impl Network {
+    pub fn new(has_long_links: bool) -> Self {
+        Self {
+            cuts: Arc::default(),
+            long_links: has_long_links.then(Arc::default),
+        }
+    }
+
     pub fn cut(&self, from: usize, to: usize) {
-        self.0.lock().unwrap().insert((from, to));
+        self.cuts.lock().unwrap().insert((from, to));
     }
 
     pub fn heal(&self) {
-        self.0.lock().unwrap().clear();
+        self.cuts.lock().unwrap().clear();
+        self.long_links.iter().for_each(|links| links.heal());
     }
 
     /// Gives the address at which node `from` should dial node `to`, which listens at `target`.
@@ -37,7 +49,10 @@ impl Network {
     ) -> Result<SocketAddr> {
         let listener = TcpListener::bind((host, 0))?;
         listener.set_nonblocking(true)?;
-        let (address, cuts) = (listener.local_addr()?, Arc::downgrade(&self.0));
+        let (address, cuts) = (listener.local_addr()?, Arc::downgrade(&self.cuts));
+        if let Some(links) = &self.long_links {
+            long_link::carry(address, target, (from, to), links, &cuts)?;
+        }
         spawn(move || {
             while cuts.strong_count() > 0 {
                 match listener.accept() {

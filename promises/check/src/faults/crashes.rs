@@ -37,12 +37,12 @@ pub const FAULTS: &[Fault] = &[
     ("voters die again while they recover", crash_loop),
 ];
 
-fn play_without(stage: &mut Stage, node: usize) -> Result<()> {
+pub fn play_without(stage: &mut Stage, node: usize) -> Result<()> {
     stage.kill(node)?;
     stage.load.await_progress()
 }
 
-fn pause(stage: &mut Stage, node: usize) -> Result<()> {
+pub fn pause(stage: &mut Stage, node: usize) -> Result<()> {
     stage.cluster.nodes[node].signal(libc::SIGSTOP);
     stage.wait(100..1500);
     stage.load.await_progress()
@@ -66,7 +66,7 @@ fn one_after_another(stage: &mut Stage) -> Result<()> {
 }
 
 /// Repeats the cut until it has caught a write that was not synced.
-fn blackout(stage: &mut Stage) -> Result<()> {
+pub fn blackout(stage: &mut Stage) -> Result<()> {
     eventually("a power cut loses a write", || {
         let lost = stage
             .cut_power(&[0, 1, 2])

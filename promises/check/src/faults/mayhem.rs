@@ -27,7 +27,7 @@ pub const FAULTS: &[Fault] = &[
     }),
 ];
 
-fn overlap(stage: &mut Stage) -> Result<()> {
+pub fn overlap(stage: &mut Stage) -> Result<()> {
     for _ in 0..30 {
         disturb(stage)?;
         stage.wait(20..400);

@@ -4,6 +4,7 @@
 mod crashes;
 mod disks;
 mod edges;
+mod long_links;
 mod mayhem;
 mod network;
 mod operations;
@@ -26,6 +27,7 @@ pub struct Chapter {
     pub name: &'static str,
     pub faults: &'static [Fault],
     pub small_disks: bool,
+    pub long_links: bool,
     /// Runs once the record has passed.
     pub epilogue: fn(&mut Cluster, &Record) -> Result<()>,
 }
@@ -35,6 +37,7 @@ const fn chapter(name: &'static str, faults: &'static [Fault]) -> Chapter {
         name,
         faults,
         small_disks: false,
+        long_links: false,
         epilogue: |_, _| Ok(()),
     }
 }
@@ -50,6 +53,11 @@ pub const CHAPTERS: &[Chapter] = &[
         ..chapter("operations", operations::FAULTS)
     },
     chapter("mayhem", mayhem::FAULTS),
+    Chapter {
+        long_links: true,
+        epilogue: operations::restore,
+        ..chapter("long-links", long_links::FAULTS)
+    },
     chapter("pressure", pressure::FAULTS),
     Chapter {
         small_disks: true,

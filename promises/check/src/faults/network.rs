@@ -70,7 +70,7 @@ fn all_apart(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
-fn flapping(stage: &mut Stage) -> Result<()> {
+pub fn flapping(stage: &mut Stage) -> Result<()> {
     for _ in 0..12 {
         stage.cluster.network.heal();
         for _ in 0..stage.rng.u32(1..7) {

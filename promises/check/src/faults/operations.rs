@@ -42,7 +42,7 @@ pub const FAULTS: &[Fault] = &[
     ("a lost voter is removed, so that two can start", remove),
 ];
 
-fn hand_over(stage: &mut Stage) -> Result<()> {
+pub fn hand_over(stage: &mut Stage) -> Result<()> {
     for _ in 0..3 {
         stage.cluster.target.cli(&["hand-over"])?;
         stage.recover()?;
@@ -192,7 +192,7 @@ fn restore_command(cluster: &Cluster) -> Command {
 }
 
 /// Leaves a backup, and beside it an offset from its middle.
-fn back_up(stage: &mut Stage) -> Result<()> {
+pub fn back_up(stage: &mut Stage) -> Result<()> {
     let (file, cluster) = (stage.cluster.directory.join("backup"), &stage.cluster);
     let _ = fs::remove_file(&file);
     (0..=EDGE).try_for_each(|node| cluster.configure(node))?;

@@ -56,7 +56,8 @@ impl Limiter {
             _ = std::io::copy(&mut from_client, &mut node);
             node.shutdown(Shutdown::Write)
         });
-        let (mut from_node, mut to_client) = (FrameSocket::new(from_node), FrameSocket::new(client));
+        let (mut from_node, mut to_client) =
+            (FrameSocket::new(from_node), FrameSocket::new(client));
         while let Some(mut frame) = from_node.read(None)? {
             let binary = OpCode::Data(Data::Binary);
             if frame.header().opcode == binary {
