@@ -92,7 +92,7 @@ pub fn show(json: &Value) -> io::Result<()> {
 
 pub fn exit_unwritten(error: &io::Error) -> ! {
     progress(&format!(
-        "error: the call committed, but its answer cannot be written: {error}"
+        "error: it committed, but its answer cannot be written: {error}"
     ));
     std::process::exit(COMMITTED_UNWRITTEN)
 }

@@ -64,6 +64,8 @@ enum Command {
     Explain(requests::Query),
     /// Print each commit's rows before and after, with its call, caller and time
     Changes(data::Changes),
+    /// Insert, update or delete rows, in one logged transaction
+    Edit(data::Edit),
     /// Run a failed timer again, or cancel one
     #[command(subcommand)]
     Timer(timers::Timer),
@@ -114,6 +116,7 @@ fn main() -> ExitCode {
         Command::Query(command) => command.run(),
         Command::Explain(command) => command.explain(),
         Command::Changes(command) => command.run(),
+        Command::Edit(command) => command.run(),
         Command::Timer(command) => command.run(),
         Command::Token(command) => command.run(),
         Command::Status(command) => command.run(),

@@ -85,7 +85,7 @@ impl Asker {
     }
 }
 
-fn parse_json(text: &str) -> Result<Value> {
+pub fn parse_json(text: &str) -> Result<Value> {
     worldkeep_admin::read_json(text.as_bytes()).with_context(|| format!("`{text}` is not JSON"))
 }
 

@@ -7,12 +7,13 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use serde_json::Value;
 use worldkeep_admin::{Api, Fleet, FleetError, LocalCluster};
-use worldkeep_auth::AUTHORITY_CERTIFICATE_FILE;
+use worldkeep_auth::{AUTHORITY_CERTIFICATE_FILE, Signer};
 
 pub const DEFAULT_KEYS: &str = ".worldkeep/keys";
 /// Beside the keys' directory: the nodes' URLs, one a line.
 const NODES_FILE: &str = "nodes";
 const DEFAULT_NODE: &str = "127.0.0.1:7400";
+const NO_KEY: &str = "no administrators' key; give --keys or --token";
 
 #[derive(Args)]
 #[command(next_help_heading = "Which world")]
@@ -41,6 +42,15 @@ impl Target {
         self.fleet_as(self.token.as_deref())
     }
 
+    /// As the administrator of this name, unless a token was given.
+    pub fn fleet_of_admin(&self, name: &str) -> Result<Fleet> {
+        if self.token.is_some() {
+            return self.fleet();
+        }
+        let signer = Signer::for_admins(&self.keys).context(NO_KEY)?;
+        self.fleet_as(Some(&signer.sign(name, Duration::from_hours(24))))
+    }
+
     /// With no token, as an administrator.
     pub fn fleet_as(&self, token: Option<&str>) -> Result<Fleet> {
         let own_authority =
@@ -61,7 +71,7 @@ impl Target {
                 Some(token) => Ok(node.with_token(token)),
                 None => node
                     .as_admin(&self.keys)
-                    .context("no administrators' key; give --keys or --token"),
+                    .context(NO_KEY),
             }
         };
         Ok(Fleet {

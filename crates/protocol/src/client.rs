@@ -1,6 +1,6 @@
 //! Messages from a client.
 
-use crate::{HistoryMark, Query, QueryChange, QueryId};
+use crate::{Edit, HistoryMark, Query, QueryChange, QueryId};
 use worldkeep_schema::{CallId, Codec, Offset, Refusal, RequestId, StreamId, WorldId};
 
 #[derive(Clone, Debug, Codec, PartialEq)]
@@ -95,6 +95,8 @@ pub enum Action {
     Timer(TimerCommand),
     /// With the names of the losses that are agreed to.
     PublishWithConsent(Publish, Vec<String>),
+    /// For administrators.
+    Edit(Box<Edit>),
 }
 
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]

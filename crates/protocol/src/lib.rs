@@ -6,6 +6,7 @@
 
 mod client;
 pub mod consent;
+mod edit;
 mod history;
 pub mod ops;
 mod parts;
@@ -16,6 +17,7 @@ pub mod splice;
 pub use client::{
     Action, ClientMessage, Hello, HelloExtension, Publish, Request, Resume, TimerCommand,
 };
+pub use edit::{Edit, EditError, RowEdit};
 pub use history::HistoryMark;
 pub use parts::Parts;
 pub use query::{Query, QueryChange, QueryError, QueryErrorKind, QueryId, Rows, TableShape};

@@ -1,6 +1,6 @@
 //! Queries and their answers.
 
-use worldkeep_schema::{Codec, Field, Offset, Reader, RowLayout, TableId, TableKind, Typed, Value};
+use worldkeep_schema::{Codec, Field, Offset, Reader, RowLayout, TableDef, TableId, TableKind, Typed, Value};
 
 /// Chosen by the client.
 #[derive(Clone, Copy, Debug, Codec, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -84,6 +84,17 @@ pub struct TableShape {
 }
 
 impl TableShape {
+    /// With all of the table's columns.
+    pub fn whole(table: &TableDef) -> Self {
+        TableShape {
+            table: table.id,
+            name: table.name.clone(),
+            kind: table.kind,
+            columns: table.columns.clone(),
+            key: table.key.clone(),
+        }
+    }
+
     pub fn layout(&self) -> RowLayout {
         RowLayout::new(&self.columns, &self.key)
     }

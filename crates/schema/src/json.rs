@@ -9,7 +9,7 @@
 //! | struct | an object; an array in field order is read too |
 //! | enum | `"Variant"`, or `{"Variant": payload}` |
 
-use crate::{Composite, Timestamp, Type, Value};
+use crate::{Composite, Reader, Timestamp, Type, Value};
 use serde_json::{Value as Json, json};
 use std::time::Duration;
 
@@ -18,6 +18,14 @@ const EXACT_IN_JAVASCRIPT: u128 = (1 << 53) - 1;
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 #[error("{0}")]
 pub struct JsonError(pub String);
+
+impl Type {
+    /// Panics unless `encoded` starts with a value of this type, as a stored row or column does.
+    pub fn json_of(&self, encoded: &[u8]) -> Json {
+        let value = Value::read(self, &mut Reader::new(encoded));
+        value.expect("a value that was checked").to_json(self)
+    }
+}
 
 impl Value {
     /// Panics unless this is a value of `ty`, as [`Value::read`] returns.

@@ -127,6 +127,7 @@ impl Writer {
         match action {
             Action::Call { .. } => unreachable!("calls are parsed apart"),
             Action::Refuse(refusal) => self.refuse(ticket, None, refusal),
+            Action::Edit(edit) => self.edit(ticket, sender, &edit),
             Action::Timer(command) => self.command_timer(ticket, sender, command),
             Action::Publish(publish) => {
                 self.begin_publish(ticket, sender.principal, publish, Vec::new())
@@ -243,7 +244,7 @@ impl Writer {
         self.end_without_offset(ticket, call, &Outcome::Refused(refusal));
     }
 
-    fn end_without_offset(&mut self, ticket: Ticket, call: Option<CallId>, outcome: &Outcome) {
+    pub(crate) fn end_without_offset(&mut self, ticket: Ticket, call: Option<CallId>, outcome: &Outcome) {
         self.ledger.record(&request_cause(
             ticket,
             call,

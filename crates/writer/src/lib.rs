@@ -12,6 +12,7 @@ mod backlog;
 mod calls;
 mod clock;
 mod config;
+mod edits;
 mod foresight;
 mod intake;
 mod ledger;

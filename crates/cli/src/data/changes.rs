@@ -9,11 +9,11 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde_json::{Map, Value as Json, json};
 use worldkeep_protocol::HistoryMark;
-use worldkeep_schema::{Offset, RowLayout, Schema, TableDef, TableId, Type, Value};
+use worldkeep_schema::{Codec, Outcome, Offset, RowLayout, Schema, TableDef, TableId, Type, Value};
 use worldkeep_state::{Applied, Published, Receipt, World};
 
 use super::replay::{Replay, Source, Step};
-use super::{json_of, table_named};
+use super::table_named;
 use crate::terminal::{printable_line, progress, stop_flag, unless_unread};
 
 #[derive(Args)]
@@ -200,13 +200,13 @@ impl Wanted {
         let changes = Vec::from_iter(applied.changes().filter_map(|change| {
             let table = self.tables.get(&change.table)?;
             let row = change.new.or(change.old)?;
-            let json = |row: Option<&[u8]>| row.map(|row| json_of(row, &table.row_type));
+            let json = |row: Option<&[u8]>| row.map(|row| table.row_type.json_of(row));
             (table.key.as_ref().is_none_or(|key| table.layout.has_key(row, key))).then(|| {
                 json!({ "table": table.name, "before": json(change.old), "after": json(change.new) })
             })
         }).chain(applied.events().filter_map(|(id, row)| {
             let table = self.tables.get(&id)?;
-            Some(json!({ "table": table.name, "event": json_of(row, &table.row_type) }))
+            Some(json!({ "table": table.name, "event": table.row_type.json_of(row) }))
         })));
         if changes.is_empty() && applied.published.is_none() {
             return None;
@@ -238,11 +238,16 @@ fn commit_json(world: &World, applied: &Applied) -> Json {
             Applied {
                 published: Some(_), ..
             } => ("publish", Some(request.stream)),
+            Applied { call: None, .. } => ("edit", Some(request.stream)),
             _ => ("call", Some(request.stream)),
         },
         Some(Receipt::Opened { stream, .. }) => ("connect", Some(*stream)),
         Some(Receipt::Detached { stream, .. }) => ("disconnect", Some(*stream)),
         Some(Receipt::OpenRefused { .. }) | None => ("timer", None),
+    };
+    let by = match &applied.receipt {
+        Some(Receipt::Outcome { outcome: Outcome::Committed { value, .. }, .. }) if cause == "edit" => String::from_bytes(value).ok(),
+        _ => None,
     };
     let session = stream.and_then(|id| Some(world.stream(id)?.session()));
     json!({
@@ -253,5 +258,6 @@ fn commit_json(world: &World, applied: &Applied) -> Json {
         "call": applied.call.and_then(|id| Some(&world.call(id)?.name)),
         "caller": session.map(|session| session.owner.to_string()),
         "admin": session.is_some_and(|session| session.admin),
+        "by": by,
     })
 }

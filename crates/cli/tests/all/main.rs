@@ -8,6 +8,7 @@ mod consent;
 mod console;
 mod damage;
 mod datagrams;
+mod edits;
 mod guild;
 mod http;
 mod limited_tokens;

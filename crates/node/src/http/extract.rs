@@ -26,6 +26,7 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 pub(super) struct Caller {
     pub token: String,
     pub principal: Principal,
+    pub subject: String,
 }
 
 /// The holder of an administrator's token that is not limited.
@@ -79,7 +80,7 @@ fn sign_in(
     };
     let (token, doorkeeper) = (token.trim(), &gateway.node.doorkeeper);
     let Holder {
-        principal, scope, ..
+        principal, scope, subject
     } = doorkeeper.holder(token)?;
     let ticket = request.extensions.get::<Arc<Ticket>>();
     if let Some(limit) = ticket.and_then(|ticket| ticket.over_limit.as_ref())
@@ -87,25 +88,16 @@ fn sign_in(
     {
         return Err(CloseReason::OverLimit(limit.to_string()).into());
     }
-    let problem = match scope {
-        _ if needs_admin && !principal.admin => "this needs an administrator's token",
-        Scope::Metrics if scope < least_scope => "this token is limited to metrics",
-        Scope::Read if scope < least_scope => "this token is limited to reading",
-        Scope::Full => {
-            return Ok(Caller {
-                token: token.to_owned(),
-                principal,
-            });
-        }
+    let forbid = |problem| Err(HttpError::new(StatusCode::FORBIDDEN, "forbidden", problem));
+    let token = match scope {
+        _ if needs_admin && !principal.admin => return forbid("this needs an administrator's token"),
+        Scope::Metrics if scope < least_scope => return forbid("this token is limited to metrics"),
+        Scope::Read if scope < least_scope => return forbid("this token is limited to reading"),
         // No session takes a limited token, so the node reads for its holder.
-        _ => {
-            return Ok(Caller {
-                token: doorkeeper.probe_token(),
-                principal,
-            });
-        }
+        Scope::Metrics | Scope::Read => doorkeeper.probe_token(),
+        Scope::Full => token.to_owned(),
     };
-    Err(HttpError::new(StatusCode::FORBIDDEN, "forbidden", problem))
+    Ok(Caller { token, principal, subject })
 }
 
 /// A body of JSON, whatever its content type says. An empty one counts as `{}`.

@@ -9,6 +9,7 @@ mod body_room;
 mod calls;
 mod console;
 mod directory;
+mod edits;
 mod erased_ids;
 mod error;
 mod extract;
@@ -120,6 +121,8 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/admin/status", get(admin::status))
         .route("/v1/admin/logs", get(admin::logs))
         .route("/v1/admin/publish", post(admin::publish))
+        .route("/v1/admin/edit", post(edits::edit))
+        .route("/v1/admin/import", post(edits::import))
         .route("/v1/admin/found", post(founding::found))
         .route("/v1/admin/open", post(founding::open))
         .route("/v1/admin/purge", post(purge::purge))

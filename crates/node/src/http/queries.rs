@@ -235,8 +235,7 @@ pub(super) async fn schema(
 ) -> Result<Response, HttpError> {
     gateway.freshness.wait(&gateway.node, READ_AGE_MAX).await?;
     let mut session = gateway.pool.take(&caller, None).await?;
-    // Another thread may serve this session. Any answer from it comes after a new schema.
-    session.look_up(session.next_request()).await?;
+    session.refresh_schema().await?;
     let response = match options.binary {
         true => session.schema.to_bytes().into_response(),
         false => {

@@ -184,6 +184,11 @@ impl Session {
         .await
     }
 
+    /// Another thread may serve this session. Any answer from it comes after a new schema.
+    pub async fn refresh_schema(&mut self) -> Result<(), HttpError> {
+        self.look_up(self.next_request()).await.map(drop)
+    }
+
     /// The outer error is the session's, and the inner one the query's.
     pub async fn query(&mut self, query: Query) -> Result<Result<Rows, HttpError>, HttpError> {
         self.send(ClientMessage::Query { ticket: 0, query });

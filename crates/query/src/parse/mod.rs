@@ -16,7 +16,7 @@ use crate::{Catalog, Table};
 use scope::{Author, Scope, Source};
 use sqlparser::ast::{self, Expr, JoinConstraint, JoinOperator, SelectItem};
 use std::collections::BTreeSet;
-use worldkeep_schema::TableId;
+use worldkeep_schema::{TableId, Type};
 
 const SUBQUERIES_MAX: usize = 32;
 
@@ -61,15 +61,7 @@ pub(crate) fn query(catalog: &Catalog, text: &str, admin: bool) -> Result<Statem
 /// The rule of `table` as a query for the rows that it shows.
 pub(crate) fn rule(catalog: &Catalog, table: &Table, text: &str) -> Result<Statement> {
     let rule = tokens::parse(text, |parser| parser.parse_expr())?;
-    let scope = Scope {
-        sources: vec![Source {
-            alias: table.name().to_owned(),
-            position: 0,
-            table,
-        }],
-        author: Author::Rule,
-        outer: None,
-    };
+    let scope = scope_of(table, Author::Rule);
     let mut resolver = Resolver::new(catalog);
     resolver.joined.push(table.id());
     let predicate = resolver.predicate(&rule, false, &scope)?;
@@ -86,6 +78,26 @@ pub(crate) fn rule(catalog: &Catalog, table: &Table, text: &str) -> Result<State
         parameters: Vec::new(),
         quoted_names: BTreeSet::new(),
     })
+}
+
+/// A value for a column of type `ty`, which may use the other columns of its row.
+pub(crate) fn value(catalog: &Catalog, table: &Table, text: &str, ty: &Type) -> Result<(Term, Vec<Parameter>)> {
+    let value = tokens::parse(text, |parser| parser.parse_expr())?;
+    let mut resolver = Resolver::new(catalog);
+    let term = resolver.term(&value, &Kind::of(ty), &scope_of(table, Author::Admin))?;
+    Ok((term, resolver.parameters))
+}
+
+fn scope_of(table: &Table, author: Author) -> Scope<'_> {
+    Scope {
+        sources: vec![Source {
+            alias: table.name().to_owned(),
+            position: 0,
+            table,
+        }],
+        author,
+        outer: None,
+    }
 }
 
 fn select_of(query: &ast::Query) -> Result<&ast::Select> {
