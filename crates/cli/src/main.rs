@@ -56,6 +56,8 @@ enum Command {
     Cluster(local::Cluster),
     /// Publish a module, and migrate the world to it
     Publish(requests::Publish),
+    /// Publish the previous module again
+    Rollback(data::Rollback),
     /// Make a call
     Call(requests::Call),
     /// Run a one-off query
@@ -66,6 +68,10 @@ enum Command {
     Changes(data::Changes),
     /// Insert, update or delete rows, in one logged transaction
     Edit(data::Edit),
+    /// Print a table as CSV or JSON Lines
+    Export(data::Export),
+    /// Add the rows of a CSV or JSON Lines file to a table
+    Import(data::Import),
     /// Run a failed timer again, or cancel one
     #[command(subcommand)]
     Timer(timers::Timer),
@@ -112,11 +118,14 @@ fn main() -> ExitCode {
         Command::Generate(command) => command.run(),
         Command::Cluster(command) => command.run(),
         Command::Publish(command) => command.run(),
+        Command::Rollback(command) => command.run(),
         Command::Call(command) => command.run(),
         Command::Query(command) => command.run(),
         Command::Explain(command) => command.explain(),
         Command::Changes(command) => command.run(),
         Command::Edit(command) => command.run(),
+        Command::Export(command) => command.run(),
+        Command::Import(command) => command.run(),
         Command::Timer(command) => command.run(),
         Command::Token(command) => command.run(),
         Command::Status(command) => command.run(),

@@ -27,26 +27,37 @@ pub struct Publish {
     /// A .wasm file, or a crate to build
     #[arg(default_value = ".")]
     module: PathBuf,
+    #[command(flatten)]
+    publishing: Publishing,
+}
+
+#[derive(Args)]
+pub struct Publishing {
     /// Only show what the migration would do
     #[arg(long)]
     dry_run: bool,
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
-    target: Target,
+    pub target: Target,
 }
 
 impl Publish {
     pub fn run(self) -> Result<()> {
-        let (fleet, module) = (self.target.fleet()?, read_module(&self.module)?);
-        let node = ready_node(fleet)?;
+        let (fleet, module) = (self.publishing.target.fleet()?, read_module(&self.module)?);
+        self.publishing.send(&ready_node(fleet)?, &module)
+    }
+}
+
+impl Publishing {
+    pub fn send(&self, node: &Api, module: &[u8]) -> Result<()> {
         progress(&format!(
             "sending {} bytes to {}, for the voters to compile",
             module.len(),
             node.url()
         ));
         let agree = |plan: &str, _: &[String]| self.consent.is_bare() && ask_at_terminal(plan);
-        let answer = (self.consent).publish(&node, &module, self.dry_run, agree);
+        let answer = (self.consent).publish(node, module, self.dry_run, agree);
         let report = answer.inspect_err(|error| {
             let is_unknown =
                 matches!(error, ApiError::Refused { code, .. } if code == "outcome_unknown");

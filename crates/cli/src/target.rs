@@ -69,9 +69,7 @@ impl Target {
             }
             match token {
                 Some(token) => Ok(node.with_token(token)),
-                None => node
-                    .as_admin(&self.keys)
-                    .context(NO_KEY),
+                None => node.as_admin(&self.keys).context(NO_KEY),
             }
         };
         Ok(Fleet {

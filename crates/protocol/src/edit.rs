@@ -27,7 +27,10 @@ pub enum RowEdit {
     /// An insertion, unless the very same row is there.
     Ensure(Vec<u8>),
     Upsert(Vec<u8>),
-    Update { old: Vec<u8>, new: Vec<u8> },
+    Update {
+        old: Vec<u8>,
+        new: Vec<u8>,
+    },
     Delete(Vec<u8>),
 }
 

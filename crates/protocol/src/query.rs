@@ -1,6 +1,8 @@
 //! Queries and their answers.
 
-use worldkeep_schema::{Codec, Field, Offset, Reader, RowLayout, TableDef, TableId, TableKind, Typed, Value};
+use worldkeep_schema::{
+    Codec, Field, Offset, Reader, RowLayout, TableDef, TableId, TableKind, Typed, Value,
+};
 
 /// Chosen by the client.
 #[derive(Clone, Copy, Debug, Codec, Eq, Hash, Ord, PartialEq, PartialOrd)]

@@ -37,7 +37,9 @@ fn table_named<'c>(catalog: &'c Catalog, clause: Clause) -> Result<&'c Table> {
     let name = clause.name()?;
     match find_named(&name, catalog.tables(), |table| table.name()) {
         None => Err(invalid(format!("there is no table `{name}`"))),
-        Some(table) if table.holds_events() => Err(invalid(format!("`{name}` holds events, not rows"))),
+        Some(table) if table.holds_events() => {
+            Err(invalid(format!("`{name}` holds events, not rows")))
+        }
         Some(table) => Ok(table),
     }
 }
@@ -45,7 +47,9 @@ fn table_named<'c>(catalog: &'c Catalog, clause: Clause) -> Result<&'c Table> {
 impl<'c> EditStatement<'c> {
     pub fn parse(catalog: &'c Catalog, query: &Query) -> Result<Self> {
         let tokens = tokens_of(&query.text).ok_or_else(|| {
-            invalid(format!("the statement has an unclosed quote or comment, or over {QUERY_BYTES_MAX} bytes"))
+            invalid(format!(
+                "the statement has an unclosed quote or comment, or over {QUERY_BYTES_MAX} bytes"
+            ))
         })?;
         let mut rest = Clause::new(&tokens);
         if rest.take_words(&["INSERT", "INTO"]) {
@@ -54,14 +58,23 @@ impl<'c> EditStatement<'c> {
         let whole = rest;
         let is_update = rest.take_words(&["UPDATE"]);
         if !is_update && !rest.take_words(&["DELETE", "FROM"]) {
-            return Err(invalid("an edit starts with INSERT INTO, UPDATE or DELETE FROM"));
+            return Err(invalid(
+                "an edit starts with INSERT INTO, UPDATE or DELETE FROM",
+            ));
         }
         let condition = (rest.take_from(&["WHERE"]))
             .ok_or_else(|| invalid("this needs a WHERE; for every row, write WHERE TRUE"))?;
-        if { condition }.take_from(&["LIMIT"]).or({ condition }.take_from(&["ORDER"])).is_some() {
+        if { condition }
+            .take_from(&["LIMIT"])
+            .or({ condition }.take_from(&["ORDER"]))
+            .is_some()
+        {
             return Err(unsupported("an edit cannot have ORDER BY or LIMIT"));
         }
-        let changes = is_update.then(|| rest.take_from(&["SET"]).ok_or_else(|| invalid("UPDATE needs SET")));
+        let changes = is_update.then(|| {
+            rest.take_from(&["SET"])
+                .ok_or_else(|| invalid("UPDATE needs SET"))
+        });
         let (changes, table) = (changes.transpose()?, table_named(catalog, rest)?);
         let kind = match changes {
             Some(changes) => Kind::Update(Self::changes(catalog, table, changes, query)?),
@@ -69,7 +82,11 @@ impl<'c> EditStatement<'c> {
         };
         let (name, condition, limit) = (table.name(), condition.text(), Edit::ROWS_MAX + 1);
         let columns = (0..).zip(&table.definition().columns);
-        let is_named = |column: &str| whole.names().any(|it| it.value.eq_ignore_ascii_case(column));
+        let is_named = |column: &str| {
+            whole
+                .names()
+                .any(|it| it.value.eq_ignore_ascii_case(column))
+        };
         Ok(EditStatement {
             table,
             kind,
@@ -77,18 +94,37 @@ impl<'c> EditStatement<'c> {
                 text: format!("SELECT * FROM \"{name}\" WHERE {condition} LIMIT {limit}"),
                 parameters: query.parameters.clone(),
             }),
-            compared: columns.filter(|it| is_named(&it.1.name)).map(|it| it.0).collect(),
+            compared: columns
+                .filter(|it| is_named(&it.1.name))
+                .map(|it| it.0)
+                .collect(),
         })
     }
 
-    fn changes(catalog: &Catalog, table: &Table, clause: Clause, query: &Query) -> Result<Vec<Assignment>> {
-        let pairs = clause.items().into_iter().map(|item| match item.split(&Token::Eq)[..] {
-            [column, value] => Ok((column, value)),
-            _ => Err(invalid(format!("expected `column = value`, found `{}`", item.text()))),
-        });
+    fn changes(
+        catalog: &Catalog,
+        table: &Table,
+        clause: Clause,
+        query: &Query,
+    ) -> Result<Vec<Assignment>> {
+        let pairs = clause
+            .items()
+            .into_iter()
+            .map(|item| match item.split(&Token::Eq)[..] {
+                [column, value] => Ok((column, value)),
+                _ => Err(invalid(format!(
+                    "expected `column = value`, found `{}`",
+                    item.text()
+                ))),
+            });
         let changes = assignments((catalog, table), pairs.collect::<Result<_>>()?, query)?;
-        match changes.iter().any(|it| table.definition().key.contains(&(it.column as u16))) {
-            true => Err(unsupported("UPDATE cannot change a key; insert the new row and delete the old")),
+        match changes
+            .iter()
+            .any(|it| table.definition().key.contains(&(it.column as u16)))
+        {
+            true => Err(unsupported(
+                "UPDATE cannot change a key; insert the new row and delete the old",
+            )),
             false => Ok(changes),
         }
     }
@@ -99,11 +135,24 @@ impl<'c> EditStatement<'c> {
         let (name, columns) = head.call().ok_or_else(form)?;
         let (table, columns) = (table_named(catalog, name)?, columns.items());
         let rows = rows.items().into_iter().map(|row| {
-            let values = row.call().filter(|it| it.0.is_empty()).ok_or_else(form)?.1.items();
+            let values = row
+                .call()
+                .filter(|it| it.0.is_empty())
+                .ok_or_else(form)?
+                .1
+                .items();
             if values.len() != columns.len() {
-                return Err(invalid(format!("`{}` does not have {} values", row.text(), columns.len())));
+                return Err(invalid(format!(
+                    "`{}` does not have {} values",
+                    row.text(),
+                    columns.len()
+                )));
             }
-            let row = assignments((catalog, table), columns.iter().copied().zip(values).collect(), query)?;
+            let row = assignments(
+                (catalog, table),
+                columns.iter().copied().zip(values).collect(),
+                query,
+            )?;
             match row.iter().all(|it| it.value.sources() == 0) {
                 true => Ok(row),
                 false => Err(invalid("a new row's values cannot name a column")),
@@ -131,16 +180,27 @@ impl<'c> EditStatement<'c> {
             }
             if found.count > Edit::ROWS_MAX as u64 {
                 let limit = Edit::ROWS_MAX;
-                return Err(too_large(format!("the condition finds over the limit of {limit} rows")));
+                return Err(too_large(format!(
+                    "the condition finds over the limit of {limit} rows"
+                )));
             }
             let mut reader = Reader::new(&found.rows);
-            old_rows.extend((0..found.count).map(|_| layout.read_row(&mut reader).expect("a query's own rows")));
+            old_rows.extend(
+                (0..found.count).map(|_| layout.read_row(&mut reader).expect("a query's own rows")),
+            );
         }
         let mut bytes = 0;
         let mut push = |edit: &mut Edit, row: RowEdit| {
-            bytes += row.sides().into_iter().flatten().map(<[u8]>::len).sum::<usize>();
+            bytes += row
+                .sides()
+                .into_iter()
+                .flatten()
+                .map(<[u8]>::len)
+                .sum::<usize>();
             edit.rows.push(row);
-            (bytes <= Edit::BYTES_MAX).then_some(()).ok_or_else(|| too_large("the edit writes more than one transaction may"))
+            (bytes <= Edit::BYTES_MAX)
+                .then_some(())
+                .ok_or_else(|| too_large("the edit writes more than one transaction may"))
         };
         match &self.kind {
             Kind::Insert(rows) => {
@@ -172,18 +232,27 @@ impl<'c> EditStatement<'c> {
             let (name, ty) = (&column.name, &column.ty);
             match (assignments.iter().find(|it| it.column == position), old) {
                 (Some(it), _) => {
-                    let value = it.evaluate(&it.value, &|column| self.table.value(old.unwrap_or_default(), column));
-                    if !value.as_ref().is_some_and(|value| write(value, ty, &mut row)) {
+                    let value = it.evaluate(&it.value, &|column| {
+                        self.table.value(old.unwrap_or_default(), column)
+                    });
+                    if !value
+                        .as_ref()
+                        .is_some_and(|value| write(value, ty, &mut row))
+                    {
                         let value = match value {
                             Some(Scalar::Integer(number)) => number.to_string(),
                             Some(Scalar::Float(number)) => number.to_string(),
                             Some(Scalar::Null) => "NULL".into(),
                             _ => "out of range".into(),
                         };
-                        return Err(invalid(format!("`{name}` is of type {ty}, and would be {value}")));
+                        return Err(invalid(format!(
+                            "`{name}` is of type {ty}, and would be {value}"
+                        )));
                     }
                 }
-                (None, Some(old)) => row.extend_from_slice(self.table.layout().column(old, position)),
+                (None, Some(old)) => {
+                    row.extend_from_slice(self.table.layout().column(old, position))
+                }
                 (None, None) if write(&Scalar::Null, ty, &mut row) => {}
                 (None, None) => return Err(invalid(format!("`{name}` needs a value"))),
             }
@@ -212,10 +281,15 @@ fn assignments(
         let argument = |Parameter { name, kind, .. }: &Parameter| {
             let given = query.parameters.iter().find(|given| given.0 == *name);
             let given = given.ok_or_else(|| invalid(format!("`:{name}` has no value")))?;
-            scalar_of(&given.1, kind).ok_or_else(|| invalid(format!("`:{name}` must be of type {kind}")))
+            scalar_of(&given.1, kind)
+                .ok_or_else(|| invalid(format!("`:{name}` must be of type {kind}")))
         };
         let arguments = parameters.iter().map(argument).collect::<Result<_>>()?;
-        assignments.push(Assignment { column, value, arguments });
+        assignments.push(Assignment {
+            column,
+            value,
+            arguments,
+        });
     }
     Ok(assignments)
 }

@@ -244,7 +244,12 @@ impl Writer {
         self.end_without_offset(ticket, call, &Outcome::Refused(refusal));
     }
 
-    pub(crate) fn end_without_offset(&mut self, ticket: Ticket, call: Option<CallId>, outcome: &Outcome) {
+    pub(crate) fn end_without_offset(
+        &mut self,
+        ticket: Ticket,
+        call: Option<CallId>,
+        outcome: &Outcome,
+    ) {
         self.ledger.record(&request_cause(
             ticket,
             call,

@@ -113,7 +113,8 @@ fn apply_row(
         return Err("an update cannot change a key".into());
     }
     let columns = layout.split(new).zip(layout.split(current)).enumerate();
-    let merged = columns.flat_map(|(column, (new, kept))| if is_compared(column) { new } else { kept });
+    let merged =
+        columns.flat_map(|(column, (new, kept))| if is_compared(column) { new } else { kept });
     let merged = Vec::from_iter(merged.copied());
     Ok(transaction.update(id, &merged)?)
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde_json::{Map, Value as Json, json};
 use worldkeep_protocol::HistoryMark;
-use worldkeep_schema::{Codec, Outcome, Offset, RowLayout, Schema, TableDef, TableId, Type, Value};
+use worldkeep_schema::{Codec, Offset, Outcome, RowLayout, Schema, TableDef, TableId, Type, Value};
 use worldkeep_state::{Applied, Published, Receipt, World};
 
 use super::replay::{Replay, Source, Step};
@@ -246,7 +246,10 @@ fn commit_json(world: &World, applied: &Applied) -> Json {
         Some(Receipt::OpenRefused { .. }) | None => ("timer", None),
     };
     let by = match &applied.receipt {
-        Some(Receipt::Outcome { outcome: Outcome::Committed { value, .. }, .. }) if cause == "edit" => String::from_bytes(value).ok(),
+        Some(Receipt::Outcome {
+            outcome: Outcome::Committed { value, .. },
+            ..
+        }) if cause == "edit" => String::from_bytes(value).ok(),
         _ => None,
     };
     let session = stream.and_then(|id| Some(world.stream(id)?.session()));

@@ -37,7 +37,9 @@ impl Edit {
         let count = answer["count"].as_u64().unwrap_or_default();
         let counted = match count {
             1 => "1 row".to_owned(),
-            _ if count > rows.len() as u64 => format!("{count} rows, of which {} are shown", rows.len()),
+            _ if count > rows.len() as u64 => {
+                format!("{count} rows, of which {} are shown", rows.len())
+            }
             _ => format!("{count} rows"),
         };
         progress(&match answer["offset"].as_u64() {
@@ -54,7 +56,9 @@ impl Edit {
 
 fn is_in_doubt(error: &ApiError) -> bool {
     match error {
-        ApiError::Refused { code, status, body, .. } => {
+        ApiError::Refused {
+            code, status, body, ..
+        } => {
             // A proxy's own answer has no code, and says nothing of the request's fate.
             code == "outcome_unknown" || (*status >= 500 && body["code"].is_null())
         }

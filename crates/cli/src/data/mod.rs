@@ -1,19 +1,30 @@
 //! An operator's commands for a world's rows. `docs/data.md` is their manual.
 
+mod cells;
 mod changes;
 mod edit;
+mod export;
+mod file;
+mod import;
 mod replay;
+mod rollback;
 
 pub use changes::Changes;
 pub use edit::Edit;
+pub use export::Export;
+pub use import::Import;
+pub use rollback::Rollback;
 
-use anyhow::{Context, Result};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
 use worldkeep_admin::Fleet;
-use worldkeep_schema::{Schema, TableDef};
+use worldkeep_schema::{Schema, TableDef, TableKind};
 
 use crate::target::Target;
+use crate::terminal::progress;
 
 /// What the commands that change rows have in common.
 #[derive(Args)]
@@ -31,7 +42,12 @@ struct Editor {
 impl Editor {
     fn fleet(&self) -> Result<Fleet> {
         let user = std::env::var("USER").ok().filter(|name| !name.is_empty());
-        (self.target).fleet_of_admin(self.by.as_ref().or(user.as_ref()).map_or("admin", String::as_str))
+        (self.target).fleet_of_admin(
+            self.by
+                .as_ref()
+                .or(user.as_ref())
+                .map_or("admin", String::as_str),
+        )
     }
 }
 
@@ -47,4 +63,41 @@ fn position_named<'a>(
 fn table_named<'a>(schema: &'a Schema, name: &str) -> Result<&'a TableDef> {
     let position = position_named(schema.tables.iter().map(|table| &table.name), name);
     Ok(&schema.tables[position.with_context(|| format!("there is no table `{name}`"))?])
+}
+
+fn table_of_rows<'a>(schema: &'a Schema, name: &str) -> Result<&'a TableDef> {
+    let table = table_named(schema, name)?;
+    ensure!(
+        table.kind == TableKind::Rows,
+        "`{name}` holds events, which are not stored"
+    );
+    Ok(table)
+}
+
+/// Says how far a pass over rows has got, once a second.
+struct Progress {
+    verb: &'static str,
+    total: usize,
+    told_at: Instant,
+}
+
+impl Progress {
+    fn new(verb: &'static str, total: usize) -> Self {
+        let told_at = Instant::now();
+        Progress {
+            verb,
+            total,
+            told_at,
+        }
+    }
+
+    fn tell(&mut self, done: usize, more: std::fmt::Arguments<'_>) {
+        if self.told_at.elapsed() >= Duration::from_secs(1) {
+            self.told_at = Instant::now();
+            progress(&format!(
+                "{} {done} of {} rows{more}",
+                self.verb, self.total
+            ));
+        }
+    }
 }

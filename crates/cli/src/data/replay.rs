@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::BufReader;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +10,7 @@ use clap::Args;
 use worldkeep_backup::{BackupError, Gap, Reader};
 use worldkeep_cluster::{DurableBatch, Restore as ImageStep};
 use worldkeep_node::{Followed, Follower};
+use worldkeep_schema::WorldId;
 use worldkeep_state::{Applied, ImageLoader, World};
 
 use crate::backup::{DEFAULT_CONFIG, SILENCE_MAX, follow};
@@ -45,6 +46,7 @@ pub enum Step {
 
 pub struct Live {
     follower: Follower,
+    world_id: WorldId,
     world: World,
     applied: Applied,
     loading: Option<ImageLoader>,
@@ -56,16 +58,27 @@ pub struct Live {
 impl Source {
     /// Starts at the oldest offset there is, or if `is_past_wanted` is false, at any.
     pub fn open(&self, is_past_wanted: bool) -> Result<Replay> {
-        if let Some(path) = &self.backup {
-            let file = File::open(path).map_err(BackupError::from);
-            let reader = file.and_then(|file| Reader::new(BufReader::new(file)));
-            let reader = reader.with_context(|| format!("cannot read {}", path.display()))?;
-            return Ok(Replay::Backup(Box::new(reader)));
+        match &self.backup {
+            Some(path) => Replay::of_backup(path),
+            None => Replay::of_world(&self.config, is_past_wanted),
         }
-        let mut follower = follow(&self.config, is_past_wanted)?;
+    }
+}
+
+impl Replay {
+    pub fn of_backup(path: &Path) -> Result<Replay> {
+        let file = File::open(path).map_err(BackupError::from);
+        let reader = file.and_then(|file| Reader::new(BufReader::new(file)));
+        let reader = reader.with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(Replay::Backup(Box::new(reader)))
+    }
+
+    pub fn of_world(config: &Path, is_past_wanted: bool) -> Result<Replay> {
+        let mut follower = follow(config, is_past_wanted)?;
         follower.catch_up();
         let mut live = Box::new(Live {
             follower,
+            world_id: WorldId([0; 16]),
             world: World::new(),
             applied: Applied::default(),
             loading: None,
@@ -81,9 +94,14 @@ impl Source {
             }
         }
     }
-}
 
-impl Replay {
+    pub fn world_id(&self) -> WorldId {
+        match self {
+            Replay::Live(live) => live.world_id,
+            Replay::Backup(reader) => reader.world_id(),
+        }
+    }
+
     pub fn world(&self) -> &World {
         match self {
             Replay::Live(live) => &live.world,
@@ -169,7 +187,9 @@ impl Live {
     fn load(&mut self, step: ImageStep) -> Result<Option<World>> {
         const BEGUN: &str = "an image was begun";
         match step {
-            ImageStep::Begin { .. } => self.loading = Some(ImageLoader::new()),
+            ImageStep::Begin { world } => {
+                (self.world_id, self.loading) = (world, Some(ImageLoader::new()))
+            }
             ImageStep::Chunk(chunk) => self.loading.as_mut().expect(BEGUN).push(&chunk)?,
             ImageStep::End => return Ok(Some(self.loading.take().expect(BEGUN).finish()?)),
         }

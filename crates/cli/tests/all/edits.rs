@@ -7,24 +7,35 @@ use serde_json::{Value, json};
 use crate::guild::{self, call, following, json_lines};
 use crate::world::{World, fails, refusal};
 
-const INSERT: &str = "INSERT INTO member (id, name, gold, steps, luck, active, rank, friends) VALUES";
+const INSERT: &str =
+    "INSERT INTO member (id, name, gold, steps, luck, active, rank, friends) VALUES";
 
 fn members(world: &World, columns: &str) -> Value {
     let text = format!("SELECT {columns} FROM member ORDER BY id");
     let offset = world.cluster.admin(0).call("forge", json!([0])).unwrap()["offset"].as_u64();
-    world.cluster.admin(0).query_from(offset.unwrap(), &text, json!({})).unwrap()["rows"].clone()
+    world
+        .cluster
+        .admin(0)
+        .query_from(offset.unwrap(), &text, json!({}))
+        .unwrap()["rows"]
+        .clone()
 }
 
 #[test]
 fn each_edit_is_one_commit_under_its_authors_name() {
     let world = guild::start();
-    let insert = format!("{INSERT} (7, 'O''Neil', 5, 0, 1, TRUE, 'Novice', :none), (8, :name, 2 * 3, 0, -0.5, FALSE, :rank, :some)");
+    let insert = format!(
+        "{INSERT} (7, 'O''Neil', 5, 0, 1, TRUE, 'Novice', :none), (8, :name, 2 * 3, 0, -0.5, FALSE, :rank, :some)"
+    );
     let parameters = json!({ "none": [], "some": [7], "name": "x'); --", "rank": { "Master": 3 } });
     world.run(&["edit", &insert, &parameters.to_string(), "--by", "dana"]);
     let update = "update Member set gold = gold + 10, motto = name where gold > 5; -- bonus";
     let tried = json_lines(&mut world.command(&["edit", update, "--dry-run"]));
     let token = world.run(&["token", "--admin", "eli"]);
-    assert_eq!(json_lines(&mut world.command(&["edit", update, "--token", token.trim()])), tried);
+    assert_eq!(
+        json_lines(&mut world.command(&["edit", update, "--token", token.trim()])),
+        tried
+    );
     let after = json!({
         "id": 8, "name": "x'); --", "gold": 16, "steps": 0, "luck": -0.5, "active": false,
         "rank": { "Master": 3 }, "motto": "x'); --", "friends": [7],
@@ -34,8 +45,19 @@ fn each_edit_is_one_commit_under_its_authors_name() {
     world.run(&["edit", "DELETE FROM member WHERE name = 'O''Neil'"]);
 
     let lines = json_lines(&mut following(&world, &["changes", "--after", "1"]));
-    let told = |line: &Value| json!([line["offset"], line["cause"], line["by"], line["changes"].as_array().unwrap().len()]);
-    let expected = json!([[2, "edit", "dana", 2], [3, "edit", "eli", 1], [4, "edit", "admin", 1]]);
+    let told = |line: &Value| {
+        json!([
+            line["offset"],
+            line["cause"],
+            line["by"],
+            line["changes"].as_array().unwrap().len()
+        ])
+    };
+    let expected = json!([
+        [2, "edit", "dana", 2],
+        [3, "edit", "eli", 1],
+        [4, "edit", "admin", 1]
+    ]);
     assert_eq!(lines.iter().map(told).collect::<Value>(), expected);
     assert_eq!(lines[1]["changes"][0]["after"], after);
     call(&world, "ann", "join", json!(["Ann"]));
@@ -53,21 +75,42 @@ fn an_edit_that_cannot_be_made_whole_changes_nothing() {
     let parameters = json!({ "none": [], "long": "x".repeat(60_000) }).to_string();
     let new = |id| format!("({id}, 'new {id}', 0, 0, 0, TRUE, 'Novice', :none)");
     for (text, expected) in [
-        (&*format!("{INSERT} {}, {}", new(9), new(1)), "already has a row"),
-        (&format!("{INSERT} (9, name, 0, 0, 0, TRUE, 'Novice', :none)"), "cannot name a column"),
+        (
+            &*format!("{INSERT} {}, {}", new(9), new(1)),
+            "already has a row",
+        ),
+        (
+            &format!("{INSERT} (9, name, 0, 0, 0, TRUE, 'Novice', :none)"),
+            "cannot name a column",
+        ),
         (&format!("{INSERT} (9)"), "8 values"),
         ("INSERT INTO member (id) VALUES (9)", "`name` needs a value"),
         ("UPDATE member SET name = 'same' WHERE TRUE", "unique index"),
-        ("UPDATE member SET motto = :long WHERE TRUE", "more than the limit"),
-        ("UPDATE member SET gold = 10 - gold WHERE TRUE", "would be -1"),
-        ("UPDATE member SET gold = gold / 0 WHERE TRUE", "would be NULL"),
+        (
+            "UPDATE member SET motto = :long WHERE TRUE",
+            "more than the limit",
+        ),
+        (
+            "UPDATE member SET gold = 10 - gold WHERE TRUE",
+            "would be -1",
+        ),
+        (
+            "UPDATE member SET gold = gold / 0 WHERE TRUE",
+            "would be NULL",
+        ),
         ("UPDATE member SET gold = 1.5 WHERE TRUE", "would be 1.5"),
         ("UPDATE member SET gold = 'x' WHERE TRUE", "not of type"),
         ("UPDATE member SET gold = 1, gold = 2 WHERE TRUE", "twice"),
-        ("UPDATE member SET id = 9 WHERE id = 1", "cannot change a key"),
+        (
+            "UPDATE member SET id = 9 WHERE id = 1",
+            "cannot change a key",
+        ),
         ("UPDATE member SET gold = 0", "needs a WHERE"),
         ("DELETE FROM member WHERE TRUE LIMIT 1", "LIMIT"),
-        ("DELETE FROM member WHERE id = 1; DELETE FROM item WHERE TRUE", "not supported"),
+        (
+            "DELETE FROM member WHERE id = 1; DELETE FROM item WHERE TRUE",
+            "not supported",
+        ),
         ("DELETE FROM member WHERE", "syntax error"),
         ("DELETE FROM $timers WHERE TRUE", "expected a name"),
         ("SELECT * FROM member", "an edit starts with"),
@@ -75,7 +118,10 @@ fn an_edit_that_cannot_be_made_whole_changes_nothing() {
         fails(&mut world.command(&["edit", text, &parameters]), expected);
     }
     let body = json!({ "statement": "DELETE FROM member WHERE TRUE" });
-    assert_eq!(refusal(world.player(0, "a").post("/v1/admin/edit", &body)).0, 403);
+    assert_eq!(
+        refusal(world.player(0, "a").post("/v1/admin/edit", &body)).0,
+        403
+    );
     assert_eq!(members(&world, "*"), before);
 }
 
@@ -93,7 +139,10 @@ fn an_update_loses_no_call_that_races_with_it() {
         });
         let body = json!({ "statement": "UPDATE member SET gold = gold + 1000 WHERE id = 1" });
         for _ in 0..100 {
-            let answer = world.cluster.admin(1).post::<Value>("/v1/admin/edit", &body);
+            let answer = world
+                .cluster
+                .admin(1)
+                .post::<Value>("/v1/admin/edit", &body);
             granted += answer.map_or(0, |_| 1000);
         }
         stop.store(true, Ordering::Relaxed);
@@ -101,5 +150,8 @@ fn an_update_loses_no_call_that_races_with_it() {
     });
     assert!(granted > 0);
     let gold = 10 + granted + earned.iter().sum::<u64>();
-    assert_eq!(members(&world, "gold, steps"), json!([{ "id": 1, "gold": gold, "steps": earned.len() }]));
+    assert_eq!(
+        members(&world, "gold, steps"),
+        json!([{ "id": 1, "gold": gold, "steps": earned.len() }])
+    );
 }

@@ -38,7 +38,10 @@ pub(super) async fn edit(
 ) -> Answer {
     let query = bind(body.statement, body.parameters)?;
     let mut session = gateway.pool.take(&caller, None).await?;
-    gateway.freshness.wait(&gateway.node, Duration::ZERO).await?;
+    gateway
+        .freshness
+        .wait(&gateway.node, Duration::ZERO)
+        .await?;
     session.refresh_schema().await?;
     let catalog = Catalog::new(&session.schema);
     let statement = EditStatement::parse(&catalog, &query)?;
@@ -65,7 +68,8 @@ pub(super) async fn edit(
 pub(super) async fn import(State(gateway): Shared, Admin(caller): Admin, body: Body) -> Answer {
     let body = read_body(body, Edit::BYTES_MAX).await?;
     let mut reader = Reader::new(&body);
-    let (edit, _) = (reader.within(DECODED_BYTES_MAX, Edit::decode)).map_err(HttpError::bad_request)?;
+    let (edit, _) =
+        (reader.within(DECODED_BYTES_MAX, Edit::decode)).map_err(HttpError::bad_request)?;
     reader.finish().map_err(HttpError::bad_request)?;
     let mut session = gateway.pool.take(&caller, None).await?;
     let offset = send(&mut session, &caller, edit).await?;
@@ -80,18 +84,28 @@ async fn send(
     edit: Edit,
 ) -> Result<Result<Option<u64>, EditError>, HttpError> {
     let (id, is_dry) = (session.next_request(), edit.dry_run);
-    let edit = Box::new(Edit { by: caller.subject.clone(), ..edit });
+    let edit = Box::new(Edit {
+        by: caller.subject.clone(),
+        ..edit
+    });
     match session.request(Action::Edit(edit), PATIENCE).await {
         Ok(Outcome::Committed { offset, .. }) => Ok(Ok(Some(offset.0))),
         Ok(Outcome::Refused(Refusal::DryRun(_))) => Ok(Ok(None)),
         Ok(Outcome::Refused(refusal)) => Err(refusal_error(&refusal)),
-        Ok(Outcome::Rejected(error)) => Ok(Err(EditError::from_bytes(&error).expect("the writer wrote it"))),
+        Ok(Outcome::Rejected(error)) => Ok(Err(
+            EditError::from_bytes(&error).expect("the writer wrote it")
+        )),
         Ok(Outcome::Failed(_)) => unreachable!("an edit runs no logic"),
         Err(error) if is_dry => Err(error),
         Err(error) => {
-            let message = format!("{}; the edit may have been made, as request {id}", error.message());
+            let message = format!(
+                "{}; the edit may have been made, as request {id}",
+                error.message()
+            );
             let error = HttpError::new(StatusCode::SERVICE_UNAVAILABLE, "outcome_unknown", message);
-            Err(error.with("request_id", id.to_string()).with("retry", false))
+            Err(error
+                .with("request_id", id.to_string())
+                .with("retry", false))
         }
     }
 }

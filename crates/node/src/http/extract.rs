@@ -80,7 +80,9 @@ fn sign_in(
     };
     let (token, doorkeeper) = (token.trim(), &gateway.node.doorkeeper);
     let Holder {
-        principal, scope, subject
+        principal,
+        scope,
+        subject,
     } = doorkeeper.holder(token)?;
     let ticket = request.extensions.get::<Arc<Ticket>>();
     if let Some(limit) = ticket.and_then(|ticket| ticket.over_limit.as_ref())
@@ -90,14 +92,20 @@ fn sign_in(
     }
     let forbid = |problem| Err(HttpError::new(StatusCode::FORBIDDEN, "forbidden", problem));
     let token = match scope {
-        _ if needs_admin && !principal.admin => return forbid("this needs an administrator's token"),
+        _ if needs_admin && !principal.admin => {
+            return forbid("this needs an administrator's token");
+        }
         Scope::Metrics if scope < least_scope => return forbid("this token is limited to metrics"),
         Scope::Read if scope < least_scope => return forbid("this token is limited to reading"),
         // No session takes a limited token, so the node reads for its holder.
         Scope::Metrics | Scope::Read => doorkeeper.probe_token(),
         Scope::Full => token.to_owned(),
     };
-    Ok(Caller { token, principal, subject })
+    Ok(Caller {
+        token,
+        principal,
+        subject,
+    })
 }
 
 /// A body of JSON, whatever its content type says. An empty one counts as `{}`.

@@ -81,7 +81,12 @@ pub(crate) fn rule(catalog: &Catalog, table: &Table, text: &str) -> Result<State
 }
 
 /// A value for a column of type `ty`, which may use the other columns of its row.
-pub(crate) fn value(catalog: &Catalog, table: &Table, text: &str, ty: &Type) -> Result<(Term, Vec<Parameter>)> {
+pub(crate) fn value(
+    catalog: &Catalog,
+    table: &Table,
+    text: &str,
+    ty: &Type,
+) -> Result<(Term, Vec<Parameter>)> {
     let value = tokens::parse(text, |parser| parser.parse_expr())?;
     let mut resolver = Resolver::new(catalog);
     let term = resolver.term(&value, &Kind::of(ty), &scope_of(table, Author::Admin))?;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use worldkeep_protocol::{Edit, Action, CloseReason, Request, Welcome};
+use worldkeep_protocol::{Action, CloseReason, Edit, Request, Welcome};
 use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX};
 use worldkeep_schema::{Codec, Moment, Refusal, StreamId};
 use worldkeep_state::Input;
@@ -319,7 +319,12 @@ pub(super) fn screen(action: Action, admin: bool, has_room: bool) -> Result<Acti
             let problem = "the only refusal that a client may ask for is Cancelled";
             return Err(CloseReason::Malformed(problem.into()));
         }
-        Action::Publish(_) | Action::PublishWithConsent(..) | Action::Timer(_) | Action::Edit(_) if !admin => {
+        Action::Publish(_)
+        | Action::PublishWithConsent(..)
+        | Action::Timer(_)
+        | Action::Edit(_)
+            if !admin =>
+        {
             return Ok(Action::Refuse(Refusal::Forbidden));
         }
         Action::Timer(_) => return Ok(action),

@@ -1,0 +1,114 @@
+//! `worldkeep export`: one table as of one offset.
+
+use std::io::{self, BufWriter, Write};
+
+use anyhow::{Result, ensure};
+use clap::{Args, ValueEnum};
+use worldkeep_schema::{Offset, TableDef};
+
+use super::replay::{Replay, Source, Step};
+use super::{Progress, cells, table_of_rows};
+use crate::terminal::{printable_line, progress, unless_unread};
+
+#[derive(Args)]
+pub struct Export {
+    table: String,
+    #[arg(long, value_enum, default_value_t = Format::Csv)]
+    format: Format,
+    /// The table as it was at this offset [default: the latest]
+    #[arg(long)]
+    offset: Option<u64>,
+    #[command(flatten)]
+    source: Source,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Format {
+    /// For spreadsheets
+    Csv,
+    /// JSON Lines, for programs
+    Jsonl,
+}
+
+impl Export {
+    pub fn run(self) -> Result<()> {
+        progress("loading a copy of the world");
+        let replay = self.replay()?;
+        let world = replay.world();
+        let table = table_of_rows(world.schema(), &self.table)?;
+        let stored = world.table(table.id).expect("a table of the schema");
+        let mut rows = Vec::from_iter(stored.rows());
+        rows.sort_by_cached_key(|row| {
+            let mut key = Vec::new();
+            stored.layout().write_ordered(row, &table.key, &mut key);
+            key
+        });
+        unless_unread(self.write(table, &rows))?;
+        let mark = world.history_mark();
+        progress(&format!(
+            "{} rows at offset {} of term {}",
+            rows.len(),
+            mark.offset,
+            mark.term
+        ));
+        Ok(())
+    }
+
+    fn replay(&self) -> Result<Replay> {
+        let (mut replay, wanted) = (
+            self.source.open(self.offset.is_some())?,
+            self.offset.map(Offset),
+        );
+        loop {
+            let offset = replay.world().offset();
+            if let Some(wanted) = wanted.filter(|&wanted| wanted <= offset) {
+                ensure!(
+                    wanted == offset,
+                    "offset {wanted} is no longer here; the next is {offset}"
+                );
+                return Ok(replay);
+            }
+            if let Step::Current | Step::End = replay.step()? {
+                ensure!(wanted.is_none(), "the latest offset is {offset}");
+                return Ok(replay);
+            }
+        }
+    }
+
+    fn write(&self, table: &TableDef, rows: &[&[u8]]) -> Result<()> {
+        let mut out = BufWriter::new(io::stdout().lock());
+        let mut meter = Progress::new("written", rows.len());
+        let rows = rows
+            .iter()
+            .enumerate()
+            .map(|(done, row)| (meter.tell(done, format_args!("")), row).1);
+        if let Format::Jsonl = self.format {
+            let ty = table.row_type();
+            for row in rows {
+                writeln!(out, "{}", printable_line(&ty.json_of(row).to_string()))?;
+            }
+            return Ok(out.flush()?);
+        }
+        // Without it, Excel takes the file to be in the machine's own code page.
+        out.write_all("\u{feff}".as_bytes())?;
+        let mut out = csv::WriterBuilder::new().from_writer(out);
+        let io_error = |error: csv::Error| match error.into_kind() {
+            csv::ErrorKind::Io(error) => error,
+            other => unreachable!("all rows are as long as the header: {other:?}"),
+        };
+        (out.write_record(table.columns.iter().map(|column| &column.name))).map_err(io_error)?;
+        let layout = table.layout();
+        for row in rows {
+            let values = (0..).zip(&table.columns).zip(layout.split(row));
+            let cells = values.map(|((position, column), value)| {
+                cells::write(
+                    column.ty.json_of(value),
+                    &column.ty,
+                    table.key.contains(&position),
+                )
+            });
+            out.write_record(cells).map_err(io_error)?;
+        }
+        Ok(out.flush()?)
+    }
+}

@@ -1,0 +1,168 @@
+//! Reads a whole file of CSV or JSON Lines as rows of a table, and checks them against each other.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use worldkeep_schema::{CallId, Schema, TableDef, Type, Value};
+use worldkeep_state::{Cause, Undo, World};
+
+use super::{cells, position_named};
+
+/// A row, with its number as a spreadsheet or an editor shows it.
+pub type Numbered = (usize, Vec<u8>);
+
+pub fn read(path: &Path, table: &TableDef) -> Result<Vec<Numbered>> {
+    let mut bytes = std::fs::read(path)?;
+    // A record that is whole stops short of the second, and one with an open quote takes both.
+    bytes.extend_from_slice(b"\n\n");
+    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+    let (mut rows, ty) = (Vec::new(), table.row_type());
+    let mut scratch = scratch_world(table);
+    let mut take = |number: usize, value: Value| {
+        let (mut row, mut undo) = (Vec::new(), Undo::default());
+        value.write(&ty, &mut row)?;
+        let mut transaction = scratch.begin(&mut undo);
+        (transaction.insert(table.id, &row))
+            .with_context(|| format!("row {number}, within the file"))?;
+        transaction.commit(&Cause::Timer(CallId(0)), &mut Vec::new());
+        rows.push((number, row));
+        Ok(())
+    };
+    match text.trim_ascii_start().first() {
+        Some(b'{') => read_json_lines(text, &ty, &mut take)?,
+        _ => read_csv(text, table, &mut take)?,
+    }
+    Ok(rows)
+}
+
+/// Holds the file's rows to the same rules as the real table does.
+fn scratch_world(table: &TableDef) -> World {
+    let mut table = table.clone();
+    table.indexes.retain(|index| index.unique);
+    World::with_schema(Schema {
+        tables: vec![table],
+        calls: Vec::new(),
+    })
+}
+
+fn read_json_lines(
+    text: &[u8],
+    ty: &Type,
+    take: &mut impl FnMut(usize, Value) -> Result<()>,
+) -> Result<()> {
+    let lines = (1..).zip(text.split(|&byte| byte == b'\n'));
+    for (number, line) in lines.filter(|(_, line)| !line.trim_ascii().is_empty()) {
+        let parse = || anyhow::Ok(Value::from_json(&worldkeep_admin::read_json(line)?, ty)?);
+        take(number, parse().with_context(|| format!("row {number}"))?)?;
+    }
+    Ok(())
+}
+
+fn read_csv(
+    text: &[u8],
+    table: &TableDef,
+    take: &mut impl FnMut(usize, Value) -> Result<()>,
+) -> Result<()> {
+    // A column's name has none of these, so the header's first is the delimiter.
+    let first_line = text
+        .trim_ascii_start()
+        .split(|byte| b"\r\n".contains(byte))
+        .next();
+    let delimiter = first_line.and_then(|line| line.iter().find(|byte| b",;\t".contains(byte)));
+    let delimiter = delimiter.copied().unwrap_or(b',');
+    let mut builder = csv::ReaderBuilder::new();
+    let mut reader = (builder
+        .delimiter(delimiter)
+        .has_headers(false)
+        .flexible(true))
+    .from_reader(text);
+    let (mut record, mut number, mut header) = (csv::ByteRecord::new(), 0, None);
+    loop {
+        let start = reader.position().byte() as usize;
+        if !reader.read_byte_record(&mut record)? {
+            return header.map(drop).context("the file is empty");
+        }
+        number += 1 + empty_lines_at(text, start);
+        let is_closed = (reader.position().byte() as usize) < text.len();
+        ensure!(is_closed, "row {number}: a quote is never closed");
+        let cells = (1..).zip(&record).map(|(column, cell)| {
+            let advice = || {
+                format!(
+                    "row {number}, column {column}: this is not UTF-8; save it as \"CSV UTF-8\""
+                )
+            };
+            str::from_utf8(cell).with_context(advice)
+        });
+        let cells = cells.collect::<Result<Vec<_>>>()?;
+        match &header {
+            _ if cells.iter().all(|cell| cell.trim().is_empty()) => {}
+            None => {
+                header = Some(read_header(&cells, table).with_context(|| format!("row {number}"))?)
+            }
+            Some(header) => take(
+                number,
+                read_row(&cells, header, table, (number, delimiter == b';'))?,
+            )?,
+        }
+    }
+}
+
+/// The reader passes over them in silence, and leaves the end of a CRLF for the next record.
+fn empty_lines_at(text: &[u8], start: usize) -> usize {
+    let ends = text[start..]
+        .iter()
+        .take_while(|byte| b"\r\n".contains(byte));
+    let is_inside_end = text[..start].ends_with(b"\r") && text[start..].starts_with(b"\n");
+    ends.filter(|&&byte| byte == b'\n').count() - usize::from(is_inside_end)
+}
+
+/// For each cell, the table's column, unless its heading is empty.
+fn read_header(cells: &[&str], table: &TableDef) -> Result<Vec<Option<usize>>> {
+    let mut header = Vec::new();
+    for name in cells.iter().map(|cell| cell.trim()) {
+        let column = position_named(table.columns.iter().map(|column| &column.name), name);
+        ensure!(
+            column.is_some() || name.is_empty(),
+            "`{}` has no column `{name}`",
+            table.name
+        );
+        ensure!(
+            column.is_none() || !header.contains(&column),
+            "column `{name}` comes twice"
+        );
+        header.push(column);
+    }
+    for (position, column) in table.columns.iter().enumerate() {
+        let is_given = header.contains(&Some(position)) || matches!(column.ty, Type::Option(_));
+        ensure!(is_given, "column `{}` is missing", column.name);
+    }
+    Ok(header)
+}
+
+fn read_row(
+    cells: &[&str],
+    header: &[Option<usize>],
+    table: &TableDef,
+    (number, has_decimal_comma): (usize, bool),
+) -> Result<Value> {
+    let mut values = vec![Value::NONE; table.columns.len()];
+    for place in 0..cells.len().max(header.len()) {
+        match (cells.get(place), header.get(place).copied().flatten()) {
+            (cell, Some(position)) => {
+                let column = &table.columns[position];
+                let value = (cell.context("the row ends before it"))
+                    .and_then(|cell| cells::read(cell, &column.ty, has_decimal_comma));
+                values[position] =
+                    value.with_context(|| format!("row {number}, column `{}`", column.name))?;
+            }
+            (Some(cell), None) if !cell.trim().is_empty() => {
+                bail!(
+                    "row {number}, column {}: it has a value but no heading",
+                    place + 1
+                )
+            }
+            (_, None) => {}
+        }
+    }
+    Ok(Value::Struct(values))
+}

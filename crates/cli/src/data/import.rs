@@ -1,0 +1,147 @@
+//! `worldkeep import`: a file's rows as a series of edits, each of which is safe to repeat.
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use clap::Args;
+use serde_json::Value;
+use worldkeep_admin::{Api, ApiError};
+use worldkeep_protocol::{Edit, RowEdit, TableShape};
+use worldkeep_schema::{Codec, Schema};
+
+use super::file::{self, Numbered};
+use super::{Editor, Progress, table_of_rows};
+use crate::target::ready_node;
+use crate::terminal::{progress, stop_flag};
+
+/// A batch holds up the writer and each node for well under a millisecond.
+const BATCH_ROWS_MAX: usize = 500;
+const BATCH_BYTES: usize = 32 << 10;
+/// Longer than a node waits for the primary.
+const REQUEST_PATIENCE: Duration = Duration::from_secs(15);
+const BATCH_PATIENCE: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(Args)]
+pub struct Import {
+    table: String,
+    /// CSV with a header, or JSON Lines
+    file: PathBuf,
+    /// Replace a row that has the same key, instead of refusing the file
+    #[arg(long)]
+    replace: bool,
+    /// Go on with an import that stopped, from this row of the file
+    #[arg(long, value_name = "ROW", default_value_t = 1)]
+    from_row: usize,
+    #[command(flatten)]
+    editor: Editor,
+}
+
+impl Import {
+    pub fn run(self) -> Result<()> {
+        let mut node = ready_node(self.editor.fleet()?)?;
+        let schema = Schema::from_bytes(&node.get_bytes("/v1/schema?binary=true")?)?;
+        let table = table_of_rows(&schema, &self.table)?;
+        let refusal = || format!("nothing was imported from {}", self.file.display());
+        progress(&format!("reading {}", self.file.display()));
+        let rows = file::read(&self.file, table).with_context(refusal)?;
+
+        // The game must not give out an id that a later batch brings.
+        let (mut edit, layout) = (Edit::of(TableShape::whole(table)), table.layout());
+        (rows.iter()).for_each(|(_, row)| edit.reserve_id(layout.key(row, &mut Vec::new())));
+        let rows = &rows[rows.partition_point(|(number, _)| *number < self.from_row)..];
+        let stop = stop_flag()?;
+        edit.dry_run = true;
+        (self.send_all(&mut node, &mut edit, rows, &stop))
+            .map_err(|(_, error)| error.context(refusal()))?;
+        if self.editor.dry_run {
+            progress(&format!(
+                "nothing was changed, as asked; all {} rows would fit",
+                rows.len()
+            ));
+            return Ok(());
+        }
+        edit.dry_run = false;
+        self.send_all(&mut node, &mut edit, rows, &stop)
+            .map_err(|(next, error)| {
+                error.context(format!(
+                    "the rows before {next} are imported; go on with --from-row {next}"
+                ))
+            })?;
+        progress(&format!("imported {} rows", rows.len()));
+        Ok(())
+    }
+
+    /// An error comes with the number of its batch's first row.
+    fn send_all(
+        &self,
+        node: &mut Api,
+        edit: &mut Edit,
+        rows: &[Numbered],
+        stop: &AtomicBool,
+    ) -> Result<(), (usize, anyhow::Error)> {
+        let verb = if edit.dry_run { "checked" } else { "imported" };
+        let (mut meter, mut rest) = (Progress::new(verb, rows.len()), rows);
+        while let [(next, _), ..] = rest {
+            meter.tell(
+                rows.len() - rest.len(),
+                format_args!("; the next is row {next}"),
+            );
+            let mut bytes = 0;
+            let fitting = rest.iter().take(BATCH_ROWS_MAX).take_while(|(_, row)| {
+                bytes += row.len();
+                bytes <= BATCH_BYTES
+            });
+            let batch;
+            (batch, rest) = rest.split_at(fitting.count().max(1));
+            let change = if self.replace {
+                RowEdit::Upsert
+            } else {
+                RowEdit::Ensure
+            };
+            edit.rows = batch.iter().map(|(_, row)| change(row.clone())).collect();
+            self.send(node, edit, batch, stop)
+                .map_err(|error| (*next, error))?;
+        }
+        Ok(())
+    }
+
+    fn send(
+        &self,
+        node: &mut Api,
+        edit: &Edit,
+        batch: &[Numbered],
+        stop: &AtomicBool,
+    ) -> Result<()> {
+        let (start, body) = (Instant::now(), edit.to_bytes());
+        loop {
+            ensure!(!stop.load(Ordering::Relaxed), "stopped by a signal");
+            let patient = node.with_timeout(REQUEST_PATIENCE);
+            let Err(error) = patient.post_bytes::<Value>("/v1/admin/import", &body) else {
+                return Ok(());
+            };
+            if let ApiError::Refused { body, .. } = &error
+                && let Some((number, _)) = body["position"]
+                    .as_u64()
+                    .and_then(|it| batch.get(it as usize))
+            {
+                return Err(anyhow!("row {number}: {error}"));
+            }
+            let may_pass = matches!(
+                error,
+                ApiError::NoAnswer { .. }
+                    | ApiError::Refused {
+                        status: 429 | 500..,
+                        ..
+                    }
+            );
+            ensure!(may_pass && start.elapsed() < BATCH_PATIENCE, error);
+            std::thread::sleep(RETRY_PAUSE);
+            if let Ok(ready) = ready_node(self.editor.fleet()?) {
+                *node = ready;
+            }
+        }
+    }
+}

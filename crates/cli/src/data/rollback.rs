@@ -1,0 +1,96 @@
+//! `worldkeep rollback`: publishes the module that ran before this one, which it finds in the log.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use serde_json::Value;
+use worldkeep_schema::{Offset, Timestamp};
+use worldkeep_state::Module;
+
+use super::replay::{Replay, Step};
+use crate::backup::DEFAULT_CONFIG;
+use crate::requests::Publishing;
+use crate::target::ready_node;
+use crate::terminal::progress;
+
+#[derive(Args)]
+pub struct Rollback {
+    /// Any node's TOML file, for the keys and the voters' addresses
+    #[arg(long, value_name = "FILE", default_value = DEFAULT_CONFIG)]
+    config: PathBuf,
+    /// A backup that covers the publish, in case the voters' logs no longer do
+    #[arg(long, value_name = "FILE")]
+    backup: Option<PathBuf>,
+    #[command(flatten)]
+    publishing: Publishing,
+}
+
+/// A publish that changed the module.
+struct Replacement {
+    old: Module,
+    offset: Offset,
+    time: Timestamp,
+}
+
+impl Rollback {
+    pub fn run(self) -> Result<()> {
+        let node = ready_node(self.publishing.target.fleet()?)?;
+        progress("looking for the last publish in the voters' log");
+        let mut live = Replay::of_world(&self.config, true)?;
+        ensure!(
+            node.get::<Value>("/health")?["world"] == live.world_id().to_string(),
+            "{} is a node of another world than {}",
+            self.config.display(),
+            node.url()
+        );
+        let mut found = last_replacement(&mut live, None)?;
+        let current = live
+            .world()
+            .module()
+            .context("the world has no module")?
+            .digest();
+        let oldest_missing = "the voters' logs hold no publish that replaced a module; \
+            give --backup, or publish the earlier module's file";
+        drop(live);
+        if let (None, Some(path)) = (&found, &self.backup) {
+            found = last_replacement(&mut Replay::of_backup(path)?, Some(current))?;
+            ensure!(
+                found.is_some(),
+                "neither the voters' logs nor the backup hold the running module's publish"
+            );
+        }
+        let Replacement {
+            old, offset, time, ..
+        } = found.context(oldest_missing)?;
+        let time = worldkeep_backup::utc(time);
+        progress(&format!(
+            "going back to the module that was replaced at offset {offset}, at {time}"
+        ));
+        self.publishing.send(&node, old.bytes())
+    }
+}
+
+/// With `by`, the last that brought that module.
+fn last_replacement(replay: &mut Replay, by: Option<[u8; 16]>) -> Result<Option<Replacement>> {
+    let (mut running, mut found) = (replay.world().module().cloned(), None);
+    loop {
+        match replay.step()? {
+            Step::Record if replay.applied().published.is_some() => {
+                let world = replay.world();
+                let new = world.module().expect("it was just published");
+                if let Some(old) = running.replace(new.clone())
+                    && old.digest() != new.digest()
+                    && by.is_none_or(|digest| digest == new.digest())
+                {
+                    let (offset, time) = (world.offset(), world.time());
+                    found = Some(Replacement { old, offset, time });
+                }
+            }
+            Step::Record => {}
+            // Any number of publishes may lie in it.
+            Step::Gap(_) => (running, found) = (replay.world().module().cloned(), None),
+            Step::Current | Step::End => return Ok(found),
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! `worldkeep import` and `export`.
+
+use std::process::{Command, Stdio};
+
+use serde_json::json;
+use tempfile::NamedTempFile;
+
+use crate::backups::EndOnDrop;
+use crate::guild::{self, call, following, json_lines};
+use crate::load::Load;
+use crate::world::{World, eventually, fails, options, succeeds};
+
+const HEADER: &str = "id,name,gold,steps,luck,active,rank,motto,friends\n";
+
+fn file(content: impl AsRef<[u8]>) -> NamedTempFile {
+    let file = NamedTempFile::new().unwrap();
+    std::fs::write(&file, content).unwrap();
+    file
+}
+
+fn import(world: &World, table: &str, file: &NamedTempFile) -> Command {
+    world.command(&["import", table, file.path().to_str().unwrap()])
+}
+
+fn export(world: &World, arguments: &[&str]) -> String {
+    succeeds(following(world, &["export"]).args(arguments))
+}
+
+#[test]
+fn a_spreadsheets_file_reads_like_a_clean_one_and_exports_come_back_the_same() {
+    let world = guild::start();
+    let saved = "\u{feff};;\r\nName; ID ;GOLD;Steps;Luck;Active;Rank;Friends;Motto;\r\n\r\n\
+        \"=1+1\";2;5;'18446744073709551615;0,25;TRUE;novice;[1, 3];\"a;\"\"b\"\"\r\nc\";\r\n\
+        ;;;;;;;;;\r\nZoë;1; 7 ;0;-1;0;\"{\"\"Master\"\": 2}\";[];;\r\n";
+    succeeds(&mut import(&world, "Member", &file(saved)));
+    let clean = format!(
+        "\u{feff}{HEADER}1,Zoë,7,0,-1.0,false,\"{{\"\"Master\"\":2}}\",,[]\n\
+        2,'=1+1,5,'18446744073709551615,0.25,true,Novice,\"a;\"\"b\"\"\r\nc\",\"[1,3]\"\n"
+    );
+    assert_eq!(export(&world, &["member"]), clean);
+    let lines = export(&world, &["member", "--format", "jsonl"]);
+    assert!(lines.contains(r#""name":"=1+1""#), "{lines}");
+    for content in [&clean, &lines] {
+        world.run(&["edit", "DELETE FROM member WHERE TRUE"]);
+        succeeds(&mut import(&world, "member", &file(content)));
+        assert_eq!(export(&world, &["member"]), clean);
+    }
+    assert_eq!(
+        export(&world, &["member", "--offset", "3"]),
+        format!("\u{feff}{HEADER}")
+    );
+    fails(
+        &mut following(&world, &["export", "member", "--offset", "99"]),
+        "the latest offset is 6",
+    );
+
+    call(&world, "ann", "earn", json!([1, 1]));
+    fails(
+        &mut import(&world, "member", &file(&clean)),
+        "row 2: table `member` already has",
+    );
+    succeeds(import(&world, "member", &file(&clean)).args(["--from-row", "3"]));
+    assert_ne!(export(&world, &["member"]), clean);
+    succeeds(import(&world, "member", &file(&clean)).arg("--replace"));
+    assert_eq!(export(&world, &["member"]), clean);
+    assert_eq!(
+        world.player(0, "bo").call("join", json!(["Bo"])).unwrap()["value"],
+        3
+    );
+}
+
+#[test]
+fn a_bad_file_is_refused_by_row_and_column_before_anything_changes() {
+    let world = guild::start();
+    call(&world, "ann", "join", json!(["Ann"]));
+    let row = |id: u32| format!("{id},m{id},0,0,0,true,Novice,,[]\r\n");
+    // The fault lies beyond the first batch, and after an empty line.
+    let good = HEADER.to_owned() + &String::from_iter((2..=999).map(row)) + "\r\n";
+    for (last, expected) in [
+        (
+            &b"1000,x,-1,0,0,true,Novice,,[]"[..],
+            "row 1001, column `gold`: expected u32",
+        ),
+        (b"1000,x,,0,0,true,Novice,,[]", "row 1001, column `gold`"),
+        (
+            b"1000,x,0,1.2E+17,0,true,Novice,,[]",
+            "row 1001, column `steps`",
+        ),
+        (b"1000,x,0,0,0,true,King,,[]", "row 1001, column `rank`"),
+        (b"1000,x,0", "row 1001, column `steps`: the row ends"),
+        (b"1000,x,0,0,0,true,Novice,,[],7", "row 1001, column 10"),
+        (
+            b"1000,\xe9,0,0,0,true,Novice,,[]",
+            "row 1001, column 2: this is not UTF-8",
+        ),
+        (b"1000,x,0,0,0,true,Novice,,\"[]", "row 1001: a quote"),
+        (b"2,x,0,0,0,true,Novice,,[]", "row 1001, within the file"),
+        (
+            b"1000,m2,0,0,0,true,Novice,,[]",
+            "row 1001, within the file",
+        ),
+        (
+            b"1,x,0,0,0,true,Novice,,[]",
+            "row 1001: table `member` already has",
+        ),
+        (b"1000,Ann,0,0,0,true,Novice,,[]", "row 1001: another row"),
+    ] {
+        fails(
+            &mut import(&world, "member", &file([good.as_bytes(), last].concat())),
+            expected,
+        );
+    }
+    for (content, expected) in [
+        ("", "the file is empty"),
+        ("id,nom\n", "no column `nom`"),
+        ("id,ID\n", "comes twice"),
+        ("id\n", "column `name` is missing"),
+        ("\n{\"id\": \"x\"}\n", "row 2: in `id`"),
+    ] {
+        fails(&mut import(&world, "member", &file(content)), expected);
+    }
+    succeeds(import(&world, "member", &file(good)).arg("--dry-run"));
+    assert!(json_lines(&mut following(&world, &["changes", "--after", "2"])).is_empty());
+}
+
+#[test]
+fn an_import_goes_on_through_a_failover_while_players_play() {
+    const ROWS: u64 = 200_000;
+    let mut world = World::start(options());
+    let load = Load::start(&world);
+    let content =
+        "id,text\n".to_owned() + &String::from_iter((0..ROWS).map(|id| format!("{id},t{id}\n")));
+    let file = file(&content);
+    let mut importer = EndOnDrop(
+        import(&world, "secret", &file)
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap(),
+    );
+    eventually("the first batch", || {
+        let first = world
+            .cluster
+            .admin(0)
+            .query("SELECT * FROM secret WHERE id = 0", json!({}));
+        first.ok()?["rows"].get(0).map(drop)
+    });
+    let primary = world.cluster.primary().unwrap();
+    world.cluster.kill(primary);
+    assert!(importer.0.wait().unwrap().success());
+    world.cluster.restart(primary).unwrap();
+    load.finish(&mut world, primary);
+    assert!(export(&world, &["secret"]) == format!("\u{feff}{content}"));
+}

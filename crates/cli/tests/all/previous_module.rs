@@ -1,0 +1,50 @@
+//! `worldkeep rollback`.
+
+use serde_json::json;
+
+use crate::guild::{self, call, following};
+use crate::world::{SHOP, fails, succeeds};
+
+#[test]
+fn a_rollback_is_a_publish_of_the_module_before_with_its_plan_and_consent() {
+    let world = guild::start();
+    let rollback = |arguments: &[&str]| {
+        let mut command = following(&world, &["rollback"]);
+        command.args(arguments);
+        command
+    };
+    fails(&mut rollback(&[]), "no publish that replaced a module");
+    world
+        .cluster
+        .admin(0)
+        .publish(&SHOP, Default::default())
+        .unwrap();
+    call(&world, "ann", "buy", json!(["stall"]));
+    // The same module again replaces nothing.
+    world
+        .cluster
+        .admin(0)
+        .publish(&SHOP, Default::default())
+        .unwrap();
+    let plan = succeeds(&mut rollback(&["--dry-run"]));
+    assert!(
+        plan.contains("member") && plan.contains("--allow-data-loss="),
+        "{plan}"
+    );
+    fails(&mut rollback(&[]), "--allow-data-loss=");
+    call(&world, "ann", "buy", json!(["stall"]));
+
+    let directory = tempfile::tempdir().unwrap();
+    let file = directory.path().join("backup").display().to_string();
+    succeeds(&mut following(&world, &["backup", &file, "--keep-history"]));
+    world.run(&["purge"]);
+    fails(&mut rollback(&[]), "give --backup");
+    succeeds(&mut rollback(&[
+        "--backup",
+        &file,
+        "--allow-data-loss=till",
+    ]));
+    call(&world, "ann", "join", json!(["Ann"]));
+    succeeds(&mut rollback(&["--allow-data-loss=member"]));
+    call(&world, "ann", "buy", json!(["stall"]));
+}
