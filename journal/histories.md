@@ -28,7 +28,10 @@ stream was issued, in its kind, and the distance from that term's first ID. It h
 | Whenever its primary has followed a live one during its run | Only reasoned about. It may lack commits that two lost disks had, and their streams. |
 | After a hand-over that it heard itself, or a founding of an empty world that it saw | Chosen. Neither is on a disk, so no rollback can repeat it. |
 
-The price is that two worlds that were founded empty issue the same first IDs, as in 0.1.0. Only HTTP names a request without its world.
+The price was that two worlds that were founded empty issued the same first IDs, as in 0.1.0. Only HTTP names a request without its
+world, and a test showed a worker's stored ID reported as committed in the next world. So the first stream that a worker asks for now
+makes the term skip after all, by a second record of that term. Adding a tag of the world to the IDs that HTTP shows was only reasoned
+about: a stream would have two names, and a restored world would need its forebear's tag.
 
 **A wrong guess.** One voter's disk from the erased history, with a later term, was first to be caught by the restart rule,
 from the others' answers. Its test showed that its claims to seats had sent both running voters back to recovery before

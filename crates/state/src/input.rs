@@ -111,6 +111,8 @@ pub enum Input {
         /// All the voters, or none unless the sender is the primary. The limits of others lapse.
         voters: Vec<u32>,
     },
+    /// Skips stream IDs, if the next [is one that any world issues](crate::is_early_stream).
+    SkipStreams,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -45,6 +45,7 @@ pub use record::{Cause, RecordError};
 pub use runs::{FAILURES_MAX, Place, Run};
 pub use stream::{Session, Status, Stream};
 pub use system::timer_tables;
+pub use terms::is_early_stream;
 pub use timers::{PERIOD_MIN, Timer};
 pub use transaction::{Transaction, TransactionError};
 pub use undo::Undo;

@@ -21,13 +21,18 @@ pub(crate) struct Terms {
     checksum: Option<u64>,
 }
 
-/// Where the world stood when a primary began to write.
+/// Where the world stood when a primary began to write, or later skipped stream IDs.
 #[derive(Clone, Copy, Debug, Codec)]
 pub(crate) struct TermStart {
     term: u64,
     offset: Offset,
     /// After the skip.
     last_stream: StreamId,
+}
+
+/// Whether every new world would come to issue this ID, unless it skipped it.
+pub fn is_early_stream(stream: StreamId) -> bool {
+    stream.0 < 1 << 24
 }
 
 pub(crate) fn skipped_streams(term: u64) -> u64 {
@@ -89,7 +94,7 @@ impl World {
 
     /// If so, whoever holds this stream can have seen no other history through it.
     pub fn is_from_latest_term(&self, stream: StreamId) -> bool {
-        (self.terms.starts.last()).is_none_or(|start| stream > start.last_stream)
+        (self.terms.starts.last()).is_none_or(|start| self.has_issued_since(start.term, stream))
     }
 
     /// Whether the stream is known to be from `term` or a later one. The terms' numbers cannot
@@ -160,6 +165,15 @@ mod tests {
     fn two_histories_issue_streams_far_apart() {
         let [one, other] = [20, 21].map(|term| world_of([(10, 1), (term, 1)]).next_stream());
         assert!(one.0.abs_diff(other.0) > 1 << 24);
+    }
+
+    #[test]
+    fn a_later_skip_leaves_a_terms_marks_and_streams_as_they_were() {
+        let stream = world_of([(10, 1), (20, 0)]).next_stream();
+        let world = world_of([(10, 1), (20, 2), (20, 2)]);
+        assert!(world.next_stream() > stream && world.is_from_latest_term(stream));
+        let marks = [1, 5, 6].map(|offset| world.has_passed(mark(20, offset)));
+        assert_eq!(marks, [Some(true), Some(true), Some(false)]);
     }
 
     #[test]

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Moment, Principal, Refusal, StreamId};
-use worldkeep_state::{Attachment, Cause, Input, Seen, Session, Status, Stream};
+use worldkeep_state::{Attachment, Cause, Input, Seen, Session, Status, Stream, is_early_stream};
 
 const SWEEP_PERIOD: Duration = Duration::from_millis(500);
 /// A sweep takes at least a microsecond for each stream, which keeps its cost near 1%.
@@ -188,6 +188,12 @@ impl Writer {
                 if self.world().is_held() {
                     let (transaction, batch) = self.ledger.begin();
                     transaction.open_world(batch);
+                }
+            }
+            Input::SkipStreams => {
+                if is_early_stream(self.world().next_stream()) {
+                    let term = self.world().history_mark().term;
+                    self.ledger.record(&Cause::Term(term));
                 }
             }
             Input::Alive { .. }

@@ -93,3 +93,23 @@ fn a_stream_that_went_back_gives_no_erased_id_to_another_call() {
     assert_eq!(buy(&world, 1, ahead(1)).unwrap(), kept);
     assert_eq!(buy(&world, 1, level(1)).unwrap()["value"], 2);
 }
+
+#[test]
+fn a_world_that_was_founded_afresh_gives_a_worker_none_of_the_old_worlds_ids() {
+    // As far as a request ID goes, any two new worlds are such a pair.
+    let old_id = {
+        let world = World::start(options());
+        open_stream(&world.player(0, "worker"))(1)
+    };
+    let world = World::start(options());
+    for node in [0, 1, 2, 0] {
+        let worker = world.player(node, "worker");
+        let id = open_stream(&worker)(1);
+        worker.call_as(Some(&id), "buy", json!(["stall"])).unwrap();
+    }
+    let worker = world.player(0, "worker");
+    let found: Value = worker.get(&format!("/v1/requests/{old_id}")).unwrap();
+    assert_ne!(found["outcome"], "committed");
+    let repeated = worker.call_as(Some(&old_id), "buy", json!(["stall"]));
+    assert_eq!(repeated.unwrap()["code"], "stream_gone");
+}

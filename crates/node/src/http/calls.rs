@@ -17,7 +17,7 @@ use worldkeep_schema::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::erased_ids::{END_MARK, end_if_older};
+use super::erased_ids::{END_MARK, end_if_older, open_unique};
 use super::error::{Answer, Json};
 use super::extract::{Caller, JsonBody, Options};
 use super::session::{PATIENCE, Session};
@@ -55,7 +55,7 @@ fn guest_answer(guest: &SignedIn) -> Answer {
 }
 
 pub(super) async fn open_stream(State(gateway): Shared, caller: Caller) -> Answer {
-    let session = Session::open(&gateway.node, &caller.token, None).await?;
+    let session = open_unique(&gateway.node, &caller.token).await?;
     let first = session.next_request();
     gateway.pool.put(&caller, Some(first.stream), session);
     Json::ok(json!({ "stream": first.stream.to_string(), "next_request_id": first.to_string() }))

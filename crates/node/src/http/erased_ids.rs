@@ -1,13 +1,14 @@
-//! Ends a stream whose worker may have used IDs in a history that a restore or a rollback erased.
+//! Keeps a worker's IDs from an erased history, or an earlier world, from standing for other calls.
 //!
-//! Such a worker is ahead of its stream. Telling it the next ID would have it give one ID to two
-//! calls. So that ID goes to a cancellation with a mark of its own, and a stream whose last outcome
-//! has that mark takes no more requests.
+//! After a restore or a rollback, a worker may be ahead of its stream. Telling it the next ID would
+//! have it give one ID to two calls. So that ID goes to a cancellation with a mark of its own, and a
+//! stream whose last outcome has that mark takes no more requests.
 
 use std::sync::Mutex;
 
 use worldkeep_protocol::Action;
 use worldkeep_schema::Refusal;
+use worldkeep_state::{Input, is_early_stream};
 
 use super::HttpError;
 use super::session::{PATIENCE, Session};
@@ -48,4 +49,24 @@ pub(super) async fn end_if_older(
         session.has_ended = true;
     }
     Ok(())
+}
+
+/// A new stream whose ID a world that is founded in this one's place will not issue. HTTP names no
+/// world, so the worker could not tell the two apart.
+pub(super) async fn open_unique(node: &Node, token: &str) -> Result<Session, HttpError> {
+    let mut tries_left = 2;
+    loop {
+        let is_early = visit(&node.router.committed, |committed| {
+            (committed.world()).is_some_and(|world| is_early_stream(world.next_stream()))
+        });
+        if is_early.await {
+            node.router.send_to_writer(&Input::SkipStreams);
+        }
+        let session = Session::open(node, token, None).await?;
+        // The input may have been lost, or else the skip is a short one, which is as good.
+        if !is_early_stream(session.stream) || tries_left == 0 {
+            return Ok(session);
+        }
+        tries_left -= 1;
+    }
 }
