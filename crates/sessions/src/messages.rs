@@ -99,11 +99,13 @@ pub(crate) enum News {
     /// Like `Items`, but large enough to be counted as a snapshot is.
     Bulk(Bytes),
     Block(Block, Vec<u8>),
-    /// A missed transaction, with its `Committed` item if it was this client's call.
+    /// A missed transaction.
     Replay {
         offset: Offset,
         tag: Vec<u8>,
         ops: Vec<u8>,
+        /// The sequence number of this client's call, if `ops` end with its `Committed` item.
+        own: Option<u64>,
     },
     /// Its cache stays at the last offset that it got, until a snapshot or a `Progress` comes.
     Behind,

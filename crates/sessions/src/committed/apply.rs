@@ -107,7 +107,20 @@ impl Committed {
             }
         }
         for (viewer, eviction) in evicted {
-            self.fall_behind(viewer, offset, &eviction);
+            let outcome = self.take_outcome_for(viewer);
+            self.fall_behind(viewer, (offset, outcome), &eviction);
+        }
+    }
+
+    /// The outcome of the latest record, if that was this viewer's call.
+    fn take_outcome_for(&mut self, viewer: Viewer) -> Option<(u64, Outcome)> {
+        let is_its = |receipt: &mut Receipt| {
+            matches!(receipt, Receipt::Outcome { request, .. }
+                if self.members.attached_to(request.stream) == Some(viewer))
+        };
+        match self.applied.receipt.take_if(is_its)? {
+            Receipt::Outcome { request, outcome } => Some((request.sequence, outcome)),
+            _ => unreachable!("only an outcome is taken"),
         }
     }
 

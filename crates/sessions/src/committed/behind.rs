@@ -5,7 +5,7 @@
 
 use super::reads::send_block;
 use super::turns::Work;
-use super::{Committed, Loaded};
+use super::{Committed, Loaded, welcome};
 use crate::messages::{News, Notice};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Offset, Outcome};
@@ -21,8 +21,8 @@ pub(super) struct Behind {
 }
 
 impl Committed {
-    /// For a viewer that did not get the transaction at `offset`.
-    pub(super) fn fall_behind(&mut self, viewer: Viewer, offset: Offset, eviction: &Eviction) {
+    /// For a viewer that did not get the transaction at `offset`, with its outcome if it made that call.
+    pub(super) fn fall_behind(&mut self, viewer: Viewer, (offset, outcome): (Offset, Option<(u64, Outcome)>), eviction: &Eviction) {
         let allowed = match eviction {
             Eviction::SchemaChanged | Eviction::Postponed => Ok(()),
             Eviction::TooLarge(_) => self.check_may_watch(viewer),
@@ -40,7 +40,7 @@ impl Committed {
                 Eviction::SchemaChanged if !self.may_suspend(viewer) => Some((offset, true)),
                 _ => None,
             },
-            outcomes: Vec::new(),
+            outcomes: Vec::from_iter(outcome),
             waiting: Vec::from_iter(self.stop_reading(viewer)),
         };
         self.behind.insert(viewer, behind);
@@ -93,9 +93,10 @@ impl Committed {
             } else {
                 release.notices.push(Notice::Watching(steps));
             }
-            for (offset, tag, ops) in resumed.transactions {
-                release.tell(viewer, News::Replay { offset, tag, ops });
-            }
+            let held = &mut self.behind.get_mut(&viewer).expect("just seen").outcomes;
+            let mut outcomes = std::mem::take(held).into_iter().peekable();
+            welcome::replay(release, viewer, offset, resumed.transactions, &mut outcomes);
+            held.extend(outcomes);
             release.tell(viewer, News::Progress(world.offset()));
         } else if may_suspend {
             let from = from.max(views.statistics().history_start);

@@ -10,7 +10,7 @@ use crate::messages::{Greeting, News, Notice, Release};
 use std::iter::Peekable;
 use worldkeep_protocol::{CloseReason, ServerMessage, Welcome, WelcomeExtension, ops};
 use worldkeep_schema::{Offset, Outcome};
-use worldkeep_views::{Resumed, Viewer};
+use worldkeep_views::{Transaction, Viewer};
 
 impl Committed {
     /// `None` if it was cut short.
@@ -112,13 +112,11 @@ impl Committed {
         match start {
             Start::Resumed(resumed) => {
                 self.resumes += 1;
-                replay(
-                    release,
-                    viewer,
-                    from.unwrap_or_default(),
-                    resumed,
-                    &mut outcomes,
-                );
+                release.notices.push(Notice::Watching(resumed.steps));
+                let shapes = resumed.shapes;
+                release.tell(viewer, News::Items(item(&ServerMessage::Resumed { shapes })));
+                let from = from.unwrap_or_default();
+                replay(release, viewer, from, resumed.transactions, &mut outcomes);
                 release.tell(viewer, News::Progress(world.offset()));
             }
             Start::Snapshot(snapshot, left_out) => {
@@ -135,26 +133,21 @@ impl Committed {
 }
 
 /// Sends the missed transactions, with the outcomes that belong among them.
-fn replay(
+pub(super) fn replay(
     release: &mut Release,
     viewer: Viewer,
     mut announced: Offset,
-    resumed: Resumed,
+    transactions: Vec<Transaction>,
     outcomes: &mut Peekable<impl Iterator<Item = (u64, Outcome)>>,
 ) {
-    release.notices.push(Notice::Watching(resumed.steps));
-    release.tell(
-        viewer,
-        News::Items(item(&ServerMessage::Resumed {
-            shapes: resumed.shapes,
-        })),
-    );
-    for (offset, tag, mut ops) in resumed.transactions {
+    for (offset, tag, mut ops) in transactions {
+        let mut own = None;
         let is_later = |outcome: &Outcome| matches!(outcome, Outcome::Committed { offset: at, .. } if *at > offset);
         while let Some((sequence, outcome)) = outcomes.next_if(|(_, outcome)| !is_later(outcome)) {
             match &outcome {
                 Outcome::Committed { offset: at, value } if *at == offset => {
                     ops::write_committed(&mut ops, value);
+                    own = Some(sequence);
                     break;
                 }
                 // It touched none of the queries, but the cache must not lag behind its outcome.
@@ -167,6 +160,6 @@ fn replay(
             release.tell(viewer, News::Outcome { sequence, outcome });
         }
         announced = offset;
-        release.tell(viewer, News::Replay { offset, tag, ops });
+        release.tell(viewer, News::Replay { offset, tag, ops, own });
     }
 }

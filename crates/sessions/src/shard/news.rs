@@ -188,8 +188,12 @@ impl Shard {
             (News::Block(block, ops), Phase::Live(_)) => {
                 frame.block(&mut connection.sealed, block, ops, piece_bytes);
             }
-            (News::Replay { offset, tag, ops }, Phase::Live(_)) => {
+            (News::Replay { offset, tag, ops, own }, Phase::Live(session)) => {
                 frame.transaction(*offset, tag).extend_from_slice(ops);
+                if let Some(sequence) = *own {
+                    session.requests.settle(now, sequence, &mut self.uplink);
+                    session.tell_limit(frame);
+                }
             }
             (News::Behind, Phase::Live(_)) => return frame.is_behind = true,
             (News::Progress(offset), Phase::Live(_)) => frame.progress(*offset),

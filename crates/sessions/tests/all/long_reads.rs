@@ -111,3 +111,26 @@ fn followers_that_a_commit_has_no_time_for_get_every_transaction_all_the_same() 
     assert!(followers.iter().all(|&peer| has_all(&rig, peer)));
     assert_eq!(rig.committed.status().snapshots, snapshots);
 }
+
+#[test]
+fn a_follower_that_was_left_behind_is_told_which_transactions_are_its_own() {
+    const FOLLOWER: &str =
+        "SELECT n.* FROM note n JOIN note me ON n.text = me.text WHERE me.id = 0";
+    let mut rig = rig_with_notes(2000);
+    let followers = Vec::from_iter((1..50).map(|player| rig.join(hello(player, &[FOLLOWER]))));
+    rig.run_ms(100);
+    // The first are moved in the commit, the next straight after it, and the rest in their turns.
+    for &caller in followers[..30].iter().chain(followers.last()) {
+        let before = rig.heard(caller).transactions.len();
+        for text in [1, 0] {
+            rig.request(caller, rig.writing(0, vec![text]));
+        }
+        rig.run_ms(500);
+        let heard = rig.heard(caller);
+        assert_eq!(heard.own_transactions.len(), 2);
+        assert_eq!(heard.own_transactions, heard.transactions[before..]);
+        rig.send(caller, &ClientMessage::Acknowledge(2));
+        rig.run_ms(10);
+        assert_eq!(rig.heard(caller).close_reason(), None);
+    }
+}

@@ -53,6 +53,8 @@ pub struct Heard {
     pub messages: Vec<ServerMessage>,
     pub transactions: Vec<Offset>,
     pub outcomes: Vec<Outcome>,
+    /// The transactions that were marked as its own calls.
+    pub own_transactions: Vec<Offset>,
     pub offset: Offset,
 }
 
@@ -373,6 +375,7 @@ impl Rig {
                 worldkeep_protocol::splice::to_patch(reader, 2, |_| None).unwrap();
             }
             Item::Committed { value } => {
+                heard.own_transactions.push(heard.offset);
                 heard.outcomes.push(Outcome::Committed {
                     offset: heard.offset,
                     value: value.to_vec(),
