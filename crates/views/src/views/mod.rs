@@ -333,6 +333,10 @@ impl Views {
         (from, with_snapshot): (Offset, bool),
         deltas: &mut Deltas,
     ) -> Option<Resumed> {
+        // The history has the rows before a publish as the new schema and its rules would show them.
+        if with_snapshot && from < self.past.schema_since {
+            return None;
+        }
         let rows = if with_snapshot {
             Rows::SendAll
         } else {

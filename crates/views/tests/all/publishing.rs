@@ -170,3 +170,19 @@ fn a_rewrite_sends_no_snapshot_to_those_whose_rows_stay_the_same() {
     (late.transactions.iter()).for_each(|(.., ops)| cache.apply(ops));
     assert_eq!(cache.told, ["+item 7 0 2 0"]);
 }
+
+#[test]
+fn a_snapshot_as_of_one_publish_is_not_made_under_the_rule_of_the_next() {
+    let tables = |rule| schema([numbers("card", "id shown secret").rule(rule)]);
+    let mut stage = Stage::new(tables("shown = 1"));
+    stage.put("card", row![0, 0, 0]);
+    stage.set(2, 0, "SELECT * FROM card").unwrap();
+    stage.publish(Migration::new(&tables("shown = 2")), |_| {});
+    let first = stage.world.offset();
+    stage.publish(Migration::new(&tables("secret = 0")), |writes| {
+        writes.put("card", row![0, 0, 1])
+    });
+    let (viewer, deltas) = (Viewer { shard: 0, slot: 1 }, &mut Deltas::default());
+    let late = (stage.views).catch_up(&stage.world, viewer, (first, true), deltas);
+    assert_eq!(late.map(|it| it.snapshot), None, "no rule has shown it");
+}
