@@ -5,14 +5,15 @@
 //! so slowly that such delays stay out of their 99th percentile.
 //!
 //! Matching knows no players: it counts its work on [meters](Meter). Each player who holds a meter
-//! pays for all of it, so a bill does not show whether anybody else watches the same rows. Bills are
-//! only added up when the meters' total says that somebody may be over.
+//! pays for all of it, or its [crowd's](crate::crowds) part, so a bill does not show whether anybody
+//! else watches the same rows. Bills are only added up when the meters' total says that somebody may be over.
 //! Time is the world's, so a node that is catching up charges what a live one does.
 
 use crate::budget::{Limits, TIME_PER_ROW};
+use crate::crowds::{Crowds, PARTS, TextId};
 use crate::meter::Meter;
 use foldhash::fast::FixedState;
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_schema::{Allowance, Identity, Moment, Timestamp};
@@ -38,15 +39,23 @@ type ByPlayer<T> = HashMap<Identity, T, FixedState>;
 pub(crate) struct Accounts {
     reserve: usize,
     now: Moment,
-    /// How many times each player holds each meter.
-    holds: BTreeMap<(Meter, Identity), u32>,
+    holds: BTreeMap<(Meter, Identity), Hold>,
+    pub crowds: Crowds,
     /// The most that a player pays for each unit on [`Meter::WrittenRows`].
     rate_max: usize,
     period: Period,
     /// Only those that are not full.
     reserves: ByPlayer<Reserve>,
-    overdrawn: Vec<Identity>,
+    overdrawn: HashSet<Identity, FixedState>,
     total: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Hold {
+    /// How many times the player holds the meter.
+    count: u32,
+    /// The text among whose players it is divided.
+    crowd: Option<TextId>,
 }
 
 #[derive(Default)]
@@ -55,7 +64,7 @@ struct Period {
     /// What each player may use.
     share: usize,
     readings: HashMap<Meter, usize, FixedState>,
-    /// A player's own work, less what its meters had counted before it held them.
+    /// A player's own work, less what its meters had counted before it held them. In [`PARTS`].
     own: ByPlayer<isize>,
     own_max: isize,
     /// The most that meters can have cost any player, and the same with everybody's own work.
@@ -133,25 +142,25 @@ impl Accounts {
     /// Bills one player, for work that is its own.
     #[inline]
     pub fn charge(&mut self, player: Identity, work: usize) {
-        self.adjust(player, work as isize);
+        self.adjust(player, (work * PARTS) as isize);
         self.period.total += work;
         self.total += work;
     }
 
     /// The player is billed from now on. It pays once, however many times it holds the meter.
-    pub fn hold(&mut self, meter: Meter, player: Identity) {
-        self.change_holds(meter, player, 1);
+    pub fn hold(&mut self, meter: Meter, player: Identity, text: TextId) {
+        self.change_holds((meter, player), 1, Some(text));
     }
 
     pub fn release(&mut self, meter: Meter, player: Identity) {
-        self.change_holds(meter, player, -1);
+        self.change_holds((meter, player), -1, None);
     }
 
     /// Changes what a player pays for each written row.
     #[inline]
     pub fn change_rate(&mut self, player: Identity, from: u32, to: u32) {
         if from != to {
-            self.change_holds(Meter::WrittenRows, player, to as i32 - from as i32);
+            self.change_holds((Meter::WrittenRows, player), to as i32 - from as i32, None);
         }
     }
 
@@ -167,16 +176,16 @@ impl Accounts {
 
     /// All their viewers must be evicted, in this commit or the next.
     #[inline]
-    pub fn overdrawn(&self) -> &[Identity] {
+    pub fn overdrawn(&self) -> &HashSet<Identity, FixedState> {
         &self.overdrawn
     }
 
     /// The meters of overdrawn players, each with how many times they hold it.
     pub fn meters_of_overdrawn(&self) -> BTreeMap<Meter, u32> {
         let mut meters = BTreeMap::new();
-        for ((meter, player), count) in &self.holds {
+        for ((meter, player), hold) in &self.holds {
             if self.overdrawn.contains(player) {
-                *meters.entry(*meter).or_default() += count;
+                *meters.entry(*meter).or_default() += hold.count;
             }
         }
         meters
@@ -198,21 +207,32 @@ impl Accounts {
         self.total
     }
 
-    fn change_holds(&mut self, meter: Meter, player: Identity, change: i32) {
-        let count = self.holds.entry((meter, player)).or_default();
-        let before = *count;
-        *count = before.strict_add_signed(change);
-        let after = *count;
-        if after == 0 {
+    fn change_holds(
+        &mut self,
+        (meter, player): (Meter, Identity),
+        change: i32,
+        text: Option<TextId>,
+    ) {
+        let hold = self.holds.entry((meter, player)).or_insert_with(|| Hold {
+            count: 0,
+            crowd: text.filter(|&text| self.crowds.add_meter(text, player)),
+        });
+        let before = *hold;
+        hold.count = before.count.strict_add_signed(change);
+        let after = *hold;
+        if after.count == 0 {
             self.holds.remove(&(meter, player));
+            after
+                .crowd
+                .inspect(|&text| self.crowds.remove_meter(text, player));
         }
         if meter == Meter::WrittenRows {
-            self.rate_max = self.rate_max.max(after as usize);
+            self.rate_max = self.rate_max.max(after.count as usize);
         }
         if let Some(&reading) = self.period.readings.get(&meter) {
             self.adjust(
                 player,
-                (rate(meter, before) - rate(meter, after)) * reading as isize,
+                (self.rate(meter, before) - self.rate(meter, after)) * reading as isize,
             );
         }
     }
@@ -224,18 +244,29 @@ impl Accounts {
         self.period.own_max = self.period.own_max.max(*own);
     }
 
-    fn holders(&self, meter: Meter) -> impl Iterator<Item = (Identity, u32)> {
+    fn holders(&self, meter: Meter) -> impl Iterator<Item = (Identity, Hold)> {
         let all = (meter, Identity([0; 16]))..=(meter, Identity([u8::MAX; 16]));
-        (self.holds.range(all)).map(|(&(_, player), &count)| (player, count))
+        (self.holds.range(all)).map(|(&(_, player), &hold)| (player, hold))
     }
 
+    /// The [`PARTS`] that a player pays for each unit on a meter.
+    fn rate(&self, meter: Meter, Hold { count, crowd }: Hold) -> isize {
+        let times = match meter {
+            Meter::WrittenRows => count,
+            _ => count.min(1),
+        };
+        (times as usize * crowd.map_or(PARTS, |text| self.crowds.parts(text))) as isize
+    }
+
+    /// In whole rows.
     fn add_up(&self) -> ByPlayer<isize> {
         let mut used = self.period.own.clone();
         for (&meter, &reading) in &self.period.readings {
-            for (player, count) in self.holders(meter) {
-                *used.entry(player).or_default() += rate(meter, count) * reading as isize;
+            for (player, hold) in self.holders(meter) {
+                *used.entry(player).or_default() += self.rate(meter, hold) * reading as isize;
             }
         }
+        used.values_mut().for_each(|used| *used /= PARTS as isize);
         used
     }
 
@@ -248,7 +279,7 @@ impl Accounts {
             let (used, limit) = (used.max(0) as usize, share + self.reserve_of(player));
             if used > limit {
                 self.draw(player, used - share);
-                self.adjust(player, -(used as isize));
+                self.adjust(player, -((used * PARTS) as isize));
             } else {
                 slack = slack.min(limit - used);
             }
@@ -275,7 +306,7 @@ impl Accounts {
     fn end_period(&mut self) {
         let (now, share) = (self.now, self.period.share);
         self.reserves.retain(|_, it| !it.allowance.is_full(now));
-        if self.period.metered + self.period.own_max as usize > share {
+        if self.period.metered + self.period.own_max as usize / PARTS > share {
             for (player, used) in self.add_up() {
                 if used > share as isize {
                     self.draw(player, used as usize - share);
@@ -284,11 +315,12 @@ impl Accounts {
         }
         let rates = self
             .holders(Meter::WrittenRows)
-            .map(|(_, rate)| rate as usize);
+            .map(|(_, hold)| hold.count as usize);
         self.rate_max = rates.max().unwrap_or(0);
     }
 
     fn begin_period(&mut self, number: u64) {
+        self.crowds.recount();
         let period = &mut self.period;
         period.readings.clear();
         period.own.clear();
@@ -306,16 +338,7 @@ impl Accounts {
         reserve.allowance.spend(self.now, time_of(work));
         if is_overdrawn {
             reserve.is_barred = true;
-            self.overdrawn.push(player);
+            self.overdrawn.insert(player);
         }
     }
-}
-
-/// What a player pays for each unit on a meter that it holds so many times.
-fn rate(meter: Meter, holds: u32) -> isize {
-    (if meter == Meter::WrittenRows {
-        holds
-    } else {
-        holds.min(1)
-    }) as isize
 }

@@ -41,7 +41,7 @@ impl<'c> Alterations<'c> {
         self.tables.insert(table, None);
     }
 
-    pub fn effect_on(&self, Prepared { text, plan }: &Prepared) -> Effect {
+    pub fn effect_on(&self, Prepared { text, plan, .. }: &Prepared) -> Effect {
         let read = plan.tables_read().iter();
         let altered = Vec::from_iter(read.clone().filter_map(|table| self.tables.get(table)));
         if altered.is_empty() {

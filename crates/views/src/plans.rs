@@ -1,6 +1,7 @@
 //! Plans each text once, however many clients send it.
 
 use crate::budget::Budget;
+use crate::crowds::TextId;
 use hashbrown::HashMap;
 use std::sync::Arc;
 use worldkeep_protocol::{QueryError, QueryErrorKind};
@@ -13,6 +14,7 @@ const WORK_PER_ATOM: usize = 24;
 
 pub(crate) struct Prepared {
     pub text: Arc<str>,
+    pub text_id: TextId,
     pub plan: Plan,
 }
 
@@ -52,6 +54,7 @@ impl Plans {
         let prepared = Arc::new(Prepared {
             plan: plan?,
             text: text.into(),
+            text_id: TextId::of(text),
         });
         self.bytes_added += prepared.bytes();
         if self.bytes_added > IDLE_BYTES_MAX.max(self.bytes_kept) {

@@ -22,7 +22,12 @@ pub(super) struct Behind {
 
 impl Committed {
     /// For a viewer that did not get the transaction at `offset`, with its outcome if it made that call.
-    pub(super) fn fall_behind(&mut self, viewer: Viewer, (offset, outcome): (Offset, Option<(u64, Outcome)>), eviction: &Eviction) {
+    pub(super) fn fall_behind(
+        &mut self,
+        viewer: Viewer,
+        (offset, outcome): (Offset, Option<(u64, Outcome)>),
+        eviction: &Eviction,
+    ) {
         let allowed = match eviction {
             Eviction::SchemaChanged | Eviction::Postponed => Ok(()),
             Eviction::TooLarge(_) => self.check_may_watch(viewer),

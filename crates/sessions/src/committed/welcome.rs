@@ -114,7 +114,10 @@ impl Committed {
                 self.resumes += 1;
                 release.notices.push(Notice::Watching(resumed.steps));
                 let shapes = resumed.shapes;
-                release.tell(viewer, News::Items(item(&ServerMessage::Resumed { shapes })));
+                release.tell(
+                    viewer,
+                    News::Items(item(&ServerMessage::Resumed { shapes })),
+                );
                 let from = from.unwrap_or_default();
                 replay(release, viewer, from, resumed.transactions, &mut outcomes);
                 release.tell(viewer, News::Progress(world.offset()));
@@ -160,6 +163,14 @@ pub(super) fn replay(
             release.tell(viewer, News::Outcome { sequence, outcome });
         }
         announced = offset;
-        release.tell(viewer, News::Replay { offset, tag, ops, own });
+        release.tell(
+            viewer,
+            News::Replay {
+                offset,
+                tag,
+                ops,
+                own,
+            },
+        );
     }
 }

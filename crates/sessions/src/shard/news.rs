@@ -188,7 +188,15 @@ impl Shard {
             (News::Block(block, ops), Phase::Live(_)) => {
                 frame.block(&mut connection.sealed, block, ops, piece_bytes);
             }
-            (News::Replay { offset, tag, ops, own }, Phase::Live(session)) => {
+            (
+                News::Replay {
+                    offset,
+                    tag,
+                    ops,
+                    own,
+                },
+                Phase::Live(session),
+            ) => {
                 frame.transaction(*offset, tag).extend_from_slice(ops);
                 if let Some(sequence) = *own {
                     session.requests.settle(now, sequence, &mut self.uplink);

@@ -16,6 +16,7 @@ pub(crate) use subscription::{Subscription, blame};
 use crate::accounts::{Accounts, TIME_SHARE, time_of};
 use crate::alterations::{Alterations, Effect};
 use crate::budget::work;
+use crate::crowds::TextId;
 use crate::deltas::TopicId;
 use crate::read::Snapshot;
 use crate::topics::{Role, Topics};
@@ -26,6 +27,7 @@ use long_read::{LongRead, is_shadow};
 use routing::Hit;
 use shift::{HiddenTables, Shift};
 use smallvec::SmallVec;
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use subscription::distinct;
@@ -83,6 +85,26 @@ impl Watcher {
     #[inline]
     fn payer(&self) -> Option<Identity> {
         self.is_paced.then_some(self.principal.identity)
+    }
+
+    /// Visits nothing unless it has a payer.
+    fn for_each_text(&self, mut visit: impl FnMut(TextId, Identity)) {
+        if let Some(payer) = self.payer() {
+            (self.subscriptions.iter()).for_each(|it| visit(it.prepared.text_id, payer));
+        }
+    }
+
+    /// For each of some of its topics, the text of the first query that has it.
+    fn texts_of(&self, topics: &[TopicId]) -> Vec<Option<TextId>> {
+        let mut texts = vec![None; topics.len()];
+        for subscription in &self.subscriptions {
+            let found = subscription
+                .topics
+                .iter()
+                .flat_map(|it| topics.binary_search(it));
+            found.for_each(|at| _ = texts[at].get_or_insert(subscription.prepared.text_id));
+        }
+        texts
     }
 }
 
@@ -306,10 +328,12 @@ impl Audience {
     /// Adds a watcher, or replaces the one for its viewer.
     fn install(&mut self, mut watcher: Watcher, deltas: &mut Deltas) {
         let new = held(&watcher.subscriptions);
+        watcher.for_each_text(|text, payer| self.accounts.crowds.add_query(text, payer));
         watcher.rate = self.watcher(watcher.viewer).map_or(0, |known| known.rate);
         let (id, old) = match self.by_viewer.entry(watcher.viewer) {
             Entry::Occupied(known) => {
                 let old = std::mem::replace(&mut self.watchers[SlotId(*known.get())], watcher);
+                old.for_each_text(|text, payer| self.accounts.crowds.remove_query(text, payer));
                 (*known.get(), held(&old.subscriptions))
             }
             Entry::Vacant(vacant) => (
@@ -338,7 +362,9 @@ impl Audience {
     pub fn remove(&mut self, viewer: Viewer, deltas: &mut Deltas) {
         if let Some(id) = self.by_viewer.remove(&viewer) {
             self.release_all(id, deltas);
-            if self.watchers.remove(SlotId(id)).evicted {
+            let watcher = self.watchers.remove(SlotId(id));
+            watcher.for_each_text(|text, payer| self.accounts.crowds.remove_query(text, payer));
+            if watcher.evicted {
                 self.evicted.retain(|(other, _)| *other != viewer);
             }
             self.topics.sweep();
@@ -396,9 +422,14 @@ impl Audience {
         (removed.iter()).for_each(|&topic| self.topics.release(topic, id));
         let (watcher, accounts) = (&mut self.watchers[SlotId(id)], &mut self.accounts);
         if let Some(payer) = watcher.payer() {
-            for &topic in &added {
-                (self.topics).for_each_meter(topic, |meter| accounts.hold(meter, payer));
+            // Most moves add no topic that has a meter.
+            let texts = LazyCell::new(|| watcher.texts_of(&added));
+            for (at, &topic) in added.iter().enumerate() {
+                (self.topics).for_each_meter(topic, |meter| {
+                    accounts.hold(meter, payer, texts[at].expect("a query has it"))
+                });
             }
+            drop(texts);
             for &topic in &removed {
                 (self.topics).for_each_meter(topic, |meter| accounts.release(meter, payer));
             }

@@ -209,3 +209,98 @@ fn large_commits_are_paid_for_by_their_own_rows() {
         assert_eq!(stage.evicted, []);
     }
 }
+
+const CHAT: &str =
+    "SELECT l.* FROM line l JOIN member m ON m.channel = l.channel WHERE m.player = :me";
+const CROWD: std::ops::Range<u32> = 100..400;
+
+/// 2,000 members are in one channel, and a crowd of them is here with the game's own query.
+fn crowded(text: &str) -> Stage {
+    let mut stage = Stage::new(schema([
+        numbers("line", "id channel").hashed("channel"),
+        numbers("member", "id channel player")
+            .hashed("channel")
+            .hashed("player"),
+        numbers("channel", "id open"),
+    ]));
+    stage.fill("member", 2000, |n| row![n, 0, n]);
+    for client in CROWD {
+        let query = Query::new(text).bind("me", client);
+        stage.set(client, 0, query).unwrap();
+    }
+    stage.pass(Duration::from_secs(1));
+    stage
+}
+
+#[test]
+fn a_crowd_stays_in_a_busy_chat() {
+    let mut stage = crowded(CHAT);
+    for n in 0..2000 {
+        stage.pass(Duration::from_millis(1));
+        stage.put("line", row![n, 0]);
+        assert_eq!(stage.evicted.len(), 0, "at line {n}");
+    }
+}
+
+#[test]
+fn a_crowd_stays_with_a_busy_queue() {
+    let mut stage = crowded("SELECT * FROM line ORDER BY id LIMIT 5");
+    stage.fill("line", 4000, |n| row![n, 0]);
+    for n in 0..3000 {
+        stage.pass(Duration::from_micros(100));
+        stage.commit(|writes| writes.delete("line", n));
+        assert_eq!(stage.evicted.len(), 0, "at departure {n}");
+    }
+}
+
+#[test]
+fn a_crowd_stays_when_one_row_lets_in_very_many() {
+    let mut stage =
+        crowded("SELECT l.* FROM line l JOIN channel c ON c.id = l.channel WHERE c.open = 1");
+    CROWD
+        .skip(40)
+        .for_each(|client| drop(stage.disconnect(client)));
+    stage.fill("line", 20_000, |n| row![n, 0]);
+    stage.pass(Duration::from_secs(1));
+    stage.put("channel", row![0, 1]);
+    assert_eq!(stage.evicted.len(), 0);
+    assert_eq!(stage.caches[&CROWD.start].rows().len(), 20_000);
+}
+
+#[test]
+fn a_crowds_text_does_not_pay_for_one_players_many_topics() {
+    let mut stage = stage(Limits::default());
+    let below = |end: u32| Query::new("SELECT * FROM unit WHERE x < :end").bind("end", end);
+    CROWD.for_each(|client| stage.set(client, 1, below(2)).unwrap());
+    (0..40).for_each(|n| stage.set(ABUSER, n, below(n + 2)).unwrap());
+    assert!(play(&mut stage, 20_000).is_some());
+    assert_eq!(stage.evicted, [(ABUSER, Eviction::Overdrawn)]);
+}
+
+#[test]
+fn a_crowd_that_would_take_the_whole_thread_is_ended() {
+    let mut stage = crowded(CHAT);
+    let is_ended = (0..5000).any(|n| {
+        stage.put("line", row![n, 0]);
+        !stage.evicted.is_empty()
+    });
+    assert!(is_ended);
+}
+
+#[test]
+fn a_bill_does_not_show_which_rows_a_crowd_watches() {
+    let bills = [0, 1].map(|theirs: u32| {
+        let text = "SELECT * FROM line WHERE channel = :me ORDER BY id DESC LIMIT 5";
+        let mut stage = crowded(text);
+        let channel = |number: u32| Query::new(text).bind("me", number);
+        CROWD.for_each(|client| stage.set(client, 0, channel(theirs)).unwrap());
+        stage.put("line", row![0, 0]);
+        stage.set(ABUSER, 0, channel(0)).unwrap();
+        let bill_after = |n: u32| {
+            stage.put("line", row![n, 0]);
+            stage.views.billed_to(principal(ABUSER).identity)
+        };
+        Vec::from_iter((1..50).map(bill_after))
+    });
+    assert!(bills[0] == bills[1] && bills[0][48] > 0, "{bills:?}");
+}

@@ -1,0 +1,120 @@
+//! Which queries so many players have that they are the game's own.
+//!
+//! Work on a topic is done once, so it would be wrong to end a crowd for what one player could not
+//! afford. But dividing it among the topic's holders would show where a hidden avatar is. So it is
+//! divided by how many have the query's *text*, whatever their parameters and rows.
+
+use foldhash::fast::FixedState;
+use hashbrown::hash_map::Entry;
+use hashbrown::{HashMap, HashSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use worldkeep_schema::Identity;
+
+/// Bills are counted in so many parts of a row, and a player pays one at least. So a crowd's topic
+/// can take most of the thread, but not all.
+pub(crate) const PARTS: usize = 16;
+/// Fewer players than twice this pay in full.
+const PLAYERS_PER_DIVISOR: usize = 4;
+/// A player pays in full for its further meters under one text, or it could make costly topics of
+/// its own with the crowd's text.
+const DIVIDED_METERS_MAX: u32 = 8;
+
+/// The hash is one for which no player can find a second text.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+pub(crate) struct TextId(u64);
+
+#[derive(Default)]
+pub(crate) struct Crowds {
+    members: HashMap<(TextId, Identity), Member, FixedState>,
+    sizes: HashMap<TextId, usize, FixedState>,
+    /// As of the last [`Crowds::recount`], for the texts that are not paid in full.
+    parts: HashMap<TextId, usize, FixedState>,
+    changed: HashSet<TextId, FixedState>,
+}
+
+#[derive(Default, Eq, PartialEq)]
+struct Member {
+    queries: u32,
+    divided_meters: u32,
+}
+
+impl TextId {
+    pub fn of(text: &str) -> TextId {
+        let mut hasher = DefaultHasher::new();
+        text.hash(&mut hasher);
+        TextId(hasher.finish())
+    }
+}
+
+fn parts_among(players: usize) -> usize {
+    PARTS >> (players / PLAYERS_PER_DIVISOR).clamp(1, PARTS).ilog2()
+}
+
+impl Crowds {
+    pub fn add_query(&mut self, text: TextId, player: Identity) {
+        self.change(text, player, |member| member.queries += 1);
+    }
+
+    pub fn remove_query(&mut self, text: TextId, player: Identity) {
+        self.change(text, player, |member| member.queries -= 1);
+    }
+
+    /// Returns whether the player may have one more meter divided under this text.
+    pub fn add_meter(&mut self, text: TextId, player: Identity) -> bool {
+        self.change(text, player, |member| {
+            let has_room = member.divided_meters < DIVIDED_METERS_MAX;
+            member.divided_meters += u32::from(has_room);
+            has_room
+        })
+    }
+
+    pub fn remove_meter(&mut self, text: TextId, player: Identity) {
+        self.change(text, player, |member| member.divided_meters -= 1);
+    }
+
+    /// What each player pays of a divided meter. It changes only at a [`Crowds::recount`].
+    pub fn parts(&self, text: TextId) -> usize {
+        self.parts.get(&text).copied().unwrap_or(PARTS)
+    }
+
+    pub fn recount(&mut self) {
+        for text in self.changed.drain() {
+            match parts_among(self.sizes.get(&text).copied().unwrap_or(0)) {
+                PARTS => self.parts.remove(&text),
+                parts => self.parts.insert(text, parts),
+            };
+        }
+    }
+
+    fn change<T>(
+        &mut self,
+        text: TextId,
+        player: Identity,
+        change: impl FnOnce(&mut Member) -> T,
+    ) -> T {
+        let mut entry = match self.members.entry((text, player)) {
+            Entry::Occupied(known) => known,
+            Entry::Vacant(vacant) => vacant.insert_entry(Member::default()),
+        };
+        let counts = |member: &Member| isize::from(member.queries > 0);
+        let before = counts(entry.get());
+        let result = change(entry.get_mut());
+        let growth = counts(entry.get()) - before;
+        if *entry.get() == Member::default() {
+            entry.remove();
+        }
+        if growth != 0 {
+            let size = self.sizes.entry(text).or_default();
+            *size = size.strict_add_signed(growth);
+            let size = *size;
+            if size == 0 {
+                self.sizes.remove(&text);
+            }
+            match parts_among(size) == self.parts(text) {
+                true => self.changed.remove(&text),
+                false => self.changed.insert(text),
+            };
+        }
+        result
+    }
+}
