@@ -41,6 +41,17 @@ impl Ticket {
     }
 
     #[inline]
+    pub(crate) fn of_call(call: &CallInput<'_>) -> Self {
+        Ticket::new(
+            call.stream,
+            call.epoch,
+            call.sequence,
+            call.acknowledged,
+            call.mark,
+        )
+    }
+
+    #[inline]
     fn new(stream: StreamId, epoch: u64, sequence: u64, acknowledged: u64, mark: u64) -> Self {
         let acknowledged = acknowledged.min(sequence.saturating_sub(1));
         Ticket {
@@ -78,18 +89,11 @@ impl Writer {
 
     #[inline]
     pub(crate) fn request_call(&mut self, call: &CallInput<'_>, encoded: &[u8], turn: Turn) {
-        let ticket = Ticket::new(
-            call.stream,
-            call.epoch,
-            call.sequence,
-            call.acknowledged,
-            call.mark,
-        );
+        let ticket = Ticket::of_call(call);
         let Some(sender) = self.sender_in_turn(ticket) else {
             return self.keep_if_early(ticket, encoded, turn);
         };
         let payer = payer_of(sender.principal, call.stream);
-        let turn = self.turn_of_call(payer, call.weight, turn);
         if !self.may_run(payer, turn) {
             return self.set_aside(payer, encoded, turn);
         }

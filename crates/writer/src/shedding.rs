@@ -3,14 +3,14 @@
 //! Whoever has used least goes first, so it is the heaviest callers whose turn does not come. A
 //! call is refused once it has waited too long for the others, unless the lines are clearing.
 //!
-//! Cheap calls keep their order of arrival. Of those, the heaviest callers' are refused as they are
-//! read: a larger share the longer they have waited, which holds the wait steady.
+//! Cheap calls keep their order of arrival. They are [sifted](sifting) instead.
 
 mod ranks;
+mod sifting;
 
 use crate::lines::Patience;
 use crate::shares::Kind;
-use crate::turns::{Payer, Turn};
+use crate::turns::Turn;
 use crate::{SLICE, Writer};
 use ranks::Ranks;
 use std::time::Duration;
@@ -33,36 +33,14 @@ pub(crate) struct Shedding {
     was_too_long: bool,
     overloaded_until: Moment,
     ranks: Ranks,
+    /// So many of the first unread inputs have been sifted.
+    sifted: usize,
 }
 
 impl Writer {
-    /// A call that has just been read may have missed its turn already.
     #[inline]
-    pub(crate) fn turn_of_call(&mut self, payer: Payer, weight: u8, turn: Turn) -> Turn {
-        match (payer, turn) {
-            (Payer::Player(_), Turn::Arrived(since))
-                if self.ledger.now < self.lead.shedding.overloaded_until
-                    && self.sheds_on_arrival(payer, weight, since) =>
-            {
-                Turn::Missed
-            }
-            _ => turn,
-        }
-    }
-
-    /// The share that is refused rises from none at half of the longest wait to all at one and a half.
-    fn sheds_on_arrival(&mut self, player: Payer, weight: u8, since: Duration) -> bool {
-        let (lead, wait_max) = (&mut self.lead, self.config.wait_max);
-        let share = (lead.load.clock() - since).div_duration_f32(wait_max) - 0.5;
-        if share <= 0.0 || !lead.turns.calls_are_cheap() {
-            return false;
-        }
-        let rank = lead.turns.players().rank(player, weight.into());
-        let is_refused = lead.shedding.ranks.share_behind(rank) < share;
-        if is_refused {
-            self.note_overload();
-        }
-        is_refused
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.ledger.now < self.lead.shedding.overloaded_until
     }
 
     fn note_overload(&mut self) {
@@ -85,7 +63,7 @@ impl Writer {
         }
         // A call that waits alone delays nobody, and its refusal would keep the overload alive.
         let is_alone = self.lead.turns.players().count() == 1;
-        if is_alone || self.ledger.now >= self.lead.shedding.overloaded_until {
+        if is_alone || !self.is_overloaded() {
             return false;
         }
         // A refusal can cost as much as a call, and a flood of them must not make calm calls late.

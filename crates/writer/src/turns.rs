@@ -84,6 +84,12 @@ pub(crate) enum Turn {
     Missed,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum Reading {
+    ToRun,
+    ToSift,
+}
+
 #[derive(Default)]
 pub(crate) struct Turns {
     shares: Shares,
@@ -222,7 +228,7 @@ impl Writer {
     /// whoever joins them may have caught up, and so gives the first of them a turn.
     fn take_turn_in_order_of_arrival(&mut self) {
         let waiting = self.lead.turns.players().senders();
-        self.read_inputs();
+        self.sift_and_read();
         for _ in waiting..self.lead.turns.players().senders() {
             self.serve_first(Kind::Players);
             if self.spent() >= 2 * SLICE {
@@ -234,34 +240,52 @@ impl Writer {
         }
     }
 
-    fn read_inputs(&mut self) {
+    pub(crate) fn read_inputs(&mut self) {
+        self.read_inputs_up_to(TURN_INPUTS_MAX);
+    }
+
+    pub(crate) fn read_inputs_up_to(&mut self, count_max: usize) -> usize {
+        self.read_each(count_max, Reading::ToRun, |writer, reader, since| {
+            writer.run_input(reader, Turn::Arrived(since))
+        })
+    }
+
+    /// Gives unread inputs to `take`, each with the time when it came. Returns how many.
+    #[inline]
+    pub(crate) fn read_each(
+        &mut self,
+        count_max: usize,
+        reading: Reading,
+        mut take: impl FnMut(&mut Self, &mut Reader<'_>, Duration) -> Result<(), DecodeError>,
+    ) -> usize {
         self.lead.foresight.begin_slice();
-        let uses_accounts = self.lead.load.is_crowded() || !self.lead.turns.players().is_empty();
-        let mut room = TURN_INPUTS_MAX;
-        while room > 0
-            && let Some(Waiting { inputs, since }) = self.lead.intake.pop()
-        {
+        let uses_accounts = self.charges_each_call() || !self.lead.turns.players().is_empty();
+        let (mut count, mut has_room) = (0, count_max > 0);
+        while has_room && let Some(Waiting { inputs, since }) = self.lead.intake.pop() {
             let mut reader = Reader::new(&inputs);
             self.lead.foresight.begin_piece();
-            while room > 0 && !reader.is_empty() {
+            while has_room && !reader.is_empty() {
                 let coming = Coming {
                     rest_of_piece: reader.rest(),
                     intake: &self.lead.intake,
                     accounts: uses_accounts.then(|| &self.lead.turns.lines[Kind::Players as usize]),
+                    will_run: matches!(reading, Reading::ToRun),
                 };
                 self.lead.foresight.before_input(coming, &self.ledger.world);
-                if self.run_input(&mut reader, Turn::Arrived(since)).is_err() {
+                if take(self, &mut reader, since).is_err() {
                     self.stats.inputs_dropped += 1;
                     reader = Reader::new(&[]);
                     break;
                 }
-                room = if self.slice_is_spent() { 0 } else { room - 1 };
+                count += 1;
+                has_room = count < count_max && !self.slice_is_spent();
             }
             self.lead.intake.push_front(Waiting {
                 inputs: inputs.slice_ref(reader.rest()),
                 since,
             });
         }
+        count
     }
 
     /// Runs at least one input, if any waits.
@@ -384,6 +408,12 @@ impl Writer {
         Work { took, bytes, cost }
     }
 
+    /// A mere backlog of cheap calls is charged as if there were room, so as not to slow the writer.
+    #[inline]
+    fn charges_each_call(&self) -> bool {
+        self.lead.load.is_crowded() && (!self.lead.turns.calls_are_cheap() || self.is_overloaded())
+    }
+
     /// Charges the payer and its kind for all since the last lap.
     #[inline]
     pub(crate) fn charge(&mut self, payer: Payer) -> Work {
@@ -393,8 +423,9 @@ impl Writer {
     #[inline]
     pub(crate) fn charge_by_weight(&mut self, payer: Payer, weight: u8) -> Work {
         let work = self.count_work(payer.kind());
+        let is_exact = self.charges_each_call();
         let turns = &mut self.lead.turns;
-        let cost = if self.lead.load.is_crowded() {
+        let cost = if is_exact {
             work.cost * weight.into()
         } else if work.cost < PIECE && payer.kind() == Kind::Players && turns.players().is_empty() {
             turns.uncharged += work.cost;

@@ -13,8 +13,6 @@ use std::time::Duration;
 use way::Speed;
 use worldkeep_schema::{Moment, Outcome};
 
-const PLAYERS: usize = 3000;
-const CALLS_PER_SECOND: f64 = 1.5;
 const USUAL_BYTES: usize = 10;
 /// What a commit's record holds besides the text.
 const RECORD_BYTES: usize = 40;
@@ -35,13 +33,30 @@ enum Crowd {
     Even,
     /// A few players are far busier than most, and there is room for about their usual calls only.
     Skewed,
+    /// An even one whose calls are so many that each must be cheap.
+    Large,
 }
 
 impl Crowd {
+    fn players(self) -> usize {
+        match self {
+            Crowd::Even | Crowd::Skewed => 3000,
+            Crowd::Large => 10_000,
+        }
+    }
+
+    /// The calls that a player makes in a second, on average.
+    fn mean_rate(self) -> f64 {
+        match self {
+            Crowd::Even | Crowd::Skewed => 1.5,
+            Crowd::Large => 3.0,
+        }
+    }
+
     /// The seconds for which it plays before a surge.
     fn before(self) -> usize {
         match self {
-            Crowd::Even => 2,
+            Crowd::Even | Crowd::Large => 2,
             Crowd::Skewed => 10,
         }
     }
@@ -49,14 +64,14 @@ impl Crowd {
     /// This and the next two are in terms of the mean rate.
     fn rate_max(self) -> f64 {
         match self {
-            Crowd::Even => 1.6,
+            Crowd::Even | Crowd::Large => 1.6,
             Crowd::Skewed => 7.0,
         }
     }
 
     fn draw_rate(self, random: &mut Rng) -> f64 {
         match self {
-            Crowd::Even => 0.4 + 1.2 * random.f64(),
+            Crowd::Even | Crowd::Large => 0.4 + 1.2 * random.f64(),
             Crowd::Skewed => {
                 let normal = (0..12).map(|_| random.f64()).sum::<f64>() - 6.0;
                 (0.5 * normal - 0.125).exp().min(self.rate_max())
@@ -66,7 +81,7 @@ impl Crowd {
 
     fn draw_room(self, narrow: Narrow, random: &mut Rng) -> f64 {
         match (self, narrow) {
-            (Crowd::Even, _) => 1.3 + random.f64(),
+            (Crowd::Even | Crowd::Large, _) => 1.3 + random.f64(),
             // Their usual records are smaller than those of the surge, but as many.
             (Crowd::Skewed, Narrow::Disk | Narrow::Feed) => 1.0 + 0.5 * random.f64(),
             (Crowd::Skewed, Narrow::Writer | Narrow::Views) => 1.2 + 0.3 * random.f64(),
@@ -106,7 +121,7 @@ struct Second {
 
 impl Surge {
     fn draw(crowd: Crowd, narrow: Narrow, random: &mut Rng) -> Self {
-        let room = PLAYERS as f64 * CALLS_PER_SECOND * crowd.draw_room(narrow, random);
+        let room = crowd.players() as f64 * crowd.mean_rate() * crowd.draw_room(narrow, random);
         let text_bytes = random.usize(100..400);
         let per_commit = Duration::from_secs_f64(1.0 / room);
         let per_byte = per_commit / (text_bytes + RECORD_BYTES) as u32;
@@ -134,10 +149,10 @@ impl Surge {
 
     /// Calls count for the second in which they were made.
     fn play(&self, random: &mut Rng) -> Vec<Second> {
-        let mut rig = Rig::new(PLAYERS, self.speeds);
+        let (players, mean_rate) = (self.crowd.players(), self.crowd.mean_rate());
+        let mut rig = Rig::new(players, self.speeds);
         LAP.set(self.reading);
-        let rates =
-            Vec::from_iter((0..=PLAYERS).map(|_| CALLS_PER_SECOND * self.crowd.draw_rate(random)));
+        let rates = Vec::from_iter((0..=players).map(|_| mean_rate * self.crowd.draw_rate(random)));
         let before = self.crowd.before();
         let is_calm = |player: usize| player.is_multiple_of(10);
         let mut seconds = vec![Second::default(); before + self.seconds + RECOVERY + 2];
@@ -149,10 +164,10 @@ impl Surge {
             let is_surge = (before..before + self.seconds).contains(&second);
             // Tries at the greatest rate, thinned to each player's own.
             let rate_max =
-                self.crowd.rate_max() * CALLS_PER_SECOND * if is_surge { self.times } else { 1.0 };
-            let tries = PLAYERS as f64 * rate_max * STEP.as_secs_f64() + random.f64();
+                self.crowd.rate_max() * mean_rate * if is_surge { self.times } else { 1.0 };
+            let tries = players as f64 * rate_max * STEP.as_secs_f64() + random.f64();
             for _ in (0..tries as usize).filter(|_| second < seconds.len()) {
-                let player = random.usize(1..=PLAYERS);
+                let player = random.usize(1..=players);
                 let times = if is_surge && !is_calm(player) {
                     self.times
                 } else {
@@ -337,4 +352,34 @@ fn a_writer_that_cannot_even_read_a_surge_recovers() {
         assert!(after.iter().all(|second| second.refused == 0));
         assert!(p99(after) <= Duration::from_millis(10), "{:?}", p99(after));
     }
+}
+
+#[test]
+fn a_writer_with_more_cheap_calls_than_it_can_run_recovers() {
+    recovers(Crowd::Large, Narrow::Writer);
+}
+
+#[test]
+fn a_feed_with_more_cheap_calls_than_it_can_carry_recovers() {
+    recovers(Crowd::Large, Narrow::Feed);
+}
+
+#[test]
+fn a_backlog_of_cheap_calls_clears_on_a_writer_that_is_nine_tenths_busy() {
+    // A call comes every 22 µs and takes 20, or 30 if the writer must look at it twice.
+    let surge = Surge {
+        crowd: Crowd::Large,
+        seconds: 5,
+        times: 1.55,
+        text_bytes: USUAL_BYTES,
+        call_micros: 10,
+        reading: Duration::from_micros(10),
+        standstill: Duration::from_millis(200),
+        ..Surge::default()
+    };
+    let seconds = surge.play(&mut Rng::with_seed(1));
+    assert!(seconds.iter().all(|second| second.refused == 0));
+    let last = surge.crowd.before() + surge.seconds - 1;
+    let p99 = p99(&seconds[last..=last]);
+    assert!(p99 <= Duration::from_millis(10), "{p99:?}");
 }

@@ -46,6 +46,8 @@ pub(crate) struct Coming<'a> {
     pub(crate) intake: &'a Intake,
     /// The players' lines, if each call will look at its sender's account.
     pub(crate) accounts: Option<&'a Lines>,
+    /// Calls that are only sifted read no rows.
+    pub(crate) will_run: bool,
 }
 
 impl<'a> Coming<'a> {
@@ -121,9 +123,11 @@ impl Foresight {
         self.prefetcher.advance(
             world,
             |stream, burst| {
-                self.trails.want_rows(stream.session().stream, world, burst);
+                if coming.will_run {
+                    self.trails.want_rows(stream.session().stream, world, burst);
+                }
                 if let Some(lines) = coming.accounts {
-                    burst.add(lines.account_line(Payer::Player(stream.owner())));
+                    lines.want_account(Payer::Player(stream.owner()), burst);
                 }
             },
             |_, _, ()| {},
@@ -136,9 +140,11 @@ impl Foresight {
                 break;
             };
             self.inputs_ahead += 1;
-            self.trails.want(call.stream, &mut self.prefetcher.burst);
             self.prefetcher.want_stream(world, call.stream);
-            (self.key_arguments).want_rows(world, &call, &mut self.prefetcher);
+            if coming.will_run {
+                self.trails.want(call.stream, &mut self.prefetcher.burst);
+                (self.key_arguments).want_rows(world, &call, &mut self.prefetcher);
+            }
         }
         self.prefetcher.burst.fetch();
     }

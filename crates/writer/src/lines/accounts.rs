@@ -9,7 +9,7 @@ use hashbrown::DefaultHashBuilder;
 use std::hash::BuildHasher;
 use std::time::Duration;
 use worldkeep_schema::{Allowance, Moment};
-use worldkeep_state::CacheLine;
+use worldkeep_state::{Burst, CacheLine};
 
 const KEPT_MIN: usize = 128;
 
@@ -69,9 +69,12 @@ impl Accounts {
         allowance
     }
 
+    /// A search seldom goes further than these two lines.
     #[inline]
-    pub(super) fn cache_line(&self, sender: u128) -> CacheLine {
-        CacheLine::of(&self.places[self.start(sender)])
+    pub(super) fn want(&self, sender: u128, burst: &mut Burst) {
+        let line = CacheLine::of(&self.places[self.start(sender)]);
+        burst.add(line);
+        burst.add(line.next());
     }
 
     /// It rises with the hash, so a rebuild writes in order.
