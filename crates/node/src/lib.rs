@@ -60,7 +60,7 @@ pub enum NodeError {
         cause: io::Error,
     },
     #[error("key `data`: {0}")]
-    Disk(#[from] worldkeep_log::Error),
+    Disk(worldkeep_log::Error),
     #[error(transparent)]
     Cluster(#[from] worldkeep_cluster::ConfigError),
     #[error("cannot run WebAssembly here: {0}")]
@@ -69,4 +69,11 @@ pub enum NodeError {
     Fatal(#[from] worldkeep_cluster::Fatal),
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+/// Not `#[from]`, which would make it the source too, and so print it twice.
+impl From<worldkeep_log::Error> for NodeError {
+    fn from(error: worldkeep_log::Error) -> Self {
+        NodeError::Disk(error)
+    }
 }

@@ -4,7 +4,7 @@
 use crate::Writer;
 use crate::calls::{Sender, Ticket, check_size, request_cause};
 use worldkeep_protocol::{Edit, EditError, RowEdit, TableShape};
-use worldkeep_schema::{Codec, Outcome, Refusal, RowLayout, TableId};
+use worldkeep_schema::{Codec, Outcome, Refusal, RowLayout, TableId, TableKind};
 use worldkeep_state::Transaction;
 
 impl Writer {
@@ -52,7 +52,11 @@ impl Writer {
 
 fn apply(transaction: &mut Transaction<'_>, edit: &Edit) -> Result<(), EditError> {
     let id = edit.shape.table;
-    let table = transaction.world().schema().table(id);
+    let table = transaction
+        .world()
+        .schema()
+        .table(id)
+        .filter(|table| table.kind == TableKind::Rows);
     if table.map(TableShape::whole).as_ref() != Some(&edit.shape) {
         return Err(EditError::OtherShape);
     }

@@ -241,8 +241,16 @@ fn commit_json(world: &World, applied: &Applied) -> Json {
             Applied { call: None, .. } => ("edit", Some(request.stream)),
             _ => ("call", Some(request.stream)),
         },
-        Some(Receipt::Opened { stream, .. }) => ("connect", Some(*stream)),
-        Some(Receipt::Detached { stream, .. }) => ("disconnect", Some(*stream)),
+        // A stream that is attached again without presence also takes its player offline.
+        Some(Receipt::Opened { stream, .. } | Receipt::Detached { stream, .. }) => {
+            let is_online = world
+                .stream(*stream)
+                .is_some_and(|it| it.session().keeps_online());
+            (
+                if is_online { "connect" } else { "disconnect" },
+                Some(*stream),
+            )
+        }
         Some(Receipt::OpenRefused { .. }) | None => ("timer", None),
     };
     let by = match &applied.receipt {

@@ -16,7 +16,7 @@ use super::{Editor, Progress, table_of_rows};
 use crate::target::ready_node;
 use crate::terminal::{progress, stop_flag};
 
-/// A batch holds up the writer and each node for well under a millisecond.
+/// Players wait while a batch is applied, on the writer and on each node.
 const BATCH_ROWS_MAX: usize = 500;
 const BATCH_BYTES: usize = 32 << 10;
 /// Longer than a node waits for the primary.

@@ -9,7 +9,7 @@ use worldkeep_auth::player_identity;
 use crate::backups::EndOnDrop;
 use crate::guild::{self, call, following, json_lines};
 use crate::load::Load;
-use crate::world::{World, fails, options, program, succeeds};
+use crate::world::{World, eventually, fails, options, program, succeeds};
 
 #[test]
 fn a_row_is_followed_through_a_publish_in_the_world_and_in_its_backup() {
@@ -112,4 +112,32 @@ fn a_feed_has_every_commit_once_across_a_failover() {
     world.cluster.restart(primary).unwrap();
     load.finish(&mut world, primary);
     read_up_to(world.sales(primary, "busy"));
+}
+
+#[test]
+fn a_hooks_changes_name_the_hook_and_its_player() {
+    let (module, world) = (guild::build("club"), World::without_module(options()));
+    (world.cluster.admin(0).publish(&module, Default::default())).unwrap();
+    let _ann = world
+        .connect(0, &world.cluster.player_token("ann"))
+        .unwrap();
+    let ann = player_identity("ann").to_string();
+    world
+        .cluster
+        .admin(0)
+        .call("kick", json!([ann, "bye"]))
+        .unwrap();
+    let told = eventually("the disconnect hook", || {
+        let lines = json_lines(&mut following(
+            &world,
+            &["changes", "inside", &ann, "--after", "1"],
+        ));
+        let told = Vec::from_iter(
+            lines
+                .iter()
+                .map(|line| json!([line["cause"], line["caller"]])),
+        );
+        (told.len() > 1).then_some(told)
+    });
+    assert_eq!(told, [json!(["connect", ann]), json!(["disconnect", ann])]);
 }

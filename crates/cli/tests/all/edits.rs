@@ -3,6 +3,8 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde_json::{Value, json};
+use worldkeep_protocol::{Edit, RowEdit, TableShape};
+use worldkeep_schema::{Codec, Identity, Schema};
 
 use crate::guild::{self, call, following, json_lines};
 use crate::world::{World, fails, refusal};
@@ -154,4 +156,58 @@ fn an_update_loses_no_call_that_races_with_it() {
         members(&world, "gold, steps"),
         json!([{ "id": 1, "gold": gold, "steps": earned.len() }])
     );
+}
+
+#[test]
+fn the_writer_trusts_no_byte_of_an_edit() {
+    let mut world = guild::start();
+    let admin = world.cluster.admin(0);
+    let schema = Schema::from_bytes(&admin.get_bytes("/v1/schema?binary=true").unwrap()).unwrap();
+    let shape = TableShape::whole(schema.table_named("item").unwrap());
+    let send = |shape: &TableShape, rows| {
+        let edit = Edit {
+            rows,
+            compared: vec![2, 999],
+            ..Edit::of(shape.clone())
+        };
+        admin.post_bytes::<Value>("/v1/admin/import", &edit.to_bytes())
+    };
+    let item = |id: u64, worth: i64| (id, Identity([1; 16]), worth).to_bytes();
+    let update = |old, new| RowEdit::Update { old, new };
+    send(&shape, vec![RowEdit::Insert(item(1, 5))]).unwrap();
+    let mut wrong = vec![
+        update(item(1, 5), item(2, 5)),
+        update(item(1, 6), item(1, 7)),
+        RowEdit::Delete(item(2, 5)),
+    ];
+    for bytes in [
+        Vec::new(),
+        vec![1],
+        vec![0xff; 30],
+        [item(1, 5), vec![0]].concat(),
+    ] {
+        let kinds = [
+            RowEdit::Insert,
+            RowEdit::Ensure,
+            RowEdit::Upsert,
+            RowEdit::Delete,
+        ];
+        wrong.extend(kinds.map(|kind| kind(bytes.clone())));
+        wrong.extend([update(item(1, 5), bytes.clone()), update(bytes, item(1, 5))]);
+    }
+    for row in wrong {
+        let rows = vec![RowEdit::Insert(item(9, 9)), row.clone()];
+        assert_eq!(refusal(send(&shape, rows)).0, 409, "{row:?}");
+    }
+    let other = TableShape {
+        key: vec![77],
+        ..shape.clone()
+    };
+    assert_eq!(
+        refusal(send(&other, vec![RowEdit::Delete(item(1, 5))])).0,
+        409
+    );
+    let many = vec![RowEdit::Upsert(item(1, 5)); Edit::ROWS_MAX + 1];
+    assert_eq!(refusal(send(&shape, many)).0, 400);
+    assert_eq!(world.cluster.wait_until_agreed().unwrap().offset, 2);
 }

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::world::{World, options, succeeds};
 
-fn build(name: &str) -> Vec<u8> {
+pub fn build(name: &str) -> Vec<u8> {
     let tests = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests");
     worldkeep_devtools::build_module(tests.join(name)).unwrap()
 }
