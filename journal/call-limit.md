@@ -55,8 +55,13 @@ second with no refusals and 150,000 with some.
 - A narrow writer misses three of the aims at 40,000 players. A refusal costs it about as much as a call, 8 µs, and there is one for
   every two commits. Calls that wait in a line are not read ahead for.
 - In the run that took 1,835 ms, two edges fell over half a second behind and did not hold the writer back. I did not find out why.
-- Clients that ignore the limit, as those of 0.1.0 must, get every outcome but get it late. When all 3,000 did, on the narrow feed,
-  p99 was 12.8 s, 9% of calm calls were refused, and the world took 13 s to recover. A held call is never too old to run.
+- Clients that ignore the limit, as those of 0.1.0 must, need a record for every call. When held calls never grew too old to run,
+  3,000 real bots of 0.1.0 on the 10 Mbit feed had results about 20 s late, and refusals went on for over 16 s after the surge. Now a call
+  is refused once it has been held for one to two seconds, and the last refused call was made within 4 s of the surge's end. But those refusals
+  then fill the feed: in the worst 5 s there were 1,354 commits a second, where holding kept over 4,000. These are single runs on a busy
+  machine, without the audit, since that release cannot read the new backups.
+- In the rig, a writer that needs 20, 30 or 40 µs only to read each call of a surge recovers, but misses the other aims: p99 was 0.56,
+  0.89 and 2.1 s, and 6, 14 and 29% of calm calls were refused. Its test asserts the recovery alone.
 - A few clients with hundreds of calls a second each number many before they hear of a limit. See [the simulator](../docs/simulator.md#surges).
 - Nothing holds the writer back for a narrow network between a node and its clients, and no surge was played on one.
 

@@ -54,3 +54,10 @@ library slowed or rationed `fdatasync`, and slowed `getaddrinfo`. No separate ma
 | Names take 5 s to look up, and all voters restart | Ready after 5.7 s. Release 0.1.0 is not ready in 20 s. |
 
 [Later work](slow-disks.md) paced the rest of the disk's work.
+
+## Hand-overs under load alone
+
+During one collapse on separate machines the primary handed over twice, with 253 and 172 ms of commit time against 23 and 15. Nodes
+were sending millions of calls again, while the log held little but timers. A successor only had to show that its link carried eight
+times the log's rate, which any link did. In the harness, inputs that fill equal links and leave no record moved the primary in the same
+way. The test now counts the inputs that reach the primary too. That run's links were not measured, so this is its likely cause only.

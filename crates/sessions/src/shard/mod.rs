@@ -5,6 +5,7 @@ mod inbound;
 mod lag;
 mod news;
 mod outbox;
+mod overdue;
 mod pacer;
 mod reads;
 mod requests;

@@ -4,6 +4,7 @@
 //! again until its outcome commits. Refusals are passed on too, and become final the same way.
 
 use super::call_limit::CallLimit;
+use super::overdue::{self, Overdue};
 use super::usual_rate::UsualRate;
 use crate::epoch_stamp::EpochStamp;
 use crate::messages::CallWindow;
@@ -46,6 +47,7 @@ pub(super) struct Requests {
     /// How many of them have been passed on, and their bytes. The rest wait for the window.
     sent: usize,
     sent_bytes: usize,
+    /// `None` for an administrator.
     window: Option<CallWindow>,
     /// When the oldest pending request was last sent, or became the oldest.
     waiting_since: Moment,
@@ -55,6 +57,7 @@ pub(super) struct Requests {
     /// Whether the oldest request was sent again alone. The others follow once it has had its turn.
     is_probing: bool,
     limit: CallLimit,
+    overdue: Overdue,
     rate: UsualRate,
 }
 
@@ -103,6 +106,7 @@ impl Requests {
             throttled: false,
             is_probing: false,
             limit: CallLimit::default(),
+            overdue: Overdue::default(),
             rate: UsualRate::default(),
         }
     }
@@ -164,7 +168,10 @@ impl Requests {
             inputs.truncate(start);
         }
         uplink.pending_bytes += size;
-        if now.since(self.waiting_since) > LONG_WAIT && self.rate.is_surging() {
+        if now.since(self.waiting_since) > LONG_WAIT
+            && self.window.is_some()
+            && self.rate.is_surging()
+        {
             self.limit.foresee_refusal(now, uplink.refused_at);
         }
         Ok(Worth::Something)
@@ -207,9 +214,12 @@ impl Requests {
     /// The same for a call that there was no room for.
     pub fn settle_overloaded(&mut self, now: Moment, sequence: u64, uplink: &mut Uplink) {
         if sequence > self.settled {
-            uplink.refused_at = now;
-            let seed = self.stream.0.rotate_left(20) ^ sequence;
-            (self.limit).note_refusal(now, self.rate.note_refusal(), seed);
+            // This node's own refusal is no news of the writer, and must not prolong the limit.
+            if !self.overdue.includes(sequence) {
+                uplink.refused_at = now;
+                let seed = self.stream.0.rotate_left(20) ^ sequence;
+                (self.limit).note_refusal(now, self.rate.note_refusal(), seed);
+            }
             self.forget(now, sequence, uplink);
         }
     }
@@ -244,13 +254,38 @@ impl Requests {
         self.send_from(if may_be_lost { 0 } else { self.sent_bytes }, uplink);
     }
 
+    #[inline]
+    fn first_held(&self) -> u64 {
+        self.settled + self.sent as u64 + 1
+    }
+
+    fn refuse_overdue(&mut self, now: Moment, uplink: &mut Uplink) {
+        let is_limited = self.limit.is_reached(self.sizes.len());
+        let held = (self.sizes.len() - self.sent) * usize::from(is_limited);
+        let first = self.first_held();
+        let count = self.overdue.advance(now, first..first + held as u64);
+        if count == 0 {
+            return;
+        }
+        let bytes = Vec::from(self.pending.split_off(self.sent_bytes));
+        let mut rest = &bytes[..];
+        for size in self.sizes.range_mut(self.sent..).take(count) {
+            let request = rest.split_off(..*size as usize).expect("it has its bytes");
+            let refused = overdue::refused(request);
+            uplink.pending_bytes = uplink.pending_bytes + refused.len() - request.len();
+            *size = refused.len() as u32;
+            self.pending.extend(refused);
+        }
+        self.pending.extend(rest);
+    }
+
     /// Counts the next request as passed on, if it may be. A player's connections share the room
     /// that one has, so that more of them cannot queue more ahead of the other players' calls.
     #[inline]
     fn take_place(&mut self) -> bool {
         let count = |taken: u32| (u64::from(taken) < REQUESTS_IN_FLIGHT_MAX).then_some(taken + 1);
         let has_place = !self.throttled
-            && self.limit.lets_pass(self.sent)
+            && (self.overdue.includes(self.first_held()) || self.limit.lets_pass(self.sent))
             && (self.window.as_ref().filter(|_| self.sent > 0))
                 .is_none_or(|window| window.fetch_update(Relaxed, Relaxed, count).is_ok());
         if has_place {
@@ -290,6 +325,7 @@ impl Requests {
             (uplink.inputs()).extend(self.pending.range(..self.sizes[0] as usize));
         }
         self.throttled = false;
+        self.refuse_overdue(now, uplink);
         self.send_from(self.sent_bytes, uplink);
         if self.is_idle() {
             self.pending.shrink_to(256);

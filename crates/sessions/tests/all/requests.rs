@@ -207,10 +207,7 @@ fn however_often_requests_are_sent_again_they_leave_in_pieces_that_a_link_takes(
 
 #[test]
 fn a_client_that_is_refused_again_is_paused_and_held_to_it() {
-    let mut rig = Rig::new(Config {
-        request_bytes_max: 0,
-        ..Config::default()
-    });
+    let mut rig = rig_without_room();
     let (old, new) = (
         rig.join(hello(1, &[])),
         join_with(&mut rig, hello(2, &[]), None, 0),
@@ -231,6 +228,51 @@ fn a_client_that_is_refused_again_is_paused_and_held_to_it() {
         assert!((3..40).contains(&refusals), "{refusals}");
     }
     assert!(pauses(&rig, old) == 0 && pauses(&rig, new) > 0);
+}
+
+/// Any call of 4,000 bytes is refused, and so is one that comes behind another.
+fn rig_without_room() -> Rig {
+    Rig::new(Config {
+        request_bytes_max: 0,
+        ..Config::default()
+    })
+}
+
+#[test]
+fn an_administrator_gets_no_limit_while_players_are_refused() {
+    let mut rig = rig_without_room();
+    let refused = rig.join(hello(1, &[]));
+    let callers = [0, 2].map(|who| join_with(&mut rig, hello(who, &[]), None, 0));
+    // This gives them a usual rate.
+    (callers.iter()).for_each(|&peer| rig.request(peer, rig.writing(1, vec![1])));
+    rig.run_ms(3_000);
+    rig.request(refused, rig.writing(1, vec![1; 4000]));
+    rig.run_ms(10);
+    rig.has_primary = false;
+    for _ in 0..40 {
+        (callers.iter()).for_each(|&peer| rig.request(peer, rig.writing(1, vec![1])));
+        rig.run_ms(2);
+    }
+    rig.run_ms(200);
+    let is_limit = |message: &_| matches!(message, ServerMessage::CallLimit(_));
+    let limited = callers.map(|peer| rig.heard(peer).messages.iter().any(is_limit));
+    assert_eq!(limited, [false, true]);
+}
+
+#[test]
+fn a_client_that_ignores_the_limit_soon_has_every_outcome_and_plays_again() {
+    let mut rig = rig_without_room();
+    let old = rig.join(hello(1, &[]));
+    for _ in 0..200 {
+        rig.request(old, rig.writing(1, vec![1; 4000]));
+        rig.run_ms(10);
+    }
+    rig.run_ms(2_500);
+    assert_eq!(rig.heard(old).outcomes.len(), 200);
+    rig.request(old, rig.writing(1, vec![1]));
+    rig.run_ms(10);
+    let outcome = rig.heard(old).outcomes.get(200).cloned();
+    assert!(matches!(outcome, Some(Outcome::Committed { .. })));
 }
 
 #[test]
