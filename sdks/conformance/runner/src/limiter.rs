@@ -49,7 +49,7 @@ impl Limiter {
         let mut from_client = BufReader::new(client.try_clone()?);
         let mut from_node = BufReader::new(node.try_clone()?);
         // Frames that went by datagram would be sealed.
-        let request = read_head(&mut from_client)?.replace("worldkeep.datagrams.", "none.");
+        let request = read_head(&mut from_client)?.replace("datagrams=1", "datagrams=0");
         node.write_all(request.as_bytes())?;
         client.write_all(read_head(&mut from_node)?.as_bytes())?;
         spawn(move || {
