@@ -320,7 +320,7 @@ impl Accounts {
     }
 
     fn begin_period(&mut self, number: u64) {
-        self.crowds.recount();
+        self.crowds.recount(Moment(number * PERIOD_MICROS));
         let period = &mut self.period;
         period.readings.clear();
         period.own.clear();

@@ -5,10 +5,11 @@
 //! divided by how many have the query's *text*, whatever their parameters and rows.
 
 use foldhash::fast::FixedState;
+use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
-use hashbrown::{HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
-use worldkeep_schema::Identity;
+use std::time::Duration;
+use worldkeep_schema::{Identity, Moment};
 
 /// Bills are counted in so many parts of a row, and a player pays one at least. So a crowd's topic
 /// can take most of the thread, but not all.
@@ -18,6 +19,8 @@ const PLAYERS_PER_DIVISOR: usize = 4;
 /// A player pays in full for its further meters under one text, or it could make costly topics of
 /// its own with the crowd's text.
 const DIVIDED_METERS_MAX: u32 = 8;
+/// A crowd that was cut off comes back one by one, and the first must not be ended for being few.
+const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 /// The hash is one for which no player can find a second text.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
@@ -29,7 +32,8 @@ pub(crate) struct Crowds {
     sizes: HashMap<TextId, usize, FixedState>,
     /// As of the last [`Crowds::recount`], for the texts that are not paid in full.
     parts: HashMap<TextId, usize, FixedState>,
-    changed: HashSet<TextId, FixedState>,
+    /// The texts whose parts are out of date, and since which recount.
+    changed: HashMap<TextId, Option<Moment>, FixedState>,
 }
 
 #[derive(Default, Eq, PartialEq)]
@@ -77,13 +81,19 @@ impl Crowds {
         self.parts.get(&text).copied().unwrap_or(PARTS)
     }
 
-    pub fn recount(&mut self) {
-        for text in self.changed.drain() {
-            match parts_among(self.sizes.get(&text).copied().unwrap_or(0)) {
+    pub fn recount(&mut self, now: Moment) {
+        self.changed.retain(|&text, since| {
+            let parts = parts_among(self.sizes.get(&text).copied().unwrap_or(0));
+            let has_shrunk = self.parts.get(&text).is_some_and(|&before| before < parts);
+            if has_shrunk && now.since(*since.get_or_insert(now)) < REMEMBERED_FOR {
+                return true;
+            }
+            match parts {
                 PARTS => self.parts.remove(&text),
-                parts => self.parts.insert(text, parts),
+                _ => self.parts.insert(text, parts),
             };
-        }
+            false
+        });
     }
 
     fn change<T>(
@@ -111,9 +121,9 @@ impl Crowds {
                 self.sizes.remove(&text);
             }
             match parts_among(size) == self.parts(text) {
-                true => self.changed.remove(&text),
-                false => self.changed.insert(text),
-            };
+                true => _ = self.changed.remove(&text),
+                false => _ = self.changed.entry(text).or_default(),
+            }
         }
         result
     }

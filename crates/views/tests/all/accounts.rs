@@ -304,3 +304,22 @@ fn a_bill_does_not_show_which_rows_a_crowd_watches() {
     });
     assert!(bills[0] == bills[1] && bills[0][48] > 0, "{bills:?}");
 }
+
+#[test]
+fn a_crowd_can_come_back_one_by_one_but_is_forgotten_in_the_end() {
+    let mut stage = crowded(CHAT);
+    stage.put("channel", row![0, 0]);
+    CROWD
+        .skip(1)
+        .for_each(|client| drop(stage.disconnect(client)));
+    let mut lines = 0..;
+    let is_ended = [1, 20, 60].map(|seconds| {
+        stage.pass(Duration::from_secs(seconds));
+        lines.by_ref().take(500).any(|n| {
+            stage.pass(Duration::from_millis(1));
+            stage.put("line", row![n, 0]);
+            !stage.evicted.is_empty()
+        })
+    });
+    assert_eq!(is_ended, [false, false, true]);
+}
