@@ -1,6 +1,6 @@
 //! What one identity may take of a node and of the world, and that it takes nothing from others.
 //!
-//! Waits are checked only for their lower bounds, which a busy machine cannot break.
+//! Waits are checked only for their lower bounds and their order, since the machine may be busy.
 
 use super::{Session, long_calls};
 use crate::client::http::Http;
@@ -219,24 +219,32 @@ fn paced_reads(stage: &mut Stage) -> Result<()> {
     })?;
     takes_at_least(2.4, start).context("brief reads on eight connections")?;
 
-    // Each is 4 ms beyond its first. The fourth waits until 7 ms have come back at 0.2%.
+    // 40 reads of 5 ms, in slices. They too come at 5%.
     let (start, http) = (Instant::now(), Http::new(&long, STUCK));
-    for _ in 0..2 {
-        http.query(&target.nodes[0], &scan(100_000))?;
-        ask(
-            &mut Session::greet(target, &Hello::new(&long))?,
-            &scan(100_000),
-        )?;
-    }
+    in_parallel(4, |_| {
+        (0..5).try_for_each(|_| {
+            http.query(&target.nodes[0], &scan(100_000))?;
+            ask(&mut Session::greet(target, &Hello::new(&long))?, &scan(100_000))
+        })
+    })?;
     takes_at_least(3.4, start).context("long reads, each on a new connection")?;
 
-    // This one leaves a debt of about 7 s.
-    let mut session = Session::greet(target, &Hello::new(&indebted))?;
-    ask(&mut session, &scan(ROWS_READ_MAX - 1000))?;
-    expect_turned_away(target, &watching(&indebted, &scan(100_000)), "OverLimit")
-        .context("a long snapshot in debt")?;
-    Session::greet(target, &watching(&indebted, &scan(10))).context("a brief snapshot in debt")?;
-    Session::greet(target, &watching(&other, &scan(100_000))).context("another player")?;
+    // A `LIMIT` opens in one piece. Of these 19.5 ms, 12.5 are past the reserve, and come back at 0.2%.
+    let ranking = format!("{} ORDER BY weight LIMIT 1", scan(390_000));
+    let start = Instant::now();
+    let mut session = Session::greet(target, &watching(&indebted, &ranking))?;
+    thread::scope(|scope| {
+        let waiting = scope.spawn(|| {
+            Session::greet(target, &watching(&indebted, &scan(100_000)))?;
+            takes_at_least(6.2, start)
+        });
+        Session::greet(target, &watching(&indebted, &scan(10))).context("a brief snapshot in debt")?;
+        Session::greet(target, &watching(&other, &scan(100_000))).context("another player")?;
+        let has_waited = waiting.is_finished();
+        waiting.join().expect("it does not panic").context("a long snapshot in debt")?;
+        ensure!(!has_waited, "a brief snapshot, or another player's, waited for the debt");
+        Ok(())
+    })?;
     session.commit().map(drop)
 }
 
