@@ -78,12 +78,6 @@ fn clusters_recover_from_random_surges() {
 }
 
 #[test]
-fn a_rollback_may_bring_back_a_dropped_call_whose_id_was_used_again() {
-    let violation = run_seed(1_009_502, false).violation;
-    assert_eq!(violation.map(|violation| violation.to_string()), None);
-}
-
-#[test]
 fn a_seed_replays_exactly() {
     run_seeds(0..60, 2, |report| {
         assert_eq!(report, run_seed(report.seed, false))

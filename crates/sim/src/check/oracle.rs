@@ -441,3 +441,48 @@ fn outcome_kind(outcome: &Outcome) -> &'static str {
         Outcome::Refused(_) => "requests refused: load",
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::simulation::Simulation;
+
+    /// Treats a run's whole log as a snapshot's records that were dropped before any was released.
+    /// A committed call's ID is used for another call, and then the disks go back.
+    fn bring_back_a_dropped_call(snapshot_asks: fn(&Oracle) -> Asks) -> Verdict {
+        let runs = (0..100).map(|seed| {
+            let mut simulation = Simulation::new(seed, false);
+            simulation.run().expect("a good run");
+            simulation.oracle
+        });
+        let (request, mut oracle) = (runs.filter(|oracle| !oracle.has_rolled_back()))
+            .find_map(|oracle| {
+                let (&request, _) = oracle.asks.iter().find(|(request, ask)| {
+                    matches!(
+                        (ask, oracle.outcome(**request)),
+                        (Ask::Play { .. }, Some(Outcome::Committed { .. }))
+                    )
+                })?;
+                Some((request, oracle))
+            })
+            .expect("a run with a commit");
+        let (world_id, asks) = (oracle.world_id.unwrap(), snapshot_asks(&oracle));
+        let dropped = std::mem::take(&mut oracle.batches);
+        oracle.outcomes.clear();
+        oracle.sent(request, Ask::Publish(Edition::ALL[0]));
+        let kept = dropped.values().last().unwrap().0.position();
+        oracle.roll_back(kept, asks, |_| true);
+        (dropped.values()).try_for_each(|(batch, _)| oracle.released(world_id, batch, &mut Tally::default()))
+    }
+
+    #[test]
+    fn a_rollback_may_bring_back_a_dropped_call_whose_id_was_used_again() {
+        let verdict = bring_back_a_dropped_call(|oracle| oracle.asks.clone());
+        assert_eq!(verdict.map_err(|violation| violation.to_string()), Ok(()));
+    }
+
+    #[test]
+    fn a_record_is_otherwise_held_to_the_last_call_under_its_id() {
+        assert!(bring_back_a_dropped_call(|_| Asks::new()).is_err());
+    }
+}
