@@ -1,5 +1,6 @@
 //! What the clients sent and got. The verdict is a function of this alone.
 
+use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 use std::time::Instant;
 
@@ -19,7 +20,7 @@ pub enum Table {
     Secret,
     Register,
     Ballast,
-    /// Only probes use it, so the model leaves it out.
+    /// It is too large for the model, and has a check of its own.
     Grain,
 }
 
@@ -51,6 +52,87 @@ pub struct Record {
     pub clients: Vec<History>,
     /// Periods in which no two voters could sync, or none could safely lead.
     pub outages: Vec<Outage>,
+    pub watched: Watched,
+}
+
+/// What was seen by those who only read.
+#[derive(Clone, Debug, Default)]
+pub struct Watched {
+    pub reads: Vec<LongRead>,
+    pub feeds: Vec<Feed>,
+    /// What limited tokens tried, and the answers.
+    pub attempts: Vec<(String, String)>,
+}
+
+/// What a client held of the large table at each of these offsets.
+#[derive(Clone, Debug)]
+pub struct LongRead {
+    pub source: Source,
+    /// A position in [`SIEVES`].
+    pub sieve: usize,
+    pub offsets: RangeInclusive<u64>,
+    pub totals: Totals,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Source {
+    Block,
+    Transactions,
+    Answer,
+    /// It has no hash.
+    Summary,
+}
+
+/// A condition on the large table, in SQL and as a test of an id and a weight.
+pub type Sieve = (&'static str, fn(u64, u64) -> bool);
+
+pub const SIEVES: [Sieve; 4] = [
+    ("", |_, _| true),
+    ("WHERE weight < 5", |_, weight| weight < 5),
+    ("WHERE id >= 10000", |id, _| id >= 10_000),
+    ("WHERE id < 35000 AND weight = 7", |id, weight| {
+        id < 35_000 && weight == 7
+    }),
+];
+
+/// Stands for a set of grains, which is too large to keep for each offset.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Totals {
+    pub count: u64,
+    pub weight: u64,
+    pub hash: u64,
+}
+
+impl Totals {
+    /// Adds a grain if `sign` is 1, and takes it away if that is -1.
+    pub fn add(&mut self, sign: i64, id: u64, weight: u64) {
+        let hash = fastrand::Rng::with_seed(id << 16 ^ weight).u64(..);
+        for (total, part) in [
+            (&mut self.count, 1),
+            (&mut self.weight, weight),
+            (&mut self.hash, hash),
+        ] {
+            *total = total.wrapping_add(part.wrapping_mul(sign as u64));
+        }
+    }
+}
+
+/// The output of `worldkeep changes`, joined over its restarts.
+#[derive(Clone, Debug)]
+pub struct Feed {
+    pub lines: Vec<Line>,
+    /// It must have got this far.
+    pub due: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Line {
+    pub offset: u64,
+    /// Of the journal's entry that the commit added.
+    pub nonce: Option<u64>,
+    /// The modelled rows, before and after.
+    pub rows: Vec<(Table, Option<Row>, Option<Row>)>,
+    pub events: Vec<Row>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -80,6 +162,9 @@ pub struct History {
     /// Why each connection ended.
     pub closes: Vec<String>,
     pub resumes: usize,
+    pub splices: usize,
+    /// Each `CallLimit` that came.
+    pub call_limits: Vec<Option<u64>>,
     /// One for each connection that offered datagrams.
     pub datagrams: Vec<DatagramCounts>,
     /// Things that the protocol does not allow.

@@ -3,7 +3,7 @@
 use crate::cluster::{Cluster, node};
 use crate::faults::{Chapter, Stage};
 use crate::load::Load;
-use crate::record::{Cause, DatagramCounts, Outcome, Record, now};
+use crate::record::{Cause, DatagramCounts, History, Outcome, Record, Source, Watched, now};
 use crate::target::{Target, eventually};
 use crate::verify::{spoil::checks_notice_spoiling, verify};
 use anyhow::{Context, Result, ensure};
@@ -43,12 +43,13 @@ pub fn play(chapter: &Chapter, seed: u64, rounds: u32) -> Result<()> {
         let mut rng = Rng::with_seed(seed);
         let cluster = Cluster::found(directory, chapter.small_disks, chapter.long_links)?;
         cluster.target.publish("first.wasm")?;
-        let load = Load::start(&cluster.target, &mut rng);
+        let load = Load::start(&cluster.target, chapter.extended_players, &mut rng);
         let mut stage = Stage {
             cluster,
             load,
             rng,
             outages: Vec::new(),
+            watched: Watched::default(),
         };
         sleep(WARM_UP);
         stage.recover()?;
@@ -68,10 +69,12 @@ pub fn play(chapter: &Chapter, seed: u64, rounds: u32) -> Result<()> {
             mut cluster,
             load,
             outages,
+            watched,
             ..
         } = stage;
         let record = Record {
             outages,
+            watched,
             ..load.finish(&cluster.target)?
         };
         cluster.await_serving()?;
@@ -98,7 +101,7 @@ pub fn observe(target: &Target, duration: Duration, seed: u64) -> Result<()> {
         "this world has a module; the check needs a new one"
     );
     target.publish("first.wasm")?;
-    let load = Load::start(target, &mut Rng::with_seed(seed));
+    let load = Load::start(target, false, &mut Rng::with_seed(seed));
     load.await_progress()?;
     say("observer", "playing; faults may begin");
     sleep(duration.max(WARM_UP));
@@ -112,6 +115,9 @@ pub fn observe(target: &Target, duration: Duration, seed: u64) -> Result<()> {
 
 fn judge(name: &str, record: &Record, directory: &Path) -> Result<()> {
     say(name, &summary(record));
+    if !record.watched.reads.is_empty() {
+        say(name, &readers_summary(record));
+    }
     if let Err(broken) = verify(record) {
         std::fs::create_dir_all(directory)?;
         save(record, &directory.join("record.txt"))?;
@@ -150,6 +156,7 @@ fn save(record: &Record, path: &Path) -> Result<()> {
             .iter()
             .try_for_each(|answer| writeln!(file, "{name} {answer:?}"))?;
     }
+    writeln!(file, "{:#?}", record.watched)?;
     Ok(file.flush()?)
 }
 
@@ -189,6 +196,29 @@ fn summary(record: &Record) -> String {
         datagram_total(record, |counts| counts.early_pieces),
         datagram_total(record, |counts| counts.challenges),
         datagram_total(record, |counts| counts.fallbacks),
+    )
+}
+
+fn readers_summary(record: &Record) -> String {
+    let Watched {
+        reads,
+        feeds,
+        attempts,
+    } = &record.watched;
+    let reads = reads.iter().map(|read| match read.source {
+        Source::Block => "blocks",
+        Source::Transactions => "steps after them",
+        Source::Answer => "answers",
+        Source::Summary => "summaries",
+    });
+    let total = |count: fn(&History) -> usize| record.clients.iter().map(count).sum::<usize>();
+    format!(
+        "long reads: {}\n    {} splices, {} limits on calls, {} lines of changes, {} attempts with limited tokens",
+        tally(reads),
+        total(|client| client.splices),
+        total(|client| client.call_limits.len()),
+        feeds.iter().map(|feed| feed.lines.len()).sum::<usize>(),
+        attempts.len(),
     )
 }
 

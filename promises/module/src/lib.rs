@@ -203,6 +203,27 @@ pub fn fill(cx: &Context, nonce: u64, slot: u64, bytes: u64) -> Result<u64> {
     Ok(0)
 }
 
+/// Makes two small changes to a long value, one of which may change its length.
+#[call]
+pub fn etch(cx: &Context, nonce: u64, slot: u64, at: u64, cut: u64, added: u64) -> Result<u64> {
+    enter(cx, "etch", nonce, &[slot, at, cut, added]);
+    let mut data = cx.get::<Ballast>(&slot).map_or(Vec::new(), |row| row.data);
+    if data.len() < 500 {
+        data.extend((0..1500u32).map(|place| (place % 251) as u8));
+    }
+    let from = at as usize % data.len();
+    let to = data.len().min(from + cut as usize);
+    data.splice(from..to, vec![nonce as u8; added as usize]);
+    data[from / 2] ^= 1;
+    cx.upsert(&Ballast {
+        slot,
+        data,
+        #[cfg(feature = "next")]
+        level: 7,
+    });
+    Ok(0)
+}
+
 #[call]
 pub fn remind(cx: &Context, nonce: u64, delay_ms: u64) -> Result<u64> {
     enter(cx, "remind", nonce, &[delay_ms]);
@@ -264,7 +285,7 @@ fn leave(cx: &Context) -> Result<()> {
 
 module! {
     tables: [Entry, Account, Seat, Note, Secret, Register, Ballast, Paid, Scratch, Grain],
-    calls: [Transfer, Walk, Sit, Post, Take, Read, Peek, Swap, Fill, Remind, Ring, Tick, Fail, Burn, Probe, Veto, Sow],
+    calls: [Transfer, Walk, Sit, Post, Take, Read, Peek, Swap, Fill, Remind, Ring, Tick, Fail, Burn, Probe, Veto, Sow, Stir, Etch],
     init: start,
     migrate: published,
     connect: arrive,

@@ -98,9 +98,19 @@ pub fn veto(cx: &Context, on: bool) {
 
 #[call(admin)]
 pub fn sow(cx: &Context, first: u64, count: u64, weight: u64) -> Result<u64> {
-    enter(cx, "probe", 0, &[]);
+    enter(cx, "sow", 0, &[first, count, weight]);
     for id in first..first + count {
         cx.upsert(&Grain { id, weight });
     }
+    Ok(0)
+}
+
+/// Changes the large table in three places.
+#[call]
+pub fn stir(cx: &Context, nonce: u64, one: u64, other: u64, gone: u64, weight: u64) -> Result<u64> {
+    enter(cx, "stir", nonce, &[one, other, gone, weight]);
+    cx.upsert(&Grain { id: one, weight });
+    cx.upsert(&Grain { id: other, weight });
+    cx.delete::<Grain>(&gone);
     Ok(0)
 }

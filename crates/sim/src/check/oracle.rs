@@ -472,7 +472,8 @@ mod tests {
         oracle.sent(request, Ask::Publish(Edition::ALL[0]));
         let kept = dropped.values().last().unwrap().0.position();
         oracle.roll_back(kept, asks, |_| true);
-        (dropped.values()).try_for_each(|(batch, _)| oracle.released(world_id, batch, &mut Tally::default()))
+        (dropped.values())
+            .try_for_each(|(batch, _)| oracle.released(world_id, batch, &mut Tally::default()))
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Turns frames into moves of a cache, and fails on any frame that the protocol does not allow.
 
 use super::inbound::{self, Message, Shape};
-use super::wire::Reader;
+use super::wire::{Column, Reader, Writer};
 use crate::record::{Cause, Change, Key, Outcome, Row, Step, Table};
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,11 +24,21 @@ struct Block {
     bytes: Vec<u8>,
 }
 
+/// Added to the table in an update that has a splice.
+const SPLICED: u64 = 65_536;
+
 #[derive(Default)]
 pub struct Cache {
     /// `None` until the first snapshot.
     pub offset: Option<u64>,
+    pub is_extended: bool,
+    /// How many have been applied.
+    pub splices: usize,
     rows: BTreeMap<Key, Row>,
+    /// The encoding of each long value, which a splice edits. No table has two in a row.
+    long_values: BTreeMap<Key, Vec<u8>>,
+    /// The parts of a message so far.
+    parts: Vec<u8>,
     shapes: Vec<Shape>,
     block: Option<Block>,
     /// The keys that the step under way has changed.
@@ -38,6 +48,7 @@ pub struct Cache {
 impl Cache {
     pub fn disconnected(&mut self) {
         self.block = None;
+        self.parts.clear();
     }
 
     pub fn read_frame(&mut self, frame: &[u8]) -> Result<Vec<Heard>> {
@@ -74,7 +85,9 @@ impl Cache {
                     Some(argument),
                     inbound::outcome(&mut input)?,
                 )),
-                _ => heard.extend(self.on_message(inbound::message(&mut input)?)?),
+                _ => {
+                    heard.extend(self.on_message(inbound::message(&mut input, self.is_extended)?)?)
+                }
             }
         }
         heard.extend(open.map(Heard::Step));
@@ -125,6 +138,13 @@ impl Cache {
                     bytes: Vec::new(),
                 })
             }
+            (Message::Part { bytes, is_last }, None) => {
+                self.parts.extend(bytes);
+                if is_last {
+                    let whole = std::mem::take(&mut self.parts);
+                    return self.on_message(inbound::message(&mut Reader(&whole), true)?);
+                }
+            }
             (Message::Resumed(shapes), None) => {
                 self.shapes.clone_from(&shapes);
                 return Ok(Some(Heard::Message(Message::Resumed(shapes))));
@@ -173,11 +193,17 @@ impl Cache {
     }
 
     fn apply(&mut self, header: u64, input: &mut Reader, step: &mut Step) -> Result<()> {
-        let shape = self.shapes.iter().find(|shape| shape.id == header >> 3);
+        let is_spliced = self.is_extended && header & 7 == 2 && header >> 3 >= SPLICED;
+        let id = (header >> 3) - if is_spliced { SPLICED } else { 0 };
+        self.splices += usize::from(is_spliced);
+        let shape = self.shapes.iter().find(|shape| shape.id == id);
         let shape = shape.context("an operation on a table that has no shape")?;
         if let (4, Cause::Transaction { events, .. }) = (header & 7, &mut step.cause) {
             events.push(shape.row(input)?);
             return Ok(());
+        }
+        if let (4, Cause::Snapshot(_), true) = (header & 7, &step.cause, self.is_extended) {
+            return shape.row(input).map(drop);
         }
         let table = Table::MODELLED
             .into_iter()
@@ -195,28 +221,73 @@ impl Cache {
             "two operations on {key:?} at {}",
             step.offset
         );
+        let mut long_value = self.long_values.remove(&key).unwrap_or_default();
         let row = match (header & 7, self.rows.remove(&key)) {
-            (1, None) => Some(shape.row(input)?),
-            (2, Some(old)) => Some(patch(shape, old, input)?),
+            (1, None) => Some(
+                (shape.columns.iter())
+                    .map(|&column| read_value(column, input, &mut long_value))
+                    .collect::<Result<_>>()?,
+            ),
+            (2, Some(old)) => Some(patch(shape, old, &mut long_value, is_spliced, input)?),
             (3, Some(_)) => input.column(shape.columns[0]).map(|_| None)?,
             (kind, cached) => bail!(
                 "operation {kind} on {key:?} at {}, cached as {cached:?}",
                 step.offset
             ),
         };
+        if row.is_some() && !long_value.is_empty() {
+            self.long_values.insert(key, long_value);
+        }
         self.rows.extend(row.clone().map(|row| (key, row)));
         step.changes.push((key, row));
         Ok(())
     }
 }
 
-fn patch(shape: &Shape, mut row: Row, input: &mut Reader) -> Result<Row> {
+fn read_value(column: Column, input: &mut Reader, long_value: &mut Vec<u8>) -> Result<u64> {
+    let start = input.0;
+    let value = input.column(column)?;
+    if column == Column::Bytes {
+        *long_value = start[..start.len() - input.0.len()].into();
+    }
+    Ok(value)
+}
+
+fn splice(old: &[u8], input: &mut Reader) -> Result<Vec<u8>> {
+    let (mut old, mut new) = (Reader(old), Vec::new());
+    for _ in 0..input.number()? {
+        new.extend(old.take(input.number()? as usize)?);
+        old.take(input.number()? as usize)?;
+        new.extend(input.bytes()?);
+    }
+    new.extend(old.0);
+    Ok(new)
+}
+
+fn patch(
+    shape: &Shape,
+    mut row: Row,
+    long_value: &mut Vec<u8>,
+    is_spliced: bool,
+    input: &mut Reader,
+) -> Result<Row> {
     input.column(shape.columns[0])?;
     let mask = input.take(shape.columns.len().div_ceil(8))?;
     for (position, (value, &column)) in row.iter_mut().zip(&shape.columns).enumerate() {
-        if mask[position / 8] >> (position % 8) & 1 == 1 {
-            *value = input.column(column)?;
+        if mask[position / 8] >> (position % 8) & 1 == 0 {
+            continue;
         }
+        if !is_spliced {
+            *value = read_value(column, input, long_value)?;
+            continue;
+        }
+        let new = match column {
+            Column::Bytes => splice(long_value, input)?,
+            _ => splice(&Writer::default().number(*value).0, input)?,
+        };
+        let mut new = Reader(&new);
+        *value = read_value(column, &mut new, long_value)?;
+        ensure!(new.0.is_empty(), "a splice leaves bytes after its value");
     }
     Ok(row)
 }

@@ -12,6 +12,9 @@ pub struct Welcome {
     pub stream: u64,
     pub next_sequence: u64,
     pub acknowledged: u64,
+    /// These two are 0 after a plain Hello.
+    pub epoch: u64,
+    pub term: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -59,6 +62,13 @@ pub enum Message {
         found: Found,
     },
     Progress(u64),
+    Term(u64),
+    QueriesSuspended(Vec<String>),
+    Part {
+        bytes: Vec<u8>,
+        is_last: bool,
+    },
+    CallLimit(Option<u64>),
 }
 
 impl Shape {
@@ -80,7 +90,8 @@ impl Shape {
     }
 }
 
-pub fn message(input: &mut Reader) -> Result<Message> {
+/// After a plain Hello, all that was added since release 0.1.0 is unknown.
+pub fn message(input: &mut Reader, is_extended: bool) -> Result<Message> {
     Ok(match input.number()? {
         0 => Message::Welcome(welcome(input)?),
         1 => Message::Close(close_reason(input)?),
@@ -97,6 +108,22 @@ pub fn message(input: &mut Reader) -> Result<Message> {
         8 => rows(input)?,
         9 => found(input)?,
         10 => Message::Progress(input.number()?),
+        11 if is_extended => {
+            let (plain, epoch) = (welcome(input)?, input.number()?);
+            let (_marks, term) = (input.list(Reader::number)?, input.number()?);
+            Message::Welcome(Welcome {
+                epoch,
+                term,
+                ..plain
+            })
+        }
+        13 if is_extended => Message::Term(input.number()?),
+        14 if is_extended => Message::QueriesSuspended(input.list(query_error)?),
+        16 if is_extended => Message::Part {
+            bytes: input.bytes()?.into(),
+            is_last: input.flag()?,
+        },
+        17 if is_extended => Message::CallLimit(input.option(Reader::number)?),
         other => bail!("unknown message {other}"),
     })
 }
@@ -108,6 +135,8 @@ fn welcome(input: &mut Reader) -> Result<Welcome> {
         stream: input.number()?,
         next_sequence: input.number()?,
         acknowledged: input.number()?,
+        epoch: 0,
+        term: 0,
     };
     input.option(Reader::text)?;
     Ok(welcome)

@@ -19,6 +19,14 @@ pub struct Hello {
     pub schema_hash: u64,
     /// Each has its position as its id.
     pub queries: Vec<String>,
+    pub extension: Option<Extension>,
+}
+
+#[derive(Clone, Default)]
+pub struct Extension {
+    /// A term and an offset.
+    pub history: Option<[u64; 2]>,
+    pub settled: u64,
 }
 
 fn kind(variant: u64) -> Writer {
@@ -42,11 +50,12 @@ impl Hello {
             resume: None,
             schema_hash: 0,
             queries: Vec::new(),
+            extension: None,
         }
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let out = kind(0)
+        let out = kind(if self.extension.is_some() { 7 } else { 0 })
             .number(self.version)
             .bytes(&self.token)
             .number(self.presence.into());
@@ -61,8 +70,21 @@ impl Hello {
                     .numbers(resume.offset.as_slice())
             }
         };
-        with_queries(out.number(self.schema_hash), &self.queries)
+        let plain = with_queries(out.number(self.schema_hash), &self.queries);
+        let Some(Extension { history, settled }) = &self.extension else {
+            return plain;
+        };
+        Writer(plain)
+            .number(history.is_some().into())
+            .numbers(history.as_slice().as_flattened())
+            .numbers(&[*settled, 0, 0])
+            .0
     }
+}
+
+/// Makes a `MarkedRequest` of a `Request`.
+pub fn marked(request: &[u8], mark: u64) -> Vec<u8> {
+    kind(8).raw(&request[1..]).number(mark).0
 }
 
 pub fn call(sequence: u64, acknowledged: u64, call: u64, arguments: &[u8]) -> Vec<u8> {

@@ -9,11 +9,12 @@ mod mayhem;
 mod network;
 mod operations;
 mod pressure;
+mod readers;
 
 use crate::cluster::Cluster;
 use crate::limits;
 use crate::load::Load;
-use crate::record::{Outage, Record, now};
+use crate::record::{Outage, Record, Watched, now};
 use anyhow::Result;
 use fastrand::Rng;
 use std::ops::Range;
@@ -28,6 +29,7 @@ pub struct Chapter {
     pub faults: &'static [Fault],
     pub small_disks: bool,
     pub long_links: bool,
+    pub extended_players: bool,
     /// Runs once the record has passed.
     pub epilogue: fn(&mut Cluster, &Record) -> Result<()>,
 }
@@ -38,6 +40,7 @@ const fn chapter(name: &'static str, faults: &'static [Fault]) -> Chapter {
         faults,
         small_disks: false,
         long_links: false,
+        extended_players: false,
         epilogue: |_, _| Ok(()),
     }
 }
@@ -60,6 +63,10 @@ pub const CHAPTERS: &[Chapter] = &[
     },
     chapter("pressure", pressure::FAULTS),
     Chapter {
+        extended_players: true,
+        ..chapter("readers", readers::FAULTS)
+    },
+    Chapter {
         small_disks: true,
         ..chapter("space", disks::ON_SMALL_DISKS)
     },
@@ -72,6 +79,7 @@ pub struct Stage {
     pub load: Load,
     pub rng: Rng,
     pub outages: Vec<Outage>,
+    pub watched: Watched,
 }
 
 impl Stage {

@@ -262,7 +262,7 @@ pub fn restore(cluster: &mut Cluster, old: &Record) -> Result<()> {
     answers_match_the_history(&Record {
         journal,
         clients,
-        outages: Vec::new(),
+        ..Record::default()
     })
 }
 

@@ -5,7 +5,7 @@ mod connections;
 pub mod datagrams;
 mod frames;
 mod long_calls;
-mod session;
+pub mod session;
 pub mod shares;
 mod web;
 

@@ -224,7 +224,10 @@ fn paced_reads(stage: &mut Stage) -> Result<()> {
     in_parallel(4, |_| {
         (0..5).try_for_each(|_| {
             http.query(&target.nodes[0], &scan(100_000))?;
-            ask(&mut Session::greet(target, &Hello::new(&long))?, &scan(100_000))
+            ask(
+                &mut Session::greet(target, &Hello::new(&long))?,
+                &scan(100_000),
+            )
         })
     })?;
     takes_at_least(3.4, start).context("long reads, each on a new connection")?;
@@ -238,11 +241,18 @@ fn paced_reads(stage: &mut Stage) -> Result<()> {
             Session::greet(target, &watching(&indebted, &scan(100_000)))?;
             takes_at_least(6.2, start)
         });
-        Session::greet(target, &watching(&indebted, &scan(10))).context("a brief snapshot in debt")?;
+        Session::greet(target, &watching(&indebted, &scan(10)))
+            .context("a brief snapshot in debt")?;
         Session::greet(target, &watching(&other, &scan(100_000))).context("another player")?;
         let has_waited = waiting.is_finished();
-        waiting.join().expect("it does not panic").context("a long snapshot in debt")?;
-        ensure!(!has_waited, "a brief snapshot, or another player's, waited for the debt");
+        waiting
+            .join()
+            .expect("it does not panic")
+            .context("a long snapshot in debt")?;
+        ensure!(
+            !has_waited,
+            "a brief snapshot, or another player's, waited for the debt"
+        );
         Ok(())
     })?;
     session.commit().map(drop)

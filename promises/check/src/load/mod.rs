@@ -1,10 +1,12 @@
 //! The clients that play while faults happen, and the closing of their record.
 
 mod courier;
+pub mod feed;
 mod player;
+pub mod readers;
 mod workload;
 
-pub use workload::Mix;
+pub use workload::{GRAINS, Mix};
 
 use crate::record::{Entry, History, Record, Table, View};
 use crate::target::{Target, eventually};
@@ -28,6 +30,9 @@ struct Shared {
     /// For each client, the highest nonce that it saw committed.
     newest_commits: [AtomicU64; PLAYERS + 1],
     refusals: AtomicU64,
+    /// Whether every second player sends an `ExtendedHello`.
+    has_extended_players: bool,
+    call_limits: Mutex<[Option<u64>; PLAYERS]>,
 }
 
 impl Shared {
@@ -47,7 +52,7 @@ pub struct Load {
 }
 
 impl Load {
-    pub fn start(target: &Target, rng: &mut Rng) -> Load {
+    pub fn start(target: &Target, has_extended_players: bool, rng: &mut Rng) -> Load {
         let shared = Arc::new(Shared {
             nodes: Mutex::new(target.nodes.clone()),
             mix: Mutex::new(Mix::Play),
@@ -56,6 +61,8 @@ impl Load {
             nonces: AtomicU64::new(1),
             newest_commits: Default::default(),
             refusals: AtomicU64::new(0),
+            has_extended_players,
+            call_limits: Default::default(),
         });
         let start = |number, rng: &mut Rng| {
             let player = player::Player::new(number, target, shared.clone(), rng.fork());
@@ -83,6 +90,12 @@ impl Load {
     /// Calls refused for load or for space so far.
     pub fn refusals(&self) -> u64 {
         self.shared.refusals.load(SeqCst)
+    }
+
+    /// The limits on calls in flight that players have now.
+    pub fn call_limits(&self) -> Vec<u64> {
+        let limits = self.shared.call_limits.lock().unwrap();
+        limits.iter().flatten().copied().collect()
     }
 
     /// Waits until each client has committed a call that it makes from now on. A client that has
@@ -123,7 +136,7 @@ impl Load {
         Ok(Record {
             journal,
             clients,
-            outages: Vec::new(),
+            ..Record::default()
         })
     }
 }

@@ -4,7 +4,7 @@
 use super::{Mix, Shared, WEBSOCKET_PLAYERS, workload};
 use crate::client::cache::{Cache, Heard};
 use crate::client::inbound::{Found, Message, Schema, Welcome};
-use crate::client::outbound::{self, Hello, Resume};
+use crate::client::outbound::{self, Extension, Hello, Resume};
 use crate::client::socket::{Breach, Socket};
 use crate::client::wire::Writer;
 use crate::record::{Answer, Cause, History, Outcome, Step, Table, View};
@@ -22,7 +22,7 @@ const SLOW_READERS: [usize; 2] = [0, WEBSOCKET_PLAYERS];
 const STEADY_PLAYERS: [usize; 7] = [0, 1, 2, 3, 8, 9, 10];
 const PATIENCE: Duration = Duration::from_secs(2);
 const TURN: Duration = Duration::from_millis(15);
-const TEMPORARY: [&str; 5] = [
+pub const TEMPORARY: [&str; 5] = [
     "Superseded",
     "Lagging",
     "Silent",
@@ -32,6 +32,9 @@ const TEMPORARY: [&str; 5] = [
 
 pub struct Player {
     number: usize,
+    is_extended: bool,
+    /// For each call that has been sent, the epoch in which it first was.
+    marks: Vec<u64>,
     token: String,
     shared: Arc<Shared>,
     rng: Rng,
@@ -75,7 +78,8 @@ fn sql(views: &[View]) -> Vec<String> {
 impl Player {
     pub fn new(number: usize, target: &Target, shared: Arc<Shared>, mut rng: Rng) -> Self {
         let name = format!("player-{number}");
-        let views = match SLOW_READERS.contains(&number) {
+        let is_extended = shared.has_extended_players && number % 2 == 1;
+        let views = match SLOW_READERS.contains(&number) || is_extended {
             true => vec![
                 View::Whole(Table::Ballast),
                 View::Whole(Table::Account),
@@ -85,6 +89,8 @@ impl Player {
         };
         Player {
             number,
+            is_extended,
+            marks: Vec::new(),
             token: target.token(&name),
             shared,
             rng,
@@ -116,6 +122,8 @@ impl Player {
                 continue;
             };
             let ending = self.converse(&mut socket);
+            self.history.splices += std::mem::take(&mut self.cache.splices);
+            self.set_call_limit(None);
             self.history
                 .datagrams
                 .extend(socket.path.as_ref().map(|path| path.counts));
@@ -144,6 +152,18 @@ impl Player {
         SLOW_READERS.contains(&self.number)
     }
 
+    fn set_call_limit(&self, limit: Option<u64>) {
+        self.shared.call_limits.lock().unwrap()[self.number] = limit;
+    }
+
+    /// Half of the players ignore their limit, so their calls wait at the node.
+    fn calls_in_flight(&self, mix: Mix) -> usize {
+        match self.shared.call_limits.lock().unwrap()[self.number] {
+            Some(limit) if self.number % 4 == 1 => mix.calls_in_flight().min(limit as usize),
+            _ => mix.calls_in_flight(),
+        }
+    }
+
     fn is_done(&self) -> bool {
         let all_settled = self.settled == self.history.calls.len() as u64;
         self.shared.abandoned.load(SeqCst) || self.shared.finishing.load(SeqCst) && all_settled
@@ -162,7 +182,13 @@ impl Player {
             acknowledged: self.acknowledged,
             offset: self.cache.offset,
         });
+        self.cache.is_extended = self.is_extended;
+        let seen = self.history.steps.last().map_or(0, |step| step.offset);
         Hello {
+            extension: self.is_extended.then(|| Extension {
+                history: self.welcome.as_ref().map(|welcome| [welcome.term, seen]),
+                settled: self.settled,
+            }),
             presence: true,
             resume,
             schema_hash: self.schema.hash,
@@ -221,8 +247,8 @@ impl Player {
             sleep(TURN);
         }
         let mix = self.shared.mix();
-        let room = mix
-            .calls_in_flight()
+        let room = self
+            .calls_in_flight(mix)
             .saturating_sub(self.history.calls.len() - self.settled as usize);
         if !self.shared.finishing.load(SeqCst) {
             for _ in 0..if mix == Mix::Flood { room } else { room.min(1) } {
@@ -245,7 +271,13 @@ impl Player {
             .extend(outbound::acknowledge(self.acknowledged));
         while self.link.last_sent < (self.history.calls.len() as u64).min(self.acknowledged + 256) {
             self.link.last_sent += 1;
-            let request = self.request(self.link.last_sent)?;
+            let mut request = self.request(self.link.last_sent)?;
+            let epoch = self.welcome.as_ref().map_or(0, |welcome| welcome.epoch);
+            match self.marks.get(self.link.last_sent as usize - 1) {
+                None => self.marks.push(epoch),
+                Some(&mark) if mark != epoch => request = outbound::marked(&request, mark),
+                Some(_) => {}
+            }
             self.link.outbox.extend(request);
         }
         self.ask_something();
@@ -279,7 +311,10 @@ impl Player {
         let (asked, message) = match (self.rng.u32(..60), &self.welcome) {
             _ if self.link.asked.len() > 3 => return,
             (0, _) if !self.is_slow_reader() => {
-                let views = workload::any_views(&mut self.rng);
+                let mut views = workload::any_views(&mut self.rng);
+                if self.is_extended && self.rng.u32(..4) > 0 {
+                    views.push(View::Whole(Table::Ballast));
+                }
                 let message = outbound::change(8, &sql(&views));
                 (Asked::Change(views), message)
             }
@@ -316,6 +351,16 @@ impl Player {
             }
             Heard::Message(Message::Welcome(welcome)) => self.on_welcome(welcome)?,
             Heard::Message(Message::Schema(schema)) => self.schema = schema,
+            Heard::Message(Message::Term(term)) => {
+                self.welcome
+                    .as_mut()
+                    .context("a Term before the Welcome")?
+                    .term = term;
+            }
+            Heard::Message(Message::CallLimit(limit)) => {
+                self.history.call_limits.push(limit);
+                self.set_call_limit(limit);
+            }
             Heard::Message(Message::Resumed(_)) => {
                 self.history.resumes += 1;
                 self.link.ready = true;

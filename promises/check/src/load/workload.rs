@@ -6,6 +6,8 @@ use crate::verify::model::{ACCOUNTS, ZONES};
 use fastrand::Rng;
 use std::sync::atomic::Ordering::SeqCst;
 
+pub const GRAINS: u64 = 40_000;
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Mix {
     Play,
@@ -13,12 +15,14 @@ pub enum Mix {
     Fill,
     /// Costly calls, as many as the protocol allows.
     Flood,
+    /// Mostly changes to the large table, and small changes to long values.
+    Churn,
 }
 
 impl Mix {
     pub fn calls_in_flight(self) -> usize {
         match self {
-            Mix::Play | Mix::Fill => 3,
+            Mix::Play | Mix::Fill | Mix::Churn => 3,
             Mix::Flood => 200,
         }
     }
@@ -29,6 +33,14 @@ impl Shared {
         let (action, arguments) = match (self.mix(), rng.u32(..100)) {
             (Mix::Fill, ..70) => ("fill", vec![rng.u64(..48), 60_000]),
             (Mix::Flood, _) => ("burn", vec![3_000_000]),
+            (Mix::Churn, ..45) => {
+                let [one, other, gone] = [(); 3].map(|()| rng.u64(..GRAINS));
+                ("stir", vec![one, other, gone, rng.u64(..10)])
+            }
+            (Mix::Churn, ..60) => (
+                "etch",
+                vec![rng.u64(..3), rng.u64(..4000), rng.u64(..40), rng.u64(..38)],
+            ),
             _ => play(rng),
         };
         let nonce = self.nonces.fetch_add(1, SeqCst);

@@ -5,6 +5,7 @@ mod calls;
 mod journal;
 mod linearizable;
 pub mod model;
+mod readers;
 pub mod spoil;
 
 use crate::record::Record;
@@ -12,7 +13,7 @@ use anyhow::{Result, bail};
 
 type Check = fn(&Record) -> Result<()>;
 
-const CHECKS: [(&str, Check); 14] = [
+const CHECKS: [(&str, Check); 17] = [
     ("durable", calls::commits_are_kept),
     (
         "nothing heard before it is durable",
@@ -29,6 +30,9 @@ const CHECKS: [(&str, Check); 14] = [
     ("only time is lost", calls::each_is_settled),
     ("timers", journal::timers_fire_once),
     ("no ghosts", journal::everyone_has_left),
+    ("long reads", readers::long_reads_are_exact),
+    ("changes", readers::feeds_have_no_gaps),
+    ("limited tokens", readers::limited_tokens_change_nothing),
     ("protocol", protocol_was_kept),
 ];
 

@@ -1,6 +1,6 @@
 //! The game's rules and the meaning of each view, stated a second time without a database.
 
-use crate::record::{Entry, Key, Row, Table, View, digest_run};
+use crate::record::{Entry, Key, Row, Table, View, digest, digest_run};
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::BTreeMap;
 
@@ -21,6 +21,8 @@ pub struct World {
     pub events: Vec<Row>,
     rows: BTreeMap<Key, Row>,
     has_levels: bool,
+    /// The values that `etch` has written, by slot. No chapter both fills and etches.
+    etched: BTreeMap<u64, Vec<u8>>,
 }
 
 impl World {
@@ -58,10 +60,19 @@ impl World {
                     self.put(Table::Register, vec![id, nonce]);
                 }
             }
-            ("fill", &[slot, bytes]) => {
-                let mut row = vec![slot, digest_run(nonce as u8, bytes)];
-                row.extend(self.has_levels.then_some(LEVEL));
-                self.put(Table::Ballast, row);
+            ("fill", &[slot, bytes]) => self.put_ballast(slot, digest_run(nonce as u8, bytes)),
+            ("etch", &[slot, at, cut, added]) => {
+                let data = self.etched.entry(slot).or_default();
+                if data.len() < 500 {
+                    data.extend((0..=250).cycle().take(1500));
+                }
+                let (head, rest) = data.split_at(at as usize % data.len());
+                let (flipped, tail) =
+                    (head.len() / 2, rest.get(cut as usize..).unwrap_or_default());
+                *data = [head, &vec![nonce as u8; added as usize], tail].concat();
+                data[flipped] ^= 1;
+                let data = digest(data);
+                self.put_ballast(slot, data);
             }
             ("arrive", _) => {
                 ensure!(!self.is_online(who), "the connect hook ran twice");
@@ -72,7 +83,7 @@ impl World {
                     .remove(&(Table::Seat, who))
                     .context("the disconnect hook ran twice")?,
             ),
-            ("sit" | "remind" | "ring" | "tick" | "burn" | "probe", _) => {}
+            ("sit" | "remind" | "ring" | "tick" | "burn" | "probe" | "sow" | "stir", _) => {}
             _ => bail!("this call never commits"),
         }
         Ok(())
@@ -94,6 +105,12 @@ impl World {
 
     fn put(&mut self, table: Table, row: Row) {
         self.rows.insert((table, row[0]), row);
+    }
+
+    fn put_ballast(&mut self, slot: u64, data: u64) {
+        let mut row = vec![slot, data];
+        row.extend(self.has_levels.then_some(LEVEL));
+        self.put(Table::Ballast, row);
     }
 
     fn account(&mut self, id: u64) -> Result<&mut Row> {

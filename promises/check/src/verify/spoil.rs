@@ -1,7 +1,9 @@
 //! Tests the checks: spoils a good record in many ways, each of which a named check must notice.
 
 use super::CHECKS;
-use crate::record::{Call, Cause, Entry, Outage, Outcome, Record, Step, Table};
+use crate::record::{
+    Call, Cause, Entry, Line, LongRead, Outage, Outcome, Record, Source, Step, Table,
+};
 use anyhow::{Context, Result, ensure};
 
 /// Gives `None` if the record has nothing to spoil in this way.
@@ -157,9 +159,115 @@ const SPOILS: &[(&str, &str, Spoil)] = &[
     }),
 ];
 
+/// For the chapter `readers`, whose record alone has these things.
+const READERS_SPOILS: &[(&str, &str, Spoil)] = &[
+    ("a snapshot has a row twice", "long reads", |record| {
+        long_read(record, Source::Block)?.totals.add(1, 0, 0);
+        Some(())
+    }),
+    (
+        "an answer has a row under another key",
+        "long reads",
+        |record| {
+            let totals = &mut long_read(record, Source::Answer)?.totals;
+            totals.add(-1, 0, 0);
+            totals.add(1, 1, 0);
+            Some(())
+        },
+    ),
+    ("a summary is off by one", "long reads", |record| {
+        long_read(record, Source::Summary)?.totals.weight += 1;
+        Some(())
+    }),
+    (
+        "the transactions after a snapshot are skipped",
+        "long reads",
+        |record| {
+            let end = record.journal.len() as u64;
+            let read = long_read(record, Source::Transactions)?;
+            read.offsets = *read.offsets.start()..=end;
+            Some(())
+        },
+    ),
+    ("a splice goes wrong", "in sync", |record| {
+        let client = record
+            .clients
+            .iter_mut()
+            .find(|client| client.splices > 0)?;
+        let mut changes = client.steps.iter_mut().flat_map(|step| &mut step.changes);
+        let (_, row) = changes.rfind(|(key, row)| key.0 == Table::Ballast && row.is_some())?;
+        row.as_mut()?[1] ^= 1;
+        Some(())
+    }),
+    ("a limited player's refused call runs", "atomic", |record| {
+        let refused = Outcome::Refused("overloaded".into());
+        let limited = record
+            .clients
+            .iter()
+            .filter(|client| !client.call_limits.is_empty());
+        let call = limited
+            .flat_map(|client| &client.calls)
+            .find(|call| call.outcome() == Some(&refused))?;
+        record.journal.last_mut()?.nonce = call.nonce;
+        Some(())
+    }),
+    (
+        "a limited player's call never ends",
+        "only time is lost",
+        |record| {
+            let client = record
+                .clients
+                .iter_mut()
+                .find(|client| !client.call_limits.is_empty())?;
+            client
+                .calls
+                .iter_mut()
+                .rfind(|call| call.action == "burn")?
+                .reports
+                .clear();
+            Some(())
+        },
+    ),
+    ("a feed skips a commit", "changes", |record| {
+        let lines = lines(record)?;
+        lines.remove(lines.iter().skip(1).position(|line| line.rows.is_empty())? + 1);
+        Some(())
+    }),
+    ("a feed repeats a commit", "changes", |record| {
+        let lines = lines(record)?;
+        lines.push(lines.last()?.clone());
+        Some(())
+    }),
+    ("a feed lacks a row", "changes", |record| {
+        lines(record)?
+            .iter_mut()
+            .rfind(|line| !line.events.is_empty())?
+            .rows
+            .pop()
+            .map(drop)
+    }),
+    ("a feed stops early", "changes", |record| {
+        lines(record)?.truncate(1);
+        Some(())
+    }),
+    ("a reading token makes a call", "limited tokens", |record| {
+        record.watched.attempts.first_mut()?.1 = "200".into();
+        Some(())
+    }),
+    ("a reading token is welcomed", "limited tokens", |record| {
+        let mut attempts = record.watched.attempts.iter_mut();
+        attempts.find(|(_, answer)| answer.starts_with("Denied"))?.1 = "Welcome".into();
+        Some(())
+    }),
+];
+
 /// Gives the number of spoiled records, all of which were caught.
 pub fn checks_notice_spoiling(record: &Record) -> Result<usize> {
-    for (what, name, spoil) in SPOILS {
+    let mut spoils = SPOILS.to_vec();
+    if !record.watched.feeds.is_empty() {
+        spoils.extend(READERS_SPOILS);
+    }
+    for (what, name, spoil) in &spoils {
         let mut spoiled = record.clone();
         spoil(&mut spoiled)
             .with_context(|| format!("the record is too thin to pretend that {what}"))?;
@@ -172,7 +280,19 @@ pub fn checks_notice_spoiling(record: &Record) -> Result<usize> {
             "the check `{name}` passes although {what}"
         );
     }
-    Ok(SPOILS.len())
+    Ok(spoils.len())
+}
+
+fn long_read(record: &mut Record, source: Source) -> Option<&mut LongRead> {
+    record
+        .watched
+        .reads
+        .iter_mut()
+        .find(|read| read.source == source)
+}
+
+fn lines(record: &mut Record) -> Option<&mut Vec<Line>> {
+    Some(&mut record.watched.feeds.first_mut()?.lines)
 }
 
 fn calls(record: &mut Record) -> impl Iterator<Item = &mut Call> {
