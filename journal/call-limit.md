@@ -53,7 +53,7 @@ second with no refusals and 150,000 with some.
 **Not solved.**
 
 - A narrow writer misses three of the aims at 40,000 players. A refusal costs it about as much as a call, 8 µs, and there is one for
-  every two commits. Calls that wait in a line are not read ahead for.
+  every two commits. Calls that wait in a line are not read ahead for. [Later work](queued-writer.md) took such calls out of the lines.
 - In the run that took 1,835 ms, two edges fell over half a second behind and did not hold the writer back. I did not find out why.
 - Clients that ignore the limit, as those of 0.1.0 must, need a record for every call. When held calls never grew too old to run,
   3,000 real bots of 0.1.0 on the 10 Mbit feed had results about 20 s late, and refusals went on for over 16 s after the surge. Now a call

@@ -26,3 +26,4 @@ only in a crowd. Two players who made 5 ms calls twice a second had had over hal
 **Speed.** Profiled side by side, the writer's benchmark took 3.7% more samples than before, in hashing a sender twice and in
 arithmetic on durations. Both were then trimmed. The machine was too busy to time the result: pairs of runs differed by up to 20%
 either way. Calls that wait in a line are not read ahead for, and what that costs an overloaded writer was not measured.
+It turned out to be [a great deal](queued-writer.md).

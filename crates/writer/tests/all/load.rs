@@ -155,6 +155,35 @@ fn overload_falls_on_the_heavier_callers_and_ends_with_the_load() {
 }
 
 #[test]
+fn overload_of_cheap_calls_falls_on_the_heavier_callers_and_spares_administrators() {
+    // The first crowd soon waits in lines, and the second is sifted throughout.
+    for (count, per_second) in [(250, 400), (4000, 25)] {
+        let (mut rig, admin) = Rig::new();
+        let mut callers = Vec::new();
+        let mut open = |number: u16, per_second| {
+            // The game bans player 13 of each 256.
+            Caller::new(rig.open(2 * (number + 200), false), 20, per_second)
+        };
+        callers.extend((0..count).map(|number| open(number, per_second)));
+        callers.push(open(count, 20_000));
+        let mut light = Vec::from_iter((1..20).map(|number| open(count + number, 2)));
+        light.push(Caller::new(admin, 20, 100));
+        callers.extend(light);
+        play(&mut rig, &mut callers, 3);
+
+        let committed = |callers: &[Caller]| callers.iter().map(|it| it.committed).sum::<usize>();
+        let (heavy, light) = callers.split_at(usize::from(count) + 1);
+        let (hog, crowd) = heavy.split_last().unwrap();
+        assert!(committed(&callers) > 145_000, "{}", committed(&callers));
+        assert!(crowd.iter().all(|caller| !caller.refusals.is_empty()));
+        assert!(hog.committed < 5000, "{}", hog.committed);
+        assert!(light.iter().all(|caller| caller.refusals.is_empty()));
+        let longest = wait_at_percentile(light, 100);
+        assert!(longest <= millis(300), "{longest:?}");
+    }
+}
+
+#[test]
 fn an_import_by_an_administrator_gets_nobody_refused() {
     let (mut rig, admin) = Rig::new();
     let mut callers = players(&mut rig, 10, 10, 10);

@@ -4,8 +4,9 @@
 
 use crate::script::Script;
 use crate::stage::Stage;
-use crate::{on_thread, report, time_writer};
+use crate::{on_thread, report};
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use std::time::{Duration, Instant};
 
 /// Each has a name, a load, and a backlog at the start.
@@ -16,31 +17,49 @@ const CASES: [(&str, f64, Duration); 3] = [
 ];
 
 pub fn run(new_stage: &dyn Fn() -> Result<Stage>, script: &Script) -> Result<()> {
-    let mut stage = new_stage()?;
-    let plain = on_thread("writer/wasm", move || time_writer(&mut stage, script))?.total;
-    let calls = script.calls as f64;
-    report("writer/wasm", calls / plain.as_secs_f64(), "calls/s");
-    for (name, load, backlog) in CASES {
+    // A stream's first call is dearer, since nothing is known of what it reads.
+    let (first, rounds) = script.rounds.split_at(script.rounds.len() * 2 / 5);
+    let warm_stage = || -> Result<Stage> {
         let mut stage = new_stage()?;
-        let gap = plain.div_f64(load * script.rounds.len() as f64);
-        let busy = on_thread(name, || play(&mut stage, script, gap, backlog))?;
+        first.iter().try_for_each(|round| stage.play(round))?;
+        Ok(stage)
+    };
+    let mut stage = warm_stage()?;
+    let calls = (script.calls - calls_run(&stage)) as f64;
+    let start = Instant::now();
+    rounds.iter().try_for_each(|round| stage.play(round))?;
+    let plain = start.elapsed();
+    drop(stage);
+    report("writer/no-queue", calls / plain.as_secs_f64(), "calls/s");
+    for (name, load, backlog) in CASES {
+        let mut stage = warm_stage()?;
+        let gap = plain.div_f64(load * rounds.len() as f64);
+        let busy = on_thread(name, || play(&mut stage, rounds, gap, backlog))?;
         let stats = stage.stats();
-        let ran = stats.committed + stats.rejected;
         ensure!(
-            ran + stats.refused == script.calls,
+            calls_run(&stage) + stats.refused == script.calls,
             "not every call had an outcome: {stats:?}"
         );
-        let ran = ran as f64 / calls;
-        let speed = ran * plain.div_duration_f64(busy);
+        let refused = stats.refused as f64 / calls;
+        let speed = (1.0 - refused) * plain.div_duration_f64(busy);
         report(&format!("writer/{name}/speed"), speed * 100.0, "%");
-        report(&format!("writer/{name}/refused"), (1.0 - ran) * 100.0, "%");
+        report(&format!("writer/{name}/refused"), refused * 100.0, "%");
     }
     Ok(())
 }
 
+fn calls_run(stage: &Stage) -> u64 {
+    stage.stats().committed + stage.stats().rejected
+}
+
 /// A round comes after each `gap`. Returns for how long the writer worked.
-fn play(stage: &mut Stage, script: &Script, gap: Duration, backlog: Duration) -> Result<Duration> {
-    let mut rounds = (script.rounds.iter().zip(0..))
+fn play(
+    stage: &mut Stage,
+    rounds: &[Vec<Bytes>],
+    gap: Duration,
+    backlog: Duration,
+) -> Result<Duration> {
+    let mut rounds = (rounds.iter().zip(0..))
         .map(|(round, position)| (gap * position, round))
         .peekable();
     let (mut now, mut busy) = (backlog, Duration::ZERO);
