@@ -6,7 +6,7 @@ player with that form of query was billed for it. At 1,000 lines a second, a ten
 line 257. Those of a queue without an ordered index were ended at departure 1,536, at 10,000 a second.
 
 **Choice.** The bill is divided by how many players have the query's text: by 2 from 8 players, up to 16 from 64. No row and no parameter
-has a part in that count. A player's ninth meter under one text is paid in full, so the game's text is no cover for 500 overlapping ranges.
+has a part in that count. Only about one query's meters are divided under one text, so the game's text is no cover for 500 overlapping ranges.
 
 On three real voters, 600 watchers of such a join were disconnected 2,125 times in 8 s before, and not once after.
 
@@ -20,5 +20,5 @@ These were only reasoned about:
 
 - I expected an ended crowd to come back by itself. Its players return one by one, and each was ended before the crowd had formed
   again. A crowd is now remembered for a minute.
-- I took a query to have a few meters. A join to a range of 50 whole numbers has one for each. If every commit touches them all, its crowd
-  still pays for 43 in full, and on a real cluster was ended at 1,000 commits a second. That is not mended.
+- I first divided eight meters for each text. A join to a range of 50 whole numbers has one for each, and on a real cluster its crowd was
+  ended at 1,000 commits a second. The number now follows the query's topics.

@@ -10,7 +10,7 @@
 //! Time is the world's, so a node that is catching up charges what a live one does.
 
 use crate::budget::{Limits, TIME_PER_ROW};
-use crate::crowds::{Crowds, PARTS, TextId};
+use crate::crowds::{Crowds, PARTS, Source, TextId};
 use crate::meter::Meter;
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet};
@@ -148,8 +148,8 @@ impl Accounts {
     }
 
     /// The player is billed from now on. It pays once, however many times it holds the meter.
-    pub fn hold(&mut self, meter: Meter, player: Identity, text: TextId) {
-        self.change_holds((meter, player), 1, Some(text));
+    pub fn hold(&mut self, meter: Meter, player: Identity, source: Source) {
+        self.change_holds((meter, player), 1, Some(source));
     }
 
     pub fn release(&mut self, meter: Meter, player: Identity) {
@@ -211,11 +211,13 @@ impl Accounts {
         &mut self,
         (meter, player): (Meter, Identity),
         change: i32,
-        text: Option<TextId>,
+        source: Option<Source>,
     ) {
         let hold = self.holds.entry((meter, player)).or_insert_with(|| Hold {
             count: 0,
-            crowd: text.filter(|&text| self.crowds.add_meter(text, player)),
+            crowd: source
+                .filter(|&it| self.crowds.add_meter(it, player))
+                .map(|it| it.text),
         });
         let before = *hold;
         hold.count = before.count.strict_add_signed(change);

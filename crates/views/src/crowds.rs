@@ -16,15 +16,22 @@ use worldkeep_schema::{Identity, Moment};
 pub(crate) const PARTS: usize = 16;
 /// Fewer players than twice this pay in full.
 const PLAYERS_PER_DIVISOR: usize = 4;
-/// A player pays in full for its further meters under one text, or it could make costly topics of
-/// its own with the crowd's text.
-const DIVIDED_METERS_MAX: u32 = 8;
+/// Under one text a player may have one query's meters divided, and so many more. Otherwise it could
+/// make any number of costly topics of its own with the crowd's text.
+const SPARE_METERS: usize = 8;
 /// A crowd that was cut off comes back one by one, and the first must not be ended for being few.
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 /// The hash is one for which no player can find a second text.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
 pub(crate) struct TextId(u64);
+
+/// The query for which a player holds a meter.
+#[derive(Clone, Copy)]
+pub(crate) struct Source {
+    pub text: TextId,
+    pub topics: usize,
+}
 
 #[derive(Default)]
 pub(crate) struct Crowds {
@@ -39,7 +46,7 @@ pub(crate) struct Crowds {
 #[derive(Default, Eq, PartialEq)]
 struct Member {
     queries: u32,
-    divided_meters: u32,
+    divided_meters: usize,
 }
 
 impl TextId {
@@ -64,10 +71,11 @@ impl Crowds {
     }
 
     /// Returns whether the player may have one more meter divided under this text.
-    pub fn add_meter(&mut self, text: TextId, player: Identity) -> bool {
+    pub fn add_meter(&mut self, Source { text, topics }: Source, player: Identity) -> bool {
         self.change(text, player, |member| {
-            let has_room = member.divided_meters < DIVIDED_METERS_MAX;
-            member.divided_meters += u32::from(has_room);
+            // A view that moves holds its new topics before it releases the old ones.
+            let has_room = member.divided_meters < 2 * topics + SPARE_METERS;
+            member.divided_meters += usize::from(has_room);
             has_room
         })
     }

@@ -16,7 +16,7 @@ pub(crate) use subscription::{Subscription, blame};
 use crate::accounts::{Accounts, TIME_SHARE, time_of};
 use crate::alterations::{Alterations, Effect};
 use crate::budget::work;
-use crate::crowds::TextId;
+use crate::crowds::{Source, TextId};
 use crate::deltas::TopicId;
 use crate::read::Snapshot;
 use crate::topics::{Role, Topics};
@@ -94,17 +94,21 @@ impl Watcher {
         }
     }
 
-    /// For each of some of its topics, the text of the first query that has it.
-    fn texts_of(&self, topics: &[TopicId]) -> Vec<Option<TextId>> {
-        let mut texts = vec![None; topics.len()];
+    /// For each of some of its topics, the first query that has it.
+    fn sources_of(&self, topics: &[TopicId]) -> Vec<Option<Source>> {
+        let mut sources = vec![None; topics.len()];
         for subscription in &self.subscriptions {
             let found = subscription
                 .topics
                 .iter()
                 .flat_map(|it| topics.binary_search(it));
-            found.for_each(|at| _ = texts[at].get_or_insert(subscription.prepared.text_id));
+            let source = Source {
+                text: subscription.prepared.text_id,
+                topics: subscription.topic_count(),
+            };
+            found.for_each(|at| _ = sources[at].get_or_insert(source));
         }
-        texts
+        sources
     }
 }
 
@@ -423,13 +427,13 @@ impl Audience {
         let (watcher, accounts) = (&mut self.watchers[SlotId(id)], &mut self.accounts);
         if let Some(payer) = watcher.payer() {
             // Most moves add no topic that has a meter.
-            let texts = LazyCell::new(|| watcher.texts_of(&added));
+            let sources = LazyCell::new(|| watcher.sources_of(&added));
             for (at, &topic) in added.iter().enumerate() {
                 (self.topics).for_each_meter(topic, |meter| {
-                    accounts.hold(meter, payer, texts[at].expect("a query has it"))
+                    accounts.hold(meter, payer, sources[at].expect("a query has it"))
                 });
             }
-            drop(texts);
+            drop(sources);
             for &topic in &removed {
                 (self.topics).for_each_meter(topic, |meter| accounts.release(meter, payer));
             }

@@ -323,3 +323,14 @@ fn a_crowd_can_come_back_one_by_one_but_is_forgotten_in_the_end() {
     });
     assert_eq!(is_ended, [false, false, true]);
 }
+
+#[test]
+fn a_crowd_divides_all_the_topics_of_one_query() {
+    let mut stage = crowded(&CHAT.replace("= :me", "BETWEEN 1 AND 50"));
+    stage.put("line", row![0, 0]);
+    for n in 0..1500 {
+        stage.pass(Duration::from_micros(300));
+        stage.put("line", row![0, n % 2]);
+        assert_eq!(stage.evicted.len(), 0, "at change {n}");
+    }
+}
