@@ -33,8 +33,8 @@ Accumulators inside a long read would need no memory for rows. But a read that y
 counted that row yet, and `MIN` cannot take a value back. Folding the finished answer on an HTTP thread leaves the views untouched, so no rule
 can be applied differently and no new way to learn of hidden rows arises. It is checked against SQLite on 6,000 random queries.
 
-That has two costs. The answer's 16 MiB bound the table, at about three million rows. And at that size one second's p99 was 106 ms, against
-14 without it. The likely cause is the end of the read, which joins and copies the answer without yielding; it was not profiled.
+That has two costs. The answer's 16 MiB bound the table, at about three million rows. And at that size one second's p99 was 106 ms, and
+39 in another run, against 14 without it. The likely cause is the end of the read, which joins and copies the answer without yielding; it was not profiled.
 
 ## A limited token has an issuer of its own
 
