@@ -40,10 +40,16 @@ refused 0.4 to 1.5% of calm calls where lines refused 0.1 to 0.5%, and p99 was 2
 
 **Wrong guesses.** I began to read ahead past acknowledgements, which stop the scan, before I saw that an idle client sends one in 15 s.
 The runs in the table include each stream's first call, which takes nearly twice as long as later ones. So their start was an overload even at
-90%. The benchmark now plays two fifths of its calls beforehand.
+90%. The benchmark now plays two fifths of its calls beforehand. Four runs of that gave speeds of 64 to 115% with the backlog, of which
+the worst refused 29% and the others nothing. At 120% they gave 78 to 146%, and at 200%, 44 to 118%. By the three worse of those, a refusal
+costs a quarter to two fifths of a call.
+
+A cheap call at first still had to have used less than all who waited in line. Reading it again, I saw that one old line could so draw every
+call into lines. Now only an overdrawn sender waits. Whether that was behind the run that refused 29%, or the machine was, I do not know.
 
 **Not solved.**
 
 - Under overload of cheap calls, light callers wait 100 to 300 ms like all others.
 - Requests that a node has turned into refusals are no calls, so they stop the reading ahead, and are not sifted.
+- Without a queue, the writer is still slower than 0.1.0's. Two pairs of runs in turn gave 0.92 and 0.89 of its rate.
 - The lines are as slow as they were. A crowd whose calls cost a little over 30 µs still loses some speed to them.

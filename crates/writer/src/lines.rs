@@ -124,17 +124,19 @@ impl Lines {
         self.clock = self.clock + passed * (SHARE_CLOCK_SCALE / SHARE_WITH_ROOM);
     }
 
+    #[inline]
+    pub(crate) fn is_overdrawn(&self, sender: Payer) -> bool {
+        self.clock < self.overdrawn_until
+            && self.accounts.get(sender.number()).is_overdrawn(self.clock)
+    }
+
     /// Whether an input may run as it comes: its sender is not overdrawn, and has used less than
     /// all who wait.
     #[inline]
     pub(crate) fn is_prompt(&self, sender: Payer) -> bool {
-        if self.order.is_empty() && self.clock >= self.overdrawn_until {
-            return true;
-        }
-        let allowance = self.accounts.get(sender.number());
-        !allowance.is_overdrawn(self.clock)
+        !self.is_overdrawn(sender)
             && (self.order.first_key_value())
-                .is_none_or(|(&(first, _), _)| allowance.full_at().max(self.clock) < first)
+                .is_none_or(|(&(first, _), _)| self.rank(sender, 1) < first)
     }
 
     #[inline]

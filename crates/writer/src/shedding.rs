@@ -50,8 +50,9 @@ impl Writer {
 
     /// Refusals are records too, so it makes about a slice of them. Returns whether it spent the slice.
     pub(crate) fn shed(&mut self) -> bool {
-        let is_read = self.lead.intake.is_empty() || !self.lead.turns.calls_are_cheap();
-        if is_read && self.lead.turns.players().is_empty() {
+        // Otherwise unread calls wait too, and come before those in line.
+        let only_lines_wait = self.lead.intake.is_empty() || !self.lead.turns.calls_are_cheap();
+        if only_lines_wait && self.lead.turns.players().is_empty() {
             (
                 self.lead.shedding.was_too_long,
                 self.lead.shedding.size_bytes,
@@ -62,13 +63,13 @@ impl Writer {
             self.check_lines();
         }
         // A call that waits alone delays nobody, and its refusal would keep the overload alive.
-        let is_alone = self.lead.turns.players().count() == 1;
+        let is_alone = only_lines_wait && self.lead.turns.players().count() == 1;
         if is_alone || !self.is_overloaded() {
             return false;
         }
         // A refusal can cost as much as a call, and a flood of them must not make calm calls late.
         let start = self.spent();
-        while is_read
+        while only_lines_wait
             && self.spent() < start + SLICE / 4
             && self.lead.turns.players().is_first_calm()
         {

@@ -369,8 +369,11 @@ impl Writer {
             // or it would never get to those who wait.
             Kind::Players => {
                 let has_waited = lead.load.note_wait(lead.load.clock() - since);
-                lead.turns.calls_are_cheap()
-                    || (!has_waited && (lead.turns.players().is_empty() || !lead.load.is_crowded()))
+                // Otherwise one line that has waited long would draw all other calls into lines.
+                if lead.turns.calls_are_cheap() {
+                    return !lead.turns.players().is_overdrawn(payer);
+                }
+                !has_waited && (lead.turns.players().is_empty() || !lead.load.is_crowded())
             }
             _ => lead.turns.shares.is_prompt(kind),
         };

@@ -184,6 +184,18 @@ fn overload_of_cheap_calls_falls_on_the_heavier_callers_and_spares_administrator
 }
 
 #[test]
+fn a_call_that_is_alone_in_line_gets_its_outcome_while_cheap_calls_never_let_up() {
+    let (mut rig, _) = Rig::new();
+    let mut crowd = players(&mut rig, 3000, 20, 30);
+    let mut heavy = rig.open(5000, false);
+    play(&mut rig, &mut crowd, 1);
+    let costs = [4_000u64, 20, 20];
+    let requests = costs.map(|cost| rig.start(&mut heavy, rig.call("work", cost)));
+    play(&mut rig, &mut crowd, 1);
+    assert!(requests.iter().all(|it| rig.outcomes.contains_key(it)));
+}
+
+#[test]
 fn an_import_by_an_administrator_gets_nobody_refused() {
     let (mut rig, admin) = Rig::new();
     let mut callers = players(&mut rig, 10, 10, 10);
