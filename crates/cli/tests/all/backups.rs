@@ -53,7 +53,7 @@ fn restored_sales(world: &World, file: &str, extra: &[&str]) -> u64 {
 }
 
 /// Returns once the file has its image.
-fn follow(world: &World, file: &str) -> EndOnDrop {
+pub fn follow(world: &World, file: &str) -> EndOnDrop {
     let mut command = backup(world, file);
     let mut recorder = EndOnDrop(
         command
@@ -73,12 +73,12 @@ fn follow(world: &World, file: &str) -> EndOnDrop {
     recorder
 }
 
-fn signal(process: &EndOnDrop, name: &str) {
+pub fn signal(process: &EndOnDrop, name: &str) {
     succeeds(Command::new("sh").args(["-c", &format!("kill -{name} {}", process.0.id())]));
 }
 
 /// A scratch directory, and the path of a backup in it.
-fn backup_place() -> (tempfile::TempDir, String) {
+pub fn backup_place() -> (tempfile::TempDir, String) {
     let directory = tempfile::tempdir().unwrap();
     let file = directory.path().join("world.backup");
     (directory, file.to_str().unwrap().to_owned())

@@ -6,7 +6,7 @@ use std::process::Stdio;
 use serde_json::{Value, json};
 use worldkeep_auth::player_identity;
 
-use crate::backups::EndOnDrop;
+use crate::backups::{EndOnDrop, backup_place, follow, signal};
 use crate::guild::{self, call, following, json_lines};
 use crate::load::Load;
 use crate::world::{World, eventually, fails, options, program, succeeds};
@@ -140,4 +140,21 @@ fn a_hooks_changes_name_the_hook_and_its_player() {
         (told.len() > 1).then_some(told)
     });
     assert_eq!(told, [json!(["connect", ann]), json!(["disconnect", ann])]);
+}
+
+#[test]
+fn a_growing_backup_is_followed_until_it_ends() {
+    let world = guild::start();
+    let (_directory, file) = backup_place();
+    let recorder = follow(&world, &file);
+    let mut command = program(&["changes", "--backup", &file, "--follow"]);
+    let mut feed = EndOnDrop(command.stdout(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(feed.0.stdout.take().unwrap()).lines();
+    for worth in 0..3 {
+        let offset = call(&world, "ann", "forge", json!([worth]));
+        let line: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
+        assert_eq!(line["offset"], json!(offset));
+    }
+    signal(&recorder, "INT");
+    assert!(lines.next().is_none() && feed.0.wait().unwrap().success());
 }
