@@ -51,5 +51,5 @@ call into lines. Now only an overdrawn sender waits. Whether that was behind the
 
 - Under overload of cheap calls, light callers wait 100 to 300 ms like all others.
 - Requests that a node has turned into refusals are no calls, so they stop the reading ahead, and are not sifted.
-- Without a queue, the writer is still slower than 0.1.0's. Two pairs of runs in turn gave 0.92 and 0.89 of its rate.
+- Without a queue, the writer is still slower than 0.1.0's. Three pairs of runs in turn gave 0.92, 0.89 and 0.91 of its rate.
 - The lines are as slow as they were. A crowd whose calls cost a little over 30 µs still loses some speed to them.

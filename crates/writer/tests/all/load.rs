@@ -187,12 +187,15 @@ fn overload_of_cheap_calls_falls_on_the_heavier_callers_and_spares_administrator
 fn a_call_that_is_alone_in_line_gets_its_outcome_while_cheap_calls_never_let_up() {
     let (mut rig, _) = Rig::new();
     let mut crowd = players(&mut rig, 3000, 20, 30);
-    let mut heavy = rig.open(5000, false);
+    let heavy = Vec::from_iter((5000..5004).map(|player| rig.open(player, false)));
     play(&mut rig, &mut crowd, 1);
-    let costs = [4_000u64, 20, 20];
-    let requests = costs.map(|cost| rig.start(&mut heavy, rig.call("work", cost)));
-    play(&mut rig, &mut crowd, 1);
-    assert!(requests.iter().all(|it| rig.outcomes.contains_key(it)));
+    // The first call overdraws its sender. Unless it ends a sifted group, the last is left in line.
+    for mut sender in heavy {
+        let costs = [4_000u64, 20, 20];
+        let requests = costs.map(|cost| rig.start(&mut sender, rig.call("work", cost)));
+        play(&mut rig, &mut crowd, 1);
+        assert!(requests.iter().all(|it| rig.outcomes.contains_key(it)));
+    }
 }
 
 #[test]
