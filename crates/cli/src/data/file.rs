@@ -11,10 +11,9 @@ use super::{cells, position_named};
 /// A row, with its number as a spreadsheet or an editor shows it.
 pub type Numbered = (usize, Vec<u8>);
 
-pub fn read(path: &Path, table: &TableDef) -> Result<Vec<Numbered>> {
-    let mut bytes = std::fs::read(path)?;
-    // A record that is whole stops short of the second, and one with an open quote takes both.
-    bytes.extend_from_slice(b"\n\n");
+/// A sheet that `replaces` rows needs every column, since one that it lacks would be cleared unseen.
+pub fn read(path: &Path, table: &TableDef, replaces: bool) -> Result<Vec<Numbered>> {
+    let bytes = std::fs::read(path)?;
     let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
     let (mut rows, ty) = (Vec::new(), table.row_type());
     let mut scratch = scratch_world(table);
@@ -30,7 +29,7 @@ pub fn read(path: &Path, table: &TableDef) -> Result<Vec<Numbered>> {
     };
     match text.trim_ascii_start().first() {
         Some(b'{') => read_json_lines(text, &ty, &mut take)?,
-        _ => read_csv(text, table, &mut take)?,
+        _ => read_csv(text, table, replaces, &mut take)?,
     }
     Ok(rows)
 }
@@ -61,6 +60,7 @@ fn read_json_lines(
 fn read_csv(
     text: &[u8],
     table: &TableDef,
+    replaces: bool,
     take: &mut impl FnMut(usize, Value) -> Result<()>,
 ) -> Result<()> {
     // A column's name has none of these, so the header's first is the delimiter.
@@ -83,8 +83,10 @@ fn read_csv(
             return header.map(drop).context("the file is empty");
         }
         number += 1 + empty_lines_at(text, start);
-        let is_closed = (reader.position().byte() as usize) < text.len();
-        ensure!(is_closed, "row {number}: a quote is never closed");
+        ensure!(
+            are_quotes_closed(&text[start..], &record),
+            "row {number}: a quote is not closed at the end of its cell"
+        );
         let cells = (1..).zip(&record).map(|(column, cell)| {
             let advice = || {
                 format!(
@@ -97,7 +99,10 @@ fn read_csv(
         match &header {
             _ if cells.iter().all(|cell| cell.trim().is_empty()) => {}
             None => {
-                header = Some(read_header(&cells, table).with_context(|| format!("row {number}"))?)
+                header = Some(
+                    read_header(&cells, table, replaces)
+                        .with_context(|| format!("row {number}"))?,
+                )
             }
             Some(header) => take(
                 number,
@@ -105,6 +110,25 @@ fn read_csv(
             )?,
         }
     }
+}
+
+/// The reader takes any later quote for the closing one, and so the rows between for one cell.
+fn are_quotes_closed(text: &[u8], record: &csv::ByteRecord) -> bool {
+    let mut start = text
+        .iter()
+        .take_while(|byte| b"\r\n".contains(byte))
+        .count();
+    record.iter().all(|cell| {
+        let written = text.get(start..).unwrap_or_default();
+        if !written.starts_with(b"\"") {
+            start += cell.len() + 1;
+            return true;
+        }
+        let inside = Vec::from_iter(cell.split(|&byte| byte == b'"')).join(&b"\"\""[..]);
+        let quoted = [b"\"", &inside[..], b"\""].concat();
+        start += quoted.len() + 1;
+        written.starts_with(&quoted)
+    })
 }
 
 /// The reader passes over them in silence, and leaves the end of a CRLF for the next record.
@@ -117,7 +141,7 @@ fn empty_lines_at(text: &[u8], start: usize) -> usize {
 }
 
 /// For each cell, the table's column, unless its heading is empty.
-fn read_header(cells: &[&str], table: &TableDef) -> Result<Vec<Option<usize>>> {
+fn read_header(cells: &[&str], table: &TableDef, replaces: bool) -> Result<Vec<Option<usize>>> {
     let mut header = Vec::new();
     for name in cells.iter().map(|cell| cell.trim()) {
         let column = position_named(table.columns.iter().map(|column| &column.name), name);
@@ -133,7 +157,8 @@ fn read_header(cells: &[&str], table: &TableDef) -> Result<Vec<Option<usize>>> {
         header.push(column);
     }
     for (position, column) in table.columns.iter().enumerate() {
-        let is_given = header.contains(&Some(position)) || matches!(column.ty, Type::Option(_));
+        let is_given =
+            header.contains(&Some(position)) || !replaces && matches!(column.ty, Type::Option(_));
         ensure!(is_given, "column `{}` is missing", column.name);
     }
     Ok(header)

@@ -1,4 +1,4 @@
-//! `worldkeep import`: a file's rows as a series of edits, each of which is safe to repeat.
+//! `worldkeep import`: a file's rows as a series of edits, each of which is made at most once.
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
-use serde_json::Value;
+use serde_json::{Value, json};
 use worldkeep_admin::{Api, ApiError};
 use worldkeep_protocol::{Edit, RowEdit, TableShape};
 use worldkeep_schema::{Codec, Schema};
@@ -39,6 +39,11 @@ pub struct Import {
     editor: Editor,
 }
 
+struct NextId {
+    stream: String,
+    sequence: u64,
+}
+
 impl Import {
     pub fn run(self) -> Result<()> {
         let mut node = ready_node(self.editor.fleet()?)?;
@@ -46,7 +51,7 @@ impl Import {
         let table = table_of_rows(&schema, &self.table)?;
         let refusal = || format!("nothing was imported from {}", self.file.display());
         progress(&format!("reading {}", self.file.display()));
-        let rows = file::read(&self.file, table).with_context(refusal)?;
+        let rows = file::read(&self.file, table, self.replace).with_context(refusal)?;
 
         // The game must not give out an id that a later batch brings.
         let (mut edit, layout) = (Edit::of(TableShape::whole(table)), table.layout());
@@ -84,11 +89,14 @@ impl Import {
     ) -> Result<(), (usize, anyhow::Error)> {
         let verb = if edit.dry_run { "checked" } else { "imported" };
         let (mut meter, mut rest) = (Progress::new(verb, rows.len()), rows);
+        let mut id = None;
         while let [(next, _), ..] = rest {
-            meter.tell(
-                rows.len() - rest.len(),
-                format_args!("; the next is row {next}"),
-            );
+            let done = rows.len() - rest.len();
+            match edit.dry_run {
+                // Going on from a row that was only checked would leave out those before it.
+                true => meter.tell(done, format_args!("")),
+                false => meter.tell(done, format_args!("; the next is row {next}")),
+            }
             let mut bytes = 0;
             let fitting = rest.iter().take(BATCH_ROWS_MAX).take_while(|(_, row)| {
                 bytes += row.len();
@@ -102,7 +110,7 @@ impl Import {
                 RowEdit::Ensure
             };
             edit.rows = batch.iter().map(|(_, row)| change(row.clone())).collect();
-            self.send(node, edit, batch, stop)
+            self.send((node, &mut id), edit, batch, stop)
                 .map_err(|error| (*next, error))?;
         }
         Ok(())
@@ -110,7 +118,7 @@ impl Import {
 
     fn send(
         &self,
-        node: &mut Api,
+        (node, id): (&mut Api, &mut Option<NextId>),
         edit: &Edit,
         batch: &[Numbered],
         stop: &AtomicBool,
@@ -119,7 +127,7 @@ impl Import {
         loop {
             ensure!(!stop.load(Ordering::Relaxed), "stopped by a signal");
             let patient = node.with_timeout(REQUEST_PATIENCE);
-            let Err(error) = patient.post_bytes::<Value>("/v1/admin/import", &body) else {
+            let Err(error) = post(&patient, (!edit.dry_run).then_some(id), &body) else {
                 return Ok(());
             };
             if let ApiError::Refused { body, .. } = &error
@@ -144,4 +152,29 @@ impl Import {
             }
         }
     }
+}
+
+/// Sends a batch under the next ID, which stays the same until an answer settles it. Making the
+/// batch a second time would undo what the game has done to its rows since the first.
+fn post(node: &Api, next: Option<&mut Option<NextId>>, batch: &[u8]) -> Result<Value, ApiError> {
+    let id = match next {
+        None => return node.post_bytes("/v1/admin/import", batch),
+        Some(Some(id)) => id,
+        Some(next) => {
+            let opened: Value = node.post("/v1/streams", &json!({}))?;
+            let stream = opened["stream"].as_str().unwrap_or_default().to_owned();
+            next.insert(NextId {
+                stream,
+                sequence: 1,
+            })
+        }
+    };
+    let path = format!("/v1/admin/import?request_id={}-{}", id.stream, id.sequence);
+    let answer = node.post_bytes(&path, batch);
+    let is_settled = match &answer {
+        Err(ApiError::Refused { body, .. }) => body["outcome"] == "refused",
+        other => other.is_ok(),
+    };
+    id.sequence += u64::from(is_settled);
+    answer
 }

@@ -1,5 +1,7 @@
 //! `worldkeep import` and `export`.
 
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 
 use serde_json::json;
@@ -94,6 +96,11 @@ fn a_bad_file_is_refused_by_row_and_column_before_anything_changes() {
             "row 1001, column 2: this is not UTF-8",
         ),
         (b"1000,x,0,0,0,true,Novice,,\"[]", "row 1001: a quote"),
+        // The next row's quote would close this one, and that row be lost inside the motto.
+        (
+            b"1000,x,0,0,0,true,Novice,\"a,[]\n1001,y,0,0,0,true,Novice,\"b\",[]",
+            "row 1001: a quote",
+        ),
         (b"2,x,0,0,0,true,Novice,,[]", "row 1001, within the file"),
         (
             b"1000,m2,0,0,0,true,Novice,,[]",
@@ -121,6 +128,76 @@ fn a_bad_file_is_refused_by_row_and_column_before_anything_changes() {
     }
     succeeds(import(&world, "member", &file(good)).arg("--dry-run"));
     assert!(json_lines(&mut following(&world, &["changes", "--after", "2"])).is_empty());
+}
+
+#[test]
+fn a_replacement_clears_no_column_that_the_file_lacks() {
+    let world = guild::start();
+    let file = file("id,name,gold,steps,luck,active,rank,friends\n1,Ann,0,0,0,true,Novice,[]\n");
+    succeeds(&mut import(&world, "member", &file));
+    world.run(&["edit", "UPDATE member SET motto = 'mine' WHERE TRUE"]);
+    fails(
+        import(&world, "member", &file).arg("--replace"),
+        "column `motto` is missing",
+    );
+    assert!(export(&world, &["member"]).contains("mine"));
+}
+
+/// One HTTP message whose length is in its head, unless the connection has ended.
+fn read_message(from: &mut impl BufRead) -> io::Result<Vec<u8>> {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        if from.read_line(&mut head)? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    let length = head
+        .lines()
+        .find_map(|line| line.strip_prefix("content-length: "));
+    let length = length.map_or(0, |it| it.parse().unwrap());
+    let mut message = head.into_bytes();
+    from.take(length).read_to_end(&mut message)?;
+    Ok(message)
+}
+
+#[test]
+fn a_batch_whose_answer_is_lost_is_not_made_twice() {
+    let world = guild::start();
+    let admin = world.cluster.admin(0);
+    let node = admin.url().trim_start_matches("http://").to_owned();
+    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = relay.local_addr().unwrap().to_string();
+    // It drops the answer to the first batch that commits, once the row is deleted again.
+    std::thread::spawn(move || {
+        let mut is_first = true;
+        for client in relay.incoming() {
+            let mut client = BufReader::new(client.unwrap());
+            let mut node = BufReader::new(TcpStream::connect(&node).unwrap());
+            while let Ok(request) = read_message(&mut client) {
+                node.get_mut().write_all(&request).unwrap();
+                let answer = read_message(&mut node).unwrap();
+                let is_commit =
+                    request.starts_with(b"POST /v1/admin/import") && !answer.ends_with(b"null}\n");
+                if is_commit && std::mem::take(&mut is_first) {
+                    let deletion = json!({ "statement": "DELETE FROM member WHERE id = 1" });
+                    admin
+                        .post::<serde_json::Value>("/v1/admin/edit", &deletion)
+                        .unwrap();
+                    break;
+                }
+                let (status, rest) =
+                    answer.split_at(answer.iter().position(|&it| it == b'\r').unwrap());
+                let answer = [status, b"\r\nconnection: close", rest].concat();
+                client.get_mut().write_all(&answer).unwrap();
+            }
+        }
+    });
+    let rows =
+        String::from_iter((1..=600).map(|id| format!("{id},m{id},0,0,0.0,true,Novice,,[]\n")));
+    let file = file(format!("{HEADER}{rows}"));
+    succeeds(import(&world, "member", &file).env("WORLDKEEP_NODES", address));
+    let kept = rows.split_once('\n').unwrap().1;
+    assert!(export(&world, &["member"]) == format!("\u{feff}{HEADER}{kept}"));
 }
 
 #[test]

@@ -295,7 +295,7 @@ async fn run_or_look_up(
     Ok(Ok(describe(id, Found::Outcome(outcome), ran)))
 }
 
-fn parse_request_id(text: &str) -> Result<RequestId, HttpError> {
+pub(super) fn parse_request_id(text: &str) -> Result<RequestId, HttpError> {
     let parse = |(stream, sequence): (&str, &str)| {
         let (stream, sequence) = (StreamId(stream.parse().ok()?), sequence.parse().ok()?);
         (sequence > 0).then_some(RequestId { stream, sequence })
@@ -334,7 +334,7 @@ fn encode_call(schema: &Schema, name: &str, json: &JsonValue) -> Result<Action, 
     })
 }
 
-fn out_of_order(id: RequestId, next: RequestId) -> HttpError {
+pub(super) fn out_of_order(id: RequestId, next: RequestId) -> HttpError {
     HttpError::new(
         StatusCode::CONFLICT,
         "out_of_order",

@@ -7,13 +7,14 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::{Map, Value as JsonValue, json};
-use worldkeep_protocol::{Action, DECODED_BYTES_MAX, Edit, EditError};
+use worldkeep_protocol::{Action, DECODED_BYTES_MAX, Edit, EditError, Found};
 use worldkeep_query::{Catalog, EditStatement};
-use worldkeep_schema::{Codec, Outcome, Reader, Refusal, Type};
+use worldkeep_schema::{Codec, Outcome, Reader, Refusal, RequestId, Type};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::calls::refusal_error;
+use super::calls::{out_of_order, parse_request_id, refusal_error};
 use super::error::{Answer, Json};
-use super::extract::{Admin, Caller, JsonBody, read_body};
+use super::extract::{Admin, Caller, JsonBody, Options, read_body};
 use super::queries::bind;
 use super::session::{PATIENCE, Session};
 use super::{HttpError, Shared};
@@ -54,7 +55,8 @@ pub(super) async fn edit(
         let mut edit = statement.edit(found.as_ref())?;
         edit.dry_run = body.dry_run || edit.rows.is_empty();
         let mut answer = rows_json(&edit);
-        answer["offset"] = match send(&mut session, &caller, edit).await? {
+        let id = session.next_request();
+        answer["offset"] = match verdict(send(&mut session, id, &caller, edit).await?)? {
             Err(EditError::Outdated) => continue,
             offset => offset.map_err(rejection)?.into(),
         };
@@ -65,48 +67,90 @@ pub(super) async fn edit(
     Err(HttpError::new(StatusCode::CONFLICT, "refused", message))
 }
 
-pub(super) async fn import(State(gateway): Shared, Admin(caller): Admin, body: Body) -> Answer {
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ImportOptions {
+    request_id: Option<String>,
+}
+
+pub(super) async fn import(
+    State(gateway): Shared,
+    Admin(caller): Admin,
+    Options(options): Options<ImportOptions>,
+    body: Body,
+) -> Answer {
+    let id = (options.request_id.as_deref().map(parse_request_id)).transpose()?;
     let body = read_body(body, Edit::BYTES_MAX).await?;
     let mut reader = Reader::new(&body);
     let (edit, _) =
         (reader.within(DECODED_BYTES_MAX, Edit::decode)).map_err(HttpError::bad_request)?;
     reader.finish().map_err(HttpError::bad_request)?;
-    let mut session = gateway.pool.take(&caller, None).await?;
-    let offset = send(&mut session, &caller, edit).await?;
-    gateway.pool.put(&caller, None, session);
+    let stream = id.map(|id| id.stream);
+    let mut session = gateway.pool.take(&caller, stream).await?;
+    let id = id.unwrap_or(session.next_request());
+    // Another node may have served the stream since, and this one not have heard yet.
+    if id.sequence > session.next_sequence {
+        session = Session::open(&gateway.node, &caller.token, stream).await?;
+    }
+    let outcome = send(&mut session, id, &caller, edit).await?;
+    gateway.pool.put(&caller, stream, session);
+    let offset = verdict(outcome)?;
     Json::ok(json!({ "offset": offset.map_err(rejection)? }))
 }
 
-/// Gives the commit's offset, which a dry run lacks.
+/// Makes the edit under `id`, or finds how it ended if that has been done before.
 async fn send(
     session: &mut Session,
+    id: RequestId,
     caller: &Caller,
     edit: Edit,
-) -> Result<Result<Option<u64>, EditError>, HttpError> {
-    let (id, is_dry) = (session.next_request(), edit.dry_run);
+) -> Result<Outcome, HttpError> {
+    let (next, is_dry) = (session.next_request(), edit.dry_run);
     let edit = Box::new(Edit {
         by: caller.subject.clone(),
         ..edit
     });
-    match session.request(Action::Edit(edit), PATIENCE).await {
-        Ok(Outcome::Committed { offset, .. }) => Ok(Ok(Some(offset.0))),
-        Ok(Outcome::Refused(Refusal::DryRun(_))) => Ok(Ok(None)),
-        Ok(Outcome::Refused(refusal)) => Err(refusal_error(&refusal)),
-        Ok(Outcome::Rejected(error)) => Ok(Err(
+    let in_doubt = |cause: &str| {
+        let message = format!("{cause}; the edit may have been made, as request {id}");
+        HttpError::new(StatusCode::SERVICE_UNAVAILABLE, "outcome_unknown", message)
+            .with("request_id", id.to_string())
+            .with("retry", false)
+    };
+    // The high bit keeps it apart from an SDK's mark, and from that of a stream's end.
+    let mark = xxh3_64(&edit.to_bytes()) | 1 << 63;
+    if id.sequence > next.sequence {
+        return Err(out_of_order(id, next));
+    }
+    if id.sequence < next.sequence {
+        return match session.look_up(id).await? {
+            (Found::Outcome(refused @ Outcome::Refused(_)), _) => Ok(refused),
+            (Found::Outcome(outcome), origin) if origin.mark == mark => Ok(outcome),
+            (Found::Outcome(_), _) => {
+                let message = format!("request {id} was not this edit");
+                Err(HttpError::new(StatusCode::CONFLICT, "id_taken", message))
+            }
+            (Found::Pending | Found::Gone, _) => Err(in_doubt("its outcome is not known")),
+        };
+    }
+    match session
+        .marked_request(Action::Edit(edit), Some(mark), PATIENCE)
+        .await
+    {
+        Err(error) if !is_dry => Err(in_doubt(error.message())),
+        ended => ended,
+    }
+}
+
+/// Gives the commit's offset, which a dry run lacks.
+fn verdict(outcome: Outcome) -> Result<Result<Option<u64>, EditError>, HttpError> {
+    match outcome {
+        Outcome::Committed { offset, .. } => Ok(Ok(Some(offset.0))),
+        Outcome::Refused(Refusal::DryRun(_)) => Ok(Ok(None)),
+        Outcome::Refused(refusal) => Err(refusal_error(&refusal).with("outcome", "refused")),
+        Outcome::Rejected(error) => Ok(Err(
             EditError::from_bytes(&error).expect("the writer wrote it")
         )),
-        Ok(Outcome::Failed(_)) => unreachable!("an edit runs no logic"),
-        Err(error) if is_dry => Err(error),
-        Err(error) => {
-            let message = format!(
-                "{}; the edit may have been made, as request {id}",
-                error.message()
-            );
-            let error = HttpError::new(StatusCode::SERVICE_UNAVAILABLE, "outcome_unknown", message);
-            Err(error
-                .with("request_id", id.to_string())
-                .with("retry", false))
-        }
+        Outcome::Failed(_) => unreachable!("an edit runs no logic"),
     }
 }
 
