@@ -234,6 +234,22 @@ fn a_world_stays_held_through_restarts_and_is_mended_before_it_is_opened() {
 }
 
 #[test]
+fn a_held_world_takes_edits_and_stays_held() {
+    let world = World::start(options());
+    let (_directory, file) = backup_place();
+    succeeds(&mut backup(&world, &file));
+    let (cluster, _directory) = restore(&world, &file, &["--hold"]);
+    let run = |arguments: &[&str]| succeeds(&mut at(&cluster, arguments));
+    run(&["edit", "INSERT INTO till (name, sales) VALUES ('stall', 4)"]);
+    run(&["edit", "UPDATE till SET sales = sales + 1 WHERE TRUE"]);
+    assert_eq!(
+        run(&["query", "SELECT * FROM till"]),
+        "name   sales\nstall  5\n"
+    );
+    assert!(run(&["status"]).contains("held"));
+}
+
+#[test]
 fn a_purge_takes_the_past_off_every_voter_or_names_the_one_that_it_missed() {
     let mut world = World::start(options());
     let copies = |world: &World| {
