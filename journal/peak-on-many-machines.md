@@ -117,3 +117,29 @@ A thousand machines were not to be had. Requests for 986, 500 and 232 failed wit
 and the budget ended there. The peak was played on 400 of them with the primary lost. `market`, `social` and `own` had a p99 of 28,
 28 and 14 ms, but `nearby` and `view` had 71 and 76. Those two alone contain the monsters' timers, which are due by the primary's
 clock, and the nodes' logs put the new primary's clock 70 to 170 ms behind the others'. That is the likely cause; it was not rerun.
+
+## With datagrams and default files
+
+These rounds had three voters of 6 cores, 27 edges of 4 and 27 machines of bots, with TLS and an MTU of 1,500. Each round had other machines,
+so only figures within a row compare. A run is 20 s of the steady phase, and every audit was clean but for one surge.
+
+| Commit | Plain p99 | 20 ms and 1% loss | Surge | What it showed |
+| --- | --- | --- | --- | --- |
+| b8a9e49 | 42.8; 32.1 with frames capped | 709; 61.7 capped | 48,000 commits/s, 57% of calm calls refused | The budget followed only CPU cost, and sent 117,000 packets a second into a tunnel that queues near that rate |
+| 9a622b0 | 34.0 | 58.4 | 2,000 commits/s for good, and 3.3 million calls without an outcome | The budget now follows queueing. The writer read repeated calls for ever: [the limit on calls](call-limit.md) |
+| 6ffc06b | | | 64,000 commits/s, 33% | A refusal cost the writer as much as a call |
+| fac48bb, with voters of 8 cores and an MTU of 60,000 | 30.6 before the surge | | 81,000 commits/s, 7% | At 200,000 players it made 105,000 commits a second and refused 68%. 0.1.0 made 297,000 on the same machines: [the queued writer](queued-writer.md) |
+| a4a4328 and c8ef3d7 | 35.6 to 46.3 | 56.3 to 58.6 | 138,000 to 181,000 commits/s, up to 3.3% | [The figures](../docs/performance.md#on-separate-machines) |
+
+The overrun of the network, the collapse and the slow queued writer had all passed the tests and the runs on one machine. Each needed
+40,000 players or more, or a real network. 0.1.0 with default files collapsed in both rounds in which it ran, dropping 18,913 and 27,108 clients.
+
+**Wrong guesses.** We took the 10 to 16 ms of a caller's own result for gaps that voters kept between syncs by mistake. Those gaps were real,
+but without them it is still 15 ms at p50. Halving `feed_messages_per_second` changed nothing either. No call has been traced hop by hop.
+
+**Not explained.** A paused standby cost 4 ms in one round and 9 to 10 in the last. At 200,000 players, 292d10c still refuses 5 to 18% of calls,
+with a writer that is under 90% busy. The writer waits for three quarters of the edges, and this tree was three deep on machines whose hosts
+stole up to 0.7 of a core, so that wait is the first suspect. It was not measured, and 0.1.0 was not run on those machines.
+
+On lossy links, 9269ba4 had given 38.7, 39.9 and 39.9 ms at 20 ms and 2%, and 179, 175 and 172 at 150 ms and 5%, on three idle machines.
+1f8a331 gave 63.5, 46.1 and 107, and 268, 200 and 404, on one that was overloaded.

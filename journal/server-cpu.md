@@ -79,7 +79,7 @@ decides the p99.
 Six threads use six cores, nearly all of it in the kernel's TCP. Everything else on three voters takes under one. So what is
 left to gain is one idle core, and after that only a transport that costs less than a TCP write for each frame.
 
-[The views](views.md) and [the writer](writer-speed.md) then became cheaper. [The final sweep](../docs/performance.md#players-on-8-cores)
+[The views](views.md) and [the writer](writer-speed.md) then became cheaper. [The final sweep](figures-of-0.1.0.md#players-on-8-cores)
 has 35,000 players at 36 to 42 ms, but the 49.9 was one run with a fourth node, so that is no measure of those changes. Timed in
 turn on an idle machine of the older kind, with 22,500 players and three nodes each, they show no gain in p99:
 
