@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use worldkeep_admin::{LocalCluster, LocalOptions, PublishOptions};
+use worldkeep_admin::{LocalCluster, LocalError, LocalOptions, PublishOptions};
 
 use crate::requests::read_module;
-use crate::target::remember_nodes;
+use crate::target::{NODES_FILE, remember_nodes};
 use crate::terminal::{progress, stop_flag};
 
 const WATCH_PERIOD: Duration = Duration::from_millis(100);
@@ -55,7 +55,13 @@ impl Layout {
         } else {
             options.first_port(self.port)
         };
-        let cluster = LocalCluster::start(options).context("cannot start the cluster")?;
+        let started = LocalCluster::start(options).inspect_err(|error| {
+            // The nodes may have new addresses now, and a list of others would pass for a real world's.
+            if !matches!(error, LocalError::InUse(_)) {
+                _ = std::fs::remove_file(directory.join(NODES_FILE));
+            }
+        });
+        let cluster = started.context("cannot start the cluster")?;
         let urls: Vec<_> = (0..cluster.node_count())
             .map(|node| cluster.admin(node).url().to_owned())
             .collect();
@@ -97,7 +103,7 @@ impl Cluster {
 /// A node that was killed comes back, so that failover can be tried by hand. One that failed is an error.
 pub fn restart_ended_node(cluster: &mut LocalCluster) -> Result<()> {
     match cluster.check_running() {
-        Err(worldkeep_admin::LocalError::Exited { node, status, .. })
+        Err(LocalError::Exited { node, status, .. })
             if status.code().is_none_or(|code| code == 0) =>
         {
             cluster.restart(node)?;

@@ -11,7 +11,7 @@ use worldkeep_auth::{AUTHORITY_CERTIFICATE_FILE, Signer};
 
 pub const DEFAULT_KEYS: &str = ".worldkeep/keys";
 /// Beside the keys' directory: the nodes' URLs, one a line.
-const NODES_FILE: &str = "nodes";
+pub const NODES_FILE: &str = "nodes";
 const DEFAULT_NODE: &str = "127.0.0.1:7400";
 const NO_KEY: &str = "no administrators' key; give --keys or --token";
 

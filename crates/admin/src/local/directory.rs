@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use worldkeep_auth::{AUTHORITY_CERTIFICATE_FILE, WorldKeys};
+use worldkeep_config::NodeConfig;
 
 use super::{LocalCluster, LocalError};
 
@@ -54,7 +55,7 @@ impl LocalCluster {
                 !keys.exists() || fs::read(keys.join(AUTHORITY_CERTIFICATE_FILE)).ok() == Some(own)
             }
             // The clusters of 0.1.0 kept no such copy.
-            Err(_) => Self::has_run_in(directory),
+            Err(_) => Self::has_run_in(directory) && lists_only_own_nodes(directory)?,
         };
         let is_foreign = |name: &String| match name.strip_suffix(".toml") {
             // Only `worldkeep init` writes these.
@@ -97,6 +98,19 @@ impl LocalCluster {
         }
         Ok(())
     }
+}
+
+/// Whether each address in `nodes` is that of a node whose directory is beside it.
+fn lists_only_own_nodes(directory: &Path) -> io::Result<bool> {
+    let listed = match fs::read_to_string(directory.join("nodes")) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(true),
+        listed => listed?,
+    };
+    let configs = (names_in(directory)?.into_iter())
+        .filter_map(|name| NodeConfig::load(&directory.join(name).join("node.toml")).ok());
+    let own = Vec::from_iter(configs.map(|config| format!("http://{}", config.clients.listen)));
+    let mut urls = listed.trim_start_matches('\u{feff}').split_whitespace();
+    Ok(urls.all(|url| own.iter().any(|own| own == url)))
 }
 
 fn is_part_of_world(name: &str) -> bool {

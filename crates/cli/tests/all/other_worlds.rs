@@ -76,6 +76,34 @@ fn keys_that_a_cluster_of_the_first_release_left_are_set_aside_and_not_deleted()
 }
 
 #[test]
+fn a_real_worlds_files_in_a_directory_of_the_first_release_are_left_alone() {
+    let [game, real] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let local = game.path().join(".worldkeep");
+    let cluster = LocalCluster::start(options().edges(0).directory(&local)).unwrap();
+    let urls = [0, 1, 2].map(|node| cluster.admin(node).url().to_owned());
+    drop(cluster);
+    fs::remove_file(local.join("local-ca.pem")).unwrap();
+    fs::write(local.join("nodes"), urls.join("\n")).unwrap();
+    LocalCluster::check_directory(&local).unwrap();
+
+    succeeds(program(&["init", "."]).current_dir(&real));
+    fs::remove_dir_all(local.join("keys")).unwrap();
+    for name in ["keys", "nodes"] {
+        fs::rename(real.path().join(name), local.join(name)).unwrap();
+    }
+    let checked = LocalCluster::check_directory(&local);
+    assert!(matches!(checked, Err(LocalError::OtherWorld(_))));
+    fs::write(game.path().join("Cargo.toml"), "").unwrap();
+    let before = files(&local);
+    for command in [&["dev"][..], &["dev", "--fresh"], &["cluster"]] {
+        let mut command = program(command);
+        command.args(["--port", "0"]).current_dir(&game);
+        fails(&mut command, "is not a local cluster's");
+    }
+    assert_eq!(files(&local), before);
+}
+
+#[test]
 fn erasing_a_local_world_leaves_other_files() {
     let directory = tempfile::tempdir().unwrap();
     drop(LocalCluster::start(options().edges(1).directory(directory.path())).unwrap());
