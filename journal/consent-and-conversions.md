@@ -31,4 +31,14 @@ The running module is not enough here, since a rollback replaces it. The world k
 was ever published for a table, and takes the running module's as published, which covers worlds of 0.1.0. The name of the
 function alone would have stopped a game that calls each release's conversion `upgrade`. The full type would have made an
 old conversion new whenever one of the game's enums grew. So the key is the name, and the fields with structs and enums by
-their names. A world that 0.1.0 had already rolled back has no trace of the conversion, and runs it again.
+their names. A world that 0.1.0 had already rolled back has no trace of the conversion: with the real programs, 7 gold became
+70,000. So a conversion on a table that 0.1.0 created needs consent. Asking only while 0.1.0 made the last publish was not
+enough, since any small publish in between would end the question without answering it. One counter holds how many table ids
+0.1.0 gave out. Once ids have gone round, a newer table may be asked about too, which is safe.
+
+## Rollback from a backup
+
+`rollback --backup` took the backup's last publish of the running module. If that module had been published again since, after
+another, it went back to the wrong one. Demanding that the backup reach the voters' logs would rule out a nightly backup, so each
+publish records its time in a counter, and the backup must end with the same value. Reaching the logs is the other way to pass,
+and the only one for a publish of 0.1.0.

@@ -45,12 +45,14 @@ pub struct Publishing {
 impl Publish {
     pub fn run(self) -> Result<()> {
         let (fleet, module) = (self.publishing.target.fleet()?, read_module(&self.module)?);
-        self.publishing.send(&ready_node(fleet)?, &module)
+        let advice = "a dry run shows what is left to do";
+        self.publishing.send(&ready_node(fleet)?, &module, advice)
     }
 }
 
 impl Publishing {
-    pub fn send(&self, node: &Api, module: &[u8]) -> Result<()> {
+    /// `advice` is shown if the outcome is unknown.
+    pub fn send(&self, node: &Api, module: &[u8], advice: &str) -> Result<()> {
         progress(&format!(
             "sending {} bytes to {}, for the voters to compile",
             module.len(),
@@ -62,7 +64,7 @@ impl Publishing {
             let is_unknown =
                 matches!(error, ApiError::Refused { code, .. } if code == "outcome_unknown");
             if !self.dry_run && (is_unknown || matches!(error, ApiError::NoAnswer { .. })) {
-                progress("the module may have been published; a dry run shows what is left to do");
+                progress(&format!("the module may have been published; {advice}"));
             }
         })?;
         show!("{}", printable(report.trim_end()));

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::Value;
+use worldkeep_logic::migration::last_publish;
 use worldkeep_schema::{Offset, Timestamp};
 use worldkeep_state::Module;
 
@@ -44,17 +45,26 @@ impl Rollback {
             self.config.display(),
             node.url()
         );
-        let mut found = last_replacement(&mut live, None)?;
-        let current = live
-            .world()
-            .module()
-            .context("the world has no module")?
-            .digest();
+        let log_start = live.world().offset();
+        let mut found = last_replacement(&mut live)?;
+        let current = live.world().module().context("the world has no module")?;
+        let (current, world_id) = (current.digest(), live.world_id());
+        let publish = last_publish(live.world());
         let oldest_missing = "the voters' logs hold no publish that replaced a module; \
             give --backup, or publish the earlier module's file";
         drop(live);
         if let (None, Some(path)) = (&found, &self.backup) {
-            found = last_replacement(&mut Replay::of_backup(path)?, Some(current))?;
+            let mut backup = Replay::of_backup(path)?;
+            found = last_replacement(&mut backup)?;
+            // The running module may have been published more than once, after different ones.
+            let end = backup.world();
+            let misses_nothing = publish.is_some() && publish == last_publish(end)
+                || backup.world_id() == world_id && end.offset() >= log_start;
+            ensure!(
+                misses_nothing && end.module().is_some_and(|it| it.digest() == current),
+                "the backup may not hold the world's last publish; \
+                 give a later one, or publish the earlier module's file"
+            );
             ensure!(
                 found.is_some(),
                 "neither the voters' logs nor the backup hold the running module's publish"
@@ -67,12 +77,14 @@ impl Rollback {
         progress(&format!(
             "going back to the module that was replaced at offset {offset}, at {time}"
         ));
-        self.publishing.send(&node, old.bytes())
+        let advice = format!(
+            "a second rollback would undo it, so repeat this one only if a dry run still names offset {offset}"
+        );
+        self.publishing.send(&node, old.bytes(), &advice)
     }
 }
 
-/// With `by`, the last that brought that module.
-fn last_replacement(replay: &mut Replay, by: Option<[u8; 16]>) -> Result<Option<Replacement>> {
+fn last_replacement(replay: &mut Replay) -> Result<Option<Replacement>> {
     let (mut running, mut found) = (replay.world().module().cloned(), None);
     loop {
         match replay.step()? {
@@ -81,7 +93,6 @@ fn last_replacement(replay: &mut Replay, by: Option<[u8; 16]>) -> Result<Option<
                 let new = world.module().expect("it was just published");
                 if let Some(old) = running.replace(new.clone())
                     && old.digest() != new.digest()
-                    && by.is_none_or(|digest| digest == new.digest())
                 {
                     let (offset, time) = (world.offset(), world.time());
                     found = Some(Replacement { old, offset, time });

@@ -48,3 +48,24 @@ fn a_rollback_is_a_publish_of_the_module_before_with_its_plan_and_consent() {
     succeeds(&mut rollback(&["--allow-data-loss=member"]));
     call(&world, "ann", "buy", json!(["stall"]));
 }
+
+#[test]
+fn a_backup_of_an_earlier_publish_of_the_running_module_is_refused() {
+    let world = guild::start();
+    let publish_shop = || {
+        let admin = world.cluster.admin(0);
+        admin.publish(&SHOP, Default::default()).unwrap();
+    };
+    publish_shop();
+    let directory = tempfile::tempdir().unwrap();
+    let file = directory.path().join("backup").display().to_string();
+    succeeds(&mut following(&world, &["backup", &file, "--keep-history"]));
+    // An empty custom section makes it another module, and the one to go back to.
+    let patched = [&SHOP[..], &[0, 2, 1, b'x']].concat();
+    let admin = world.cluster.admin(0);
+    admin.publish(&patched, Default::default()).unwrap();
+    publish_shop();
+    world.run(&["purge"]);
+    let mut rollback = following(&world, &["rollback", "--dry-run", "--backup", &file]);
+    fails(&mut rollback, "the world's last publish");
+}

@@ -2,7 +2,8 @@
 //!
 //! A conversion stays in the source after its release, and a rollback can bring back the columns
 //! that it takes. So the world remembers each one that was ever published for a table. A new one
-//! runs or the publish is refused, and one that is remembered never runs.
+//! runs or the publish is refused, and one that is remembered never runs. 0.1.0 kept no such
+//! record, so on its tables a conversion that seems new runs only with consent.
 
 use super::Plan;
 use crate::Description;
@@ -16,9 +17,13 @@ use xxhash_rust::xxh3::xxh3_128;
 /// A function's name may be used again for a later version of the table, so the columns count too.
 /// A struct or an enum counts by its name, since it goes on growing with the game.
 fn counter(table: TableId, conversion: &Conversion) -> Vec<u8> {
-    let function = conversion.function.rsplit("::").next().unwrap_or_default();
+    let function = name(conversion);
     let text = format!("{table} {function} {}", row_type(&conversion.from));
     [b"conversion ", &xxh3_128(text.as_bytes()).to_le_bytes()[..]].concat()
+}
+
+fn name(conversion: &Conversion) -> &str {
+    conversion.function.rsplit("::").next().unwrap_or_default()
 }
 
 /// The counters for the conversions that `module` has for `table`.
@@ -80,7 +85,20 @@ pub(super) fn choose(
     }
     let repeated = published.iter().find(|(_, it)| is_written_for(it));
     match (&able[..], repeated, fresh.first()) {
-        ([(position, _)], ..) => Ok(Some(*position)),
+        ([(position, conversion)], ..) => {
+            if u64::from(old.id.0) < plan.first_recorded_table {
+                let (table, function) = (&new.name, name(conversion));
+                // Consent is given in ASCII, and a function's name may have other characters.
+                let is_plain = |c: &char| c.is_ascii_alphanumeric() || *c == '_';
+                let plain = String::from_iter(function.chars().filter(is_plain));
+                let text = format!(
+                    "run `{function}` on `{table}`, although 0.1.0 kept no record of whether it \
+                     has run; if it has, this converts the values twice"
+                );
+                plan.add_loss(format!("convert:{table}.{plain}"), text);
+            }
+            Ok(Some(*position))
+        }
         ([(_, first), (_, second), ..], ..) => Err(format!(
             "both `{}` and `{}` take the stored columns; remove one",
             first.function, second.function

@@ -32,6 +32,14 @@ use worldkeep_state::{Migration, Run, Transaction, Undo, World, memory_to_write}
 /// another call under its id. Tables' own counters have two-byte names, so these do not clash.
 const CALLS_NUMBERED: &[u8] = b"call ids";
 const TABLES_NUMBERED: &[u8] = b"table ids";
+/// One more than the number of table ids that 0.1.0 gave out, or 0 if only 0.1.0 has published.
+const CONVERSIONS_RECORDED_FROM: &[u8] = b"conversions recorded from";
+const PUBLISHED_AT: &[u8] = b"published at";
+
+/// A number that tells the world's last publish from its others. 0.1.0 left none.
+pub fn last_publish(world: &World) -> Option<u64> {
+    Some(world.counter(PUBLISHED_AT)).filter(|&time| time > 0)
+}
 
 /// Its `Display` is the list of steps, for people.
 #[derive(Debug)]
@@ -45,6 +53,8 @@ pub struct Plan {
     tables_numbered: u64,
     /// The counters that record conversions, from the running module at first, and then the new.
     conversions_published: BTreeSet<Vec<u8>>,
+    /// The tables with lower ids may have gone through conversions that nothing records.
+    first_recorded_table: u64,
     added_tables: Vec<TableId>,
     /// The timers, runs and failures that change, as they are to be.
     timers: Vec<(timers::State, Run)>,
@@ -68,6 +78,8 @@ pub fn plan(world: &World, running: &Description, module: &Description) -> Resul
         calls_numbered: world.counter(CALLS_NUMBERED),
         tables_numbered: world.counter(TABLES_NUMBERED),
         conversions_published: published.collect(),
+        first_recorded_table: (world.counter(CONVERSIONS_RECORDED_FROM).checked_sub(1))
+            .unwrap_or(world.counter(TABLES_NUMBERED)),
         added_tables: Vec::new(),
         timers: Vec::new(),
         drafts_given_up: Vec::new(),
@@ -111,9 +123,11 @@ impl Plan {
             None => (Hook::Init, "init"),
             Some(_) => (Hook::Migrate, "migrate"),
         };
+        let now = u64::try_from(context.now.0).unwrap_or_default();
+        let published_at = now.max(world.counter(PUBLISHED_AT) + 1);
         logic.bind(&self.schema);
         world.migrate(migration, undo, |transaction| {
-            self.keep_books(transaction)
+            self.keep_books(transaction, published_at)
                 .map_err(|error| error.to_string())?;
             let mut reply = Vec::new();
             let ran = logic.invoke(Entry::Hook(hook), context, &[], transaction, &mut reply);
@@ -161,6 +175,7 @@ impl Plan {
     fn keep_books(
         &self,
         transaction: &mut Transaction<'_>,
+        published_at: u64,
     ) -> Result<(), worldkeep_state::TransactionError> {
         for &table in &self.added_tables {
             // A dropped table may have had this id.
@@ -169,6 +184,8 @@ impl Plan {
         for conversion in &self.conversions_published {
             transaction.raise_counter(conversion, 1)?;
         }
+        transaction.raise_counter(CONVERSIONS_RECORDED_FROM, self.first_recorded_table + 1)?;
+        transaction.raise_counter(PUBLISHED_AT, published_at)?;
         timers::apply(&self.timers, transaction)?;
         transaction.raise_counter(CALLS_NUMBERED, self.calls_numbered)?;
         transaction.raise_counter(TABLES_NUMBERED, self.tables_numbered)

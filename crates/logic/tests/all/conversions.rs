@@ -77,3 +77,15 @@ fn its_name_may_be_used_for_the_next_version() {
     rig.publish(native(&same_name::MODULE)).unwrap();
     assert_eq!(rig.rows::<same_name::Hero>()[0].money, 70_000);
 }
+
+#[test]
+fn on_a_table_of_the_first_release_it_needs_consent_even_after_other_publishes() {
+    let mut rig = world();
+    let plan = |rig: &mut Rig| rig.plan(&*native(&copper::MODULE)).unwrap();
+    assert!(plan(&mut rig).consent_needed().is_empty());
+    rig.remove_counter(b"conversions recorded from");
+    for _ in 0..2 {
+        assert_eq!(plan(&mut rig).consent_needed(), ["convert:hero.to_copper"]);
+        rig.publish(native(&gold::MODULE)).unwrap();
+    }
+}

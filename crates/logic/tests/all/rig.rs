@@ -164,6 +164,14 @@ impl Rig {
         self.replay(&batch);
     }
 
+    pub fn remove_counter(&mut self, counter: &[u8]) {
+        let (mut undo, mut batch) = (Undo::default(), Vec::new());
+        let mut transaction = self.world.begin(&mut undo);
+        transaction.remove_counter(counter).unwrap();
+        transaction.commit(&Cause::Timer(CallId(0)), &mut batch);
+        self.replay(&batch);
+    }
+
     /// Does as the writer does when a job's timer fires. Later entries run for that pass.
     pub fn begin_pass(&mut self, timer: Timer) {
         let (id, due) = (TimerId(timer.id), timer.due);
