@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -19,8 +19,20 @@ pub struct ReservedPort {
 }
 
 impl ReservedPort {
-    /// Reserves any free port.
+    /// Reserves any free port. It is free for UDP too, though that cannot be held for a node.
     pub fn any() -> io::Result<Self> {
+        // These are held until the end, so that the system offers none twice.
+        let mut unfit = Vec::new();
+        loop {
+            let port = Self::any_for_tcp()?;
+            match UdpSocket::bind(port.address) {
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse => unfit.push(port),
+                udp => return udp.map(|_| port),
+            }
+        }
+    }
+
+    fn any_for_tcp() -> io::Result<Self> {
         let holder = Socket::new(Domain::IPV4, Type::STREAM, None)?;
         holder.set_reuse_address(true)?;
         holder.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into())?;
@@ -77,5 +89,15 @@ impl Drop for NodeProcess {
     fn drop(&mut self) {
         _ = self.0.kill();
         _ = self.0.wait();
+    }
+}
+
+#[test]
+fn a_reserved_port_is_free_for_udp_too() {
+    let bind = |_| UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let others = Vec::from_iter((0..200).map(bind));
+    let taken = Vec::from_iter(others.iter().map(|other| other.local_addr().unwrap()));
+    for _ in 0..3000 {
+        assert!(!taken.contains(&ReservedPort::any().unwrap().address));
     }
 }
