@@ -5,12 +5,13 @@
 use std::ffi::CString;
 use std::io;
 use std::net::SocketAddrV4;
+use std::time::{Duration, Instant};
 
 use worldkeep_config::Xdp;
 use xdp::nic::NicIndex;
 use xdp::packet::csum;
 use xdp::slab::{HeapSlab, Slab};
-use xdp::socket::{XdpSocket, XdpSocketBuilder};
+use xdp::socket::{SocketError, XdpSocket, XdpSocketBuilder};
 use xdp::umem::{FrameSize, UmemCfgBuilder};
 use xdp::{CompletionRing, RingConfigBuilder, Umem, WakableTxRing};
 
@@ -18,6 +19,10 @@ use xdp::{CompletionRing, RingConfigBuilder, Umem, WakableTxRing};
 const PACKETS: u32 = 2048;
 /// The kernel takes no more in one system call from a device that needs them copied.
 const BATCH: usize = 32;
+/// The kernel frees a queue and its locked memory only some time after their sender has ended,
+/// as at a node's restart.
+const QUEUE_PATIENCE: Duration = Duration::from_secs(5);
+const QUEUE_RETRY_GAP: Duration = Duration::from_millis(10);
 /// Where the headers after Ethernet's start, and where they end.
 const IP: usize = 14;
 const UDP: usize = 34;
@@ -29,7 +34,7 @@ pub struct XdpSender {
     batch: HeapSlab,
     outgoing: WakableTxRing,
     finished: CompletionRing,
-    _socket: XdpSocket,
+    socket: XdpSocket,
     memory: Umem,
 }
 
@@ -39,6 +44,20 @@ unsafe impl Send for XdpSender {}
 impl XdpSender {
     /// Needs `CAP_NET_RAW`, and a queue that no other sender has.
     pub fn open(config: &Xdp, source: SocketAddrV4, queue: u32) -> io::Result<Self> {
+        let deadline = Instant::now() + QUEUE_PATIENCE;
+        let is_busy =
+            |error: &io::Error| matches!(error.raw_os_error(), Some(libc::EBUSY | libc::ENOBUFS));
+        loop {
+            match Self::open_now(config, source, queue) {
+                Err(error) if is_busy(&error) && Instant::now() < deadline => {
+                    std::thread::sleep(QUEUE_RETRY_GAP)
+                }
+                opened => return opened,
+            }
+        }
+    }
+
+    fn open_now(config: &Xdp, source: SocketAddrV4, queue: u32) -> io::Result<Self> {
         let device = NicIndex::lookup_by_name(&CString::new(config.device.as_str())?)?
             .ok_or_else(|| io::Error::other("there is no such device"))?;
         let memory = UmemCfgBuilder {
@@ -55,14 +74,13 @@ impl XdpSender {
         };
         let sizes = sizes.build().map_err(io::Error::other)?;
         let mut socket = XdpSocketBuilder::new().map_err(io::Error::other)?;
-        let (rings, flags) =
-            (socket.build_wakable_rings(&memory, sizes)).map_err(io::Error::other)?;
+        let (rings, flags) = (socket.build_wakable_rings(&memory, sizes)).map_err(cause_of)?;
         Ok(XdpSender {
             headers: Headers::new(config, source),
             batch: HeapSlab::with_capacity(BATCH),
             outgoing: rings.tx_ring.expect("the ring has a size"),
             finished: rings.completion_ring,
-            _socket: (socket.bind(device, queue, flags)).map_err(io::Error::other)?,
+            socket: (socket.bind(device, queue, flags)).map_err(cause_of)?,
             memory,
         })
     }
@@ -71,7 +89,7 @@ impl XdpSender {
     pub fn send(&mut self, datagram: &[u8], to: SocketAddrV4) {
         // SAFETY: the packet goes into `batch`, which does not outlive `memory`.
         let Some(mut packet) = (unsafe { self.memory.alloc() }) else {
-            return;
+            return self.wake_device();
         };
         for part in [&self.headers.of(to, datagram.len())[..], datagram] {
             packet.append(part).expect("a datagram fits a packet");
@@ -87,6 +105,22 @@ impl XdpSender {
         // The ring has room for all packets. What a busy device leaves in it goes with the next.
         _ = unsafe { self.outgoing.send(&mut self.batch, true) };
         self.finished.dequeue(&mut self.memory, PACKETS as usize);
+    }
+
+    /// The library wakes the device only for new packets, and there can be none while all wait in
+    /// the ring, as they do after the device was down.
+    #[cold]
+    fn wake_device(&self) {
+        let socket = self.socket.raw_fd();
+        // SAFETY: no bytes are read.
+        unsafe { libc::send(socket, std::ptr::null(), 0, libc::MSG_DONTWAIT) };
+    }
+}
+
+fn cause_of(error: SocketError) -> io::Error {
+    match error {
+        SocketError::Bind(cause) | SocketError::SetSockOpt { inner: cause, .. } => cause,
+        other => io::Error::other(other),
     }
 }
 
@@ -142,4 +176,63 @@ fn the_library_reads_the_headers_as_they_were_meant() {
     assert_eq!(read.data_length(), 300);
     assert_eq!(headers[IP + 2..][..2], 328u16.to_be_bytes());
     assert_eq!(csum::fold_checksum(csum::partial(&headers[IP..UDP], 0)), 0);
+}
+
+#[cfg(test)]
+mod on_a_device {
+    use super::*;
+    use worldkeep_config::Mac;
+
+    fn ip(arguments: &str) {
+        let mut ip = std::process::Command::new("ip");
+        assert!(ip.args(arguments.split(' ')).status().unwrap().success());
+    }
+
+    fn lay_veth_pair() {
+        // SAFETY: it moves only this thread, and what that starts.
+        assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNET) }, 0);
+        ip("link add near type veth peer name far address 02:02:02:02:02:02");
+        ip("address add 192.0.2.2/24 dev far");
+        ip("link set far up");
+        ip("link set near up");
+    }
+
+    fn open() -> io::Result<XdpSender> {
+        let config = Xdp {
+            device: "near".into(),
+            device_mac: Mac([4; 6]),
+            gateway_mac: Mac([2; 6]),
+        };
+        XdpSender::open(&config, "192.0.2.1:7400".parse().unwrap(), 0)
+    }
+
+    #[test]
+    #[ignore = "needs root and `ip`"]
+    fn sending_goes_on_after_the_device_was_down() {
+        lay_veth_pair();
+        let (mut sender, to) = (open().unwrap(), "192.0.2.2:7400".parse().unwrap());
+        let player = std::net::UdpSocket::bind(to).unwrap();
+        (player.set_read_timeout(Some(Duration::from_millis(5)))).unwrap();
+        ip("link set near down");
+        (0..2 * PACKETS).for_each(|_| sender.send(b"old", to));
+        sender.flush();
+        ip("link set near up");
+        let has_come = (0..1000).any(|_| {
+            sender.send(b"new", to);
+            sender.flush();
+            let mut text = [0; 3];
+            std::iter::from_fn(|| player.recv(&mut text).ok().map(|_| text))
+                .any(|text| &text == b"new")
+        });
+        assert!(has_come);
+    }
+
+    #[test]
+    #[ignore = "needs root and `ip`"]
+    fn a_queue_passes_to_the_next_sender_once_the_last_has_ended() {
+        lay_veth_pair();
+        (0..20).for_each(|_| drop(open().unwrap()));
+        let _holder = open().unwrap();
+        assert!(open().is_err());
+    }
 }

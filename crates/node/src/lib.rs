@@ -52,7 +52,7 @@ pub enum NodeError {
         cause: io::Error,
     },
     #[error(
-        "key `clients.xdp`: cannot send on queue {queue} of {device}: {cause}; it takes CAP_NET_RAW, and a free queue for each session thread"
+        "key `clients.xdp`: cannot send on queue {queue} of {device}: {cause}; it takes CAP_NET_RAW, and a free queue and 4 MiB of locked memory for each session thread"
     )]
     Xdp {
         device: String,
