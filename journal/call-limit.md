@@ -62,9 +62,7 @@ second with no refusals and 150,000 with some.
   machine, without the audit, since that release cannot read the new backups.
 - In the rig, a writer that needs 20, 30 or 40 µs only to read each call of a surge recovers, but misses the other aims: p99 was 0.56,
   0.89 and 2.1 s, and 6, 14 and 18% of calm calls were refused. Its test asserts the recovery alone.
-- Nothing bounds the calls on their way up from an edge. With 2,000 players on three edges behind 4 Mbit/s toward the voters, the surge
-  stalled the feed, clients were sent away 5,426 times, and the world had not recovered 25 s later. Every call got its outcome in the end.
-  With a pause, a cut and a kill as well, 104,068 had none when the run ended.
+- Calls that filled an edge's link toward the voters stalled its feed. [Later work](full-uplink.md) gave them a window.
 - A few clients with hundreds of calls a second each number many before they hear of a limit. See [the simulator](../docs/simulator.md#surges).
 - Nothing holds the writer back for a narrow network between a node and its clients, and no surge was played on one.
 

@@ -122,6 +122,8 @@ pub enum Effect {
     Inputs(Bytes),
     /// Inputs can reach a primary, and earlier ones may have been lost: sessions send theirs again.
     RouteChanged,
+    /// Inputs come faster than the way up carries them. It is repeated every heartbeat while they do.
+    UplinkFull,
     /// Whether committed state is current enough for clients. A replica starts out not serving.
     Serving(bool),
     /// Whether the writer must refuse new calls, because the disks that commit are nearly full.

@@ -16,6 +16,8 @@ use crate::{EdgeId, Effect};
 pub(crate) struct Inputs {
     waiting: Vec<(Option<Label>, Bytes)>,
     sent_at: Option<Moment>,
+    /// Since when some have been waiting for room, without a break.
+    held_since: Option<Moment>,
     bundles_sent: u64,
     /// All that has come to this node as the primary, second copies included.
     arrived_bytes: u64,
@@ -101,6 +103,18 @@ impl Inputs {
     /// Drops what has nowhere to go. Sessions send it again when the route changes.
     pub fn discard(&mut self) {
         self.waiting.clear();
+        self.held_since = None;
+    }
+
+    /// For a change of route, after which a backlog would be here twice.
+    pub fn discard_held(&mut self) {
+        if self.held_since.is_some() {
+            self.discard();
+        }
+    }
+
+    pub fn held_for(&self, now: Moment) -> Duration {
+        now.since(self.held_since.unwrap_or(now))
     }
 
     pub fn arrived_bytes(&self) -> u64 {
@@ -116,15 +130,25 @@ impl Inputs {
         cx.emit(Effect::RouteChanged);
     }
 
-    /// Takes what waits, unless the last was taken under `interval` ago.
-    pub fn take_due(&mut self, cx: &mut Context, interval: Duration) -> Vec<Bundle> {
+    /// Takes what waits, unless the last was taken under `interval` ago. The last part that is
+    /// taken may go past `room`.
+    pub fn take_due(&mut self, cx: &mut Context, interval: Duration, room: usize) -> Vec<Bundle> {
         let mut bundles = Vec::new();
         if self.waiting.is_empty() || self.sent_at.is_some_and(|at| !cx.is_due(at + interval)) {
             return bundles;
         }
-        self.sent_at = Some(cx.now);
+        let mut total = 0;
+        let fitting = (self.waiting.iter()).take_while(|(_, inputs)| {
+            total += inputs.len();
+            total - inputs.len() < room
+        });
+        let count = fitting.count();
+        self.held_since = (count < self.waiting.len()).then(|| self.held_since.unwrap_or(cx.now));
+        if count > 0 {
+            self.sent_at = Some(cx.now);
+        }
         let mut bytes = 0;
-        for (label, inputs) in self.waiting.drain(..) {
+        for (label, inputs) in self.waiting.drain(..count) {
             bytes += inputs.len();
             if bundles.is_empty() || bytes > cx.tuning.entry_bytes_max {
                 self.bundles_sent += 1;

@@ -108,6 +108,8 @@ pub(crate) enum Message {
     AskChecksums(Vec<Place>),
     /// Those of them that it has.
     Checksums(Vec<(Place, u64)>),
+    /// Answers [`Report::wants_receipt`].
+    Receipt(u64),
 }
 
 /// The steps by which a process comes to hold its voter's seat.
@@ -323,6 +325,8 @@ pub(crate) struct Beacon {
     /// Changes whenever inputs may have been lost on the way. `None` while there is no way.
     pub route: Option<u64>,
     pub lagging: bool,
+    /// Calls wait for room on the link up from the source, or from an edge above it.
+    pub is_uplink_full: bool,
     pub term: u64,
     pub primary: Option<VoterId>,
     /// The source is the primary, and leaves edges to the standbys if it can.
@@ -368,6 +372,8 @@ pub(crate) struct Report {
     pub wants_copy: bool,
     /// Counts the edge's bundles, if the payload is one.
     pub inputs_number: u64,
+    /// The bytes of inputs sent on this link so far, if the receiver is to say that this has come.
+    pub wants_receipt: Option<u64>,
     /// The last index that came on this link, and the last that the edge has from any source.
     pub arrived: u64,
     pub end: u64,

@@ -91,6 +91,7 @@ pub enum ToCommitted {
 
 pub enum ToShard {
     Release(Arc<Release>),
+    UplinkFull,
     RouteChanged,
 }
 

@@ -91,6 +91,10 @@ impl ReplicaPart {
             Effect::DiskFull(full) => Mail::Writer(ToWriter::DiskFull(full)),
             Effect::Applied(uptake) => Mail::Writer(ToWriter::Applied(uptake)),
             Effect::Time(bounds) => Mail::Writer(ToWriter::Time(bounds)),
+            Effect::UplinkFull => {
+                return post
+                    .extend((0..self.shards).map(|shard| Mail::Shard(shard, ToShard::UplinkFull)));
+            }
             Effect::RouteChanged => {
                 post.extend(
                     (0..self.shards).map(|shard| Mail::Shard(shard, ToShard::RouteChanged)),

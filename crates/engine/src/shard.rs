@@ -27,6 +27,7 @@ impl Part for ShardPart {
     fn handle(&mut self, clock: Clock, message: ToShard, _: &mut Post) {
         match message {
             ToShard::Release(release) => self.sessions.release(clock.now, &release),
+            ToShard::UplinkFull => self.sessions.uplink_full(clock.now),
             ToShard::RouteChanged => self.sessions.route_changed(clock.now),
         }
     }

@@ -5,6 +5,7 @@ mod history;
 mod report;
 mod source;
 mod survey;
+mod uplink;
 mod upstream;
 
 use std::time::Duration;
@@ -46,6 +47,8 @@ pub(crate) struct Edge {
     release: Release,
     feed: Feed,
     inputs: Inputs,
+    /// When the sessions may next be told that the way up is full.
+    next_uplink_full: Moment,
     reporter: Reporter,
     clocks: Clocks,
     /// Whether the main source has sent something since inputs last went up.
@@ -78,6 +81,7 @@ impl Edge {
             release: Release::default(),
             feed: Feed::default(),
             inputs: Inputs::default(),
+            next_uplink_full: cx.now,
             reporter: Reporter::default(),
             clocks: Clocks::default(),
             is_fed: false,
@@ -193,6 +197,12 @@ impl Edge {
                 let catching_up = self.catching_up.as_mut().map(|(_, survey)| survey);
                 for survey in self.seeking_oldest.iter_mut().chain(catching_up) {
                     survey.answered(cx, voter, extent);
+                }
+            }
+            (_, Message::Receipt(total)) => {
+                let round_trip = cx.peers.round_trip(from).unwrap_or_default();
+                if let Some(source) = self.upstream.source(from) {
+                    source.uplink.receipt(cx, total, round_trip);
                 }
             }
             (_, Message::TooOld) => self.upstream.abandon(cx, from),
@@ -324,6 +334,7 @@ impl Edge {
             );
         }
         if self.upstream.take_route_change(cx) {
+            self.inputs.discard_held();
             self.inputs.route_changed(cx);
         }
         // A message that takes long to come is no sign of being cut off.
@@ -335,6 +346,7 @@ impl Edge {
         let mut beacon = self.upstream.beacon_for_children(cx);
         beacon.alone_millis = self.release.alone_millis(cx);
         beacon.route = beacon.route.map(|_| self.inputs.stamp());
+        beacon.is_uplink_full = self.watch_uplink(cx);
         beacon.lagging |= self.release.is_lagging(cx);
         self.feed
             .advance(cx, &self.log, end, &beacon, cx.tuning.fanout);

@@ -3,11 +3,28 @@
 use std::time::Duration;
 
 use super::Edge;
+use crate::Effect;
 use crate::context::Context;
 use crate::uptake::send_progress;
-use crate::wire::{Payload, Report};
+use crate::wire::Report;
 
 impl Edge {
+    /// Tells the sessions while calls have to wait, here or at an edge above. Returns whether they do.
+    pub(super) fn watch_uplink(&mut self, cx: &mut Context) -> bool {
+        let main = (self.upstream.main()).and_then(|main| self.upstream.source(main));
+        let is_full = main.is_some_and(|main| {
+            // A burst, or the wait for a lost packet, is over within a few round trips.
+            let round_trip = cx.peers.round_trip(main.peer).unwrap_or_default();
+            let is_held = self.inputs.held_for(cx.now) > 4 * round_trip + 2 * cx.tuning.heartbeat;
+            let is_full_above = (main.beacon.as_ref()).is_some_and(|beacon| beacon.is_uplink_full);
+            (is_held && main.uplink.has_queue(cx)) || (is_full_above && main.works(cx))
+        });
+        if is_full && cx.tick(&mut self.next_uplink_full, cx.tuning.heartbeat) {
+            cx.emit(Effect::UplinkFull);
+        }
+        is_full
+    }
+
     /// The acknowledgement rides with the rest, or goes alone when it is due.
     pub(super) fn report(&mut self, cx: &mut Context, current: bool) {
         let (Some(main), Some(released)) = (self.upstream.main(), self.release.released()) else {
@@ -29,7 +46,7 @@ impl Edge {
             true => Duration::ZERO,
             false => source.input_interval(cx),
         };
-        let bundles = self.inputs.take_due(cx, interval);
+        let bundles = self.inputs.take_due(cx, interval, source.uplink.room(cx));
         self.is_fed &= bundles.is_empty();
         let progress = self.reporter.take_due(cx, !bundles.is_empty());
         let report = Report {
@@ -50,13 +67,13 @@ impl Edge {
             let takes_calls = is_main || (report.wants_copy && source.beacon.is_some());
             let mut has_reported = false;
             for bundle in &bundles {
-                if is_main || (takes_calls && bundle.bytes() <= cx.tuning.entry_bytes_max) {
-                    let (inputs_number, inputs) = (bundle.number, Payload::Joined(&bundle.parts));
+                let takes_copy = takes_calls && source.uplink.takes_copy(cx);
+                if is_main || (takes_copy && bundle.bytes() <= cx.tuning.entry_bytes_max) {
                     let report = Report {
-                        inputs_number,
+                        inputs_number: bundle.number,
                         ..report
                     };
-                    source.report(cx, report, released_bytes, inputs);
+                    source.report(cx, report, released_bytes, &bundle.parts);
                     has_reported = true;
                 }
             }
@@ -65,7 +82,7 @@ impl Edge {
                 send_progress(cx, source.peer, progress.clone());
             }
             if !has_reported && (has_progress || source.is_owed_report(cx, released_bytes)) {
-                source.report(cx, report, released_bytes, Payload::None);
+                source.report(cx, report, released_bytes, &[]);
             }
         }
     }

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use worldkeep_schema::Moment;
 
+use super::uplink::Uplink;
 use crate::Peer;
 use crate::context::Context;
 use crate::wire::{Beacon, Message, Payload, Report};
@@ -19,6 +21,7 @@ pub(super) struct Source {
     pub beacon: Option<Beacon>,
     /// How many edges have it as their main source, from its answer to the latest search.
     pub children: Option<u32>,
+    pub uplink: Uplink,
     /// `None` once its link has broken.
     heard_at: Option<Moment>,
     /// When it last had a route and was not lagging.
@@ -54,6 +57,7 @@ impl Source {
             peer,
             beacon: None,
             children: None,
+            uplink: Uplink::default(),
             heard_at: Some(cx.now),
             sound_at: cx.now,
             gap_found_at: None,
@@ -200,15 +204,16 @@ impl Source {
         cx: &mut Context,
         report: Report,
         released_bytes: u64,
-        inputs: Payload<'_>,
+        inputs: &[Bytes],
     ) {
         let report = Report {
             arrived: self.arrived,
+            wants_receipt: self.uplink.send(cx, inputs.iter().map(Bytes::len).sum()),
             held_micros: (cx.now.since(self.arrived_at).as_micros().try_into()).unwrap_or(u32::MAX),
             has_gap: std::mem::take(&mut self.has_gap_to_report),
             ..report
         };
-        cx.send_with(self.peer, Message::Report(report), inputs);
+        cx.send_with(self.peer, Message::Report(report), Payload::Joined(inputs));
         (self.released_bytes, self.arrived_bytes) = (released_bytes, 0);
         self.next_report = cx.now + 2 * cx.tuning.heartbeat;
     }

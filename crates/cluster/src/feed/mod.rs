@@ -19,7 +19,7 @@ use crate::log::{Log, Read, weight};
 use crate::wire::{self, Beacon, Message, Payload, Place, Report};
 use crate::{EdgeId, Lane};
 use flight::Flight;
-use second_copy::SecondCopy;
+pub(crate) use second_copy::SecondCopy;
 
 /// Edges whose round trips are in one band of this width count as equally near.
 const BAND: Duration = Duration::from_millis(10);
@@ -127,6 +127,9 @@ impl Feed {
     }
 
     pub fn report(&mut self, cx: &mut Context, edge: EdgeId, report: Report) {
+        if let Some(total) = report.wants_receipt {
+            cx.send(edge, Message::Receipt(total));
+        }
         if let Some(child) = self.children.get_mut(&edge) {
             child.sent = match report.has_gap {
                 true => report.end,

@@ -2,7 +2,8 @@
 //!
 //! The copy is needed while the main source is late, or has lately been. It stops when a queue
 //! stands on its link, and is tried again ever more rarely. A lost packet or a pause delays a few
-//! messages, but those behind them are on time again.
+//! messages, but those behind them are on time again. An edge stops the second copy of its calls by
+//! the same rule.
 
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ const LATE_MIN: Duration = Duration::from_millis(3);
 const NEEDED_ROUND_TRIPS: u32 = 100;
 
 #[derive(Default)]
-pub(super) struct SecondCopy {
+pub(crate) struct SecondCopy {
     /// An index that the main source owes the edge, and when word of its arrival is due.
     awaited: Option<(u64, Moment)>,
     needed_until: Moment,

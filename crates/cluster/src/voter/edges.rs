@@ -34,7 +34,9 @@ impl Voter {
             self.inputs.deliver(cx);
         } else {
             // Two standbys can afford more packets than hundreds of edges.
-            let bundles = self.inputs.take_due(cx, cx.tuning.input_interval / 16);
+            let bundles = self
+                .inputs
+                .take_due(cx, cx.tuning.input_interval / 16, usize::MAX);
             let progress = self.reporter.take_due(cx, !bundles.is_empty());
             for Bundle {
                 parts, contents, ..

@@ -491,3 +491,56 @@ fn a_pause_is_not_taken_for_the_length_of_a_link() {
         });
     }
 }
+
+/// Offers `bytes` of inputs in every 10 ms for 4 s. Returns for how many of those turns the edge
+/// did not have what another node had committed 700 ms before.
+fn flood_upward(cluster: &mut Cluster, edge: Name, bytes: usize) -> usize {
+    let primary = cluster.roles()[0];
+    let mut durable = Vec::new();
+    let is_stale = |&turn: &usize| {
+        cluster.submit_repeats(edge, bytes);
+        cluster.submit(primary, 5_000);
+        cluster.run(ms(10));
+        durable.push(cluster.status(primary).durable);
+        !cluster.is_serving(edge)
+            || cluster.status(edge).released < durable[turn.saturating_sub(70)] && turn >= 70
+    };
+    (0..400).filter(is_stale).count()
+}
+
+#[test]
+fn calls_that_fill_the_way_up_do_not_stall_the_feed() {
+    for (bytes, is_full) in [(500, false), (20_000, true)] {
+        let mut cluster = Cluster::new(31, Tuning::default(), 1);
+        give_clients(&mut cluster, &[FIRST_EDGE]);
+        cluster.run(ms(4_000));
+        cluster.network.narrow_upward.insert(FIRST_EDGE, 200_000);
+        assert_eq!(flood_upward(&mut cluster, FIRST_EDGE, bytes), 0);
+        assert_eq!(cluster.process(FIRST_EDGE).uplink_full_count > 0, is_full);
+        // Each of its two links could have carried 800,000.
+        let sent = cluster.status(FIRST_EDGE).counters.bytes_sent;
+        assert!(sent < 1_400_000, "the second copy went on: {sent}");
+    }
+}
+
+#[test]
+fn an_edge_hears_that_the_way_up_from_its_relay_is_full() {
+    let mut cluster = Cluster::new(32, deep_tree(), 8);
+    cluster.run(ms(6_000));
+    let mut pairs = (cluster.edges().into_iter()).map(|edge| (edge, cluster.source(edge).unwrap()));
+    let (edge, relay) = pairs.find(|(_, source)| *source >= FIRST_EDGE).unwrap();
+    cluster.network.narrow_upward.insert(relay, 200_000);
+    assert_eq!(flood_upward(&mut cluster, edge, 20_000), 0);
+    assert!(cluster.process(edge).uplink_full_count > 0);
+}
+
+#[test]
+fn a_wide_way_up_is_not_full_in_a_burst_or_a_cut() {
+    let mut cluster = Cluster::new(33, Tuning::default(), 1);
+    cluster.network.separate(&VOTERS, &[FIRST_EDGE], ms(80));
+    cluster.run(ms(4_000));
+    assert_eq!(flood_upward(&mut cluster, FIRST_EDGE, 10_000), 0);
+    cluster.isolate(FIRST_EDGE);
+    flood_upward(&mut cluster, FIRST_EDGE, 10_000);
+    assert_eq!(cluster.process(FIRST_EDGE).uplink_full_count, 0);
+}

@@ -1,4 +1,5 @@
-//! How many of a connection's requests may be on their way, once the writer had no room for one.
+//! How many of a connection's requests may be on their way, once the writer or the way to it had no
+//! room for one.
 //!
 //! A refusal is a record that every node applies, so refusals alone could fill the feed. The limit
 //! is 0 for a pause, and then grows as calls run. A client that is told of it refuses further calls

@@ -252,6 +252,11 @@ impl Shard {
         }
     }
 
+    /// Inputs come faster than the way to the writer carries them. It holds only for a moment.
+    pub fn uplink_full(&mut self, now: Moment) {
+        self.uplink.note_full(now);
+    }
+
     /// Does what is due, and returns when there will be more to do or to flush.
     pub fn poll(&mut self, now: Moment, output: &mut ShardOutput) -> Option<Moment> {
         let sweep_at = self.sweep(now);

@@ -18,8 +18,10 @@ use worldkeep_schema::{Codec, Moment, Refusal, StreamId};
 use worldkeep_state::Input;
 
 /// A piece of inputs travels as one message between nodes. It passes this size by one connection's
-/// requests at most, which keeps it within what a link takes.
-const PIECE_BYTES: usize = 1 << 20;
+/// requests at most, so a narrow link can take a backlog a little at a time.
+const PIECE_BYTES: usize = 16 << 10;
+/// How long word of a full uplink holds, unless it is repeated.
+const FULL_FOR: Duration = Duration::from_millis(150);
 /// A call that has waited this long while others are refused is likely to be in line at the writer.
 const LONG_WAIT: Duration = Duration::from_millis(50);
 
@@ -31,8 +33,9 @@ pub(super) struct Uplink {
     open_piece: Vec<u8>,
     /// The size of all requests without an outcome.
     pub pending_bytes: usize,
-    /// When a player's call was last refused for want of room.
+    /// When a player's call was last refused for want of room, or the uplink had none.
     refused_at: Moment,
+    full_until: Moment,
 }
 
 pub(super) struct Requests {
@@ -82,6 +85,10 @@ impl Uplink {
             self.pieces
                 .push(std::mem::take(&mut self.open_piece).into());
         }
+    }
+
+    pub fn note_full(&mut self, now: Moment) {
+        (self.refused_at, self.full_until) = (now, now + FULL_FOR);
     }
 
     pub fn take_inputs(&mut self, out: &mut Vec<Bytes>) {
@@ -168,6 +175,11 @@ impl Requests {
             inputs.truncate(start);
         }
         uplink.pending_bytes += size;
+        // No refusal comes from a full link, so a call that joins others on it counts as one.
+        if now < uplink.full_until && self.sizes.len() > 1 && self.window.is_some() {
+            let seed = self.seed(sequence);
+            (self.limit).note_refusal(now, self.rate.is_surging(), seed);
+        }
         if now.since(self.waiting_since) > LONG_WAIT
             && self.window.is_some()
             && self.rate.is_surging()
@@ -217,11 +229,15 @@ impl Requests {
             // This node's own refusal is no news of the writer, and must not prolong the limit.
             if !self.overdue.includes(sequence) {
                 uplink.refused_at = now;
-                let seed = self.stream.0.rotate_left(20) ^ sequence;
+                let seed = self.seed(sequence);
                 (self.limit).note_refusal(now, self.rate.note_refusal(), seed);
             }
             self.forget(now, sequence, uplink);
         }
+    }
+
+    fn seed(&self, sequence: u64) -> u64 {
+        self.stream.0.rotate_left(20) ^ sequence
     }
 
     /// Goes before whatever may make room under the limit.
@@ -319,6 +335,8 @@ impl Requests {
     pub fn retry(&mut self, now: Moment, after: Duration, uplink: &mut Uplink) {
         self.note_closed_time(now);
         (self.limit).advance(now, uplink.refused_at, self.sent < self.sizes.len());
+        // On a full link, a request is far more likely to be waiting than lost.
+        let after = after * if now < uplink.full_until { 4 } else { 1 };
         // If all were sent again, a writer that is behind would soon do nothing but read copies.
         if self.sent > 0 && now.since(self.waiting_since) >= after {
             (self.waiting_since, self.is_probing) = (now, true);

@@ -230,6 +230,31 @@ fn a_client_that_is_refused_again_is_paused_and_held_to_it() {
     assert!(pauses(&rig, old) == 0 && pauses(&rig, new) > 0);
 }
 
+#[test]
+fn a_full_uplink_pauses_only_players_whose_calls_pile_up() {
+    for is_full in [false, true] {
+        let mut rig = Rig::new(Config::default());
+        let peers = [0, 1, 2].map(|who| join_with(&mut rig, hello(who, &[]), None, 0));
+        let [admin, busy, calm] = peers;
+        rig.has_primary = false;
+        rig.request(calm, rig.writing(100, vec![1]));
+        for id in 0..8 {
+            if is_full {
+                rig.shard.uplink_full(rig.clock.now);
+            }
+            rig.request(admin, rig.writing(id, vec![1]));
+            rig.request(busy, rig.writing(10 + id, vec![1]));
+            rig.run_ms(10);
+        }
+        let is_pause = |message: &_| matches!(message, ServerMessage::CallLimit(Some(0)));
+        let paused = peers.map(|peer| rig.heard(peer).messages.iter().any(is_pause));
+        assert_eq!(paused, [false, is_full, false]);
+        rig.has_primary = true;
+        rig.run_ms(3_000);
+        assert_eq!(peers.map(|peer| rig.heard(peer).outcomes.len()), [8, 8, 1]);
+    }
+}
+
 /// Any call of 4,000 bytes is refused, and so is one that comes behind another.
 fn rig_without_room() -> Rig {
     Rig::new(Config {

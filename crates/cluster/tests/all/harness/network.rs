@@ -23,6 +23,8 @@ pub struct Network {
     pub bytes_per_second: Option<u32>,
     /// Limits each bulk connection to or from these nodes.
     pub narrow_nodes: BTreeMap<Name, u32>,
+    /// Limits each bulk connection from these edges to a voter.
+    pub narrow_upward: BTreeMap<Name, u32>,
     /// Added to every hop between these two nodes, each way.
     distances: BTreeMap<(Name, Name), Duration>,
     /// Limits, in bytes a second, what a node sends to all edges together.
@@ -74,9 +76,10 @@ impl Network {
         }
         let time_at = |rate: u32| Duration::from_secs(bytes as u64) / rate;
         let narrow = [from, to].map(|end| self.narrow_nodes.get(&end).copied());
+        let upward = self.narrow_upward.get(&from).filter(|_| to < FIRST_EDGE);
         let rate = narrow
             .into_iter()
-            .chain([self.bytes_per_second])
+            .chain([self.bytes_per_second, upward.copied()])
             .flatten()
             .min();
         let transfer = match (lane, rate) {

@@ -27,6 +27,7 @@ pub struct Process {
     /// How many records were durable when this run began.
     pub records_at_start: u64,
     pub time_bounds: Option<TimeBounds>,
+    pub uplink_full_count: u32,
     pub uptake: Option<Uptake>,
     wake: Option<Moment>,
     /// For each lane: the jobs that wait, and whether its worker is busy.
@@ -54,6 +55,7 @@ impl Process {
             applied_bytes: 0,
             records_at_start: 0,
             time_bounds: None,
+            uplink_full_count: 0,
             uptake: None,
             wake: None,
             lanes: Default::default(),
@@ -185,6 +187,7 @@ impl Cluster {
                 let (term, batch) = app.run(&inputs);
                 self.answer(name, Happening::Event(Event::Propose { term, batch }));
             }
+            Effect::UplinkFull => self.process(name).uplink_full_count += 1,
             Effect::RouteChanged => self.resend(name, Duration::ZERO),
             Effect::Serving(serving) => {
                 assert!(app.committed.is_some() || !serving, "served without state");
