@@ -46,4 +46,6 @@ anew. It now takes 100 ms, and the window holds 150.
 - In the surge on 4 Mbit/s, outcomes took 983 ms at p99, which misses the aim of 500. The first 10 s, before the surge, had 582 ms.
 - A link that grows over 100 ms longer, or whose receipts meet such a queue on their way down, can pass for full under heavy load.
 - The link from a standby to the primary has no window.
-- Nothing was run on separate machines, or at peak load.
+
+At the peak on separate machines, one run each of f8a0c5c showed no cost: a plain p99 of 37.6 ms, and in a surge 173,000 commits a second,
+344 ms to an outcome and 1.8% of calm calls refused. [Earlier runs](../docs/performance.md#on-separate-machines) were on other machines.
