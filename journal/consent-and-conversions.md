@@ -36,6 +36,9 @@ their names. A world that 0.1.0 had already rolled back has no trace of the conv
 enough, since any small publish in between would end the question without answering it. One counter holds how many table ids
 0.1.0 gave out. Once ids have gone round, a newer table may be asked about too, which is safe.
 
+The key by the parameter's text did not hold, and a `was` needed a record after all: see [conversion-runs-again](bugs/conversion-runs-again.md)
+and [second-rotation-ignores-was](bugs/second-rotation-ignores-was.md).
+
 ## Rollback from a backup
 
 `rollback --backup` took the backup's last publish of the running module. If that module had been published again since, after

@@ -67,6 +67,12 @@ impl World {
         self.counter_with_key(&counter_key(counter))
     }
 
+    /// The names of all the counters that [`World::counter`] reads.
+    pub fn counter_names(&self) -> impl Iterator<Item = Vec<u8>> {
+        let counters = self.known_table(COUNTERS).rows().map(timers::stored);
+        counters.filter_map(|(engine, name, _): (bool, Vec<u8>, u64)| (!engine).then_some(name))
+    }
+
     pub(crate) fn counter_with_key(&self, key: &[u8]) -> u64 {
         let row = self.known_table(COUNTERS).get(key);
         row.map_or(0, |row| timers::stored(&row[key.len()..]))

@@ -2,7 +2,7 @@
 //! requests, outcomes and timers that were made for the old one still mean the same.
 
 use super::Plan;
-use super::names::{Name, match_names};
+use super::names::{Name, Scope};
 use super::recode::{Recode, Source};
 use super::timers::{self, Successor};
 use crate::Description;
@@ -23,21 +23,27 @@ pub(super) fn plan(
     let hints_of = |call: &CallDef| *hints.get(&call.name).unwrap_or(&&no_hints);
     let running = BTreeMap::from_iter(running.call_hints().map(|hints| (&hints.call, hints)));
     let running_hints_of = |call: &CallDef| *running.get(&call.name).unwrap_or(&&no_hints);
-    let old_names = Vec::from_iter(old_calls.iter().map(|call| &*call.name));
-    let new_names = (module.schema.calls.iter()).map(|call| Name {
-        current: &call.name,
-        was: hints_of(call).was.as_deref(),
-        was_already: running_hints_of(call).was.as_deref(),
-    });
-    let matches = match_names(&old_names, &Vec::from_iter(new_names))
+    let old_names = Vec::from_iter(
+        old_calls
+            .iter()
+            .map(|it| call_name(it, running_hints_of(it))),
+    );
+    let new_calls = module.schema.calls.iter();
+    let new_names = Vec::from_iter(new_calls.map(|it| call_name(it, hints_of(it))));
+    let matches = (plan.match_names(world, Scope::Calls, &old_names, &new_names))
         .map_err(|problem| format!("the call {problem}"))?;
 
     let mut successors = BTreeMap::new();
     for (position, (new, found)) in module.schema.calls.iter().zip(matches).enumerate() {
         let (name, hints) = (&new.name, hints_of(new));
+        let (scope, new_names) = (
+            Scope::Parameters(name),
+            parameter_names(&new.parameters, hints),
+        );
         let Some(old) = found.map(|found| &old_calls[found]) else {
             plan.note(format!("add call `{name}`"));
             plan.schema.calls[position].id = new_id(plan)?;
+            plan.remember_renames(scope, &new_names);
             continue;
         };
         if old.name != new.name {
@@ -53,7 +59,8 @@ pub(super) fn plan(
             Some(_) => own_parameters(old),
             None => &old.parameters,
         };
-        let sources = match_parameters(parameters, &new.parameters, running_hints_of(old), hints)
+        let old_names = parameter_names(parameters, running_hints_of(old));
+        let sources = (plan.match_names(world, scope, &old_names, &new_names))
             .map_err(|problem| format!("call `{name}`: the parameter {problem}"))?;
         let id = match is_compatible(old, new, &sources) {
             true => old.id,
@@ -79,24 +86,22 @@ fn new_id(plan: &mut Plan) -> Result<CallId, String> {
     id.map(CallId).or(Err("call ids have run out".into()))
 }
 
-/// For each new parameter, the position of its old self.
-fn match_parameters(
-    old: &[Field],
-    new: &[Field],
-    running: &CallHints,
-    hints: &CallHints,
-) -> Result<Vec<Option<usize>>, String> {
-    fn was<'a>(hints: &'a CallHints, name: &str) -> Option<&'a str> {
-        let renamed = hints.renamed.iter().find(|(each, _)| each == name);
-        renamed.map(|(_, was)| &**was)
+fn call_name<'a>(call: &'a CallDef, hints: &'a CallHints) -> Name<'a> {
+    Name {
+        current: &call.name,
+        was: hints.was.as_deref(),
     }
-    let old = Vec::from_iter(old.iter().map(|parameter| &*parameter.name));
-    let new = new.iter().map(|Field { name, .. }| Name {
-        current: name,
-        was: was(hints, name),
-        was_already: was(running, name),
+}
+
+fn parameter_names<'a>(parameters: &'a [Field], hints: &'a CallHints) -> Vec<Name<'a>> {
+    let names = parameters.iter().map(|Field { name, .. }| {
+        let renamed = hints.renamed.iter().find(|(each, _)| each == name);
+        Name {
+            current: name,
+            was: renamed.map(|(_, was)| &**was),
+        }
     });
-    match_names(&old, &Vec::from_iter(new))
+    names.collect()
 }
 
 /// Outcomes are kept as bytes, so a result may only grow, as an error enum does all the time.

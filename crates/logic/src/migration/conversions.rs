@@ -1,119 +1,251 @@
 //! Chooses the conversion that a table's rows go through, if any.
 //!
 //! A conversion stays in the source after its release, and a rollback can bring back the columns
-//! that it takes. So the world remembers each one that was ever published for a table. A new one
-//! runs or the publish is refused, and one that is remembered never runs. 0.1.0 kept no such
-//! record, so on its tables a conversion that seems new runs only with consent.
+//! that it takes. So the world remembers each function's name that was ever published for a table.
+//! A new name runs or the publish is refused. A known name never runs, and refuses the publish
+//! where it may be new code under an old name.
 
 use super::Plan;
+use super::remembered::Fact;
 use crate::Description;
 use worldkeep_module::abi::Conversion;
-use worldkeep_schema::{Field, TableDef, TableId, Type};
-use worldkeep_state::World;
-use xxhash_rust::xxh3::xxh3_128;
+use worldkeep_schema::{Codec, Field, Schema, TableDef, TableId, Type};
+use worldkeep_state::{Transaction, TransactionError, World};
 
-/// The name of the counter that is above 0 once `conversion` has been published for the table.
-///
-/// A function's name may be used again for a later version of the table, so the columns count too.
-/// A struct or an enum counts by its name, since it goes on growing with the game.
-fn counter(table: TableId, conversion: &Conversion) -> Vec<u8> {
-    let function = name(conversion);
-    let text = format!("{table} {function} {}", row_type(&conversion.from));
-    [b"conversion ", &xxh3_128(text.as_bytes()).to_le_bytes()[..]].concat()
-}
+/// One more than the number of table ids that were given out before conversions were remembered by
+/// name, if any of those tables may have had one that the world cannot name. 0 until a publish sets it.
+const NAMED_FROM: &[u8] = b"conversions named from";
+/// The same for the tables of 0.1.0 alone, as 0.1.0's successor left it.
+const HASHED_FROM: &[u8] = b"conversions recorded from";
+/// That release hashed the name together with the parameter's text, so the name cannot be had back.
+const HASHED: &str = "conversion ";
 
 fn name(conversion: &Conversion) -> &str {
     conversion.function.rsplit("::").next().unwrap_or_default()
 }
 
-/// The counters for the conversions that `module` has for `table`.
-pub(super) fn counters<'a>(
-    module: &'a Description,
-    table: &'a TableDef,
-) -> impl Iterator<Item = Vec<u8>> + 'a {
-    let own = (module.conversions.iter()).filter(|conversion| conversion.table == table.name);
-    own.map(|conversion| counter(table.id, conversion))
+fn takes(conversion: &Conversion) -> Type {
+    Type::structure("", conversion.from.clone())
 }
 
-fn row_type(columns: &[Field]) -> Type {
-    Type::structure("", columns.to_vec())
+fn by_name(table: TableId, conversion: &Conversion) -> Fact {
+    let text = format!("{table} {}", name(conversion));
+    Fact::new("converted by ", text.as_bytes())
+}
+
+fn by_name_and_parameter(table: TableId, conversion: &Conversion) -> Fact {
+    let content = (table.0, name(conversion).to_owned(), takes(conversion));
+    Fact::new("converted from ", &content.to_bytes())
+}
+
+fn hashed(table: TableId, conversion: &Conversion) -> Fact {
+    let text = format!("{table} {} {}", name(conversion), takes(conversion));
+    Fact::new(HASHED, text.as_bytes())
+}
+
+/// The conversions of `module`, each with the id that `schema` has for its table.
+fn with_tables<'a>(
+    module: &'a Description,
+    schema: &'a Schema,
+) -> impl Iterator<Item = (TableId, &'a Conversion)> {
+    let conversions = module.conversions.iter();
+    conversions.filter_map(|it| Some((schema.table_named(&it.table)?.id, it)))
+}
+
+pub(super) fn facts(module: &Description, schema: &Schema) -> Vec<Fact> {
+    let facts = |(table, it)| [by_name(table, it), by_name_and_parameter(table, it)];
+    with_tables(module, schema).flat_map(facts).collect()
+}
+
+/// The tables with lower ids may have gone through conversions whose names the world lacks.
+pub(super) fn first_named_table(world: &World, running: &Description, tables_numbered: u64) -> u64 {
+    let from = |counter| world.counter(counter).checked_sub(1);
+    from(NAMED_FROM).unwrap_or_else(|| {
+        let named = with_tables(running, world.schema()).map(|(table, it)| hashed(table, it));
+        let named = Vec::from_iter(named);
+        let is_named = |counter: &[u8]| named.iter().any(|fact| fact.counter() == counter);
+        let mut recorded = world.counter_names();
+        let all_named = recorded.all(|it| !it.starts_with(HASHED.as_bytes()) || is_named(&it));
+        (from(HASHED_FROM).filter(|_| all_named)).unwrap_or(tables_numbered)
+    })
+}
+
+pub(super) fn keep_first_named_table(
+    table: u64,
+    transaction: &mut Transaction<'_>,
+) -> Result<(), TransactionError> {
+    transaction.raise_counter(NAMED_FROM, table + 1)
 }
 
 fn is_same(left: &Type, right: &Type) -> bool {
     left.reads(right) && right.reads(left)
 }
 
+/// What one publish has to go by for one table.
+struct Choice<'a> {
+    world: &'a World,
+    running: &'a Description,
+    module: &'a Description,
+    old: &'a TableDef,
+    stored: Type,
+}
+
 /// Returns the conversion's position in the module.
 pub(super) fn choose(
     world: &World,
-    module: &Description,
+    (running, module): (&Description, &Description),
     (old, new): (&TableDef, &TableDef),
     plan: &mut Plan,
 ) -> Result<Option<u32>, String> {
-    let (stored, wanted) = (old.row_type(), new.row_type());
-    let own = (0..).zip(&module.conversions);
-    let (published, fresh): (Vec<_>, Vec<_>) = (own.filter(|(_, it)| it.table == new.name))
-        .partition(|(_, conversion)| {
-            let counter = counter(old.id, conversion);
-            world.counter(&counter) > 0 || plan.conversions_published.contains(&counter)
-        });
-    let takes = |conversion: &Conversion| row_type(&conversion.from);
-    if is_same(&stored, &wanted) {
-        for (_, conversion @ Conversion { function, .. }) in fresh {
-            if is_same(&takes(conversion), &stored) {
-                return Err(format!(
-                    "the conversion `{function}` cannot run, since the columns do not change; \
-                     change the values in the migrate hook"
+    let choice = Choice {
+        world,
+        running,
+        module,
+        old,
+        stored: old.row_type(),
+    };
+    let own = Vec::from_iter(((0..).zip(&module.conversions)).filter(|it| it.1.table == new.name));
+    let columns_change = !is_same(&choice.stored, &new.row_type());
+    let chosen = match columns_change {
+        true => choice.narrowest_new(&own)?,
+        false => None,
+    };
+    for &(position, conversion) in &own {
+        let (table, function) = (&new.name, &conversion.function);
+        match chosen {
+            Some(chosen) if chosen == position => ask_if_it_may_have_run(old, conversion, plan),
+            Some(_) => plan.note(format!(
+                "do not run `{function}`, since another conversion of `{table}` runs"
+            )),
+            None if columns_change => {
+                choice.may_skip_in_a_change(conversion)?;
+                plan.note(format!(
+                    "do not run `{function}`, since it was in an earlier publish"
                 ));
             }
-            plan.note(format!(
-                "do not run `{function}`, since the columns of `{}` do not change",
-                new.name
-            ));
+            None if choice.is_unchanged(conversion) => {}
+            None if takes(conversion).reads(&choice.stored) => {
+                return Err(format!(
+                    "the conversion `{function}` cannot run, since the columns do not change; \
+                     remove it, and change the values in the migrate hook"
+                ));
+            }
+            None => plan.note(format!(
+                "do not run `{function}`, since the columns of `{table}` do not change"
+            )),
         }
-        return Ok(None);
+    }
+    Ok(chosen)
+}
+
+fn ask_if_it_may_have_run(old: &TableDef, conversion: &Conversion, plan: &mut Plan) {
+    if u64::from(old.id.0) < plan.first_named_table {
+        let (table, function) = (&conversion.table, name(conversion));
+        // Consent is given in ASCII, and a function's name may have other characters.
+        let is_plain = |c: &char| c.is_ascii_alphanumeric() || *c == '_';
+        let plain = String::from_iter(function.chars().filter(is_plain));
+        let text = format!(
+            "run `{function}` on `{table}`, although an earlier version of Worldkeep kept no sure \
+             record of whether it has run; if it has, this converts the values twice"
+        );
+        plan.add_loss(format!("convert:{table}.{plain}"), text);
+    }
+}
+
+impl Choice<'_> {
+    fn namesakes_running(&self, conversion: &Conversion) -> impl Iterator<Item = &Conversion> {
+        let conversions = self.running.conversions.iter();
+        conversions.filter(move |it| it.table == self.old.name && name(it) == name(conversion))
     }
 
-    // The game's enums may have gained variants since the rows were stored.
-    let is_written_for = |conversion: &Conversion| {
-        let from = takes(conversion);
-        from.reads(&stored) && (stored.reads(&from) || from.to_string() == stored.to_string())
-    };
-    let mut able = Vec::from_iter(fresh.iter().filter(|(_, it)| takes(it).reads(&stored)));
-    if able.iter().any(|(_, it)| is_written_for(it)) {
-        able.retain(|(_, it)| is_written_for(it));
+    fn is_new(&self, conversion: &Conversion) -> bool {
+        let facts = [by_name, hashed].map(|fact| fact(self.old.id, conversion));
+        self.namesakes_running(conversion).next().is_none()
+            && !facts.iter().any(|fact| fact.is_remembered(self.world))
     }
-    let repeated = published.iter().find(|(_, it)| is_written_for(it));
-    match (&able[..], repeated, fresh.first()) {
-        ([(position, conversion)], ..) => {
-            if u64::from(old.id.0) < plan.first_recorded_table {
-                let (table, function) = (&new.name, name(conversion));
-                // Consent is given in ASCII, and a function's name may have other characters.
-                let is_plain = |c: &char| c.is_ascii_alphanumeric() || *c == '_';
-                let plain = String::from_iter(function.chars().filter(is_plain));
-                let text = format!(
-                    "run `{function}` on `{table}`, although 0.1.0 kept no record of whether it \
-                     has run; if it has, this converts the values twice"
-                );
-                plan.add_loss(format!("convert:{table}.{plain}"), text);
-            }
-            Ok(Some(*position))
+
+    /// Whether it was published before with the parameter that it has now.
+    fn is_unchanged(&self, conversion: &Conversion) -> bool {
+        let is_remembered = |fact: fn(TableId, &Conversion) -> Fact| {
+            fact(self.old.id, conversion).is_remembered(self.world)
+        };
+        let mut running = self.namesakes_running(conversion).peekable();
+        let is_only_hashed =
+            running.peek().is_none() && !is_remembered(by_name) && is_remembered(hashed);
+        is_only_hashed
+            || is_remembered(by_name_and_parameter)
+            || running.any(|it| it.from == conversion.from)
+    }
+
+    /// Of the new conversions that read the stored rows, the one that all the others would read too.
+    fn narrowest_new(&self, own: &[(u32, &Conversion)]) -> Result<Option<u32>, String> {
+        let is_able = |it: &Conversion| self.is_new(it) && takes(it).reads(&self.stored);
+        let able = Vec::from_iter(own.iter().filter(|(_, it)| is_able(it)));
+        let is_narrowest = |it| able.iter().all(|(_, other)| takes(other).reads(&takes(it)));
+        let narrowest = Vec::from_iter(able.iter().filter(|(_, it)| is_narrowest(it)));
+        match (&narrowest[..], &able[..]) {
+            ([(position, _)], _) => Ok(Some(*position)),
+            (_, [(_, first), (_, second), ..]) => Err(format!(
+                "both `{}` and `{}` take the stored columns; remove one",
+                first.function, second.function
+            )),
+            _ => Ok(None),
         }
-        ([(_, first), (_, second), ..], ..) => Err(format!(
-            "both `{}` and `{}` take the stored columns; remove one",
-            first.function, second.function
-        )),
-        ([], Some((_, Conversion { function, .. })), _) => Err(format!(
-            "the conversion `{function}` was in an earlier publish, and the table has since gone \
-             back to the columns that it takes; remove it to keep the values as they are, or \
-             rename it to run it again"
-        )),
-        ([], None, Some((_, conversion))) => Err(format!(
-            "the new conversion `{}` takes {}, but the stored columns are {stored}; make its \
-             parameter match them, inner types included, or remove it",
-            conversion.function,
-            takes(conversion),
-        )),
-        ([], None, None) => Ok(None),
+    }
+
+    /// The columns change and no conversion runs, which is right only if none can be meant to.
+    fn may_skip_in_a_change(&self, conversion: &Conversion) -> Result<(), String> {
+        let (function, stored) = (&conversion.function, &self.stored);
+        if self.is_new(conversion) {
+            return Err(format!(
+                "the new conversion `{function}` takes {}, but the stored columns are {stored}; \
+                 make its parameter match them, inner types included, or remove it",
+                takes(conversion),
+            ));
+        }
+        let is_left_as_it_was = |running: &Conversion| {
+            !takes(running).reads(stored) && self.fields_correspond(&running.from, &conversion.from)
+        };
+        let doubt = if takes(conversion).reads(stored) {
+            "it could take the stored columns"
+        } else if self.is_unchanged(conversion)
+            || self.namesakes_running(conversion).any(is_left_as_it_was)
+        {
+            return Ok(());
+        } else {
+            "its parameter has changed since"
+        };
+        Err(format!(
+            "the conversion `{function}` was in an earlier publish, so it does not run, but \
+             {doubt}; remove it to keep the values as they are, or rename it to run it"
+        ))
+    }
+
+    /// Whether they differ only in structs and enums that the tables use too. Those go on changing
+    /// with the game, and take along a parameter that nobody has touched.
+    fn fields_correspond(&self, old: &[Field], new: &[Field]) -> bool {
+        let corresponds = |(old, new): (&Field, &Field)| {
+            old.name == new.name && self.corresponds(&old.ty, &new.ty)
+        };
+        old.len() == new.len() && old.iter().zip(new).all(corresponds)
+    }
+
+    fn corresponds(&self, old: &Type, new: &Type) -> bool {
+        let is_in = |schema: &Schema, ty: &Type| {
+            let mut columns = schema.tables.iter().flat_map(|table| &table.columns);
+            columns.any(|column| column.ty.contains(&|inner| inner == ty))
+        };
+        match (old, new) {
+            (Type::Option(old), Type::Option(new)) | (Type::List(old), Type::List(new)) => {
+                self.corresponds(old, new)
+            }
+            (Type::Struct(before), Type::Struct(now)) | (Type::Enum(before), Type::Enum(now)) => {
+                let is_shared = !before.name.is_empty()
+                    && is_in(self.world.schema(), old)
+                    && is_in(&self.module.schema, new);
+                is_shared || self.fields_correspond(&before.fields, &now.fields)
+            }
+            _ => old == new,
+        }
     }
 }

@@ -13,6 +13,7 @@ mod memory;
 mod names;
 mod preparation;
 mod recode;
+mod remembered;
 mod report;
 mod tables;
 mod timers;
@@ -23,6 +24,7 @@ pub use preparation::{Preparation, Records};
 pub use report::Step;
 
 use crate::{Context, Description, Entry, Failure, Hook, Logic, limits};
+use remembered::Fact;
 use std::collections::{BTreeMap, BTreeSet};
 use tables::Rewrite;
 use worldkeep_schema::{Codec, Schema, TableId};
@@ -32,8 +34,6 @@ use worldkeep_state::{Migration, Run, Transaction, Undo, World, memory_to_write}
 /// another call under its id. Tables' own counters have two-byte names, so these do not clash.
 const CALLS_NUMBERED: &[u8] = b"call ids";
 const TABLES_NUMBERED: &[u8] = b"table ids";
-/// One more than the number of table ids that 0.1.0 gave out, or 0 if only 0.1.0 has published.
-const CONVERSIONS_RECORDED_FROM: &[u8] = b"conversions recorded from";
 const PUBLISHED_AT: &[u8] = b"published at";
 
 /// A number that tells the world's last publish from its others. 0.1.0 left none.
@@ -51,10 +51,11 @@ pub struct Plan {
     rewrites: BTreeMap<TableId, Rewrite>,
     calls_numbered: u64,
     tables_numbered: u64,
-    /// The counters that record conversions, from the running module at first, and then the new.
-    conversions_published: BTreeSet<Vec<u8>>,
-    /// The tables with lower ids may have gone through conversions that nothing records.
-    first_recorded_table: u64,
+    /// The conversions and renames of the new module, and of the running one, which an earlier
+    /// version of Worldkeep may have published.
+    to_remember: BTreeSet<Fact>,
+    /// The tables with lower ids may have gone through conversions whose names the world lacks.
+    first_named_table: u64,
     added_tables: Vec<TableId>,
     /// The timers, runs and failures that change, as they are to be.
     timers: Vec<(timers::State, Run)>,
@@ -68,27 +69,22 @@ pub struct Plan {
 ///
 /// `running` comes from [`describe_running`], and is empty if no module runs.
 pub fn plan(world: &World, running: &Description, module: &Description) -> Result<Plan, String> {
-    // A world of 0.1.0 has no record of its conversions.
-    let tables = world.schema().tables.iter();
-    let published = tables.flat_map(|table| conversions::counters(running, table));
+    let tables_numbered = world.counter(TABLES_NUMBERED);
     let mut plan = Plan {
         schema: module.schema.clone(),
         steps: Vec::new(),
         rewrites: BTreeMap::new(),
         calls_numbered: world.counter(CALLS_NUMBERED),
-        tables_numbered: world.counter(TABLES_NUMBERED),
-        conversions_published: published.collect(),
-        first_recorded_table: (world.counter(CONVERSIONS_RECORDED_FROM).checked_sub(1))
-            .unwrap_or(world.counter(TABLES_NUMBERED)),
+        tables_numbered,
+        to_remember: BTreeSet::from_iter(conversions::facts(running, world.schema())),
+        first_named_table: conversions::first_named_table(world, running, tables_numbered),
         added_tables: Vec::new(),
         timers: Vec::new(),
         drafts_given_up: Vec::new(),
         room_bytes: world.room_for_publish(),
     };
     tables::plan(world, running, module, &mut plan)?;
-    let tables = plan.schema.tables.iter();
-    (plan.conversions_published)
-        .extend(tables.flat_map(|table| conversions::counters(module, table)));
+    (plan.to_remember).extend(conversions::facts(module, &plan.schema));
     calls::plan(world, running, module, &mut plan)?;
     memory::check(world, &plan)?;
     Ok(plan)
@@ -181,10 +177,8 @@ impl Plan {
             // A dropped table may have had this id.
             transaction.remove_counter(&table.0.to_le_bytes())?;
         }
-        for conversion in &self.conversions_published {
-            transaction.raise_counter(conversion, 1)?;
-        }
-        transaction.raise_counter(CONVERSIONS_RECORDED_FROM, self.first_recorded_table + 1)?;
+        remembered::remember(&self.to_remember, transaction)?;
+        conversions::keep_first_named_table(self.first_named_table, transaction)?;
         transaction.raise_counter(PUBLISHED_AT, published_at)?;
         timers::apply(&self.timers, transaction)?;
         transaction.raise_counter(CALLS_NUMBERED, self.calls_numbered)?;

@@ -2,23 +2,107 @@
 //!
 //! A `was` stays in the source after it has done its work, and the name that it freed may come
 //! into use again. It is never ignored for that reason alone: it is followed, or known to have been
-//! followed, or the publish is refused.
+//! followed, or the publish is refused. Nor is it followed a second time unasked, as by a rollback.
 
+use super::Plan;
+use super::remembered::Fact;
 use std::collections::BTreeMap;
+use worldkeep_schema::TableId;
+use worldkeep_state::World;
 
 #[derive(Clone, Copy)]
 pub(super) struct Name<'a> {
     pub current: &'a str,
     pub was: Option<&'a str>,
-    /// What the running module says that this name was.
-    pub was_already: Option<&'a str>,
 }
 
-/// For each `new` name, the position of its `old` self.
-pub(super) fn match_names(old: &[&str], new: &[Name<'_>]) -> Result<Vec<Option<usize>>, String> {
-    let mut unclaimed: BTreeMap<&str, usize> = old.iter().copied().zip(0..).collect();
-    let is_known = |name: &str| old.contains(&name);
-    let is_followed = |name: &Name<'_>| name.was == name.was_already && is_known(name.current);
+/// Whose names these are.
+#[derive(Clone, Copy)]
+pub(super) enum Scope<'a> {
+    Tables,
+    Columns(TableId, &'a str),
+    Calls,
+    Parameters(&'a str),
+}
+
+impl Scope<'_> {
+    fn rename(self, name: &Name<'_>) -> Option<Fact> {
+        let scope = match self {
+            Scope::Tables => "tables".into(),
+            Scope::Columns(table, _) => format!("columns of {table}"),
+            Scope::Calls => "calls".into(),
+            Scope::Parameters(call) => format!("parameters of {call}"),
+        };
+        let text = format!("{scope} {} {}", name.was?, name.current);
+        Some(Fact::new("renamed ", text.as_bytes()))
+    }
+
+    fn qualify(self, name: &str) -> String {
+        match self {
+            Scope::Tables | Scope::Calls => name.into(),
+            Scope::Columns(_, owner) | Scope::Parameters(owner) => format!("{owner}.{name}"),
+        }
+    }
+}
+
+impl Plan {
+    /// For each `new` name, the position of its `old` self, which is the running module's.
+    pub(super) fn match_names(
+        &mut self,
+        world: &World,
+        scope: Scope<'_>,
+        old: &[Name<'_>],
+        new: &[Name<'_>],
+    ) -> Result<Vec<Option<usize>>, String> {
+        let matches = match_names(old, new)?;
+        let is_remembered =
+            |name: &Name<'_>| scope.rename(name).is_some_and(|it| it.is_remembered(world));
+        for (name, was) in repeated_renames(old, new, &matches, is_remembered) {
+            let (name, was) = (scope.qualify(name), scope.qualify(was));
+            let text = format!(
+                "rename `{was}` to `{name}` again, as an earlier publish did, and begin a new \
+                 `{was}`; to keep `{was}` as it is, remove the `was`"
+            );
+            self.add_loss(format!("rename:{name}"), text);
+        }
+        self.remember_renames(scope, old);
+        self.remember_renames(scope, new);
+        Ok(matches)
+    }
+
+    pub(super) fn remember_renames(&mut self, scope: Scope<'_>, names: &[Name<'_>]) {
+        (self.to_remember).extend(names.iter().filter_map(|name| scope.rename(name)));
+    }
+}
+
+/// The renames, as new and former name, that may only be left over in an older module, and that would
+/// take from a name which stays in use. One that a new rename makes room for is meant.
+fn repeated_renames<'a>(
+    old: &[Name<'a>],
+    new: &[Name<'a>],
+    matches: &[Option<usize>],
+    is_remembered: impl Fn(&Name<'_>) -> bool,
+) -> Vec<(&'a str, &'a str)> {
+    let renames = new.iter().zip(matches).filter_map(|(name, &found)| {
+        Some((name, old[found?].current)).filter(|&(_, was)| was != name.current)
+    });
+    let is_meant = |name: &Name<'_>| {
+        (renames.clone()).any(|(other, was)| was == name.current && !is_remembered(other))
+    };
+    let stays = |was: &str| new.iter().any(|other| other.current == was);
+    let repeated = (renames.clone())
+        .filter(|&(name, was)| stays(was) && is_remembered(name) && !is_meant(name));
+    repeated.map(|(name, was)| (name.current, was)).collect()
+}
+
+fn match_names(running: &[Name<'_>], new: &[Name<'_>]) -> Result<Vec<Option<usize>>, String> {
+    let old = Vec::from_iter(running.iter().map(|name| name.current));
+    let positions: BTreeMap<&str, usize> = old.iter().copied().zip(0..).collect();
+    let mut unclaimed = positions.clone();
+    let is_known = |name: &str| positions.contains_key(name);
+    let is_followed = |name: &Name<'_>| {
+        (positions.get(name.current)).is_some_and(|&position| running[position].was == name.was)
+    };
     let former = |name: &Name<'_>| {
         let was = name.was.filter(|&was| was != name.current)?;
         old.iter().find(|&&known| known == was)
@@ -42,6 +126,14 @@ pub(super) fn match_names(old: &[&str], new: &[Name<'_>]) -> Result<Vec<Option<u
                 .any(|other| other.current == was || other.was == Some(was) && !is_followed(other));
             if !is_followed(name) || !stays {
                 return Err(ambiguous(name.current, was, is_known(name.current)));
+            }
+            if !unclaimed.contains_key(name.current) {
+                return Err(format!(
+                    "`{0}` says that it was `{was}`, as it does in the running module, and another \
+                     rename takes the present `{0}`. To begin a new `{0}`, remove the `was`. To \
+                     rename `{was}` again, first publish the running module without the `was`",
+                    name.current
+                ));
             }
         }
         *found = unclaimed.remove(name.current);
@@ -69,9 +161,12 @@ mod tests {
         let names = new.split(' ').map(|name| Name {
             current: &name[..1],
             was: name.contains('<').then(|| &name[name.len() - 1..]),
-            was_already: name.split_once("<<").map(|(_, was)| was),
         });
-        match_names(&Vec::from_iter(old.split(' ')), &Vec::from_iter(names)).ok()
+        let running = old.split(' ').map(|current| Name {
+            current,
+            was: (new.split(' ')).find_map(|name| name.strip_prefix(current)?.strip_prefix("<<")),
+        });
+        match_names(&Vec::from_iter(running), &Vec::from_iter(names)).ok()
     }
 
     #[test]
@@ -86,7 +181,7 @@ mod tests {
 
     #[test]
     fn a_was_that_cannot_be_followed_is_refused() {
-        for new in ["a<b b<a", "a<b", "a<b b", "a<<b", "c<a d<a"] {
+        for new in ["a<b b<a", "a<b", "a<b b", "a<<b", "c<a d<a", "a b<<a c<b"] {
             assert_eq!(matched("a b", new), None, "{new}");
         }
     }

@@ -1,6 +1,6 @@
 //! Matches new tables with old ones, and works out what becomes of their rows.
 
-use super::names::{Name, match_names};
+use super::names::{Name, Scope};
 use super::recode::{Recode, Source};
 use super::{Plan, conversions, visibility};
 use crate::{Description, Logic};
@@ -16,13 +16,9 @@ pub(super) fn plan(
     plan: &mut Plan,
 ) -> Result<(), String> {
     let old_tables = &world.schema().tables;
-    let old_names: Vec<_> = old_tables.iter().map(|table| &*table.name).collect();
-    let new_names = module.schema.tables.iter().map(|table| Name {
-        current: &table.name,
-        was: table_was(module, table),
-        was_already: table_was(running, table),
-    });
-    let matches = match_names(&old_names, &Vec::from_iter(new_names))
+    let old_names = table_names(running, old_tables);
+    let new_names = table_names(module, &module.schema.tables);
+    let matches = (plan.match_names(world, Scope::Tables, &old_names, &new_names))
         .map_err(|problem| format!("the table {problem}"))?;
     let rows_of = |table: &TableDef| world.table(table.id).map_or(0, |table| table.len());
 
@@ -53,6 +49,7 @@ pub(super) fn plan(
                 plan.note(format!("add table `{}`{}", new.name, not_from(unknown)));
                 let id = new_id(world, plan)?;
                 plan.added_tables.push(id);
+                plan.remember_renames(Scope::Columns(id, &new.name), &column_names(module, new));
                 id
             }
         };
@@ -82,6 +79,22 @@ fn new_id(world: &World, plan: &mut Plan) -> Result<TableId, String> {
             return Ok(id);
         }
     }
+}
+
+fn table_names<'a>(module: &'a Description, tables: &'a [TableDef]) -> Vec<Name<'a>> {
+    let names = tables.iter().map(|table| Name {
+        current: &table.name,
+        was: table_was(module, table),
+    });
+    names.collect()
+}
+
+fn column_names<'a>(module: &'a Description, table: &'a TableDef) -> Vec<Name<'a>> {
+    let names = table.columns.iter().map(|column| Name {
+        current: &column.name,
+        was: column_was(module, table, column),
+    });
+    names.collect()
 }
 
 fn table_was<'a>(module: &'a Description, new: &TableDef) -> Option<&'a str> {
@@ -126,10 +139,10 @@ impl Change<'_> {
         if old.name != new.name {
             plan.note(format!("rename table `{}` to `{name}`", old.name));
         }
-        let matches = self.match_columns()?;
+        let matches = self.match_columns(world, plan)?;
         let conversion = match rows {
             0 => None,
-            _ => conversions::choose(world, self.module, (old, new), plan)?,
+            _ => conversions::choose(world, (self.running, self.module), (old, new), plan)?,
         };
         let method = match conversion {
             Some(conversion) => Method::Code(conversion),
@@ -172,14 +185,16 @@ impl Change<'_> {
         Ok(matches)
     }
 
-    fn match_columns(&self) -> Result<Vec<Option<usize>>, String> {
-        let old = Vec::from_iter(self.old.columns.iter().map(|column| &*column.name));
-        let new = self.new.columns.iter().map(|column| Name {
-            current: &column.name,
-            was: column_was(self.module, self.new, column),
-            was_already: column_was(self.running, self.old, column),
-        });
-        match_names(&old, &Vec::from_iter(new)).map_err(|problem| format!("the column {problem}"))
+    fn match_columns(&self, world: &World, plan: &mut Plan) -> Result<Vec<Option<usize>>, String> {
+        let old = column_names(self.running, self.old);
+        let new = column_names(self.module, self.new);
+        (plan.match_names(
+            world,
+            Scope::Columns(self.old.id, &self.new.name),
+            &old,
+            &new,
+        ))
+        .map_err(|problem| format!("the column {problem}"))
     }
 
     fn plan_columns(&self, matches: &[Option<usize>], plan: &mut Plan) -> Result<Recode, String> {

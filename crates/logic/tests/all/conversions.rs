@@ -1,6 +1,7 @@
 //! A conversion runs exactly once, or the publish is refused.
 
 use crate::rig::{Rig, assert_mentions, native};
+use xxhash_rust::xxh3::xxh3_128;
 
 /// Gold becomes copper, if the conversion is listed.
 macro_rules! release {
@@ -14,6 +15,9 @@ macro_rules! release {
             fn to_copper(OldHero { id, kind, money }: OldHero) -> Hero {
                 Hero { id, kind, money: <$money>::from(money as u16) * 100 }
             }
+            fn to_mites(old: OldHero) -> Hero {
+                to_copper(old)
+            }
             module! { tables: [Hero], conversions: [$($conversion)?] }
         }
     };
@@ -25,6 +29,9 @@ release!(with_bard, u64, [Knight, Mage, Bard], u32, [to_copper]);
 release!(reordered, u64, [Mage, Knight], u32, [to_copper]);
 release!(same_columns, u32, [Knight, Mage], u32, [to_copper]);
 release!(same_name, i64, [Knight, Mage], u64, [to_copper]);
+release!(same_name_mistaken, i64, [Knight, Mage], u16, [to_copper]);
+release!(next_name, i64, [Knight, Mage], u64, [to_mites]);
+release!(signed, i64, [Knight, Mage], u64, []);
 
 fn world() -> Rig {
     let mut rig = Rig::new(native(&gold::MODULE));
@@ -71,11 +78,53 @@ fn it_may_stay_in_the_source_while_the_table_changes() {
 }
 
 #[test]
-fn its_name_may_be_used_for_the_next_version() {
+fn its_name_is_refused_for_the_next_version_whether_or_not_it_takes_the_stored_columns() {
     let mut rig = world();
     rig.publish(native(&copper::MODULE)).unwrap();
-    rig.publish(native(&same_name::MODULE)).unwrap();
-    assert_eq!(rig.rows::<same_name::Hero>()[0].money, 70_000);
+    for module in [&same_name::MODULE, &same_name_mistaken::MODULE] {
+        let refusal = rig.publish(native(module)).unwrap_err();
+        assert_mentions(&refusal, "`to_copper` was in an earlier publish");
+    }
+    rig.publish(native(&next_name::MODULE)).unwrap();
+    assert_eq!(rig.rows::<next_name::Hero>()[0].money, 70_000);
+}
+
+#[test]
+fn a_rollback_passes_over_the_conversions_of_the_older_module() {
+    let mut rig = world();
+    for module in [&copper::MODULE, &signed::MODULE, &copper::MODULE] {
+        rig.publish(native(module)).unwrap();
+    }
+    assert_eq!(rig.rows::<copper::Hero>()[0].money, 700);
+}
+
+/// As 0.1.0's successor recorded `to_copper`, whose parameter it read as this text.
+fn replace_record_by_hash(rig: &mut Rig, parameter: &str) {
+    let table = rig.world.schema().table_named("hero").unwrap().id;
+    let hash = xxh3_128(format!("{table} to_copper {parameter}").as_bytes());
+    let counter = [b"conversion ", &hash.to_le_bytes()[..]].concat();
+    rig.replace_record_of_conversions(&[b"conversions recorded from", &counter]);
+}
+
+#[test]
+fn one_that_was_recorded_by_hash_counts_as_run() {
+    let mut rig = world();
+    replace_record_by_hash(&mut rig, "(id: u32, kind: Kind, money: u32)");
+    let refusal = rig.publish(native(&copper::MODULE)).unwrap_err();
+    assert_mentions(&refusal, "`to_copper` was in an earlier publish");
+
+    replace_record_by_hash(&mut rig, "(id: u32, kind: Class, money: u32)");
+    let plan = rig.plan(&*native(&copper::MODULE)).unwrap();
+    assert_eq!(plan.consent_needed(), ["convert:hero.to_copper"]);
+}
+
+#[test]
+fn hashes_that_the_running_module_accounts_for_raise_no_question() {
+    let mut rig = world();
+    rig.publish(native(&copper::MODULE)).unwrap();
+    replace_record_by_hash(&mut rig, "(id: u32, kind: Kind, money: u32)");
+    let plan = rig.publish(native(&next_name::MODULE)).unwrap();
+    assert!(plan.consent_needed().is_empty());
 }
 
 #[test]
@@ -83,7 +132,7 @@ fn on_a_table_of_the_first_release_it_needs_consent_even_after_other_publishes()
     let mut rig = world();
     let plan = |rig: &mut Rig| rig.plan(&*native(&copper::MODULE)).unwrap();
     assert!(plan(&mut rig).consent_needed().is_empty());
-    rig.remove_counter(b"conversions recorded from");
+    rig.replace_record_of_conversions(&[]);
     for _ in 0..2 {
         assert_eq!(plan(&mut rig).consent_needed(), ["convert:hero.to_copper"]);
         rig.publish(native(&gold::MODULE)).unwrap();

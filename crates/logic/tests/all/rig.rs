@@ -154,20 +154,32 @@ impl Rig {
     }
 
     pub fn insert<R: Row>(&mut self, rows: impl IntoIterator<Item = R>) {
-        let table = self.world.schema().table_named(R::TABLE).unwrap().id;
+        self.insert_bytes(R::TABLE, rows.into_iter().map(|row| row.to_bytes()));
+    }
+
+    pub fn insert_bytes(&mut self, table: &str, rows: impl IntoIterator<Item = Vec<u8>>) {
+        let table = self.world.schema().table_named(table).unwrap().id;
         let (mut undo, mut batch) = (Undo::default(), Vec::new());
         let mut transaction = self.world.begin(&mut undo);
         for row in rows {
-            transaction.insert(table, &row.to_bytes()).unwrap();
+            transaction.insert(table, &row).unwrap();
         }
         transaction.commit(&Cause::Timer(CallId(0)), &mut batch);
         self.replay(&batch);
     }
 
-    pub fn remove_counter(&mut self, counter: &[u8]) {
+    /// Leaves only what an earlier version would have recorded of the world's conversions.
+    pub fn replace_record_of_conversions(&mut self, counters: &[&[u8]]) {
+        let names = self.world.counter_names();
+        let names = Vec::from_iter(names.filter(|name| name.starts_with(b"conver")));
         let (mut undo, mut batch) = (Undo::default(), Vec::new());
         let mut transaction = self.world.begin(&mut undo);
-        transaction.remove_counter(counter).unwrap();
+        for name in names {
+            transaction.remove_counter(&name).unwrap();
+        }
+        for name in counters {
+            transaction.raise_counter(name, 1).unwrap();
+        }
         transaction.commit(&Cause::Timer(CallId(0)), &mut batch);
         self.replay(&batch);
     }

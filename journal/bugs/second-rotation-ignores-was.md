@@ -1,0 +1,26 @@
+# A `was` was ignored, or followed twice
+
+Script: `second-rotation-ignores-was`. Found by a model that tested the writer and game logic. The second half was found by the model
+that mended it, by asking what "exactly once" means for a rollback.
+
+**How it showed.** Release 2 renamed `standings` to `last_season`. Release 3 did so again, and renamed `last_season` to `archive`.
+`last_season` began empty, and the plan said that there was no `standings`.
+
+The second half: release 2 has `gold` and `#[was("gold")] old_gold`, and release 3 drops `old_gold`. A rollback to release 2 moved
+everyone's gold to `old_gold` and left the default in its place, and asked nobody.
+
+**Cause.** A `was` counted as followed if the running module had it too, even when another rename took away the table that had followed it.
+And nothing but the running module said which renames had been made.
+
+| Option | Result |
+| --- | --- |
+| Follow the `was` again when its name is freed | Only reasoned about. The same source can mean "archive it, and begin a new one", with a `was` left over. |
+| Refuse that case, and name both ways out | Chosen. |
+| Refuse each rename that the world has seen before | Only reasoned about. A name could not go back and forth, which loses nothing, and a yearly rotation would need a release without its table. |
+| Remember renames, and ask for consent to a repeat whose former name stays in use | Chosen. A repeat that a new rename makes room for is plainly meant, and is not asked about. |
+
+Tables, columns, calls and parameters all go through the one function. A world knows the renames of the module that an earlier version
+published last, and none before that.
+
+**Cost.** One counter for each `was`. **Tests.** `renames` in `crates/logic/tests/all`; three of its four fail on the old code, and the
+fourth holds what must stay allowed.
