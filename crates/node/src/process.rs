@@ -51,9 +51,13 @@ fn set_priority(priority: Priority) {
     }
 }
 
+/// But for one that only [refuses a query](worldkeep_query::contain_panic).
 pub(crate) fn end_on_any_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        if worldkeep_query::claim_panic(panic) {
+            return tracing::error!("a request was refused because it met a bug: {panic}");
+        }
         // The report waits for ever if nothing reads standard error.
         _ = std::thread::Builder::new().spawn(|| {
             std::thread::sleep(REPORT_TIME_MAX);

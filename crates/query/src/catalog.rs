@@ -3,7 +3,7 @@
 use crate::error::Result;
 use crate::positions::AmbiguousPositions;
 use crate::rule::Rule;
-use crate::{Key, Plan, Scalar, parse, plan};
+use crate::{Key, Plan, Scalar, contain_panic, parse, plan};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use worldkeep_protocol::TableShape;
@@ -66,7 +66,8 @@ impl Catalog {
             let Visibility::Rule(text) = &definition.visibility else {
                 continue;
             };
-            let rule = Rule::new(&catalog, catalog.table(definition.id), text).map(Arc::new);
+            let rule = contain_panic(|| Rule::new(&catalog, catalog.table(definition.id), text));
+            let rule = rule.map(Arc::new);
             let table = catalog.tables[usize::from(definition.id.0)].as_mut();
             let table = table.expect("just added");
             table.rule_columns = rule.as_ref().map_or(ColumnMask(0), |rule| rule.columns());
@@ -89,7 +90,7 @@ impl Catalog {
         } else {
             plan::Reader::Player
         };
-        Plan::new(self, parse::query(self, text, admin)?, reader)
+        contain_panic(|| Plan::new(self, parse::query(self, text, admin)?, reader))
     }
 
     /// The columns that rules look values up in, and that no index has.

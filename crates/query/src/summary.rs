@@ -5,7 +5,7 @@
 use crate::Scalar;
 use crate::error::{Result, invalid, too_large, unsupported};
 use crate::parse::{Clause, find_named, tokens_of};
-use crate::scalar::{integer_limits, is_float, present_type};
+use crate::scalar::{Operator, integer_limits, is_float, present_type};
 use sqlparser::ast::Ident;
 use sqlparser::tokenizer::Token;
 use std::collections::BTreeMap;
@@ -61,6 +61,9 @@ struct Column {
 
 /// An output's value so far, and for one that is chosen from the rows, its encoding there.
 type Cell<'r> = (Scalar, &'r [u8]);
+
+/// What `COUNT(*)` counts in each row. An event may have no column at all.
+const ROW_MARK: (&Type, &[u8]) = (&Type::Bool, &[1]);
 
 fn function_of(clause: Clause<'_>) -> Option<(&'static str, Function, Clause<'_>)> {
     let (mut word, inside) = clause.call()?;
@@ -159,20 +162,21 @@ impl Output {
         }
     }
 
-    fn add<'r>(&self, cell: &mut Cell<'r>, (ty, bytes): (&Type, &'r [u8])) {
-        let value = match self.column {
-            Some(_) => Scalar::read(ty, bytes),
-            None => Scalar::Integer(0),
-        };
+    fn add<'r>(&self, cell: &mut Cell<'r>, (ty, bytes): (&Type, &'r [u8])) -> Result<()> {
+        let value = Scalar::read(ty, bytes);
         match (self.function, &mut cell.0, value) {
             (_, _, Scalar::Null) => {}
             (Some(Function::Count), Scalar::Integer(count), _) => *count += 1,
             (Some(Function::Sum), Scalar::Integer(sum), Scalar::Integer(next)) => *sum += next,
-            (Some(Function::Sum), Scalar::Float(sum), Scalar::Float(next)) => *sum += next,
+            (Some(Function::Sum), sum @ Scalar::Float(_), next) => {
+                let overflow = || too_large(format!("`{}` grows to infinity", self.name));
+                *sum = sum.apply(Operator::Add, &next).ok_or_else(overflow)?;
+            }
             (Some(Function::Min), least, value) if !least.is_null() && value >= *least => {}
             (Some(Function::Max), most, value) if value <= *most => {}
             (_, _, value) => *cell = (value, &bytes[usize::from(matches!(ty, Type::Option(_)))..]),
         }
+        Ok(())
     }
 
     fn write(&self, (value, present): &Cell, ty: &Type, out: &mut Vec<u8>) -> Result<()> {
@@ -319,8 +323,11 @@ impl Summary {
         }
         let (mut inputs, mut columns) = (Vec::new(), Vec::new());
         for output in &self.outputs {
-            let input = (output.column.as_ref()).map_or(Ok(0), |column| column.position(shape))?;
-            if output.function.is_none() && !grouped.contains(&input) {
+            let input =
+                (output.column.as_ref().map(|column| column.position(shape))).transpose()?;
+            if let (None, Some(input)) = (output.function, input)
+                && !grouped.contains(&input)
+            {
                 let name = &shape.columns[input].name;
                 return Err(invalid(format!(
                     "`{name}` must be in GROUP BY, or inside a function"
@@ -328,7 +335,7 @@ impl Summary {
             }
             columns.push(Field::new(
                 &output.name,
-                output.result_type(layout.column_type(input))?,
+                output.result_type(input.map_or(ROW_MARK.0, |input| layout.column_type(input)))?,
             ));
             inputs.push(input);
         }
@@ -345,7 +352,7 @@ impl Summary {
             let key = Vec::from_iter(key.map(|(ty, bytes)| Scalar::read(ty, bytes)));
             let cells = groups.entry(key).or_insert_with(start);
             for ((output, cell), &input) in self.outputs.iter().zip(cells).zip(&inputs) {
-                output.add(cell, value(input));
+                output.add(cell, input.map_or(ROW_MARK, value))?;
             }
             if groups.len() > groups_max {
                 return Err(too_large(format!(

@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::{Map, Value as JsonValue, json};
 use worldkeep_protocol::{Action, DECODED_BYTES_MAX, Edit, EditError, Found};
-use worldkeep_query::{Catalog, EditStatement};
+use worldkeep_query::{Catalog, EditStatement, contain_panic};
 use worldkeep_schema::{Codec, Outcome, Reader, Refusal, RequestId, Type};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -45,16 +45,17 @@ pub(super) async fn edit(
         .await?;
     session.refresh_schema().await?;
     let catalog = Catalog::new(&session.schema);
-    let statement = EditStatement::parse(&catalog, &query)?;
+    let statement = contain_panic(|| EditStatement::parse(&catalog, &query))?;
     // A rejection comes back through the log, so the next read has the commit that caused it.
     for _ in 0..ATTEMPTS_MAX {
         let found = match statement.rows_query() {
             Some(query) => Some(session.query(query.clone()).await??),
             None => None,
         };
-        let mut edit = statement.edit(found.as_ref())?;
+        let (mut answer, mut edit) = contain_panic(|| {
+            (statement.edit(found.as_ref())).map(|edit| (rows_json(&edit), edit))
+        })?;
         edit.dry_run = body.dry_run || edit.rows.is_empty();
-        let mut answer = rows_json(&edit);
         let id = session.next_request();
         answer["offset"] = match verdict(send(&mut session, id, &caller, edit).await?)? {
             Err(EditError::Outdated) => continue,

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value as JsonValue, json};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use worldkeep_protocol::{CloseReason, FRAME_BYTES_MAX, MESSAGE_BYTES_MAX, Query, Rows};
-use worldkeep_query::Summary;
+use worldkeep_query::{Summary, contain_panic};
 use worldkeep_schema::{
     Access, Codec, Field, Reader, Schema, TableKind, Type, Value, Visibility, limits,
 };
@@ -40,7 +40,7 @@ pub(super) async fn query(
     Viewer(caller): Viewer,
     JsonBody(body): JsonBody<QueryBody>,
 ) -> Result<Response, HttpError> {
-    let summary = Summary::parse(&body.query).transpose()?;
+    let summary = contain_panic(|| Summary::parse(&body.query).transpose())?;
     let query = bind(body.query, body.parameters)?;
     let asked = (&query, summary.as_ref());
     let mut rows = read(&gateway, &caller, asked, READ_AGE_MAX).await?;
@@ -61,9 +61,11 @@ pub(super) async fn query(
         ));
     }
     let bytes = rows.rows.len() * summary.as_ref().map_or(1, |_| Summary::MEMORY_FACTOR);
-    let write = move || match summary {
-        Some(summary) => rows_json(&summary.fold(&rows)?),
-        None => rows_json(&rows),
+    let write = move || {
+        contain_panic(|| match summary {
+            Some(summary) => rows_json(&summary.fold(&rows)?),
+            None => rows_json(&rows),
+        })
     };
     let text = match bytes <= INLINE_BYTES_MAX {
         true => write()?.into(),

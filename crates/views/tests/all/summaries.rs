@@ -184,3 +184,12 @@ fn what_cannot_be_answered_as_sql_would_is_refused() {
     }
     assert!(Summary::parse("SELECT count FROM purse WHERE name = 'SUM(x) GROUP BY'").is_none());
 }
+
+#[test]
+fn a_sum_of_floats_that_grows_to_infinity_is_refused() {
+    let star = table("star", &[("id", Type::U32), ("mass", Type::F64)]);
+    let mut stage = Stage::new(schema([star]));
+    stage.fill("star", 2, |n| row![n, f64::MAX]);
+    let refusal = summarize(&mut stage, 1, "SELECT SUM(mass) FROM star").unwrap_err();
+    assert_eq!(refusal.reason, "`sum(mass)` grows to infinity");
+}

@@ -3,6 +3,7 @@
 //! `ORACLE_SEEDS=1000..50000` runs other seeds.
 
 mod generate;
+mod odd_schemas;
 mod proportion;
 pub mod sqlite;
 mod two_audiences;
