@@ -73,6 +73,9 @@ impl Api {
     /// A node refuses a request that has this header, unless it holds its own directory's id.
     pub const DIRECTORY_HEADER: &str = "worldkeep-directory";
 
+    /// Repeats the URL's query, which a proxy may drop. A node reads it in the query's place.
+    pub const QUERY_HEADER: &str = "worldkeep-query";
+
     /// `node` is a URL, or `host:port` for plain HTTP. With TLS, the node's certificate must come
     /// from the PEM `authority`, or without one from a public authority.
     pub fn new(node: &str, authority: Option<&Path>) -> Result<Self, ApiError> {
@@ -210,8 +213,15 @@ impl Api {
 
     /// Publishes a module, and returns the report of its migration.
     pub fn publish(&self, module: &[u8], options: PublishOptions) -> Result<String, ApiError> {
-        let (consent, dry_run) = (options.consent.join(","), options.dry_run);
-        let path = format!("/v1/admin/publish?allow_data_loss={consent}&dry_run={dry_run}");
+        let action = if options.dry_run {
+            "publish/dry-run"
+        } else {
+            "publish"
+        };
+        let path = format!(
+            "/v1/admin/{action}?allow_data_loss={}",
+            options.consent.join(",")
+        );
         let patient = self.with_timeout(Self::PUBLISH_PATIENCE + self.timeout);
         let answer: Value = patient.post_bytes(&path, module)?;
         Ok(answer["report"].as_str().unwrap_or_default().to_owned())
@@ -260,6 +270,10 @@ impl Api {
 
     fn prepare<B>(&self, request: ureq::RequestBuilder<B>) -> ureq::RequestBuilder<B> {
         let mut request = request.config().timeout_global(Some(self.timeout)).build();
+        let query = request.uri_ref().and_then(|uri| uri.query());
+        if let Some(query) = query.map(str::to_owned) {
+            request = request.header(Self::QUERY_HEADER, query);
+        }
         if let Some(id) = &self.directory_id {
             request = request.header(Self::DIRECTORY_HEADER, id);
         }

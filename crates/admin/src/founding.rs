@@ -45,8 +45,12 @@ impl Fleet {
         let ((answer, answered), receiver) = (mpsc::channel(), voter.clone());
         // Not joined, since a stalled upload never ends.
         std::thread::spawn(move || {
-            let path = format!("/v1/admin/found?held={held}");
-            answer.send(receiver.upload::<Value>(&path, &mut upload, total))
+            let path = if held {
+                "/v1/admin/found/held"
+            } else {
+                "/v1/admin/found"
+            };
+            answer.send(receiver.upload::<Value>(path, &mut upload, total))
         });
         let (mut is_founded, mut last_seen) = (false, None);
         let (mut moved_at, mut reported_at) = (Instant::now(), Instant::now());

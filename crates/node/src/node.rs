@@ -7,19 +7,21 @@ use std::time::{Duration, Instant};
 
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout_at};
 use worldkeep_cluster::{Command, Role};
 use worldkeep_config::NodeConfig;
 
 use crate::admission::Admission;
+use crate::http;
 use crate::sign_in::Doorkeeper;
 use crate::threads::sessions::Seat;
 use crate::threads::{Router, visit};
 
 const REPORT_PERIOD: Duration = Duration::from_millis(200);
 const DRAIN_CHECK_PERIOD: Duration = Duration::from_millis(20);
-/// A node that is told to stop does so within this, whatever its peers and clients do.
-const FAREWELL_MAX: Duration = Duration::from_secs(20);
+/// With a last moment for HTTP answers, a node that is told to stop does so within 20 s, whatever
+/// its peers and clients do.
+const FAREWELL_MAX: Duration = Duration::from_secs(19);
 
 /// What the process should do once [`run`](crate::run) returns.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -39,6 +41,7 @@ pub(crate) struct Node {
     pub started: Instant,
     pub boot: u32,
     pub restart: Notify,
+    pub http_closing: http::Closing,
     draining: AtomicBool,
     leaving: AtomicBool,
 }
@@ -61,6 +64,7 @@ impl Node {
             started: Instant::now(),
             boot: u32::from_le_bytes(worldkeep_auth::random_bytes()),
             restart,
+            http_closing: Default::default(),
             draining,
             leaving,
         })
@@ -84,8 +88,13 @@ impl Node {
         };
         tracing::info!(?exit, "leaving");
         self.set_leaving();
+        let deadline = tokio::time::Instant::now() + FAREWELL_MAX;
+        let farewell = async {
+            _ = timeout_at(deadline, self.step_aside()).await;
+            self.http_closing.close(deadline).await;
+        };
         Ok(tokio::select! {
-            _ = timeout(FAREWELL_MAX, self.step_aside()) => exit,
+            () = farewell => exit,
             () = stop_signal() => Exit::Stop,
         })
     }

@@ -16,7 +16,7 @@ use worldkeep_schema::{Codec, Outcome, Refusal};
 
 use super::calls::{refusal_error, unknown};
 use super::error::{Answer, Json};
-use super::extract::{Admin, JsonBody, Observer, Options, read_body};
+use super::extract::{Admin, Empty, JsonBody, Observer, Options, read_body};
 use super::{Gateway, HttpError, Shared};
 use crate::clock;
 use crate::threads::visit;
@@ -38,6 +38,7 @@ pub(super) async fn logs(
     State(gateway): Shared,
     _: Observer,
     Options(options): Options<LogOptions>,
+    _: JsonBody<Empty>,
 ) -> Answer {
     Json::ok(gateway.node.router.module_log.after(options.after))
 }
@@ -48,6 +49,17 @@ pub(super) struct PublishOptions {
     /// Names, with commas between them.
     allow_data_loss: String,
     dry_run: bool,
+}
+
+/// A dry run has a path of its own, since a proxy may drop a URL's options.
+pub(super) async fn try_publish(
+    gateway: Shared,
+    admin: Admin,
+    Options(mut options): Options<PublishOptions>,
+    body: Body,
+) -> Answer {
+    options.dry_run = true;
+    publish(gateway, admin, Options(options), body).await
 }
 
 pub(super) async fn publish(
@@ -114,7 +126,7 @@ pub(super) async fn drain(
 }
 
 /// Refused if the new program cannot use the new file, since the node would not come back.
-pub(super) async fn restart(State(gateway): Shared, _: Admin) -> Answer {
+pub(super) async fn restart(State(gateway): Shared, _: Admin, _: JsonBody<Empty>) -> Answer {
     let checker = Arc::clone(&gateway);
     tokio::task::spawn_blocking(move || (checker.check_successor)())
         .await
@@ -194,7 +206,7 @@ pub(super) async fn remove_voter(
     gateway.command(Command::Remove(VoterId(body.id))).await
 }
 
-pub(super) async fn accept_loss(State(gateway): Shared, _: Admin) -> Answer {
+pub(super) async fn accept_loss(State(gateway): Shared, _: Admin, _: JsonBody<Empty>) -> Answer {
     gateway.command(Command::AcceptLoss).await
 }
 

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{Path, State};
+use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::erased_ids::{END_MARK, end_if_older, open_unique};
 use super::error::{Answer, Json};
-use super::extract::{Caller, JsonBody, Options};
+use super::extract::{Caller, Empty, JsonBody, Options, Segment};
 use super::session::{PATIENCE, Session};
 use super::{Gateway, HttpError, Shared};
 
@@ -54,7 +54,11 @@ fn guest_answer(guest: &SignedIn) -> Answer {
     Json::ok(json!({ "identity": guest.principal.identity.to_string(), "token": guest.new_token }))
 }
 
-pub(super) async fn open_stream(State(gateway): Shared, caller: Caller) -> Answer {
+pub(super) async fn open_stream(
+    State(gateway): Shared,
+    caller: Caller,
+    _: JsonBody<Empty>,
+) -> Answer {
     let session = open_unique(&gateway.node, &caller.token).await?;
     let first = session.next_request();
     gateway.pool.put(&caller, Some(first.stream), session);
@@ -63,7 +67,7 @@ pub(super) async fn open_stream(State(gateway): Shared, caller: Caller) -> Answe
 
 pub(super) async fn call(
     State(gateway): Shared,
-    Path(name): Path<String>,
+    Segment(name): Segment,
     caller: Caller,
     JsonBody(body): JsonBody<CallBody>,
 ) -> Answer {
@@ -84,9 +88,10 @@ pub(super) async fn call(
 /// Makes sure that a request never runs, unless it already has. The answer says which.
 pub(super) async fn cancel(
     State(gateway): Shared,
-    Path(id): Path<String>,
+    Segment(id): Segment,
     caller: Caller,
     Options(decode): Options<DecodeAs>,
+    _: JsonBody<Empty>,
 ) -> Answer {
     let id = Some(parse_request_id(&id)?);
     Json::ok(gateway.settle(&caller, id, decode.asked()).await?.1)
@@ -94,9 +99,10 @@ pub(super) async fn cancel(
 
 pub(super) async fn look_up(
     State(gateway): Shared,
-    Path(id): Path<String>,
+    Segment(id): Segment,
     caller: Caller,
     Options(decode): Options<DecodeAs>,
+    _: JsonBody<Empty>,
 ) -> Answer {
     let id = parse_request_id(&id)?;
     Json::ok(gateway.look_up(&caller, id, decode.asked()).await?.1)

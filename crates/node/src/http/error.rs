@@ -53,6 +53,14 @@ impl HttpError {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
     }
 
+    /// For a request that may take effect, and has no ID under which it could be repeated. The
+    /// `outcome` keeps it apart from the errors of requests that ran nothing.
+    pub fn in_doubt(message: impl ToString) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "outcome_unknown", message)
+            .with("outcome", "unknown")
+            .with("retry", false)
+    }
+
     pub fn with(mut self, key: &str, value: impl Into<Value>) -> Self {
         self.body[key] = value.into();
         self

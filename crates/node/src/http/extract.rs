@@ -4,12 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::extract::{FromRequest, FromRequestParts, Path, Request};
 use axum::http::request::Parts;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, Uri, header};
+use axum::middleware::Next;
+use axum::response::Response;
 use bytes::Bytes;
 use http_body_util::BodyExt;
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use worldkeep_admin::Api;
 use worldkeep_auth::{Holder, Scope};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::Principal;
@@ -139,6 +143,11 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for JsonBody<T> {
     }
 }
 
+/// The body of a request that takes none, so that an option in it is refused.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Empty {}
+
 pub(super) async fn read_body(body: Body, limit: usize) -> Result<Bytes, HttpError> {
     read_parts(body, limit, |_| Ok(())).await
 }
@@ -172,8 +181,40 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Options<T> {
     type Rejection = HttpError;
 
     async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, HttpError> {
-        let query =
-            axum::extract::Query::try_from_uri(&request.uri).map_err(HttpError::bad_request)?;
+        let uri = uri_as_sent(&request.uri, &request.headers)?;
+        let query = axum::extract::Query::try_from_uri(&uri).map_err(HttpError::bad_request)?;
         Ok(Self(query.0))
+    }
+}
+
+/// For the paths that take no [`Options`].
+pub(super) async fn refuse_options(request: Request, next: Next) -> Result<Response, HttpError> {
+    let uri = uri_as_sent(request.uri(), request.headers())?;
+    match uri.query().unwrap_or_default() {
+        "" => Ok(next.run(request).await),
+        query => Err(HttpError::bad_request(format!(
+            "this path takes no `?{query}` in its URL; any options that it has go in the JSON body"
+        ))),
+    }
+}
+
+/// A proxy may drop the query, so the commands repeat it in a header.
+fn uri_as_sent(uri: &Uri, headers: &HeaderMap) -> Result<Uri, HttpError> {
+    match headers.get(Api::QUERY_HEADER) {
+        Some(query) => Uri::try_from([b"/?", query.as_bytes()].concat())
+            .map_err(|error| HttpError::bad_request(format!("{}: {error}", Api::QUERY_HEADER))),
+        None => Ok(uri.clone()),
+    }
+}
+
+/// The one part of a path that varies.
+pub(super) struct Segment(pub String);
+
+impl<S: Send + Sync> FromRequestParts<S> for Segment {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(request: &mut Parts, state: &S) -> Result<Self, HttpError> {
+        let path = Path::from_request_parts(request, state).await;
+        Ok(Self(path.map_err(HttpError::bad_request)?.0))
     }
 }

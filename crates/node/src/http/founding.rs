@@ -13,7 +13,7 @@ use worldkeep_schema::{Reader, WorldId};
 use worldkeep_state::{ImageLoader, Input};
 
 use super::error::{Answer, Json};
-use super::extract::{Admin, Options, read_body};
+use super::extract::{Admin, Empty, JsonBody, Options, read_body};
 use super::{HttpError, Shared};
 
 const FOUNDING_CHECK_PERIOD: Duration = Duration::from_millis(10);
@@ -25,6 +25,11 @@ const OPENING_PATIENCE: Duration = Duration::from_secs(10);
 #[serde(default, deny_unknown_fields)]
 pub(super) struct FoundOptions {
     held: bool,
+}
+
+/// It has a path of its own, since a proxy may drop a URL's options.
+pub(super) async fn found_held(gateway: Shared, admin: Admin, body: Body) -> Answer {
+    found(gateway, admin, Options(FoundOptions { held: true }), body).await
 }
 
 /// The body is empty for an empty world, or an image's chunks, each behind its length.
@@ -86,7 +91,11 @@ fn checked_image(body: &Bytes, held: bool) -> Result<Vec<Bytes>, HttpError> {
 }
 
 /// Answers once the opening has committed. A world that is open stays so.
-pub(super) async fn open(State(gateway): Shared, Admin(caller): Admin) -> Answer {
+pub(super) async fn open(
+    State(gateway): Shared,
+    Admin(caller): Admin,
+    _: JsonBody<Empty>,
+) -> Answer {
     let start = Instant::now();
     while start.elapsed() < OPENING_PATIENCE {
         let status = gateway.node.status().await;

@@ -7,6 +7,7 @@
 mod admin;
 mod body_room;
 mod calls;
+mod closing;
 mod console;
 mod directory;
 mod edits;
@@ -45,6 +46,7 @@ use crate::SuccessorCheck;
 use crate::admission::Ticket;
 use crate::node::Node;
 use body_room::NodeRoom;
+pub(crate) use closing::Closing;
 use error::HttpError;
 use freshness::Freshness;
 use health::Probe;
@@ -94,7 +96,10 @@ pub(crate) async fn serve(
     tokio::spawn(async move { sweeper.pool.keep_sweeping().await });
     let room = NodeRoom::new();
     loop {
-        let (socket, from) = worldkeep_net::accept(&listener).await;
+        let (socket, from) = tokio::select! {
+            accepted = worldkeep_net::accept(&listener) => accepted,
+            () = gateway.node.http_closing.has_begun() => return,
+        };
         if let Some(ticket) = gateway.node.admission.admit(from.ip()) {
             tokio::spawn(serve_connection(
                 socket,
@@ -102,28 +107,22 @@ pub(crate) async fn serve(
                 tls.clone(),
                 routes.clone(),
                 room.clone(),
+                gateway.node.http_closing.clone(),
             ));
         }
     }
 }
 
 fn routes() -> Router<Arc<Gateway>> {
-    console::routes()
-        .route(worldkeep_protocol::PATH, get(upgrade::connect))
+    let without_options = Router::new()
         .route("/v1/guest", post(calls::guest))
         .route("/v1/guest/renew", post(calls::renew_guest))
         .route("/v1/streams", post(calls::open_stream))
         .route("/v1/call/{name}", post(calls::call))
-        .route("/v1/requests/{id}", get(calls::look_up))
-        .route("/v1/requests/{id}/cancel", post(calls::cancel))
         .route("/v1/query", post(queries::query))
-        .route("/v1/schema", get(queries::schema))
         .route("/v1/admin/status", get(admin::status))
-        .route("/v1/admin/logs", get(admin::logs))
-        .route("/v1/admin/publish", post(admin::publish))
         .route("/v1/admin/edit", post(edits::edit))
-        .route("/v1/admin/import", post(edits::import))
-        .route("/v1/admin/found", post(founding::found))
+        .route("/v1/admin/found/held", post(founding::found_held))
         .route("/v1/admin/open", post(founding::open))
         .route("/v1/admin/purge", post(purge::purge))
         .route("/v1/admin/retry-timer", post(timers::retry))
@@ -134,6 +133,18 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/admin/hand-over", post(admin::hand_over))
         .route("/v1/admin/replace-voter", post(admin::replace_voter))
         .route("/v1/admin/remove-voter", post(admin::remove_voter))
+        .route_layer(middleware::from_fn(extract::refuse_options));
+    console::routes()
+        .merge(without_options)
+        .route(worldkeep_protocol::PATH, get(upgrade::connect))
+        .route("/v1/requests/{id}", get(calls::look_up))
+        .route("/v1/requests/{id}/cancel", post(calls::cancel))
+        .route("/v1/schema", get(queries::schema))
+        .route("/v1/admin/logs", get(admin::logs))
+        .route("/v1/admin/publish", post(admin::publish))
+        .route("/v1/admin/publish/dry-run", post(admin::try_publish))
+        .route("/v1/admin/import", post(edits::import))
+        .route("/v1/admin/found", post(founding::found))
         .route("/health", get(health::health).options(health::health))
         .route("/ready", get(health::ready).options(health::ready))
         .route("/metrics", get(metrics::metrics))
@@ -156,6 +167,7 @@ async fn serve_connection(
     tls: Option<TlsAcceptor>,
     routes: Router,
     room: NodeRoom,
+    closing: Closing,
 ) {
     let (stream, routes) = match tls {
         None => (Stream::Plain(socket), routes),
@@ -171,22 +183,29 @@ async fn serve_connection(
         Some(_) => OVER_LIMIT_TIME_MAX,
     };
     let routes = TowerToHyperService::new(routes);
+    let for_requests = closing.clone();
     let service =
         hyper::service::service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
             request.extensions_mut().insert(Arc::clone(&ticket));
             let room = room.for_request();
             request.extensions_mut().insert(Arc::clone(&room));
             let answer = routes.call(request.map(|body| DrainOnDrop::new(body, headers_time_max)));
+            let answer = for_requests.clone().answer_in_time(answer);
             async move { (answer.await, room).0 }
         });
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new())
         .header_read_timeout(headers_time_max)
         .max_buf_size(HEADERS_BYTES_MAX);
-    _ = http
-        .serve_connection(TokioIo::new(stream), service)
-        .with_upgrades()
-        .await;
+    let connection = http.serve_connection(TokioIo::new(stream), service);
+    let mut connection = std::pin::pin!(connection.with_upgrades());
+    let _open = closing.count_connection();
+    tokio::select! {
+        biased;
+        () = closing.has_begun() => connection.as_mut().graceful_shutdown(),
+        _ = &mut connection => return,
+    }
+    _ = connection.await;
 }
 
 /// Leaves the socket plain if its client does not begin with TLS.

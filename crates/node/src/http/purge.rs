@@ -5,10 +5,14 @@ use serde_json::json;
 use worldkeep_cluster::Command;
 
 use super::error::{Answer, Json};
-use super::extract::Admin;
+use super::extract::{Admin, Empty, JsonBody};
 use super::{Shared, health};
 
-pub(super) async fn purge(State(gateway): Shared, Admin(caller): Admin) -> Answer {
+pub(super) async fn purge(
+    State(gateway): Shared,
+    Admin(caller): Admin,
+    _: JsonBody<Empty>,
+) -> Answer {
     // A voter purges up to what it has applied, which may not yet include an erasure that was
     // confirmed elsewhere. Once a commit of its own has come back, it does.
     health::commit(&gateway.node, &mut None).await?;
