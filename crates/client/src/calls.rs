@@ -46,8 +46,6 @@ struct Pending {
     mark: u64,
     /// The only identity that it may run under, once that is known.
     owner: Option<Identity>,
-    /// The token that it was made under was replaced before any node had said whose it was.
-    owner_unknown: bool,
     may_have_run: bool,
     /// A save has it under its number, so its types must stay those of the save.
     saved: Cell<bool>,
@@ -69,8 +67,11 @@ pub(crate) struct Calls {
     next_sequence: Option<u64>,
     /// That of the latest Welcome.
     epoch: u64,
-    /// Whose the token is, if a node has said so.
+    /// Whose the token is, if a node has said so. Until then calls get no number, so the stream
+    /// holds only those of its owner.
     identity: Option<Identity>,
+    /// Whether the token has become another player's since the latest Hello.
+    has_switched: bool,
     /// How often another connection has taken the stream over.
     evictions: u8,
     /// While so many calls are pending, new ones get no number.
@@ -146,7 +147,7 @@ impl Calls {
     }
 
     pub fn push(&mut self, ticket: Ticket, label: u64, work: Work) {
-        let may_number = !self.is_leaving()
+        let may_number = self.may_number()
             && self.limit.is_none_or(|limit| {
                 self.pending.len() < limit as usize
                     && (self.pending.back()).is_none_or(|call| call.sequence.is_some())
@@ -158,7 +159,6 @@ impl Calls {
             sequence: next.map(take_number),
             mark: self.epoch,
             owner: self.identity,
-            owner_unknown: false,
             may_have_run: false,
             saved: Cell::new(false),
             saved_since: Cell::new(None),
@@ -182,7 +182,7 @@ impl Calls {
 
     /// As far as the limit allows.
     pub fn number_held(&mut self) {
-        let may_number = !self.is_leaving();
+        let may_number = self.may_number();
         if let Some(next) = self.next_sequence.as_mut().filter(|_| may_number) {
             let room = self.limit.map_or(usize::MAX, |limit| limit as usize);
             for call in (self.pending.iter_mut().take(room)).filter(|it| it.sequence.is_none()) {
@@ -202,11 +202,22 @@ impl Calls {
         Some(self.finish(call, Some(Outcome::Refused(Refusal::Cancelled))))
     }
 
-    pub fn token_changed(&mut self) {
-        self.identity = None;
-        for call in &mut self.pending {
-            call.owner_unknown = call.owner.is_none();
-        }
+    fn may_number(&self) -> bool {
+        self.identity.is_some() && !self.is_leaving()
+    }
+
+    /// The token is now another player's, or may be.
+    pub fn switch_player(&mut self) {
+        (self.identity, self.has_switched) = (None, true);
+        // No node has said whose these are, and none will.
+        (self.pending.iter_mut())
+            .filter(|call| call.owner.is_none() && call.sequence.is_none())
+            .for_each(Pending::cancel);
+    }
+
+    /// Whether the next call needs a connection that is made with the present token.
+    pub fn must_switch_now(&self) -> bool {
+        self.has_switched && (self.pending.front()).is_some_and(|call| call.sequence.is_none())
     }
 
     pub fn evicted(&mut self) {
@@ -272,7 +283,8 @@ impl Calls {
     }
 
     /// For a new connection's Hello.
-    pub fn resume(&self, offset: Option<Offset>) -> Option<Resume> {
+    pub fn resume(&mut self, offset: Option<Offset>) -> Option<Resume> {
+        self.has_switched = false;
         let acknowledged = self.acknowledged;
         let resume = |(world, stream)| Resume {
             world,
@@ -300,13 +312,13 @@ impl Calls {
 
         let highest = self.pending.iter().rev().find_map(|call| call.sequence);
         let mut next = welcome.next_sequence.max(highest.unwrap_or(0) + 1);
-        (self.epoch, self.identity) = (extension.epoch, Some(welcome.identity));
-        let may_number = !self.is_leaving();
+        self.epoch = extension.epoch;
+        self.identity = (!self.has_switched).then_some(welcome.identity);
+        let may_number = self.may_number();
         for call in &mut self.pending {
-            // A number on this stream proves that the call is this identity's.
-            let may_be_anothers =
-                std::mem::take(&mut call.owner_unknown) && call.sequence.is_none();
-            if *call.owner.get_or_insert(welcome.identity) != welcome.identity || may_be_anothers {
+            if let Some(identity) = self.identity
+                && *call.owner.get_or_insert(identity) != identity
+            {
                 call.cancel();
             }
             match call.sequence {
@@ -425,6 +437,7 @@ impl Calls {
             unseen,
             withholds: self.withholds,
             identity: self.identity,
+            has_switched: self.has_switched,
             ..Calls::new(None, self.manual_acknowledge)
         };
     }
@@ -514,7 +527,6 @@ impl Pending {
             sequence,
             mark: saved.mark,
             owner: None,
-            owner_unknown: false,
             may_have_run: sequence.is_some(),
             saved: Cell::new(true),
             saved_since: Cell::new(None),

@@ -67,6 +67,7 @@ impl Config {
     /// `ask` is called when a node refuses the client's token, as when it has expired since the
     /// last connection. It runs inside a poll, so it should hand slow work to another thread. The
     /// client waits for the answer with its cache and its calls, and stops if that is refused too.
+    /// The answer is taken as by [`Client::set_token`](crate::Client::set_token).
     #[must_use]
     pub fn fresh_token(mut self, ask: impl Fn(TokenRequest) + Send + Sync + 'static) -> Self {
         self.token_source = Some(Arc::new(ask));

@@ -1,7 +1,23 @@
-//! Asks the game for a fresh token when a node has refused the one that the client holds.
+//! Whose a token is, and how the game is asked for a fresh one when a node has refused it.
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+
+/// A node makes an identity of a token's issuer and subject alone, but says nothing of a token that
+/// it refuses or has yet to see. So the client reads the two claims itself.
+pub(crate) fn is_same_player(left: &str, right: &str) -> bool {
+    left == right || player_of(left).is_some_and(|player| Some(player) == player_of(right))
+}
+
+fn player_of(token: &str) -> Option<(String, String)> {
+    let claims = BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?);
+    let claims: serde_json::Value = serde_json::from_slice(&claims.ok()?).ok()?;
+    Some((
+        claims["iss"].as_str()?.into(),
+        claims["sub"].as_str()?.into(),
+    ))
+}
 
 pub(crate) type TokenSource = Arc<dyn Fn(TokenRequest) + Send + Sync>;
 
@@ -20,7 +36,8 @@ pub(crate) struct Renewal {
     source: Option<TokenSource>,
     /// Behind a mutex only so that a client can be shared between threads.
     awaited: Option<std::sync::Mutex<Receiver<String>>>,
-    /// Set from a request until the next welcome, so that a refused answer is not asked for again.
+    /// Set from a request until its answer has been tried, so that one which is refused at once is
+    /// not asked for again.
     has_asked: bool,
 }
 
@@ -65,6 +82,11 @@ impl Renewal {
         };
         self.awaited = None;
         Some(answer)
+    }
+
+    /// The game has given a token in another way, so a late answer must not replace it.
+    pub fn stop_waiting(&mut self) {
+        self.awaited = None;
     }
 
     pub fn start_afresh(&mut self) {

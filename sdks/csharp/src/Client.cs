@@ -95,8 +95,9 @@ namespace Worldkeep
         public Identity? Identity => session.Identity;
 
         /// <summary>
-        /// The token for later connections. A call that has not been sent is cancelled if a new token is another
-        /// identity's.
+        /// The token for later connections. A call runs only as the player whose token the client had when it was made. So
+        /// after another player's is set, the next call makes a new connection, on which the earlier calls that have not been
+        /// sent are cancelled.
         /// </summary>
         public string Token
         {

@@ -19,7 +19,7 @@ namespace Worldkeep
         /// </summary>
         public IEnumerable<TableDef> Tables { get; set; } = Array.Empty<TableDef>();
 
-        /// <summary>Asked for the same player's new token when a node refuses the old one.</summary>
+        /// <summary>Asked when a node refuses the token. The answer is taken as by setting <see cref="Client.Token"/>.</summary>
         public Func<Task<string>> FreshToken { get; set; }
 
         /// <summary>The position in `Nodes` to start at. It is random if not set.</summary>

@@ -5,6 +5,7 @@ using System.IO;
 using System.Linq;
 using System.Text.RegularExpressions;
 using System.Threading;
+using System.Threading.Tasks;
 using Bindings;
 
 namespace Worldkeep.Tests
@@ -38,6 +39,7 @@ namespace Worldkeep.Tests
         private readonly Client client;
         private readonly Dictionary<string, TableView> tables = new Dictionary<string, TableView>();
         private readonly Dictionary<string, CallView> calls = new Dictionary<string, CallView>();
+        private readonly Queue<TaskCompletionSource<string>> tokenRequests = new Queue<TaskCompletionSource<string>>();
 
         public static void Run()
         {
@@ -64,6 +66,7 @@ namespace Worldkeep.Tests
             {
                 Nodes = ((object[])options["nodes"]).Cast<string>(),
                 Token = (string)options["token"],
+                FreshToken = options.Get("fresh_token") is true ? AskForToken : null,
                 PreferredNode = (int?)(decimal?)options.Get("node"),
                 Saved = options.Get("saved") is string saved ? Hex.Parse(saved) : null,
                 ManualAcknowledge = options.Get("manual_acknowledge") is true,
@@ -93,6 +96,14 @@ namespace Worldkeep.Tests
             client.QueryRestored += id => Print("restored", new JsonObject { ["query"] = id });
             client.Disconnected += reason => Print("disconnected", Show(reason));
             client.Stopped += reason => Print("stopped", Show(reason));
+        }
+
+        private Task<string> AskForToken()
+        {
+            var request = new TaskCompletionSource<string>();
+            tokenRequests.Enqueue(request);
+            Print("asked", new JsonObject());
+            return request.Task;
         }
 
         private void AddGeneratedTables()
@@ -134,6 +145,7 @@ namespace Worldkeep.Tests
                 case "lookup": CallNamed((string)command["name"]).LookUp(RequestId.Parse((string)command["request"])); break;
                 case "publish": client.Publish(Hex.Parse((string)command["module"])); break;
                 case "token": client.Token = (string)command["token"]; break;
+                case "answer": tokenRequests.Dequeue().SetResult((string)command["token"]); break;
                 case "save":
                     Print("saved", new JsonObject { ["saved"] = Hex.Format(client.Save()), ["token"] = client.Token });
                     break;

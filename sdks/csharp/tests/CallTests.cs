@@ -113,6 +113,26 @@ namespace Worldkeep.Tests
             Check.Equal((1, EndReason.Unauthenticated), (asked, Check.Throws<ConnectionException>(() => call.GetResult()).Reason));
         }
 
+        public static void OnlyATokensOwnIssuerAndSubjectNameItsPlayer()
+        {
+            string Jwt(string claims) => "e30." + Convert.ToBase64String(Reader.Utf8.GetBytes(claims.Replace('\'', '"')))
+                .TrimEnd('=').Replace('+', '-').Replace('/', '_') + ".x";
+            string ann = Jwt("{'iss':'a','sub':'änn???','exp':1}");
+            Check.Equal(true, Tokens.IsSamePlayer(ann, Jwt("{ 'name': '{\\'', 'sub' : 'änn???', 'aud': ['x', 'y'], 'iss': 'a' }")));
+            foreach (string other in new[]
+            {
+                Jwt("{'iss':'b','sub':'änn???'}"), Jwt("{'iss':'a','sub':'bob','act':{'sub':'änn???'}}"), "", "a.b.c", "a.====.c",
+            }) Check.Equal(false, Tokens.IsSamePlayer(ann, other));
+        }
+
+        public static void TheRefusalOfATokenThatHasBeenReplacedAsksForNoOther()
+        {
+            var node = new FakeNode(new ClientOptions { Token = "ann's", FreshToken = () => Task.FromResult("ann's next") });
+            node.Client.Token = "bob's";
+            node.Close(EndReason.Unauthenticated, "expired");
+            Check.Equal(("bob's", Status.Connecting), (node.Client.Token, node.Client.Status));
+        }
+
         public static void CodeAfterAnAwaitRunsInThePollAndSeesTheOutcome()
         {
             var node = new FakeNode().Live();

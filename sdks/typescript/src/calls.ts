@@ -67,8 +67,6 @@ class Pending implements PendingCall {
   mark = 0n;
   /** The only identity that it may run under, once that is known. */
   owner: string | null = null;
-  /** The token that it was made under was replaced before any node had said whose it was. */
-  ownerUnknown = false;
   mayHaveRun = false;
   /** When a save first had it under its number. Its types must stay those of the save. */
   savedOn: number | null = null;
@@ -142,8 +140,13 @@ export class Calls {
    * costs the world nothing.
    */
   limit: number | null = null;
-  /** Whose the token is, if a node has said so. */
+  /**
+   * Whose the token is, if a node has said so. Until then calls get no number, so the stream holds
+   * only those of its owner.
+   */
   private identity: string | null = null;
+  /** Whether the token has become another player's since the latest Hello. */
+  private hasSwitched = false;
   /** That of the latest Welcome. */
   private epoch = 0n;
   /** Those that have a number come first. */
@@ -181,9 +184,21 @@ export class Calls {
     this.ids = new WeakMap();
   }
 
-  tokenChanged(): void {
+  private get mayNumber(): boolean {
+    return this.identity !== null && !this.isLeaving;
+  }
+
+  /** The token is now another player's, or may be. */
+  switchPlayer(): void {
     this.identity = null;
-    for (const call of this.pending) call.ownerUnknown = call.owner === null;
+    this.hasSwitched = true;
+    // No node has said whose these are, and none will.
+    for (const call of this.pending) if (call.owner === null && !call.sequence) call.cancel();
+  }
+
+  /** Whether the next call needs a connection that is made with the present token. */
+  get mustSwitchNow(): boolean {
+    return this.hasSwitched && this.pending[0]?.sequence === null;
   }
 
   acknowledge(): void {
@@ -202,7 +217,7 @@ export class Calls {
 
   private number(call: Pending, position: number): void {
     const hasRoom = this.limit === null || position < this.limit;
-    if (this.stream && this.nextSequence && !this.isLeaving && hasRoom) {
+    if (this.stream && this.nextSequence && this.mayNumber && hasRoom) {
       call.assign(this.stream.stream, this.nextSequence++, this.epoch);
     }
   }
@@ -268,7 +283,9 @@ export class Calls {
     });
   }
 
+  /** For a new connection's Hello. */
   resume(offset: number | null): wire.Resume | null {
+    this.hasSwitched = false;
     return this.stream && { ...this.stream, acknowledged: this.acknowledged, offset };
   }
 
@@ -286,18 +303,16 @@ export class Calls {
     const highest = this.pending.findLast((call) => call.sequence)?.sequence ?? 0;
     let next = Math.max(nextSequence, highest + 1);
     this.epoch = epoch;
-    this.identity = identity;
+    this.identity = this.hasSwitched ? null : identity;
     for (const call of this.pending) {
-      call.owner ??= identity;
-      // A number on this stream proves that the call is this identity's.
-      if (call.owner !== identity || (call.ownerUnknown && !call.sequence)) call.cancel();
-      call.ownerUnknown = false;
+      call.owner ??= this.identity;
+      if (this.identity !== null && call.owner !== identity) call.cancel();
       if (call.sequence) {
         // A client with the same save may have sent it.
         call.mayHaveRun ||= call.sequence < nextSequence;
         const kept = marks[call.sequence - this.expected] ?? call.mark;
         call.idTaken = call.mark !== 0n && kept !== call.mark;
-      } else if (!this.isLeaving) {
+      } else if (this.mayNumber) {
         call.assign(stream, next++, epoch);
       }
     }

@@ -35,6 +35,7 @@ export interface ClientOptions {
   /**
    * Called when a node refuses the token, as when it has expired since the last connection. The
    * client waits with its cache and its calls. It stops if this fails, or its answer is refused too.
+   * The answer is taken as by setting `token`.
    */
   readonly freshToken?: (() => string | Promise<string>) | undefined;
   /** Generated tables. Others are cached with whatever columns the world sends. */
@@ -95,22 +96,11 @@ export class Client {
       schema: null,
       resumable: false,
     };
-    const { freshToken } = options;
     this.pendingCallsMax = options.pendingCallsMax ?? 4096;
     this.dialer = new Dialer(options.nodes, options.preferredNode, options.retryDelayMaxMs ?? 2000);
     this.session = new Session(this.state, this.dialer, {
       presence: options.presence ?? true,
-      renewToken:
-        freshToken &&
-        (async () => {
-          const token = await freshToken();
-          // An empty token would make the player a new guest.
-          if (!token) throw new Error("`freshToken` gave no token");
-          // It is the same player's, so the calls that wait for it stand.
-          return () => {
-            this.state.token = token;
-          };
-        }),
+      freshToken: options.freshToken,
       silenceMaxMs: options.silenceMaxMs ?? 3 * wire.NODE_HEARTBEAT_MS,
       frameBudgetMs: options.frameBudgetMs,
       openSocket: options.openSocket ?? ((url) => openBrowserSocket(url, !options.websocketOnly)),
@@ -145,9 +135,13 @@ export class Client {
     return this.state.token;
   }
 
+  /**
+   * A call runs only as the player whose token the client had when it was made. So if this one is
+   * another player's, the next call makes a new connection, on which the earlier calls that have not
+   * been sent are cancelled.
+   */
   set token(token: string) {
-    if (token !== this.state.token) this.state.calls.tokenChanged();
-    this.state.token = token;
+    this.session.setToken(token);
   }
 
   /** Whether small calls go by datagram now. Otherwise the WebSocket carries them. */

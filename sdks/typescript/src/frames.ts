@@ -37,7 +37,7 @@ export class FrameReader {
   /** Set once the connection is given up, which a listener may do in the middle of a frame. */
   abandoned = false;
   /** A Welcome renews this token, and not one that the program has set since. */
-  private readonly tokenSent: string;
+  readonly tokenSent: string;
   private unfinished: Reader | null = null;
   private open: Update | null = null;
   private parts: Writer | null = null;

@@ -7,6 +7,7 @@ import { FrameReader, type State } from "./frames.js";
 import { Pacer } from "./pacer.js";
 import * as wire from "./protocol.js";
 import { isArrayBuffer, isBytes } from "./realms.js";
+import { isSamePlayer } from "./token.js";
 
 /** The part of a browser's `WebSocket` that is used. */
 export interface Socket {
@@ -26,8 +27,7 @@ export type Status = "offline" | "connecting" | "live" | "closing" | "stopped";
 
 export interface SessionOptions {
   readonly presence: boolean;
-  /** Gets a fresh token, and resolves to the function that puts it to use. */
-  readonly renewToken: (() => Promise<() => void>) | undefined;
+  readonly freshToken: (() => string | Promise<string>) | undefined;
   readonly silenceMaxMs: number;
   readonly frameBudgetMs: number | undefined;
   readonly openSocket: (url: string) => Socket;
@@ -52,8 +52,13 @@ export class Session {
   private readonly pacer: Pacer | null;
   private closing = false;
   private flushQueued = false;
-  /** From asking for a fresh token until the client is live, so that it asks only once. */
-  private renewal: Promise<() => void> | null = null;
+  /** The refusal for which the game has yet to give a fresh token. */
+  private refusal: ConnectionError | null = null;
+  /**
+   * From asking for a fresh token until it has been tried, so that one which is refused at once is
+   * not asked for again.
+   */
+  private hasAskedForToken = false;
   private heardAt = 0;
   /** What the link of this connection adds to `silenceMaxMs`. */
   private linkPatienceMs = 0;
@@ -100,14 +105,28 @@ export class Session {
     });
   }
 
+  /** Every token from the game comes through here. */
+  setToken(token: string): void {
+    const { state } = this;
+    if (token === state.token) return;
+    if (!isSamePlayer(token, state.token)) state.calls.switchPlayer();
+    state.token = token;
+    if (this.refusal) this.stopWaitingForToken();
+  }
+
+  /** A late answer must not replace the token after this. */
+  private stopWaitingForToken(): void {
+    this.refusal = null;
+    this.after(0, () => this.connect());
+  }
+
   reconnect(): void {
     // A logout that is under way ends first, and so settles all that waits for it.
     if (this.closing) this.lose(closed());
-    this.stopReason = null;
-    this.renewal = null;
+    this.stopReason = this.refusal = null;
+    this.hasAskedForToken = false;
     this.dialer.forgetFailures();
-    if (this.socket)
-      this.lose(new ConnectionError("dropped", "the program dropped the connection"));
+    if (this.socket) this.lose(dropped());
     else this.after(0, () => this.connect());
   }
 
@@ -241,7 +260,7 @@ export class Session {
     this.heardAt = performance.now();
     if (this.status === "live") {
       this.dialer.live();
-      this.renewal = null;
+      this.hasAskedForToken = false;
       this.timeCall();
     }
     this.flushSoon();
@@ -324,6 +343,7 @@ export class Session {
     const pauseMs = Math.max(performance.now() - this.sentAt, Date.now() - this.sentOn);
     if (pauseMs > CLIENT_SILENCE_MAX_MS) this.lose(closedBy({ tag: "Silent" }));
     else if (this.state.calls.mustLeaveNow) this.lose(closedBy({ tag: "Superseded" }));
+    else if (this.state.calls.mustSwitchNow) this.lose(dropped());
     else return false;
     return true;
   }
@@ -361,8 +381,10 @@ export class Session {
     else socket?.close();
 
     const { node } = this.dialer;
-    if (reason.close?.tag === "Unauthenticated" && this.options.renewToken && !this.renewal) {
-      void this.renew(this.options.renewToken(), reason);
+    const isRefused = reason.close?.tag === "Unauthenticated";
+    // A fresh token may expire before any node can be reached.
+    this.hasAskedForToken &&= isRefused;
+    if (isRefused && this.tryAnotherToken(reason, frames?.tokenSent)) {
       this.state.events.emit("disconnected", { node, reason });
       return;
     }
@@ -376,23 +398,37 @@ export class Session {
     this.state.events.emit("disconnected", { node, reason });
   }
 
-  private async renew(renewal: Promise<() => void>, refusal: ConnectionError): Promise<void> {
-    this.renewal = renewal;
+  /** At the same node, so that a bad token is refused twice in a row. False if there is none. */
+  private tryAnotherToken(refusal: ConnectionError, refused: string | undefined): boolean {
+    const { freshToken } = this.options;
+    if (this.state.token !== refused) this.after(0, () => this.connect());
+    else if (freshToken && !this.hasAskedForToken) void this.askForToken(freshToken, refusal);
+    else return false;
+    return true;
+  }
+
+  private async askForToken(ask: () => string | Promise<string>, refusal: ConnectionError) {
+    this.refusal = refusal;
+    this.hasAskedForToken = true;
     clearTimeout(this.timer);
-    const useToken = await renewal.catch((error: unknown) => {
+    const token = await new Promise<string>((resolve) => resolve(ask())).catch((error: unknown) => {
       refusal.cause = error;
-      return null;
     });
-    if (this.renewal !== renewal || this.stopReason) return;
-    if (!useToken) return this.stop(refusal);
-    useToken();
-    this.connect();
+    if (this.refusal !== refusal) return;
+    // An empty token would make the player a new guest.
+    if (!token) {
+      refusal.cause ??= new Error("`freshToken` gave no token");
+      return this.stop(refusal);
+    }
+    this.stopWaitingForToken();
+    this.setToken(token);
   }
 
   private stop(reason: ConnectionError): void {
     const { calls, subscriptions, questions, events } = this.state;
     clearTimeout(this.timer);
     this.stopReason = reason;
+    this.refusal = null;
     for (const part of [calls, subscriptions, questions]) part.stop(reason);
     events.emit("stopped", reason);
   }
@@ -436,6 +472,10 @@ export class Session {
 function bytesOf(data: unknown): Uint8Array | null {
   if (isBytes(data)) return new Uint8Array(data.buffer, data.byteOffset, data.length);
   return isArrayBuffer(data) ? new Uint8Array(data) : null;
+}
+
+function dropped(): ConnectionError {
+  return new ConnectionError("dropped", "the program dropped the connection");
 }
 
 function closed(): ConnectionError {

@@ -23,6 +23,7 @@ interface Options {
   node?: number;
   saved?: string;
   manual_acknowledge?: boolean;
+  fresh_token?: boolean;
   bindings?: "none" | "gold_only";
 }
 
@@ -33,7 +34,7 @@ type Command =
   | { do: "query"; query: JsonQuery }
   | { do: "call"; name: string; arguments: unknown; label?: number; cancel?: true; save?: true }
   | { do: "lookup"; request: RequestId; name: string }
-  | { do: "token"; token: string }
+  | { do: "token" | "answer"; token: string }
   | { do: "publish"; module: string }
   | { do: "save" | "report" | "acknowledge" | "reconnect" | "close" };
 
@@ -42,12 +43,18 @@ class Adapter {
   /** The calls without an outcome, in order. */
   private readonly pending: (CallDef | null)[];
   private readonly rowTypes = new Map<string, Type>();
+  private readonly tokenRequests: ((token: string) => void)[] = [];
 
   constructor(private readonly options: Options) {
     const bindings = { none: [], gold_only: [tables.account.pick("id", "gold")] };
+    const freshToken = () => {
+      print("asked", {});
+      return new Promise<string>((answer) => this.tokenRequests.push(answer));
+    };
     const client = new Client({
       nodes: options.nodes,
       token: options.token,
+      freshToken: options.fresh_token ? freshToken : undefined,
       preferredNode: options.node,
       saved: options.saved,
       manualAcknowledge: options.manual_acknowledge ?? false,
@@ -125,6 +132,8 @@ class Adapter {
       case "token":
         client.token = command.token;
         return;
+      case "answer":
+        return this.tokenRequests.shift()?.(command.token);
       case "save":
         return print("saved", { saved: client.save(), token: client.token });
       case "report": {

@@ -124,13 +124,42 @@ for (const [minutes, sent, finished] of [
   });
 }
 
-test("a call that waits for the game's fresh token runs", async (context) => {
-  const node = new Scripted({ token: "expired", freshToken: () => "fresh" });
+const jwt = (claims: object) =>
+  `e30.${Buffer.from(JSON.stringify(claims)).toString("base64url")}.x`;
+const expired = { tag: "Close", value: { tag: "Unauthenticated", value: "expired" } } as const;
+
+for (const [fresh, action] of [
+  [{ exp: 2, sub: "änn???", iss: "a" }, "Call"],
+  [{ iss: "b", sub: "änn???" }, "Refuse"],
+  [{ iss: "a", sub: "bob", act: { sub: "änn???" } }, "Refuse"],
+] as const) {
+  test(`a call that waits for the fresh token ${JSON.stringify(fresh)}`, async (context) => {
+    const token = jwt({ iss: "a", sub: "änn???", exp: 1 });
+    const node = new Scripted({ token, freshToken: () => jwt(fresh) });
+    context.after(() => node.stop());
+    node.client.send(pay, { amount: 1 });
+    (await node.accept()).receive(new Frame(0).message(expired));
+    assert.deepEqual(await actions(await connect(node, 1n)), [action]);
+  });
+}
+
+test("the refusal of a token that has been replaced asks for no other", async (context) => {
+  const node = new Scripted({ token: "ann's", freshToken: () => "ann's next" });
   context.after(() => node.stop());
-  node.client.send(pay, { amount: 1 });
-  const expired = { tag: "Close", value: { tag: "Unauthenticated", value: "expired" } } as const;
-  (await node.accept()).receive(new Frame(0).message(expired));
-  assert.deepEqual(await actions(await connect(node, 1n)), ["Call"]);
+  const socket = await node.accept();
+  node.client.token = "bob's";
+  socket.receive(new Frame(0).message(expired));
+  await node.accept();
+  assert.equal(node.client.token, "bob's");
+});
+
+test("a call is not sent on a connection that an earlier token opened", async (context) => {
+  const { node, client } = start(context);
+  const socket = await node.accept();
+  client.token = "bob's";
+  client.send(pay, { amount: 1 });
+  socket.receive(new Frame(0).welcome().snapshot(10, []));
+  assert.deepEqual([await actions(socket), client.status === "live"], [[], false]);
 });
 
 test("a guest's renewal does not replace a token that was set meanwhile", async (context) => {

@@ -218,6 +218,8 @@ impl Client {
                 self.lose(now, Reason::Node(CloseReason::Silent), handler);
             } else if self.rest.calls.must_leave_now() {
                 self.lose(now, Reason::Node(CloseReason::Superseded), handler);
+            } else if self.rest.calls.must_switch_now() {
+                self.lose(now, Reason::Dropped, handler);
             }
         }
         self.refuse_held_calls(now, handler);
@@ -240,8 +242,7 @@ impl Client {
             Phase::Offline if self.session.due <= now => {
                 match self.rest.renewal.answer() {
                     None => {}
-                    // The source gives the same player's token, so pending calls stand.
-                    Some(Answer::Token(token)) => self.rest.token = token,
+                    Some(Answer::Token(token)) => self.set_token(token),
                     Some(Answer::NotYet) => {
                         self.session.due = now + TOKEN_RECHECK;
                         return None;
@@ -382,6 +383,11 @@ impl Client {
         self.rest.queries.disconnected();
         self.rest.calls.set_limit(None);
 
+        if !matches!(reason, Reason::Node(CloseReason::Unauthenticated(_))) {
+            // A fresh token may expire before any node can be reached.
+            self.rest.renewal.start_afresh();
+        }
+
         let node = self.node();
         match self.recover(now, &reason, handler) {
             Recovery::Stop => {
@@ -391,6 +397,9 @@ impl Client {
             }
             recovery => {
                 self.session.due = self.rest.dialer.lost(now, recovery == Recovery::Elsewhere);
+                if recovery == Recovery::SameNode {
+                    self.rest.dialer.node = node;
+                }
                 handler(
                     self,
                     Event::Disconnected {
@@ -430,8 +439,10 @@ impl Client {
                 self.rest.calls.evicted();
                 Recovery::Elsewhere
             }
-            Reason::Node(CloseReason::Unauthenticated(_)) if self.rest.renewal.ask() => {
-                Recovery::Here
+            Reason::Node(CloseReason::Unauthenticated(_))
+                if self.rest.token_is_new || self.rest.renewal.ask() =>
+            {
+                Recovery::SameNode
             }
             Reason::Node(close) if close.is_temporary() => Recovery::Elsewhere,
             Reason::Closed => {
@@ -447,6 +458,8 @@ impl Client {
 enum Recovery {
     /// The node was not at fault.
     Here,
+    /// Not even the preferred node, so that a bad token is refused twice in a row.
+    SameNode,
     Elsewhere,
     Stop,
 }

@@ -16,7 +16,7 @@ use crate::calls::{Calls, Work};
 use crate::catalog::{Catalog, SharedCatalog, Target};
 use crate::dialer::Dialer;
 use crate::queries::{QUERY_BYTES_MAX, Queries, Questions};
-use crate::token::Renewal;
+use crate::token::{Renewal, is_same_player};
 use crate::{Cache, Changes, Config, Error, Event, Reason, Saved, Ticket};
 use drive::{Phase, Session};
 use std::sync::Arc;
@@ -195,13 +195,17 @@ impl Client {
         &self.rest.token
     }
 
-    /// Renews the token for later connections. Calls that were made before this are cancelled,
-    /// unless nodes say that both tokens are one identity's.
+    /// Sets the token for later connections. A call runs only as the player whose token the client
+    /// had when it was made. So if this one is another player's, the next call makes a new
+    /// connection, on which the earlier calls that have not been sent are cancelled.
     pub fn set_token(&mut self, token: impl Into<String>) {
         let token = token.into();
+        if !is_same_player(&token, &self.rest.token) {
+            self.rest.calls.switch_player();
+        }
         if token != self.rest.token {
-            self.rest.calls.token_changed();
             self.rest.token_is_new = true;
+            self.rest.renewal.stop_waiting();
         }
         self.rest.token = token;
     }

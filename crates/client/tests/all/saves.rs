@@ -256,6 +256,28 @@ fn a_call_under_a_token_that_was_never_welcomed_does_not_run_under_the_next() {
 }
 
 #[test]
+fn a_call_is_not_sent_on_a_connection_that_an_earlier_token_opened() {
+    let mut harness = Harness::new(config());
+    harness.greet();
+    harness.client.set_token("another's");
+    let ticket = harness.client.call(&Pay { amount: 1 }).unwrap();
+    let greeting = Frame::from(0).message(welcome(1, 1, 0));
+    harness.receive(greeting.block(10, true, &[], Frame::default()));
+    assert_eq!(harness.client.request_id(ticket), None);
+    assert_eq!(harness.effects()[0], Effect::Disconnect);
+}
+
+#[test]
+fn the_refusal_of_a_token_that_has_been_replaced_asks_for_no_other() {
+    let config = config().fresh_token(|request| request.answer("ann's next"));
+    let mut harness = Harness::new(config.token("ann's"));
+    harness.greet();
+    harness.client.set_token("bob's");
+    close_with(&mut harness, CloseReason::Unauthenticated("expired".into()));
+    assert_eq!(harness.greet().token, "bob's");
+}
+
+#[test]
 fn a_save_on_hearing_of_one_lost_call_still_holds_the_next() {
     let mut harness = paying();
     harness.client.call(&Pay { amount: 2 }).unwrap();

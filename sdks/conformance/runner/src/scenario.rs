@@ -68,7 +68,6 @@ impl std::fmt::Display for NoDatagrams {
 }
 
 struct Play<'a> {
-    name: &'a str,
     cluster: &'a mut LocalCluster,
     command: &'a [String],
     clients: BTreeMap<String, Adapter>,
@@ -92,14 +91,25 @@ pub fn play(
         ("primary", json!(cluster.primary()?)),
         ("next_module", json!(hex::encode(next_module))),
     ];
+    let mut variables = Variables(variables.map(|(name, value)| (name.into(), value)).into());
+    for Step { client, .. } in &scenario.steps {
+        let token = cluster.player_token(&format!("{name}/{client}"));
+        // It names the same player, but its signature is wrong.
+        (variables.0).insert(
+            format!("refused_token_of_{client}"),
+            json!(format!("{token}x")),
+        );
+        variables
+            .0
+            .insert(format!("token_of_{client}"), json!(token));
+    }
     let mut play = Play {
-        name,
         cluster,
         command,
         clients: BTreeMap::new(),
         relays: BTreeMap::new(),
         limiter: Limiter::default(),
-        variables: Variables(variables.map(|(name, value)| (name.into(), value)).into()),
+        variables,
         harmed: Vec::new(),
     };
     let result = play.steps(&scenario.steps);
@@ -195,10 +205,7 @@ impl Play<'_> {
             }
         }
         if command["token"].is_null() {
-            command["token"] = json!(
-                self.cluster
-                    .player_token(&format!("{}/{client}", self.name))
-            );
+            command["token"] = self.variables.0[&format!("token_of_{client}")].clone();
         }
         let mut adapter = Adapter::start(self.command)?;
         adapter.send(&command)?;

@@ -42,7 +42,7 @@ namespace Worldkeep
             Node = (preferred ?? random.Next()) % dials.Length;
         }
 
-        public int Node { get; private set; }
+        public int Node { get; set; }
 
         public Dial Next => dials[Node];
 

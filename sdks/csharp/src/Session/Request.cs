@@ -36,8 +36,6 @@ namespace Worldkeep
         public ulong Mark;
         /// <summary>The only identity that it may run under, once that is known.</summary>
         public Identity? Owner;
-        /// <summary>The token that it was made under was replaced before any node had said whose it was.</summary>
-        public bool IsOwnerUnknown;
         public bool MayHaveRun;
         /// <summary>When a save first had it under its number. Its types must stay those of the save.</summary>
         public DateTime? SavedOn;

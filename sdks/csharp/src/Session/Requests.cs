@@ -32,8 +32,12 @@ namespace Worldkeep
         private ulong nextSequence;
         /// <summary>That of the latest Welcome.</summary>
         private ulong epoch;
-        /// <summary>Whose the token is, if a node has said so.</summary>
+        /// <summary>
+        /// Whose the token is, if a node has said so. Until then calls get no number, so the stream holds only those of its owner.
+        /// </summary>
         private Identity? identity;
+        /// <summary>Whether the token has become another player's since the latest Hello.</summary>
+        private bool hasSwitched;
         /// <summary>How many of `pending` need no sending on this connection.</summary>
         private int sent;
 
@@ -62,15 +66,20 @@ namespace Worldkeep
         /// <summary>Whether it is leaving, and no call depends on the stream any more.</summary>
         public bool MustLeaveNow => IsLeaving && Oldest?.HasNumber != true;
 
+        /// <summary>Whether the next call needs a connection that is made with the present token.</summary>
+        public bool MustSwitchNow => hasSwitched && Oldest?.HasNumber == false;
+
         /// <summary>Calls finish in order, so one without a number waits for those before it.</summary>
         public bool HasOneToRefuse => Limit != null && Oldest?.HasNumber == false;
 
         private Request Oldest => pending.Count > 0 ? pending[0] : null;
 
-        public void TokenChanged()
+        /// <summary>The token is now another player's, or may be.</summary>
+        public void SwitchPlayer()
         {
-            identity = null;
-            foreach (var request in pending) request.IsOwnerUnknown = request.Owner == null;
+            (identity, hasSwitched) = (null, true);
+            // No node has said whose these are, and none will.
+            foreach (var request in pending.Where(request => request.Owner == null && !request.HasNumber)) request.Cancel();
         }
 
         public void Acknowledge() => Acknowledged = Settled;
@@ -85,7 +94,7 @@ namespace Worldkeep
 
         private void Number(Request request, int position)
         {
-            if (nextSequence == 0 || IsLeaving || position >= Limit) return;
+            if (nextSequence == 0 || identity == null || IsLeaving || position >= Limit) return;
             (request.Id, request.Mark) = (new RequestId(stream, nextSequence++), epoch);
         }
 
@@ -139,6 +148,7 @@ namespace Worldkeep
         /// <summary>The Hello's `resume`.</summary>
         public void WriteResume(Writer writer, ulong? offset)
         {
+            hasSwitched = false;
             writer.Bool(stream != 0);
             if (stream == 0) return;
             world.Write(writer).Varint(stream).Varint(Acknowledged).Bool(offset != null);
@@ -152,14 +162,12 @@ namespace Worldkeep
             if (world != welcome.World || stream != welcome.Stream || welcome.NextSequence <= settled)
                 throw Ending.Broken("the Welcome is for another stream, or has forgotten outcomes");
             (Settled, Acknowledged, Expected) = (settled, Math.Max(Acknowledged, welcome.Acknowledged), welcome.Acknowledged + 1);
-            (epoch, identity) = (welcome.Epoch, welcome.Identity);
+            (epoch, identity) = (welcome.Epoch, hasSwitched ? null : welcome.Identity);
             nextSequence = Math.Max(welcome.NextSequence, (pending.FindLast(request => request.HasNumber)?.Id.Sequence ?? 0) + 1);
             foreach (var request in pending)
             {
                 request.Owner ??= identity;
-                // A number on this stream proves that the call is this identity's.
-                if (request.Owner != identity || (request.IsOwnerUnknown && !request.HasNumber)) request.Cancel();
-                request.IsOwnerUnknown = false;
+                if (identity != null && request.Owner != identity) request.Cancel();
                 if (!request.HasNumber) continue;
                 // A client with the same save may have sent it.
                 request.MayHaveRun |= request.Id.Sequence < welcome.NextSequence;

@@ -9,7 +9,8 @@ namespace Worldkeep
     {
         private enum Phase { Offline, Opening, Greeting, Syncing, Live, Closing }
 
-        private enum Recovery { Here, Elsewhere, Stop }
+        /// <summary>`SameNode` passes over even the preferred one, so that a bad token is refused twice in a row.</summary>
+        private enum Recovery { Here, SameNode, Elsewhere, Stop }
 
         /// <summary>What the game has asked for, to be done between two steps.</summary>
         private enum Wish { None, Reconnect, Close }
@@ -41,7 +42,9 @@ namespace Worldkeep
         private string token;
         /// <summary>A Welcome renews this token, and not one that the game has set since.</summary>
         private string tokenSent;
-        /// <summary>From asking for a fresh token until the client is welcomed, so that it asks only once.</summary>
+        /// <summary>
+        /// From asking for a fresh token until it has been tried, so that one which is refused at once is not asked for again.
+        /// </summary>
         private bool hasAskedForToken;
         private Task<string> freshToken;
         private HistoryMark? history;
@@ -87,13 +90,16 @@ namespace Worldkeep
             _ => Status.Connecting,
         };
 
+        /// <summary>Every token from the game comes through here.</summary>
         public string Token
         {
             get => token;
             set
             {
-                if (value != token) Requests.TokenChanged();
-                token = value;
+                if (value == token) return;
+                if (!Tokens.IsSamePlayer(value, token)) Requests.SwitchPlayer();
+                // A late answer must not replace it.
+                (token, freshToken) = (value, null);
             }
         }
 
@@ -127,7 +133,7 @@ namespace Worldkeep
                 connectAt = now;
                 // A logout that is under way ends first, and so settles all that waits for it.
                 if (phase == Phase.Closing) Release(Ending.Closed());
-                if (link != null) Lose(new ConnectionException(EndReason.Dropped, "the game dropped the connection"));
+                if (link != null) Lose(Dropped());
                 return;
             }
             Flush();
@@ -139,6 +145,9 @@ namespace Worldkeep
             }
             else if (phase != Phase.Closing) Lose(Ending.Closed());
         }
+
+        private static ConnectionException Dropped() =>
+            new ConnectionException(EndReason.Dropped, "the game dropped the connection");
 
         /// <summary>Says goodbye if it can, and does not wait for the answer.</summary>
         public void Abandon()
@@ -163,8 +172,7 @@ namespace Worldkeep
                         "its token was refused, and the game gave it no other", answer.Exception));
                     return;
                 }
-                // It is the same player's, so the calls that wait for it stand.
-                token = answer.Result;
+                Token = answer.Result;
             }
             link = options.OpenLink(Dialer.Next, options, new FrameDecoder(Cache), Arrival);
             linkPatience = 0;
@@ -240,6 +248,11 @@ namespace Worldkeep
                 Lose(new ConnectionException(isDropped ? EndReason.Silent : EndReason.Superseded, ""));
                 return;
             }
+            if (Requests.MustSwitchNow)
+            {
+                Lose(Dropped());
+                return;
+            }
             for (int whole = 0; WriteNext(); whole = outgoing.Length)
             {
                 if (whole > 0 && outgoing.Length > Wire.MessageBytesMax) Send(whole);
@@ -276,13 +289,16 @@ namespace Worldkeep
             Cache.Reset();
             Requests.SetLimit(null);
             Subscriptions.Disconnected();
-            var recovery = Recover(reason.Reason);
+            // A fresh token may expire before any node can be reached.
+            hasAskedForToken &= reason.Reason == EndReason.Unauthenticated;
+            var (recovery, node) = (Recover(reason.Reason), Dialer.Node);
             if (recovery == Recovery.Stop)
             {
                 StopReason = reason;
                 Release(reason);
             }
             else connectAt = Dialer.Lost(Clock.Now, recovery == Recovery.Elsewhere);
+            if (recovery == Recovery.SameNode) Dialer.Node = node;
             client.RaiseEnded(reason, recovery == Recovery.Stop);
         }
 
@@ -315,9 +331,13 @@ namespace Worldkeep
                     while (Report(Requests.NextInDoubt())) { }
                     Requests.LoseStream();
                     return Recovery.Here;
+                case EndReason.Unauthenticated when token != tokenSent:
+                    return Recovery.SameNode;
                 case EndReason.Unauthenticated when options.FreshToken != null && !hasAskedForToken:
                     (hasAskedForToken, freshToken) = (true, AskForToken());
-                    return Recovery.Here;
+                    // The game's function may have set the token itself.
+                    if (token != tokenSent) freshToken = null;
+                    return Recovery.SameNode;
                 default:
                     return Recovery.Stop;
             }

@@ -8,10 +8,11 @@ use anyhow::{Context, Result, bail};
 use bindings::{Crash, Keep, Open, Relocate, Remove, Reset, Transfer, WriteNote};
 use report::{AccountGold, Reporter};
 use serde_json::Value as Json;
-use std::sync::mpsc::{self, TryRecvError};
+use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::Duration;
 use worldkeep_client::{
     Client, Config, Pool, Publish, Query, QueryChange, QueryId, Saved, SocketOptions, Ticket,
+    TokenRequest,
 };
 use worldkeep_schema::{Call, Codec, RequestId, StreamId, Value};
 
@@ -24,7 +25,14 @@ fn main() -> Result<()> {
         }
     });
     let options: Json = serde_json::from_str(&lines.recv()?)?;
-    let id = pool.add(Client::new(configure(&options)?), SocketOptions::default())?;
+    let (mut config, (asked, token_requests)) = (configure(&options)?, mpsc::channel());
+    if options["fresh_token"] == true {
+        config = config.fresh_token(move |request| {
+            println!("{}", serde_json::json!({"event": "asked"}));
+            _ = asked.send(request);
+        });
+    }
+    let id = pool.add(Client::new(config), SocketOptions::default())?;
     let mut reporter = Reporter::default();
     loop {
         match lines.try_recv() {
@@ -33,6 +41,7 @@ fn main() -> Result<()> {
                 pool.uses_datagrams(id),
                 pool.client_mut(id),
                 &options,
+                &token_requests,
                 &mut reporter,
             )?,
             Err(TryRecvError::Disconnected) => return Ok(()),
@@ -65,6 +74,7 @@ fn obey(
     uses_datagrams: bool,
     client: &mut Client,
     options: &Json,
+    token_requests: &Receiver<TokenRequest>,
     reporter: &mut Reporter,
 ) -> Result<()> {
     match text(&command["do"])? {
@@ -106,6 +116,7 @@ fn obey(
         "save" => report::saved(client),
         "report" => report::state(client, uses_datagrams),
         "token" => client.set_token(text(&command["token"])?),
+        "answer" => token_requests.try_recv()?.answer(text(&command["token"])?),
         "acknowledge" => client.acknowledge(),
         "reconnect" => client.reconnect(),
         "close" => client.close(),
