@@ -12,6 +12,11 @@ use worldkeep_schema::{Moment, Timestamp};
 const SLEW: u32 = 16;
 /// A longer step of the monotonic clock may be a pause or a fault, which only other clocks can tell.
 const STEP_MAX: Duration = Duration::from_secs(1);
+/// World time has caught up once two clocks allow no more than this beyond it.
+const LAG_MAX: Duration = Duration::from_millis(300);
+/// One slow answer leaves the bounds wide for a while. Two clocks that disagree do so for good, and
+/// must not stop the world.
+const DOUBT_LASTS: Duration = Duration::from_secs(2);
 
 /// It must be read more often than [`STEP_MAX`], as the arrival of bounds sees to.
 #[derive(Default)]
@@ -22,11 +27,27 @@ pub(crate) struct WorldClock {
     elapsed: Duration,
     /// The earliest and the latest time that two clocks allow, as of `read_at`.
     bounds: Option<(Timestamp, Timestamp)>,
+    doubt: Doubt,
+}
+
+/// What is known of the time that a step lost when it was cut short.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Doubt {
+    #[default]
+    None,
+    /// No second clock has been read since.
+    Unread,
+    /// Clocks have been read since then, and left room for a later time.
+    Wide(Moment),
 }
 
 impl WorldClock {
     pub fn read(&mut self, now: Moment) -> Timestamp {
-        let step = now.since(self.read_at).min(STEP_MAX);
+        let step = now.since(self.read_at);
+        if step > STEP_MAX {
+            self.doubt = Doubt::Unread;
+        }
+        let step = step.min(STEP_MAX);
         self.read_at = self.read_at.max(now);
         self.elapsed += step;
         let steady = self.base + self.elapsed;
@@ -44,6 +65,20 @@ impl WorldClock {
             let age = now.since(bounds.at).min(STEP_MAX);
             (bounds.earliest + age, bounds.latest + age)
         });
+        let is_fresh = bounds.is_some_and(|bounds| now.since(bounds.at) <= STEP_MAX);
+        if let Some((earliest, latest)) = self.bounds.filter(|_| is_fresh) {
+            self.doubt = match self.doubt {
+                _ if latest.since(self.base.max(earliest)) <= LAG_MAX => Doubt::None,
+                Doubt::Unread => Doubt::Wide(now),
+                Doubt::Wide(since) if now.since(since) < DOUBT_LASTS => Doubt::Wide(since),
+                Doubt::Wide(_) | Doubt::None => Doubt::None,
+            };
+        }
+    }
+
+    /// While it may, timers may be due that do not seem so.
+    pub fn may_be_behind(&self) -> bool {
+        self.doubt != Doubt::None
     }
 
     /// Takes note of a time that is in the log.
@@ -119,5 +154,35 @@ mod tests {
         assert_eq!(clock.read(at(600)), time(1_001));
         vouch(&mut clock, 600, 1_600, 1_600);
         assert_eq!(clock.read(at(600)), time(1_600));
+    }
+
+    #[test]
+    fn after_a_pause_it_may_be_behind_until_two_clocks_are_read_afresh() {
+        let mut clock = WorldClock::default();
+        vouch(&mut clock, 0, 1_000, 1_000);
+        assert!(!clock.may_be_behind());
+        let before = TimeBounds {
+            at: at(0),
+            earliest: time(1_000),
+            latest: time(1_000),
+        };
+        for bounds in [Some(before), None] {
+            clock.set_bounds(at(600), bounds);
+            assert!(clock.may_be_behind());
+        }
+        vouch(&mut clock, 600, 1_600, 1_600);
+        assert!(!clock.may_be_behind());
+    }
+
+    #[test]
+    fn it_waits_a_while_for_bounds_that_are_narrow() {
+        let mut clock = WorldClock::default();
+        vouch(&mut clock, 0, 1_000, 1_000);
+        clock.read(at(600));
+        for second in 0..=2 {
+            assert!(clock.may_be_behind());
+            vouch(&mut clock, 600 + second, 7, 1_600 + second as i64);
+        }
+        assert!(!clock.may_be_behind());
     }
 }

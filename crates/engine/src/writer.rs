@@ -113,6 +113,10 @@ impl Part for WriterPart {
             return None;
         }
         let clock = self.with_world_time(clock.now);
+        // The bounds that end this wait come as mail.
+        if self.world_clock.may_be_behind() && self.writer.term().is_some() {
+            return None;
+        }
         let wake = self.writer.poll(clock);
         while let Some(effect) = self.writer.next_effect() {
             post.push(match effect {

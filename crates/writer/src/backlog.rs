@@ -6,7 +6,6 @@
 
 use crate::calls::Ticket;
 use crate::intake::Waiting;
-use crate::sessions::Sessions;
 use crate::timers::{SLEEP_MAX, SLICE_TIMERS_MAX};
 use crate::turns::Turn;
 use crate::{SLICE, Writer};
@@ -39,7 +38,7 @@ impl Writer {
     #[inline]
     pub(crate) fn fire_backlog(&mut self) -> bool {
         if !self.can_fire_timers() {
-            // No call can run either, and the callers should hear so.
+            // Callers should hear that nothing runs. Hooks ask `timers_wait` for themselves.
             self.end_backlog(Backlog::Uncounted);
             return false;
         }
@@ -77,6 +76,12 @@ impl Writer {
         self.is_firing_backlog()
     }
 
+    /// Whether a timer is due that has not had its chance to fire.
+    pub(crate) fn timers_wait(&self) -> bool {
+        !matches!(self.lead.backlog, Backlog::Cleared)
+            && (self.world().next_timer_due()).is_some_and(|due| due <= self.ledger.time)
+    }
+
     pub(crate) fn is_firing_backlog(&self) -> bool {
         matches!(self.lead.backlog, Backlog::Firing { .. })
     }
@@ -84,7 +89,7 @@ impl Writer {
     fn end_backlog(&mut self, next: Backlog) {
         if let Backlog::Firing { held, .. } = std::mem::replace(&mut self.lead.backlog, next) {
             // No session could be resumed meanwhile, so each gets its whole grace period from now.
-            self.lead.sessions = Sessions::new(self.ledger.now);
+            self.lead.sessions.give_grace_from(self.ledger.now);
             self.lead.intake.push_front(Waiting {
                 inputs: held.into(),
                 since: self.lead.load.clock(),
@@ -124,6 +129,8 @@ impl Writer {
             Input::Open {
                 admin, presence, ..
             } => admin && !presence,
+            // This is how a publish is cancelled.
+            Input::Detach { stream, .. } => self.is_publisher(stream),
             Input::Request {
                 action: Action::Call { .. },
                 ..

@@ -102,6 +102,8 @@ struct Lead {
     has_begun: bool,
     /// Whether the term need not skip stream IDs.
     is_unbroken: bool,
+    /// Whether the hold ends at the next poll, where the timers that it kept back go first.
+    opens_world: bool,
     intake: Intake,
     turns: Turns,
     load: Load,
@@ -263,12 +265,14 @@ impl Writer {
             });
         }
         self.stopwatch.restart();
-        self.advance_publish();
+        // After a long migration this poll's time is past, and would hide the timers that are due.
+        let knows_time = self.advance_publish() < timers::SLEEP_MAX;
+        self.open_world_if_asked();
         self.memory.measure(&self.ledger.world);
         if !self.memory.is_short() {
             self.ledger.world.postpone_indexing();
         }
-        if !self.fire_backlog() {
+        if knows_time && !self.fire_backlog() {
             self.take_turns();
             self.take_steps();
         }
@@ -333,7 +337,8 @@ impl Writer {
     }
 
     fn next_wake(&mut self) -> Option<Moment> {
-        if self.inputs_wait() || self.is_firing_backlog() || self.publish_is_due() {
+        let has_work = self.inputs_wait() || self.is_firing_backlog() || self.lead.opens_world;
+        if has_work || self.publish_is_due() {
             return Some(self.ledger.now);
         }
         [

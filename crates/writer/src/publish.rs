@@ -19,7 +19,7 @@ use worldkeep_logic::migration::{self, Plan, Preparation};
 use worldkeep_logic::{Context, Logic};
 use worldkeep_protocol::{Origin, Publish, consent};
 use worldkeep_schema::limits::{MODULE_BYTES_MAX, PLAN_BYTES_MAX};
-use worldkeep_schema::{Codec, Outcome, Principal, Refusal};
+use worldkeep_schema::{Codec, Outcome, Principal, Refusal, StreamId};
 use worldkeep_state::{Cause, Module, PIECE_BYTES_MAX, Undo, write_kept};
 
 const PARKED_BYTES_MAX: usize = 2 * MODULE_BYTES_MAX;
@@ -166,9 +166,14 @@ impl Writer {
                 )
     }
 
-    pub(crate) fn advance_publish(&mut self) {
+    pub(crate) fn is_publisher(&self, stream: StreamId) -> bool {
+        (self.lead.publishing.as_ref()).is_some_and(|it| it.ticket.request.stream == stream)
+    }
+
+    /// Returns how long it took.
+    pub(crate) fn advance_publish(&mut self) -> Duration {
         if !self.publish_is_due() {
-            return;
+            return Duration::ZERO;
         }
         if let Some(mut publishing) = self.lead.publishing.take() {
             let preparing = publishing.preparing.take();
@@ -186,6 +191,7 @@ impl Writer {
         self.track_modules();
         let took = self.end_turn();
         (self.lead.sessions).allow_for_migration(self.ledger.now, took);
+        took
     }
 
     fn end_publish(&mut self) {

@@ -63,8 +63,12 @@ impl Sessions {
     /// A node is silent while it applies a migration, which takes it about as long as the writer.
     pub(crate) fn allow_for_migration(&mut self, began: Moment, took: Duration) {
         if took > LEASE_STEP_MAX {
-            self.grace_from = self.grace_from.max(began + took * MIGRATION_TIMES_MAX);
+            self.give_grace_from(began + took * MIGRATION_TIMES_MAX);
         }
+    }
+
+    pub(crate) fn give_grace_from(&mut self, moment: Moment) {
+        self.grace_from = self.grace_from.max(moment);
     }
 
     fn renew(&mut self, node_boot: u64) {
@@ -80,6 +84,13 @@ impl Writer {
     /// Until then, a node that seems stuck may only be applying this writer's long migration.
     pub fn nodes_migrate_until(&self) -> Moment {
         self.lead.sessions.grace_from
+    }
+
+    pub(crate) fn open_world_if_asked(&mut self) {
+        if std::mem::take(&mut self.lead.opens_world) && self.world().is_held() {
+            let (transaction, batch) = self.ledger.begin();
+            transaction.open_world(batch);
+        }
     }
 
     pub(crate) fn session_input(&mut self, input: &Input, encoded: &[u8], turn: Turn) {
@@ -184,12 +195,7 @@ impl Writer {
                         .record(&Cause::Acknowledge(stream, acknowledged));
                 }
             }
-            Input::OpenWorld => {
-                if self.world().is_held() {
-                    let (transaction, batch) = self.ledger.begin();
-                    transaction.open_world(batch);
-                }
-            }
+            Input::OpenWorld => self.lead.opens_world = true,
             Input::SkipStreams => {
                 if is_early_stream(self.world().next_stream()) {
                     let term = self.world().history_mark().term;

@@ -1,6 +1,7 @@
 //! The game again, on plain vectors and maps, with no store, undo, log or views.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use worldkeep_schema::{Codec, Identity, Reader, Timestamp};
 
@@ -10,6 +11,9 @@ use crate::game::{
     ACCOUNTS, Edition, IDENTITIES, ITEMS_MAX, RANK, STARTING_GOLD, SWEEP_ROWS, SWEEPS_MAX, Step,
     TICK, Tag,
 };
+
+/// A timer takes turns with calls unless it has waited for over a second, which is an outage.
+const TIMER_WAIT_MAX: Duration = Duration::from_millis(1500);
 
 /// A row of any table, or an event.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -180,6 +184,18 @@ impl Model {
         Some(0)
     }
 
+    /// A call or a hook runs at `now`. World time is held against true time elsewhere.
+    pub fn check_no_timer_is_overtaken(&self, now: Timestamp) -> Verdict {
+        let mut fuses = self.fuses.iter();
+        let overdue = fuses.find(|(_, (_, due))| now.since(*due) > TIMER_WAIT_MAX);
+        check!(
+            Time,
+            overdue.is_none(),
+            "logic ran at {now:?}, ahead of timer {overdue:?}"
+        );
+        Ok(())
+    }
+
     /// A transaction that no client asked for: a timer or a hook.
     pub fn happen(&mut self, tag: Tag, now: Timestamp) -> Verdict {
         match tag {
@@ -227,6 +243,7 @@ impl Model {
                 self.gold[0] += 1;
             }
             Tag::Connected { player } | Tag::Disconnected { player } => {
+                self.check_no_timer_is_overtaken(now)?;
                 let online = matches!(tag, Tag::Connected { .. });
                 let before = std::mem::replace(&mut self.online[usize::from(player)], online);
                 check!(Once, before != online, "{tag:?} ran twice in a row");

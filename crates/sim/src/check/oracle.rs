@@ -370,6 +370,8 @@ impl Oracle {
                     self.serials_run.insert(serial),
                     "call {serial} ran again, as request {request}"
                 );
+                self.model
+                    .check_no_timer_is_overtaken(self.replica.time())?;
                 let expected = self.model.play(player, step, self.replica.time());
                 let is_right = match (&expected, outcome) {
                     (Ending::Commits { value: expected }, Outcome::Committed { value, .. }) => {

@@ -16,7 +16,7 @@ const JUMP_ERROR_MAX: Duration = Duration::from_secs(3);
 pub(crate) struct TimeCheck {
     /// When it was last told of two good clocks. Before that it cannot know how long it was down.
     vouched_at: Option<Timestamp>,
-    /// Nor can it know how long it was paused.
+    /// Nor how long it was paused, if one of the two clocks that it can read is wrong.
     pub was_paused: bool,
 }
 
@@ -28,15 +28,22 @@ impl TimeCheck {
     }
 
     /// Holds as long as only one machine's wall clock has ever been wrong.
-    pub fn proposed(&self, world_time: Timestamp, true_time: Timestamp, jumps: u32) -> Verdict {
+    pub fn proposed(
+        &self,
+        world_time: Timestamp,
+        true_time: Timestamp,
+        jumps: u32,
+        has_wrong_clock: bool,
+    ) -> Verdict {
         let (ahead, behind) = (world_time.since(true_time), true_time.since(world_time));
         check!(
             Time,
             ahead <= ERROR_MAX + JUMP_ERROR_MAX * jumps,
             "world time is {ahead:?} ahead"
         );
+        let may_be_misled = self.was_paused && has_wrong_clock;
         let knows_time = (self.vouched_at)
-            .is_some_and(|at| !self.was_paused || true_time.since(at) < Duration::from_secs(1));
+            .is_some_and(|at| !may_be_misled || true_time.since(at) < Duration::from_secs(1));
         check!(
             Time,
             behind <= ERROR_MAX || !knows_time,

@@ -135,7 +135,7 @@ pub(crate) struct Faults {
     /// Some commit may be down to one copy, so no disk may be lost.
     has_rotted: bool,
     has_erased_disk: Option<usize>,
-    wrong_clock: Option<usize>,
+    pub wrong_clock: Option<usize>,
     /// Whether clocks have gone wrong in more ways than world time is proof against.
     pub has_upset_time: bool,
     pub monotonic_jumps: u32,

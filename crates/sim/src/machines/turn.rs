@@ -160,9 +160,12 @@ impl Simulation {
             {
                 let writer = &process.voter.as_ref().expect("a voter proposes").writer;
                 let jumps = self.faults.monotonic_jumps;
-                process
-                    .time_check
-                    .proposed(writer.time(), true_time, jumps)?;
+                process.time_check.proposed(
+                    writer.time(),
+                    true_time,
+                    jumps,
+                    self.faults.wrong_clock.is_some(),
+                )?;
             }
             Mail::Disk(job) => {
                 if let Job::Append(entries) = job

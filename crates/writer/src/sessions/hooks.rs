@@ -46,14 +46,20 @@ impl Writer {
     pub(super) fn change_session(&mut self, session: Session, when: When) -> Result<(), NotYet> {
         let needed = self.needed_for(&session);
         if needed.is_some() && matches!(self.modules.active(), Some(Compiled::Failed(_))) {
-            self.change_session_without_logic(session);
+            self.put_off_hook(session, "the primary could not compile the module");
             return Ok(());
         }
+        // An administrator must be able to get in, and mend what keeps the timers waiting.
+        let timers_go_first = self.timers_wait() && when != When::Now && !session.admin;
         let logic = self.modules.logic();
         match needed.filter(|needed| logic.is_some_and(|logic| logic.has_hook(needed.hook()))) {
             None => self.ledger.record(&Cause::Session(session)),
             Some(_) if when == When::Later => return Err(NotYet),
             Some(Needed::Check) => self.check_and_open(session),
+            Some(Needed::Run(_)) if timers_go_first => {
+                let reason = "timers are overdue, and wait for room on the voters' disks";
+                self.put_off_hook(session, reason);
+            }
             Some(Needed::Run(hook)) => self.run_hook(hook, session, when),
         }
         Ok(())
@@ -79,10 +85,9 @@ impl Writer {
     }
 
     /// The hook cannot be skipped. A session that is over is ended by a later sweep.
-    fn change_session_without_logic(&mut self, session: Session) {
+    fn put_off_hook(&mut self, session: Session, reason: &str) {
         if session.status == Status::Attached {
-            let reason =
-                CloseReason::Unavailable("the primary could not compile the module".into());
+            let reason = CloseReason::Unavailable(reason.into());
             self.ledger
                 .record(&Cause::OpenRefused(session.attachment, reason));
         } else if self

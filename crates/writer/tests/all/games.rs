@@ -102,9 +102,15 @@ pub mod first {
         Ok(())
     }
 
+    fn migrate(_: &Context) -> Result<()> {
+        spend(HOOK_TIME.get());
+        Ok(())
+    }
+
     module! {
         tables: [Note],
         calls: [Say, Work, WorkForever, Remind, Tick, BeStarved, Kick],
+        migrate: migrate,
         connect: connect,
         disconnect: disconnect,
     }

@@ -5,7 +5,7 @@ use worldkeep_schema::Outcome;
 use worldkeep_state::{ImageLoader, Input};
 
 /// Restored with a timer that is about to fire and a player who is online, on a node that is gone.
-fn held() -> Rig {
+pub fn held() -> Rig {
     let (mut rig, mut admin) = Rig::new();
     let timer = ("rang".to_owned(), millis(100), None::<Duration>, false);
     rig.ask(&mut admin, rig.call("remind", timer));

@@ -5,6 +5,7 @@ mod hold;
 mod load;
 mod memory;
 mod migrations;
+mod outages;
 mod publishing;
 mod requests;
 mod rig;

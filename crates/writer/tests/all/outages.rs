@@ -1,0 +1,84 @@
+//! Nothing runs ahead of the timers that fell due in an outage, and their backlog harms nothing else.
+
+use crate::games::first;
+use crate::rig::{Client, HOOK_TIME, Rig, millis, publish};
+use std::time::Duration;
+use worldkeep_protocol::{Action, CloseReason};
+use worldkeep_state::Input;
+
+fn set_raids(rig: &mut Rig, admin: &mut Client, count: usize) {
+    for _ in 0..count {
+        let timer = ("raid".to_owned(), millis(100), None::<Duration>, false);
+        rig.ask(admin, rig.call("remind", timer));
+    }
+}
+
+#[test]
+fn on_full_disks_hooks_wait_once_a_timer_is_due() {
+    let (mut rig, mut admin) = Rig::new();
+    set_raids(&mut rig, &mut admin, 1);
+    rig.primary.set_refusing(true);
+    let (leaving, silent) = (rig.open(1, true), rig.open(2, true));
+    rig.run_seconds(1);
+
+    rig.send(&leaving.detach(true));
+    rig.send(&silent.detach(false));
+    let login = rig.open_input(3, true, None);
+    let refusal = rig.try_open(&login).err();
+    assert!(matches!(refusal, Some(CloseReason::Unavailable(_))));
+    // A session that only reads changes nothing.
+    rig.open(3, false);
+    rig.run_seconds(30);
+    assert_eq!(rig.notes(), ["hello 1 true", "hello 2 true"]);
+
+    rig.primary.set_refusing(false);
+    rig.run_seconds(30);
+    assert_eq!(rig.notes()[2..], ["raid 100", "bye 1 false", "bye 2 false"]);
+}
+
+#[test]
+fn what_comes_together_with_the_opening_of_a_held_world_finds_it_held() {
+    let mut rig = crate::hold::held();
+    rig.run_seconds(1);
+    rig.send(&Input::OpenWorld);
+    let login = rig.open_input(2, true, None);
+    assert!(rig.try_open(&login).is_err());
+    rig.open(2, true);
+    assert_eq!(rig.notes()[1..], ["rang 100", "hello 2 true"]);
+}
+
+#[test]
+fn a_call_that_waited_for_a_migration_waits_for_the_timers_that_did_too() {
+    let (mut rig, mut admin) = Rig::new();
+    let mut player = rig.open(1, false);
+    set_raids(&mut rig, &mut admin, 1);
+    HOOK_TIME.set(Duration::from_secs(5));
+    rig.start(&mut admin, Action::Publish(publish(&first::MODULE)));
+    rig.poll();
+    rig.ask(&mut player, rig.say("bank"));
+    assert_eq!(rig.notes(), ["raid 100", "bank"]);
+}
+
+#[test]
+fn the_backlog_of_a_long_migration_takes_nothing_from_the_nodes_time_to_apply_it() {
+    let (mut rig, mut admin) = Rig::new();
+    rig.open(1, true);
+    set_raids(&mut rig, &mut admin, 500);
+    HOOK_TIME.set(Duration::from_secs(15));
+    rig.ask(&mut admin, Action::Publish(publish(&first::MODULE)));
+    rig.node_lives = false;
+    rig.run_seconds(30);
+    assert_eq!((rig.notes().len(), rig.committed.online_count()), (501, 1));
+    assert!(rig.clock.now < rig.primary.nodes_migrate_until());
+}
+
+#[test]
+fn a_publisher_who_leaves_during_a_backlog_cancels_the_publish() {
+    let (mut rig, mut admin) = Rig::new();
+    set_raids(&mut rig, &mut admin, 2000);
+    rig.pass(Duration::from_secs(5));
+    rig.poll();
+    let request = rig.start(&mut admin, Action::Publish(publish(&first::MODULE)));
+    rig.send_and_settle(&admin.detach(true));
+    assert!(!rig.outcomes.contains_key(&request) && !rig.committed.has_staged());
+}
