@@ -84,14 +84,17 @@ pub(crate) struct Calls {
     settled: u64,
     /// What the world may forget. It follows `settled`, unless the program moves it by hand.
     acknowledged: u64,
+    /// The outcomes from `acknowledged` up to here are of no call that this process knows. The
+    /// program hears of none, so they are acknowledged for it once they shut the window.
+    forgettable: u64,
     manual_acknowledge: bool,
     /// The outcome that this connection brings next.
     expected: u64,
-    /// Whether the calls that finish now go to `unseen`.
+    /// Whether the calls that are reported now stay in `unseen`.
     withholds: bool,
     /// Finished calls, in order, whose outcomes the program has yet to be handed. Saves keep them,
-    /// and they are not acknowledged.
-    unseen: VecDeque<(Ticket, SavedRequest)>,
+    /// and they are not acknowledged. It is empty unless the program acknowledges by hand.
+    unseen: VecDeque<Pending>,
 }
 
 impl Calls {
@@ -131,19 +134,29 @@ impl Calls {
 
     /// The program has had every outcome up to here.
     fn seen(&self) -> u64 {
-        let first = (self.unseen.iter()).find(|(_, call)| call.sequence > 0);
-        first.map_or(self.settled, |(_, call)| call.sequence - 1)
+        let first = self.unseen.iter().find_map(|call| call.sequence);
+        first.map_or(self.settled, |sequence| sequence - 1)
     }
 
-    /// It has no effect unless the program acknowledges by hand.
     #[cfg(feature = "net")]
     pub fn withhold_outcomes(&mut self, withholds: bool) {
-        self.withholds = withholds && self.manual_acknowledge;
+        self.withholds = withholds;
+    }
+
+    /// Its `Finished` is about to go to a handler.
+    pub fn reporting(&mut self, ticket: Ticket) {
+        if !self.withholds {
+            self.hand_over(ticket);
+        }
+    }
+
+    pub fn hand_over(&mut self, ticket: Ticket) {
+        self.unseen.retain(|call| call.ticket != ticket);
     }
 
     #[cfg(feature = "net")]
-    pub fn handed_over(&mut self, is_handed_over: impl Fn(Ticket) -> bool) {
-        self.unseen.retain(|(ticket, _)| !is_handed_over(*ticket));
+    pub fn is_unseen(&self, ticket: Ticket) -> bool {
+        self.unseen.iter().rev().any(|call| call.ticket == ticket)
     }
 
     pub fn push(&mut self, ticket: Ticket, label: u64, work: Work) {
@@ -269,8 +282,8 @@ impl Calls {
                 None => (call.barred_by_limit).update(|was| was || self.limit.is_some()),
             }
         }
-        let unseen = self.unseen.iter().map(|(_, call)| call.clone());
-        let mut requests = Vec::from_iter(unseen.chain(self.pending.iter().map(Pending::save)));
+        let calls = self.unseen.iter().chain(&self.pending);
+        let mut requests = Vec::from_iter(calls.map(Pending::save));
         requests.sort_by_key(|call| call.sequence == 0);
         let (world, stream) = self.stream.unwrap_or((WorldId([0; 16]), NO_STREAM));
         Saved {
@@ -357,7 +370,10 @@ impl Calls {
         let call = self.pending.get_mut(self.sent)?;
         let sequence = call.sequence?;
         if sequence > self.acknowledged + REQUESTS_IN_FLIGHT_MAX {
-            return None;
+            if sequence > self.forgettable + REQUESTS_IN_FLIGHT_MAX {
+                return None;
+            }
+            self.acknowledged = self.forgettable;
         }
         self.sent += 1;
         if let (Work::Call { target, arguments }, Some(catalog)) = (&mut call.work, catalog)
@@ -399,6 +415,7 @@ impl Calls {
             )));
         }
         self.expected += 1;
+        let is_repeat = sequence <= self.settled;
         self.settled = self.settled.max(sequence);
         if !self.manual_acknowledge {
             self.acknowledge();
@@ -407,6 +424,9 @@ impl Calls {
             .pending
             .pop_front_if(|call| call.sequence == Some(sequence))
         else {
+            if !is_repeat && sequence == self.forgettable.max(self.acknowledged) + 1 {
+                self.forgettable = sequence;
+            }
             return Ok(None);
         };
         self.sent -= 1;
@@ -429,8 +449,8 @@ impl Calls {
             (call.sequence, call.saved_since) = (None, Cell::new(None));
         }
         let mut unseen = std::mem::take(&mut self.unseen);
-        for (_, call) in &mut unseen {
-            (call.sequence, call.intent) = (0, Intent::ReportUnknown);
+        for call in &mut unseen {
+            (call.sequence, call.intent) = (None, Intent::ReportUnknown);
         }
         *self = Calls {
             pending,
@@ -443,9 +463,6 @@ impl Calls {
     }
 
     fn finish(&mut self, call: Pending, outcome: Option<Outcome>) -> Finished {
-        if self.withholds {
-            self.unseen.push_back((call.ticket, call.save()));
-        }
         let mut finished = Finished {
             ticket: call.ticket,
             label: call.label,
@@ -456,8 +473,8 @@ impl Calls {
             // A cancellation is of the ID, whoever sent it.
             id_taken: call.id_taken && outcome != Some(Outcome::Refused(Refusal::Cancelled)),
             outcome,
-            target: match call.work {
-                Work::Call { target, .. } => Some(target),
+            target: match &call.work {
+                Work::Call { target, .. } => Some(target.clone()),
                 Work::Publish(_) => None,
             },
         };
@@ -474,6 +491,9 @@ impl Calls {
             (finished.outcome, finished.id_taken) = (None, false);
         }
         finished.outcome.take_if(|_| finished.id_taken);
+        if self.manual_acknowledge {
+            self.unseen.push_back(call);
+        }
         finished
     }
 }

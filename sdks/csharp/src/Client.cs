@@ -253,7 +253,7 @@ namespace Worldkeep
         public byte[] Save() => session.Requests.Save(session.History);
 
         /// <summary>
-        /// With <see cref="ClientOptions.ManualAcknowledge"/>, lets the world forget the outcomes reported so far.
+        /// With <see cref="ClientOptions.ManualAcknowledge"/>, lets the world forget the outcomes that the game has had.
         /// </summary>
         public void Acknowledge() => session.Requests.Acknowledge();
 
@@ -331,7 +331,11 @@ namespace Worldkeep
 
         internal void RaiseUpdated(Update update) => session.Callbacks.Raise(Updated, update);
 
-        internal void RaiseFinished(Outcome outcome) => session.Callbacks.Raise(Finished, outcome);
+        internal void RaiseFinished(Outcome outcome)
+        {
+            if (Finished != null) session.Requests.HandOver();
+            session.Callbacks.Raise(Finished, outcome);
+        }
 
         internal void RaiseConnected() => session.Callbacks.Raise(Connected);
 

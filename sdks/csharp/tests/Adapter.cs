@@ -83,6 +83,12 @@ namespace Worldkeep.Tests
                 ["changes"] = client.Cache.TableNames.SelectMany(name => TableNamed(name).Changes()),
                 ["events"] = client.Cache.TableNames.SelectMany(name => TableNamed(name).Events()),
             });
+            client.Updated += update =>
+            {
+                if (update.Call == null || options.Get("save_in_updates") is not true) return;
+                Obey(new JsonObject { ["do"] = "save" });
+                client.Acknowledge();
+            };
             client.Finished += outcome =>
             {
                 var fields = outcome.Name == "" ? Show(outcome, Request.Publish) : CallNamed(outcome.Name).Show(outcome);

@@ -133,6 +133,49 @@ namespace Worldkeep.Tests
             Check.Equal(("bob's", Status.Connecting), (node.Client.Token, node.Client.Status));
         }
 
+        private static FakeNode Awaiting() =>
+            new FakeNode(new ClientOptions { Tables = Tables.All, ManualAcknowledge = true }).WithoutHandler().Live();
+
+        private static string SavedRequests(FakeNode node) =>
+            new FakeNode(new ClientOptions { Tables = Tables.All, Saved = node.Client.Save() }).Live().TakeRequests();
+
+        public static void AnOutcomeStaysInSavesUntilTheGameHasReadIt()
+        {
+            var node = Awaiting();
+            var (first, second) = (Transfer(node, 1), Transfer(node, 2));
+            node.Poll();
+            node.Commit(1, 0);
+            node.Commit(2, 0);
+            second.GetResult();
+            Check.Equal("1:5(010000)", SavedRequests(node));
+            first.GetResult();
+            Check.Equal("", SavedRequests(node));
+        }
+
+        public static void OnlyAnUnreadOutcomeWithALabelHoldsLaterCallsUp()
+        {
+            foreach (ulong label in new ulong[] { 0, 1 })
+            {
+                var node = Awaiting();
+                var first = Transfer(node, label);
+                node.Client.Save();
+                for (ulong sequence = 1; sequence <= 256; sequence++)
+                {
+                    node.Poll();
+                    node.TakeRequests();
+                    node.Commit(sequence, 0);
+                    node.Client.Acknowledge();
+                    Transfer(node, 0);
+                }
+                node.Poll();
+                Check.Equal(label == 0 ? "257:5(000000)" : "", node.TakeRequests());
+                first.GetResult();
+                node.Client.Acknowledge();
+                node.Poll();
+                Check.Equal(label == 0 ? "" : "257:5(000000)", node.TakeRequests());
+            }
+        }
+
         public static void CodeAfterAnAwaitRunsInThePollAndSeesTheOutcome()
         {
             var node = new FakeNode().Live();

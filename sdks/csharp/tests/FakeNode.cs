@@ -39,8 +39,16 @@ namespace Worldkeep.Tests
             options.OpenLink = (dial, given, decoder, arrival) =>
                 fakedLinks-- <= 0 ? openOther(dial, given, decoder, arrival) : Link = new FakeLink(decoder, arrival);
             Client = new Client(options);
-            Client.Finished += outcome => Finished.Add($"{outcome.Label} {outcome.Request} {outcome}");
+            Client.Finished += Note;
             Poll();
+        }
+
+        private void Note(Outcome outcome) => Finished.Add($"{outcome.Label} {outcome.Request} {outcome}");
+
+        public FakeNode WithoutHandler()
+        {
+            Client.Finished -= Note;
+            return this;
         }
 
         public void Poll() => Client.Poll(TimeSpan.FromHours(1));

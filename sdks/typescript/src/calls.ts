@@ -13,10 +13,11 @@ import { DecodeError } from "./binary.js";
 import * as c from "./codec.js";
 import { Deferred } from "./deferred.js";
 import { CallDef } from "./definitions.js";
-import { broken, type ConnectionError, type Outcome } from "./errors.js";
+import { broken, CallError, type ConnectionError, type Outcome } from "./errors.js";
 import type * as wire from "./protocol.js";
 import { REQUESTS_IN_FLIGHT_MAX } from "./protocol.js";
 import { type Intent, type Saved, writeSave } from "./saved.js";
+import { Watched } from "./watched.js";
 import { convert, encodeAlike } from "./widening.js";
 
 /** No module has this call, so the world refuses it, and that refusal is the request's fence. */
@@ -81,7 +82,7 @@ class Pending implements PendingCall {
   idTaken = false;
   intent: Intent = "Run";
   readonly done = new Deferred<Finished>();
-  readonly finished = this.done.promise;
+  finished = this.done.promise;
 
   constructor(
     public definition: CallDef,
@@ -94,6 +95,11 @@ class Pending implements PendingCall {
     return (
       this.mayHaveRun || (this.savedOn !== null && Date.now() - this.savedOn > SAVE_AGE_MAX_MS)
     );
+  }
+
+  /** Whether the program has shown that it will ask for the outcome, however late. */
+  get mustBeTaken(): boolean {
+    return this.label !== 0 && !this.restored && this.intent === "Run";
   }
 
   cancel(): void {
@@ -151,6 +157,16 @@ export class Calls {
   private epoch = 0n;
   /** Those that have a number come first. */
   private pending: Pending[] = [];
+  /**
+   * Finished calls, in order, whose outcomes the program has yet to take. Saves keep them, and they
+   * are not acknowledged. It is empty unless the program acknowledges by hand.
+   */
+  private readonly unseen = new Map<Finished, Pending>();
+  /**
+   * The program may never take the outcomes from `acknowledged` up to here, so they are acknowledged
+   * for it once they shut the window.
+   */
+  private forgettable = 0;
   /** Known once a node has welcomed this process on the stream. */
   private nextSequence: number | null = null;
   /** How many of `pending` need no sending on this connection. */
@@ -202,11 +218,43 @@ export class Calls {
   }
 
   acknowledge(): void {
-    this.acknowledged = this.settled;
+    this.acknowledged = Math.max(this.acknowledged, this.lastBeforeUnseen());
+    this.forgettable = this.lastBeforeUnseen((call) => call.mustBeTaken);
+  }
+
+  private lastBeforeUnseen(counts = (_: Pending) => true): number {
+    for (const call of this.unseen.values()) {
+      if (call.sequence && counts(call)) return call.sequence - 1;
+    }
+    return this.settled;
+  }
+
+  /** A listener is about to be told. */
+  handOver(finished: Finished): void {
+    this.unseen.delete(finished);
+  }
+
+  /** The value of a call that has just been pushed, or a `CallError`. */
+  resultOf<V, E>(pushed: PendingCall<V, E>): Promise<V> {
+    const call = pushed as PendingCall as Pending;
+    const value = call.done.promise.then(({ request, outcome }) => {
+      if (outcome.kind !== "committed") throw new CallError(request, outcome);
+      return outcome.value as V;
+    });
+    return this.watch(call, value);
+  }
+
+  private watch<T>(call: Pending, result: Promise<T>): Promise<T> {
+    if (!this.manualAcknowledge) return result;
+    const handOver = () => {
+      for (const [finished, unseen] of this.unseen) if (unseen === call) this.handOver(finished);
+    };
+    return new Watched(result, handOver);
   }
 
   push(definition: CallDef, work: Work, label: number): PendingCall {
     const call = new Pending(definition, work, label);
+    call.finished = this.watch(call, call.done.promise);
     call.owner = this.identity;
     this.adapt(call);
     const isBehindHeld = this.limit !== null && this.pending.at(-1)?.sequence === null;
@@ -243,9 +291,12 @@ export class Calls {
 
   nextRefused(): Finished | undefined {
     if (!this.hasOneToRefuse) return undefined;
-    const call = this.pending.shift() as Pending;
+    const call = this.pending[0] as Pending;
     const tag = call.intent === "Run" ? "Overloaded" : "Cancelled";
-    return call.finish(decodeOutcome({ tag: "Refused", value: { tag } }, call.definition.codecs));
+    call.cancel();
+    return this.finishOldest(
+      decodeOutcome({ tag: "Refused", value: { tag } }, call.definition.codecs),
+    );
   }
 
   save(history: wire.HistoryMark | null): string {
@@ -256,12 +307,15 @@ export class Calls {
         call.barredByLimit = true;
       }
     }
-    const requests = this.pending.map(({ sequence, label, work, definition, mark, intent }) => {
+    const calls = [...this.unseen.values(), ...this.pending];
+    calls.sort((left, right) => Number(!left.sequence) - Number(!right.sequence));
+    const requests = calls.map(({ sequence, label, work, definition, mark, intent }) => {
       const { name, signature } = definition;
       const call = work && "arguments" in work ? { name, signature, ...work } : null;
       return { sequence: sequence ?? 0, label, call, mark, intent: { tag: intent } };
     });
-    return writeSave({ ...(this.stream ?? NO_STREAM), settled: this.settled, history, requests });
+    const settled = this.lastBeforeUnseen();
+    return writeSave({ ...(this.stream ?? NO_STREAM), settled, history, requests });
   }
 
   private restore({ world, stream, settled, requests }: Saved): void {
@@ -327,15 +381,15 @@ export class Calls {
   *forgotten(): Generator<Finished> {
     while ((this.pending[0]?.sequence ?? Number.POSITIVE_INFINITY) <= this.settled) {
       this.sent--;
-      yield this.loseOldest();
+      yield this.finishOldest({ kind: "unknown" });
     }
   }
 
   /** The next request that the window has room for. */
   next(): wire.ClientMessage | undefined {
-    const { acknowledged } = this;
     const call = this.pending[this.sent];
-    if (!call?.sequence || call.sequence > acknowledged + REQUESTS_IN_FLIGHT_MAX) return undefined;
+    if (!call?.sequence || !this.makeRoomFor(call.sequence)) return undefined;
+    const { acknowledged } = this;
     this.sent++;
     if (!call.mayHaveRun && call.savedOn === null) this.adapt(call);
     call.mayHaveRun = true;
@@ -343,6 +397,16 @@ export class Calls {
     const value = { sequence, acknowledged, action: this.action(call) };
     if (mark === 0n || mark === this.epoch) return { tag: "Request", value };
     return { tag: "MarkedRequest", value: { ...value, mark } };
+  }
+
+  private makeRoomFor(sequence: number): boolean {
+    if (sequence <= this.acknowledged + REQUESTS_IN_FLIGHT_MAX) return true;
+    if (sequence > this.forgettable + REQUESTS_IN_FLIGHT_MAX) return false;
+    this.acknowledged = sequence - REQUESTS_IN_FLIGHT_MAX;
+    for (const [finished, call] of this.unseen) {
+      if (!call.mustBeTaken && (call.sequence ?? 0) <= this.acknowledged) this.handOver(finished);
+    }
+    return true;
   }
 
   private action({ work, definition, intent }: Pending): wire.Action {
@@ -398,29 +462,41 @@ export class Calls {
       throw broken(`outcome ${sequence} is out of turn`);
     }
     this.expected++;
+    const isRepeat = sequence <= this.settled;
     this.settled = Math.max(this.settled, sequence);
-    if (!this.manualAcknowledge) this.acknowledge();
+    if (!this.manualAcknowledge) this.acknowledged = this.settled;
     const call = this.pending[0];
-    if (call?.sequence !== sequence) return null;
-    this.pending.shift();
+    if (call?.sequence !== sequence) {
+      const isNext = sequence === Math.max(this.forgettable, this.acknowledged) + 1;
+      if (isNext && !isRepeat) this.forgettable = sequence;
+      return null;
+    }
     this.sent--;
-    return call.finish(decodeOutcome(outcome, call.definition.codecs));
+    return this.finishOldest(decodeOutcome(outcome, call.definition.codecs));
   }
 
   /** Once the stream is gone: the requests that may have run on it. */
   *inDoubt(): Generator<Finished> {
-    while (this.pending[0]?.isInDoubt) yield this.loseOldest();
+    while (this.pending[0]?.isInDoubt) yield this.finishOldest({ kind: "unknown" });
   }
 
   /** Gives the stream up. The requests wait for a new one. */
   loseStream(): void {
     for (const call of this.pending) call.sequence = call.request = call.savedOn = null;
+    for (const call of this.unseen.values()) {
+      call.sequence = null;
+      call.intent = "ReportUnknown";
+    }
     this.stream = this.nextSequence = null;
-    this.sent = this.settled = this.acknowledged = this.evictions = 0;
+    this.sent = this.settled = this.acknowledged = this.forgettable = this.evictions = 0;
   }
 
-  private loseOldest(): Finished {
-    return (this.pending.shift() as Pending).finish({ kind: "unknown" });
+  private finishOldest(outcome: Outcome): Finished {
+    const call = this.pending.shift() as Pending;
+    const finished = call.finish(outcome);
+    const isWanted = call.label !== 0 || call.savedOn !== null || call.restored;
+    if (this.manualAcknowledge && isWanted) this.unseen.set(finished, call);
+    return finished;
   }
 
   /**

@@ -15,7 +15,7 @@ import { bytes, counter, encode } from "./codec.js";
 import { openBrowserSocket } from "./datagram/socket.js";
 import { CallDef, type TableDef } from "./definitions.js";
 import { Dialer } from "./dialer.js";
-import { CallError, type Outcome, QueryError } from "./errors.js";
+import { type Outcome, QueryError } from "./errors.js";
 import { Emitter, type Events, type Listener } from "./events.js";
 import type { State } from "./frames.js";
 import { History } from "./history.js";
@@ -250,8 +250,13 @@ export class Client {
    * Resolves to the call's value once the cache shows its changes, or rejects with a `CallError`.
    * Calls run in the order that they are made, each at most once, through any number of reconnects.
    */
-  async call<A, V, E>(call: CallDef<A, V, E>, args: NoInfer<A>): Promise<V> {
-    return resultOf(this.send(call, args));
+  call<A, V, E>(call: CallDef<A, V, E>, args: NoInfer<A>): Promise<V> {
+    // An `async` function would take the outcome before the program has.
+    try {
+      return this.state.calls.resultOf(this.send(call, args));
+    } catch (error) {
+      return Promise.reject(error);
+    }
   }
 
   /** Makes a call that can be cancelled. `label` comes back with its outcome, even after a save. */
@@ -285,7 +290,7 @@ export class Client {
       dryRun: options.dryRun ?? false,
       consent,
     };
-    return resultOf(this.request(PUBLISH, publish, 0));
+    return this.state.calls.resultOf(this.request(PUBLISH, publish, 0));
   }
 
   /**
@@ -297,7 +302,7 @@ export class Client {
     return calls.save(history.mark(cache.offset));
   }
 
-  /** With `manualAcknowledge`, lets the world forget the outcomes reported so far. */
+  /** With `manualAcknowledge`, lets the world forget the outcomes that the program has had. */
   acknowledge(): void {
     this.state.calls.acknowledge();
     this.session.flushSoon();
@@ -344,10 +349,4 @@ export class Client {
       );
     });
   }
-}
-
-async function resultOf<V, E>(call: PendingCall<V, E>): Promise<V> {
-  const { request, outcome } = await call.finished;
-  if (outcome.kind !== "committed") throw new CallError(request, outcome);
-  return outcome.value;
 }

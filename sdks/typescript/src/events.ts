@@ -69,6 +69,10 @@ export class Emitter {
     };
   }
 
+  has(name: keyof Events): boolean {
+    return Boolean(this.listeners[name]?.length);
+  }
+
   /** A listener's exception is thrown again later, so that it cannot leave a frame half read. */
   emit<K extends keyof Events>(name: K, event: Events[K]): void {
     for (const listener of this.listeners[name] ?? []) {

@@ -7,7 +7,7 @@
 
 import { Reader, Writer } from "./binary.js";
 import { Changes, isRowOperation, type RowCache } from "./cache.js";
-import type { Calls } from "./calls.js";
+import type { Calls, Finished } from "./calls.js";
 import { broken, closedBy, QueryError } from "./errors.js";
 import { type Emitter, Update } from "./events.js";
 import type { History } from "./history.js";
@@ -28,6 +28,11 @@ export interface State {
   schema: { readonly hash: bigint; readonly schema: wire.Schema } | null;
   /** Whether the cache holds exactly the results of the standing queries. */
   resumable: boolean;
+}
+
+export function report({ calls, events }: State, call: Finished): void {
+  if (events.has("finished")) calls.handOver(call);
+  events.emit("finished", call);
 }
 
 const NO_TAG = new Reader(new Uint8Array(0));
@@ -135,7 +140,7 @@ export class FrameReader {
     cache.offset = this.announced = offset;
     update.call = call && "offset" in call.outcome ? call : null;
     events.emit("update", update);
-    if (call) events.emit("finished", call);
+    if (call) report(this.state, call);
   }
 
   private outcome(sequence: number, outcome: wire.WireOutcome): void {
@@ -143,7 +148,7 @@ export class FrameReader {
       throw broken("a call's result came before its changes");
     }
     const call = this.state.calls.settle(sequence, outcome);
-    if (call) this.state.events.emit("finished", call);
+    if (call) report(this.state, call);
   }
 
   private message(message: wire.ServerMessage): void {
@@ -222,7 +227,7 @@ export class FrameReader {
     if (state.token === this.tokenSent) state.token = welcome.token ?? state.token;
     this.phase = "syncing";
     state.events.emit("connected", { node: this.node });
-    for (const call of state.calls.forgotten()) state.events.emit("finished", call);
+    for (const call of state.calls.forgotten()) report(state, call);
   }
 
   private resume(shapes: readonly wire.Shape[]): void {

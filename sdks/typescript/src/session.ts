@@ -3,7 +3,7 @@
 import { DecodeError, Writer } from "./binary.js";
 import type { Dialer } from "./dialer.js";
 import { broken, ConnectionError, closedBy } from "./errors.js";
-import { FrameReader, type State } from "./frames.js";
+import { FrameReader, report, type State } from "./frames.js";
 import { Pacer } from "./pacer.js";
 import * as wire from "./protocol.js";
 import { isArrayBuffer, isBytes } from "./realms.js";
@@ -320,14 +320,14 @@ export class Session {
   }
 
   private refuseHeld(): void {
-    const { calls, events } = this.state;
+    const { calls } = this.state;
     clearTimeout(this.refusalTimer);
     this.refusalTimer = undefined;
     // A listener may make more calls, or end the connection.
     for (let left = calls.length; left > 0 && this.status === "live"; left--) {
       const call = calls.nextRefused();
       if (!call) break;
-      events.emit("finished", call);
+      report(this.state, call);
     }
     // The listeners' new calls were held only because they came behind those.
     if (this.status !== "live") return;
@@ -459,7 +459,7 @@ export class Session {
           state.history.forget();
         }
         state.resumable = false;
-        for (const call of state.calls.inDoubt()) state.events.emit("finished", call);
+        for (const call of state.calls.inDoubt()) report(state, call);
         state.calls.loseStream();
         return "here";
       default:

@@ -24,6 +24,7 @@ interface Options {
   saved?: string;
   manual_acknowledge?: boolean;
   fresh_token?: boolean;
+  save_in_updates?: boolean;
   bindings?: "none" | "gold_only";
 }
 
@@ -79,6 +80,10 @@ class Adapter {
         })),
         events: changes.allEvents.map(({ table, row }) => ({ table, row: this.row(table, row) })),
       });
+      if (call && options.save_in_updates) {
+        void this.obey({ do: "save" });
+        client.acknowledge();
+      }
     });
     client.on("finished", ({ request, label, outcome }) => {
       const fields = outcomeJson(outcome, this.pending.shift() ?? null);

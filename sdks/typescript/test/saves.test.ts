@@ -169,3 +169,60 @@ test("a guest's renewal does not replace a token that was set meanwhile", async 
   socket.receive(new Frame(0).welcome(1n, { token: "the guest's" }));
   assert.equal(client.token, "an account's");
 });
+
+/** With no listener, so that it takes outcomes only from promises. */
+async function awaiting(context: TestContext) {
+  const node = new Scripted({ manualAcknowledge: true });
+  context.after(() => node.stop());
+  const socket = await connect(node, 1n);
+  const commit = async (...sequences: number[]) => {
+    await actions(socket);
+    const value = { offset: 5, value: new Uint8Array() };
+    const frame = new Frame(10);
+    for (const sequence of sequences) frame.outcome(sequence, { tag: "Committed", value });
+    socket.receive(frame);
+  };
+  const saved = () => start(context, node.client.save()).client.pendingCalls;
+  return { client: node.client, socket, commit, saved };
+}
+
+test("an outcome stays in saves until the game has awaited it", async (context) => {
+  const { client, commit, saved } = await awaiting(context);
+  const { finished } = client.send(pay, { amount: 1 }, 1);
+  const value = client.call(pay, { amount: 2 });
+  assert.equal(saved(), 2);
+  await commit(1, 2);
+  await new Promise(setImmediate);
+  assert.equal(saved(), 2);
+  await value;
+  assert.equal(saved(), 1);
+  await finished;
+  assert.equal(saved(), 0);
+});
+
+test("a save after one await still holds the calls that finished with it", async (context) => {
+  const { client, commit, saved } = await awaiting(context);
+  const buyers = [1, 2, 3].map(async (label) => {
+    await client.send(pay, { amount: 1 }, label).finished;
+    return saved();
+  });
+  await commit(1, 2, 3);
+  assert.deepEqual(await Promise.all(buyers), [2, 1, 0]);
+});
+
+for (const label of [0, 1]) {
+  test(`only an unread outcome with a label holds later calls up: ${label}`, async (context) => {
+    const { client, socket, commit } = await awaiting(context);
+    const { finished } = client.send(pay, { amount: 1 }, label);
+    client.save();
+    for (let sequence = 1; sequence <= 256; sequence++) {
+      await commit(sequence);
+      client.acknowledge();
+      client.send(pay, { amount: 1 });
+    }
+    assert.deepEqual(await actions(socket), label ? [] : ["Call"]);
+    await finished;
+    client.acknowledge();
+    assert.deepEqual(await actions(socket), label ? ["Call"] : []);
+  });
+}

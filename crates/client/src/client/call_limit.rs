@@ -3,7 +3,6 @@
 //! A call beyond it gets no number, so it can be refused here, which costs the world nothing.
 
 use super::{Client, Handler};
-use crate::Event;
 use std::time::Duration;
 use worldkeep_schema::Moment;
 
@@ -21,7 +20,7 @@ impl Client {
                 let Some(call) = self.rest.calls.next_refused() else {
                     break;
                 };
-                handler(self, Event::Finished(&call));
+                self.report(&call, handler);
             }
             // The handler's new calls were held only because they came behind those.
             self.rest.calls.number_held();

@@ -427,7 +427,7 @@ impl Client {
                 }
                 self.rest.resumable = false;
                 while let Some(lost) = self.rest.calls.next_in_doubt(now) {
-                    handler(self, Event::Finished(&lost));
+                    self.report(&lost, handler);
                 }
                 self.rest.calls.lose_stream();
                 Recovery::Here

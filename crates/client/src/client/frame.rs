@@ -188,7 +188,7 @@ impl Client {
         let own = call.as_ref().filter(|call| call.outcome.is_some());
         self.commit(open, own, bytes_left, changes, handler);
         if let Some(call) = &call {
-            handler(self, Event::Finished(call));
+            self.report(call, handler);
         }
         Ok(())
     }
@@ -203,9 +203,14 @@ impl Client {
             return Err(broken("a call's result came before its changes"));
         }
         if let Some(call) = self.settle(sequence, outcome)? {
-            handler(self, Event::Finished(&call));
+            self.report(&call, handler);
         }
         Ok(())
+    }
+
+    pub(super) fn report(&mut self, call: &Finished, handler: &mut impl Handler) {
+        self.rest.calls.reporting(call.ticket);
+        handler(self, Event::Finished(call));
     }
 
     fn settle(&mut self, sequence: u64, outcome: Outcome) -> Result<Option<Finished>, Reason> {

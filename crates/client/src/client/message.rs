@@ -125,7 +125,7 @@ impl Client {
         self.enter(Phase::Syncing, now, self.rest.dialer.patience());
         handler(self, Event::Connected { node: self.node() });
         while let Some(call) = self.rest.calls.next_forgotten() {
-            handler(self, Event::Finished(&call));
+            self.report(&call, handler);
         }
         Ok(())
     }

@@ -185,9 +185,7 @@ impl Connection {
     pub fn wait(&mut self, ticket: Ticket) -> Result<Finished, Error> {
         if let Some(finished) = self.finished.remove(&ticket) {
             self.held.withdraw(ticket);
-            self.client_mut()
-                .calls_mut()
-                .handed_over(|call| call == ticket);
+            self.client_mut().calls_mut().hand_over(ticket);
             return Ok(finished);
         }
         if !self.client().is_pending(ticket) {
@@ -198,9 +196,7 @@ impl Connection {
             _ => None,
         });
         self.finished.remove(&ticket);
-        self.client_mut()
-            .calls_mut()
-            .handed_over(|call| call == ticket);
+        self.client_mut().calls_mut().hand_over(ticket);
         finished
     }
 
@@ -240,9 +236,9 @@ impl Connection {
         self.client_mut()
             .calls_mut()
             .withhold_outcomes(is_unwatched);
-        let polled = self.poll_pool(left, |_, event| {
+        let polled = self.poll_pool(left, |client, event| {
             if !take(&event) {
-                held.push(event);
+                held.push(client, event);
             }
         });
         self.client_mut().calls_mut().withhold_outcomes(false);

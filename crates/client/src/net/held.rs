@@ -17,7 +17,10 @@ pub(super) struct HeldEvents {
     bytes: usize,
     /// How many came after `events`, and found no room.
     missed: u64,
-    /// The calls in `events` whose outcomes are still to be handed over.
+    /// The outcomes among those that the world keeps until the program has had them. They follow
+    /// [`Event::Missed`], and do not count as missed.
+    late: Vec<Finished>,
+    /// The calls in `events` and `late` whose outcomes are still to be handed over.
     finished: BTreeSet<Ticket>,
 }
 
@@ -44,12 +47,22 @@ enum Held {
 
 impl HeldEvents {
     pub fn is_empty(&self) -> bool {
-        self.events.is_empty() && self.missed == 0
+        self.events.is_empty() && !self.has_overflowed()
     }
 
-    pub fn push(&mut self, event: Event<'_>) {
-        if self.missed > 0 || self.events.len() >= EVENTS_MAX || self.bytes >= BYTES_MAX {
-            self.missed += 1;
+    fn has_overflowed(&self) -> bool {
+        self.missed > 0 || !self.late.is_empty()
+    }
+
+    pub fn push(&mut self, client: &mut Client, event: Event<'_>) {
+        if self.has_overflowed() || self.events.len() >= EVENTS_MAX || self.bytes >= BYTES_MAX {
+            match event {
+                Event::Finished(call) if client.calls_mut().is_unseen(call.ticket) => {
+                    self.finished.insert(call.ticket);
+                    self.late.push(call.clone());
+                }
+                _ => self.missed += 1,
+            }
             return;
         }
         let mut bytes = 0;
@@ -86,13 +99,18 @@ impl HeldEvents {
     /// The program has had this call's outcome in another way.
     pub fn withdraw(&mut self, call: Ticket) {
         self.finished.remove(&call);
+        self.late.retain(|late| late.ticket != call);
     }
 
     /// Hands the oldest over, unless it was withdrawn. There must be one.
     pub fn deliver(&mut self, client: &mut Client, handler: &mut impl crate::Handler) {
         let Some((held, bytes)) = self.events.pop_front() else {
-            client.calls_mut().handed_over(|_| true);
-            return handler(client, Event::Missed(std::mem::take(&mut self.missed)));
+            let late = self.late.drain(..);
+            (self.events).extend(late.map(|call| (Held::Finished(call), 0)));
+            if self.missed > 0 {
+                handler(client, Event::Missed(std::mem::take(&mut self.missed)));
+            }
+            return;
         };
         self.bytes -= bytes;
         let event = match held {
@@ -112,9 +130,7 @@ impl HeldEvents {
             }),
             Held::Finished(ref finished) => match self.finished.remove(&finished.ticket) {
                 true => {
-                    client
-                        .calls_mut()
-                        .handed_over(|call| call == finished.ticket);
+                    client.calls_mut().hand_over(finished.ticket);
                     Event::Finished(finished)
                 }
                 false => return,
@@ -141,7 +157,8 @@ mod tests {
     #[test]
     fn events_beyond_the_limit_are_counted_in_their_place() {
         let (mut held, mut client) = (HeldEvents::default(), Client::new(Config::new(["a"])));
-        (0..EVENTS_MAX as u64 + 3).for_each(|at| held.push(Event::Progress(Offset(at))));
+        (0..EVENTS_MAX as u64 + 3)
+            .for_each(|at| held.push(&mut client, Event::Progress(Offset(at))));
         let mut seen = Vec::new();
         while !held.is_empty() {
             held.deliver(&mut client, &mut |_: &mut Client, event: Event<'_>| {
@@ -150,5 +167,29 @@ mod tests {
         }
         let last = format!("{:?}", Event::Progress(Offset(EVENTS_MAX as u64 - 1)));
         assert_eq!(seen[EVENTS_MAX - 1..], [last, "Missed(3)".into()]);
+    }
+
+    #[test]
+    fn an_outcome_beyond_the_limit_stays_in_saves_until_it_is_handed_over() {
+        let mut config = Config::new(["a"]);
+        config.manual_acknowledge = true;
+        let (mut held, mut client) = (HeldEvents::default(), Client::new(config));
+        (0..=EVENTS_MAX as u64).for_each(|at| held.push(&mut client, Event::Progress(Offset(at))));
+        let calls = client.calls_mut();
+        calls.push(Ticket(1), 7, crate::calls::Work::Publish(None));
+        let call = calls.next_refused().unwrap();
+        held.push(&mut client, Event::Finished(&call));
+        let mut seen = Vec::new();
+        while !held.is_empty() {
+            held.deliver(&mut client, &mut |client: &mut Client, event: Event<'_>| {
+                let saved = client.save().unwrap().requests.len();
+                match event {
+                    Event::Missed(count) => seen.push(("missed", count, saved)),
+                    Event::Finished(call) => seen.push(("finished", call.label, saved)),
+                    _ => {}
+                }
+            });
+        }
+        assert_eq!(seen, [("missed", 1, 1), ("finished", 7, 0)]);
     }
 }

@@ -26,8 +26,15 @@ namespace Worldkeep
         public Exception Error { get; private set; }
 
         /// <summary>Throws <see cref="Error"/> if there is one.</summary>
-        public T Result =>
-            IsDone && Error == null ? result : throw Error ?? new InvalidOperationException("the answer has not come yet");
+        public T Result
+        {
+            get
+            {
+                if (!IsDone || Error != null) throw Error ?? new InvalidOperationException("the answer has not come yet");
+                OnTaken();
+                return result;
+            }
+        }
 
         public bool IsCompleted => IsDone;
 
@@ -41,6 +48,8 @@ namespace Worldkeep
             if (IsDone) continuation();
             else continuations += continuation;
         }
+
+        private protected virtual void OnTaken() { }
 
         /// <summary>Only the first time counts.</summary>
         internal void Settle(T value, Exception error = null)

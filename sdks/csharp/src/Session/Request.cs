@@ -49,6 +49,8 @@ namespace Worldkeep
         public Intent Intent;
         /// <summary>Null if it comes from a save, so that nobody waits for it.</summary>
         public Action<Outcome, Exception> Settle;
+        /// <summary>The game has had its outcome. That is only noted here, since a result may be read on any thread.</summary>
+        public volatile bool IsTaken;
 
         public bool HasNumber => Id.Sequence != 0;
 
@@ -56,6 +58,9 @@ namespace Worldkeep
 
         /// <summary>Whether it may have run on a stream that is now gone.</summary>
         public bool IsInDoubt => MayHaveRun || DateTime.UtcNow - SavedOn > SaveAgeMax;
+
+        /// <summary>Whether the game has shown that it will ask for the outcome, however late.</summary>
+        public bool MustBeTaken => Label != 0 && Settle != null && Intent == Intent.Run;
 
         public void Cancel()
         {
@@ -120,5 +125,7 @@ namespace Worldkeep
 
         /// <summary>Stops it from being sent, or sent again. It finishes as refused unless a copy got through.</summary>
         public void Cancel() => request.Cancel();
+
+        private protected override void OnTaken() => request.IsTaken = true;
     }
 }

@@ -25,6 +25,17 @@ namespace Worldkeep
         private readonly bool manualAcknowledge;
         /// <summary>Those that have a number come first.</summary>
         private readonly List<Request> pending = new List<Request>();
+        /// <summary>
+        /// Finished requests, in order, whose outcomes the game may have yet to take. Saves keep those, and they are not
+        /// acknowledged. It is empty unless the game acknowledges by hand.
+        /// </summary>
+        private readonly List<Request> unseen = new List<Request>();
+        private Request lastFinished;
+        /// <summary>
+        /// The game may never take the outcomes from `Acknowledged` up to here, so they are acknowledged for it once they shut the
+        /// window.
+        /// </summary>
+        private ulong forgettable;
         private Identity world;
         /// <summary>0 for none.</summary>
         private ulong stream;
@@ -82,7 +93,20 @@ namespace Worldkeep
             foreach (var request in pending.Where(request => request.Owner == null && !request.HasNumber)) request.Cancel();
         }
 
-        public void Acknowledge() => Acknowledged = Settled;
+        public void Acknowledge()
+        {
+            DropTaken();
+            Acknowledged = Math.Max(Acknowledged, LastBeforeUnseen(_ => true));
+            forgettable = LastBeforeUnseen(request => request.MustBeTaken);
+        }
+
+        private void DropTaken() => unseen.RemoveAll(request => request.IsTaken);
+
+        private ulong LastBeforeUnseen(Predicate<Request> counts) =>
+            unseen.Find(request => request.HasNumber && counts(request))?.Id.Sequence - 1 ?? Settled;
+
+        /// <summary>A handler is about to be told of the request that has just finished.</summary>
+        public void HandOver() => lastFinished.IsTaken = true;
 
         public void Push(Request request)
         {
@@ -115,9 +139,13 @@ namespace Worldkeep
             }
         }
 
-        public Outcome NextRefused() => HasOneToRefuse
-            ? FinishOldest(WireOutcome.Refused(Oldest.Intent == Intent.Run ? Refusal.Overloaded : Refusal.Cancelled))
-            : null;
+        public Outcome NextRefused()
+        {
+            if (!HasOneToRefuse) return null;
+            var refusal = Oldest.Intent == Intent.Run ? Refusal.Overloaded : Refusal.Cancelled;
+            Oldest.Cancel();
+            return FinishOldest(WireOutcome.Refused(refusal));
+        }
 
         public byte[] Save(HistoryMark? history)
         {
@@ -127,8 +155,10 @@ namespace Worldkeep
                 else if (Limit != null && request.Intent == Intent.Run)
                     (request.Intent, request.IsBarredByLimit) = (Intent.Cancel, true);
             }
-            var writer = world.Write(new Writer().Raw(SaveSignature)).Varint(stream).Varint(Settled);
-            return HistoryMark.Write(writer, history).List(pending, request => request.Save(writer)).ToArray();
+            DropTaken();
+            var requests = unseen.Concat(pending).OrderBy(request => !request.HasNumber).ToArray();
+            var writer = world.Write(new Writer().Raw(SaveSignature)).Varint(stream).Varint(LastBeforeUnseen(_ => true));
+            return HistoryMark.Write(writer, history).List(requests, request => request.Save(writer)).ToArray();
         }
 
         /// <summary>Returns the save's history.</summary>
@@ -193,7 +223,7 @@ namespace Worldkeep
         public bool WriteNext(Writer writer)
         {
             var request = sent < pending.Count ? pending[sent] : null;
-            if (request?.HasNumber != true || request.Id.Sequence > Acknowledged + Wire.RequestsInFlightMax) return false;
+            if (request?.HasNumber != true || !MakeRoomFor(request.Id.Sequence)) return false;
             sent++;
             if (!request.MayHaveRun && request.SavedOn == null) Adapt(request);
             request.MayHaveRun = true;
@@ -207,6 +237,15 @@ namespace Worldkeep
             else writer.Count((int)RequestAction.Call).Varint(Catalog?.Resolve(request.Signature) ?? Catalog.NoSuchCall)
                 .Bytes(request.Body);
             if (isMarked) writer.Varint(request.Mark);
+            return true;
+        }
+
+        private bool MakeRoomFor(ulong sequence)
+        {
+            if (sequence <= Acknowledged + Wire.RequestsInFlightMax) return true;
+            if (sequence > forgettable + Wire.RequestsInFlightMax) return false;
+            Acknowledged = sequence - Wire.RequestsInFlightMax;
+            unseen.RemoveAll(request => !request.MustBeTaken && request.Id.Sequence <= Acknowledged);
             return true;
         }
 
@@ -236,9 +275,14 @@ namespace Worldkeep
         public Outcome Settle(ulong sequence, WireOutcome outcome)
         {
             CheckTurn(sequence);
+            bool isRepeat = sequence <= Settled;
             (Expected, Settled) = (sequence + 1, Math.Max(Settled, sequence));
-            if (!manualAcknowledge) Acknowledge();
-            if (Oldest?.Id.Sequence != sequence) return null;
+            if (!manualAcknowledge) Acknowledged = Settled;
+            if (Oldest?.Id.Sequence != sequence)
+            {
+                if (!isRepeat && sequence == Math.Max(forgettable, Acknowledged) + 1) forgettable = sequence;
+                return null;
+            }
             sent--;
             return FinishOldest(outcome);
         }
@@ -250,13 +294,15 @@ namespace Worldkeep
         public void LoseStream()
         {
             foreach (var request in pending) (request.Id, request.SavedOn) = (default, null);
-            (world, stream, nextSequence, sent, Settled, Acknowledged, Evictions) = (default, 0, 0, 0, 0, 0, 0);
+            foreach (var request in unseen) (request.Id, request.Intent) = (default, Intent.ReportUnknown);
+            (world, stream, nextSequence, sent, Settled, Acknowledged, forgettable, Evictions) = (default, 0, 0, 0, 0, 0, 0, 0);
         }
 
         private Outcome FinishOldest(WireOutcome outcome)
         {
-            var request = pending[0];
+            var request = lastFinished = pending[0];
             pending.RemoveAt(0);
+            if (manualAcknowledge && (request.Label != 0 || request.SavedOn != null || request.Settle == null)) unseen.Add(request);
             return request.Finish(outcome);
         }
 

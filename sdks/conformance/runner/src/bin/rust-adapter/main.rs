@@ -11,8 +11,8 @@ use serde_json::Value as Json;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::Duration;
 use worldkeep_client::{
-    Client, Config, Pool, Publish, Query, QueryChange, QueryId, Saved, SocketOptions, Ticket,
-    TokenRequest,
+    Client, Config, Event, Pool, Publish, Query, QueryChange, QueryId, Saved, SocketOptions,
+    Ticket, TokenRequest,
 };
 use worldkeep_schema::{Call, Codec, RequestId, StreamId, Value};
 
@@ -47,7 +47,12 @@ fn main() -> Result<()> {
             Err(TryRecvError::Disconnected) => return Ok(()),
             Err(TryRecvError::Empty) => {
                 pool.poll(Duration::from_secs(1), |_, client, event| {
-                    reporter.event(client, event)
+                    let is_own = matches!(&event, Event::Update(update) if update.call.is_some());
+                    reporter.event(client, event);
+                    if is_own && options["save_in_updates"] == true {
+                        report::saved(client);
+                        client.acknowledge();
+                    }
                 })?;
             }
         }
