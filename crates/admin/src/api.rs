@@ -8,11 +8,11 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
-use ureq::unversioned::transport::DefaultConnector;
-use worldkeep_auth::{AUTHORITY_CERTIFICATE_FILE, KeyError, Signer, TokenError};
+use worldkeep_auth::{AUTHORITY_CERTIFICATE_FILE, Signer, TokenError};
 
+use crate::error::{MarkingConnector, NotSent};
 use crate::resolver::NumbersFirst;
-use crate::{LocalCluster, Status};
+use crate::{ApiError, LocalCluster, Status};
 
 const ADMIN_TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -36,26 +36,6 @@ enum Credential {
     Token(String),
     /// Signs a token for each request, so that a command can outlast any one token.
     AdminKey(Arc<Signer>),
-}
-
-/// Why a request did not get a good answer.
-#[derive(Debug, thiserror::Error)]
-pub enum ApiError {
-    /// The request may or may not have reached the node.
-    #[error("no answer from {url}: {cause}")]
-    NoAnswer { url: String, cause: String },
-    /// `body` is the whole JSON answer.
-    #[error("{message}")]
-    Refused {
-        status: u16,
-        code: String,
-        message: String,
-        body: Box<Value>,
-    },
-    #[error("`{0}` is not a node's address: its scheme must be http, https, ws or wss")]
-    Scheme(String),
-    #[error(transparent)]
-    Keys(#[from] KeyError),
 }
 
 /// How to publish a module.
@@ -108,7 +88,7 @@ impl Api {
             timeout: REQUEST_TIMEOUT,
             agent: ureq::Agent::with_parts(
                 config.build(),
-                DefaultConnector::new(),
+                MarkingConnector::default(),
                 NumbersFirst::default(),
             ),
         })
@@ -182,11 +162,14 @@ impl Api {
         name: &str,
         arguments: Value,
     ) -> Result<Value, ApiError> {
-        match self.post(
-            &format!("/v1/call/{name}"),
-            &json!({ "arguments": arguments, "request_id": request_id }),
-        ) {
-            Err(ApiError::Refused { body, .. }) if body["outcome"].is_string() => Ok(*body),
+        let body = json!({ "arguments": arguments, "request_id": request_id });
+        match self.change(&format!("/v1/call/{name}"), &body, "outcome") {
+            // `outcome_unknown` leaves the call to be repeated.
+            Err(ApiError::Refused { code, body, .. })
+                if body["outcome"].is_string() && code != "outcome_unknown" =>
+            {
+                Ok(*body)
+            }
             answer => answer,
         }
     }
@@ -223,8 +206,33 @@ impl Api {
             options.consent.join(",")
         );
         let patient = self.with_timeout(Self::PUBLISH_PATIENCE + self.timeout);
-        let answer: Value = patient.post_bytes(&path, module)?;
+        let answer = patient.change_with_bytes(&path, module, "report")?;
         Ok(answer["report"].as_str().unwrap_or_default().to_owned())
+    }
+
+    /// A `POST` of JSON that changes something. A proxy may answer with status 200 too, so success
+    /// counts only if the answer has the field `proof`, as the node's does.
+    pub fn change(&self, path: &str, body: &Value, proof: &str) -> Result<Value, ApiError> {
+        self.change_with_bytes(path, body.to_string().as_bytes(), proof)
+    }
+
+    /// Like [`Api::change`], with any body.
+    pub fn change_with_bytes(
+        &self,
+        path: &str,
+        body: &[u8],
+        proof: &str,
+    ) -> Result<Value, ApiError> {
+        self.check_proof(self.post_bytes(path, body)?, proof)
+    }
+
+    pub(crate) fn check_proof(&self, answer: Value, proof: &str) -> Result<Value, ApiError> {
+        match answer.get(proof) {
+            Some(_) => Ok(answer),
+            None => Err(self.no_answer(format!(
+                "what came has no `{proof}`, so it is not the node's"
+            ))),
+        }
     }
 
     /// Any `GET`, decoded from JSON.
@@ -287,7 +295,14 @@ impl Api {
         &self,
         sent: Result<ureq::http::Response<ureq::Body>, ureq::Error>,
     ) -> Result<Vec<u8>, ApiError> {
-        let mut response = sent.map_err(|error| self.no_answer(error))?;
+        let mut response = sent.map_err(|error| match error {
+            ureq::Error::Other(cause) if cause.is::<NotSent>() => ApiError::NoAnswer {
+                url: self.url.clone(),
+                cause: cause.to_string(),
+                was_sent: false,
+            },
+            error => self.no_answer(error),
+        })?;
         let status = response.status();
         let body = response
             .body_mut()
@@ -298,18 +313,12 @@ impl Api {
         if status.is_success() {
             return Ok(body);
         }
-        let body: Value = serde_json::from_slice(&body).unwrap_or_default();
-        let text = |key: &str| {
-            body[key]
-                .as_str()
-                .map_or_else(|| status.to_string(), str::to_owned)
-        };
-        Err(ApiError::Refused {
-            status: status.as_u16(),
-            code: text("code"),
-            message: self.explain(text("message")),
-            body: Box::new(body),
-        })
+        let mut error = ApiError::refusal(status.as_u16(), &body)
+            .unwrap_or_else(|| self.no_answer(format!("{status}, which is not the node's answer")));
+        if let ApiError::Refused { message, .. } = &mut error {
+            *message = self.explain(std::mem::take(message));
+        }
+        Err(error)
     }
 
     /// A node goes by the voters' clocks, or by its own until it has read those.
@@ -333,6 +342,7 @@ impl Api {
         ApiError::NoAnswer {
             url: self.url.clone(),
             cause: cause.to_string(),
+            was_sent: true,
         }
     }
 }

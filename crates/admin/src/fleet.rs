@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::{Api, ApiError, Role, Status};
 
@@ -21,6 +21,9 @@ pub struct Fleet {
 pub enum FleetError {
     #[error(transparent)]
     Api(#[from] ApiError),
+    /// The operation has begun, or may have.
+    #[error(transparent)]
+    Unfinished(ApiError),
     #[error("none of the nodes given is {0}")]
     NoSuchNode(&'static str),
     #[error("{0} and {1} hold different worlds")]
@@ -35,6 +38,21 @@ pub enum FleetError {
     DrainEnded(String),
     #[error("gave up waiting: {0}")]
     TimedOut(String),
+}
+
+impl FleetError {
+    /// Whether the operation may have taken effect, or still may.
+    pub fn may_have_run(&self) -> bool {
+        matches!(self, Self::Unfinished(_) | Self::TimedOut(_))
+    }
+
+    /// For the error of a request that changes something.
+    pub(crate) fn of_change(error: ApiError) -> Self {
+        match error.may_have_run() {
+            true => Self::Unfinished(error),
+            false => Self::Api(error),
+        }
+    }
 }
 
 /// Is told how long work is going, in whole sentences.
@@ -116,7 +134,8 @@ impl Fleet {
     /// Sends each node's clients elsewhere, and waits until they have gone.
     pub fn drain(&self, progress: Progress<'_>) -> Result<(), FleetError> {
         for node in &self.nodes {
-            node.post::<Value>("/v1/admin/drain", &json!({}))?;
+            (node.change("/v1/admin/drain", &json!({}), "clients"))
+                .map_err(FleetError::of_change)?;
             let status = wait_for(node, progress, |status| {
                 (status.draining && status.clients > 0).then(|| clients_left(status))
             })?;
@@ -152,7 +171,8 @@ impl Fleet {
                 .map_err(FleetError::Interrupted)?;
             waiting.retain(|node| *node != next);
             let (node, count) = (&self.nodes[next], self.nodes.len());
-            let leaving: Restarting = node.post("/v1/admin/restart", &json!({}))?;
+            let leaving: Restarting =
+                (node.post("/v1/admin/restart", &json!({}))).map_err(FleetError::of_change)?;
             progress(&format!(
                 "restarting {} ({} of {count})",
                 node.url(),
@@ -262,7 +282,7 @@ fn keep_trying<T>(
         let state = match attempt() {
             Ok(result) => return Ok(result),
             Err(Setback::NotYet(state)) => state,
-            Err(Setback::Failed(error)) => return Err(error.into()),
+            Err(Setback::Failed(error)) => return Err(FleetError::Unfinished(error)),
         };
         if start.elapsed() > PATIENCE {
             return Err(FleetError::TimedOut(state));

@@ -50,14 +50,15 @@ impl Fleet {
             } else {
                 "/v1/admin/found"
             };
-            answer.send(receiver.upload::<Value>(path, &mut upload, total))
+            let uploaded = receiver.upload::<Value>(path, &mut upload, total);
+            answer.send(uploaded.and_then(|answer| receiver.check_proof(answer, "world")))
         });
         let (mut is_founded, mut last_seen) = (false, None);
         let (mut moved_at, mut reported_at) = (Instant::now(), Instant::now());
         loop {
             std::thread::sleep(POLL_PERIOD);
             if let Ok(answer) = answered.try_recv() {
-                answer?;
+                answer.map_err(FleetError::of_change)?;
                 is_founded = true;
             }
             if is_founded && let Some(status) = voter.status().ok().filter(|status| status.serving)
@@ -130,7 +131,7 @@ mod tests {
             if head[0].starts_with("POST") {
                 receive(&mut request);
             }
-            let status = r#"{"id": 1, "serving": true}"#;
+            let status = r#"{"id": 1, "serving": true, "world": "00"}"#;
             _ = write!(
                 &socket,
                 "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{status}"

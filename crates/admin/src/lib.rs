@@ -12,6 +12,7 @@
 
 mod api;
 mod binary;
+mod error;
 mod fleet;
 mod founding;
 mod json;
@@ -21,8 +22,9 @@ mod relay;
 mod resolver;
 mod status;
 
-pub use api::{Api, ApiError, PublishOptions};
+pub use api::{Api, PublishOptions};
 pub use binary::workspace_binary;
+pub use error::ApiError;
 pub use fleet::{Fleet, FleetError, Progress};
 pub use founding::Founding;
 pub use json::read_json;

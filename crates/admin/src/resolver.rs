@@ -8,6 +8,8 @@ use ureq::http::Uri;
 use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
 use ureq::unversioned::transport::NextTimeout;
 
+use crate::error::NotSent;
+
 #[derive(Debug, Default)]
 pub(crate) struct NumbersFirst(DefaultResolver);
 
@@ -19,7 +21,7 @@ impl Resolver for NumbersFirst {
         timeout: NextTimeout,
     ) -> Result<ResolvedSocketAddrs, ureq::Error> {
         let Some(address) = uri.authority().and_then(|host| host.as_str().parse().ok()) else {
-            return self.0.resolve(uri, config, timeout);
+            return self.0.resolve(uri, config, timeout).map_err(NotSent::wrap);
         };
         let mut addresses = self.empty();
         addresses.push(address);

@@ -2,9 +2,10 @@
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use serde_json::{Value, json};
+use serde_json::json;
 use worldkeep_admin::ApiError;
 
+use crate::outcome::{self, SEE_STATUS};
 use crate::target::Target;
 
 #[derive(Args)]
@@ -26,24 +27,27 @@ impl AcceptLoss {
         );
         let fleet = self.target.fleet()?;
         fleet.voter()?;
-        let mut is_accepted = false;
+        let mut accepted = Vec::new();
         for (node, status) in fleet.nodes.iter().zip(fleet.statuses()) {
             let Some(id) = status.ok().and_then(|status| status.id) else {
                 continue;
             };
-            match node.post::<Value>("/v1/admin/accept-loss", &json!({})) {
-                Ok(_) => {
-                    show!("voter {id} has given up the entries that it lost");
-                    is_accepted = true;
-                }
+            match node.change("/v1/admin/accept-loss", &json!({}), "primary") {
+                Ok(_) => accepted.push(format!("voter {id} has given up the entries that it lost")),
                 Err(ApiError::Refused { code, .. }) if code == "no_loss" => {}
-                Err(error) => return Err(error.into()),
+                Err(error) if accepted.is_empty() => outcome::of(Err(error), SEE_STATUS)?,
+                Err(error) => {
+                    let done = accepted.join("; ");
+                    return Err(outcome::in_doubt(format!(
+                        "{done}; but voter {id}: {error}"
+                    )));
+                }
             }
         }
         ensure!(
-            is_accepted,
+            !accepted.is_empty(),
             "no voter that answers is waiting for a loss to be accepted; see `worldkeep status`"
         );
-        Ok(())
+        outcome::show_done(accepted.join("\n"))
     }
 }

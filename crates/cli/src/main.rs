@@ -18,7 +18,9 @@ mod local;
 mod log_output;
 mod node;
 mod operate;
+mod outcome;
 mod purge;
+mod request_ids;
 mod requests;
 mod restore;
 mod status;
@@ -150,7 +152,7 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             terminal::progress(&terminal::error_line(&error));
-            ExitCode::FAILURE
+            outcome::exit_code(&error)
         }
     }
 }

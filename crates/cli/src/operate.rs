@@ -2,25 +2,27 @@
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use serde_json::{Value, json};
+use serde_json::json;
 
+use crate::outcome::{self, SEE_STATUS, show_done};
 use crate::target::Target;
 use crate::terminal::progress;
 
 pub fn found(target: &Target) -> Result<()> {
-    let status = target.fleet()?.found(Default::default(), &mut progress)?;
-    show!("founded world {}", status.world.unwrap_or_default());
-    Ok(())
+    let status = outcome::of_fleet(target.fleet()?.found(Default::default(), &mut progress))?;
+    show_done(format_args!(
+        "founded world {}",
+        status.world.unwrap_or_default()
+    ))
 }
 
 pub fn rolling_restart(target: &Target) -> Result<()> {
     let fleet = target.fleet()?;
-    fleet.restart_in_turn(&mut progress)?;
-    show!(
-        "all {} nodes were restarted and are serving",
-        fleet.nodes.len()
-    );
-    Ok(())
+    outcome::of_fleet(fleet.restart_in_turn(&mut progress))?;
+    let count = fleet.nodes.len();
+    show_done(format_args!(
+        "all {count} nodes were restarted and are serving"
+    ))
 }
 
 #[derive(Args)]
@@ -39,11 +41,12 @@ impl Drain {
         self.target.nodes = vec![self.url];
         let fleet = self.target.fleet()?;
         if !self.undo {
-            return Ok(fleet.drain(&mut progress)?);
+            return outcome::of_fleet(fleet.drain(&mut progress));
         }
-        fleet.nodes[0].post::<Value>("/v1/admin/drain", &json!({ "undo": true }))?;
-        let (url, status) = (fleet.nodes[0].url(), fleet.nodes[0].status()?);
-        progress(&match status.serving {
+        let (node, url) = (&fleet.nodes[0], fleet.nodes[0].url());
+        let answer = node.change("/v1/admin/drain", &json!({ "undo": true }), "clients");
+        outcome::of(answer, SEE_STATUS)?;
+        progress(&match node.status().is_ok_and(|status| status.serving) {
             true => format!("{url} takes clients again"),
             false => format!("{url} is no longer drained, and will take clients once it serves"),
         });
@@ -62,13 +65,12 @@ pub struct HandOver {
 
 impl HandOver {
     pub fn run(self) -> Result<()> {
-        let answer: Value = self
-            .target
-            .fleet()?
+        let (fleet, body) = (self.target.fleet()?, json!({ "to": self.to }));
+        let answer = fleet
             .primary()?
-            .post("/v1/admin/hand-over", &json!({ "to": self.to }))?;
-        show!("voter {} is the primary", answer["primary"]);
-        Ok(())
+            .change("/v1/admin/hand-over", &body, "primary");
+        let answer = outcome::of(answer, SEE_STATUS)?;
+        show_done(format_args!("voter {} is the primary", answer["primary"]))
     }
 }
 
@@ -93,14 +95,12 @@ impl ReplaceVoter {
             target,
         } = self;
         let body = json!({ "old": old, "new": new, "address": address });
-        target
-            .fleet()?
-            .primary()?
-            .post::<Value>("/v1/admin/replace-voter", &body)?;
-        show!(
+        let answer =
+            (target.fleet()?.primary()?).change("/v1/admin/replace-voter", &body, "primary");
+        outcome::of(answer, SEE_STATUS)?;
+        show_done(format_args!(
             "voter {old} is shut out, and voter {new} has its seat; start it with an empty data directory"
-        );
-        Ok(())
+        ))
     }
 }
 
@@ -125,13 +125,13 @@ impl RemoveVoter {
              Until `replace-voter` fills the seat, the loss of either stops the world.\n\
              To go ahead, add --accept-risk."
         );
-        self.target
-            .fleet()?
+        let (fleet, body) = (self.target.fleet()?, json!({ "id": id }));
+        let answer = fleet
             .voter()?
-            .post::<Value>("/v1/admin/remove-voter", &json!({ "id": id }))?;
-        show!(
+            .change("/v1/admin/remove-voter", &body, "primary");
+        outcome::of(answer, SEE_STATUS)?;
+        show_done(format_args!(
             "voter {id} is shut out; fill its seat soon with `worldkeep replace-voter {id} NEW ADDRESS`"
-        );
-        Ok(())
+        ))
     }
 }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use serde_json::{Value, json};
+use anyhow::{Result, bail};
+use serde_json::json;
 
+use crate::outcome;
 use crate::target::Target;
 use crate::terminal::progress;
 
@@ -15,7 +16,7 @@ const PURGE_TIMEOUT: Duration = Duration::from_secs(3600);
 pub fn purge(target: &Target) -> Result<()> {
     let fleet = target.fleet()?;
     let (voters, statuses) = (fleet.voter()?.status()?.voters, fleet.statuses());
-    let mut missed = Vec::new();
+    let (mut missed, mut may_have_run) = (Vec::new(), false);
     for id in voters.iter().map(|voter| voter.id) {
         let found = (statuses.iter())
             .position(|status| status.as_ref().is_ok_and(|status| status.id == Some(id)));
@@ -24,18 +25,20 @@ pub fn purge(target: &Target) -> Result<()> {
             continue;
         };
         progress(&format!("voter {id} is writing a checkpoint"));
-        if let Err(error) = node.post::<Value>("/v1/admin/purge", &json!({})) {
+        if let Err(error) = node.change("/v1/admin/purge", &json!({}), "purged") {
+            may_have_run |= error.may_have_run();
             missed.push(format!("voter {id}: {error}"));
         }
     }
-    ensure!(
-        missed.is_empty(),
-        "erased rows may still be on a disk: {}",
-        missed.join("; ")
-    );
-    show!(
+    let problem = format!("erased rows may still be on a disk: {}", missed.join("; "));
+    if may_have_run {
+        return Err(outcome::in_doubt(problem));
+    }
+    if !missed.is_empty() {
+        bail!(problem);
+    }
+    outcome::show_done(format_args!(
         "the files of all {} voters hold nothing that was erased before this command",
         voters.len()
-    );
-    Ok(())
+    ))
 }

@@ -6,13 +6,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use serde_json::Value;
-use worldkeep_admin::{Api, ApiError, Fleet};
+use worldkeep_admin::{Api, Fleet};
 use worldkeep_auth::{Scope, Signer};
 
-use crate::call;
 use crate::consent::{Consent, ask_at_terminal};
 use crate::target::{DEFAULT_KEYS, Target, ready_node};
 use crate::terminal::{print_table, printable, printable_line, progress};
+use crate::{call, outcome};
 
 /// A `.wasm` file as it is, or a crate's directory once built.
 pub fn read_module(path: &Path) -> Result<Vec<u8>> {
@@ -45,7 +45,7 @@ pub struct Publishing {
 impl Publish {
     pub fn run(self) -> Result<()> {
         let (fleet, module) = (self.publishing.target.fleet()?, read_module(&self.module)?);
-        let advice = "a dry run shows what is left to do";
+        let advice = "see by a dry run what is left to do";
         self.publishing.send(&ready_node(fleet)?, &module, advice)
     }
 }
@@ -60,15 +60,11 @@ impl Publishing {
         ));
         let agree = |plan: &str, _: &[String]| self.consent.is_bare() && ask_at_terminal(plan);
         let answer = (self.consent).publish(node, module, self.dry_run, agree);
-        let report = answer.inspect_err(|error| {
-            let is_unknown =
-                matches!(error, ApiError::Refused { code, .. } if code == "outcome_unknown");
-            if !self.dry_run && (is_unknown || matches!(error, ApiError::NoAnswer { .. })) {
-                progress(&format!("the module may have been published; {advice}"));
-            }
-        })?;
-        show!("{}", printable(report.trim_end()));
-        Ok(())
+        if self.dry_run {
+            show!("{}", printable(answer?.trim_end()));
+            return Ok(());
+        }
+        outcome::show_done(printable(outcome::of(answer, advice)?.trim_end()))
     }
 }
 
@@ -120,27 +116,25 @@ impl Call {
         let arguments = parse_json(&self.arguments)?;
         let answer = call::settle(self.asker.fleet()?, self.request_id, &self.name, &arguments)?;
         let committed = answer["outcome"] == "committed";
+        let show = |json: &Value| outcome::show_done(printable_line(&json.to_string()));
         let mut written = Ok(());
         if self.asker.json {
-            written = call::show(&answer);
+            written = show(&answer);
         } else if committed {
             progress(&format!("committed at offset {}", answer["offset"]));
             match answer.get("value") {
-                Some(value) => written = call::show(value),
+                Some(value) => written = show(value),
                 None => progress("its value cannot be shown, since the call's types have changed"),
             }
         }
         let message = answer["message"].as_str().unwrap_or_default();
         if answer["outcome"] == "gone" {
-            call::exit_in_doubt(message);
+            return Err(outcome::in_doubt(message));
         }
         if !committed {
             bail!(printable_line(message));
         }
-        if let Err(error) = written {
-            call::exit_unwritten(&error);
-        }
-        Ok(())
+        written
     }
 }
 

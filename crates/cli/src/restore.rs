@@ -6,11 +6,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use serde_json::{Value, json};
+use serde_json::json;
 use worldkeep_admin::{ApiError, FleetError, Founding};
 use worldkeep_backup::{Point, Recorder, Restored, utc};
 use worldkeep_schema::{Offset, Timestamp, write_bytes};
 
+use crate::outcome::{self, show_done};
 use crate::target::{Target, ready_node};
 use crate::terminal::progress;
 
@@ -76,16 +77,14 @@ impl Restore {
                 | FleetError::NoSuchNode(_)),
             ) => Err(error)
                 .context("a restore needs three running voters with empty data directories"),
-            founded => Ok(founded?),
+            founded => outcome::of_fleet(founded),
         }?;
-        show!(
-            "restored as world {} at {summary}",
-            status.world.unwrap_or_default()
-        );
+        let world = status.world.unwrap_or_default();
+        show_done(format_args!("restored as world {world} at {summary}"))?;
         if status.held {
-            show!(
-                "The world is held: no timer fires and no player gets in until you run `worldkeep open`."
-            );
+            show_done(
+                "The world is held: no timer fires and no player gets in until you run `worldkeep open`.",
+            )?;
         }
         Ok(())
     }
@@ -122,7 +121,7 @@ impl Restore {
 }
 
 pub fn open(target: &Target) -> Result<()> {
-    ready_node(target.fleet()?)?.post::<Value>("/v1/admin/open", &json!({}))?;
-    show!("the world is open");
-    Ok(())
+    let answer = ready_node(target.fleet()?)?.change("/v1/admin/open", &json!({}), "held");
+    outcome::of(answer, "repeat it, which is safe")?;
+    show_done("the world is open")
 }

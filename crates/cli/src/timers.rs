@@ -2,8 +2,9 @@
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use serde_json::{Value, json};
+use serde_json::json;
 
+use crate::outcome;
 use crate::target::Target;
 
 #[derive(Subcommand)]
@@ -28,8 +29,11 @@ impl Timer {
             Timer::Retry(which) => (which, "/v1/admin/retry-timer", "will run again"),
             Timer::Cancel(which) => (which, "/v1/admin/cancel-timer", "is cancelled"),
         };
-        (target.fleet()?.primary()?).post::<Value>(path, &json!({ "id": id }))?;
-        show!("timer {id} {result}");
-        Ok(())
+        let answer = (target.fleet()?.primary()?).change(path, &json!({ "id": id }), "offset");
+        outcome::of(
+            answer,
+            "query $timers, $runs and $failures before you repeat it",
+        )?;
+        outcome::show_done(format_args!("timer {id} {result}"))
     }
 }

@@ -99,7 +99,7 @@ impl World {
 
     /// Whether the stream is known to be from `term` or a later one. The terms' numbers cannot
     /// tell, since a restored world counts afresh.
-    pub fn has_issued_since(&self, term: u64, stream: StreamId) -> bool {
+    fn has_issued_since(&self, term: u64, stream: StreamId) -> bool {
         (self.terms.starts.iter()).any(|start| start.term == term && stream > start.last_stream)
     }
 

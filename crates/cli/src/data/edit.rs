@@ -1,15 +1,19 @@
 //! `worldkeep edit`.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::Args;
 use serde_json::{Value, json};
 use worldkeep_admin::ApiError;
 
 use super::Editor;
-use crate::call;
+use crate::outcome;
+use crate::request_ids::{Fate, Nodes};
 use crate::requests::parse_json;
-use crate::target::ready_node;
-use crate::terminal::progress;
+use crate::terminal::{printable_line, progress};
+
+const PATH: &str = "/v1/admin/edit";
+/// How often a statement is tried again, because a call changed one of its rows first.
+const ATTEMPTS_MAX: u64 = 20;
 
 #[derive(Args)]
 pub struct Edit {
@@ -26,15 +30,29 @@ impl Edit {
     pub fn run(self) -> Result<()> {
         let (parameters, dry_run) = (parse_json(&self.parameters)?, self.editor.dry_run);
         let body = json!({ "statement": self.sql, "parameters": parameters, "dry_run": dry_run });
-        let answer: Value = match ready_node(self.editor.fleet()?)?.post("/v1/admin/edit", &body) {
-            Err(error) if !dry_run && is_in_doubt(&error) => call::exit_in_doubt(&format!(
-                "{error}; look for it with `worldkeep changes` before you repeat it"
-            )),
-            answer => answer?,
+        let mut nodes = Nodes::ready_first(self.editor.fleet()?)?;
+        let answer = match dry_run {
+            true => nodes.first().change(PATH, &body, "offset")?,
+            false => make(&mut nodes, body)?,
+        };
+        let (offset, Some(count)) = (answer["offset"].as_u64(), answer["count"].as_u64()) else {
+            progress(&match answer["offset"].as_u64() {
+                Some(offset) => format!(
+                    "committed at offset {offset}; the answer with its rows was lost, but `worldkeep changes` has them"
+                ),
+                None => "nothing was changed".to_owned(),
+            });
+            return Ok(());
         };
         let rows = answer["rows"].as_array().map_or(&[][..], Vec::as_slice);
-        let written = rows.iter().try_for_each(call::show);
-        let count = answer["count"].as_u64().unwrap_or_default();
+        let mut lines = rows.iter().map(|row| printable_line(&row.to_string()));
+        let written = match offset {
+            Some(_) => lines.try_for_each(outcome::show_done),
+            None => {
+                lines.for_each(|line| show!("{line}"));
+                Ok(())
+            }
+        };
         let counted = match count {
             1 => "1 row".to_owned(),
             _ if count > rows.len() as u64 => {
@@ -42,26 +60,41 @@ impl Edit {
             }
             _ => format!("{count} rows"),
         };
-        progress(&match answer["offset"].as_u64() {
+        progress(&match offset {
             Some(offset) => format!("committed at offset {offset}: {counted}"),
             None if dry_run => format!("nothing was changed, as asked; it would edit {counted}"),
             None => "nothing was changed, since no row meets the condition".to_owned(),
         });
-        match written {
-            Err(error) if answer["offset"].is_u64() => call::exit_unwritten(&error),
-            written => Ok(written?),
-        }
+        written
     }
 }
 
-fn is_in_doubt(error: &ApiError) -> bool {
-    match error {
-        ApiError::Refused {
-            code, status, body, ..
-        } => {
-            // A proxy's own answer has no code, and says nothing of the request's fate.
-            code == "outcome_unknown" || (*status >= 500 && body["code"].is_null())
+/// An edit whose answer is lost may still be on its way, so only cancelling its ID settles it.
+fn make(nodes: &mut Nodes, mut body: Value) -> Result<Value> {
+    let mut id = nodes.new_id()?;
+    let error = loop {
+        body["request_id"] = id.to_string().into();
+        match nodes.first().change(PATH, &body, "offset") {
+            Err(error) if is_outdated(&error) && id.sequence < ATTEMPTS_MAX => id.sequence += 1,
+            Err(error) if error.may_have_run() => break error,
+            answer => return Ok(answer?),
         }
-        other => matches!(other, ApiError::NoAnswer { .. }),
-    }
+    };
+    progress(&printable_line(&format!(
+        "{error}; cancelling request {id}, unless it has run"
+    )));
+    let cause = match nodes.cancel(id) {
+        Fate::Committed(offset) => return Ok(json!({ "offset": offset })),
+        Fate::NotRun => bail!("the edit changed nothing, and never will; its answer was lost"),
+        Fate::Overtaken => "its outcome is no longer kept".to_owned(),
+        Fate::Unknown(cause) => cause,
+    };
+    Err(outcome::in_doubt(format!(
+        "{cause}; the edit may have run, or still run; before you repeat it, settle that by \
+         POST /v1/requests/{id}/cancel, with an administrator's token of the same name"
+    )))
+}
+
+fn is_outdated(error: &ApiError) -> bool {
+    matches!(error, ApiError::Refused { body, .. } if body["outcome"] == "rejected" && body["retry"] == true)
 }

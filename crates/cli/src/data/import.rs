@@ -4,16 +4,16 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Error, Result, anyhow, ensure};
 use clap::Args;
-use serde_json::{Value, json};
-use worldkeep_admin::{Api, ApiError};
+use worldkeep_admin::ApiError;
 use worldkeep_protocol::{Edit, RowEdit, TableShape};
-use worldkeep_schema::{Codec, Schema};
+use worldkeep_schema::{Codec, RequestId, Schema};
 
 use super::file::{self, Numbered};
 use super::{Editor, Progress, table_of_rows};
-use crate::target::ready_node;
+use crate::outcome;
+use crate::request_ids::{Fate, Nodes, parse_id};
 use crate::terminal::{progress, stop_flag};
 
 /// Players wait while a batch is applied, on the writer and on each node.
@@ -35,19 +35,28 @@ pub struct Import {
     /// Go on with an import that stopped, from this row of the file
     #[arg(long, value_name = "ROW", default_value_t = 1)]
     from_row: usize,
+    /// The request that the stopped import named with that row, so that no batch is made twice
+    #[arg(long, value_name = "ID", value_parser = parse_id, requires = "from_row", conflicts_with = "dry_run")]
+    request_id: Option<RequestId>,
     #[command(flatten)]
     editor: Editor,
 }
 
-struct NextId {
-    stream: String,
-    sequence: u64,
+/// Where the batches go. A stream's IDs stand for consecutive batches, each sent only after the one
+/// before it has committed. So one row and its ID lead to how far a stopped import had got.
+struct Sender<'a> {
+    nodes: Nodes,
+    stop: &'a AtomicBool,
+    /// That of the next batch. A batch that is not made ends its stream.
+    id: Option<RequestId>,
+    /// The next batch has been sent, and may have been made.
+    is_in_doubt: bool,
 }
 
 impl Import {
     pub fn run(self) -> Result<()> {
-        let mut node = ready_node(self.editor.fleet()?)?;
-        let schema = Schema::from_bytes(&node.get_bytes("/v1/schema?binary=true")?)?;
+        let mut nodes = Nodes::ready_first(self.editor.fleet()?)?;
+        let schema = Schema::from_bytes(&nodes.first().get_bytes("/v1/schema?binary=true")?)?;
         let table = table_of_rows(&schema, &self.table)?;
         let refusal = || format!("nothing was imported from {}", self.file.display());
         progress(&format!("reading {}", self.file.display()));
@@ -56,10 +65,19 @@ impl Import {
         // The game must not give out an id that a later batch brings.
         let (mut edit, layout) = (Edit::of(TableShape::whole(table)), table.layout());
         (rows.iter()).for_each(|(_, row)| edit.reserve_id(layout.key(row, &mut Vec::new())));
-        let rows = &rows[rows.partition_point(|(number, _)| *number < self.from_row)..];
+        let mut rows = &rows[rows.partition_point(|(number, _)| *number < self.from_row)..];
+        if let Some(id) = self.request_id {
+            rows = skip_imported(&mut nodes, id, rows)?;
+        }
         let stop = stop_flag()?;
+        let mut sender = Sender {
+            nodes,
+            stop: &stop,
+            id: None,
+            is_in_doubt: false,
+        };
         edit.dry_run = true;
-        (self.send_all(&mut node, &mut edit, rows, &stop))
+        (self.send_all(&mut sender, &mut edit, rows))
             .map_err(|(_, error)| error.context(refusal()))?;
         if self.editor.dry_run {
             progress(&format!(
@@ -69,12 +87,18 @@ impl Import {
             return Ok(());
         }
         edit.dry_run = false;
-        self.send_all(&mut node, &mut edit, rows, &stop)
-            .map_err(|(next, error)| {
-                error.context(format!(
-                    "the rows before {next} are imported; go on with --from-row {next}"
-                ))
-            })?;
+        if let Err((next, error)) = self.send_all(&mut sender, &mut edit, rows) {
+            return Err(match sender.id.filter(|_| sender.is_in_doubt) {
+                Some(id) => outcome::in_doubt(format!(
+                    "{error:#}; the rows before {next} are imported, and the next batch may be; \
+                     go on within an hour, with --from-row {next} --request-id {id}"
+                )),
+                None if next == rows[0].0 => error.context(refusal()),
+                None => outcome::in_doubt(format!(
+                    "{error:#}; the rows before {next} are imported; go on with --from-row {next}"
+                )),
+            });
+        }
         progress(&format!("imported {} rows", rows.len()));
         Ok(())
     }
@@ -82,99 +106,142 @@ impl Import {
     /// An error comes with the number of its batch's first row.
     fn send_all(
         &self,
-        node: &mut Api,
+        sender: &mut Sender<'_>,
         edit: &mut Edit,
         rows: &[Numbered],
-        stop: &AtomicBool,
-    ) -> Result<(), (usize, anyhow::Error)> {
+    ) -> Result<(), (usize, Error)> {
         let verb = if edit.dry_run { "checked" } else { "imported" };
         let (mut meter, mut rest) = (Progress::new(verb, rows.len()), rows);
-        let mut id = None;
         while let [(next, _), ..] = rest {
-            let done = rows.len() - rest.len();
-            match edit.dry_run {
-                // Going on from a row that was only checked would leave out those before it.
-                true => meter.tell(done, format_args!("")),
-                false => meter.tell(done, format_args!("; the next is row {next}")),
-            }
-            let mut bytes = 0;
-            let fitting = rest.iter().take(BATCH_ROWS_MAX).take_while(|(_, row)| {
-                bytes += row.len();
-                bytes <= BATCH_BYTES
-            });
+            // A dry run has no ID, and going on from one of its rows would leave out those before.
+            let place = sender.id.map(|id| format!("; {}", place(*next, id)));
+            meter.tell(
+                rows.len() - rest.len(),
+                format_args!("{}", place.unwrap_or_default()),
+            );
             let batch;
-            (batch, rest) = rest.split_at(fitting.count().max(1));
+            (batch, rest) = split_batch(rest);
             let change = if self.replace {
                 RowEdit::Upsert
             } else {
                 RowEdit::Ensure
             };
             edit.rows = batch.iter().map(|(_, row)| change(row.clone())).collect();
-            self.send((node, &mut id), edit, batch, stop)
+            self.send(sender, edit, batch)
                 .map_err(|error| (*next, error))?;
         }
         Ok(())
     }
 
-    fn send(
-        &self,
-        (node, id): (&mut Api, &mut Option<NextId>),
-        edit: &Edit,
-        batch: &[Numbered],
-        stop: &AtomicBool,
-    ) -> Result<()> {
+    /// Sends a batch again only once it surely was not made. A second making would undo what the
+    /// game has done to its rows since the first.
+    fn send(&self, sender: &mut Sender<'_>, edit: &Edit, batch: &[Numbered]) -> Result<()> {
         let (start, body) = (Instant::now(), edit.to_bytes());
         loop {
-            ensure!(!stop.load(Ordering::Relaxed), "stopped by a signal");
-            let patient = node.with_timeout(REQUEST_PATIENCE);
-            let Err(error) = post(&patient, (!edit.dry_run).then_some(id), &body) else {
-                return Ok(());
+            ensure!(!sender.stop.load(Ordering::Relaxed), "stopped by a signal");
+            let problem = match sender.try_batch(&body, edit.dry_run, batch)? {
+                Ok(()) => return Ok(()),
+                Err(problem) => problem,
             };
-            if let ApiError::Refused { body, .. } = &error
-                && let Some((number, _)) = body["position"]
-                    .as_u64()
-                    .and_then(|it| batch.get(it as usize))
-            {
-                return Err(anyhow!("row {number}: {error}"));
-            }
-            let may_pass = matches!(
-                error,
-                ApiError::NoAnswer { .. }
-                    | ApiError::Refused {
-                        status: 429 | 500..,
-                        ..
-                    }
-            );
-            ensure!(may_pass && start.elapsed() < BATCH_PATIENCE, error);
+            ensure!(start.elapsed() < BATCH_PATIENCE, problem);
             std::thread::sleep(RETRY_PAUSE);
-            if let Ok(ready) = ready_node(self.editor.fleet()?) {
-                *node = ready;
+            if let Ok(nodes) = Nodes::ready_first(self.editor.fleet()?) {
+                sender.nodes = nodes;
             }
         }
     }
 }
 
-/// Sends a batch under the next ID, which stays the same until an answer settles it. Making the
-/// batch a second time would undo what the game has done to its rows since the first.
-fn post(node: &Api, next: Option<&mut Option<NextId>>, batch: &[u8]) -> Result<Value, ApiError> {
-    let id = match next {
-        None => return node.post_bytes("/v1/admin/import", batch),
-        Some(Some(id)) => id,
-        Some(next) => {
-            let opened: Value = node.post("/v1/streams", &json!({}))?;
-            let stream = opened["stream"].as_str().unwrap_or_default().to_owned();
-            next.insert(NextId {
-                stream,
-                sequence: 1,
-            })
+impl Sender<'_> {
+    /// The inner error may pass with time.
+    fn try_batch(&mut self, body: &[u8], is_dry: bool, batch: &[Numbered]) -> Result<Result<()>> {
+        if let Some(id) = self.id.filter(|_| self.is_in_doubt) {
+            return Ok(self.settle(id, anyhow!("a batch's answer was lost")));
         }
-    };
-    let path = format!("/v1/admin/import?request_id={}-{}", id.stream, id.sequence);
-    let answer = node.post_bytes(&path, batch);
-    let is_settled = match &answer {
-        Err(ApiError::Refused { body, .. }) => body["outcome"] == "refused",
-        other => other.is_ok(),
-    };
-    id.sequence += u64::from(is_settled);
-    answer
+        if !is_dry && self.id.is_none() {
+            let id = match self.nodes.new_id() {
+                Ok(id) => *self.id.insert(id),
+                Err(error) if error.is::<ApiError>() => return Err(error),
+                Err(error) => return Ok(Err(error)),
+            };
+            progress(&place(batch[0].0, id));
+        }
+        let query = self.id.map(|id| format!("?request_id={id}"));
+        let path = format!("/v1/admin/import{}", query.unwrap_or_default());
+        let node = self.nodes.first().with_timeout(REQUEST_PATIENCE);
+        let error = match (node.change_with_bytes(&path, body, "offset"), self.id) {
+            (Ok(_), _) => {
+                self.advance();
+                return Ok(Ok(()));
+            }
+            (Err(error), Some(id)) if error.may_have_run() => {
+                return Ok(self.settle(id, error.into()));
+            }
+            (Err(error), _) => error,
+        };
+        self.id = None;
+        if let ApiError::Refused { body, .. } = &error
+            && let Some((number, _)) = body["position"]
+                .as_u64()
+                .and_then(|it| batch.get(it as usize))
+        {
+            return Err(anyhow!("row {number}: {error}"));
+        }
+        ensure!(error.is_temporary(), error);
+        Ok(Err(error.into()))
+    }
+
+    /// Fails with `cause` unless the batch under `id` was made.
+    fn settle(&mut self, id: RequestId, cause: Error) -> Result<()> {
+        self.is_in_doubt = false;
+        match self.nodes.cancel(id) {
+            Fate::Committed(_) => {
+                self.advance();
+                return Ok(());
+            }
+            Fate::NotRun => self.id = None,
+            Fate::Overtaken | Fate::Unknown(_) => self.is_in_doubt = true,
+        }
+        Err(cause)
+    }
+
+    fn advance(&mut self) {
+        if let Some(id) = &mut self.id {
+            id.sequence += 1;
+        }
+    }
+}
+
+fn place(row: usize, id: RequestId) -> String {
+    format!("the next is row {row}, as request {id}")
+}
+
+fn split_batch(rows: &[Numbered]) -> (&[Numbered], &[Numbered]) {
+    let mut bytes = 0;
+    let fitting = rows.iter().take(BATCH_ROWS_MAX).take_while(|(_, row)| {
+        bytes += row.len();
+        bytes <= BATCH_BYTES
+    });
+    rows.split_at(fitting.count().max(1))
+}
+
+/// Leaves out the batches that a stopped import made from `id` on, and cancels its next.
+fn skip_imported<'a>(
+    nodes: &mut Nodes,
+    mut id: RequestId,
+    mut rows: &'a [Numbered],
+) -> Result<&'a [Numbered]> {
+    while let [(next, _), ..] = rows {
+        match nodes.cancel(id) {
+            Fate::Committed(_) | Fate::Overtaken => rows = split_batch(rows).1,
+            Fate::NotRun => break,
+            Fate::Unknown(cause) => {
+                return Err(outcome::in_doubt(format!(
+                    "{cause}; so it is not known whether row {next} and those after it are imported"
+                )));
+            }
+        }
+        id.sequence += 1;
+    }
+    Ok(rows)
 }

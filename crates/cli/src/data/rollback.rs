@@ -78,7 +78,7 @@ impl Rollback {
             "going back to the module that was replaced at offset {offset}, at {time}"
         ));
         let advice = format!(
-            "a second rollback would undo it, so repeat this one only if a dry run still names offset {offset}"
+            "repeat it only if a dry run still names offset {offset}: a second rollback would undo it"
         );
         self.publishing.send(&node, old.bytes(), &advice)
     }

@@ -15,6 +15,18 @@ pub struct Message {
 }
 
 impl Message {
+    pub fn answer(status: u16, body: &str) -> Self {
+        let length = format!("content-length: {}", body.len());
+        Self {
+            head: vec![format!("HTTP/1.1 {status} Meddled"), length],
+            body: body.into(),
+        }
+    }
+
+    pub fn is_post_to(&self, path: &str) -> bool {
+        self.head[0].starts_with(&format!("POST {path}"))
+    }
+
     fn read(socket: &TcpStream) -> io::Result<Self> {
         let (mut from, mut body) = (BufReader::new(socket), Vec::new());
         let lines = from.by_ref().lines().map_while(Result::ok);

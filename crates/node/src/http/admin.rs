@@ -14,9 +14,10 @@ use worldkeep_protocol::{Action, Publish};
 use worldkeep_schema::limits::{MODULE_BYTES_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{Codec, Outcome, Refusal};
 
-use super::calls::{refusal_error, unknown};
+use super::calls::refusal_error;
 use super::error::{Answer, Json};
 use super::extract::{Admin, Empty, JsonBody, Observer, Options, read_body};
+use super::requests::unknown_until_cancelled;
 use super::{Gateway, HttpError, Shared};
 use crate::clock;
 use crate::threads::visit;
@@ -79,7 +80,7 @@ pub(super) async fn publish(
     let mut session = gateway.pool.take(&caller, None).await?;
     let id = session.next_request();
     let outcome = session.request(action, Api::PUBLISH_PATIENCE).await;
-    let outcome = outcome.map_err(|error| unknown(id, &error))?;
+    let outcome = outcome.map_err(|error| unknown_until_cancelled(id, &error))?;
     // A long plan would leave the stream no room for the outcomes of later calls.
     if outcome.to_bytes().len() <= RESULT_BYTES_MAX {
         gateway.pool.put(&caller, None, session);

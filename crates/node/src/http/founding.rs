@@ -101,12 +101,11 @@ pub(super) async fn open(
         let status = gateway.node.status().await;
         if status.serving && !status.held {
             tracing::info!(by = %caller.principal.identity, "told to open the world");
-            return Json::ok(json!({}));
+            return Json::ok(json!({ "held": false }));
         }
         gateway.node.router.send_to_writer(&Input::OpenWorld);
         tokio::time::sleep(OPENING_CHECK_PERIOD).await;
     }
-    Err(HttpError::unavailable(
-        "the opening has not committed, though it still may; repeat it",
-    ))
+    let message = "the opening has not committed, though it still may; repeat it";
+    Err(HttpError::in_doubt(message).with("retry", true))
 }

@@ -11,7 +11,6 @@ mod closing;
 mod console;
 mod directory;
 mod edits;
-mod erased_ids;
 mod error;
 mod extract;
 mod founding;
@@ -21,6 +20,7 @@ mod metrics;
 mod pool;
 mod purge;
 mod queries;
+mod requests;
 mod session;
 mod timers;
 mod unread_body;
@@ -66,7 +66,6 @@ struct Gateway {
     node: Arc<Node>,
     pool: Pool,
     probe: Probe,
-    first_term: erased_ids::FirstTerm,
     freshness: Freshness,
     large_answers: LargeAnswers,
     check_successor: SuccessorCheck,
@@ -83,7 +82,6 @@ pub(crate) async fn serve(
     let gateway = Arc::new(Gateway {
         pool: Pool::new(&node),
         probe: Probe::default(),
-        first_term: Default::default(),
         freshness: Freshness::default(),
         large_answers: LargeAnswers::default(),
         check_successor,

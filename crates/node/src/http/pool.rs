@@ -5,11 +5,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use worldkeep_schema::{Identity, Principal, StreamId};
+use worldkeep_state::{Input, is_early_stream};
 
 use super::HttpError;
 use super::extract::Caller;
 use super::session::Session;
 use crate::node::Node;
+use crate::threads::visit;
 
 /// Well below the silence after which a client is dropped.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
@@ -78,6 +80,34 @@ impl Pool {
             Err(_) => drop(self.idle().checks.remove(&identity)),
         }
         opened
+    }
+
+    /// A session for a request whose caller gave no ID, and will be told one.
+    pub async fn take_unique(&self, caller: &Caller) -> Result<Session, HttpError> {
+        match self.take(caller, None).await? {
+            session if is_early_stream(session.stream) => self.open_unique(caller).await,
+            session => Ok(session),
+        }
+    }
+
+    /// A new stream whose ID a world that is founded in this one's place will not issue. HTTP names
+    /// no world, so the caller could not tell the two apart.
+    pub async fn open_unique(&self, caller: &Caller) -> Result<Session, HttpError> {
+        let mut tries_left = 2;
+        loop {
+            let is_early = visit(&self.node.router.committed, |committed| {
+                (committed.world()).is_some_and(|world| is_early_stream(world.next_stream()))
+            });
+            if is_early.await {
+                self.node.router.send_to_writer(&Input::SkipStreams);
+            }
+            let session = Session::open(&self.node, &caller.token, None).await?;
+            // The input may have been lost, or else the skip is a short one, which is as good.
+            if !is_early_stream(session.stream) || tries_left == 0 {
+                return Ok(session);
+            }
+            tries_left -= 1;
+        }
     }
 
     fn is_trusted(&self, player: Identity) -> bool {

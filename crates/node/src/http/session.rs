@@ -13,11 +13,12 @@ use worldkeep_protocol::{
     Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, CloseReason, Found, Hello, HelloExtension,
     Origin, Parts, Query, Request, Resume, Rows, ServerMessage, VERSION,
 };
-use worldkeep_schema::limits::{KEPT_OUTCOME_BYTES_MAX, RESULT_BYTES_MAX};
-use worldkeep_schema::{Codec, DecodeError, Offset, Outcome, Reader, RequestId, Schema, StreamId};
+use worldkeep_schema::limits::{KEPT_OUTCOME_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX};
+use worldkeep_schema::{
+    Codec, DecodeError, Offset, Outcome, Reader, Refusal, RequestId, Schema, StreamId,
+};
 
 use super::HttpError;
-use super::erased_ids::END_MARK;
 use crate::node::Node;
 use crate::threads::sessions::ToSessions;
 use crate::threads::{Address, Letter};
@@ -39,18 +40,21 @@ pub(super) struct Session {
     /// The offset of a block that has not ended.
     block_offset: Offset,
     acknowledged: u64,
-    /// The sizes of the outcomes after `acknowledged`, oldest first.
-    kept: VecDeque<usize>,
+    /// The outcomes after `acknowledged`, oldest first.
+    kept: VecDeque<Kept>,
+    /// The marks of the outcomes from earlier connections that have yet to arrive.
+    earlier_marks: VecDeque<u64>,
     pub schema: Arc<Schema>,
     pub stream: StreamId,
     pub next_sequence: u64,
     /// It ended because another connection took its stream.
     pub was_superseded: bool,
-    /// The stream takes no more requests. See [`erased_ids`](super::erased_ids).
-    pub has_ended: bool,
-    /// The latest term when it opened, and how many images the node had loaded.
-    pub term: u64,
-    pub restores: u64,
+}
+
+struct Kept {
+    bytes: usize,
+    /// An SDK made the request, so only that SDK knows when the game has had the outcome.
+    is_an_sdks: bool,
 }
 
 enum Heard {
@@ -91,13 +95,11 @@ impl Session {
             block_offset,
             acknowledged: 0,
             kept: VecDeque::new(),
+            earlier_marks: VecDeque::new(),
             schema,
             stream: StreamId(0),
             next_sequence: 0,
             was_superseded: false,
-            has_ended: false,
-            term: 0,
-            restores: replica.counters.restores,
         };
         let resume = stream.map(|stream| Resume {
             world,
@@ -137,6 +139,26 @@ impl Session {
         }
     }
 
+    /// Whether another request would have to acknowledge an outcome that is an SDK's.
+    pub fn is_full(&self) -> bool {
+        self.kept.len() as u64 >= REQUESTS_IN_FLIGHT_MAX && self.kept[0].is_an_sdks
+    }
+
+    /// A cancellation may be of an SDK's saved call, so it lets go of no more than it must.
+    fn make_room_for(&mut self, action: &Action) {
+        let (count_max, bytes_max) = match action {
+            Action::Refuse(_) => (REQUESTS_IN_FLIGHT_MAX as usize, usize::MAX),
+            _ => (OUTCOMES_KEPT, KEPT_BYTES_MAX),
+        };
+        let mut bytes: usize = self.kept.iter().map(|kept| kept.bytes).sum();
+        while (self.kept.len() >= count_max || bytes > bytes_max)
+            && let Some(oldest) = self.kept.pop_front_if(|kept| !kept.is_an_sdks)
+        {
+            bytes -= oldest.bytes;
+            self.acknowledged += 1;
+        }
+    }
+
     /// After an error the request may or may not have run.
     pub async fn request(
         &mut self,
@@ -154,10 +176,7 @@ impl Session {
     ) -> Result<Outcome, HttpError> {
         let sequence = self.next_sequence;
         self.next_sequence += 1;
-        while self.kept.len() >= OUTCOMES_KEPT || self.kept.iter().sum::<usize>() > KEPT_BYTES_MAX {
-            self.kept.pop_front();
-            self.acknowledged += 1;
-        }
+        self.make_room_for(&action);
         let acknowledged = self.acknowledged;
         let request = Request {
             sequence,
@@ -280,15 +299,20 @@ impl Session {
     }
 
     fn hear_outcome(&mut self, sequence: Option<u64>, outcome: Outcome) {
-        self.kept.push_back(outcome.to_bytes().len());
+        // The upper half of an SDK's mark is 0. So is that of a cancellation over HTTP.
+        let has_sdks_mark =
+            (self.earlier_marks.pop_front()).is_some_and(|mark| (1..1 << 32).contains(&mark));
+        self.kept.push_back(Kept {
+            bytes: outcome.to_bytes().len(),
+            is_an_sdks: has_sdks_mark && outcome != Outcome::Refused(Refusal::Cancelled),
+        });
         self.heard.push_back(Heard::Outcome(sequence, outcome));
     }
 
     fn hear(&mut self, message: Box<ServerMessage>, offset: &mut Offset) {
         match *message {
             ServerMessage::ExtendedWelcome(welcome, extension) => {
-                self.has_ended = extension.marks.last() == Some(&END_MARK);
-                self.term = extension.term;
+                self.earlier_marks = extension.marks.into();
                 (self.stream, self.next_sequence) = (welcome.stream, welcome.next_sequence);
                 self.acknowledged = welcome.acknowledged;
             }

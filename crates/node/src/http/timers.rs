@@ -8,9 +8,10 @@ use serde_json::json;
 use worldkeep_protocol::{Action, TimerCommand};
 use worldkeep_schema::Outcome;
 
-use super::calls::{refusal_error, unknown};
+use super::calls::refusal_error;
 use super::error::{Answer, Json};
 use super::extract::{Admin, JsonBody};
+use super::requests::unknown_until_cancelled;
 use super::{Gateway, Shared};
 
 /// Outlasts a failover.
@@ -42,7 +43,7 @@ async fn send(gateway: &Gateway, Admin(caller): Admin, command: TimerCommand) ->
     let mut session = gateway.pool.take(&caller, None).await?;
     let request = session.next_request();
     let outcome = session.request(Action::Timer(command), PATIENCE).await;
-    let outcome = outcome.map_err(|error| unknown(request, &error))?;
+    let outcome = outcome.map_err(|error| unknown_until_cancelled(request, &error))?;
     gateway.pool.put(&caller, None, session);
     match outcome {
         Outcome::Committed { offset, .. } => {

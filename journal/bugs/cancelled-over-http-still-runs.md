@@ -1,0 +1,25 @@
+# An ID that "will not run" ran
+
+Scripts: `cancelled-over-http-still-runs` and `import-runs-on-ended-stream`, found by a model that tested the clients, and `edge-hands-out-erased-id`, by one
+that tested the operator's tools.
+
+**How it showed.** After a hand-over, cancelling the second of a game's two saved calls gave `gone`. The game then ran it, and its first call, which nobody
+had cancelled, ended as cancelled. An import ran under such an ID too. And an edge that had been cut off during a rollback told a worker to use an erased ID again.
+
+**Cause.** A skipped ID "ended" its stream, by a cancellation of the next ID with a special mark. Only the handler of HTTP calls knew that mark. Whether to end
+a stream was guessed from the terms that the node had followed, and a node that lagged had not seen all of them.
+
+| Option, the first two only reasoned about | Verdict |
+| --- | --- |
+| Teach the writer the mark | It still cancels an innocent call, and an acknowledgement erases the mark. |
+| Cancel every ID up to the one named | It cancels calls that nobody gave up, and any number of them. |
+| Delete the mechanism | Chosen. It existed only because `out_of_order` named the next ID. |
+
+A skipped ID now always gets `out_of_order`, which has no outcome and names no other ID. So nothing is claimed that the writer does not enforce. Calls,
+cancellations, edits and batches pass through one function for this, in `http/requests.rs`.
+
+**Cost.** `out_of_order` has lost `next_request_id`. A worker that is ahead of a restored world gets it in place of `stream_gone`. A stream that the last release
+had ended takes requests again, if it outlives the upgrade.
+
+**Tests.** `cancelling_a_skipped_id_says_nothing_final_and_cancels_no_other`, which fails against the last release. Two tests of restores had asserted that
+the stream ends, and now assert that nothing runs and that no erased ID is named.
