@@ -4,7 +4,6 @@ use crate::error::Result;
 use crate::positions::AmbiguousPositions;
 use crate::rule::Rule;
 use crate::{Key, Plan, Scalar, contain_panic, parse, plan};
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use worldkeep_protocol::TableShape;
 use worldkeep_schema::{
@@ -93,15 +92,21 @@ impl Catalog {
         contain_panic(|| Plan::new(self, parse::query(self, text, admin)?, reader))
     }
 
-    /// The columns that rules look values up in, and that no index has.
-    pub fn unindexed_rule_columns(&self) -> BTreeSet<(TableId, usize)> {
+    /// The sets of columns that rules look values up in, and that no index has whole.
+    pub fn unindexed_rule_columns(&self) -> Vec<(TableId, ColumnMask)> {
         let rules = self
             .tables()
             .filter_map(|table| table.rule.as_ref()?.as_ref().ok());
-        let subqueries = rules.flat_map(|rule| &rule.plan.subqueries);
-        subqueries
-            .filter_map(|subquery| subquery.unindexed_partners(self))
-            .collect()
+        let mut lacking = Vec::from_iter(rules.flat_map(|rule| rule.lookups(self)));
+        lacking.retain(|&(table, columns)| {
+            let has_all =
+                |path: &Path| path.known_prefix(columns) == columns.0.count_ones() as usize;
+            let table = self.table(table);
+            !table.is_identified_by(columns) && !table.paths.iter().any(has_all)
+        });
+        lacking.sort_unstable_by_key(|&(table, columns)| (table, columns.0));
+        lacking.dedup();
+        lacking
     }
 
     #[inline]

@@ -62,6 +62,12 @@ pub enum Test {
         comparison: Comparison,
         right: usize,
     },
+    /// Whether the rule lets through what the query asks for. It looks at no column.
+    Verdict {
+        holds: bool,
+        /// Keeps different guesses apart, so that their number does not depend on which hold.
+        guess: u64,
+    },
 }
 
 impl Test {
@@ -79,6 +85,7 @@ impl Test {
                 comparison,
                 right,
             } => comparison.holds(&table.value(row, *left), &table.value(row, *right)),
+            Test::Verdict { holds, .. } => *holds,
         }
     }
 
@@ -91,7 +98,7 @@ impl Test {
             + match self {
                 Test::Within { low, high, .. } => bound(low) + bound(high),
                 Test::NoneOf { values, .. } => values.iter().map(Scalar::bytes).sum(),
-                Test::Columns { .. } => 0,
+                Test::Columns { .. } | Test::Verdict { .. } => 0,
             }
     }
 
@@ -99,6 +106,7 @@ impl Test {
         match *self {
             Test::Within { column, .. } | Test::NoneOf { column, .. } => 1 << column,
             Test::Columns { left, right, .. } => 1 << left | 1 << right,
+            Test::Verdict { .. } => 0,
         }
     }
 }

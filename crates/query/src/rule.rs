@@ -25,6 +25,13 @@ pub(crate) struct Shape {
     pub tests: usize,
     /// Each link's table, and whether a row has one partner there at most.
     pub links: Vec<(TableId, bool)>,
+    /// Whether rows decide how many keys and ranges it opens, rather than its text alone.
+    pub is_looked_up: bool,
+    /// The columns that it constrains by itself, and those that it does through a link.
+    pub constrained: ColumnMask,
+    pub linked: ColumnMask,
+    /// Whether all that it opens can be said as one set of conditions, in which no key comes twice.
+    pub is_one_permit: bool,
 }
 
 impl Rule {
@@ -50,6 +57,31 @@ impl Rule {
         ColumnMask(masks.reduce(|all, next| all & next).unwrap_or(0))
     }
 
+    /// For each of its links, the far table and the columns whose values it looks up there.
+    pub fn lookups<'r>(
+        &'r self,
+        catalog: &'r Catalog,
+    ) -> impl Iterator<Item = (TableId, ColumnMask)> {
+        let joins = self.plan.branches.iter().flat_map(|branch| &branch.links);
+        let joins = joins.map(|link| (&link.step, link.on.iter().fold(0, |m, on| m | 1 << on.1)));
+        let subqueries = self.plan.subqueries.iter().flat_map(|subquery| {
+            let lasts = subquery.branches.iter().filter_map(|it| it.anchors.last());
+            lasts.filter_map(|last| Some((&last.step, 1 << subquery.partners?.1)))
+        });
+        joins.chain(subqueries).map(|(step, joined): (_, u128)| {
+            let table = catalog.table(step.table);
+            let fixing = step.conditions.iter().filter(|(column, condition)| {
+                condition.is_fixing()
+                    && !condition.has_subquery()
+                    && !is_float(present_type(table.column_type(*column)))
+            });
+            (
+                step.table,
+                ColumnMask(fixing.fold(joined, |m, (column, _)| m | 1 << column)),
+            )
+        })
+    }
+
     /// The columns that any branch restricts.
     pub fn columns(&self) -> ColumnMask {
         let targets = self.plan.branches.iter().flat_map(|branch| &branch.target);
@@ -71,7 +103,11 @@ impl Shape {
             if let Some((subquery, _)) = plan.as_link(catalog, (step.table, *column), condition) {
                 let (far, output) = plan.subqueries[subquery].partners.expect("a link");
                 shape.links.push(link(far, 1 << output));
-            } else if condition.is_fixing() && !is_float(ty) {
+                shape.linked.0 |= 1 << column;
+                continue;
+            }
+            shape.constrained.0 |= 1 << column;
+            if condition.is_fixing() && !is_float(ty) {
                 shape.equal.0 |= 1 << column;
             } else {
                 shape.tests += 1;
@@ -87,6 +123,12 @@ impl Shape {
                 .filter(|c| !c.1.is_fixing())
                 .count();
         }
+        let steps = branch.links.iter().map(|link| &link.step).chain([step]);
+        let conditions = steps.flat_map(|step| &step.conditions).map(|it| &it.1);
+        let mut conditions = conditions.chain(branch.checks.iter().map(|atom| &atom.condition));
+        shape.is_looked_up = !branch.anchors.is_empty() || conditions.any(Condition::has_subquery);
+        shape.is_one_permit = branch.anchors.is_empty()
+            || shape.equal.0.count_ones() <= 1 && shape.tests + shape.links.len() == 0;
         shape
     }
 }

@@ -169,6 +169,16 @@ impl Condition {
         )
     }
 
+    pub fn has_subquery(&self) -> bool {
+        matches!(
+            self,
+            Condition::In {
+                set: Set::Subquery(_),
+                ..
+            }
+        )
+    }
+
     pub fn operand(&self) -> Option<&Term> {
         match self {
             Condition::Compare(_, term) => Some(term),

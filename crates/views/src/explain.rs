@@ -366,7 +366,7 @@ impl<'a> Anchors<'a> for Notes<'a, '_> {
         Ok(())
     }
 
-    fn check_hidden(&mut self) -> Result<(), QueryError> {
-        self.snapshot.check_hidden()
+    fn pay(&mut self, steps: usize) -> Result<(), QueryError> {
+        self.snapshot.pay(steps)
     }
 }

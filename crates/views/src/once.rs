@@ -33,8 +33,8 @@ impl<'a> Anchors<'a> for Snapshot<'a, '_> {
         self.budget.close_rule()
     }
 
-    fn check_hidden(&mut self) -> Result<(), QueryError> {
-        self.on(Meter::Hidden, |_| ());
+    fn pay(&mut self, steps: usize) -> Result<(), QueryError> {
+        self.budget.spend(steps);
         self.budget.check()
     }
 }

@@ -2,6 +2,7 @@
 
 mod arguments;
 mod domain;
+mod guesses;
 mod permits;
 mod step;
 
@@ -26,9 +27,6 @@ use worldkeep_schema::{ColumnMask, Identity, TableId, Type, Value};
 pub const SELECTIONS_MAX: usize = 4096;
 /// Bounds the time and the memory of one binding. A step is about one value handled.
 const STEPS_MAX: usize = 100_000;
-/// What rules multiply a query out into is hidden, and a fixed limit on it could be aimed at. So it
-/// is handed to the reader's limit in pieces of this size.
-const HIDDEN_STEPS_AT_ONCE: usize = 4096;
 /// Keeping a row that is followed, and sorting it among the others.
 const STEPS_PER_ANCHOR_ROW: usize = 3;
 /// Selections are compared in pairs, to drop those within another, only if they are this few.
@@ -69,8 +67,8 @@ pub trait Anchors<'r> {
     /// Hears that the work on [`Meter::Rule`] since the last call was all for one rule.
     fn close_rule(&mut self) -> Result<()>;
 
-    /// Fails once the work on [`Meter::Hidden`] is too much.
-    fn check_hidden(&mut self) -> Result<()>;
+    /// Pays on [`Meter::Open`] for steps that may follow. Fails if that is too much.
+    fn pay(&mut self, steps: usize) -> Result<()>;
 }
 
 /// What a query means to one viewer at one offset.
@@ -129,7 +127,7 @@ impl Plan {
             binder.fill(conditions, (target, &branch.links), purpose)?;
             count += binder
                 .select(conditions, purpose, |found| selections.push(found))?
-                .count;
+                .count();
             match count <= SELECTIONS_MAX {
                 true => Ok(()),
                 false => Err(too_many_selections()),
@@ -180,9 +178,8 @@ struct Binder<'a, 'b, 'r> {
     rows: SmallVec<[(usize, &'a Table, &'r [u8]); 4]>,
     followed: Option<DefaultHasher>,
     steps: usize,
-    hidden_steps: usize,
-    /// The hidden steps that open ones have paid for.
-    covered_steps: usize,
+    /// The keys that were guessed at, and left no selection if the guess was wrong.
+    plain_guesses: usize,
     scratch: Vec<u8>,
 }
 
@@ -212,17 +209,13 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
             rows: SmallVec::new(),
             followed: plan.has_rules().then(DefaultHasher::new),
             steps: 0,
-            hidden_steps: 0,
-            covered_steps: 0,
+            plain_guesses: 0,
             scratch: Vec::new(),
         }
     }
 
     fn finish(&mut self) {
         self.anchors.charge(self.steps, self.meter);
-        if self.hidden_steps > 0 {
-            self.anchors.charge(self.hidden_steps, Meter::Hidden);
-        }
     }
 
     /// Calls `found` for each branch and each combination of its anchors' rows, leaving out the
@@ -440,17 +433,7 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
     }
 
     fn spend(&mut self, steps: usize) -> Result<()> {
-        if self.meter == Meter::Hidden {
-            let covered = steps.min(self.covered_steps);
-            self.covered_steps -= covered;
-            self.hidden_steps += steps - covered;
-            if self.hidden_steps < HIDDEN_STEPS_AT_ONCE {
-                return Ok(());
-            }
-            (self.anchors).charge(std::mem::take(&mut self.hidden_steps), Meter::Hidden);
-            return self.anchors.check_hidden();
-        }
-        self.steps += steps;
+        self.steps += steps.min(STEPS_MAX + 1);
         match self.steps <= STEPS_MAX {
             true => Ok(()),
             false => Err(too_large(

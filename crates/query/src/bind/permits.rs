@@ -2,14 +2,15 @@
 //!
 //! A rule is bound for the viewer by itself, into *permits*. The step's selections are its own
 //! conditions within each permit. How many those are depends on hidden rows: a guess at a value that
-//! the rule does not yield leaves none. So they are made on a hidden meter, and what counts toward
-//! prices and limits is the step's own filters, as if every guess held.
+//! the rule does not yield leaves none. So the step pays, and is held to its limits, for the most
+//! that it could come to if every guess held. Making the real ones is not metered, and cannot fail.
 
+use super::guesses::select_with_verdicts;
 use super::step::{Conditions, Purpose, Selected};
 use super::{Binder, Meter, SELECTIONS_MAX, too_many_selections};
 use crate::error::Result;
 use crate::rule::{Rule, Shape};
-use crate::{Filter, Scalar, Selection};
+use crate::{Filter, Path, Scalar, Selection};
 use smallvec::SmallVec;
 use std::rc::Rc;
 use worldkeep_schema::{ColumnMask, TableId};
@@ -18,14 +19,23 @@ use worldkeep_schema::{ColumnMask, TableId};
 const FREE_PERMITS: usize = 4;
 /// A permit that excludes many values counts once for each this many bytes.
 const BYTES_PER_PERMIT: usize = 1024;
+/// A query may guess at this many keys without verdicts, where a guess saves only one look-up.
+const PLAIN_GUESSES_MAX: usize = 8;
+/// Copying this many values takes about as long as a step of binding does.
+const COPIES_PER_STEP: usize = 4;
 
 static NO_RULE: Shape = Shape {
     equal: ColumnMask(0),
     tests: 0,
     links: Vec::new(),
+    is_looked_up: false,
+    constrained: ColumnMask(0),
+    linked: ColumnMask(0),
+    is_one_permit: true,
 };
 
-/// The searches that one step makes under one branch of a rule. Only `spare` depends on hidden rows.
+/// The searches that one step makes under one branch of a rule. Only the rough number
+/// of permits in it depends on hidden rows.
 pub struct HiddenSearch<'s> {
     /// The step's own, without the rule. There is at least one.
     pub filters: &'s [Filter],
@@ -35,11 +45,15 @@ pub struct HiddenSearch<'s> {
     pub tests: usize,
     /// Each link's table, and whether a row has one partner there at most.
     pub links: &'s [(TableId, bool)],
+    /// How many of those are the rule's, which a hidden row does not get past.
+    pub rule_links: usize,
     pub is_sorted: bool,
     /// How many selections each filter counts as.
     pub copies: usize,
     /// The real number is up to this many times that.
     pub spare: usize,
+    /// How many the query itself makes of each filter, within one permit.
+    pub own_copies: usize,
     /// The memory that each counts as.
     pub bytes: usize,
 }
@@ -47,22 +61,43 @@ pub struct HiddenSearch<'s> {
 /// What a rule comes to for one viewer, for each of its branches. A row is visible if it passes any.
 pub(super) type Permits<'a> = Vec<Vec<Conditions<'a>>>;
 
-fn rough(permits: usize) -> usize {
-    permits.next_power_of_two().div_ceil(FREE_PERMITS)
+/// What one branch's permits count as.
+#[derive(Clone, Copy)]
+struct Opened {
+    /// At least the number of permits, and of their selections.
+    permits: usize,
+    selections: usize,
+}
+
+impl Opened {
+    fn new(shape: &Shape, permits: &[Conditions]) -> Opened {
+        let rough = |count: usize| match shape.is_looked_up {
+            true => count.next_power_of_two().max(FREE_PERMITS),
+            false => count.max(1),
+        };
+        Opened {
+            permits: if shape.is_one_permit {
+                1
+            } else {
+                rough(permits.len())
+            },
+            selections: rough(permits.iter().map(Conditions::count).sum()),
+        }
+    }
 }
 
 impl Conditions<'_> {
-    /// How many selections a settled permit counts as.
+    /// How many selections a settled permit counts as. Copying it takes no longer than making them.
     fn count(&self) -> usize {
-        let (count, bytes) = self.domains.measure(&self.tests);
-        (count.saturating_mul(bytes.div_ceil(BYTES_PER_PERMIT)))
-            .saturating_mul(self.partner_choices())
-            .min(u32::MAX as usize)
-    }
-
-    fn partner_choices(&self) -> usize {
-        let choices = self.joins.iter().filter(|join| !join.kind.negated);
-        choices.fold(1, |all, join| all.saturating_mul(join.selected.count))
+        let count = match self.domains.measure(&self.tests).0 {
+            0 => self.domains.listed_values(),
+            count => count,
+        };
+        (count
+            .max(1)
+            .saturating_mul(self.bytes().div_ceil(BYTES_PER_PERMIT)))
+        .saturating_mul(self.partner_choices().max(1))
+        .min(u32::MAX as usize)
     }
 }
 
@@ -75,14 +110,19 @@ impl<'a> Binder<'a, '_, '_> {
     ) -> Result<Selected> {
         let Some(rule) = self.plan.rule(own.domains.table.id()) else {
             own.domains.settle(ColumnMask(0));
-            let selected = self.price(own, (&NO_RULE, 1), purpose)?;
-            return self
-                .hiding(|binder| binder.multiply(own, give))
-                .map(|()| selected);
+            let selected = self.price(
+                own,
+                (&NO_RULE, Opened::new(&NO_RULE, &[])),
+                (purpose, false),
+            )?;
+            if selected.most > 0 {
+                own.multiply(&mut self.scratch, give);
+            }
+            return Ok(selected);
         };
         let (all_permits, mut all) = (self.permits(rule, purpose)?, Selected::default());
         let listed = own.domains.listed();
-        for (shape, permits) in rule.shapes.iter().zip(all_permits.iter()) {
+        for (branch, (shape, permits)) in rule.shapes.iter().zip(all_permits.iter()).enumerate() {
             // Each side lists its own windows, so that together they make no more than was counted.
             let mut permits = permits.clone();
             // Listed values stay as they are, so most steps need no copy for each branch.
@@ -98,21 +138,37 @@ impl<'a> Binder<'a, '_, '_> {
             permits
                 .iter_mut()
                 .for_each(|permit| permit.domains.settle(listed));
-            let selected = self.price(
-                own,
-                (shape, permits.iter().map(Conditions::count).sum()),
-                purpose,
-            )?;
-            (all.count, all.tests) = (all.count.max(selected.count), all.tests.max(selected.tests));
-            for both in permits.iter_mut().filter(|_| selected.count > 0) {
-                self.hiding(|binder| {
-                    binder.spend(own.domains.listed_values() + both.domains.listed_values())?;
+            let (opened, guessed) = (
+                Opened::new(shape, &permits),
+                self.guessed(own, shape, purpose),
+            );
+            let selected = self.price(own, (shape, opened), (purpose, !guessed.is_empty()))?;
+            let mut made = 0;
+            let give = &mut |selection: Selection| {
+                made += 1;
+                // A float that is listed is held twice, as both ends of a range.
+                debug_assert!(
+                    selection.bytes() <= 2 * (selected.bytes + BYTES_PER_PERMIT * selected.most)
+                );
+                give(selection);
+            };
+            permits.retain(|_| selected.most > 0);
+            if guessed.is_empty() {
+                for both in &mut permits {
                     both.domains.intersect(&own.domains);
-                    both.tests.extend_from_slice(&own.tests);
-                    both.joins.extend_from_slice(&own.joins);
-                    binder.multiply(both, &mut *give)
-                })?;
+                    both.add_tests_and_joins(own);
+                    both.multiply(&mut self.scratch, &mut *give);
+                }
+            } else {
+                select_with_verdicts((own, guessed), (permits, branch), &mut self.scratch, give);
             }
+            debug_assert!(made <= selected.most, "more selections than were paid for");
+            all = match purpose {
+                // Each is a choice for whatever links to them, and so multiplies that out.
+                Purpose::Partners => all.and(selected),
+                // The limit on keys is for the query's own, in however many ways a rule shows them.
+                Purpose::Rows { .. } => std::cmp::max_by_key(all, selected, Selected::count),
+            };
         }
         Ok(Selected {
             is_hidden: true,
@@ -121,76 +177,108 @@ impl<'a> Binder<'a, '_, '_> {
         })
     }
 
-    fn hiding(&mut self, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
-        let meter = std::mem::replace(&mut self.meter, Meter::Hidden);
-        let result = work(self);
-        self.meter = meter;
-        result
+    /// The columns in which a settled step guesses at what a branch of its rule opens. None if a
+    /// wrong guess may simply leave no selection, which keeps `owner = :me` a plain key.
+    fn guessed(&mut self, own: &Conditions, shape: &Shape, purpose: Purpose) -> ColumnMask {
+        let (table, asked, listed) = (
+            own.domains.table,
+            own.domains.constrained(),
+            own.domains.listed(),
+        );
+        // The far side of a link has the values of a rule's links in their place.
+        let Purpose::Rows { is_sorted, .. } = purpose else {
+            let opened = shape.constrained.0 | shape.linked.0;
+            return ColumnMask(if shape.is_looked_up {
+                asked.0 & opened
+            } else {
+                0
+            });
+        };
+        let guessed = ColumnMask(asked.0 & shape.constrained.0);
+        if !shape.is_looked_up || guessed.is_empty() || table.holds_events() {
+            return ColumnMask(0);
+        }
+        // A search that meets only rows which the branch shows costs nothing unless it finds some.
+        let is_own_path = |path: &Path| {
+            let known = &path.columns[..path.known_prefix(listed)];
+            shape.equal.0 & !ColumnMask::of(known).0 == 0
+                && (asked == ColumnMask::of(known) || !path.ordered && !is_sorted)
+        };
+        if shape.tests + shape.links.len() == 0 && table.paths().iter().any(is_own_path) {
+            let keys = (own.domains.measure(&own.tests).0).saturating_mul(own.partner_choices());
+            self.plain_guesses = self.plain_guesses.saturating_add(keys);
+            if self.plain_guesses <= PLAIN_GUESSES_MAX {
+                return ColumnMask(0);
+            }
+        }
+        guessed
     }
 
     /// Holds a settled step to its limits and pays for it, under one branch of its rule.
     fn price(
         &mut self,
         own: &Conditions,
-        (shape, permits): (&Shape, usize),
-        purpose: Purpose,
+        (shape, opened): (&Shape, Opened),
+        (purpose, has_verdicts): (Purpose, bool),
     ) -> Result<Selected> {
-        let mut filters = SmallVec::<[Filter; 1]>::new();
-        self.filters(&own.domains, &own.tests, |filter| filters.push(filter))?;
+        let (keys, mut filters) = (self.pay_for_filters(own)?, SmallVec::<[Filter; 1]>::new());
+        if keys > 0 {
+            (own.domains).for_each_filter(&own.tests, &mut self.scratch, |it| filters.push(it));
+        }
         let listed = own.domains.listed();
-        // A key that the step gives in full lies in one permit at most.
-        let is_within = shape.equal.0 & !listed.0 == 0 && shape.tests + shape.links.len() == 0;
-        let permits = if is_within { 1 } else { permits };
-        let copies = own.partner_choices().saturating_mul(rough(permits));
-        let count = filters.len().saturating_mul(copies);
-        if count > SELECTIONS_MAX {
-            return Err(too_many_selections());
-        }
-        let bytes = own.domains.measure(&own.tests).1 * (1 + own.joins.len());
-        self.spend(count.saturating_sub(filters.len()) * bytes.div_ceil(size_of::<Scalar>()))?;
-        if let Purpose::Partners = purpose {
-            // No search has a price here, and the link may never lead to one.
-            let steps = (bytes + BYTES_PER_PERMIT).div_ceil(size_of::<Scalar>());
-            self.covered_steps += count * permits.clamp(1, FREE_PERMITS) * steps;
-        }
+        // A key that the step gives in full is let through once at most.
+        let is_within = shape.is_one_permit
+            && shape.equal.0 & !listed.0 == 0
+            && shape.tests + shape.links.len() == 0;
+        let permitted = if is_within { 1 } else { opened.selections };
+        let copies = own.partner_choices().saturating_mul(permitted);
+        let spares = own.choices().map(|join| join.selected.spare);
         let own_tests = filters.iter().map(|filter| filter.tests.len()).max();
         let partner_tests: usize = own.joins.iter().map(|join| join.selected.tests).sum();
-        let tests = own_tests.unwrap_or(0) + partner_tests + shape.tests;
-        if let (Purpose::Rows { is_sorted, .. }, 1..) = (purpose, count) {
-            let own_links = own.joins.iter().map(|join| {
-                let known = join
-                    .on
-                    .iter()
-                    .fold(join.selected.equal.0, |m, on| m | 1 << on.1);
-                (
-                    join.table,
-                    self.catalog
-                        .table(join.table)
-                        .is_identified_by(ColumnMask(known)),
-                )
+        let tests =
+            own_tests.unwrap_or(0) + partner_tests + shape.tests + usize::from(has_verdicts);
+        let selected = Selected {
+            most: filters.len().saturating_mul(copies),
+            spare: spares.fold(permitted.min(FREE_PERMITS), usize::max),
+            bytes: own.bytes(),
+            is_hidden: true,
+            tests: tests + shape.links.len(),
+            equal: listed,
+        };
+        if selected.count() > SELECTIONS_MAX {
+            return Err(too_many_selections());
+        }
+        let copied = (keys.saturating_mul(copies))
+            .saturating_mul(selected.bytes.div_ceil(size_of::<Scalar>()))
+            .saturating_add(opened.permits * (own.domains.weight() + own.joins.len()))
+            .saturating_add(opened.selections);
+        (self.anchors).pay(copied.min(u32::MAX as usize) / COPIES_PER_STEP)?;
+        if let (Purpose::Rows { is_sorted, .. }, 1..) = (purpose, selected.most) {
+            let own_links = own.joins.iter().flat_map(|join| {
+                let known = (join.on.iter()).fold(join.selected.equal.0, |m, on| m | 1 << on.1);
+                let is_one = (self.catalog.table(join.table)).is_identified_by(ColumnMask(known));
+                let count = if join.kind.negated {
+                    join.selected.count()
+                } else {
+                    1
+                };
+                std::iter::repeat_n((join.table, is_one), count.max(1))
             });
             let links = SmallVec::<[_; 2]>::from_iter(shape.links.iter().copied().chain(own_links));
-            let partners = own
-                .joins
-                .iter()
-                .map(|j| j.filters.len() / j.selected.count.max(1));
             self.anchors.prepay(&HiddenSearch {
                 filters: &filters,
                 rule_columns: shape.equal,
                 tests,
                 links: &links,
+                rule_links: shape.links.len(),
                 is_sorted,
-                copies,
-                spare: partners.fold(permits.clamp(1, FREE_PERMITS), |all, n| all * n.max(1)),
-                bytes,
+                copies: copies.div_ceil(selected.spare),
+                spare: selected.spare,
+                own_copies: own.partner_choices(),
+                bytes: selected.bytes,
             })?;
         }
-        Ok(Selected {
-            count,
-            is_hidden: true,
-            tests: tests + shape.links.len(),
-            equal: listed,
-        })
+        Ok(selected)
     }
 
     fn permits(&mut self, rule: &'a Rule, purpose: Purpose) -> Result<Rc<Permits<'a>>> {
@@ -202,16 +290,23 @@ impl<'a> Binder<'a, '_, '_> {
         let plan = (&rule.plan, self.arguments);
         let mut binder = Binder::new(self.catalog, plan, self.viewer, self.anchors, Meter::Rule);
         let mut permits = Permits::new();
-        let bound = rule.plan.branches.chunks(1).try_for_each(|branch| {
-            let mut found = Vec::with_capacity(1);
-            binder.branches(branch, 0, &mut |binder, branch| {
-                let target = branch.target.as_ref().expect("not a subquery");
-                let permit = found.push_mut(Conditions::new(binder.catalog.table(target.table)));
-                binder.fill(permit, (target, &branch.links), purpose)
-            })?;
-            permits.push(found);
-            Ok(())
-        });
+        let bound =
+            (rule.plan.branches.chunks(1).zip(&rule.shapes)).try_for_each(|(branch, shape)| {
+                let mut found = Vec::with_capacity(1);
+                binder.branches(branch, 0, &mut |binder, branch| {
+                    let target = branch.target.as_ref().expect("not a subquery");
+                    let permit =
+                        found.push_mut(Conditions::new(binder.catalog.table(target.table)));
+                    binder.fill(permit, (target, &branch.links), purpose)
+                })?;
+                if shape.is_one_permit && found.len() > 1 {
+                    let (first, others) = found.split_first_mut().expect("several");
+                    (first.domains).add_listed(others.iter().map(|other| &other.domains));
+                    found.truncate(1);
+                }
+                permits.push(found);
+                Ok(())
+            });
         binder.finish();
         self.anchors.close_rule().and(bound)?;
         let permits = Rc::new(permits);

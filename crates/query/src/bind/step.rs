@@ -44,13 +44,55 @@ pub(super) struct Join {
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Selected {
-    /// What the selections count as. If they are hidden, this is not their real number.
-    pub count: usize,
+    /// How many selections there are at most. If they are hidden, this is not their real number.
+    pub most: usize,
+    /// A rule may let this many count as one.
+    pub spare: usize,
+    /// At least the memory of each, without what a rule adds.
+    pub bytes: usize,
     /// Whether a rule had a part in them.
     pub is_hidden: bool,
     /// The most tests that any has, and the columns that all fix.
     pub tests: usize,
     pub equal: ColumnMask,
+}
+
+impl Selected {
+    /// What the selections count as toward a limit.
+    pub fn count(&self) -> usize {
+        self.most.div_ceil(self.spare.max(1))
+    }
+
+    /// These and `other` together. They need fix no column in common.
+    pub fn and(self, other: Selected) -> Selected {
+        Selected {
+            most: self.most + other.most,
+            spare: self.spare.max(other.spare),
+            bytes: self.bytes.max(other.bytes),
+            is_hidden: self.is_hidden || other.is_hidden,
+            tests: self.tests.max(other.tests),
+            equal: ColumnMask(0),
+        }
+    }
+}
+
+impl Join {
+    /// How many links it gives each selection at most.
+    fn links(&self) -> usize {
+        if self.kind.negated {
+            self.selected.most.max(1)
+        } else {
+            1
+        }
+    }
+
+    fn link(&self, filter: &Filter) -> Link {
+        Link {
+            on: self.on.clone(),
+            filter: filter.clone(),
+            kind: self.kind,
+        }
+    }
 }
 
 impl<'a> Conditions<'a> {
@@ -62,6 +104,63 @@ impl<'a> Conditions<'a> {
             tests: Vec::new(),
             joins: Vec::new(),
         }
+    }
+
+    pub fn add_tests_and_joins(&mut self, other: &Conditions) {
+        self.tests.extend_from_slice(&other.tests);
+        self.joins.extend_from_slice(&other.joins);
+    }
+
+    /// The joins of which each selection takes one filter.
+    pub fn choices(&self) -> impl Iterator<Item = &Join> {
+        self.joins.iter().filter(|join| !join.kind.negated)
+    }
+
+    /// How many selections each filter makes at most.
+    pub fn partner_choices(&self) -> usize {
+        (self.choices()).fold(1, |all, join| all.saturating_mul(join.selected.most))
+    }
+
+    /// At least the memory of each selection, without what rules add to it.
+    pub fn bytes(&self) -> usize {
+        let links = self
+            .joins
+            .iter()
+            .map(|join| join.links() * join.selected.bytes);
+        let tests = self.domains.test_count() * size_of::<Test>();
+        let own = self.domains.measure(&self.tests).1 + size_of::<Link>() - size_of::<Filter>();
+        own + tests + links.sum::<usize>()
+    }
+
+    /// Gives a selection for each combination of listed values and of partners' filters.
+    /// The domains are settled. `key` is only lent as a buffer.
+    pub fn multiply(&self, key: &mut Vec<u8>, mut give: impl FnMut(Selection)) {
+        let choices = self.choices().map(|join| join.filters.len());
+        let combinations = choices.fold(1, usize::saturating_mul);
+        if combinations == 0 || self.domains.measure(&self.tests).0 == 0 {
+            return;
+        }
+        self.domains.for_each_filter(&self.tests, key, |filter| {
+            if self.joins.is_empty() {
+                return give(filter.into());
+            }
+            for combination in 0..combinations {
+                let (mut links, mut stride) = (Vec::with_capacity(self.joins.len()), combinations);
+                for join in &self.joins {
+                    let mut filters = &join.filters[..];
+                    if !join.kind.negated {
+                        stride /= filters.len();
+                        filters =
+                            std::slice::from_ref(&filters[combination / stride % filters.len()]);
+                    }
+                    links.extend(filters.iter().map(|filter| join.link(filter)));
+                }
+                give(Selection {
+                    filter: filter.clone(),
+                    links: links.into(),
+                });
+            }
+        });
     }
 }
 
@@ -92,7 +191,7 @@ impl<'a> Binder<'a, '_, '_> {
             if let (Some((subquery, negated)), Purpose::Rows { .. }) = (link, purpose) {
                 let mut join = self.join_with(subquery)?;
                 (join.on[0].0, join.kind.negated) = (*column, negated);
-                if !negated || join.selected.count <= NEGATED_LINKS_MAX {
+                if !negated || join.selected.count() <= NEGATED_LINKS_MAX {
                     joins.push(join);
                     continue;
                 }
@@ -136,10 +235,7 @@ impl<'a> Binder<'a, '_, '_> {
         let (mut filters, mut all) = (Vec::new(), Selected::default());
         self.subquery(subquery, 1, &mut |binder, branch| {
             let last = branch.anchors.last().expect("the partners");
-            let selected = binder.add_partners(&last.step, &mut filters)?;
-            all.count += selected.count;
-            all.is_hidden |= selected.is_hidden;
-            all.tests = all.tests.max(selected.tests);
+            all = all.and(binder.add_partners(&last.step, &mut filters)?);
             Ok(())
         })?;
         // Without any link, a viewer who may see no partner would be billed as for a public table.
@@ -177,72 +273,32 @@ impl<'a> Binder<'a, '_, '_> {
         if is_hidden {
             return self.select_hidden(conditions, purpose, &mut give);
         }
-        let mut selected = Selected::default();
         conditions.domains.settle(ColumnMask(0));
-        self.multiply(conditions, |found| {
-            selected.count += 1;
+        let keys = self.pay_for_filters(conditions)?;
+        let mut selected = Selected {
+            bytes: conditions.bytes(),
+            ..Selected::default()
+        };
+        if !conditions.joins.is_empty() {
+            let count = keys.saturating_mul(conditions.partner_choices());
+            self.spend(count.saturating_mul(selected.bytes / size_of::<Scalar>()))?;
+        }
+        conditions.multiply(&mut self.scratch, |found| {
+            selected.most += 1;
             selected.tests = selected.tests.max(found.filter.tests.len());
             selected.equal = found.filter.equal;
             give(found);
-        })?;
+        });
         Ok(selected)
     }
 
-    /// Gives a selection for each combination of listed values and of partners' filters.
-    /// The domains are settled.
-    pub(super) fn multiply(
-        &mut self,
-        conditions: &Conditions,
-        mut give: impl FnMut(Selection),
-    ) -> Result<()> {
-        let (domains, tests) = (&conditions.domains, &conditions.tests);
-        if conditions.joins.is_empty() {
-            return self.filters(domains, tests, |filter| give(filter.into()));
-        }
-        let mut selections: Vec<Selection> = Vec::new();
-        self.filters(domains, tests, |filter| selections.push(filter.into()))?;
-        for join in &conditions.joins {
-            let link = |filter: &Filter| Link {
-                on: join.on.clone(),
-                filter: filter.clone(),
-                kind: join.kind,
-            };
-            let choices: Vec<&[Filter]> = match join.kind.negated {
-                true => vec![&join.filters],
-                false => join.filters.chunks(1).collect(),
-            };
-            for selection in std::mem::take(&mut selections) {
-                for filters in &choices {
-                    let links = selection.links.iter().cloned();
-                    let linked = Selection {
-                        filter: selection.filter.clone(),
-                        links: links.chain(filters.iter().map(link)).collect(),
-                    };
-                    self.spend(linked.bytes() / size_of::<Scalar>())?;
-                    selections.push(linked);
-                }
-            }
-        }
-        selections.into_iter().for_each(give);
-        Ok(())
-    }
-
-    /// `domains` are settled.
-    pub(super) fn filters(
-        &mut self,
-        domains: &Domains,
-        tests: &[Test],
-        give: impl FnMut(Filter),
-    ) -> Result<()> {
-        let (count, bytes_each) = domains.measure(tests);
-        if count > SELECTIONS_MAX && self.meter != Meter::Hidden {
+    /// Returns how many filters the settled `conditions` make at most.
+    pub(super) fn pay_for_filters(&mut self, conditions: &Conditions) -> Result<usize> {
+        let (count, bytes_each) = conditions.domains.measure(&conditions.tests);
+        if count > SELECTIONS_MAX {
             return Err(too_many_selections());
         }
-        let steps = count.saturating_mul(bytes_each.div_ceil(size_of::<Scalar>()));
-        self.spend(1 + steps.min(u32::MAX as usize))?;
-        if count > 0 {
-            domains.for_each_filter(tests, &mut self.scratch, give);
-        }
-        Ok(())
+        self.spend(1 + count * bytes_each.div_ceil(size_of::<Scalar>()))?;
+        Ok(count)
     }
 }

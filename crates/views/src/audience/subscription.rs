@@ -327,8 +327,8 @@ impl<'a> Anchors<'a> for Follower<'a, '_, '_> {
         self.snapshot.budget.close_rule()
     }
 
-    fn check_hidden(&mut self) -> Result<(), QueryError> {
-        self.snapshot.check_hidden()
+    fn pay(&mut self, steps: usize) -> Result<(), QueryError> {
+        self.snapshot.pay(steps)
     }
 }
 

@@ -141,8 +141,11 @@ impl Cursor {
             }
         };
         let met = out.split_off(first).into_iter();
-        let paid = met.filter(|row| snapshot.budget.spend(self.filter.work(row)));
-        out.extend(paid.filter(|row| self.filter.matches(table, row)));
+        out.extend(met.filter(|row| {
+            let has_key = self.filter.matches_key(table, row);
+            let work = if has_key { self.filter.work(row) } else { 1 };
+            snapshot.budget.spend(work) && has_key && self.filter.passes_tests(table, row)
+        }));
         if is_finished {
             self.rest = Rest::Nothing;
         }

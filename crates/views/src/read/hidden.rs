@@ -26,6 +26,10 @@ const SELECTION_PRICE: usize = work::LOOKUP + 4;
 const SELECTION_COVER: usize = 2 * work::TOPIC;
 /// Of binding a rule, unless that takes more than [`PREPAID_ROWS_MAX`].
 const RULE_PRICE: usize = 64;
+/// A request may try one row this many times at the usual price. Each further try pays as if for
+/// [`REPEAT_ROWS`] rows, so that no row can be made a telling part of the limit.
+const FREE_REPEATS: usize = 64;
+const REPEAT_ROWS: usize = 256;
 
 /// One budget's work on rows that may be hidden.
 #[derive(Default)]
@@ -49,16 +53,30 @@ pub(crate) struct HiddenWork {
 
 #[derive(Default)]
 struct Searches {
-    by_key: HashMap<Key, usize>,
+    /// How many there are under each key, with the copies that a rule makes and without.
+    by_key: HashMap<Key, (usize, usize)>,
     /// The most under any one key.
     repeats: usize,
     /// The highest of any of them.
     price: usize,
+    /// The same without the copies that a rule makes, of which a row passes one at most.
+    most_tries: usize,
+    try_price: usize,
+}
+
+impl Searches {
+    fn paid(&self) -> usize {
+        self.repeats * self.price + self.most_tries.saturating_sub(FREE_REPEATS) * self.try_price
+    }
 }
 
 /// Within a factor of two of `work`.
 fn rough(work: usize) -> usize {
     work.next_power_of_two() * 3 / 4
+}
+
+fn work_per_row(tests: usize, links: usize) -> usize {
+    1 + tests / 3 + links * (work::LOOKUP + 1)
 }
 
 impl HiddenWork {
@@ -104,22 +122,24 @@ impl HiddenWork {
         fastrand::Rng::with_seed(self.checksum.get() ^ self.salt)
     }
 
-    /// Notes `copies` searches, and returns what is owed for them.
+    /// Notes the searches of one filter, and returns what is owed for them.
     fn owed(
         &self,
-        index: (TableId, Option<usize>),
-        key: Key,
-        copies: usize,
+        (index, key): ((TableId, Option<usize>), Key),
+        search: &HiddenSearch,
         price: usize,
     ) -> usize {
         let mut indexes = self.indexes.borrow_mut();
         let searches = indexes.entry(index).or_default();
-        let paid = searches.repeats * searches.price;
-        let count = searches.by_key.entry(key).or_default();
-        *count += copies;
+        let paid = searches.paid();
+        let (count, tries) = searches.by_key.entry(key).or_default();
+        (*count, *tries) = (*count + search.copies, *tries + search.own_copies);
         searches.repeats = searches.repeats.max(*count);
+        searches.most_tries = searches.most_tries.max(*tries);
         searches.price = searches.price.max(price);
-        searches.repeats * searches.price - paid
+        let try_price = REPEAT_ROWS * work_per_row(search.tests, search.rule_links);
+        searches.try_price = searches.try_price.max(try_price.saturating_sub(price));
+        searches.paid() - paid
     }
 }
 
@@ -223,10 +243,9 @@ impl<'a> Snapshot<'a, '_> {
             equal: ColumnMask(search.filters[0].equal.0 | search.rule_columns.0),
             ..search.filters[0].clone()
         };
-        let price = self.price_of_passing(search, &form);
-        if price == 0 {
+        let Some(price) = self.price_of_passing(search, &form) else {
             return self.budget.check();
-        }
+        };
         let keys_in = |path: Option<&Path>| {
             let known = path.map_or(&[][..], |p| &p.columns[..p.known_prefix(form.equal)]);
             let key = |filter: &Filter| {
@@ -243,7 +262,7 @@ impl<'a> Snapshot<'a, '_> {
         let bounds = path::bounds(table, &form).into_iter().map(keys_in);
         let most_keys = bounds.max_by_key(|(_, keys)| HashSet::<_>::from_iter(keys).len());
         let (index, keys) = most_keys.expect("some way to search");
-        let owing = |key| hidden.owed((form.table, index), key, search.copies, price);
+        let owing = |key| hidden.owed(((form.table, index), key), search, price);
         let owed: usize = keys.into_iter().map(owing).sum();
         // Some of the searches may take a range, or sort what they find.
         let passes = match search.is_sorted {
@@ -257,20 +276,20 @@ impl<'a> Snapshot<'a, '_> {
         self.budget.check()
     }
 
-    /// Of the rows that one search may meet and not return.
-    fn price_of_passing(self, search: &HiddenSearch, form: &Filter) -> usize {
+    /// Of the rows that one search may meet and not return. `None` if it meets none.
+    fn price_of_passing(self, search: &HiddenSearch, form: &Filter) -> Option<usize> {
         let table = self.catalog.table(form.table);
         let is_one = table.is_identified_by(form.equal);
         let is_plain = search.tests == 0 && search.links.is_empty();
         if table.holds_events()
-            || is_plain && (is_one || !search.is_sorted && path::is_keyed(table, form))
+            || is_plain && (is_one || !search.is_sorted) && path::is_keyed(table, form)
         {
-            return 0;
+            return None;
         }
-        let least = 1 + search.tests / 3 + search.links.len() * (work::LOOKUP + 1);
+        let least = work_per_row(search.tests, search.links.len());
         // Testing a row costs by its width, which no rough size bounds.
         if search.tests > 0 {
-            return PREPAID_ROWS_MAX * least;
+            return Some(PREPAID_ROWS_MAX * least);
         }
         let crowded = search.links.iter().filter(|(_, is_unique)| !is_unique);
         let partners: usize = crowded.map(|&(far, _)| self.rough_rows(far)).sum();
@@ -279,7 +298,7 @@ impl<'a> Snapshot<'a, '_> {
         } else {
             self.rough_rows(form.table)
         };
-        (rows * (least + partners)).min(PREPAID_ROWS_MAX * least)
+        Some((rows * (least + partners)).min(PREPAID_ROWS_MAX * least))
     }
 
     pub fn rough_rows(self, table: TableId) -> usize {

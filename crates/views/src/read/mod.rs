@@ -2,6 +2,7 @@
 
 mod cursor;
 mod hidden;
+mod links;
 mod ordered;
 mod pass;
 mod path;
@@ -14,6 +15,7 @@ use crate::budget::{Budget, work};
 use crate::history::History;
 use crate::rule_indexes::RuleIndexes;
 use hashbrown::HashSet;
+use links::Links;
 use path::Stored;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
@@ -144,8 +146,9 @@ impl<'a, 'b> Snapshot<'a, 'b> {
     /// Visits each row of `selection` once, until `visit` returns false.
     #[inline]
     pub fn for_each(self, selection: &Selection, mut visit: impl FnMut(&'a [u8]) -> bool) {
+        let mut links = Links::new(self, selection);
         let Some(link) = self.best_link(selection) else {
-            let linked = |row: &&[u8]| self.is_linked(selection, row);
+            let linked = |row: &&[u8]| links.hold_for(row);
             self.scan(&selection.filter).filter(linked).all(visit);
             return;
         };
@@ -158,7 +161,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
             (joined.filter(|joined| seen.insert(joined.key.clone()))).is_none_or(|joined| {
                 let joined = joined.with_key_of(&selection.filter, table);
                 (self.scan_both(&joined, Some(&selection.filter)))
-                    .filter(|row| self.is_linked(selection, row))
+                    .filter(|row| links.hold_for(row))
                     .all(&mut visit)
             })
         });
@@ -177,23 +180,13 @@ impl<'a, 'b> Snapshot<'a, 'b> {
     #[inline]
     pub fn selects(self, selection: &Selection, row: &[u8]) -> bool {
         let table = self.catalog.table(selection.filter.table);
-        selection.filter.matches(table, row) && self.is_linked(selection, row)
-    }
-
-    #[inline]
-    fn is_linked(self, selection: &Selection, row: &[u8]) -> bool {
-        self.failed_link(selection, row).is_none()
+        selection.filter.matches(table, row) && self.failed_link(selection, row).is_none()
     }
 
     /// The first link that `row` does not pass.
     #[inline]
     pub fn failed_link<'s>(self, selection: &'s Selection, row: &[u8]) -> Option<&'s Link> {
-        selection.links.iter().find(|link| {
-            let (table, far) = self.tables(selection, link);
-            link.partners_of((table, row), far)
-                .is_some_and(|joined| self.scan_both(&joined, Some(&link.filter)).next().is_some())
-                == link.kind.negated
-        })
+        Links::new(self, selection).first_failed(row)
     }
 
     fn tables(self, selection: &Selection, link: &Link) -> (&'a Table, &'a Table) {
@@ -236,11 +229,17 @@ impl<'a> Iterator for Scan<'a, '_> {
         }
         loop {
             let row = self.stored.next()?;
-            let work = self.filters.0.work(row) + self.filters.1.map_or(0, |f| f.work(row) - 1);
+            let (filter, also) = self.filters;
+            // Most rules hide a row by its key, and its width then counts for nothing.
+            let has_key = self.keyed || filter.matches_key(self.table, row);
+            let work = match has_key {
+                true => filter.work(row) + also.map_or(0, |also| also.work(row) - 1),
+                false => 1,
+            };
             if !self.budget.spend(work) {
                 return None;
             }
-            if self.passes(row, self.keyed) && !self.rewritten.contains_key(row) {
+            if has_key && self.passes(row, true) && !self.rewritten.contains_key(row) {
                 return Some(row);
             }
         }

@@ -4,6 +4,7 @@
 //! agrees on only the leading columns serves too, with ties read whole. Else all rows are sorted.
 
 use super::Snapshot;
+use super::links::Links;
 use super::path::{self, KeyRange, Stored};
 use crate::budget::work;
 use smallvec::SmallVec;
@@ -244,7 +245,8 @@ impl<'a> Snapshot<'a, '_> {
         let table = self.catalog.table(filter.table);
         let stored = walk.open(self.stored(table), (table, filter), start_row);
         let mut scan = self.scan_stored((filter, None), (stored, false));
-        let mut take = |row| self.is_linked(selection, row) && offer(row);
+        let mut links = Links::new(self, selection);
+        let mut take = |row| links.hold_for(row) && offer(row);
         for row in std::mem::take(&mut scan.restored) {
             take(row);
         }

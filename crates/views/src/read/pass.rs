@@ -4,6 +4,7 @@
 
 use super::Snapshot;
 use super::cursor::Cursor;
+use super::links::Links;
 use super::ordered::ties;
 use hashbrown::HashSet;
 use worldkeep_query::{Catalog, Filter, Key, Link, Order, Selection};
@@ -105,12 +106,13 @@ impl Pass {
             return has_more;
         };
         cursor.read(snapshot, count, rows);
-        match self.partners {
-            Some(_) => rows.retain(|row| snapshot.selects(selection, row)),
-            None => rows.retain(|row| snapshot.is_linked(selection, row)),
+        let table = snapshot.catalog.table(selection.filter.table);
+        if self.partners.is_some() {
+            rows.retain(|row| selection.filter.matches(table, row));
         }
+        let mut links = Links::new(snapshot, selection);
+        rows.retain(|row| links.hold_for(row));
         if let Some(walk) = &mut self.walk {
-            let table = snapshot.catalog.table(selection.filter.table);
             for row in rows.iter() {
                 match &walk.last {
                     Some(last) if !ties((table, &walk.columns), last, row) => self.cursors.clear(),

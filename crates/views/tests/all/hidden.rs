@@ -6,7 +6,7 @@ use crate::tables::{Table, numbers, schema, table};
 use std::time::Duration;
 use worldkeep_protocol::{Query, QueryChange, QueryId};
 use worldkeep_schema::{Type, Value};
-use worldkeep_views::{Deltas, Eviction, Viewer};
+use worldkeep_views::{Deltas, Eviction, Limits, Viewer};
 
 const IS_MEMBER: &str =
     "EXISTS (SELECT 1 FROM member m WHERE m.channel = message.channel AND m.who = :viewer)";
@@ -358,4 +358,119 @@ fn a_guess_at_what_a_rule_opens_in_a_joined_table_changes_no_charge() {
         charge_of(&mut stage, &query.bind("moods", list(2000)))
     });
     assert_eq!(right, wrong);
+}
+
+/// Only a search's real work can take it past the drawn limit, so no one row may be much of that.
+fn assert_weighs_little(stage: &mut Stage, text: &str) {
+    let guesses = [4711u32, 9000].map(|guess| Query::new(text).bind("guess", guess));
+    let [fitting, other] =
+        guesses.map(|query| stage.real_work(1, query.bind("some", list(20))).unwrap());
+    assert!(fitting.abs_diff(other) <= 400, "{fitting} against {other}");
+}
+
+#[test]
+fn a_hidden_row_with_many_partners_weighs_no_more_than_another() {
+    let [mut stage, _] = chats();
+    stage.fill("member", 5000, |n| row![n, 7, identity(2)]);
+    stage.put("message", row![1, 7, 4711]);
+    let text = "SELECT * FROM message WHERE pin >= :guess AND id IN (SELECT id FROM tree WHERE height IN (:some))";
+    assert_weighs_little(&mut stage, text);
+}
+
+#[test]
+fn a_hidden_partner_of_many_rows_weighs_no_more_than_another() {
+    let spy = numbers("spy", "id wood pin shown").ordered("wood pin");
+    let tree = numbers("tree", "id wood").hashed("wood");
+    let mut stage = Stage::new(schema([spy.rule("shown > 0"), tree]));
+    stage.fill("tree", 20_000, |n| row![n, 7]);
+    stage.put("spy", row![1, 7, 4711, 0]);
+    let text = "SELECT * FROM tree WHERE wood NOT IN (SELECT wood FROM spy WHERE pin = :guess)";
+    assert_weighs_little(&mut stage, text);
+}
+
+fn wide_letter(rule: &str) -> Stage {
+    let columns = [
+        ("id", Type::U32),
+        ("pin", Type::U32),
+        ("shown", Type::U32),
+        ("text", Type::Bytes),
+    ];
+    let letter = table("letter", &columns).ordered("pin").rule(rule);
+    let mut stage = Stage::new(schema([letter, numbers("tree", "id height")]));
+    stage.put("letter", row![1, 4711, 0, vec![0u8; 60_000]]);
+    stage
+}
+
+const LETTERS: &str = "SELECT * FROM letter WHERE pin >= :guess AND id IN (SELECT id FROM tree WHERE height IN (:some))";
+
+#[test]
+fn a_wide_row_that_is_hidden_by_its_key_weighs_no_more_than_another() {
+    let mut stage = wide_letter("shown = 1");
+    stage.fill("tree", 300, |n| row![n, n]);
+    assert_weighs_little(&mut stage, LETTERS);
+}
+
+#[test]
+fn one_hidden_row_cannot_be_tried_thousands_of_times() {
+    let spy = numbers("spy", "id").rule("id NOT IN (SELECT id FROM cloak)");
+    let cloak = numbers("cloak", "id").private();
+    let mut stage = Stage::new(schema([cloak, spy, numbers("tree", "id height")]));
+    let text =
+        "SELECT * FROM spy WHERE id = 1 AND id IN (SELECT id FROM tree WHERE height IN (:some))";
+    let mut ask = |count| stage.ask(1, Query::new(text).bind("some", list(count)));
+    assert!(ask(200).is_ok() && ask(2000).is_err());
+}
+
+#[test]
+fn links_to_a_table_whose_rule_has_an_or_count_for_all_that_they_multiply_to() {
+    let card = numbers("card", "id owner face_up").rule("owner = 1 OR face_up = 1");
+    let mut stage = Stage::new(schema([card]));
+    let link = " AND id IN (SELECT id FROM card)";
+    let text = format!("SELECT * FROM card WHERE id = :id{}", link.repeat(8));
+    for id in 0..100 {
+        drop(stage.set(1, id, Query::new(&text).bind("id", id)));
+    }
+    assert!(stage.views.statistics().topics <= Limits::default().topics_max);
+}
+
+#[test]
+fn a_guess_at_what_a_rule_opens_decides_no_refusal_on_a_large_table() {
+    let hole = numbers("hole", "id cell").rule("cell IN (SELECT cell FROM treasure WHERE id = 1)");
+    let mut stage = Stage::new(schema([numbers("treasure", "id cell").private(), hole]));
+    stage.put("treasure", row![1, 4711]);
+    stage.fill("hole", 100_000, |n| row![n, 0]);
+    let scans = Vec::from_iter((0..30).map(|n| format!("cell >= :guess AND id <> {n}")));
+    let text = format!("SELECT * FROM hole WHERE {}", scans.join(" OR "));
+    let [right, wrong] =
+        [1u32, 9000].map(|guess| stage.ask(1, Query::new(&text).bind("guess", guess)));
+    assert_eq!(right, wrong);
+}
+
+/// A known bug: see journal/bugs/hidden-row-read-through-refusals.md.
+#[test]
+#[should_panic(expected = "against")]
+fn a_wide_row_that_is_hidden_by_a_range_weighs_no_more_than_another() {
+    let mut stage = wide_letter("shown > 0");
+    stage.fill("tree", 300, |n| row![n, n]);
+    assert_weighs_little(&mut stage, LETTERS);
+}
+
+/// A known bug: see journal/bugs/hidden-row-read-through-refusals.md.
+#[test]
+#[should_panic(expected = "counted twice")]
+fn the_limit_on_rows_does_not_show_in_how_many_ways_a_row_is_visible() {
+    let is_refused = [7, 8].map(|treasure| {
+        let hole = numbers("hole", "id digger cell")
+            .rule("digger = 1 OR cell IN (SELECT cell FROM treasure)");
+        let tables = [numbers("treasure", "cell").private(), hole];
+        let limits = Limits {
+            player_rows_max: 1,
+            ..Limits::default()
+        };
+        let mut stage = Stage::limited(schema(tables), limits);
+        stage.put("treasure", row![treasure]);
+        stage.put("hole", row![1, 1, 7]);
+        stage.set(1, 0, "SELECT * FROM hole").is_err()
+    });
+    assert_eq!(is_refused[0], is_refused[1], "counted twice");
 }

@@ -328,6 +328,15 @@ impl Stage {
         Ok((0..rows.count).map(next).collect())
     }
 
+    /// The work that a one-off query really takes, on hidden rows too. `None` if it is refused.
+    pub fn real_work(&mut self, client: u32, mut query: Query) -> Option<usize> {
+        query.text.insert_str(0, "EXPLAIN ");
+        let lines = self.ask(ADMIN, query.bind("viewer", identity(client)));
+        let cost = lines.ok()?.pop()?;
+        let (_, work) = cost.split_once("for the work of ")?;
+        work.split(',').next()?.parse().ok()
+    }
+
     /// What the client's latest transaction or change of queries held.
     pub fn told(&self, client: u32) -> String {
         self.caches[&client].told.join(", ")

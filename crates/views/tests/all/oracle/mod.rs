@@ -4,6 +4,7 @@
 
 mod generate;
 mod odd_schemas;
+mod probes;
 mod proportion;
 pub mod sqlite;
 mod two_audiences;

@@ -1,0 +1,177 @@
+//! Two worlds again, at the real limits, under queries that are built to make much of one guess.
+//!
+//! These worlds also differ in the private rows that their rules read.
+
+use super::two_worlds::{PLAYER, ask_and_subscribe};
+use super::{Tally, seeds};
+use crate::row;
+use crate::stage::{Stage, identity};
+use crate::tables::{schema, table};
+use fastrand::Rng;
+use std::ops::Range;
+use worldkeep_protocol::Query;
+use worldkeep_schema::{Schema, Type, Value};
+
+/// The values of private and hidden rows, which the rows that both worlds have lack.
+const SECRETS: Range<u32> = 10..16;
+const GUARDED: [&str; 2] = ["hole", "card"];
+const RULES: [&str; 10] = [
+    "who = :viewer OR id < 2",
+    "cell IN (1, 2, 3) OR who = :viewer",
+    "who = :viewer OR cell IN (SELECT cell FROM secret)",
+    "cell IN (SELECT cell FROM secret WHERE id = 1)",
+    "cell IN (SELECT cell FROM secret WHERE who = :viewer) OR id = 1",
+    "cell NOT IN (SELECT cell FROM secret)",
+    "cell NOT IN (SELECT cell FROM secret WHERE who = :viewer)",
+    "EXISTS (SELECT 1 FROM secret s WHERE s.cell = {t}.cell AND s.who = :viewer)",
+    "EXISTS (SELECT 1 FROM secret s WHERE s.cell = {t}.cell AND s.pin = {t}.pin AND s.id < 3)",
+    "EXISTS (SELECT 1 FROM secret s WHERE s.id = 1 AND {t}.cell > s.cell)",
+];
+const CONDITIONS: [&str; 9] = [
+    "cell >= :guess",
+    "cell = :guess",
+    "pin < :guess",
+    "cell BETWEEN :guess AND :guess + 2",
+    "id = 1",
+    "id IN (:list)",
+    "pin NOT IN (:list)",
+    "text = :long",
+    "text <> :long",
+];
+
+fn random_schema(rng: &mut Rng) -> Schema {
+    let columns = [
+        ("id", Type::U32),
+        ("cell", Type::U32),
+        ("pin", Type::U32),
+        ("who", Type::Identity),
+        ("text", Type::String),
+    ];
+    schema(["secret", "sign", GUARDED[0], GUARDED[1]].map(|name| {
+        let indexed = ["cell", "pin", "who", "cell pin"].into_iter();
+        let table = indexed.fold(table(name, &columns), |table, columns| match rng.u8(..4) {
+            0 => table.hashed(columns),
+            1 => table.ordered(columns),
+            _ => table,
+        });
+        match name {
+            "secret" => table.private(),
+            "sign" => table,
+            _ => table.rule(&rng.choice(RULES).unwrap().replace("{t}", name)),
+        }
+    }))
+}
+
+fn random_world(rng: &mut Rng, schema: &Schema) -> Stage {
+    let mut stage = Stage::new(schema.clone());
+    for id in 0..rng.u32(..=4) {
+        let who = identity(rng.u32(1..3));
+        stage.put(
+            "secret",
+            row![id, rng.u32(SECRETS), rng.u32(SECRETS), who, ""],
+        );
+    }
+    for name in ["sign", GUARDED[0], GUARDED[1]] {
+        stage.fill(name, 4, |n| row![n, n, n, identity(n), ""]);
+    }
+    for (name, id) in GUARDED
+        .into_iter()
+        .flat_map(|name| (4..10).map(move |id| (name, id)))
+    {
+        stage.put(
+            name,
+            row![id, rng.u32(SECRETS), rng.u32(SECRETS), identity(2), ""],
+        );
+        let own = Query::new(format!("SELECT * FROM {name} WHERE id = :id")).bind("id", id);
+        if !stage.ask(PLAYER, own).unwrap().is_empty() {
+            stage.commit(|writes| writes.delete(name, id));
+        }
+    }
+    stage
+}
+
+fn conditions(rng: &mut Rng) -> String {
+    let some = (0..rng.u8(1..4)).map(|_| rng.choice(CONDITIONS).unwrap());
+    Vec::from_iter(some).join(" AND ")
+}
+
+fn probe(rng: &mut Rng) -> Query {
+    let table = |rng: &mut Rng| rng.choice(["sign", GUARDED[0], GUARDED[1]]).unwrap();
+    let mut text = format!("SELECT * FROM {} WHERE {}", table(rng), conditions(rng));
+    for _ in 0..rng.u8(..3) {
+        let [near, far] = [(); 2].map(|()| rng.choice(["id", "id", "cell"]).unwrap());
+        let not = if rng.u8(..4) == 0 { "NOT" } else { "" };
+        let (table, conditions) = (table(rng), conditions(rng));
+        let subquery =
+            format!(" AND {near} {not} IN (SELECT {far} FROM {table} WHERE {conditions})");
+        text += &subquery.repeat(rng.choice([1, 1, 2, 5, 9, 16]).unwrap());
+    }
+    text += rng.choice(["", "", " ORDER BY pin LIMIT 2"]).unwrap();
+    let list = (0..rng.choice([1u32, 30, 1000, 4096]).unwrap()).map(Value::from);
+    Query::new(text)
+        .bind("guess", rng.u32(SECRETS))
+        .bind("list", Value::List(list.collect()))
+        .bind("long", "x".repeat(rng.choice([1, 1000, 100_000]).unwrap()))
+}
+
+#[test]
+fn no_guess_shows_through_repeated_subqueries_or_long_parameters() {
+    let mut tally = Tally::new();
+    for seed in seeds(60) {
+        let rng = &mut Rng::with_seed(seed);
+        let schema = random_schema(rng);
+        let mut worlds = [(); 2].map(|()| random_world(rng, &schema));
+        for _ in 0..30 {
+            let query = probe(rng);
+            let [seen, other] = worlds.each_mut().map(|it| ask_and_subscribe(it, &query));
+            let guess = &query.parameters[0];
+            assert_eq!(
+                seen, other,
+                "seed {seed}: {} {guess:?}\n{schema:?}",
+                query.text
+            );
+            *tally
+                .entry(seen[0].0.as_ref().map_or("refused", |_| "answered"))
+                .or_default() += 1;
+        }
+    }
+    let least = 3 * seeds(60).count();
+    assert!(
+        tally["answered"] > least && tally["refused"] > least,
+        "{tally:?}"
+    );
+}
+
+/// The work of a search counts toward a limit, so it must not hang on whether a guess held.
+#[test]
+fn a_private_value_decides_no_work_on_large_tables() {
+    let mut compared = 0;
+    for seed in seeds(60) {
+        let rng = &mut Rng::with_seed(seed);
+        let schema = random_schema(rng);
+        let mut worlds = [SECRETS.start, SECRETS.end - 1].map(|secret| {
+            let mut stage = Stage::new(schema.clone());
+            stage.put("secret", row![1, secret, secret, identity(PLAYER), ""]);
+            for name in ["sign", GUARDED[0], GUARDED[1]] {
+                stage.fill(name, 2000, |n| row![n, n % 7, n % 5, identity(2), ""]);
+            }
+            stage
+        });
+        for _ in 0..20 {
+            let query = probe(rng);
+            if let [Some(work), Some(other)] = worlds
+                .each_mut()
+                .map(|it| it.real_work(PLAYER, query.clone()))
+            {
+                let guess = &query.parameters[0];
+                assert!(
+                    work.abs_diff(other) <= 100,
+                    "seed {seed}: {work}, {other}: {} {guess:?}\n{schema:?}",
+                    query.text
+                );
+                compared += 1;
+            }
+        }
+    }
+    assert!(compared > 10 * seeds(60).count(), "{compared}");
+}
