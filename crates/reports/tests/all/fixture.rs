@@ -34,8 +34,12 @@ fn tar(mode: &str, archive: &Path, directory: &Path) -> Command {
 }
 
 pub fn unpack() -> tempfile::TempDir {
+    unpack_release("0.1.0")
+}
+
+pub fn unpack_release(release: &str) -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
-    run(&mut tar("-xzf", &archive("0.1.0"), directory.path()));
+    run(&mut tar("-xzf", &archive(release), directory.path()));
     directory
 }
 
