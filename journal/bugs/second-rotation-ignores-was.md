@@ -1,7 +1,7 @@
 # A `was` was ignored, or followed twice
 
-Script: `second-rotation-ignores-was`. Found by a model that tested the writer and game logic. The second half was found by the model
-that mended it, by asking what "exactly once" means for a rollback.
+Scripts: `second-rotation-ignores-was`, `rollback-repeats-a-rename`. The first was found by a model that tested the writer and game logic. The second
+was found twice: by a model that tested the operator's tools, and by the one that mended the first, on asking what "exactly once" means for a rollback.
 
 **How it showed.** Release 2 renamed `standings` to `last_season`. Release 3 did so again, and renamed `last_season` to `archive`.
 `last_season` began empty, and the plan said that there was no `standings`.

@@ -59,7 +59,14 @@ pub(super) fn plan(
         if plan.schema.table(old.id).is_none() {
             let rows = rows_of(old);
             let text = format!("drop table `{}` with its {rows} rows", old.name);
-            plan.add_drop(rows, old.name.clone(), text);
+            match (rows, world.counter(&old.id.0.to_le_bytes())) {
+                // Timers and other tables may still hold ids that a successor would give out again.
+                (0, ids @ 1..) => {
+                    let text = format!("{text}, and its counter, which has given out {ids} ids");
+                    plan.add_loss(old.name.clone(), text);
+                }
+                _ => plan.add_drop(rows, old.name.clone(), text),
+            }
         }
     }
     Ok(())

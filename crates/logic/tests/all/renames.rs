@@ -80,3 +80,26 @@ fn a_name_may_go_back_and_forth_unasked() {
     }
     assert_eq!(rig.rows::<coins::Hero>()[0].coins, 7);
 }
+
+mod offers {
+    use worldkeep_module::prelude::*;
+    #[table]
+    pub struct Offer {
+        #[key]
+        pub id: u64,
+    }
+    #[call]
+    pub fn draw(cx: &Context) {
+        cx.next_id::<Offer>();
+    }
+    module! { tables: [Offer], calls: [Draw] }
+}
+
+#[test]
+fn an_empty_table_is_dropped_unasked_only_if_it_has_given_out_no_id() {
+    let mut rig = Rig::new(native(&offers::MODULE));
+    let plan = |rig: &mut Rig| rig.plan(&*native(&first::MODULE)).unwrap();
+    assert!(plan(&mut rig).consent_needed().is_empty());
+    rig.call(offers::Draw {}).unwrap();
+    assert_eq!(plan(&mut rig).consent_needed(), ["offer"]);
+}
