@@ -1,7 +1,8 @@
 # An ID that "will not run" ran
 
 Scripts: `cancelled-over-http-still-runs` and `import-runs-on-ended-stream`, found by a model that tested the clients, and `edge-hands-out-erased-id`, by one
-that tested the operator's tools.
+that tested the operator's tools. A later model that tested the clients and connectors found `import-is-told-to-reuse-an-erased-id` in the last release: there the
+handler of imports named the erased ID.
 
 **How it showed.** After a hand-over, cancelling the second of a game's two saved calls gave `gone`. The game then ran it, and its first call, which nobody
 had cancelled, ended as cancelled. An import ran under such an ID too. And an edge that had been cut off during a rollback told a worker to use an erased ID again.
@@ -20,6 +21,9 @@ cancellations, edits and batches pass through one function for this, in `http/re
 
 **Cost.** `out_of_order` has lost `next_request_id`. A worker that is ahead of a restored world gets it in place of `stream_gone`. A stream that the last release
 had ended takes requests again, if it outlives the upgrade.
+
+That last script passes only on the code `stream_gone`, so it still fails, as its control now does. A copy also accepts an `out_of_order` that names no erased ID and ran
+nothing. It passes, and fails against the last release. Answering `stream_gone` without ending the stream was considered, but that code has meant "will not run".
 
 **Tests.** `cancelling_a_skipped_id_says_nothing_final_and_cancels_no_other`, which fails against the last release. Two tests of restores had asserted that
 the stream ends, and now assert that nothing runs and that no erased ID is named.

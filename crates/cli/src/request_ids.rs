@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use serde_json::json;
 use worldkeep_admin::{Api, Fleet};
-use worldkeep_schema::{RequestId, StreamId};
+use worldkeep_schema::RequestId;
 
 use crate::target::ready_node;
 
@@ -81,9 +81,5 @@ impl Nodes {
 }
 
 pub fn parse_id(text: &str) -> Result<RequestId> {
-    let parse = |(stream, sequence): (&str, &str)| {
-        let (stream, sequence) = (StreamId(stream.parse().ok()?), sequence.parse().ok()?);
-        Some(RequestId { stream, sequence })
-    };
-    (text.split_once('-').and_then(parse)).with_context(|| format!("`{text}` is not a request ID"))
+    RequestId::parse(text).with_context(|| format!("`{text}` is not a request ID"))
 }

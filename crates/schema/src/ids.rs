@@ -102,6 +102,15 @@ pub struct RequestId {
     pub sequence: u64,
 }
 
+impl RequestId {
+    /// Reads what `Display` writes.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (stream, sequence) = text.split_once('-')?;
+        let (stream, sequence) = (StreamId(stream.parse().ok()?), sequence.parse().ok()?);
+        (sequence > 0).then_some(Self { stream, sequence })
+    }
+}
+
 impl fmt::Display for RequestId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}", self.stream, self.sequence)

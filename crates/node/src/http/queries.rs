@@ -17,7 +17,7 @@ use worldkeep_schema::{
 };
 
 use super::error::Json;
-use super::extract::{Caller, JSON_BYTES_MAX, JsonBody, Options, Viewer};
+use super::extract::{Caller, Empty, JSON_BYTES_MAX, JsonBody, Options, Viewer};
 use super::freshness::READ_AGE_MAX;
 use super::{Gateway, HttpError, Shared};
 
@@ -234,6 +234,7 @@ pub(super) async fn schema(
     State(gateway): Shared,
     Viewer(caller): Viewer,
     Options(options): Options<SchemaOptions>,
+    _: JsonBody<Empty>,
 ) -> Result<Response, HttpError> {
     gateway.freshness.wait(&gateway.node, READ_AGE_MAX).await?;
     let mut session = gateway.pool.take(&caller, None).await?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use worldkeep_protocol::{Found, Origin};
 use worldkeep_schema::limits::REQUESTS_IN_FLIGHT_MAX;
-use worldkeep_schema::{Outcome, Refusal, RequestId, Schema, StreamId};
+use worldkeep_schema::{Outcome, Refusal, RequestId, Schema};
 use worldkeep_state::is_early_stream;
 
 use super::error::{Answer, Json};
@@ -199,15 +199,9 @@ pub(super) fn judge(
 }
 
 pub(super) fn parse_request_id(text: &str) -> Result<RequestId, HttpError> {
-    let parse = |(stream, sequence): (&str, &str)| {
-        let (stream, sequence) = (StreamId(stream.parse().ok()?), sequence.parse().ok()?);
-        (sequence > 0).then_some(RequestId { stream, sequence })
-    };
     let advice =
         "a request ID is STREAM-SEQUENCE, such as 12-1; get a stream from POST /v1/streams";
-    text.split_once('-')
-        .and_then(parse)
-        .ok_or_else(|| HttpError::bad_request(advice))
+    RequestId::parse(text).ok_or_else(|| HttpError::bad_request(advice))
 }
 
 /// For a request that its caller may repeat under `id`.
