@@ -84,12 +84,19 @@ impl Catalog {
 
     /// An administrator's plan ignores the rules, so plans must not be shared across `admin`.
     pub fn plan(&self, text: &str, admin: bool) -> Result<Plan> {
+        self.plan_counting(text, admin, &mut 0)
+    }
+
+    /// The same, and adds what it took to `work`, in rows read, whether or not it succeeds.
+    pub fn plan_counting(&self, text: &str, admin: bool, work: &mut usize) -> Result<Plan> {
+        // Parsing takes about as long for each byte of text as reading a row does.
+        *work += text.len();
         let reader = if admin {
             plan::Reader::Admin
         } else {
             plan::Reader::Player
         };
-        contain_panic(|| Plan::new(self, parse::query(self, text, admin)?, reader))
+        contain_panic(|| Plan::new(self, parse::query(self, text, admin)?, reader, work))
     }
 
     /// The sets of columns that rules look values up in, and that no index has whole.

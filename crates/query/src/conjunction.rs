@@ -4,7 +4,7 @@ use crate::error::{Result, too_large};
 use crate::tree::{Atom, Predicate};
 
 /// Over all the branches of a query and its subqueries. Each `OR` can double them.
-pub const ATOMS_MAX: usize = 1024;
+pub(crate) const ATOMS_MAX: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Conjunction<'a> {
@@ -18,10 +18,12 @@ pub(crate) fn size(conjunctions: &[Conjunction]) -> usize {
     conjunctions.iter().map(|c| c.atoms.len().max(1)).sum()
 }
 
-pub(crate) fn multiply_out(
-    predicate: &Predicate,
+/// Adds to `work` the conjunctions that it builds, also those that come to nothing.
+pub(crate) fn multiply_out<'p>(
+    predicate: &'p Predicate,
     atoms_max: usize,
-) -> Result<Vec<Conjunction<'_>>> {
+    work: &mut usize,
+) -> Result<Vec<Conjunction<'p>>> {
     let check = |atoms| match atoms <= atoms_max {
         true => Ok(()),
         false => Err(too_large(format!(
@@ -35,18 +37,19 @@ pub(crate) fn multiply_out(
         Predicate::Any(parts) => {
             result.clear();
             for part in parts {
-                result.extend(multiply_out(part, atoms_max)?);
+                result.extend(multiply_out(part, atoms_max, work)?);
                 check(size(&result))?;
             }
         }
         Predicate::All(parts) => {
             for part in parts {
-                let others = multiply_out(part, atoms_max)?;
+                let others = multiply_out(part, atoms_max, work)?;
                 check(result.len() * others.len())?;
                 let pairs = result
                     .iter()
                     .flat_map(|left| others.iter().map(|right| left.and(right)));
                 result = pairs.collect();
+                *work += result.len();
                 check(size(&result))?;
             }
         }

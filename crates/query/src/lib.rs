@@ -27,7 +27,6 @@ mod tree;
 
 pub use bind::{AnchorRows, Anchors, Bound, HiddenSearch, Meter, SELECTIONS_MAX};
 pub use catalog::{Catalog, Path, Table, check_rules};
-pub use conjunction::ATOMS_MAX;
 pub use edit::EditStatement;
 pub use error::too_large;
 pub use filter::{Filter, Key, Link, LinkKind, Selection, Test};

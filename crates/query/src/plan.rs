@@ -21,6 +21,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use worldkeep_schema::{ColumnMask, TableId, Type};
 
+/// A short text can multiply out into many conditions, each as costly as reading this many rows.
+const WORK_PER_ATOM: usize = 24;
+
 #[derive(Debug)]
 pub struct Plan {
     table: TableId,
@@ -97,7 +100,13 @@ pub(crate) struct LinkStep {
 }
 
 impl Plan {
-    pub(crate) fn new(catalog: &Catalog, statement: Statement, reader: Reader) -> Result<Plan> {
+    /// Adds to `work` as it goes, so that a plan which fails is paid for too.
+    pub(crate) fn new(
+        catalog: &Catalog,
+        statement: Statement,
+        reader: Reader,
+        work: &mut usize,
+    ) -> Result<Plan> {
         let bodies = statement.subqueries.iter().map(|subquery| &subquery.body);
         let named = std::iter::once(&statement.body).chain(bodies);
         let named = BTreeSet::from_iter(named.flat_map(|body| body.sources.iter().copied()));
@@ -110,8 +119,14 @@ impl Plan {
         }
         let mut atoms_left = ATOMS_MAX;
         let mut plan = |body: &Body, target: Option<usize>, output| {
-            let conjunctions = multiply_out(&body.predicate, atoms_left)?;
+            let conjunctions = multiply_out(&body.predicate, atoms_left, work);
+            let conjunctions = conjunctions.inspect_err(|_| *work += atoms_left * WORK_PER_ATOM)?;
             atoms_left -= size(&conjunctions);
+            // Each branch looks at all its other tables to choose each next one.
+            let choices = conjunctions
+                .iter()
+                .map(|it| it.joined.count_ones().saturating_sub(1).pow(2) as usize);
+            *work += size(&conjunctions) * WORK_PER_ATOM + choices.sum::<usize>();
             let tables: Vec<_> = body.sources.iter().map(|&id| catalog.table(id)).collect();
             let branches = conjunctions.into_iter().map(|conjunction| Planner {
                 tables: &tables,
@@ -240,11 +255,6 @@ impl Plan {
 
     pub fn order(&self) -> Option<&Order> {
         self.order.as_ref()
-    }
-
-    /// Its conditions, with its `OR`s multiplied out.
-    pub fn atoms(&self) -> usize {
-        self.atoms
     }
 
     /// Roughly the memory that it takes, if its text was `text_length` bytes long.

@@ -36,7 +36,12 @@ pub(crate) struct Shape {
 
 impl Rule {
     pub fn new(catalog: &Catalog, table: &Table, text: &str) -> Result<Rule> {
-        let plan = Plan::new(catalog, parse::rule(catalog, table, text)?, Reader::Rule)?;
+        let plan = Plan::new(
+            catalog,
+            parse::rule(catalog, table, text)?,
+            Reader::Rule,
+            &mut 0,
+        )?;
         let viewers = plan.branches.iter().map(|branch| {
             let is_viewer = Condition::Compare(Comparison::Equal, Term::Viewer);
             let conditions = branch.target.iter().flat_map(|step| &step.conditions);

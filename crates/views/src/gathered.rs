@@ -15,6 +15,7 @@ pub(crate) struct Gathered {
     leaves: BTreeMap<Box<[u8]>, Leaf>,
     len: usize,
     bytes: usize,
+    key_bytes: usize,
 }
 
 #[derive(Default)]
@@ -74,10 +75,13 @@ impl Strings {
     fn split_off(&mut self, position: usize) -> Strings {
         let start = self.start(position);
         let ends = self.ends.drain(position..).map(|end| end - start as u32);
-        Strings {
+        let later = Strings {
             ends: ends.collect(),
             bytes: self.bytes.split_off(start),
-        }
+        };
+        // Long strings would each keep the room of several.
+        self.bytes.shrink_to(LEAF_BYTES_MAX);
+        later
     }
 }
 
@@ -89,6 +93,10 @@ impl Gathered {
     /// Of the values.
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub fn key_bytes(&self) -> usize {
+        self.key_bytes
     }
 
     /// Replaces the value of `key`, or with `None` removes it.
@@ -105,13 +113,14 @@ impl Gathered {
         let found = leaf.keys.search(key);
         let (Ok(position) | Err(position)) = found;
         if found.is_ok() {
-            leaf.keys.remove(position);
+            self.key_bytes -= leaf.keys.remove(position);
             self.bytes -= leaf.values.remove(position);
             self.len -= 1;
         }
         if let Some(value) = value {
             leaf.keys.insert(position, key);
             leaf.values.insert(position, value);
+            self.key_bytes += key.len();
             self.bytes += value.len();
             self.len += 1;
         }

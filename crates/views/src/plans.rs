@@ -4,13 +4,11 @@ use crate::budget::Budget;
 use crate::crowds::TextId;
 use hashbrown::HashMap;
 use std::sync::Arc;
-use worldkeep_protocol::{QueryError, QueryErrorKind};
-use worldkeep_query::{ATOMS_MAX, Catalog, Plan};
+use worldkeep_protocol::QueryError;
+use worldkeep_query::{Catalog, Plan};
 
 /// Plans that no subscription uses are dropped once about this much has been added.
 const IDLE_BYTES_MAX: usize = 4 << 20;
-/// A short text can multiply out into many conditions, each as costly as reading this many rows.
-const WORK_PER_ATOM: usize = 24;
 
 pub(crate) struct Prepared {
     pub text: Arc<str>,
@@ -43,14 +41,9 @@ impl Plans {
             return Ok(known.clone());
         }
         budget.check()?;
-        let plan = catalog.plan(text, admin);
-        let atoms = match &plan {
-            Ok(plan) => plan.atoms(),
-            Err(error) if error.kind == QueryErrorKind::TooLarge => ATOMS_MAX,
-            Err(_) => 0,
-        };
-        // Planning takes about as long for each byte of text as reading a row does.
-        budget.spend(text.len() + atoms * WORK_PER_ATOM);
+        let mut work = 0;
+        let plan = catalog.plan_counting(text, admin, &mut work);
+        budget.spend(work);
         let prepared = Arc::new(Prepared {
             plan: plan?,
             text: text.into(),

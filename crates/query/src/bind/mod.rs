@@ -29,6 +29,8 @@ pub const SELECTIONS_MAX: usize = 4096;
 const STEPS_MAX: usize = 100_000;
 /// Keeping a row that is followed, and sorting it among the others.
 const STEPS_PER_ANCHOR_ROW: usize = 3;
+/// The values that it is followed for are copied to be sorted.
+const SORTED_BYTES_PER_STEP: usize = 64;
 /// Selections are compared in pairs, to drop those within another, only if they are this few.
 const PRUNED_MAX: usize = 32;
 /// A cell and its neighbours.
@@ -293,6 +295,17 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
             rows.extend(self.anchors.read(selection, used, meter)?);
         }
         if rows.len() > 1 {
+            rows.sort_unstable_by_key(|row| row.as_ptr());
+            rows.dedup_by_key(|row| row.as_ptr());
+            let copied = |row: &&[u8]| table.values(row, used).map(<[u8]>::len).sum::<usize>();
+            let steps = rows
+                .iter()
+                .map(|row| copied(row) / SORTED_BYTES_PER_STEP)
+                .sum();
+            match self.meter {
+                Meter::Open => self.anchors.pay(steps)?,
+                meter => self.anchors.charge(steps, meter),
+            }
             rows.sort_by_cached_key(|row| (table.key_of(row, used), *row));
             // In how many ways a rule shows a row is not to be charged for.
             rows.dedup();

@@ -117,7 +117,10 @@ impl Progress {
         let table = snapshot.catalog.table(table);
         self.key.clear();
         match answer.and_then(|answer| answer.order.as_ref()) {
-            Some(order) => order.write_sort_key(table, row, &mut self.key),
+            Some(order) => {
+                order.write_sort_key(table, row, &mut self.key);
+                snapshot.budget.spend(self.key.len() / work::BYTES_PER_ROW);
+            }
             None => {
                 self.key.extend(table.id().0.to_be_bytes());
                 table.layout().write_key(row, &mut self.key);
@@ -290,6 +293,12 @@ impl Audience {
         let (until, mut uncounted) = (budget.spent() + work, 0);
         loop {
             let count = progress.gathered.len();
+            // Work on hidden rows, and in commits, has other budgets than this.
+            if answer.is_some()
+                && progress.gathered.key_bytes() / work::BYTES_PER_ROW > budget.limit()
+            {
+                budget.exhaust();
+            }
             if budget.is_exhausted()
                 || progress.gathered.bytes() > bytes_max(answer)
                 || count >= limit && (!is_ranked || limit == 0)

@@ -286,10 +286,16 @@ pub(super) fn for_each_row<'a>(
             }
         }
         Subject::Ranking(ranking) => {
-            // It costs what its encoded rows do, unless it has to be sorted afresh.
-            let apart = Budget::with(usize::MAX / 2, None);
+            // It costs what its encoded rows do, unless it has to be sorted afresh. So it may
+            // take what is left, and a look-up for each row that this could pay for.
+            let (left, count) = (snapshot.budget.left(), topics[topic].row_count.unwrap_or(0));
+            let quick = (1 + count as usize) * QUICK_WORK_PER_ROW;
+            let apart = Budget::with(left + quick.min(left * (work::LOOKUP + 1)), None);
             let read = |field: &Field<'a, '_, '_>| ranking.standing.rows(field);
             let rows = topics.with_field(snapshot.spending(&apart), &ranking.contest, read);
+            if apart.is_exhausted() {
+                return snapshot.budget.exhaust();
+            }
             let is_quick = ranking.standing.capacity() > 0
                 || apart.spent() <= (1 + rows.len()) * QUICK_WORK_PER_ROW;
             snapshot.budget.spend(if is_quick {

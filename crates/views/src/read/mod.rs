@@ -157,6 +157,8 @@ impl<'a, 'b> Snapshot<'a, 'b> {
         self.scan(&link.filter).all(|partner| {
             let on = link.on.iter().map(|&(near, far)| (far, near));
             let joined = Filter::joining(table, (far, partner), on);
+            (joined.iter())
+                .for_each(|it| _ = self.budget.spend(it.key.len() / work::BYTES_PER_ROW));
             // Partners with the same values lead to the same rows, and all others to other rows.
             (joined.filter(|joined| seen.insert(joined.key.clone()))).is_none_or(|joined| {
                 let joined = joined.with_key_of(&selection.filter, table);

@@ -139,7 +139,7 @@ impl<'a> Snapshot<'a, '_> {
             {
                 run.reverse();
             }
-            for row in run.drain(..) {
+            for row in run.drain(..).take_while(|_| !self.budget.is_exhausted()) {
                 offer(row);
             }
         };

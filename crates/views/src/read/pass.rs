@@ -6,6 +6,7 @@ use super::Snapshot;
 use super::cursor::Cursor;
 use super::links::Links;
 use super::ordered::ties;
+use crate::budget::work;
 use hashbrown::HashSet;
 use worldkeep_query::{Catalog, Filter, Key, Link, Order, Selection};
 use worldkeep_state::Change;
@@ -102,7 +103,10 @@ impl Pass {
             }
             let has_more = !partners.cursor.is_finished();
             partners.cursor.read(snapshot, count, rows);
-            (rows.drain(..)).for_each(|row| partners.follow(snapshot.catalog, selection, row));
+            for row in rows.drain(..) {
+                let bytes = partners.follow(snapshot.catalog, selection, row);
+                snapshot.budget.spend(bytes / work::BYTES_PER_ROW);
+            }
             return has_more;
         };
         cursor.read(snapshot, count, rows);
@@ -129,11 +133,14 @@ impl Pass {
 }
 
 impl Partners {
-    fn follow(&mut self, catalog: &Catalog, selection: &Selection, partner: &[u8]) {
+    /// Returns the bytes of the values that it joins on, which are kept.
+    fn follow(&mut self, catalog: &Catalog, selection: &Selection, partner: &[u8]) -> usize {
         let [near, far] = [&selection.filter, &self.link.filter].map(|f| catalog.table(f.table));
         let on = self.link.on.iter().map(|&(near, far)| (far, near));
         let joined = Filter::joining(near, (far, partner), on);
+        let bytes = joined.as_ref().map_or(0, |joined| joined.key.len());
         let new = joined.filter(|joined| self.seen.insert(joined.key.clone()));
         (self.waiting).extend(new.map(|joined| joined.with_key_of(&selection.filter, near)));
+        bytes
     }
 }

@@ -1,4 +1,5 @@
 mod accounts;
+mod bounds;
 mod cache;
 mod costs;
 mod explain;

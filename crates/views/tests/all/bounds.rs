@@ -1,0 +1,104 @@
+//! Work is paid for before it is done, and by the bytes that it handles.
+
+use crate::row;
+use crate::stage::Stage;
+use crate::tables::{numbers, schema, table};
+use worldkeep_protocol::{QueryChange, QueryErrorKind, QueryId};
+use worldkeep_schema::{Type, Value};
+
+/// Its `tiles` come to 32 MiB, which is more than a request may copy.
+fn chunks(rule: Option<&str>) -> Stage {
+    let columns = [("id", Type::U32), ("tiles", Type::Bytes)];
+    let chunk = rule
+        .into_iter()
+        .fold(table("chunk", &columns), |it, rule| it.rule(rule));
+    let mut stage = Stage::new(schema([chunk.hashed("tiles")]));
+    for first in (0..8192).step_by(32) {
+        let tiles = |n: u32| Value::Bytes(n.to_be_bytes().repeat(1024));
+        stage.commit(|writes| {
+            (first..first + 32).for_each(|n| writes.put("chunk", row![n, tiles(n)]))
+        });
+    }
+    stage
+}
+
+#[test]
+fn long_values_that_are_copied_and_not_returned_count_toward_the_limit() {
+    for rule in [None, Some("id < 9000")] {
+        let mut stage = chunks(rule);
+        for text in [
+            "SELECT id FROM chunk ORDER BY tiles",
+            "SELECT id FROM chunk ORDER BY tiles LIMIT 8000",
+        ] {
+            let answer = stage.in_slices(1, |stage| stage.ask(1, text), |_| {});
+            assert_eq!(
+                answer.err().map(|it| it.kind),
+                Some(QueryErrorKind::TooLarge),
+                "{text}"
+            );
+        }
+        let text = "SELECT id FROM chunk WHERE id < 2000 ORDER BY tiles";
+        assert_eq!(
+            stage
+                .in_slices(1, |stage| stage.ask(1, text), |_| {})
+                .unwrap()
+                .len(),
+            2000
+        );
+    }
+}
+
+#[test]
+fn no_long_value_is_copied_once_the_limit_is_reached() {
+    let mut stage = chunks(None);
+    for text in [
+        "SELECT id FROM chunk ORDER BY tiles",
+        "SELECT id FROM chunk WHERE X'00' IN (SELECT tiles FROM chunk WHERE id + 0 >= 0)",
+    ] {
+        let work = stage.work(|stage| assert!(stage.ask(1, text).is_err()));
+        let least = if text.contains("ORDER") { 0 } else { 400_000 };
+        assert!((least..540_000).contains(&work), "{text}: {work}");
+    }
+}
+
+#[test]
+fn dropping_a_limit_whose_join_has_become_costly_keeps_to_the_limit() {
+    let columns = [
+        ("id", Type::U32),
+        ("guild", Type::U32),
+        ("title", Type::String),
+    ];
+    let member = numbers("member", "id guild online").hashed("guild");
+    let mut stage = Stage::new(schema([member, table("post", &columns).hashed("guild")]));
+    // One long title keeps the order from being held.
+    let title = |n| "a".repeat(if n == 0 { 140 } else { 1 }) + "b";
+    stage.fill("post", 1000, |n| row![n, n, title(n)]);
+    stage.fill("member", 1000, |n| row![n, n, 1]);
+    let top = "SELECT * FROM post WHERE guild IN (SELECT guild FROM member WHERE online = 1) ORDER BY title LIMIT 10";
+    stage.set(1, 0, "SELECT * FROM post WHERE id = 1").unwrap();
+    stage.set(1, 1, top).unwrap();
+    stage.fill("member", 600_000, |n| row![1000 + n, n % 1000, 0]);
+    stage.fill("member", 1000, |n| row![700_000 + n, n, 1]);
+    stage.fill("member", 1000, |n| row![n, n, 0]);
+    assert_eq!(stage.evicted, []);
+    let drop = QueryChange {
+        drop: vec![QueryId(1)],
+        set: Vec::new(),
+    };
+    let work = stage.work(|stage| _ = stage.change(1, &drop));
+    assert!((100_000..410_000).contains(&work), "{work}");
+}
+
+#[test]
+fn a_plan_that_fails_or_comes_to_nothing_pays_for_what_it_built() {
+    let mut stage = Stage::new(schema([numbers("item", "id")]));
+    let either = |count| format!("({})", vec!["1 NOT IN ()"; count].join(" OR "));
+    let branches = [2, 2, 2, 5, 5, 5].map(either).join(" AND ");
+    let mut work = |condition: String| {
+        let text = format!("SELECT * FROM item WHERE {condition}");
+        stage.work(|stage| drop(stage.ask(1, &*text))) - text.len()
+    };
+    assert!(work(format!("{branches} OR id + 1 = 2")) > 24_000);
+    assert!(work(vec![format!("{branches} AND 1 IN ()"); 10].join(" OR ")) > 10_000);
+    assert!(work("id + 1 = 2".into()) < 100);
+}
