@@ -30,6 +30,8 @@ fn header(kind: u8, length: u32, chain: u64) -> [u8; HEADER_BYTES] {
 #[derive(Debug)]
 pub(crate) struct FrameWriter<W> {
     pub(crate) sink: W,
+    /// How long the file is once the sink is flushed.
+    pub(crate) size_bytes: u64,
     chain: u64,
 }
 
@@ -37,13 +39,18 @@ impl<W: Write> FrameWriter<W> {
     pub(crate) fn new(mut sink: W) -> io::Result<Self> {
         sink.write_all(SIGNATURE)?;
         sink.write_all(&[VERSION])?;
-        Ok(FrameWriter { sink, chain: 0 })
+        Ok(FrameWriter {
+            sink,
+            size_bytes: SIGNATURE.len() as u64 + 1,
+            chain: 0,
+        })
     }
 
     pub(crate) fn write(&mut self, kind: u8, payload: &[u8]) -> io::Result<()> {
         let length = u32::try_from(payload.len()).map_err(io::Error::other)?;
         self.sink.write_all(&header(kind, length, self.chain))?;
         self.sink.write_all(payload)?;
+        self.size_bytes += (HEADER_BYTES + payload.len() + CHECKSUM_BYTES) as u64;
         self.chain = xxh3_64_with_seed(payload, self.chain);
         self.sink.write_all(&self.chain.to_le_bytes())
     }

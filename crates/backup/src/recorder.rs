@@ -3,7 +3,8 @@
 use crate::frame::{CHUNK, END, FrameWriter, IMAGE, RECORDS};
 use std::fs::{File, OpenOptions, TryLockError};
 use std::io::{self, BufWriter, Write};
-use std::path::Path;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 use worldkeep_schema::WorldId;
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -12,22 +13,20 @@ const BUFFER_BYTES: usize = 256 << 10;
 #[derive(Debug)]
 pub struct Recorder {
     frames: FrameWriter<BufWriter<File>>,
+    path: PathBuf,
 }
 
 impl Recorder {
     /// Refuses to overwrite a file. Only the owner may read the new one: it holds every private row.
     pub fn create(path: &Path) -> io::Result<Self> {
-        let mut options = OpenOptions::new();
-        options.write(true).create_new(true);
-        #[cfg(unix)]
-        std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
-        let file = options.open(path)?;
+        let path = std::path::absolute(path)?;
+        // Appending keeps a file that someone has cut short from growing back to its length, with a hole.
+        let file = (OpenOptions::new().append(true).create_new(true).mode(0o600)).open(&path)?;
         // On a file system without locks, the file only looks abandoned until it is finished.
         _ = file.lock();
-        #[cfg(unix)]
-        File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()?;
+        File::open(path.parent().unwrap_or(&path))?.sync_all()?;
         let frames = FrameWriter::new(BufWriter::with_capacity(BUFFER_BYTES, file))?;
-        Ok(Recorder { frames })
+        Ok(Recorder { frames, path })
     }
 
     /// Tells a file that has no end mark yet from one that will never have it.
@@ -54,15 +53,34 @@ impl Recorder {
         self.frames.sink.flush()
     }
 
-    /// Makes all so far survive a loss of power.
+    /// Makes all so far survive a loss of power. Fails if the file no longer holds it.
     pub fn sync(&mut self) -> io::Result<()> {
         self.flush()?;
-        self.frames.sink.get_ref().sync_data()
+        let file = self.frames.sink.get_ref();
+        file.sync_data()?;
+        let found = file.metadata()?;
+        if found.nlink() == 0 {
+            return Err(io::Error::other("its file has been deleted or replaced"));
+        }
+        if found.len() != self.frames.size_bytes {
+            return Err(io::Error::other(
+                "something else has cut or added to its file",
+            ));
+        }
+        Ok(())
     }
 
     /// Marks the backup as holding all that was confirmed before it was ended, and syncs it.
     pub fn finish(mut self) -> io::Result<()> {
         self.frames.write(END, &[])?;
-        self.sync()
+        self.sync()?;
+        let identity = |it: std::fs::Metadata| (it.dev(), it.ino());
+        let own = identity(self.frames.sink.get_ref().metadata()?);
+        match self.path.metadata().map(identity) {
+            Ok(named) if named == own => Ok(()),
+            _ => Err(io::Error::other(
+                "its file has been moved, and is whole under its new name",
+            )),
+        }
     }
 }

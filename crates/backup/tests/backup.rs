@@ -389,3 +389,38 @@ fn a_recording_does_not_go_on_into_a_history_that_was_rolled_back() {
     let restored = restore(&std::fs::read(path).unwrap()[..], Point::End).unwrap();
     assert_eq!(restored.checksum, source.checksums[5]);
 }
+
+#[test]
+fn a_recording_fails_once_its_file_is_deleted_cut_or_replaced() {
+    use std::fs;
+    let faults: [fn(&std::path::Path); 3] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::write(path, "").unwrap(),
+        |path| {
+            fs::copy(path, path.with_extension("copy")).unwrap();
+            fs::rename(path.with_extension("copy"), path).unwrap();
+        },
+    ];
+    for fault in faults {
+        let mut source = Source::new();
+        source.recorder.sync().unwrap();
+        fault(&source.directory.path().join("backup"));
+        source.record_commits(3);
+        assert!(source.recorder.sync().is_err());
+        assert!(source.recorder.finish().is_err());
+    }
+}
+
+#[test]
+fn a_file_that_is_moved_is_recorded_to_its_end_but_does_not_pass_for_the_one_that_was_named() {
+    let mut source = Source::new();
+    let [named, moved] = ["backup", "moved"].map(|name| source.directory.path().join(name));
+    std::fs::rename(named, &moved).unwrap();
+    source.record_commits(3);
+    source.recorder.sync().unwrap();
+    let error = source.recorder.finish().unwrap_err().to_string();
+    assert!(error.contains("has been moved"), "{error}");
+    let mut reader = Reader::new(std::fs::File::open(moved).unwrap()).unwrap();
+    while reader.advance().unwrap() {}
+    assert!(reader.is_finished());
+}

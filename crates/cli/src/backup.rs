@@ -12,25 +12,20 @@ use worldkeep_config::Log;
 use worldkeep_node::{Followed, Follower};
 
 use crate::node::{load_config, start_logging};
+use crate::target::NodeFile;
 use crate::terminal::{progress, stop_flag};
 
 const FLUSH_PERIOD: Duration = Duration::from_millis(50);
 const SYNC_PERIOD: Duration = Duration::from_secs(1);
 /// How long a backup that must catch up waits for a cluster that sends it nothing.
 pub const SILENCE_MAX: Duration = Duration::from_secs(30);
-pub const DEFAULT_CONFIG: &str = ".worldkeep/voter1/node.toml";
 
 #[derive(Args)]
 pub struct Backup {
     /// The file to create
     file: PathBuf,
-    /// Any node's TOML file, for the keys and the voters' addresses
-    #[arg(
-        long,
-        value_name = "FILE",
-        default_value = DEFAULT_CONFIG
-    )]
-    config: PathBuf,
+    #[command(flatten)]
+    node_file: NodeFile,
     /// Go on recording every commit until Ctrl-C, so that any offset can be restored
     #[arg(long)]
     follow: bool,
@@ -66,7 +61,10 @@ pub fn follow(config: &Path, from_oldest_checkpoint: bool) -> Result<Follower> {
 
 impl Backup {
     pub fn run(self) -> Result<()> {
-        let (stop, follower) = (stop_flag()?, follow(&self.config, self.keep_history)?);
+        let (stop, follower) = (
+            stop_flag()?,
+            follow(&self.node_file.path()?, self.keep_history)?,
+        );
         let name = self.file.display();
         let recorder =
             Recorder::create(&self.file).with_context(|| format!("cannot create {name}"))?;

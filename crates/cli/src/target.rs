@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use clap::Args;
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, FromArgMatches};
 use serde_json::Value;
 use worldkeep_admin::{Api, Fleet, FleetError, LocalCluster};
 use worldkeep_auth::{AUTHORITY_CERTIFICATE_FILE, Signer};
@@ -37,6 +37,43 @@ pub struct Target {
     ca: Option<PathBuf>,
 }
 
+/// For the commands that join the voters, where the others talk to a node's client port.
+#[derive(Args)]
+pub struct NodeFile {
+    /// Any node's TOML file, for the keys and the voters' addresses [default: a local cluster's]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+impl NodeFile {
+    /// For a command that has no other options to choose a world by.
+    pub fn path(&self) -> Result<PathBuf> {
+        let variables = Target::augment_args(clap::Command::new("")).try_get_matches_from([""])?;
+        self.path_for(&Target::from_arg_matches(&variables)?)
+    }
+
+    /// Without `--config`, it is a file of the world that other commands would reach, or none.
+    pub fn path_for(&self, target: &Target) -> Result<PathBuf> {
+        if let Some(config) = &self.config {
+            return Ok(config.clone());
+        }
+        let listed = target.listed_urls();
+        ensure!(
+            target.has_local_cluster() && target.nodes.iter().all(|url| listed.contains(url)),
+            "this command joins the voters, and the chosen world is no local cluster; \
+             give --config with the file of any of its nodes"
+        );
+        // A copy of a game's directory has the files of the original's nodes too.
+        let health = |node: &Api| -> Result<Value> {
+            let node = node.only_beside(&target.keys)?;
+            Ok(node.with_timeout(Duration::from_secs(5)).get("/health")?)
+        };
+        let answers = target.fleet()?.ask_all(health).into_iter();
+        answers.reduce(Result::or).expect("there is a node")?;
+        Ok(LocalCluster::node_file_in(&target.keys.with_file_name(".")))
+    }
+}
+
 impl Target {
     pub fn fleet(&self) -> Result<Fleet> {
         self.fleet_as(self.token.as_deref())
@@ -60,7 +97,7 @@ impl Target {
             .clone()
             .or(own_authority)
             .filter(|path| path != Path::new("public"));
-        let is_local = self.means_local_cluster();
+        let is_local = self.nodes.is_empty() && self.has_local_cluster();
         let connect = |url: &String| {
             let mut node = Api::new(url, authority.as_deref())?;
             if is_local {
@@ -77,22 +114,23 @@ impl Target {
         })
     }
 
-    fn means_local_cluster(&self) -> bool {
+    fn has_local_cluster(&self) -> bool {
         let directory = self.keys.with_file_name(".");
-        self.nodes.is_empty()
-            && LocalCluster::has_run_in(&directory)
-            && LocalCluster::check_directory(&directory).is_ok()
+        LocalCluster::has_run_in(&directory) && LocalCluster::check_directory(&directory).is_ok()
     }
 
-    fn urls(&self) -> Vec<String> {
+    fn listed_urls(&self) -> Vec<String> {
         let listed =
             std::fs::read_to_string(self.keys.with_file_name(NODES_FILE)).unwrap_or_default();
-        let listed = listed
+        listed
             .trim_start_matches('\u{feff}')
             .split_whitespace()
             .map(str::to_owned)
-            .collect();
-        [self.nodes.clone(), listed]
+            .collect()
+    }
+
+    fn urls(&self) -> Vec<String> {
+        [self.nodes.clone(), self.listed_urls()]
             .into_iter()
             .find(|urls| !urls.is_empty())
             .unwrap_or(vec![DEFAULT_NODE.to_owned()])

@@ -3,7 +3,7 @@
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use worldkeep_auth::{AUTHORITY_CERTIFICATE_FILE, WorldKeys};
 use worldkeep_config::NodeConfig;
@@ -70,7 +70,12 @@ impl LocalCluster {
 
     /// Whether `directory` holds a local cluster's nodes, or a copy of them.
     pub fn has_run_in(directory: &Path) -> bool {
-        directory.join(FIRST_NODE_FILE).exists()
+        Self::node_file_in(directory).exists()
+    }
+
+    /// The file of one of the nodes of the local cluster in `directory`.
+    pub fn node_file_in(directory: &Path) -> PathBuf {
+        directory.join(FIRST_NODE_FILE)
     }
 
     /// Identifies the directory that `keys` is in. A copy has another id, and a move keeps it.

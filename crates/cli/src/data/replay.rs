@@ -13,16 +13,16 @@ use worldkeep_node::{Followed, Follower};
 use worldkeep_schema::WorldId;
 use worldkeep_state::{Applied, ImageLoader, World};
 
-use crate::backup::{DEFAULT_CONFIG, SILENCE_MAX, follow};
+use crate::backup::{SILENCE_MAX, follow};
+use crate::target::NodeFile;
 
 const POLL_PERIOD: Duration = Duration::from_millis(50);
 
 #[derive(Args)]
 #[command(next_help_heading = "Where to read")]
 pub struct Source {
-    /// Any node's TOML file, for the keys and the voters' addresses
-    #[arg(long, value_name = "FILE", default_value = DEFAULT_CONFIG)]
-    config: PathBuf,
+    #[command(flatten)]
+    node_file: NodeFile,
     /// Read this backup instead of a running world
     #[arg(long, value_name = "FILE", conflicts_with = "config")]
     backup: Option<PathBuf>,
@@ -60,7 +60,7 @@ impl Source {
     pub fn open(&self, is_past_wanted: bool) -> Result<Replay> {
         match &self.backup {
             Some(path) => Replay::of_backup(path),
-            None => Replay::of_world(&self.config, is_past_wanted),
+            None => Replay::of_world(&self.node_file.path()?, is_past_wanted),
         }
     }
 }

@@ -10,16 +10,14 @@ use worldkeep_schema::{Offset, Timestamp};
 use worldkeep_state::Module;
 
 use super::replay::{Replay, Step};
-use crate::backup::DEFAULT_CONFIG;
 use crate::requests::Publishing;
-use crate::target::ready_node;
+use crate::target::{NodeFile, ready_node};
 use crate::terminal::progress;
 
 #[derive(Args)]
 pub struct Rollback {
-    /// Any node's TOML file, for the keys and the voters' addresses
-    #[arg(long, value_name = "FILE", default_value = DEFAULT_CONFIG)]
-    config: PathBuf,
+    #[command(flatten)]
+    node_file: NodeFile,
     /// A backup that covers the publish, in case the voters' logs no longer do
     #[arg(long, value_name = "FILE")]
     backup: Option<PathBuf>,
@@ -36,13 +34,14 @@ struct Replacement {
 
 impl Rollback {
     pub fn run(self) -> Result<()> {
+        let config = self.node_file.path_for(&self.publishing.target)?;
         let node = ready_node(self.publishing.target.fleet()?)?;
         progress("looking for the last publish in the voters' log");
-        let mut live = Replay::of_world(&self.config, true)?;
+        let mut live = Replay::of_world(&config, true)?;
         ensure!(
             node.get::<Value>("/health")?["world"] == live.world_id().to_string(),
             "{} is a node of another world than {}",
-            self.config.display(),
+            config.display(),
             node.url()
         );
         let log_start = live.world().offset();

@@ -8,6 +8,14 @@ use worldkeep_admin::{LocalCluster, LocalError};
 
 use crate::world::{SHOP, fails, options, program, succeeds};
 
+/// Those that join the voters by a node's file.
+const READING_COMMANDS: [&[&str]; 4] = [
+    &["backup", "world.backup"],
+    &["export", "wallet"],
+    &["changes"],
+    &["rollback"],
+];
+
 fn files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let mut found = BTreeMap::new();
     for entry in fs::read_dir(directory).unwrap() {
@@ -139,6 +147,9 @@ fn a_command_in_a_copy_of_a_game_does_not_reach_the_originals_cluster() {
     let publish = ["publish", "shop.wasm"];
     fails(program(&publish).current_dir(&copy), "is a copy");
     fails(program(&["console"]).current_dir(&copy), "is a copy");
+    for reading in READING_COMMANDS {
+        fails(program(reading).current_dir(&copy), "is a copy");
+    }
     assert_eq!(cluster.admin(0).status().unwrap().offset, 0);
     succeeds(program(&publish).current_dir(&original));
     succeeds(program(&publish).args(["--node", &url]).current_dir(&copy));
@@ -166,4 +177,32 @@ fn a_copy_with_the_same_keys_does_not_take_the_originals_nodes_for_its_own() {
         .configure(move |node, config| config.clients.listen = taken[node]);
     let started = LocalCluster::start(options);
     assert!(matches!(started, Err(LocalError::PortTaken(_))));
+}
+
+#[test]
+fn commands_that_read_the_log_choose_their_world_as_all_others_do() {
+    let games = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [local, chosen] = games.each_ref().map(|game| {
+        let world = game.path().join(".worldkeep");
+        let cluster = LocalCluster::start(options().edges(0).directory(&world)).unwrap();
+        fs::write(world.join("nodes"), cluster.admin(0).url()).unwrap();
+        cluster
+    });
+    chosen.admin(0).publish(&SHOP, Default::default()).unwrap();
+    let here = |arguments: &[&str]| {
+        let mut command = program(arguments);
+        command.current_dir(&games[0]);
+        command
+    };
+
+    let elsewhere = chosen.admin(0).url().to_owned();
+    for reading in READING_COMMANDS {
+        let mut command = here(reading);
+        fails(command.env("WORLDKEEP_NODES", &elsewhere), "give --config");
+    }
+    let export = ["export", "wallet"];
+    succeeds(here(&export).env("WORLDKEEP_KEYS", chosen.keys()));
+    // Only the chosen world has that table.
+    let own = local.admin(0).url().to_owned();
+    fails(here(&export).env("WORLDKEEP_NODES", own), "wallet");
 }
