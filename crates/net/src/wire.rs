@@ -3,12 +3,17 @@
 //! Each `read` and each `send` is one system call. An idle wire holds no buffer of its own: a
 //! thread's wires share one [`Scratch`].
 
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::collections::VecDeque;
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::net::{Shutdown, SocketAddr};
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+
+/// How much of a queued buffer is encrypted at a time. A full socket keeps a copy of that much.
+const ENCRYPTED_AT_ONCE_BYTES: usize = 8 << 10;
+const SLICES_PER_WRITE: usize = 512;
 
 /// Buffers that are only needed during one call.
 pub struct Scratch {
@@ -44,10 +49,30 @@ pub struct Wire {
     tls: Option<Box<rustls::Connection>>,
     /// What the kernel had no room for, already encrypted.
     unsent: BytesMut,
+    /// What follows that. `None` if it would be empty.
+    queue: Option<Box<Queue>>,
     /// The end of the stream raises no further event, so a short read no longer means "drained".
     hung_up: bool,
     /// The peer has ended TLS, and may wait for this side before it closes the socket.
     tls_ended: bool,
+}
+
+/// Plain bytes, which stay where they are until the kernel has room.
+#[derive(Default)]
+struct Queue {
+    buffers: VecDeque<Box<dyn Buf + Send>>,
+    bytes: usize,
+    /// Whether the TLS stream ends after them.
+    ends_tls: bool,
+}
+
+impl Queue {
+    fn push(&mut self, buffer: impl Buf + Send + 'static) {
+        if buffer.has_remaining() {
+            self.bytes += buffer.remaining();
+            self.buffers.push_back(Box::new(buffer));
+        }
+    }
 }
 
 impl Wire {
@@ -61,6 +86,7 @@ impl Wire {
             socket: TcpStream::from_std(socket),
             tls,
             unsent: BytesMut::new(),
+            queue: None,
             hung_up: false,
             tls_ended: false,
         }
@@ -147,6 +173,10 @@ impl Wire {
 
     /// Takes all of `bytes`. What the kernel has no room for waits for [`Wire::flush`].
     pub fn send(&mut self, plain: &[u8], scratch: &mut Scratch) -> io::Result<()> {
+        if let Some(queue) = &mut self.queue {
+            queue.push(Bytes::copy_from_slice(plain));
+            return Ok(());
+        }
         let mut bytes = plain;
         if let Some(tls) = &mut self.tls {
             scratch.reset();
@@ -163,21 +193,63 @@ impl Wire {
         Ok(())
     }
 
+    /// Like [`Wire::send`], but copies from `plain` only as the kernel takes it. So many wires can
+    /// share large buffers.
+    pub fn send_shared(&mut self, plain: impl Buf + Send + 'static) -> io::Result<()> {
+        self.queue.get_or_insert_default().push(plain);
+        self.flush()
+    }
+
     /// Call it when the socket is writable.
     pub fn flush(&mut self) -> io::Result<()> {
-        while !self.unsent.is_empty() {
-            match unless_blocked(self.socket.write(&self.unsent))? {
-                0 => return Ok(()),
-                written => self.unsent.advance(written),
+        loop {
+            while !self.unsent.is_empty() {
+                match unless_blocked(self.socket.write(&self.unsent))? {
+                    0 => return Ok(()),
+                    written => self.unsent.advance(written),
+                }
+            }
+            if self.queue.is_none() || !self.advance_queue()? {
+                self.unsent = BytesMut::new();
+                return Ok(());
             }
         }
-        self.unsent = BytesMut::new();
-        Ok(())
+    }
+
+    /// Writes some of the queue, or encrypts it into `unsent`. Returns false if the socket is full.
+    fn advance_queue(&mut self) -> io::Result<bool> {
+        let queue = self.queue.as_mut().expect("the caller looked");
+        if let Some(buffer) = queue.buffers.front_mut() {
+            let before = buffer.remaining();
+            if let Some(tls) = &mut self.tls {
+                let piece = buffer.copy_to_bytes(before.min(ENCRYPTED_AT_ONCE_BYTES));
+                tls.writer().write_all(&piece)?;
+            } else {
+                let mut slices = [IoSlice::new(&[]); SLICES_PER_WRITE];
+                let count = buffer.chunks_vectored(&mut slices);
+                match unless_blocked(self.socket.write_vectored(&slices[..count]))? {
+                    0 => return Ok(false),
+                    written => buffer.advance(written),
+                }
+            }
+            queue.bytes -= before - buffer.remaining();
+            (queue.buffers).pop_front_if(|buffer| !buffer.has_remaining());
+        }
+        let finished = self.queue.take_if(|queue| queue.buffers.is_empty());
+        if let Some(tls) = &mut self.tls {
+            if finished.is_some_and(|queue| queue.ends_tls) {
+                tls.send_close_notify();
+            }
+            while tls.wants_write() {
+                tls.write_tls(&mut (&mut self.unsent).writer())?;
+            }
+        }
+        Ok(true)
     }
 
     /// How much waits for [`Wire::flush`].
     pub fn unsent_bytes(&self) -> usize {
-        self.unsent.len()
+        self.unsent.len() + self.queue.as_ref().map_or(0, |queue| queue.bytes)
     }
 
     /// Sends the record that ends a TLS stream, if this is one.
@@ -185,7 +257,10 @@ impl Wire {
         let Some(tls) = &mut self.tls else {
             return Ok(());
         };
-        tls.send_close_notify();
+        match &mut self.queue {
+            Some(queue) => queue.ends_tls = true,
+            None => tls.send_close_notify(),
+        }
         self.send(&[], scratch)
     }
 

@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
+use bytes::{Buf, Bytes};
 use rustls::{ClientConnection, ServerConnection, StreamOwned};
 use worldkeep_auth::WorldKeys;
 use worldkeep_auth::tls::PeerTls;
@@ -50,4 +51,56 @@ fn echoes_past_the_librarys_buffers_survive_new_keys_and_end_with_the_session() 
         std::thread::yield_now();
     }
     peer.join().unwrap();
+}
+
+#[test]
+fn a_shared_buffer_waits_uncopied_and_keeps_its_place_in_the_stream() {
+    let directory = tempfile::tempdir().unwrap();
+    let tls = PeerTls::new(&WorldKeys::create(&directory.path().join("keys")).unwrap()).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    for is_encrypted in [false, true] {
+        let mut far = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        far.set_read_timeout(Some(PATIENCE)).unwrap();
+        let mut dialled = ClientConnection::new(tls.dial.clone(), tls.name.clone()).unwrap();
+        let (may_read, is_told) = std::sync::mpsc::channel();
+        let peer = std::thread::spawn(move || {
+            let mut far: Box<dyn Read> = if is_encrypted {
+                dialled.complete_io(&mut far).unwrap();
+                Box::new(StreamOwned::new(dialled, far))
+            } else {
+                Box::new(far)
+            };
+            is_told.recv().unwrap();
+            let mut all = Vec::new();
+            far.read_to_end(&mut all).unwrap();
+            all
+        });
+
+        let (mut socket, _) = listener.accept().unwrap();
+        let session = is_encrypted.then(|| {
+            let mut session = ServerConnection::new(tls.accept.clone()).unwrap();
+            session.complete_io(&mut socket).unwrap();
+            session.into()
+        });
+        socket.set_nonblocking(true).unwrap();
+        let (mut wire, mut scratch) = (Wire::new(socket, session), Scratch::new(1024));
+        wire.limit_send_buffer(64 << 10).unwrap();
+        let shared = Bytes::from_iter((0..16 << 20).map(|at| (at % 251) as u8));
+        wire.send(b"first", &mut scratch).unwrap();
+        (wire.send_shared(Buf::chain(&b"head"[..], shared.clone()))).unwrap();
+        wire.send(b"last", &mut scratch).unwrap();
+        wire.end_tls(&mut scratch).unwrap();
+        assert!(wire.unsent_bytes() > 0 && !shared.is_unique());
+
+        may_read.send(()).unwrap();
+        let start = Instant::now();
+        while wire.unsent_bytes() > 0 {
+            wire.flush().unwrap();
+            assert!(start.elapsed() < PATIENCE);
+            std::thread::yield_now();
+        }
+        wire.finish_writing().unwrap();
+        assert!(shared.is_unique());
+        assert!(peer.join().unwrap() == [b"firsthead", &shared[..], b"last"].concat());
+    }
 }

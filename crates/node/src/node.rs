@@ -22,6 +22,8 @@ const DRAIN_CHECK_PERIOD: Duration = Duration::from_millis(20);
 /// With a last moment for HTTP answers, a node that is told to stop does so within 20 s, whatever
 /// its peers and clients do.
 const FAREWELL_MAX: Duration = Duration::from_secs(19);
+/// The rest of that is for the hand-over, whoever is still connected.
+const DRAIN_MAX: Duration = Duration::from_secs(13);
 
 /// What the process should do once [`run`](crate::run) returns.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -101,7 +103,8 @@ impl Node {
 
     async fn step_aside(&self) {
         self.set_draining(true).await;
-        while self.client_count() > 0 {
+        let began = Instant::now();
+        while self.client_count() > 0 && began.elapsed() < DRAIN_MAX {
             sleep(DRAIN_CHECK_PERIOD).await;
         }
         if self.replica_status().await.role == Role::Primary

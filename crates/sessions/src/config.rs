@@ -20,7 +20,7 @@ pub struct Config {
     pub burst_bytes_max: usize,
     /// A socket that needs longer for one frame is not reading a burst.
     pub burst_stall_max: Duration,
-    /// All clients' frames, snapshots and waiting queries. Past it, the largest holders go.
+    /// All clients' frames, snapshots and waiting queries. Past it, those furthest behind go.
     pub queued_bytes_max: usize,
     /// A client whose socket takes nothing for this long is dropped.
     pub stall_max: Duration,
@@ -62,5 +62,25 @@ impl Config {
     /// A frame is sealed once it is larger.
     pub(crate) fn frame_bytes(&self) -> usize {
         self.piece_bytes.min(self.outbox_bytes_max / 2)
+    }
+
+    /// Fewer bytes than this are cheaper to copy than to share.
+    pub(crate) fn shared_bytes_min(&self) -> usize {
+        self.piece_bytes / 128
+    }
+
+    /// So much may be added before it is counted. What would take more to copy is shared.
+    pub(crate) fn uncounted_bytes_max(&self) -> usize {
+        self.queued_bytes_max / 32
+    }
+
+    /// While more waits for sockets that have room, no transaction is read.
+    pub(crate) fn unwritten_bytes_max(&self) -> usize {
+        self.queued_bytes_max / 4
+    }
+
+    /// Roughly the bytes that are copied into outboxes between two flushes.
+    pub(crate) fn turn_cost_max(&self) -> usize {
+        self.queued_bytes_max / 128
     }
 }

@@ -20,14 +20,15 @@ impl EpochStamp {
         (epoch > 1).then(|| EpochStamp(first_stamp(stream).wrapping_add(epoch as u32)))
     }
 
-    /// Appends an encoded `Schema` message, with this stamp in its hash.
-    pub(crate) fn write_schema(self, item: &[u8], out: &mut Vec<u8>) {
+    /// Appends the start of an encoded `Schema` message, with this stamp in its hash. Returns how
+    /// much of `item` that stands for.
+    pub(crate) fn write_schema_start(self, item: &[u8], out: &mut Vec<u8>) -> usize {
         let (header_and_variant, fields) = item.split_at(2);
         let mut fields = Reader::new(fields);
         let hash = fields.varint().expect("the node encoded it");
         out.extend_from_slice(header_and_variant);
         write_varint(out, without_stamp(hash) | u64::from(self.0));
-        out.extend_from_slice(fields.rest());
+        item.len() - fields.rest().len()
     }
 }
 

@@ -15,6 +15,7 @@ pub use committed::{Committed, CommittedOutput, CommittedStatus, Taken};
 pub use config::Config;
 pub use messages::{Ask, Release};
 pub use shard::{
-    Authenticator, ConnectionId, Sent, Shard, ShardOutput, ShardStatus, SignedIn, Sockets,
+    Authenticator, ConnectionId, Sent, Shard, ShardOutput, ShardStatus, SharedFrame, SignedIn,
+    Sockets,
 };
 pub use worldkeep_views::Limits as ViewsConfig;

@@ -82,7 +82,7 @@ impl Default for Limits {
             commit_work_max: 100_000,
             paced: true,
             standing_reserve: 250_000,
-            deltas_bytes_max: 256 << 20,
+            deltas_bytes_max: 64 << 20,
             resume_work_max: 100_000,
             history_bytes_max: 32 << 20,
             encoded_bytes_max: 32 << 20,

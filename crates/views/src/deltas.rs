@@ -22,7 +22,10 @@ pub struct Deltas {
 /// The part of a [`Deltas`] that one call made. Every shard must run every one, in order.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 #[must_use]
-pub struct Steps(pub(crate) Span);
+pub struct Steps {
+    steps: Span,
+    ops: Span,
+}
 
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub(crate) struct TopicId(pub u32);
@@ -74,12 +77,37 @@ impl Deltas {
             + size_of_val(&self.sides[..])
     }
 
+    /// All encoded operations, which [`Fanout::route`](crate::Fanout::route) names by their places.
+    #[inline]
+    pub fn ops(&self) -> &[u8] {
+        &self.ops
+    }
+
+    /// The place of the operations of `steps` that are not one viewer's own.
+    pub fn shared_ops(&self, steps: Steps) -> Range<usize> {
+        let own_end = self
+            .steps_of(steps)
+            .iter()
+            .rev()
+            .find_map(|step| match step {
+                Step::Own { ops, .. } => Some(ops.end),
+                _ => None,
+            });
+        own_end.unwrap_or(steps.ops.start) as usize..steps.ops.end as usize
+    }
+
+    #[inline]
+    pub(crate) fn steps_of(&self, steps: Steps) -> &[Step] {
+        &self.steps[steps.steps.range()]
+    }
+
     /// The steps that `write` appends.
     #[inline]
     pub(crate) fn record<T>(&mut self, write: impl FnOnce(&mut Deltas) -> T) -> (Steps, T) {
-        let start = self.steps.len();
+        let (steps, ops) = (self.steps.len(), self.ops.len());
         let result = write(self);
-        (Steps(Span::since(start, &self.steps)), result)
+        let (steps, ops) = (Span::since(steps, &self.steps), Span::since(ops, &self.ops));
+        (Steps { steps, ops }, result)
     }
 
     pub(crate) fn rewatch(
@@ -103,7 +131,13 @@ impl Deltas {
 impl Steps {
     #[inline]
     pub fn is_empty(self) -> bool {
-        self.0.is_empty()
+        self.steps.is_empty()
+    }
+
+    /// No viewer gets more than this of them.
+    #[inline]
+    pub fn op_bytes(self) -> usize {
+        self.ops.range().len()
     }
 }
 
@@ -178,6 +212,18 @@ impl Span {
     #[inline]
     pub fn is_empty(self) -> bool {
         self.start == self.end
+    }
+
+    /// Both as one, if `next` starts where this ends or both are empty.
+    #[inline]
+    pub fn joined(self, next: Span) -> Option<Span> {
+        match self.end == next.start {
+            true => Some(Span {
+                end: next.end,
+                ..self
+            }),
+            false => (self.is_empty() && next.is_empty()).then_some(self),
+        }
     }
 
     #[inline]

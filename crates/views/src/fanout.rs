@@ -1,14 +1,17 @@
 //! Copies each encoded operation to the viewers of one shard.
 
-use crate::deltas::{Sides, Step, TopicId};
+use crate::deltas::{Sides, Span, Step, TopicId};
 use crate::{Deltas, Steps};
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use smallvec::SmallVec;
+use std::ops::Range;
 use worldkeep_store::CacheLine;
 
 /// How many topics' watchers are fetched side by side.
 const FORESEEN_TOPICS: usize = 32;
+/// A row that goes to this many viewers of one shard has a crowd.
+const CROWD_MIN: usize = 64;
 
 #[derive(Debug)]
 pub struct Fanout {
@@ -45,29 +48,65 @@ impl Fanout {
     /// Calls `deliver` with a slot and one or more whole operations, perhaps often for one slot.
     #[inline]
     pub fn run(&mut self, deltas: &Deltas, steps: Steps, mut deliver: impl FnMut(u32, &[u8])) {
-        let mut splice = None;
-        for step in &deltas.steps[steps.0.range()] {
+        let ops = deltas.ops();
+        self.route(deltas, steps, |slot, place| deliver(slot, &ops[place]));
+    }
+
+    /// Like [`Fanout::run`], but gives the operations' place in [`Deltas::ops`]. Rows that follow
+    /// each other and have the same viewers go together.
+    #[inline]
+    pub fn route(
+        &mut self,
+        deltas: &Deltas,
+        steps: Steps,
+        mut deliver: impl FnMut(u32, Range<usize>),
+    ) {
+        let (mut steps, mut splice) = (deltas.steps_of(steps), None);
+        while let Some(step) = steps.split_off_first() {
             match *step {
-                Step::Splice(span) => splice = Some(&deltas.ops[span.range()]),
+                Step::Splice(span) => splice = Some(span),
                 Step::Row { topic, op } if splice.is_some() => {
-                    let ops = [&[], &[], &deltas.ops[op.range()]];
+                    let ops = [Span::default(), Span::default(), op];
                     self.net(&[(topic, Sides::BOTH)], ops, splice.take(), &mut deliver);
                 }
-                Step::Row { topic, op } => self.copy(topic, &deltas.ops[op.range()], &mut deliver),
-                Step::Netted { topics, ops } => {
-                    let ops = ops.map(|op| &deltas.ops[op.range()]);
-                    self.net(
-                        &deltas.sides[topics.range()],
-                        ops,
-                        splice.take(),
-                        &mut deliver,
-                    );
+                Step::Row { topic, mut op } => {
+                    while let [
+                        Step::Row {
+                            topic: other,
+                            op: next,
+                        },
+                        rest @ ..,
+                    ] = steps
+                        && *other == topic
+                        && let Some(both) = op.joined(*next)
+                    {
+                        (op, steps) = (both, rest);
+                    }
+                    self.copy(topic, op, &mut deliver);
+                }
+                Step::Netted { topics, mut ops } => {
+                    let topics = &deltas.sides[topics.range()];
+                    while let [
+                        Step::Netted {
+                            topics: others,
+                            ops: next,
+                        },
+                        rest @ ..,
+                    ] = steps
+                        && splice.is_none()
+                        && let [Some(before), Some(after), Some(both)] =
+                            std::array::from_fn(|side| ops[side].joined(next[side]))
+                        && deltas.sides[others.range()] == *topics
+                    {
+                        (ops, steps) = ([before, after, both], rest);
+                    }
+                    self.net(topics, ops, splice.take(), &mut deliver);
                 }
                 Step::Own { viewer, ops } if viewer.shard == self.shard => {
                     self.mark(viewer.slot).served = true;
                     self.served.push(viewer.slot);
                     if !ops.is_empty() {
-                        deliver(viewer.slot, &deltas.ops[ops.range()]);
+                        deliver(viewer.slot, ops.range());
                     }
                 }
                 Step::Rewatch {
@@ -90,6 +129,44 @@ impl Fanout {
         }
     }
 
+    /// No less than what [`Fanout::run`] would deliver to all slots together.
+    pub fn delivered_bytes(&self, deltas: &Deltas, steps: Steps) -> usize {
+        let bytes = deltas.steps_of(steps).iter().map(|step| match *step {
+            Step::Own { viewer, ops } if viewer.shard == self.shard => ops.range().len(),
+            _ => {
+                let (bytes, topics) = shared_row(deltas, step);
+                bytes * self.viewer_count(topics)
+            }
+        });
+        bytes.sum()
+    }
+
+    /// By slot, what it costs to deliver the rows that have a crowd. `cost` takes a row's bytes.
+    pub fn crowd_costs<'a>(
+        &self,
+        parts: impl Iterator<Item = (&'a Deltas, Steps)>,
+        cost: impl Fn(usize) -> usize,
+    ) -> Vec<usize> {
+        let mut by_topic = HashMap::<TopicId, usize, FixedState>::default();
+        for (deltas, steps) in parts {
+            for step in deltas.steps_of(steps) {
+                let (bytes, topics) = shared_row(deltas, step);
+                if self.viewer_count(topics.clone()) >= CROWD_MIN {
+                    topics.for_each(|topic| *by_topic.entry(topic).or_default() += cost(bytes));
+                }
+            }
+        }
+        let mut by_slot = vec![0; self.marks.len()];
+        for (topic, cost) in by_topic {
+            (self.watchers_of(topic).iter()).for_each(|&slot| by_slot[slot as usize] += cost);
+        }
+        by_slot
+    }
+
+    fn viewer_count(&self, topics: impl Iterator<Item = TopicId>) -> usize {
+        topics.map(|topic| self.watchers_of(topic).len()).sum()
+    }
+
     /// Fills `slots` with the first viewers, `count` at most, that `deltas` will reach. It is
     /// only a hint by which to fetch their memory ahead: it repeats some, and misses others.
     pub fn foresee(&self, deltas: &Deltas, count: usize, slots: &mut Vec<u32>) {
@@ -102,7 +179,7 @@ impl Fanout {
         while slots.len() < count {
             let mut lists = SmallVec::<[&[u32]; FORESEEN_TOPICS]>::new();
             for topic in topics.by_ref().take(FORESEEN_TOPICS) {
-                let list = self.watchers.get(topic).map_or(&[][..], |slots| slots);
+                let list = self.watchers_of(*topic);
                 list.first().inspect(|slot| CacheLine::of(*slot).prefetch());
                 lists.push(list);
             }
@@ -116,10 +193,15 @@ impl Fanout {
     }
 
     #[inline]
-    fn copy(&self, topic: TopicId, op: &[u8], deliver: &mut impl FnMut(u32, &[u8])) {
-        for &slot in self.watchers.get(&topic).map_or(&[][..], |slots| slots) {
+    fn watchers_of(&self, topic: TopicId) -> &[u32] {
+        self.watchers.get(&topic).map_or(&[], |slots| slots)
+    }
+
+    #[inline]
+    fn copy(&self, topic: TopicId, op: Span, deliver: &mut impl FnMut(u32, Range<usize>)) {
+        for &slot in self.watchers_of(topic) {
             if self.served.is_empty() || !self.marks[slot as usize].served {
-                deliver(slot, op);
+                deliver(slot, op.range());
             }
         }
     }
@@ -127,9 +209,9 @@ impl Fanout {
     fn net(
         &mut self,
         topics: &[(TopicId, Sides)],
-        ops: [&[u8]; 3],
-        splice: Option<&[u8]>,
-        deliver: &mut impl FnMut(u32, &[u8]),
+        ops: [Span; 3],
+        splice: Option<Span>,
+        deliver: &mut impl FnMut(u32, Range<usize>),
     ) {
         let watchers = |topic| self.watchers.get(topic).map_or(&[][..], |slots| slots);
         for (topic, sides) in topics {
@@ -146,7 +228,7 @@ impl Fanout {
                 && !op.is_empty()
             {
                 let splice = splice.filter(|_| mark.takes_splices && sides == Sides::BOTH);
-                deliver(slot, splice.unwrap_or(op));
+                deliver(slot, splice.unwrap_or(*op).range());
             }
         }
     }
@@ -173,4 +255,18 @@ impl Fanout {
         }
         &mut self.marks[slot]
     }
+}
+
+/// The size of the longest form of a step's row, and the topics whose viewers share it.
+fn shared_row<'a>(
+    deltas: &'a Deltas,
+    step: &Step,
+) -> (usize, impl Iterator<Item = TopicId> + Clone + use<'a>) {
+    let (ops, topic, topics) = match step {
+        Step::Row { topic, op } => (std::slice::from_ref(op), Some(*topic), &[][..]),
+        Step::Netted { topics, ops } => (&ops[..], None, &deltas.sides[topics.range()]),
+        Step::Rewatch { .. } | Step::Own { .. } | Step::Splice(_) => Default::default(),
+    };
+    let bytes = ops.iter().map(|op| op.range().len()).max().unwrap_or(0);
+    (bytes, topic.into_iter().chain(topics.iter().map(|it| it.0)))
 }

@@ -210,6 +210,11 @@ pub fn write_message(out: &mut Vec<u8>, payload: &[u8]) {
     write_frame(out, OpCode::Data(Data::Binary), None, payload);
 }
 
+/// Appends the start of a server's binary message. `payload_bytes` more must follow.
+pub fn write_message_header(out: &mut Vec<u8>, payload_bytes: usize) {
+    write_header(out, OpCode::Data(Data::Binary), None, payload_bytes);
+}
+
 /// Appends a server's answer to a ping.
 pub fn write_pong(out: &mut Vec<u8>, ping: &[u8]) {
     write_frame(out, OpCode::Control(Control::Pong), None, ping);
@@ -227,19 +232,24 @@ pub fn write_close(out: &mut Vec<u8>) {
 
 /// Appends any whole frame. A client must give a `mask`, and a server none.
 pub fn write_frame(out: &mut Vec<u8>, opcode: OpCode, mask: Option<[u8; 4]>, payload: &[u8]) {
+    write_header(out, opcode, mask, payload.len());
+    let start = out.len();
+    out.extend_from_slice(payload);
+    if let Some(mask) = mask {
+        apply_mask(&mut out[start..], mask);
+    }
+}
+
+#[inline]
+fn write_header(out: &mut Vec<u8>, opcode: OpCode, mask: Option<[u8; 4]>, payload_bytes: usize) {
     let header = FrameHeader {
         opcode,
         mask,
         ..FrameHeader::default()
     };
     header
-        .format(payload.len() as u64, out)
+        .format(payload_bytes as u64, out)
         .expect("a vector takes any write");
-    let start = out.len();
-    out.extend_from_slice(payload);
-    if let Some(mask) = mask {
-        apply_mask(&mut out[start..], mask);
-    }
 }
 
 #[cfg(test)]

@@ -193,3 +193,27 @@ fn a_client_that_stops_reading_is_dropped_and_can_read_why() {
     assert!(status.outbox_bytes_max <= 1 << 20);
     assert_eq!(close_reason(stalled), CloseReason::Lagging);
 }
+
+#[test]
+fn a_drain_does_not_wait_for_a_client_whose_socket_is_full() {
+    let world = World::start(options());
+    let (admin, token) = (world.cluster.admin(0), world.cluster.admin_token());
+    for first in (0..100).map(|n| n * 100) {
+        (admin.call("hide", json!([first, 100, "x".repeat(1000)]))).unwrap();
+    }
+    let mut stalled = open(&world);
+    (stalled.send(hello(VERSION, token, Some("SELECT * FROM secret")))).unwrap();
+    // Each count finds less of the snapshot, until the socket is full.
+    let mut held = 0;
+    eventually("a full socket", || {
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        let before = std::mem::replace(&mut held, admin.status().unwrap().outbox_bytes);
+        (held > 1 << 20 && held.abs_diff(before) < 1000).then_some(())
+    });
+    (admin.post::<serde_json::Value>("/v1/admin/drain", &json!({}))).unwrap();
+    eventually("the drain", || {
+        admin.status().ok().filter(|it| it.clients == 0)
+    });
+    // A socket that had lingered to its end would have lost its last frame.
+    assert!(matches!(close_reason(stalled), CloseReason::Unavailable(_)));
+}

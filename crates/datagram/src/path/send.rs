@@ -284,19 +284,42 @@ impl<A: Copy + Eq> Path<A> {
         keeps: bool,
         carriers: &mut impl Carriers<A>,
     ) {
-        self.finish(now, carriers);
-        self.start_check(now);
-        let mut header = self.outgoing.end().to_bytes();
-        let position_bytes = header.len();
-        (message.len() as u64).encode(&mut header);
+        let (header, stream_bytes) = self.begin_reliably(now, message.len(), carriers);
         carriers.send_reliably(&header, message);
-        self.sending.last_reliable_at = now;
         match keeps {
             true => _ = self.outgoing.push(message),
-            false => self
-                .outgoing
-                .skip(header.len() - position_bytes + message.len()),
+            false => self.outgoing.skip(stream_bytes),
         }
+    }
+
+    /// Passes over a message that the caller sends by the WebSocket itself, before any other call.
+    /// Returns what must precede it in the same WebSocket message.
+    pub fn send_apart(
+        &mut self,
+        now: Moment,
+        message_bytes: usize,
+        carriers: &mut impl Carriers<A>,
+    ) -> Vec<u8> {
+        let (header, stream_bytes) = self.begin_reliably(now, message_bytes, carriers);
+        self.outgoing.skip(stream_bytes);
+        header
+    }
+
+    /// Returns a message's header for the WebSocket, and the room that it takes in the stream.
+    fn begin_reliably(
+        &mut self,
+        now: Moment,
+        message_bytes: usize,
+        carriers: &mut impl Carriers<A>,
+    ) -> (Vec<u8>, usize) {
+        self.finish(now, carriers);
+        self.start_check(now);
+        self.sending.last_reliable_at = now;
+        let mut header = self.outgoing.end().to_bytes();
+        let position_bytes = header.len();
+        (message_bytes as u64).encode(&mut header);
+        let stream_bytes = header.len() - position_bytes + message_bytes;
+        (header, stream_bytes)
     }
 
     pub(super) fn send_piece_reliably(

@@ -49,7 +49,7 @@ impl Shard {
                     };
                     self.connections[id.0 as usize].hello_bytes = held;
                     self.greet(clock, id.0, hello, extension)?;
-                    self.count_held(held);
+                    self.count_held(clock.now, held);
                 }
                 Phase::Opening => return Err(malformed("a message came before the Welcome")),
                 Phase::Live(_) => {
@@ -153,7 +153,7 @@ impl Shard {
             ));
         }
         self.advance_session(slot);
-        self.count_held(held_for_reads);
+        self.count_held(now, held_for_reads);
         Ok(())
     }
 

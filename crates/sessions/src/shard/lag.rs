@@ -1,7 +1,7 @@
 //! Tells a client that lags from one that is reading a burst.
 //!
 //! The world can write more in a moment than any link carries, so the size of a backlog alone says
-//! little. A client may pass its outbox's bound for a while, as long as its socket takes frames.
+//! little. A client may pass its outbox's bound for a while, as long as its socket takes bytes.
 
 use super::{ConnectionId, Phase, Shard};
 use worldkeep_protocol::CloseReason;
@@ -11,41 +11,35 @@ impl Shard {
     /// Seals the frames that have overflowed. Call it between transactions.
     #[inline]
     pub(super) fn seal_overflowed(&mut self, now: Moment) {
-        let mut burst_bytes = 0;
         while let Some(slot) = self.overflowed.pop() {
-            burst_bytes += self.seal_if_overflowed(now, slot);
+            self.seal_if_overflowed(now, slot);
         }
-        self.count_held(burst_bytes);
     }
 
-    /// May close the connection. Returns what it added to a burst, for [`Shard::count_held`].
-    pub(super) fn seal_if_overflowed(&mut self, now: Moment, slot: u32) -> usize {
+    /// May close the connection.
+    pub(super) fn seal_if_overflowed(&mut self, now: Moment, slot: u32) {
         let (connection, frame) = (
             &mut self.connections[slot as usize],
             &mut self.frames[slot as usize],
         );
         if !matches!(connection.phase, Phase::Live(_)) {
-            return 0;
+            return;
         }
         frame.limit = self.config.frame_bytes();
         if !frame.has_overflowed() {
-            return 0;
+            return;
         }
-        let bytes = frame.bytes().len();
-        frame.seal_live(&mut connection.sealed);
-        match self.check_lag(now, slot as usize) {
-            Ok(()) if self.connections[slot as usize].burst_since.is_some() => return bytes,
-            Ok(()) => {}
-            Err(reason) => self.close(ConnectionId(slot), reason),
+        frame.seal_live(now, &mut connection.sealed);
+        if let Err(reason) = self.check_lag(now, slot as usize) {
+            self.close(ConnectionId(slot), reason);
         }
-        0
     }
 
     pub(super) fn check_lag(&mut self, now: Moment, slot: usize) -> Result<(), CloseReason> {
         let (connection, config) = (&mut self.connections[slot], &self.config);
-        let blocked = connection.blocked;
+        let blocked = connection.blocked.as_ref();
         let stalled_for = now.since(blocked.map_or(now, |blocked| blocked.since));
-        let waiting = self.frames[slot].bytes().len()
+        let waiting = self.frames[slot].len()
             + connection.sealed.live_bytes()
             + blocked.map_or(0, |blocked| blocked.live_bytes);
         // Another frame may fill before the next check.

@@ -1,6 +1,8 @@
 //! Some of a node's connections: the protocol, the outboxes and the calls in flight.
 
+mod backlog;
 mod call_limit;
+mod held;
 mod inbound;
 mod lag;
 mod news;
@@ -9,17 +11,24 @@ mod overdue;
 mod pacer;
 mod reads;
 mod requests;
+mod shared;
 mod sweep;
 mod usual_rate;
 mod write;
 
+pub use shared::SharedFrame;
+
 use crate::Config;
 use crate::messages::{Ask, Question};
+use backlog::Backlog;
 use bytes::Bytes;
+use held::Held;
 use outbox::{OpenFrame, SealedFrames};
 use pacer::Pacer;
 use reads::Reads;
 use requests::{Requests, Uplink};
+use shared::{Portion, Shared};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use sweep::Sweep;
@@ -36,6 +45,12 @@ pub struct ConnectionId(pub u32);
 pub trait Sockets {
     /// Takes the whole frame, as one binary message.
     fn send(&mut self, connection: ConnectionId, frame: &[u8]) -> Sent;
+
+    /// The same for a long frame that others share. Sockets that can should keep it as it is, and
+    /// copy only what they write: the shard counts its bytes once for all of them.
+    fn send_shared(&mut self, connection: ConnectionId, frame: SharedFrame) -> Sent {
+        self.send(connection, &frame.into_bytes())
+    }
 
     /// A hint that these connections, which may have ended, are among the next to be sent to.
     fn prefetch(&self, _connections: &[ConnectionId]) {}
@@ -81,7 +96,7 @@ pub struct ShardStatus {
     pub frames: u64,
     pub frame_bytes: u64,
     pub dropped_for_lagging: u64,
-    /// Held for all clients, as of the last sweep.
+    /// Held for all clients, as of the last count.
     pub queued_bytes: usize,
     /// The most live traffic that one client has had waiting in the last 5 to 10 seconds.
     pub outbox_bytes_max: usize,
@@ -101,6 +116,11 @@ pub struct Shard {
     closing: Vec<u32>,
     /// Slots whose frames are to be sealed when the current transaction ends.
     overflowed: Vec<u32>,
+    /// Slots with long frames to write, which take turns apart from the short ones.
+    long_writes: VecDeque<u32>,
+    backlog: Backlog,
+    held: Held,
+    shared: Shared,
     fanout: Fanout,
     /// Kept for its capacity.
     foreseen: Vec<u32>,
@@ -125,6 +145,7 @@ struct Connection {
     hello_bytes: usize,
     sealed: SealedFrames,
     blocked: Option<Blocked>,
+    is_in_long_writes: bool,
     /// Since when more live traffic has waited than an outbox holds.
     burst_since: Option<Moment>,
     heard_at: Moment,
@@ -134,12 +155,15 @@ struct Connection {
 }
 
 /// A full socket, and the frame that filled it.
-#[derive(Clone, Copy)]
 struct Blocked {
+    /// When the socket last took something.
     since: Moment,
-    bytes: usize,
-    /// Zero if the frame was something that the client asked for.
+    own_bytes: usize,
+    /// The socket holds their buffers, so they go on counting.
+    portions: Vec<(usize, Portion)>,
+    /// Zero and `None` if the frame was something that the client asked for.
     live_bytes: usize,
+    live_since: Option<Moment>,
 }
 
 #[derive(Default)]
@@ -171,6 +195,10 @@ impl Shard {
             free: Vec::new(),
             closing: Vec::new(),
             overflowed: Vec::new(),
+            long_writes: VecDeque::new(),
+            backlog: Backlog::default(),
+            held: Held::default(),
+            shared: Shared::default(),
             fanout: Fanout::new(number),
             foreseen: Vec::new(),
             pacer: Pacer::new(&config),
@@ -222,7 +250,9 @@ impl Shard {
         let frame = &mut self.frames[slot as usize];
         // A client that the game has thrown out does not come back for its last outcomes.
         match reason {
-            CloseReason::Denied(_) if sealed.bytes() <= self.config.outbox_bytes_max => {
+            CloseReason::Denied(_)
+                if sealed.bytes() + frame.len() <= self.config.outbox_bytes_max =>
+            {
                 frame.end_with_close(sealed, reason)
             }
             _ => frame.replace_with_close(sealed, reason),
@@ -262,8 +292,9 @@ impl Shard {
         let sweep_at = self.sweep(now);
         self.uplink.take_inputs(&mut output.inputs);
         output.asks.append(&mut self.asks);
-        let close_at = (!self.closing.is_empty()).then_some(now);
-        [sweep_at, self.pacer.due(now), close_at]
+        let has_work =
+            !self.closing.is_empty() || !self.long_writes.is_empty() || self.has_backlog_to_read();
+        [sweep_at, self.pacer.due(now), has_work.then_some(now)]
             .into_iter()
             .flatten()
             .min()
@@ -277,7 +308,7 @@ impl Shard {
     pub fn status(&self, now: Moment) -> ShardStatus {
         ShardStatus {
             hold: self.pacer.hold(now),
-            queued_bytes: self.sweep.queued_bytes(),
+            queued_bytes: self.held.bytes,
             outbox_bytes_max: self.sweep.outbox_bytes_max(),
             ..self.status
         }
@@ -302,6 +333,7 @@ impl Shard {
                 session.said_goodbye
             }
         };
+        connection.blocked = None;
         // Its topics go on delivering until committed state has heard of this.
         let frame = &mut self.frames[slot as usize];
         frame.limit = 0;

@@ -1,8 +1,10 @@
 //! Copies each connection's part of a release into its outbox.
 
-use super::outbox::OpenFrame;
+use super::backlog::DELIVERY_COST;
+use super::outbox::{OpenFrame, PORTION_BYTES};
 use super::reads::Reads;
 use super::requests::Requests;
+use super::shared::Portion;
 use super::{ConnectionId, Phase, Session, Shard};
 use crate::messages::{News, Notice, Release};
 use worldkeep_protocol::{ServerMessage, ops};
@@ -22,13 +24,20 @@ impl Session {
 }
 
 impl Shard {
-    pub fn release(&mut self, now: Moment, release: &Release) {
-        self.prefetch_frames(release);
+    /// Starts at the notice `from`, and returns where to go on. It stops only before a transaction.
+    pub(super) fn read_release(&mut self, now: Moment, release: &Release, from: usize) -> usize {
+        if from == 0 {
+            self.prefetch_frames(release);
+        }
         let mut transaction = (Offset(0), &[][..]);
-        for notice in &release.notices {
+        for (number, notice) in (from..).zip(&release.notices[from..]) {
             match notice {
                 Notice::Transaction { offset, tag, steps } => {
                     self.seal_overflowed(now);
+                    if !self.may_read_on() {
+                        self.offset = Offset(offset.0 - 1);
+                        return number;
+                    }
                     transaction = (*offset, release.kept(tag));
                     self.fan_out(now, release, *steps, transaction);
                 }
@@ -53,20 +62,35 @@ impl Shard {
                     unreachable!("rows travel in transactions and blocks")
                 }),
                 Notice::Term(term) => self.announce_term(now, *term),
-                Notice::Schema { players, admins } => {
-                    for slot in 0..self.connections.len() {
-                        let items = if self.connections[slot].admin {
-                            admins
-                        } else {
-                            players
-                        };
-                        self.hear(now, slot as u32, &News::Schema(items.clone()));
-                    }
-                }
+                Notice::Schema { players, admins } => self.announce_schema(now, [players, admins]),
             }
         }
         self.seal_overflowed(now);
         self.offset = release.offset;
+        release.notices.len()
+    }
+
+    fn announce_schema(&mut self, now: Moment, items: [&[u8]; 2]) {
+        let portions = items.map(|item| self.shared.share(item));
+        for slot in 0..self.connections.len() {
+            let kind = usize::from(self.connections[slot].admin);
+            self.add_news(now, slot as u32, |shard| {
+                shard.write_schema(slot, items[kind], &portions[kind])
+            });
+        }
+    }
+
+    /// Returns whether the connection is live.
+    fn write_schema(&mut self, slot: usize, item: &[u8], whole: &Portion) -> bool {
+        let Phase::Live(session) = &self.connections[slot].phase else {
+            return false;
+        };
+        let (frame, stamp) = (&mut self.frames[slot], session.requests.epoch_stamp());
+        let out = frame.items();
+        let stamp = stamp.filter(|_| !session.is_extended);
+        let written = stamp.map_or(0, |stamp| stamp.write_schema_start(item, out));
+        frame.share(whole.after(written));
+        true
     }
 
     /// It goes to everyone at once, so it waits for the packet budget.
@@ -99,19 +123,47 @@ impl Shard {
         steps: Steps,
         (offset, tag): (Offset, &[u8]),
     ) {
+        let (deltas, copied_max) = (&release.deltas, self.config.uncounted_bytes_max());
+        let shared_min = self.config.shared_bytes_min();
+        let is_shared = steps.op_bytes() >= shared_min
+            && steps.op_bytes() * self.frames.len() > copied_max
+            && self.fanout.delivered_bytes(deltas, steps) > copied_max;
         let (frames, pacer, overflowed) = (&mut self.frames, &mut self.pacer, &mut self.overflowed);
-        self.fanout.run(&release.deltas, steps, |slot, ops| {
-            let frame = &mut frames[slot as usize];
-            if frame.limit == 0 {
-                return;
-            }
-            frame.transaction(offset, tag).extend_from_slice(ops);
+        let mut delivered = |slot, frame: &mut OpenFrame| {
             pacer.schedule(now, slot, frame);
             if frame.has_overflowed() {
                 frame.limit = usize::MAX;
                 overflowed.push(slot);
             }
-        });
+        };
+        let (mut added, mut deliveries) = (0, 0);
+        if is_shared {
+            let before = self.shared.bytes();
+            let portions = self.shared.divide(&mut self.fanout, deltas, steps);
+            (added, deliveries) = (self.shared.bytes() - before, portions.len());
+            for (slot, portion) in portions {
+                let frame = &mut frames[slot as usize];
+                if frame.limit > 0 {
+                    frame.transaction(offset, tag);
+                    frame.share(portion);
+                    added += PORTION_BYTES + tag.len();
+                    delivered(slot, frame);
+                }
+            }
+        } else {
+            self.fanout.run(deltas, steps, |slot, ops| {
+                let frame = &mut frames[slot as usize];
+                deliveries += 1;
+                if frame.limit > 0 {
+                    let before = frame.bytes().len();
+                    frame.transaction(offset, tag).extend_from_slice(ops);
+                    added += frame.bytes().len() - before;
+                    delivered(slot, frame);
+                }
+            });
+        }
+        self.backlog.turn_cost += added + deliveries * DELIVERY_COST;
+        self.count_held(now, added);
     }
 
     fn committed(
@@ -131,19 +183,50 @@ impl Shard {
                 self.overflowed.push(slot);
             }
             self.send_soon(slot);
+            self.count_held(now, value.len());
         }
     }
 
     fn hear(&mut self, now: Moment, slot: u32, news: &News) {
+        match news {
+            News::Left => {
+                self.connections[slot as usize].is_viewer = false;
+                self.free_if_unused(slot);
+            }
+            News::Close(reason) => self.close(ConnectionId(slot), reason.clone()),
+            _ => self.add_news(now, slot, |shard| shard.write_news(now, slot, news)),
+        }
+    }
+
+    /// `write` returns whether there is anything to send.
+    fn add_news(&mut self, now: Moment, slot: u32, write: impl FnOnce(&mut Self) -> bool) {
+        let held = |shard: &Self| {
+            let sealed = &shard.connections[slot as usize].sealed;
+            shard.frames[slot as usize].own_bytes() + sealed.own_bytes() + shard.shared.bytes()
+        };
+        let before = held(self);
+        if !write(self) {
+            return;
+        }
+        let added = held(self) - before;
+        let connection = &mut self.connections[slot as usize];
+        let frame = &mut self.frames[slot as usize];
+        // What a client asked for, or missed, is bounded by other limits, and must not count as
+        // lag: it would be dropped again at every reconnect.
+        if frame.len() > self.config.frame_bytes() && connection.blocked.is_none() {
+            frame.seal(&mut connection.sealed);
+        }
+        self.send_soon(slot);
+        self.seal_if_overflowed(now, slot);
+        self.backlog.turn_cost += added + DELIVERY_COST;
+        self.count_held(now, added);
+    }
+
+    fn write_news(&mut self, now: Moment, slot: u32, news: &News) -> bool {
         let connection = &mut self.connections[slot as usize];
         let frame = &mut self.frames[slot as usize];
         let piece_bytes = self.config.frame_bytes();
         match (news, &mut connection.phase) {
-            (News::Left, _) => {
-                connection.is_viewer = false;
-                return self.free_if_unused(slot);
-            }
-            (News::Close(reason), _) => return self.close(ConnectionId(slot), reason.clone()),
             (
                 News::Welcome {
                     welcome,
@@ -164,18 +247,13 @@ impl Shard {
                     None => ServerMessage::Welcome(welcome.clone()),
                 });
             }
-            (News::Welcome { .. }, _) | (_, Phase::Greeting | Phase::Opening | Phase::Ended) => {
-                return;
+            (News::Welcome { .. } | News::Left | News::Close(_), _)
+            | (_, Phase::Greeting | Phase::Opening | Phase::Ended) => return false,
+            (News::Schema(item), Phase::Live(_)) => {
+                let whole = self.shared.share(item);
+                return self.write_schema(slot as usize, item, &whole);
             }
-            (News::Schema(item), Phase::Live(session))
-                if !session.is_extended
-                    && let Some(stamp) = session.requests.epoch_stamp() =>
-            {
-                stamp.write_schema(item, frame.items());
-            }
-            (News::Items(items) | News::Schema(items), Phase::Live(_)) => {
-                frame.items().extend_from_slice(items)
-            }
+            (News::Items(items), Phase::Live(_)) => frame.items().extend_from_slice(items),
             (News::Bulk(item), Phase::Live(session))
                 if session.is_extended && item.len() > piece_bytes =>
             {
@@ -186,7 +264,12 @@ impl Shard {
                 frame.seal(&mut connection.sealed);
             }
             (News::Block(block, ops), Phase::Live(_)) => {
-                frame.block(&mut connection.sealed, block, ops, piece_bytes);
+                frame.block(
+                    (&mut connection.sealed, &mut self.shared),
+                    block,
+                    ops,
+                    piece_bytes,
+                );
             }
             (
                 News::Replay {
@@ -203,7 +286,10 @@ impl Shard {
                     session.tell_limit(frame);
                 }
             }
-            (News::Behind, Phase::Live(_)) => return frame.is_behind = true,
+            (News::Behind, Phase::Live(_)) => {
+                frame.is_behind = true;
+                return false;
+            }
             (News::Progress(offset), Phase::Live(_)) => frame.progress(*offset),
             (News::Outcome { sequence, outcome }, Phase::Live(session))
                 if *outcome == Outcome::Refused(Refusal::Overloaded) && !connection.admin =>
@@ -224,14 +310,7 @@ impl Shard {
             }
             (News::Answered, Phase::Live(session)) => session.reads.finish(),
         }
-        // What a client asked for, or missed, is bounded by other limits, and must not count as
-        // lag: it would be dropped again at every reconnect.
-        if frame.bytes().len() > piece_bytes && connection.blocked.is_none() {
-            frame.seal(&mut connection.sealed);
-        }
-        self.send_soon(slot);
-        let burst_bytes = self.seal_if_overflowed(now, slot);
-        self.count_held(burst_bytes);
+        true
     }
 
     fn send_soon(&mut self, slot: u32) {

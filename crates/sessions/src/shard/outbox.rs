@@ -2,20 +2,28 @@
 //!
 //! Items gather in one open frame, which is only ever cut between transactions. Snapshots and
 //! backlogs are sealed frames that queue ahead of it, so that they can leave a piece at a time.
+//! In place of bytes that others get too, a frame may have portions of what the shard holds once.
 
+use super::shared::{Portion, Shared, SharedFrame};
+use bytes::Bytes;
 use std::collections::VecDeque;
 use worldkeep_protocol::{Block, CloseReason, ServerMessage, ops};
-use worldkeep_schema::{Codec, Offset, Reader, write_varint};
+use worldkeep_schema::{Codec, Moment, Offset, Reader, write_varint};
 use worldkeep_store::CacheLine;
 
 /// An open frame's buffer is kept for the next one unless it grew past this.
 const KEPT_CAPACITY_MAX: usize = 2048;
+/// A shorter piece of a block is not worth a search for its like.
+const SHARED_PIECE_BYTES_MIN: usize = 4 << 10;
+/// What a portion takes of a frame's own memory.
+pub(super) const PORTION_BYTES: usize = size_of::<(usize, Portion)>();
 
 /// Every delivery touches the open frame, so that half stands apart, in one cache line.
 #[derive(Default)]
 #[repr(align(64))]
 pub(super) struct OpenFrame {
     bytes: Vec<u8>,
+    portions: Option<Box<Portions>>,
     /// The last offset that this connection was told of.
     announced: Offset,
     /// Past this size the frame is to be sealed. Zero if it takes no more deliveries.
@@ -28,10 +36,26 @@ pub(super) struct OpenFrame {
 }
 
 #[derive(Default)]
+struct Portions {
+    /// Each with its place among the frame's own bytes.
+    all: Vec<(usize, Portion)>,
+    len: usize,
+}
+
+pub(super) struct SealedFrame {
+    pub bytes: Vec<u8>,
+    pub portions: Vec<(usize, Portion)>,
+    /// With the portions.
+    pub len: usize,
+    /// When it was sealed, unless it is something that the client asked for.
+    pub live_since: Option<Moment>,
+}
+
+#[derive(Default)]
 pub(super) struct SealedFrames {
-    /// Each with how much of it is live traffic, which is all or nothing.
-    frames: VecDeque<(Vec<u8>, usize)>,
+    frames: VecDeque<SealedFrame>,
     bytes: usize,
+    own_bytes: usize,
     live_bytes: usize,
 }
 
@@ -50,8 +74,40 @@ impl OpenFrame {
         self.announced = offset;
     }
 
+    /// Without the portions.
     pub fn bytes(&self) -> &[u8] {
         &self.bytes
+    }
+
+    pub fn portions(&self) -> &[(usize, Portion)] {
+        self.portions.as_ref().map_or(&[], |portions| &portions.all)
+    }
+
+    /// With the portions.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.bytes.len() + self.portions.as_ref().map_or(0, |portions| portions.len)
+    }
+
+    /// The memory of its contents, without what is shared.
+    pub fn own_bytes(&self) -> usize {
+        self.bytes.len() + size_of_val(self.portions())
+    }
+
+    /// The unused room in a large buffer.
+    pub fn spare_bytes(&self) -> usize {
+        (self.bytes.capacity()).saturating_sub(self.bytes.len().max(KEPT_CAPACITY_MAX))
+    }
+
+    pub fn shrink(&mut self) {
+        self.bytes.shrink_to(KEPT_CAPACITY_MAX);
+    }
+
+    /// Appends it to the item that is being written.
+    pub fn share(&mut self, portion: Portion) {
+        let portions = self.portions.get_or_insert_default();
+        portions.len += portion.len();
+        portions.all.push((self.bytes.len(), portion));
     }
 
     /// Where the next item will go.
@@ -65,7 +121,7 @@ impl OpenFrame {
 
     #[inline]
     pub fn has_overflowed(&self) -> bool {
-        self.bytes.len() > self.limit
+        self.len() > self.limit
     }
 
     /// The buffer to append whole items to.
@@ -123,9 +179,10 @@ impl OpenFrame {
     }
 
     /// Queues a block. Its last piece stays in the open frame, where live traffic can join it.
+    /// Players who log in together, or after a publish, mostly get the same pieces.
     pub fn block(
         &mut self,
-        sealed: &mut SealedFrames,
+        (sealed, shared): (&mut SealedFrames, &mut Shared),
         block: &Block,
         ops: &[u8],
         piece_bytes: usize,
@@ -135,7 +192,15 @@ impl OpenFrame {
             if number > 0 {
                 self.seal(sealed);
             }
-            self.message(&ServerMessage::Piece(piece.to_vec()));
+            if piece.len() < SHARED_PIECE_BYTES_MIN {
+                self.message(&ServerMessage::Piece(piece.to_vec()));
+            } else {
+                // The message ends with the length of its bytes, and then has those.
+                self.message(&ServerMessage::Piece(Vec::new()));
+                self.bytes.pop();
+                write_varint(&mut self.bytes, piece.len() as u64);
+                self.share(shared.share(piece));
+            }
         }
         self.message(&ServerMessage::BlockEnd);
         (self.announced, self.is_behind) = (block.offset, false);
@@ -153,25 +218,39 @@ impl OpenFrame {
         }
     }
 
+    /// Leaves it empty.
+    pub fn take(&mut self, live_since: Option<Moment>) -> SealedFrame {
+        let (len, mut bytes) = (self.len(), std::mem::take(&mut self.bytes));
+        let mut portions = self.portions.take().unwrap_or_default().all;
+        bytes.shrink_to_fit();
+        portions.shrink_to_fit();
+        SealedFrame {
+            bytes,
+            portions,
+            len,
+            live_since,
+        }
+    }
+
     pub fn seal(&mut self, sealed: &mut SealedFrames) {
-        sealed.push(std::mem::take(&mut self.bytes), 0);
+        sealed.push(self.take(None));
     }
 
     /// Seals a frame that counts as lag while it waits.
-    pub fn seal_live(&mut self, sealed: &mut SealedFrames) {
-        let (live_bytes, mut frame) = (self.bytes.len(), std::mem::take(&mut self.bytes));
-        frame.shrink_to_fit();
-        sealed.push(frame, live_bytes);
+    pub fn seal_live(&mut self, now: Moment, sealed: &mut SealedFrames) {
+        sealed.push(self.take(Some(now)));
     }
 
     /// Joins all that waits into one frame, which ends by saying why the connection does.
     pub fn end_with_close(&mut self, sealed: &mut SealedFrames, reason: CloseReason) {
         self.message(&ServerMessage::Close(reason));
         self.seal(sealed);
-        self.bytes = sealed.pop().expect("one was just sealed").0;
-        while let Some((frame, _)) = sealed.pop() {
+        while let Some(frame) = sealed.pop() {
+            let frame = frame.into_bytes();
             let mut items = Reader::new(&frame);
-            Offset::decode(&mut items).expect("a frame starts with an offset");
+            if !self.bytes.is_empty() {
+                Offset::decode(&mut items).expect("a frame starts with an offset");
+            }
             self.bytes.extend_from_slice(items.rest());
         }
     }
@@ -181,12 +260,12 @@ impl OpenFrame {
         let oldest = sealed
             .frames
             .front()
-            .map_or(&self.bytes, |(frame, _)| frame);
+            .map_or(&self.bytes, |frame| &frame.bytes);
         if let Ok(from) = Offset::decode(&mut Reader::new(oldest)) {
             self.announced = from;
         }
         *sealed = SealedFrames::default();
-        self.bytes = Vec::new();
+        (self.bytes, self.portions) = (Vec::new(), None);
         self.message(&ServerMessage::Close(reason));
     }
 }
@@ -204,17 +283,46 @@ impl SealedFrames {
         self.live_bytes
     }
 
-    fn push(&mut self, frame: Vec<u8>, live_bytes: usize) {
-        self.bytes += frame.len();
-        self.live_bytes += live_bytes;
-        self.frames.push_back((frame, live_bytes));
+    /// Their memory, without what is shared.
+    pub fn own_bytes(&self) -> usize {
+        self.own_bytes
     }
 
-    /// The oldest frame, and how much of it is live traffic.
-    pub fn pop(&mut self) -> Option<(Vec<u8>, usize)> {
-        let (frame, live_bytes) = self.frames.pop_front()?;
-        self.bytes -= frame.len();
-        self.live_bytes -= live_bytes;
-        Some((frame, live_bytes))
+    pub fn portions(&self) -> impl Iterator<Item = &(usize, Portion)> {
+        self.frames.iter().flat_map(|frame| &frame.portions)
+    }
+
+    pub fn next_live_since(&self) -> Option<Moment> {
+        self.frames.front()?.live_since
+    }
+
+    fn push(&mut self, frame: SealedFrame) {
+        self.bytes += frame.len;
+        self.own_bytes += frame.own_bytes();
+        self.live_bytes += frame.live_bytes();
+        self.frames.push_back(frame);
+    }
+
+    /// The oldest frame.
+    pub fn pop(&mut self) -> Option<SealedFrame> {
+        let frame = self.frames.pop_front()?;
+        self.bytes -= frame.len;
+        self.own_bytes -= frame.own_bytes();
+        self.live_bytes -= frame.live_bytes();
+        Some(frame)
+    }
+}
+
+impl SealedFrame {
+    pub fn into_bytes(self) -> Bytes {
+        SharedFrame::new(self.bytes.into(), &self.portions).into_bytes()
+    }
+
+    pub fn own_bytes(&self) -> usize {
+        self.bytes.len() + size_of_val(&self.portions[..])
+    }
+
+    pub fn live_bytes(&self) -> usize {
+        self.live_since.map_or(0, |_| self.len)
     }
 }

@@ -11,25 +11,24 @@ const SLICE_PERIOD: Duration = Duration::from_millis(25);
 /// Quiet for this long, a connection gets a heartbeat: in time, though it may wait a whole round.
 const QUIET_MAX: Duration = HEARTBEAT_PERIOD.saturating_sub(Duration::from_millis(175));
 const HIGH_WATER_PERIOD: Duration = Duration::from_secs(5);
-/// Connections that a draining shard sends away in each slice.
+/// Connections that a draining shard sends away in each slice, unless that would take too long.
 const DRAINED_PER_SLICE: usize = 25;
-const COUNTED_AT_ONCE_BYTES: usize = 16 << 10;
+const DRAIN_SLICES_MAX: usize = 320;
+/// For this long a drain passes over clients with a call under way, which would take a reconnect longer.
+const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Sweep {
     due: Moment,
     slice: usize,
-    queued_bytes: [usize; SLICES],
     /// For this period and the last.
     high_water: [usize; 2],
     high_water_since: Moment,
+    /// When the drain began, and how many connections go in each slice.
+    drain: Option<(Moment, usize)>,
 }
 
 impl Sweep {
-    pub fn queued_bytes(&self) -> usize {
-        self.queued_bytes.iter().sum()
-    }
-
     pub fn note_outbox(&mut self, bytes: usize) {
         self.high_water[0] = self.high_water[0].max(bytes);
     }
@@ -43,7 +42,7 @@ impl Shard {
     /// Returns when the next slice is due.
     pub(super) fn sweep(&mut self, now: Moment) -> Option<Moment> {
         if self.status.connections == 0 {
-            self.sweep = Sweep::default();
+            (self.sweep, self.held) = Default::default();
             return None;
         }
         if now < self.sweep.due {
@@ -54,31 +53,21 @@ impl Shard {
             self.sweep.high_water_since = now;
         }
         let slice = (self.sweep.slice + 1) % SLICES;
-        let mut to_drain = if self.draining { DRAINED_PER_SLICE } else { 0 };
-        let mut queued_bytes = 0;
+        let per_slice = DRAINED_PER_SLICE.max(self.status.connections.div_ceil(DRAIN_SLICES_MAX));
+        let drain = self.sweep.drain.unwrap_or((now, per_slice));
+        self.sweep.drain = self.draining.then_some(drain);
+        let mut to_drain = self.sweep.drain.map_or(0, |(_, per_slice)| per_slice);
         for slot in (slice..self.connections.len()).step_by(SLICES) {
             if let Err(reason) = self.visit(now, slot, &mut to_drain) {
                 self.close(ConnectionId(slot as u32), reason);
             }
-            queued_bytes += self.queued_bytes(slot);
         }
-        self.sweep.queued_bytes[slice] = queued_bytes;
-        if self.sweep.queued_bytes() > self.config.queued_bytes_max {
-            self.drop_largest_holders();
+        if slice == 0 || self.has_too_much_to_write() {
+            self.count_all(now);
         }
         self.sweep.slice = slice;
         self.sweep.due = now + SLICE_PERIOD;
         Some(self.sweep.due)
-    }
-
-    /// Large messages can arrive faster than the sweep would find them, so they count at once.
-    pub(super) fn count_held(&mut self, bytes: usize) {
-        if bytes >= COUNTED_AT_ONCE_BYTES {
-            self.sweep.queued_bytes[self.sweep.slice] += bytes;
-            if self.sweep.queued_bytes() > self.config.queued_bytes_max {
-                self.drop_largest_holders();
-            }
-        }
     }
 
     fn visit(&mut self, now: Moment, slot: usize, to_drain: &mut usize) -> Result<(), CloseReason> {
@@ -99,8 +88,12 @@ impl Shard {
         if silence > CLIENT_SILENCE_MAX {
             return Err(CloseReason::Silent);
         }
-        // A client with a call under way goes last, or the call would take a reconnect longer.
-        if *to_drain > 0 && (session.requests.is_idle() || self.status.connections <= *to_drain) {
+        if *to_drain > 0
+            && let Some((began, _)) = self.sweep.drain
+            && (session.requests.is_idle()
+                || self.status.connections <= *to_drain
+                || now.since(began) >= DRAIN_PATIENCE)
+        {
             *to_drain -= 1;
             return Err(CloseReason::Unavailable("it is being drained".into()));
         }
@@ -119,39 +112,5 @@ impl Shard {
         self.check_lag(now, slot)?;
         self.advance_session(slot as u32);
         Ok(())
-    }
-
-    fn queued_bytes(&self, slot: usize) -> usize {
-        let connection = &self.connections[slot];
-        let session = match &connection.phase {
-            Phase::Live(session) => session,
-            Phase::Opening => return connection.hello_bytes,
-            Phase::Greeting | Phase::Ended => return 0,
-        };
-        let blocked_bytes = connection.blocked.map_or(0, |blocked| blocked.bytes);
-        let outgoing = self.frames[slot].bytes().len() + connection.sealed.bytes() + blocked_bytes;
-        outgoing + session.reads.held_bytes()
-    }
-
-    /// Stalled connections go first, so that a healthy client keeps its snapshot.
-    fn drop_largest_holders(&mut self) {
-        let mut holders: Vec<_> = (0..self.connections.len())
-            .map(|slot| {
-                (
-                    self.connections[slot].blocked.is_some(),
-                    self.queued_bytes(slot),
-                    slot,
-                )
-            })
-            .collect();
-        holders.sort_unstable();
-        let mut total: usize = holders.iter().map(|holder| holder.1).sum();
-        while total > self.config.queued_bytes_max
-            && let Some((_, bytes, slot)) = holders.pop()
-        {
-            self.close(ConnectionId(slot as u32), CloseReason::Lagging);
-            total -= bytes;
-        }
-        self.sweep.queued_bytes = [total / SLICES; SLICES];
     }
 }

@@ -1,12 +1,17 @@
 //! Hands frames to the sockets.
 
-use super::{Blocked, ConnectionId, Phase, Sent, Shard, Sockets};
+use super::outbox::SealedFrame;
+use super::{Blocked, ConnectionId, Phase, Sent, Shard, SharedFrame, Sockets};
 use std::time::Duration;
 use worldkeep_schema::Moment;
 use worldkeep_store::Burst;
 
 /// Frames written before calls and new releases get their turn.
 const FRAMES_PER_FLUSH: usize = 96;
+/// The same for long frames, which would keep the short ones of all other clients waiting.
+const LONG_BYTES_PER_FLUSH: usize = 1 << 20;
+/// A frame that may fit in datagrams is joined, even if it has shared bytes.
+const JOINED_BYTES_MAX: usize = 8 << 10;
 /// Of a longer frame, the processor fetches the rest by itself.
 const PREFETCHED_BYTES_MAX: usize = 512;
 
@@ -14,17 +19,19 @@ impl Shard {
     /// Writes frames that are due. Call [`Shard::poll`] afterwards: there may be more.
     /// Returns how many it wrote.
     pub fn flush(&mut self, now: Moment, sockets: &mut impl Sockets) -> usize {
+        self.tend_backlog(now);
         let frames_before = self.status.frames;
         for _ in 0..FRAMES_PER_FLUSH {
             let Some(slot) = self.pacer.next(now, &mut self.frames) else {
                 break;
             };
             self.prefetch_upcoming(sockets);
-            self.write_frame(now, slot, sockets);
+            self.write_short_frame(now, slot, sockets);
         }
+        self.write_long_frames(now, sockets);
         for slot in std::mem::take(&mut self.closing) {
-            let last = self.frames[slot as usize].bytes();
-            if last.is_empty() || sockets.send(ConnectionId(slot), last) != Sent::Broken {
+            let last = self.frames[slot as usize].take(None).into_bytes();
+            if last.is_empty() || sockets.send(ConnectionId(slot), &last) != Sent::Broken {
                 sockets.close(ConnectionId(slot));
             }
             self.forget_socket(slot);
@@ -43,6 +50,13 @@ impl Shard {
     /// If many are, frames are held longer.
     pub fn learn_delay(&mut self, now: Moment, sent_at: Moment, delay: Duration) {
         self.pacer.learn_delay(now, sent_at, delay, &self.status);
+    }
+
+    /// Some of what a blocked socket had buffered is written.
+    pub fn took_some(&mut self, now: Moment, connection: ConnectionId) {
+        if let Some(blocked) = &mut self.connections[connection.0 as usize].blocked {
+            blocked.since = now;
+        }
     }
 
     /// All that a blocked socket had buffered is written.
@@ -76,41 +90,110 @@ impl Shard {
         sockets.prefetch(&upcoming);
     }
 
-    fn write_frame(&mut self, now: Moment, slot: u32, sockets: &mut impl Sockets) {
+    fn write_short_frame(&mut self, now: Moment, slot: u32, sockets: &mut impl Sockets) {
         let connection = &mut self.connections[slot as usize];
         let frame = &mut self.frames[slot as usize];
-        if connection.blocked.is_some() || !matches!(connection.phase, Phase::Live(_)) {
+        if connection.blocked.is_some()
+            || connection.is_in_long_writes
+            || !matches!(connection.phase, Phase::Live(_))
+        {
             // Marked as scheduled, it stays out of the pacer's queue until it is writable.
             frame.scheduled = true;
-            return;
+        } else if !connection.sealed.is_empty() {
+            (frame.scheduled, connection.is_in_long_writes) = (true, true);
+            self.long_writes.push_back(slot);
+        } else if !frame.portions().is_empty() {
+            let frame = frame.take(Some(now));
+            self.write_sealed(now, slot, frame, sockets);
+        } else if let len @ 1.. = frame.bytes().len() {
+            let sent = sockets.send(ConnectionId(slot), frame.bytes());
+            frame.clear();
+            self.note_sent(now, slot, sent, (len, len), || Blocked {
+                since: now,
+                own_bytes: len,
+                portions: Vec::new(),
+                live_bytes: len,
+                live_since: Some(now),
+            });
         }
-        let sealed = connection.sealed.pop();
-        let bytes = sealed.as_ref().map_or(frame.bytes(), |(bytes, _)| bytes);
-        if bytes.is_empty() {
-            return;
+    }
+
+    fn write_long_frames(&mut self, now: Moment, sockets: &mut impl Sockets) {
+        let until_bytes = self.status.frame_bytes + LONG_BYTES_PER_FLUSH as u64;
+        let until_frames = self.status.frames + FRAMES_PER_FLUSH as u64;
+        while self.status.frame_bytes < until_bytes
+            && self.status.frames < until_frames
+            && let Some(slot) = self.long_writes.pop_front()
+        {
+            let connection = &mut self.connections[slot as usize];
+            // The slot may have gone to another connection since.
+            if !std::mem::take(&mut connection.is_in_long_writes)
+                || !matches!(connection.phase, Phase::Live(_))
+            {
+                continue;
+            }
+            let frame = connection.sealed.pop().expect("it waited with one");
+            if self.write_sealed(now, slot, frame, sockets) == Sent::Done {
+                self.frames[slot as usize].scheduled = false;
+                self.write_short_frame(now, slot, sockets);
+                self.advance_session(slot);
+            }
         }
-        let (sent, size) = (sockets.send(ConnectionId(slot), bytes), bytes.len());
+    }
+
+    fn write_sealed(
+        &mut self,
+        now: Moment,
+        slot: u32,
+        frame: SealedFrame,
+        sockets: &mut impl Sockets,
+    ) -> Sent {
+        let (id, own_bytes, live_bytes) =
+            (ConnectionId(slot), frame.own_bytes(), frame.live_bytes());
+        let shared = |bytes: Vec<u8>| SharedFrame::new(bytes.into(), &frame.portions);
+        let (sent, kept_bytes, portions) = if frame.portions.is_empty() {
+            (sockets.send(id, &frame.bytes), frame.len, Vec::new())
+        } else if frame.len <= JOINED_BYTES_MAX {
+            let joined = shared(frame.bytes).into_bytes();
+            (sockets.send(id, &joined), frame.len, Vec::new())
+        } else {
+            (
+                sockets.send_shared(id, shared(frame.bytes)),
+                own_bytes,
+                frame.portions,
+            )
+        };
+        self.note_sent(now, slot, sent, (frame.len, own_bytes), || Blocked {
+            since: now,
+            own_bytes: kept_bytes,
+            portions,
+            live_bytes,
+            live_since: frame.live_since,
+        });
+        sent
+    }
+
+    #[inline]
+    fn note_sent(
+        &mut self,
+        now: Moment,
+        slot: u32,
+        sent: Sent,
+        (len, own_bytes): (usize, usize),
+        blocked: impl FnOnce() -> Blocked,
+    ) {
+        let connection = &mut self.connections[slot as usize];
         self.pacer.spend(now);
         self.status.frames += 1;
-        self.status.frame_bytes += size as u64;
+        self.status.frame_bytes += len as u64;
+        self.held.note_written(own_bytes);
         connection.written_at = now;
-        if sealed.is_none() {
-            frame.clear();
-        }
         match sent {
             Sent::Broken => self.disconnected(ConnectionId(slot)),
             Sent::Blocked => {
-                let live_bytes = sealed.map_or(size, |(_, live_bytes)| live_bytes);
-                connection.blocked = Some(Blocked {
-                    since: now,
-                    bytes: size,
-                    live_bytes,
-                });
-                frame.scheduled = true;
-            }
-            Sent::Done if sealed.is_some() => {
-                self.pacer.hurry(slot, frame);
-                self.advance_session(slot);
+                let frame = &mut self.frames[slot as usize];
+                (self.held).note_written(frame.own_bytes() + connection.sealed.own_bytes());
+                (connection.blocked, frame.scheduled) = (Some(blocked()), true);
             }
             Sent::Done => {}
         }

@@ -3,6 +3,7 @@
 
 mod armoury;
 mod bad_input;
+mod crowds;
 mod game;
 mod history;
 mod long_reads;

@@ -269,6 +269,19 @@ fn draining_sends_every_client_elsewhere_and_admits_none() {
 }
 
 #[test]
+fn draining_ends_though_every_client_has_a_call_under_way() {
+    let mut rig = Rig::new(Config::default());
+    let clients = watchers(&mut rig, 200);
+    rig.has_primary = false;
+    (clients.iter()).for_each(|&client| rig.request(client, rig.writing(1, vec![1])));
+    rig.shard.set_draining(true);
+    rig.run_ms(1_000);
+    assert_eq!(rig.shard.status(rig.clock.now).connections, 200);
+    rig.run_ms(2_000);
+    assert_eq!(rig.shard.status(rig.clock.now).connections, 0);
+}
+
+#[test]
 fn waiting_queries_count_toward_the_bound_on_all_clients() {
     let mut rig = Rig::new(Config {
         queued_bytes_max: 1 << 20,

@@ -215,6 +215,12 @@ impl Rig {
         self.shard.writable(id);
     }
 
+    /// Its stalled socket writes some of its frame.
+    pub fn take_some(&mut self, peer: Peer) {
+        let id = ConnectionId(self.wire(peer).id);
+        self.shard.took_some(self.clock.now, id);
+    }
+
     pub fn send(&mut self, peer: Peer, message: &ClientMessage) {
         self.send_bytes(peer, &message.to_bytes());
     }

@@ -84,6 +84,10 @@ impl Audience {
                 deltas,
             );
         }
+        let oversized = matched.may_be_oversized().then(|| {
+            let moved = shifts.iter().map(|(id, _)| *id);
+            self.evict_oversized((after.catalog, &matched), moved, deltas)
+        });
         if !shifts.is_empty() {
             self.write_shifts(
                 (after, &matched),
@@ -94,6 +98,9 @@ impl Audience {
         if !self.started_reads.is_empty() {
             let shifted = shifts.iter().map(|(id, _)| *id);
             self.fold_into_reads((after, &matched), changes, shifted);
+        }
+        if let Some(topics) = oversized {
+            matched.hits.retain(|hit| !topics.contains(&hit.topic));
         }
         for hits in (matched.hits).chunk_by_mut(|left, right| left.row == right.row) {
             let change = &matched.rows[hits[0].row as usize];

@@ -5,6 +5,7 @@ mod joining;
 mod long_read;
 mod matching;
 mod overlaps;
+mod oversized;
 mod routing;
 mod shift;
 mod subscription;

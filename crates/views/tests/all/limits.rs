@@ -3,10 +3,10 @@
 use crate::row;
 use crate::stage::{ADMIN, Stage};
 use crate::stories::{around, guildmates};
-use crate::tables::{game, numbers, schema};
+use crate::tables::{game, numbers, schema, table};
 use worldkeep_protocol::{Query, QueryChange, QueryErrorKind, QueryId};
 use worldkeep_schema::limits::QUERIES_MAX;
-use worldkeep_schema::{Offset, Value};
+use worldkeep_schema::{Offset, Type, Value};
 use worldkeep_views::{Eviction, Limits};
 
 fn limited(change: impl FnOnce(&mut Limits)) -> Stage {
@@ -86,6 +86,34 @@ fn a_view_that_outgrows_the_limit_is_evicted_alone() {
         stage.resnapshot(0).unwrap_err().kind,
         QueryErrorKind::TooLarge
     );
+}
+
+#[test]
+fn a_commit_that_brings_more_than_a_snapshot_may_have_evicts_only_those_who_would_get_it() {
+    let columns = [
+        ("id", Type::U32),
+        ("zone", Type::U32),
+        ("tiles", Type::String),
+    ];
+    let chunk = || table("chunk", &columns).hashed("zone");
+    let joined = "FROM chunk c JOIN zone z ON c.zone = z.id WHERE z.open = 1";
+    let by_rule = "EXISTS (SELECT 1 FROM zone z WHERE z.id = chunk.zone AND z.open = 1)";
+    for (chunk, rows) in [
+        (chunk(), joined),
+        (chunk().rule(by_rule), "FROM chunk c WHERE c.id >= 0"),
+    ] {
+        let mut stage = Stage::new(schema([numbers("zone", "id open"), chunk]));
+        (0..600u32).for_each(|n| stage.put("chunk", row![n, 1, "x".repeat(32 << 10)]));
+        stage.set(1, 0, &*format!("SELECT c.* {rows}")).unwrap();
+        stage.set(2, 0, &*format!("SELECT c.id {rows}")).unwrap();
+        stage
+            .set(3, 0, &*format!("SELECT c.* {rows} AND c.id < 100"))
+            .unwrap();
+        stage.put("zone", row![1, 1]);
+        assert!(matches!(stage.evicted[..], [(1, Eviction::TooLarge(_))]));
+        assert_eq!([2, 3].map(|n| stage.caches[&n].rows().len()), [600, 100]);
+        assert_eq!(stage.resnapshot_what_fits(1), [0]);
+    }
 }
 
 #[test]

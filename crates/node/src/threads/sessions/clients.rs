@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::{Buf, Bytes};
 use mio::{Events, Registry, Token};
 use slab::Slab;
 use tokio::sync::mpsc::UnboundedSender;
@@ -16,7 +17,7 @@ use worldkeep_engine::{ConnectionId, Sent, Sockets};
 use worldkeep_net::{Scratch, Wire, websocket};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Clock, Moment};
-use worldkeep_sessions::Shard;
+use worldkeep_sessions::{Shard, SharedFrame};
 use worldkeep_store::{Burst, CacheLine};
 
 use super::datagrams::{self, Datagrams, Output, Peer};
@@ -72,7 +73,9 @@ struct Socket {
     /// `None` while the socket lingers.
     inbound: Option<Inbound>,
     queued_for_read: bool,
-    _held: (Arc<Ticket>, Seat),
+    _ticket: Arc<Ticket>,
+    /// Counts it among the node's clients, for whom a drain waits.
+    seat: Option<Seat>,
 }
 
 struct Lingering {
@@ -155,7 +158,8 @@ impl Clients {
             wire,
             inbound: Some(inbound),
             queued_for_read: true,
-            _held: (ticket, seat),
+            _ticket: ticket,
+            seat: Some(seat),
         });
         self.unread.push(key);
     }
@@ -292,8 +296,12 @@ impl Clients {
 
     fn flush(&mut self, now: Moment, key: usize, shard: &mut Shard) -> io::Result<()> {
         let socket = &mut self.sockets[key];
+        let before = socket.wire.unsent_bytes();
         socket.wire.flush()?;
         match &socket.inbound {
+            Some(inbound) if (1..before).contains(&socket.wire.unsent_bytes()) => {
+                shard.took_some(now, inbound.connection)
+            }
             _ if socket.wire.unsent_bytes() > 0 => {}
             Some(inbound) => shard.writable(inbound.connection),
             None => self.linger(now, key)?,
@@ -367,8 +375,10 @@ impl Clients {
     }
 
     fn linger(&mut self, now: Moment, key: usize) -> io::Result<()> {
-        let wire = &self.sockets[key].wire;
+        let Socket { wire, seat, .. } = &mut self.sockets[key];
         let bytes = wire.unsent_bytes();
+        // Nothing should wait for a client that may never read again.
+        seat.take_if(|_| bytes > 0);
         let until = now
             + if bytes > 0 {
                 LINGER_BLOCKED
@@ -384,6 +394,18 @@ impl Clients {
             wire.finish_writing()
         } else {
             Ok(())
+        }
+    }
+
+    #[inline]
+    fn after_sending(&mut self, key: usize, sent: io::Result<()>) -> Sent {
+        match sent {
+            Ok(()) if self.sockets[key].wire.unsent_bytes() == 0 => Sent::Done,
+            Ok(()) => Sent::Blocked,
+            Err(_) => {
+                self.remove(key);
+                Sent::Broken
+            }
         }
     }
 
@@ -422,14 +444,27 @@ impl Sockets for Clients {
             websocket::write_message(&mut self.frame, frame);
             wire.send(&self.frame, &mut self.scratch)
         });
-        match sent {
-            Ok(()) if wire.unsent_bytes() == 0 => Sent::Done,
-            Ok(()) => Sent::Blocked,
-            Err(_) => {
-                self.remove(key);
-                Sent::Broken
-            }
-        }
+        self.after_sending(key, sent)
+    }
+
+    fn send_shared(&mut self, connection: ConnectionId, frame: SharedFrame) -> Sent {
+        let End::Socket(key) = self.ends[connection.0 as usize] else {
+            return self.send(connection, &frame.into_bytes());
+        };
+        let (now, length) = (self.now, frame.remaining());
+        let mut frame = Some(frame);
+        let mut message = |path_header: &[u8]| {
+            let mut headers = Vec::new();
+            websocket::write_message_header(&mut headers, path_header.len() + length);
+            headers.extend_from_slice(path_header);
+            Bytes::from(headers).chain(frame.take().expect("it goes one way"))
+        };
+        let by_path = self.drive_path(now, key, |path, output| {
+            let header = path.send_apart(now, length, output);
+            output.send_shared(message(&header));
+        });
+        let sent = by_path.unwrap_or_else(|| self.sockets[key].wire.send_shared(message(&[])));
+        self.after_sending(key, sent)
     }
 
     fn prefetch(&self, connections: &[ConnectionId]) {

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Buf;
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use worldkeep_auth::random_bytes;
@@ -203,6 +204,15 @@ pub(super) struct Output<'a> {
     wire: &'a mut Wire,
     scratch: &'a mut Scratch,
     result: io::Result<()>,
+}
+
+impl Output<'_> {
+    /// Takes a whole WebSocket message.
+    pub fn send_shared(&mut self, message: impl Buf + Send + 'static) {
+        if self.result.is_ok() {
+            self.result = self.wire.send_shared(message);
+        }
+    }
 }
 
 impl Carriers<Peer> for Output<'_> {

@@ -1,0 +1,210 @@
+//! Many watchers of the same rows, on a shard that has room for few copies of them.
+
+use crate::rig::{NOTES, Peer, Rig, hello};
+use crate::{armoury, game};
+use worldkeep_logic::native_module;
+use worldkeep_protocol::{Action, ClientMessage, CloseReason, ServerMessage};
+use worldkeep_schema::Codec;
+use worldkeep_sessions::Config;
+
+const ROOM: usize = 1 << 20;
+
+fn rig_with_room(queued_bytes_max: usize) -> Rig {
+    Rig::new(Config {
+        queued_bytes_max,
+        ..Config::default()
+    })
+}
+
+fn crowd(rig: &mut Rig, count: u32, query: impl Fn(u32) -> String) -> Vec<Peer> {
+    let join = |n| rig.join(hello(100 + n, &[&query(n)]));
+    (0..count).map(join).collect()
+}
+
+fn stall(rig: &mut Rig, peers: &[Peer]) {
+    peers.iter().for_each(|&peer| rig.wire(peer).stalled = true);
+}
+
+/// Lets the stalled peers wait past a count, and then read on.
+fn expect_all_to_stay(rig: &mut Rig, peers: &[Peer], room: usize) {
+    rig.run_ms(200);
+    assert!(rig.shard.status(rig.clock.now).queued_bytes <= room);
+    assert_eq!(rig.shard.status(rig.clock.now).dropped_for_lagging, 0);
+    peers.iter().for_each(|&peer| rig.unstall(peer));
+    rig.run_ms(50);
+}
+
+fn fill(rig: &mut Rig, author: Peer, first: u32, count: u32) {
+    let call = rig.world().schema().call_named("fill").unwrap().id;
+    let arguments = game::Fill { first, count }.to_bytes();
+    rig.request(author, Action::Call { call, arguments });
+}
+
+/// What each of 200 watchers with full sockets is sent of one transaction.
+fn frames_of_one_transaction(
+    room: usize,
+    query: &dyn Fn(u32) -> String,
+    write: &dyn Fn(&mut Rig, Peer),
+) -> Vec<Vec<u8>> {
+    let mut rig = rig_with_room(room);
+    let (author, watchers) = (rig.join(hello(1, &[])), crowd(&mut rig, 200, query));
+    stall(&mut rig, &watchers);
+    write(&mut rig, author);
+    expect_all_to_stay(&mut rig, &watchers, room);
+    let offset = rig.world().offset();
+    let longest = |watcher| {
+        assert_eq!(rig.heard(watcher).transactions, [offset]);
+        let frames = rig.wire(watcher).frames.drain(..).map(|(_, frame)| frame);
+        frames.max_by_key(Vec::len).unwrap()
+    };
+    watchers.into_iter().map(longest).collect()
+}
+
+#[test]
+fn a_large_transaction_is_held_once_and_reaches_every_watcher_as_a_copy_would() {
+    let one_long_row =
+        |rig: &mut Rig, author| rig.request(author, rig.writing(900, vec![7; 60_000]));
+    let many_short_rows = |rig: &mut Rig, author| fill(rig, author, 0, 4000);
+    let same = |_| NOTES.to_owned();
+    let each_its_own = |n| format!("{NOTES} WHERE id >= {}", n * 4);
+    let interleaved = |n: u32| {
+        let ids = Vec::from_iter((0..1500).map(|id| (id * 2 + n % 2).to_string()));
+        format!("{NOTES} WHERE id IN ({}) OR id >= 3000", ids.join(","))
+    };
+    let check = |query: &dyn Fn(u32) -> String, write: &dyn Fn(&mut Rig, Peer)| {
+        let copies = frames_of_one_transaction(usize::MAX / 2, query, write);
+        assert!(copies.iter().map(Vec::len).sum::<usize>() > ROOM);
+        assert!(frames_of_one_transaction(ROOM, query, write) == copies);
+    };
+    check(&same, &one_long_row);
+    check(&each_its_own, &one_long_row);
+    check(&same, &many_short_rows);
+    check(&each_its_own, &many_short_rows);
+    check(&interleaved, &many_short_rows);
+}
+
+#[test]
+fn a_callers_outcome_and_a_goodbye_leave_a_shared_transaction_whole() {
+    let mut rig = rig_with_room(ROOM);
+    let watchers = crowd(&mut rig, 100, |_| NOTES.into());
+    rig.request(watchers[0], rig.writing(1, vec![7; 20_000]));
+    rig.send(watchers[0], &ClientMessage::Goodbye);
+    rig.run_ms(5);
+    assert!(rig.wire(watchers[0]).closed);
+    assert_eq!(rig.heard(watchers[0]).own_transactions.len(), 1);
+}
+
+#[test]
+fn the_same_snapshot_is_held_once() {
+    let mut rig = rig_with_room(ROOM);
+    let author = rig.join(hello(1, &[]));
+    (0..10).for_each(|id| rig.write(author, id, 30_000));
+    let readers = Vec::from_iter((0..50).map(|_| rig.connect()));
+    stall(&mut rig, &readers);
+    for (player, &reader) in (100..).zip(&readers) {
+        rig.send(reader, &ClientMessage::Hello(hello(player, &[NOTES])));
+    }
+    expect_all_to_stay(&mut rig, &readers, ROOM);
+    for reader in readers {
+        let pieces = rig.heard(reader).messages.into_iter().map(|it| match it {
+            ServerMessage::Piece(bytes) => bytes.len(),
+            _ => 0,
+        });
+        assert!((300_000..301_000).contains(&pieces.sum::<usize>()));
+    }
+}
+
+#[test]
+fn the_schema_of_a_publish_is_held_once() {
+    let room = 32 << 10;
+    let mut rig = rig_with_room(room);
+    let players = Vec::from_iter((100..300).map(|player| rig.join(hello(player, &[]))));
+    stall(&mut rig, &players);
+    rig.run_ms(500);
+    rig.publish(native_module(&armoury::first::MODULE).to_vec());
+    expect_all_to_stay(&mut rig, &players, room);
+    for player in players {
+        let heard = rig.heard(player).messages.into_iter();
+        let schemas = heard.filter(|it| matches!(it, ServerMessage::Schema { .. }));
+        assert_eq!(schemas.count(), 2);
+    }
+}
+
+#[test]
+fn a_burst_of_small_transactions_is_copied_no_faster_than_it_is_written() {
+    let mut rig = rig_with_room(ROOM);
+    let (author, watchers) = (
+        rig.join(hello(1, &[])),
+        crowd(&mut rig, 200, |_| NOTES.into()),
+    );
+    (0..250).for_each(|byte| rig.request(author, rig.writing(1, vec![byte; 150])));
+    rig.run_ms(200);
+    for watcher in watchers {
+        assert_eq!(rig.heard(watcher).transactions.len(), 250);
+        let frames = &rig.wire(watcher).frames;
+        assert!(frames.iter().all(|(_, frame)| frame.len() < ROOM / 200));
+    }
+}
+
+#[test]
+fn a_hot_row_that_outruns_the_shard_costs_only_its_watchers() {
+    let mut rig = rig_with_room(ROOM);
+    let hot = crowd(&mut rig, 200, |_| format!("{NOTES} WHERE id = 1"));
+    let bystander = rig.join(hello(5, &["SELECT * FROM note WHERE id = 2"]));
+    // So many callers that their windows hold nothing back.
+    let authors = Vec::from_iter((1000..1200).map(|player| rig.join(hello(player, &[]))));
+    let mut turns = authors.iter().cycle().zip(0u32..);
+    for round in 0..30 {
+        assert!(
+            rig.heard(bystander).outcomes.len() + 10 >= round,
+            "it waits over 1 s"
+        );
+        rig.request(bystander, rig.writing(2, vec![round as u8]));
+        for _ in 0..100 {
+            for (&author, n) in turns.by_ref().take(5) {
+                rig.request(author, rig.writing(1, vec![n as u8; 100]));
+            }
+            rig.run_ms(1);
+        }
+    }
+    let closed = hot.iter().filter(|&&watcher| rig.wire(watcher).closed);
+    assert!((1..200).contains(&closed.count()));
+    assert!(!rig.wire(bystander).closed && authors.iter().all(|&it| !rig.wire(it).closed));
+}
+
+#[test]
+fn those_furthest_behind_make_room_for_a_snapshot() {
+    let mut rig = rig_with_room(ROOM);
+    let author = rig.join(hello(1, &[]));
+    (10..20).for_each(|id| rig.write(author, id, 40_000));
+    let slow = crowd(&mut rig, 9, |_| format!("{NOTES} WHERE id = 1"));
+    stall(&mut rig, &slow);
+    (0..100).for_each(|_| rig.write(author, 1, 1000));
+    rig.run_ms(2000);
+    let newcomer = rig.connect();
+    stall(&mut rig, &[newcomer]);
+    rig.send(newcomer, &ClientMessage::Hello(hello(2, &[NOTES])));
+    rig.run_ms(200);
+    assert!(!rig.wire(newcomer).closed);
+    let reasons = Vec::from_iter(
+        slow.iter()
+            .filter_map(|&it| rig.heard(it).close_reason().cloned()),
+    );
+    assert_eq!(reasons, vec![CloseReason::Lagging; 3]);
+}
+
+#[test]
+fn a_socket_that_takes_a_long_frame_bit_by_bit_has_not_stalled() {
+    let mut rig = Rig::new(Config::default());
+    let (author, readers) = (
+        rig.join(hello(1, &[])),
+        crowd(&mut rig, 2, |_| NOTES.into()),
+    );
+    stall(&mut rig, &readers);
+    (0..20).for_each(|_| rig.write(author, 1, 60_000));
+    for _ in 0..5 {
+        rig.run_ms(1000);
+        rig.take_some(readers[0]);
+    }
+    assert_eq!([0, 1].map(|n| rig.wire(readers[n]).closed), [false, true]);
+}
