@@ -23,6 +23,7 @@ mod recovery;
 mod replay;
 mod scrub;
 mod segment;
+mod synced_end;
 
 pub use background::Background;
 pub use checks::{Checks, ImageCheck};

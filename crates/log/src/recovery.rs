@@ -14,8 +14,8 @@ use crate::index::Index;
 use crate::log::{Active, Content};
 use crate::replay::Replay;
 use crate::scrub::Extent;
-use crate::segment;
 use crate::{Background, Checks, Config, Disk, Error, Log, Position, Recovered, Storage};
+use crate::{segment, synced_end};
 
 pub(crate) fn recover<D: Disk>(
     disk: D,
@@ -26,6 +26,7 @@ pub(crate) fn recover<D: Disk>(
     // If only the process died, some of what is about to be read is still in the kernel's cache.
     directory.sync()?;
     let (mut replay, mut worlds) = (Replay::default(), Worlds::new(checks));
+    replay.synced_end = synced_end::read(&directory);
     let numbers = directory.numbered(segment::PREFIX)?;
     // The last segment may only have been prepared, so either of two was being written.
     for &number in numbers.iter().rev().take(2) {
@@ -105,7 +106,7 @@ pub(crate) fn recover<D: Disk>(
     } else if !is_current {
         log.restate_end();
     }
-    log.settle(is_log_damaged)?;
+    log.settle(is_log_damaged, replay.synced_end)?;
     // A damaged log is soon pruned, and stays as it is until then.
     for extent in unsealed.into_iter().filter(|_| !is_log_damaged) {
         segment::seal(&directory, extent)?;

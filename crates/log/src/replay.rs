@@ -18,6 +18,8 @@ use crate::{Config, Disk, Error, Position};
 
 #[derive(Default)]
 pub(crate) struct Replay {
+    /// The log had been synced at least this far.
+    pub synced_end: Option<Extent>,
     /// The piece that was written last.
     pub current: Index,
     pub earlier: Vec<Index>,
@@ -48,6 +50,8 @@ pub(crate) struct Tail {
     pub prepared_bytes: Option<u64>,
     /// Whether part of the garbage could not be read.
     is_unreadable: bool,
+    /// Whether the garbage goes on past the group that it starts in, so it is more than one write.
+    is_overlong: bool,
     /// The file. Records in its garbage count only if that turns out to have been synced.
     content: Vec<u8>,
 }
@@ -67,7 +71,10 @@ impl Replay {
         let previous_bytes = match group.iter().flatten().next().map(|first| first.record) {
             Some(Record::OtherVersion(found)) => return Err(file.other_version(found)),
             Some(Record::SegmentStart { previous_bytes, .. }) => Some(previous_bytes),
-            None if last_unreadable.is_none() && scanner.next_header().is_none() => {
+            None if last_unreadable.is_none()
+                && scanner.next_header().is_none()
+                && (self.synced_bytes(number) == 0 || scanner.garbage_bytes() == 0) =>
+            {
                 self.unused.push(number);
                 return Ok(());
             }
@@ -89,11 +96,21 @@ impl Replay {
                 self.tail.used_bytes = offset;
                 self.tail.torn_bytes = scanner.garbage_bytes();
                 self.tail.is_unreadable = last_unreadable.is_some_and(|last| last >= offset);
+                // Past the prepared size, a write that found no room is repeated with more records.
+                let limit = (self.tail.prepared_bytes.unwrap_or(0))
+                    .min((offset + self.tail.torn_bytes).saturating_sub(1));
+                self.tail.is_overlong = scanner.group_end().is_some_and(|end| end <= limit);
                 self.tail.content = content;
                 return Ok(());
             }
             group = scanner.next_group();
         }
+    }
+
+    /// How much of a segment is known to have been synced.
+    fn synced_bytes(&self, number: u64) -> u64 {
+        let end = self.synced_end.filter(|end| end.number == number);
+        end.map_or(0, |end| end.used_bytes)
     }
 
     /// A segment was started only after all of the one before it was synced.
@@ -142,16 +159,21 @@ impl Replay {
         };
         let path = |number| directory.0.path(&segment::name(number));
         let bytes = self.tail.content.len() as u64;
+        let is_short = bytes < (self.tail.prepared_bytes).unwrap_or(config.segment_bytes_min);
+        let lacks_synced = self.tail.used_bytes < self.synced_bytes(last);
         // A torn write can be read back, so garbage that cannot may have been synced.
-        if self.tail.is_unreadable {
+        if self.tail.is_unreadable || self.tail.is_overlong || lacks_synced && !is_short {
             self.tail_is_damaged(last, &path(last), worlds);
-        } else if self.tail.is_sealed {
+            // The next segment names this size, by which later starts know the garbage for damage too.
+            self.tail.used_bytes += self.tail.torn_bytes;
+        } else if self.tail.is_sealed || self.synced_end.is_some_and(|end| end.number > last) {
             self.found(format!("{} is missing or blank", path(last + 1)));
             self.is_in_gap = true;
-        } else if bytes < (self.tail.prepared_bytes).unwrap_or(config.segment_bytes_min) {
+        } else if is_short {
             self.found(format!("{} was cut short at byte {bytes}", path(last)));
             // Zeros in the place of the next group show that only zeros are gone.
-            self.is_in_gap |= self.tail.torn_bytes > 0 || bytes == self.tail.used_bytes;
+            self.is_in_gap |=
+                lacks_synced || self.tail.torn_bytes > 0 || bytes == self.tail.used_bytes;
         }
     }
 

@@ -1,7 +1,8 @@
 //! A segment file: groups of records, followed by zeros.
 //!
 //! A group is written only after the one before it was synced. So a bad group with a good header
-//! anywhere after it had been synced and is damaged, while one without may merely be torn.
+//! anywhere after it had been synced and is damaged, while one without may merely be torn,
+//! unless the [note of the synced end](crate::synced_end) covers it.
 
 use std::ops::Range;
 
@@ -166,6 +167,12 @@ impl<'a> Scanner<'a> {
     pub fn garbage_bytes(&self) -> u64 {
         let last_used = self.content[self.at..].iter().rposition(|&byte| byte != 0);
         last_used.map_or(0, |last| last as u64 + 1)
+    }
+
+    /// Where the group at this place ends, if its header is good.
+    pub fn group_end(&self) -> Option<u64> {
+        let records_bytes = self.records_bytes_at(self.at)?;
+        Some(self.offset() + (GROUP_HEADER_BYTES + records_bytes) as u64)
     }
 
     /// The offset of the first good header past this place.

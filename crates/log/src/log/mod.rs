@@ -14,6 +14,7 @@ use crate::job::{BackgroundChore, Chore, LogChore};
 use crate::record::Record;
 use crate::scrub::{Extent, Extents};
 use crate::segment::{self, GROUP_HEADER_BYTES, Located};
+use crate::synced_end::SyncedEnd;
 use crate::{Config, Disk, Done, Entry, Error, Job, Output, Position, Upkeep};
 
 /// A group this large is written even if nobody has asked for a sync, and its buffer is not kept.
@@ -26,6 +27,7 @@ pub struct Log<D: Disk> {
     content: Content,
     pub(crate) extents: Extents,
     active: Active<D>,
+    synced_end: SyncedEnd<D>,
     next: NextSegment,
     /// The group being gathered, with room for its header. Empty if nothing has changed.
     group: Vec<u8>,
@@ -98,6 +100,7 @@ impl<D: Disk> Log<D> {
             content,
             extents: Extents::default(),
             active,
+            synced_end: SyncedEnd::none(),
             next: NextSegment::NotAsked,
             group: Vec::new(),
             waiting_syncs: Vec::new(),
@@ -308,13 +311,30 @@ impl<D: Disk> Log<D> {
     }
 
     /// The last step of recovery. Damage that it `found` is not reported a second time.
-    pub(crate) fn settle(&mut self, found_damage: bool) -> Result<(), Error> {
+    pub(crate) fn settle(
+        &mut self,
+        found_damage: bool,
+        noted: Option<Extent>,
+    ) -> Result<(), Error> {
         if found_damage {
             self.unwanted = self.active.number - 1;
         }
         self.end_group()?;
+        self.synced_end = SyncedEnd::open(&self.directory)?;
+        self.note_synced_end()?;
+        // A note of segments that are gone would report their loss again, after it is made up for.
+        if noted.is_some_and(|noted| noted.number >= self.active.number) {
+            self.synced_end.sync()?;
+        }
         self.publish_extents();
         Ok(())
+    }
+
+    fn note_synced_end(&self) -> Result<(), Error> {
+        self.synced_end.write(Extent {
+            number: self.active.number,
+            used_bytes: self.active.used_bytes,
+        })
     }
 
     /// Syncs what has been staged. Only recovery may wait for that, or fail on a full disk.
@@ -372,7 +392,7 @@ impl<D: Disk> Log<D> {
         self.active.used_bytes += self.group.len() as u64;
         self.group.clear();
         self.group.shrink_to(GROUP_BYTES_KEPT);
-        Ok(())
+        self.note_synced_end()
     }
 
     fn ask_for_next_segment(&mut self, output: &mut Output) {
@@ -421,6 +441,8 @@ impl<D: Disk> Log<D> {
             used_bytes: 0,
             prepared_bytes: bytes,
         };
+        // It may have been deleted with the directory.
+        self.synced_end = SyncedEnd::open(&self.directory)?;
         self.start_segment(used_bytes);
         self.state_size();
         Ok(())

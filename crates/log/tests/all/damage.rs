@@ -1,6 +1,8 @@
 //! Disks that return something other than what was written.
 
-use worldkeep_log::{Checks, Disk, Done, Error, Job, MemoryDisk, Position, Recovered, Storage};
+use worldkeep_log::{
+    Checks, Config, Disk, Done, Error, Job, MemoryDisk, Position, Recovered, Storage,
+};
 
 use crate::harness::{
     SMALL, Workload, append, check_readable, checkpoint_jobs, disk_with_entries, entry, read, run,
@@ -27,7 +29,7 @@ fn lost(recovered: &Recovered) -> Vec<u64> {
 }
 
 #[test]
-fn a_flipped_byte_costs_one_entry_and_is_reported_unless_it_looks_like_a_torn_last_group() {
+fn a_flipped_byte_costs_one_entry_and_is_reported() {
     let (original, _) = disk_with_entries(30);
     let mut reported = 0;
     for name in original.list().unwrap() {
@@ -39,7 +41,7 @@ fn a_flipped_byte_costs_one_entry_and_is_reported_unless_it_looks_like_a_torn_la
             let last = found.last().index;
             assert!(lost(&found).len() <= 1, "{place}");
             assert!(
-                last >= 29 || !found.damage.is_empty() && found.lost_through >= at(30),
+                last == 30 || !found.damage.is_empty() && found.lost_through >= at(30),
                 "{place}"
             );
             reported += found.damage.len();
@@ -352,4 +354,86 @@ fn mangle(disk: &MemoryDisk, name: &str, random: &mut fastrand::Rng) {
             _ => content.extend_from_within(range),
         }
     });
+}
+
+/// One segment with 30 groups, and where each of them starts and the last one ends.
+fn one_segment() -> (MemoryDisk, Vec<usize>) {
+    let disk = MemoryDisk::default();
+    let mut storage = Storage::open(disk.clone(), ROOMY).unwrap();
+    run(&mut storage, vec![Job::LostThrough(Position::default())]).unwrap();
+    (1..=30).for_each(|index| drop(append(&mut storage, index)));
+    let mut bounds = vec![0];
+    disk.tamper(FIRST_SEGMENT, |content| {
+        while let Some(rest) = content[bounds[bounds.len() - 1]..].strip_prefix(b"WKLG") {
+            let length = u32::from_le_bytes(*rest.first_chunk().unwrap());
+            bounds.push(bounds[bounds.len() - 1] + 12 + length as usize);
+        }
+    });
+    (disk, bounds)
+}
+
+const FIRST_SEGMENT: &str = "log-000000000001";
+const ROOMY: Config = Config {
+    segment_bytes_min: 4096,
+    ..SMALL
+};
+
+#[track_caller]
+fn assert_knows_of_loss_and_erases_nothing(disk: &MemoryDisk) {
+    let content = || {
+        let mut copy = Vec::new();
+        disk.tamper(FIRST_SEGMENT, |content| copy.clone_from(content));
+        copy
+    };
+    let before = content();
+    let found = Storage::open(disk.clone(), ROOMY).unwrap().recovered;
+    assert!(found.damage[0].contains(FIRST_SEGMENT), "{found:?}");
+    assert_eq!(found.lost_through, Position::UNKNOWN);
+    assert!(content() == before);
+    let again = Storage::open(disk.clone(), ROOMY).unwrap().recovered;
+    assert_eq!(
+        (again.last(), again.lost_through),
+        (found.last(), Position::UNKNOWN)
+    );
+}
+
+#[test]
+fn synced_writes_at_the_end_of_a_log_never_pass_for_a_torn_one() {
+    let (original, bounds) = one_segment();
+    let end = bounds[bounds.len() - 1];
+    for start in 1..end - 1 {
+        for filling in [0, 0xa5] {
+            let disk = original.copy();
+            disk.tamper(FIRST_SEGMENT, |content| content[start..end].fill(filling));
+            assert_knows_of_loss_and_erases_nothing(&disk);
+        }
+    }
+}
+
+/// Earlier releases wrote no note of the synced end, and a power cut can take the latest.
+#[test]
+fn garbage_past_the_end_of_a_bad_group_is_damage_without_any_note() {
+    let (disk, bounds) = one_segment();
+    disk.remove("synced").unwrap();
+    let [.., start, _, end] = bounds[..] else {
+        panic!("{bounds:?}")
+    };
+    disk.tamper(FIRST_SEGMENT, |content| content[start + 20..end].fill(0xa5));
+    assert_knows_of_loss_and_erases_nothing(&disk);
+}
+
+#[test]
+fn a_loss_that_was_made_up_for_is_not_reported_again_after_a_power_cut() {
+    for seed in 0..8 {
+        let (disk, _) = disk_with_entries(30);
+        disk.tamper("synced", |_| {});
+        let names = disk.list().unwrap();
+        let later = names[1..].iter().filter(|name| name.starts_with("log-"));
+        later.for_each(|name| disk.remove(name).unwrap());
+        let mut storage = open(&disk);
+        let forget = Job::LostThrough(Position::default());
+        run(&mut storage, vec![forget, Job::Sync { token: 0 }]).unwrap();
+        disk.cut_power(seed);
+        assert_eq!(open(&disk).recovered.lost_through, Position::default());
+    }
 }

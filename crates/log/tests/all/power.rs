@@ -72,7 +72,7 @@ fn what_a_failed_sync_left_in_the_cache_is_not_taken_for_synced() {
 }
 
 #[test]
-fn a_group_costs_one_write_and_one_sync() {
+fn a_group_costs_one_write_one_sync_and_the_note_of_it() {
     let disk = MemoryDisk::default();
     let mut storage = Storage::open(disk.clone(), worldkeep_log::Config::default()).unwrap();
     let jobs = (1..=50).flat_map(|index| {
@@ -81,7 +81,7 @@ fn a_group_costs_one_write_and_one_sync() {
             Job::Sync { token: index },
         ]
     });
-    disk.fail_after(2);
+    disk.fail_after(3);
     let done = run(&mut storage, jobs.collect()).unwrap();
     assert_eq!(
         done,

@@ -32,7 +32,12 @@ fn scrub(storage: &mut Storage<MemoryDisk>) -> Vec<Done> {
 fn any_flipped_byte_of_a_record_is_found_once_and_can_be_pruned_away() {
     let (original, mut storage) = filled();
     assert_eq!(scrub(&mut storage), []);
-    for name in original.list().unwrap() {
+    for name in original
+        .list()
+        .unwrap()
+        .into_iter()
+        .filter(|name| name != "synced")
+    {
         let mut used = None;
         original.tamper(&name, |all| {
             let seal = all.windows(8).position(|header| header == b"WKLG\0\0\0\0");
@@ -66,7 +71,8 @@ fn an_ended_segment_is_deleted_by_a_checkpoint_at_its_end() {
     assert_eq!(done, [Done::SegmentEnded { index: END.index }]);
     disk.create("log-000000000001.damaged").unwrap();
     run(&mut storage, vec![Job::Prune { through: END.index }]).unwrap();
-    assert_eq!(disk.list().unwrap().len(), 2, "{:?}", disk.list());
+    let kept = ["checkpoint-000000000031", "log-000000000005", "synced"];
+    assert_eq!(disk.list().unwrap(), kept);
     append(&mut storage, END.index + 1);
     let recovered = Storage::open(disk, SMALL).unwrap().recovered;
     assert_eq!((recovered.base, recovered.entries.len()), (END, 1));
