@@ -14,7 +14,7 @@ use crate::release::Release;
 use crate::wire::{Message, Progress};
 use crate::{Effect, Peer, Uptake};
 
-/// A node is busy for this long after entries last came. It then reports this seldom.
+/// A node is busy for this long after it last had entries to apply. It then reports this seldom.
 const BUSY_FOR: Duration = Duration::from_millis(250);
 /// A busy node reports at least this often, and its word counts for three times as long.
 const REPORT_PERIOD: Duration = Duration::from_millis(20);
@@ -30,7 +30,7 @@ pub(crate) struct Reporter {
     waiting_since: Moment,
     /// What this node last said that it had applied, and when.
     told: (u64, Moment),
-    /// The end of this node's durable log, and when entries last came.
+    /// The end of this node's durable log, and when entries last came or were applied.
     fed: (u64, Moment),
     /// When this node last applied something, or had nothing to apply.
     moved_at: Moment,
@@ -64,6 +64,10 @@ impl Reporter {
             self.fed = (durable, cx.now);
         }
         let has_moved = applied != self.told.0;
+        // A node that said it was idle after one long batch would invite the next.
+        if has_moved {
+            self.fed_at(cx.now);
+        }
         if has_moved || applied >= durable {
             self.moved_at = cx.now;
         }
