@@ -6,6 +6,9 @@
 
 const RANDOM_BITS: u32 = 32;
 
+/// Between a world's founding and its first election. It has the founding's count.
+pub(crate) const FOUNDED_TERM: u64 = 1 << RANDOM_BITS;
+
 /// The number by which an operator knows a term.
 pub fn term_count(term: u64) -> u64 {
     match term >> RANDOM_BITS {

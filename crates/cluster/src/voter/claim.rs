@@ -105,7 +105,7 @@ impl Voter {
         is_from_holder && stamp.is_for(self.store.id(), cx.boot, known)
     }
 
-    fn recover_again(&mut self, cx: &mut Context) {
+    pub(super) fn recover_again(&mut self, cx: &mut Context) {
         if let Some(primary) = self.phase.primary_mut() {
             primary.stop_leading(cx);
         }

@@ -3,10 +3,9 @@
 //! Votes, requests for votes and acknowledgements leave only once the disk holds what they
 //! promise. Heartbeats and their answers never wait for a disk, so a slow one causes no election.
 
-use bytes::Bytes;
 use raft::StateRole;
 use worldkeep_log::{Entry, Position};
-use worldkeep_schema::{DecodeError, Moment};
+use worldkeep_schema::Moment;
 
 use super::commit_times::CommitTimes;
 use super::election::ElectionTimer;
@@ -16,10 +15,10 @@ use super::primary::Primary;
 use super::shortcut::Shortcut;
 use super::store::Store;
 use super::translate::Outgoing;
+use crate::Role;
 use crate::context::Context;
 use crate::roster::Seat;
-use crate::wire::{self, Health, Manifest, Place, Raft};
-use crate::{Fatal, Role};
+use crate::wire::{Health, Manifest, Place, Raft};
 
 pub(super) struct Consensus {
     seat: Seat,
@@ -118,17 +117,19 @@ impl Consensus {
         from: Seat,
         term: u64,
         message: &Raft,
-        payload: &Bytes,
-    ) -> Result<(), DecodeError> {
-        let entries = match message {
-            Raft::Append { after, .. } => wire::decode_entries(payload, after.0, term)?,
-            _ => Vec::new(),
-        };
+        entries: Vec<Entry>,
+    ) {
         if !self.admits(cx, store, term, message, &entries) {
-            return Ok(());
+            return;
         }
         if matches!(message, Raft::TakeOver) && self.contact.is_some_and(|it| it.term == term) {
             self.handed_over_in = Some(term);
+        }
+        if let (Raft::Alive { .. }, Some(primary)) = (message, &mut self.primary)
+            && term == primary.term
+            && !primary.standby(from).resends.take(cx.now)
+        {
+            return self.note_message(cx, store, from, message);
         }
         let lease_holds = self.primary.is_some() || self.timer.lease_holds(cx);
         let before = (store.term(), self.library.role());
@@ -151,7 +152,6 @@ impl Consensus {
             self.note_own_vote(cx, store, term, &outgoing);
             self.post(cx, store, outgoing);
         }
-        Ok(())
     }
 
     /// The term before this one, if its primary handed over to this voter.
@@ -177,29 +177,9 @@ impl Consensus {
                 Raft::Appended { index } | Raft::Rejected { index, .. } => {
                     term != store.term() || index <= store.log.end().index
                 }
-                Raft::Append { after, .. } => {
-                    let crowded = !entries.is_empty() && store.log.is_congested(&cx.tuning);
-                    !crowded
-                        && (term < store.term() || self.agrees_with_commits(cx, store, after.0))
-                }
+                Raft::Append { .. } => entries.is_empty() || !store.log.is_congested(&cx.tuning),
                 _ => true,
             }
-    }
-
-    /// Fails only if more disks were lost than the promises allow for.
-    fn agrees_with_commits(&self, cx: &mut Context, store: &Store, theirs: Position) -> bool {
-        let ours = store
-            .log
-            .position(theirs.index)
-            .filter(|ours| ours.index <= self.library.commit());
-        let agrees = ours.is_none_or(|ours| ours == theirs);
-        if !agrees {
-            cx.stop(Fatal::Inconsistent(format!(
-                "the primary has replaced committed entry {}",
-                theirs.index
-            )));
-        }
-        agrees
     }
 
     /// Draws conclusions from a message of the current term.

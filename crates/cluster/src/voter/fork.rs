@@ -6,6 +6,7 @@
 
 use worldkeep_log::Position;
 
+use super::checkpoints::FOUNDING;
 use super::loss::Holding;
 use crate::VoterId;
 
@@ -17,8 +18,9 @@ pub(super) enum Fork {
     LesserIsForeign(VoterId),
     /// The best log lacks a commit of this other disk, and nothing shows which of them is right.
     Undecided { best: VoterId, other: VoterId },
-    /// The best log has passed through so many terms that it cannot be compared with the others.
-    Unproved(VoterId),
+    /// The best log has passed through so many terms that it cannot be compared with this other
+    /// disk, and the third does not speak for it.
+    Unproved { best: VoterId, other: VoterId },
 }
 
 impl Fork {
@@ -30,7 +32,9 @@ impl Fork {
         {
             return Some(fork);
         }
-        let lesser = others.iter().find(|it| best.lacks(it.committed))?;
+        let Some(lesser) = others.iter().find(|it| best.lacks(it.committed)) else {
+            return Self::unproved(best, &others);
+        };
         // Whatever the third has committed is in the best log, so it is on that side of the fork.
         let is_outvoted = (others.iter().filter(|it| it.voter != lesser.voter)).any(|third| {
             third.committed.index >= lesser.committed.index || lesser.lacks(third.committed)
@@ -56,13 +60,22 @@ impl Fork {
         // An entry that both held within its own term is committed, even if neither knows it.
         let shared = others[0].end.min(others[1].end);
         let lacks_shared = both(&|it| it.term == shared.term) && best.lacks(shared);
-        if both(&|it| best.lacks(it.committed))
-            || is_unknown && (lacks_shared || both(&|it| it.is_checked))
-        {
-            return Some(Fork::BestIsForeign(best.voter));
-        }
-        let is_too_old = |it: &Holding| it.committed.term < best.outline.first().term;
-        (is_unknown && both(&is_too_old)).then_some(Fork::Unproved(best.voter))
+        let is_foreign = both(&|it| best.lacks(it.committed))
+            || is_unknown && (lacks_shared || both(&|it| it.is_checked));
+        is_foreign.then_some(Fork::BestIsForeign(best.voter))
+    }
+
+    /// A log that only reaches back to the founding is in every history, and so speaks for none.
+    fn unproved(best: &Holding, others: &[&Holding]) -> Option<Fork> {
+        let has_commits = |it: &&&Holding| it.committed.max(it.end) > FOUNDING;
+        let others = Vec::from_iter(others.iter().filter(has_commits));
+        let other = others.iter().max_by_key(|it| it.end)?;
+        let is_proved = best.is_checked || others.iter().any(|it| best.vouches_for(it));
+        let is_too_old = other.committed.term < best.outline.first().term;
+        (is_too_old && !is_proved).then_some(Fork::Unproved {
+            best: best.voter,
+            other: other.voter,
+        })
     }
 
     /// Whether `voter` must neither take the best log nor its term, which would destroy the proof.
@@ -83,9 +96,11 @@ impl Fork {
                 format!("{best} and {other} hold different histories"),
                 "the one whose disk was put back last",
             ),
-            Fork::Unproved(voter) => (
-                format!("{voter} is too many terms ahead to show that it has the others' history"),
-                "the voter whose disk was put back last",
+            Fork::Unproved { best, other } => (
+                format!(
+                    "{best} is too many terms ahead to show that it has the history of {other}"
+                ),
+                "the one whose disk was put back last, or else of the latter,",
             ),
         };
         format!("an operator: {finding}; move the data directory of {whom} aside, and restart it")

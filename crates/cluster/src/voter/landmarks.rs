@@ -1,5 +1,5 @@
 //! Committed positions that a voter remembers on disk, also once its log is pruned: the entries on
-//! both sides of each change of term. They tell whether any other position is of the same history.
+//! both sides of each change of term, and the latest. They tell whether any other position is of the same history.
 //! A checkpoint carries those that lead up to it.
 
 use worldkeep_log::Position;
@@ -8,8 +8,8 @@ use worldkeep_schema::Codec;
 use crate::log::Log;
 use crate::wire::Place;
 
-/// Two for each term. They are written again with every vote.
-const LANDMARKS_MAX: usize = 64;
+/// Two for each term, and the latest. They are written again with every vote.
+const LANDMARKS_MAX: usize = 65;
 
 /// Oldest first.
 #[derive(Clone, Debug, Default, Codec)]
@@ -26,19 +26,35 @@ impl Landmarks {
 
     /// Takes note that `log` is committed up to this index. Returns whether that was news.
     pub fn extend(&mut self, log: &Log, committed: u64) -> bool {
-        let (known, count) = (self.last(), self.0.len());
-        let mut next = log.position(committed);
+        let known = self.last();
+        let Some(latest) = log.position(committed).filter(|it| *it > known) else {
+            return false;
+        };
+        let (mut next, mut earlier) = (Some(latest), Vec::new());
         while let Some(Position { term, index }) = next.filter(|it| it.term > known.term) {
             let term = term - 1;
             next = log.last_possible_match(Position { term, index });
             let first = next.and_then(|before| log.position(before.index + 1));
-            self.0.push(Place(first.unwrap_or(log.base())));
-            self.0.extend(next.filter(|it| *it > known).map(Place));
+            earlier.push(first.unwrap_or(log.base()));
+            earlier.extend(next);
         }
-        self.0[count..].reverse();
-        let is_news = self.0.len() > count;
+        (earlier.into_iter().rev().chain([latest])).for_each(|it| self.push(it));
         self.0.drain(..self.0.len().saturating_sub(LANDMARKS_MAX));
-        is_news
+        true
+    }
+
+    /// Keeps only the first and the last position of a term.
+    fn push(&mut self, position: Position) {
+        if position > self.last() {
+            if matches!(self.0[..], [.., first, _] if first.0.term == position.term) {
+                self.0.pop();
+            }
+            self.0.push(Place(position));
+        }
+    }
+
+    pub fn positions(&self) -> impl Iterator<Item = Position> {
+        self.0.iter().map(|place| place.0)
     }
 
     /// Entries that damage has taken may yet be given up by an operator.
@@ -60,14 +76,16 @@ impl Landmarks {
         outline
     }
 
-    /// Whether the log with this outline surely lacks a position. Terms only rise along one history.
+    /// Whether the log with this outline surely lacks a position.
     pub fn rule_out(&self, other: Position) -> bool {
-        other.index > self.last().index
-            || self.0.iter().any(|&Place(own)| {
-                own.index <= other.index && own.term > other.term
-                    || own.index >= other.index && own.term < other.term
-            })
+        other.index > self.last().index || self.positions().any(|own| are_at_odds(own, other))
     }
+}
+
+/// Whether no log can hold both. Terms only rise along one history.
+pub(super) fn are_at_odds(one: Position, other: Position) -> bool {
+    one.index <= other.index && one.term > other.term
+        || one.index >= other.index && one.term < other.term
 }
 
 #[cfg(test)]
@@ -91,7 +109,7 @@ mod tests {
                 landmarks.extend(&log, *committed);
             }
             log.prune(8);
-            assert_eq!(landmarks.last(), at(8, 7));
+            assert_eq!(landmarks.last(), at(8, 8));
             let outline = landmarks.outline(&log);
             for other in (1..10).flat_map(|term| (1..10).map(move |index| at(term, index))) {
                 assert_eq!(outline.rule_out(other), !entries.contains(&other));

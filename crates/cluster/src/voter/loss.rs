@@ -6,7 +6,7 @@
 
 use worldkeep_log::Position;
 
-use super::checkpoints::FOUNDING;
+use super::fork::Fork;
 use super::landmarks::Landmarks;
 use super::store::Store;
 use crate::VoterId;
@@ -54,6 +54,13 @@ impl Holding {
     pub fn lacks(&self, entry: Position) -> bool {
         self.outline.rule_out(entry)
     }
+
+    /// Whether this log is recent enough to show that it holds all of the other's commits.
+    pub fn vouches_for(&self, other: &Holding) -> bool {
+        let is_held = |it: Position| it.term >= self.outline.first().term && !self.lacks(it);
+        let mut positions = other.outline.positions();
+        positions.any(|it| it.index > 0 && it >= other.committed && is_held(it))
+    }
 }
 
 #[derive(Clone, Eq, PartialEq)]
@@ -64,22 +71,21 @@ pub(super) struct Loss {
     voters: Vec<(VoterId, Position)>,
     /// Whether they all have the best log, so that copying it can mend nothing more.
     pub is_final: bool,
+    /// Whether the best log may be of another history than some voter's commits.
+    pub is_forked: bool,
 }
 
 impl Loss {
     pub fn find(holdings: &[Holding]) -> Option<Loss> {
         let kept = holdings.iter().map(|holding| holding.end).max()?;
         let short = || holdings.iter().filter(|it| it.lost_through > kept);
-        // Two disks are empty when a world is founded, and nothing commits before an election. Only
-        // a whole log can show that there was none.
-        let is_founding = holdings.iter().all(|it| it.term <= FOUNDING.term)
-            && (holdings.iter()).any(|it| it.end == FOUNDING && it.lost_through <= FOUNDING);
         let mut voters = Vec::from_iter(short().map(|it| (it.voter, it.lost_through)));
         voters.sort();
-        (voters.len() >= 2 && !is_founding).then(|| Loss {
+        (voters.len() >= 2).then(|| Loss {
             kept,
             voters,
             is_final: short().all(|holding| holding.end == kept),
+            is_forked: Fork::find(holdings).is_some(),
         })
     }
 
@@ -90,7 +96,8 @@ impl Loss {
         };
         format!(
             "an operator: confirmed calls may be lost, since the best log ends at entry {}, but {}; \
-             put a lost disk back, restore a backup, or run `worldkeep accept-loss`",
+             put a lost disk back, restore a backup whose offset is past these voters', or run \
+             `worldkeep accept-loss`",
             self.kept.index,
             Vec::from_iter(self.voters.iter().map(one)).join(" and "),
         )

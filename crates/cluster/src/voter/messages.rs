@@ -3,13 +3,14 @@
 use bytes::Bytes;
 use worldkeep_schema::{DecodeError, Moment, WorldId};
 
+use super::other_history::would_erase_commits;
 use super::recovery::successors;
 use super::store::{Ban, Lineage};
 use super::supply::CopyRequest;
 use super::{Phase, Testimony, Voter};
 use crate::context::Context;
 use crate::roster::Roster;
-use crate::wire::{Answer, Message, Place, Raft, Received};
+use crate::wire::{self, Answer, Message, Place, Raft, Received};
 use crate::{Fatal, Peer, VoterId};
 
 impl Voter {
@@ -99,6 +100,9 @@ impl Voter {
             (Message::BulkPong(sent_at), _) => {
                 if let Some(seat) = seat {
                     (self.commit_times).hear_pong(cx, &self.store, seat, Moment(sent_at));
+                    if let Some(primary) = self.phase.primary_mut() {
+                        primary.standby(seat).resends.confirm(Moment(sent_at));
+                    }
                 }
             }
             (Message::Checkup(checkup), _) => {
@@ -199,6 +203,7 @@ impl Voter {
         if let Some((world, theirs)) = world.zip(theirs) {
             let roster = Roster::merged(self.store.roster(), theirs.clone());
             if roster.seat(from).is_some() {
+                self.store.hear_of_world(cx);
                 self.learn(cx, Lineage { world, roster });
             }
         }
@@ -217,7 +222,15 @@ impl Voter {
         let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat) else {
             return Ok(());
         };
-        consensus.receive(cx, &mut self.store, seat, term, message, payload)?;
+        let entries = match message {
+            Raft::Append { after, .. } => wire::decode_entries(payload, after.0, term)?,
+            _ => Vec::new(),
+        };
+        if term >= self.store.term() && would_erase_commits(&self.store, message, &entries) {
+            self.leave_other_history(cx, from);
+            return Ok(());
+        }
+        consensus.receive(cx, &mut self.store, seat, term, message, entries);
         if let Raft::Behind {
             base,
             checkpoint,

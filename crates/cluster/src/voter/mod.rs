@@ -12,6 +12,7 @@ mod disk;
 mod edges;
 mod election;
 mod fork;
+mod founding;
 mod landmarks;
 mod library;
 mod loss;
@@ -23,6 +24,7 @@ mod primary;
 mod purge;
 mod recovery;
 mod repair;
+mod resends;
 mod seat_change;
 mod shortcut;
 mod store;
@@ -244,9 +246,13 @@ impl Voter {
     /// The index up to which the log is known to be durable.
     fn durable(&self) -> u64 {
         let checkpointed = self.checkpoints.position().unwrap_or_default().index;
-        self.phase
-            .consensus()
-            .map_or(checkpointed, |consensus| consensus.library().commit())
+        match &self.phase {
+            Phase::Running(consensus) => consensus.library().commit(),
+            Phase::Recovering(recovery) if recovery.shows_commits() => {
+                checkpointed.max(self.store.committed().index)
+            }
+            Phase::Recovering(_) => checkpointed,
+        }
     }
 
     /// The primary, if its writer runs and it was heard lately.
@@ -283,7 +289,13 @@ impl Voter {
         let durable = self.durable();
         if !self.is_claiming()
             && let Phase::Recovering(recovery) = &mut self.phase
-            && recovery.advance(cx, &mut self.store, &self.checkpoints, &self.contacts)
+            && recovery.advance(
+                cx,
+                &mut self.store,
+                &self.checkpoints,
+                &self.contacts,
+                &self.heard_at,
+            )
             && let Some(seat) = self.store.seat()
         {
             tracing::info!(

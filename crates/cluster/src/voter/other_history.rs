@@ -7,17 +7,41 @@
 
 use std::collections::BTreeMap;
 
+use worldkeep_log::Entry;
+
 use super::Voter;
-use super::store::Ban;
+use super::store::{Ban, Store};
 use crate::context::Context;
 use crate::incarnation::Stamp;
-use crate::wire::Message;
+use crate::wire::{Message, Raft};
 use crate::{VOTERS, VoterId};
 
 /// The term in this voter's log that each other voter has said it never reached.
 pub(super) type Denials = BTreeMap<VoterId, u64>;
 
+/// Whether the primary that sent this lacks a commit of this voter's. That takes more lost disks than
+/// the promises allow for.
+pub(super) fn would_erase_commits(store: &Store, message: &Raft, entries: &[Entry]) -> bool {
+    let contradicts = |theirs| store.is_contradicted_by(theirs);
+    match message {
+        Raft::Append { after, .. } => {
+            contradicts(after.0) || entries.iter().any(|entry| contradicts(entry.position))
+        }
+        Raft::Behind {
+            base, landmarks, ..
+        } => contradicts(base.0) || landmarks.positions().any(contradicts),
+        _ => false,
+    }
+}
+
 impl Voter {
+    /// Goes back to the restart rule, which finds the fork and waits for an operator.
+    pub(super) fn leave_other_history(&mut self, cx: &mut Context, primary: VoterId) {
+        tracing::error!("the primary, {primary}, lacks entries that this voter has committed");
+        self.store.record_committed(cx);
+        self.recover_again(cx);
+    }
+
     /// The term that this voter's log ends in, until the restart rule has checked it.
     pub(super) fn unchecked_term(&self) -> u64 {
         match self.phase.consensus() {

@@ -12,6 +12,7 @@ use worldkeep_schema::Moment;
 
 use super::commit_times::CommitTimes;
 use super::library::Library;
+use super::resends::Resends;
 use super::seat_change::SeatChange;
 use super::store::Store;
 use crate::batch::Packer;
@@ -61,6 +62,7 @@ pub(super) struct Standby {
     /// The highest commit index that it was sent, or could work out.
     pub told_commit: u64,
     told_synced: u64,
+    pub resends: Resends,
 }
 
 impl Standby {

@@ -2,7 +2,7 @@
 //! neither votes, stands, acknowledges nor serves until it has done this:
 //!
 //! 1. Ask the other voters, with a fresh nonce, for their term, log end and losses. Start over
-//!    while the disks hold [two histories](super::fork).
+//!    while the world is [being founded](super::founding), or the disks hold [two histories](super::fork).
 //! 2. Sync the highest term, its own included, with that term's vote spent.
 //! 3. If its log ends below the best answer, copy and sync a log that is at least that good.
 //! 4. Take back what damage had cut off from its log, and start over if there was any. Start over
@@ -11,14 +11,17 @@
 //! Anything that it acknowledged before, a voter that answered still has; any term that it voted
 //! in, one of them has reached. That needs one of them to be a voter still, so the configuration
 //! has a say where the disk may be from before both were replaced. One answer is enough while
-//! the third voter is [out](super::absence).
+//! the third voter is [out](super::absence), unless that one shows that it has more.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use worldkeep_log::{Entry, Position};
 use worldkeep_schema::{DecodeError, Moment};
 
-use super::checkpoints::Checkpoints;
+use super::checkpoints::{Checkpoints, FOUNDING};
 use super::fork::Fork;
+use super::founding;
 use super::loss::{Holding, Loss};
 use super::store::{Ban, Store, VOTE_SPENT};
 use super::{Standing, Voter};
@@ -31,6 +34,7 @@ pub(super) struct Recovery {
     nonce: u64,
     /// The roster under which the answers were asked for.
     roster: Option<Roster>,
+    began_at: Moment,
     next_ask: Moment,
     step: Step,
     /// Whether the last full set of answers showed that no voter holds a world.
@@ -41,6 +45,8 @@ pub(super) struct Recovery {
     loss: Option<(Loss, Moment)>,
     /// The fork that it showed, if that holds this voter up.
     fork: Option<Fork>,
+    /// Whether the best log itself has shown a fork that lies too far back for the answers.
+    is_contradicted: bool,
 }
 
 enum Step {
@@ -52,6 +58,8 @@ enum Step {
 struct Copying {
     source: VoterId,
     best: Position,
+    /// What each voter knew to be committed.
+    commits: Vec<Position>,
     /// A position in this log that the source is thought to hold.
     after: Position,
     progress_at: Moment,
@@ -66,6 +74,7 @@ impl Recovery {
         Self {
             nonce: cx.rng.u64(1..),
             roster: store.roster().cloned(),
+            began_at: cx.now,
             next_ask: cx.now,
             step: Step::Asking {
                 answers: Vec::new(),
@@ -74,6 +83,7 @@ impl Recovery {
             nobody_has_a_checkpoint: false,
             loss: None,
             fork: None,
+            is_contradicted: false,
         }
     }
 
@@ -94,6 +104,11 @@ impl Recovery {
     fn settled_loss(&self, cx: &Context) -> Option<&Loss> {
         let (loss, since) = self.loss.as_ref()?;
         (loss.is_final && cx.now.since(*since) >= cx.tuning.patience()).then_some(loss)
+    }
+
+    /// Whether the log's commits are to be applied now, so that an operator can see how far they go.
+    pub fn shows_commits(&self) -> bool {
+        (self.loss.as_ref()).is_some_and(|(loss, _)| loss.is_final && !loss.is_forked)
     }
 
     pub fn accept_loss(&mut self, cx: &mut Context, store: &mut Store) -> Result<(), CommandError> {
@@ -156,17 +171,24 @@ impl Recovery {
         store: &mut Store,
         checkpoints: &Checkpoints,
         contacts: &Contacts,
+        heard_at: &BTreeMap<VoterId, Moment>,
     ) -> bool {
         if self.roster.as_ref() != store.roster() {
             *self = Self::new(cx, store);
         }
-        let committed = checkpoints.position().unwrap_or_default().index;
-        if !checkpoints.is_receiving() && store.mend(cx, committed) {
+        if self.is_contradicted {
+            return false;
+        }
+        let committed = checkpoints
+            .position()
+            .unwrap_or_default()
+            .max(store.committed());
+        if !checkpoints.is_receiving() && store.mend(cx, committed.index) {
             *self = Self::new(cx, store);
             return false;
         }
         if let Step::Asking { .. } = self.step {
-            self.ask(cx, store, contacts);
+            self.ask(cx, store, contacts, heard_at);
         }
         if let Step::Copying(_) = self.step {
             self.copy(cx, store, checkpoints);
@@ -183,10 +205,16 @@ impl Recovery {
         store.is_all_synced()
     }
 
-    fn ask(&mut self, cx: &mut Context, store: &mut Store, contacts: &Contacts) {
+    fn ask(
+        &mut self,
+        cx: &mut Context,
+        store: &mut Store,
+        contacts: &Contacts,
+        heard_at: &BTreeMap<VoterId, Moment>,
+    ) {
         let unanswered = self.unanswered(store, contacts);
         if successors(store, contacts).is_empty() {
-            let out = self.do_without_one(store, contacts);
+            let out = self.do_without_one(cx, store, contacts, heard_at);
             if out.is_some() || unanswered.is_empty() {
                 return self.conclude(cx, store, out);
             }
@@ -206,7 +234,13 @@ impl Recovery {
     }
 
     /// If one answer is enough, keeps only that, and returns the seat of the voter that is out.
-    fn do_without_one(&mut self, store: &Store, contacts: &Contacts) -> Option<Seat> {
+    fn do_without_one(
+        &mut self,
+        cx: &Context,
+        store: &Store,
+        contacts: &Contacts,
+        heard_at: &BTreeMap<VoterId, Moment>,
+    ) -> Option<Seat> {
         let Step::Asking { answers } = &mut self.step else {
             return None;
         };
@@ -231,7 +265,16 @@ impl Recovery {
                 || Loss::find(&pair).is_some()
                 || matches!(Fork::find(&pair), Some(Fork::Undecided { .. }));
             let is_enough = answer.testimony.excuses(third, store, is_configured) && !is_in_doubt;
-            is_enough.then_some((*voter, third))
+            // Both disks may be old ones, from a time when the third was out. Only the third can tell.
+            let absent = roster.voter(third);
+            let patience = cx.tuning.patience();
+            let is_heard = cx.is_recent(absent.and_then(|id| heard_at.get(&id).copied()), patience);
+            let may_have_more = match answers.iter().find(|(voter, _)| Some(*voter) == absent) {
+                Some((_, answer)) => answer.end.0 > own.end.max(theirs.end),
+                None if is_heard => cx.is_recent(Some(self.began_at), 3 * patience),
+                None => !theirs.is_checked && cx.is_recent(Some(self.began_at), patience),
+            };
+            (is_enough && !may_have_more).then_some((*voter, third))
         })?;
         answers.retain(|(voter, _)| *voter == partner);
         Some(third)
@@ -265,9 +308,16 @@ impl Recovery {
             .map(|(voter, answer)| Holding::of(*voter, answer));
         let testimony = |voter| Some(answers.iter().find(|(from, _)| *from == voter)?.1.testimony);
         let holdings = Vec::from_iter(theirs.chain([Holding::own(store)]));
+        if founding::take_part(cx, store, &holdings) {
+            return self.ask_again(cx, store);
+        }
         let loss = Loss::find(&holdings);
-        // After a loss, the best log may lack commits within one history too.
-        let fork = Fork::find(&holdings).filter(|fork| loss.is_none() && fork.holds_up(store.id()));
+        // After a loss, the best log may lack commits within one history too. That holds up only a
+        // voter which would erase them.
+        let would_erase = |it: &Holding| it.end > store.log.end() && it.lacks(store.committed());
+        let is_at_stake =
+            loss.is_none() || holdings.iter().any(|it| it.end == best && would_erase(it));
+        let fork = Fork::find(&holdings).filter(|fork| is_at_stake && fork.holds_up(store.id()));
         let known = std::mem::replace(&mut self.fork, fork);
         if let Some(fork) = fork {
             if fork == Fork::BestIsForeign(store.id()) {
@@ -300,6 +350,7 @@ impl Recovery {
         self.step = Step::Copying(Copying {
             source,
             best,
+            commits: holdings.iter().map(|it| it.committed).collect(),
             after,
             progress_at: cx.now,
             awaits_checkpoint: false,
@@ -307,11 +358,13 @@ impl Recovery {
         });
     }
 
-    fn copy(&mut self, cx: &mut Context, store: &Store, checkpoints: &Checkpoints) {
+    fn copy(&mut self, cx: &mut Context, store: &mut Store, checkpoints: &Checkpoints) {
         let Step::Copying(copying) = &mut self.step else {
             return;
         };
-        if checkpoints.is_receiving() || store.log.is_congested(&cx.tuning) {
+        // With the first checkpoint and without the term, this disk would pass for a founder's.
+        let awaits_term = copying.best == FOUNDING && !store.is_vote_synced();
+        if awaits_term || checkpoints.is_receiving() || store.log.is_congested(&cx.tuning) {
             copying.progress_at = cx.now;
             return;
         }
@@ -320,6 +373,12 @@ impl Recovery {
             self.next_ask = cx.now;
         }
         if store.log.end() >= copying.best {
+            // Another disk may be lost as soon as this one is checked, so it must know what it holds.
+            let held = copying.commits.iter().filter(|it| store.log.holds(**it));
+            if let Some(committed) = held.max() {
+                store.note_committed(cx, committed.index);
+            }
+            store.record_committed(cx);
             self.step = Step::Syncing;
         } else if cx.now.since(copying.progress_at) > 2 * cx.tuning.patience() {
             self.ask_again(cx, store);
@@ -351,6 +410,17 @@ impl Recovery {
             return Ok(());
         }
         let entries = wire::decode_entries(payload, copying.after, copied.term)?;
+        let contradicts = |theirs| store.is_contradicted_by(theirs);
+        let would_erase = match &copied.supply {
+            Supply::Checkpoint(_, landmarks) => landmarks.positions().any(contradicts),
+            _ => entries.iter().any(|entry| contradicts(entry.position)),
+        };
+        if would_erase && copied.end.0 >= copying.best {
+            let fork = Fork::LesserIsForeign(store.id());
+            tracing::error!("this voter waits for {}", fork.describe());
+            (self.fork, self.is_contradicted) = (Some(fork), true);
+            return Ok(());
+        }
         store.adopt_term(cx, copied.term);
         // The source's own log can be cut short under it, by a power cut or a new primary.
         if copied.end.0 >= copying.best

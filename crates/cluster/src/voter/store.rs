@@ -10,7 +10,7 @@ use worldkeep_log::{Entry, Job, Position, Recovered};
 use worldkeep_schema::{Codec, Moment, Reader, WorldId};
 
 use super::absence::{Standing, Standings};
-use super::landmarks::Landmarks;
+use super::landmarks::{Landmarks, are_at_odds};
 use super::stranded::Stranded;
 use super::sync_gap::SyncGap;
 use crate::batch::ROSTER;
@@ -18,6 +18,7 @@ use crate::context::Context;
 use crate::incarnation::Incarnations;
 use crate::log::Log;
 use crate::roster::{Roster, Seat};
+use crate::term::FOUNDED_TERM;
 use crate::wire::Place;
 use crate::{ConfigError, VoterId};
 
@@ -125,7 +126,8 @@ pub(super) struct Store {
     pub log: Log,
     pub disk_low: bool,
     metadata: Metadata,
-    committed: Position,
+    /// From when the latest landmark goes with a sync, if the disk lacks it.
+    landmark_due: Option<Moment>,
     lost_through: Position,
     stranded: Stranded,
     latest: Ticket,
@@ -187,7 +189,7 @@ impl Store {
         cx.incarnations = Some(metadata.incarnations);
         let mut store = Self {
             log: Log::of(disk.base, &disk.entries),
-            committed: Position::default(),
+            landmark_due: None,
             lost_through: disk.lost_through,
             stranded: Stranded::new(&disk.stranded),
             disk_low: false,
@@ -255,7 +257,16 @@ impl Store {
     }
 
     fn write_metadata(&mut self, cx: &mut Context) -> Ticket {
+        self.landmark_due = None;
         self.change(cx, Job::Metadata(to_stored(&self.metadata)))
+    }
+
+    /// Another voter has a world. If this disk has none, it may have lost that
+    /// one, even if it gave up its claim in order to found another.
+    pub fn hear_of_world(&mut self, cx: &mut Context) {
+        if self.lineage().is_none() && self.lost_through != Position::UNKNOWN {
+            self.set_lost_through(cx, Position::UNKNOWN);
+        }
     }
 
     /// Adds what `lineage` says to what is known.
@@ -301,15 +312,37 @@ impl Store {
 
     /// The last entry that is known to be committed.
     pub fn committed(&self) -> Position {
-        self.committed.max(self.landmarks().last())
+        self.landmarks().last()
     }
 
-    /// This writes once in each term. Nothing waits for that, so it goes with the next sync.
+    /// Whether a log that holds `theirs` lacks an entry that this voter knows to be committed.
+    pub fn is_contradicted_by(&self, theirs: Position) -> bool {
+        let committed = self.committed();
+        let is_replaced = || (self.log.position(theirs.index)).is_some_and(|own| own != theirs);
+        are_at_odds(committed, theirs) || theirs.index <= committed.index && is_replaced()
+    }
+
+    /// A term's first commit goes with the next sync, and later ones a few times a second.
     pub fn note_committed(&mut self, cx: &mut Context, index: u64) {
-        self.committed = (self.committed).max(self.log.position(index).unwrap_or_default());
+        let term = self.committed().term;
         if self.metadata.landmarks.extend(&self.log, index) {
-            cx.disk(Job::Metadata(to_stored(&self.metadata)));
+            let later = (self.landmark_due).unwrap_or(cx.now + cx.tuning.election_timeout);
+            let is_first = self.committed().term > term;
+            self.landmark_due = Some(if is_first { cx.now } else { later });
         }
+    }
+
+    /// Has the latest commit synced, without waiting for another change.
+    pub fn record_committed(&mut self, cx: &mut Context) {
+        if self.landmark_due.is_some() {
+            self.write_metadata(cx);
+        }
+    }
+
+    /// Whether a sync that nothing waits for is unlikely to get in the way of a call's.
+    fn is_idle(&self, cx: &Context) -> bool {
+        let rest = cx.tuning.election_timeout + 4 * self.last_sync_took;
+        self.is_all_synced() && !cx.is_recent(self.last_sync_ended, rest)
     }
 
     /// The term of a roster in the log, not in force yet, that takes this seat from its voter.
@@ -384,9 +417,20 @@ impl Store {
     /// Gives up the claim to entries past `end`.
     pub fn miss_nothing_after(&mut self, cx: &mut Context, end: Position) {
         if end < self.lost_through {
-            self.lost_through = end;
-            self.change(cx, Job::LostThrough(end));
+            self.set_lost_through(cx, end);
         }
+    }
+
+    /// Like a roster, it is told to nobody until [`Self::is_lineage_synced`].
+    fn set_lost_through(&mut self, cx: &mut Context, end: Position) {
+        self.lost_through = end;
+        self.lineage_ticket = self.change(cx, Job::LostThrough(end));
+    }
+
+    /// Puts on record that the world may have had a primary. Nobody is told until that is synced.
+    pub fn end_founding(&mut self, cx: &mut Context) {
+        self.adopt_term(cx, FOUNDED_TERM);
+        self.lineage_ticket = self.latest;
     }
 
     /// Takes back entries that damage had cut off. Returns whether it is at work on that.
@@ -433,6 +477,11 @@ impl Store {
 
     /// Asks for a sync of all changes so far, and for the entries that readers missed.
     pub fn flush(&mut self, cx: &mut Context) {
+        if self.landmark_due.is_some_and(|due| due <= cx.now)
+            && (self.requested < self.latest || self.is_idle(cx))
+        {
+            self.record_committed(cx);
+        }
         if self.requested < self.latest && self.is_sync_due(cx) {
             self.next_sync = cx.now + self.sync_gap(cx);
             self.requested = self.latest;

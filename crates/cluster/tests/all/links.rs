@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use worldkeep_cluster::{Event, Tuning};
 
-use crate::harness::{Cluster, FIRST_EDGE, Name, ms};
+use crate::harness::{Cluster, FIRST_EDGE, Name, ms, tiny};
 
 const VOTERS: [Name; 3] = [1, 2, 3];
 
@@ -100,6 +100,21 @@ fn stall_apps(cluster: &mut Cluster, nodes: &[Name], duration: Duration) {
     for node in nodes {
         cluster.machine(*node).app_stalled_until = cluster.now + duration;
     }
+}
+
+#[test]
+fn a_node_that_has_just_applied_a_long_batch_still_holds_the_writer() {
+    let mut cluster = Cluster::new(4, Tuning::default(), 1);
+    let primary = cluster.roles()[0];
+    give_clients(&mut cluster, &[FIRST_EDGE]);
+    cluster.run_loaded(ms(200));
+    stall_apps(&mut cluster, &[FIRST_EDGE], ms(400));
+    cluster.round_trip(primary);
+    cluster.run(ms(450));
+    // Its next word is still on the way when the writer decides.
+    cluster.isolate(FIRST_EDGE);
+    cluster.round_trip(primary);
+    assert!(entries_ahead(&mut cluster) > 0);
 }
 
 #[test]
@@ -543,4 +558,20 @@ fn a_wide_way_up_is_not_full_in_a_burst_or_a_cut() {
     cluster.isolate(FIRST_EDGE);
     flood_upward(&mut cluster, FIRST_EDGE, 10_000);
     assert_eq!(cluster.process(FIRST_EDGE).uplink_full_count, 0);
+}
+
+#[test]
+fn a_standby_on_a_narrow_link_is_sent_little_more_than_a_window() {
+    let tuning = Tuning {
+        checkpoint_log_bytes: 1 << 20,
+        ..tiny()
+    };
+    let mut cluster = Cluster::new(1, tuning, 0);
+    let [primary, narrow, _] = cluster.roles();
+    cluster.network.narrow_nodes.insert(narrow, 5_000);
+    cluster.submit(primary, 300_000);
+    for _ in 0..20 {
+        cluster.run(ms(1_000));
+        assert!(cluster.backlog() < ms(5_000), "{:?}", cluster.backlog());
+    }
 }

@@ -10,6 +10,7 @@ mod edges;
 mod faults;
 mod harness;
 mod links;
+mod losses;
 mod measurements;
 mod operations;
 mod placement;

@@ -1,0 +1,26 @@
+//! How three empty disks become a world, without passing for three lost ones.
+//!
+//! The founder's disk shows that nothing has committed for as long as it stays in the founding's
+//! term, because no voter passes the restart rule until then. On that word the other two give up their
+//! claims of a loss. The founder then leaves the term, and from there on an empty disk is a lost one.
+
+use worldkeep_log::Position;
+
+use super::checkpoints::FOUNDING;
+use super::loss::Holding;
+use super::store::Store;
+use crate::context::Context;
+
+/// Does this voter's part, if the world is still being founded. Returns whether it is.
+pub(super) fn take_part(cx: &mut Context, store: &mut Store, holdings: &[Holding]) -> bool {
+    let is_whole = |it: &Holding| it.lost_through <= FOUNDING;
+    let is_under_way = holdings.iter().all(|it| it.term <= FOUNDING.term)
+        && holdings.iter().any(|it| it.end == FOUNDING && is_whole(it));
+    if is_under_way {
+        store.miss_nothing_after(cx, Position::default());
+        if store.log.end() == FOUNDING && holdings.iter().all(is_whole) {
+            store.end_founding(cx);
+        }
+    }
+    is_under_way
+}

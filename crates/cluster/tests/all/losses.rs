@@ -1,0 +1,283 @@
+//! More disks fail than the promises allow for, but some voter can tell that commits are gone.
+
+use worldkeep_cluster::{Command, Event, Role, Tuning};
+use worldkeep_log::{Disk, MemoryDisk};
+use worldkeep_schema::WorldId;
+
+use crate::absence::has_out;
+use crate::harness::{Cluster, Name, Referee, State, WORLD, ms, tiny};
+
+const VOTERS: [Name; 3] = [1, 2, 3];
+
+fn restart_from(cluster: &mut Cluster, disks: impl IntoIterator<Item = (Name, MemoryDisk)>) {
+    let disks = Vec::from_iter(disks);
+    for (voter, disk) in &disks {
+        if cluster.is_up(*voter) {
+            cluster.kill(*voter);
+        }
+        cluster.machine(*voter).disk = disk.clone();
+    }
+    disks.iter().for_each(|(voter, _)| cluster.start(*voter));
+}
+
+fn copies<const N: usize>(cluster: &mut Cluster, voters: [Name; N]) -> [(Name, MemoryDisk); N] {
+    voters.map(|voter| (voter, cluster.machine(voter).disk.copy()))
+}
+
+fn empty(voter: Name) -> (Name, MemoryDisk) {
+    (voter, MemoryDisk::default())
+}
+
+#[track_caller]
+fn assert_waits_for_operator(cluster: &mut Cluster, voters: &[Name]) {
+    cluster.run(ms(5_000));
+    for &voter in voters {
+        let status = cluster.status(voter);
+        let reason = status.waiting_for.unwrap_or_default();
+        assert!(reason.starts_with("an operator"), "voter {voter}: {reason}");
+        assert_eq!(status.role, Role::Recovering);
+    }
+}
+
+fn spoil_last_write(disk: &MemoryDisk) {
+    let mut is_done = false;
+    for name in disk
+        .list()
+        .unwrap()
+        .iter()
+        .rev()
+        .filter(|name| name.starts_with("log-"))
+    {
+        disk.tamper(name, |content| {
+            if let Some(last) = content.iter_mut().rfind(|byte| **byte != 0 && !is_done) {
+                (*last, is_done) = (*last ^ 1, true);
+            }
+        });
+    }
+}
+
+fn begin_founding(cluster: &mut Cluster, founder: Name, world: WorldId) {
+    let image = State::default().image();
+    let command = Command::Found { world, image };
+    cluster.inject(founder, Event::Command { token: 0, command });
+}
+
+#[test]
+fn damage_to_the_last_write_counts_as_a_loss() {
+    let mut cluster = Cluster::new(1, Tuning::default(), 0);
+    let [primary, standby, behind] = cluster.roles();
+    cluster.isolate(behind);
+    cluster.round_trip(primary);
+    let [rotten, behind] = copies(&mut cluster, [standby, behind]);
+    spoil_last_write(&rotten.1);
+    cluster.network.cuts.clear();
+    restart_from(&mut cluster, [empty(primary), rotten, behind]);
+    assert_waits_for_operator(&mut cluster, &VOTERS);
+}
+
+#[test]
+fn a_founding_that_failed_does_not_hide_a_lost_disk() {
+    for restarts in [false, true] {
+        let mut cluster = Cluster::new(2, tiny(), 0);
+        let [survivor] = copies(&mut cluster, [1]);
+        cluster.settle();
+        restart_from(&mut cluster, VOTERS.map(empty));
+        cluster.run(ms(500));
+        let disk = cluster.machine(3).disk.clone();
+        disk.set_capacity(Some(disk.used_bytes()));
+        begin_founding(&mut cluster, 3, WorldId([2; 16]));
+        cluster.run(ms(500));
+        assert!(cluster.replies[&0].is_err());
+        disk.set_capacity(None);
+        if restarts {
+            restart_from(&mut cluster, [(3, disk)]);
+        }
+        restart_from(&mut cluster, [survivor]);
+        assert_waits_for_operator(&mut cluster, &VOTERS);
+    }
+}
+
+/// Each voter in turn loses power at each moment of a founding, while the other two go on if they can.
+#[test]
+fn two_empty_disks_do_not_pass_for_a_founding_once_anything_has_committed() {
+    let mut tried = 0;
+    for (gone, moment) in VOTERS
+        .into_iter()
+        .flat_map(|it| (0..300).map(move |at| (it, at)))
+    {
+        let mut cluster = Cluster::unfounded(moment, tiny());
+        cluster.run(ms(500));
+        begin_founding(&mut cluster, 3, WORLD);
+        cluster.run(ms(moment));
+        cluster.cut_power(gone);
+        cluster.run(ms(1_000));
+        let Some(primary) = cluster.leader() else {
+            // A founding that was only interrupted needs nobody's consent.
+            cluster.start(gone);
+            cluster.run(ms(500));
+            if cluster.status(3).world.is_some() {
+                cluster.settle();
+            }
+            continue;
+        };
+        cluster.round_trip(primary);
+        let pair = cluster.up();
+        restart_from(&mut cluster, pair.into_iter().map(empty));
+        cluster.start(gone);
+        cluster.run(ms(1_000));
+        assert!(
+            VOTERS
+                .iter()
+                .all(|it| cluster.status(*it).role == Role::Recovering)
+        );
+        tried += 1;
+    }
+    assert!(tried > 100, "{tried}");
+}
+
+/// Returns the disks of voters 1 and 2 from a time when voter 3 was out. It is back, and has more.
+fn with_old_pair(seed: u64) -> (Cluster, [(Name, MemoryDisk); 2], Referee) {
+    let mut cluster = Cluster::new(seed, Tuning::default(), 0);
+    cluster.isolate(3);
+    cluster.run_until(ms(32_000), "it is out", |cluster| {
+        has_out(cluster, 1, 3) && has_out(cluster, 2, 3)
+    });
+    cluster.run(ms(500));
+    let (old, referee) = (copies(&mut cluster, [1, 2]), cluster.referee.clone());
+    cluster.network.cuts.clear();
+    cluster.settle();
+    cluster.run_loaded(ms(200));
+    cluster.settle();
+    (cluster, old, referee)
+}
+
+#[test]
+fn two_old_disks_that_have_the_third_voter_out_listen_to_it_if_it_runs() {
+    for (seed, unheard_for) in (0..).zip([0, 100, 400, 800]) {
+        let (mut cluster, old, _) = with_old_pair(seed);
+        cluster.isolate(3);
+        restart_from(&mut cluster, old);
+        cluster.run(ms(unheard_for));
+        cluster.network.cuts.clear();
+        cluster.settle();
+    }
+}
+
+/// Voters 1 and 2 go on from their old disks while voter 3 cannot be reached.
+#[test]
+fn a_voter_keeps_the_commits_that_two_old_disks_have_gone_on_without() {
+    for (seed, (keeps_running, is_pruned)) in
+        (0..).zip([(false, false), (true, false), (false, true), (true, true)])
+    {
+        let (mut cluster, old, referee) = with_old_pair(seed);
+        cluster.run(ms(500));
+        let end = cluster.status(3).log_end;
+        cluster.isolate(3);
+        if !keeps_running {
+            cluster.cut_power(3);
+        }
+        (1..=2).for_each(|voter| cluster.kill(voter));
+        cluster.run(ms(100));
+        cluster.referee = referee;
+        if is_pruned {
+            cluster.tuning = tiny();
+        }
+        restart_from(&mut cluster, old);
+        cluster.round_trip(1);
+        for _ in 0..if is_pruned { 400 } else { 0 } {
+            cluster.submit(1, 400);
+            cluster.run(ms(4));
+        }
+        cluster.network.cuts.clear();
+        if !keeps_running {
+            cluster.start(3);
+        }
+        for _ in 0..2 {
+            assert_waits_for_operator(&mut cluster, &[3]);
+            assert_eq!(cluster.status(3).log_end, end);
+            cluster.round_trip(1);
+            cluster.cut_power(3);
+            cluster.start(3);
+        }
+    }
+}
+
+/// All disks have gone back, and a call has committed since. Returns voter 1's erased disk.
+fn roll_back(seed: u64, erased_terms: usize) -> (Cluster, (Name, MemoryDisk)) {
+    let mut cluster = Cluster::new(seed, Tuning::default(), 0);
+    cluster.run(ms(500));
+    let (snapshot, referee) = (copies(&mut cluster, VOTERS), cluster.referee.clone());
+    for _ in 0..erased_terms {
+        let disks = copies(&mut cluster, VOTERS);
+        restart_from(&mut cluster, disks);
+        cluster.settle();
+    }
+    let [erased] = copies(&mut cluster, [1]);
+    cluster.referee = referee;
+    restart_from(&mut cluster, snapshot);
+    cluster.settle();
+    (cluster, erased)
+}
+
+#[test]
+fn a_voter_that_has_just_been_refilled_knows_what_it_holds_to_be_committed() {
+    for seed in 0..4 {
+        let (mut cluster, erased) = roll_back(seed, 4);
+        restart_from(&mut cluster, [empty(2)]);
+        cluster.run_until(ms(5_000), "its log is checked", |cluster| {
+            cluster.status(2).role != Role::Recovering
+        });
+        let [refilled] = copies(&mut cluster, [2]);
+        restart_from(&mut cluster, [erased, refilled, empty(3)]);
+        assert_waits_for_operator(&mut cluster, &VOTERS);
+    }
+}
+
+#[test]
+fn an_erased_disk_that_is_far_ahead_does_not_win_beside_an_empty_one() {
+    let (mut cluster, erased) = roll_back(1, 40);
+    let [whole] = copies(&mut cluster, [2]);
+    restart_from(&mut cluster, [erased, whole, empty(3)]);
+    assert_waits_for_operator(&mut cluster, &VOTERS);
+}
+
+#[test]
+fn a_disk_that_is_far_behind_needs_no_operator_beside_two_whole_ones() {
+    let mut cluster = Cluster::new(1, Tuning::default(), 0);
+    let [old] = copies(&mut cluster, [1]);
+    for _ in 0..40 {
+        let disks = copies(&mut cluster, VOTERS);
+        restart_from(&mut cluster, disks);
+        cluster.settle();
+    }
+    let [second, third] = copies(&mut cluster, [2, 3]);
+    restart_from(&mut cluster, [old, second, third]);
+    cluster.settle();
+}
+
+#[test]
+fn a_voter_keeps_its_commits_while_the_others_wait_for_consent_to_a_loss() {
+    let (mut cluster, erased) = roll_back(1, 4);
+    let end = cluster.status(2).log_end;
+    let [whole] = copies(&mut cluster, [2]);
+    spoil_last_write(&erased.1);
+    restart_from(&mut cluster, [erased, whole, empty(3)]);
+    assert_waits_for_operator(&mut cluster, &VOTERS);
+    assert_eq!(cluster.status(2).log_end, end);
+}
+
+/// The operator must compare that with a backup's.
+#[test]
+fn voters_that_wait_for_consent_load_all_that_the_survivor_has_committed() {
+    let mut cluster = Cluster::new(1, Tuning::default(), 0);
+    cluster.run_loaded(ms(200));
+    cluster.settle();
+    cluster.run(ms(500));
+    let [survivor] = copies(&mut cluster, [3]);
+    restart_from(&mut cluster, [empty(1), empty(2), survivor]);
+    assert_waits_for_operator(&mut cluster, &VOTERS);
+    for voter in VOTERS {
+        let state = cluster.process(voter).app.committed.unwrap();
+        assert_eq!(state.records, cluster.referee.records());
+    }
+}
