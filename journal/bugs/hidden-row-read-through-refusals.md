@@ -55,7 +55,8 @@ bound that no query steers, but one crowded key would then refuse all the others
 - A wide row that a rule hides by a range or a join still counts by its width, in each search. Pricing the greatest width would refuse a few
   range queries in one snapshot on any table with a string. It has a test that is expected to fail.
 - The limit on a client's rows counts a row once for each branch that shows it. So it tells whether a row that the player sees also passes
-  another branch. It has a test that is expected to fail.
+  another branch. Counting distinct rows once the sum is too high would not mend it, since a player can make that count too costly, and is then
+  refused by the sum again. It has a test that is expected to fail.
 - By reading, a hidden row that is written thousands of times can decide whether a replay fits.
 
 ## Cost
