@@ -42,7 +42,11 @@ pub struct Path {
 pub fn check_rules(schema: &Schema) -> std::result::Result<(), SchemaError> {
     let catalog = Catalog::new(schema);
     for table in catalog.tables() {
-        table.rule().map_err(|error| {
+        let comments = match &table.definition.visibility {
+            Visibility::Rule(text) => parse::check_comments(text),
+            _ => Ok(()),
+        };
+        comments.and(table.rule()).map_err(|error| {
             SchemaError(format!(
                 "table `{}`: visibility rule: {error}",
                 table.name()
@@ -53,7 +57,7 @@ pub fn check_rules(schema: &Schema) -> std::result::Result<(), SchemaError> {
 }
 
 impl Catalog {
-    /// A table whose rule fails [`check_rules`] can be read by administrators only.
+    /// A table whose rule cannot be planned can be read by administrators only.
     pub fn new(schema: &Schema) -> Catalog {
         let mut catalog = Catalog::default();
         for definition in &schema.tables {

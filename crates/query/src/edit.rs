@@ -1,12 +1,14 @@
 //! An administrator's `INSERT`, `UPDATE` or `DELETE`. A plain query finds the rows, and this makes
 //! the [`Edit`] from its answer.
 
-use crate::bind::scalar_of;
+mod number;
+
 use crate::error::{Result, invalid, too_large, unsupported};
-use crate::parse::{self, Clause, find_named, tokens_of};
-use crate::scalar::present_type;
+use crate::parse::{self, Clause, check_comments, find_named, tokens_of};
+use crate::scalar::{is_float, present_type};
 use crate::tree::{Parameter, Term};
 use crate::{Catalog, Scalar, Table};
+use number::{Number, Problem};
 use sqlparser::tokenizer::Token;
 use worldkeep_protocol::{Edit, EditError, Query, RowEdit, Rows, TableShape};
 use worldkeep_schema::limits::QUERY_BYTES_MAX;
@@ -33,6 +35,13 @@ struct Assignment {
     arguments: Vec<Scalar>,
 }
 
+/// A statement's parameters.
+struct Given<'q> {
+    values: &'q [(String, Value)],
+    /// The names that it uses outside quotes, in any clause.
+    used: Vec<&'q str>,
+}
+
 fn table_named<'c>(catalog: &'c Catalog, clause: Clause) -> Result<&'c Table> {
     let name = clause.name()?;
     match find_named(&name, catalog.tables(), |table| table.name()) {
@@ -46,14 +55,19 @@ fn table_named<'c>(catalog: &'c Catalog, clause: Clause) -> Result<&'c Table> {
 
 impl<'c> EditStatement<'c> {
     pub fn parse(catalog: &'c Catalog, query: &Query) -> Result<Self> {
+        check_comments(&query.text)?;
         let tokens = tokens_of(&query.text).ok_or_else(|| {
             invalid(format!(
                 "the statement has an unclosed quote or comment, or over {QUERY_BYTES_MAX} bytes"
             ))
         })?;
         let mut rest = Clause::new(&tokens);
+        let given = &Given {
+            values: &query.parameters,
+            used: rest.parameter_names().collect(),
+        };
         if rest.take_words(&["INSERT", "INTO"]) {
-            return Self::insertion(catalog, rest, query);
+            return Self::insertion(catalog, rest, given);
         }
         let whole = rest;
         let is_update = rest.take_words(&["UPDATE"]);
@@ -77,10 +91,10 @@ impl<'c> EditStatement<'c> {
         });
         let (changes, table) = (changes.transpose()?, table_named(catalog, rest)?);
         let kind = match changes {
-            Some(changes) => Kind::Update(Self::changes(catalog, table, changes, query)?),
+            Some(changes) => Kind::Update(Self::changes(catalog, table, changes, given)?),
             None => Kind::Delete,
         };
-        let (name, condition, limit) = (table.name(), condition.text(), Edit::ROWS_MAX + 1);
+        let (name, condition, limit) = (table.name(), condition.short_text(), Edit::ROWS_MAX + 1);
         let columns = (0..).zip(&table.definition().columns);
         let is_named = |column: &str| {
             whole
@@ -105,7 +119,7 @@ impl<'c> EditStatement<'c> {
         catalog: &Catalog,
         table: &Table,
         clause: Clause,
-        query: &Query,
+        given: &Given,
     ) -> Result<Vec<Assignment>> {
         let pairs = clause
             .items()
@@ -117,7 +131,7 @@ impl<'c> EditStatement<'c> {
                     item.text()
                 ))),
             });
-        let changes = assignments((catalog, table), pairs.collect::<Result<_>>()?, query)?;
+        let changes = assignments((catalog, table), pairs.collect::<Result<_>>()?, given)?;
         match changes
             .iter()
             .any(|it| table.definition().key.contains(&(it.column as u16)))
@@ -129,7 +143,7 @@ impl<'c> EditStatement<'c> {
         }
     }
 
-    fn insertion(catalog: &'c Catalog, mut head: Clause, query: &Query) -> Result<Self> {
+    fn insertion(catalog: &'c Catalog, mut head: Clause, given: &Given) -> Result<Self> {
         let form = || invalid("expected INSERT INTO table (column, ...) VALUES (value, ...), ...");
         let rows = head.take_from(&["VALUES"]).ok_or_else(form)?;
         let (name, columns) = head.call().ok_or_else(form)?;
@@ -151,7 +165,7 @@ impl<'c> EditStatement<'c> {
             let row = assignments(
                 (catalog, table),
                 columns.iter().copied().zip(values).collect(),
-                query,
+                given,
             )?;
             match row.iter().all(|it| it.value.sources() == 0) {
                 true => Ok(row),
@@ -232,23 +246,10 @@ impl<'c> EditStatement<'c> {
             let (name, ty) = (&column.name, &column.ty);
             match (assignments.iter().find(|it| it.column == position), old) {
                 (Some(it), _) => {
-                    let value = it.evaluate(&it.value, &|column| {
-                        self.table.value(old.unwrap_or_default(), column)
-                    });
-                    if !value
-                        .as_ref()
-                        .is_some_and(|value| write(value, ty, &mut row))
-                    {
-                        let value = match value {
-                            Some(Scalar::Integer(number)) => number.to_string(),
-                            Some(Scalar::Float(number)) => number.to_string(),
-                            Some(Scalar::Null) => "NULL".into(),
-                            _ => "out of range".into(),
-                        };
-                        return Err(invalid(format!(
-                            "`{name}` is of type {ty}, and would be {value}"
-                        )));
-                    }
+                    let column = |column| self.table.value(old.unwrap_or_default(), column);
+                    it.write(ty, &column, &mut row).map_err(|problem| {
+                        invalid(format!("`{name}` is of type {ty}, and {problem}"))
+                    })?
                 }
                 (None, Some(old)) => {
                     row.extend_from_slice(self.table.layout().column(old, position))
@@ -264,7 +265,7 @@ impl<'c> EditStatement<'c> {
 fn assignments(
     (catalog, table): (&Catalog, &Table),
     pairs: Vec<(Clause, Clause)>,
-    query: &Query,
+    given: &Given,
 ) -> Result<Vec<Assignment>> {
     let mut assignments: Vec<Assignment> = Vec::new();
     for (name, value) in pairs {
@@ -274,17 +275,14 @@ fn assignments(
         if assignments.iter().any(|earlier| earlier.column == column) {
             return Err(invalid(format!("`{name}` is given twice")));
         }
-        let (value, parameters) = parse::value(catalog, table, &value.text(), &field.ty)?;
+        let text = value.short_text();
+        let (value, parameters, mut quoted) = parse::value(catalog, table, &text, &field.ty)?;
         if value == Term::Viewer {
             return Err(unsupported("`:viewer` cannot be written to a row"));
         }
-        let argument = |Parameter { name, kind, .. }: &Parameter| {
-            let given = query.parameters.iter().find(|given| given.0 == *name);
-            let given = given.ok_or_else(|| invalid(format!("`:{name}` has no value")))?;
-            scalar_of(&given.1, kind)
-                .ok_or_else(|| invalid(format!("`:{name}` must be of type {kind}")))
-        };
-        let arguments = parameters.iter().map(argument).collect::<Result<_>>()?;
+        // A value that is nothing but a quoted name is a mistake even if the name is used elsewhere.
+        quoted.retain(|name| !given.used.contains(&&**name) || text == format!("':{name}'"));
+        let arguments = Parameter::values(catalog, (&parameters, &quoted), given.values)?;
         assignments.push(Assignment {
             column,
             value,
@@ -295,17 +293,41 @@ fn assignments(
 }
 
 impl Assignment {
-    /// `None` if it overflows.
-    fn evaluate(&self, term: &Term, column: &impl Fn(usize) -> Scalar) -> Option<Scalar> {
-        match term {
-            Term::Constant(constant) => Some(constant.0.clone()),
-            Term::Parameter(position) => Some(self.arguments[*position].clone()),
-            Term::Column(named) => Some(column(named.position)),
+    /// The error ends a sentence that starts with the column's name.
+    fn write(
+        &self,
+        ty: &Type,
+        column: &impl Fn(usize) -> Scalar,
+        out: &mut Vec<u8>,
+    ) -> std::result::Result<(), String> {
+        let number = self.evaluate(&self.value, !is_float(present_type(ty)), column)?;
+        let misfit = match number.into_scalar() {
+            Ok(value) if write(&value, ty, out) => return Ok(()),
+            Ok(Scalar::Integer(number)) => number.to_string(),
+            Ok(Scalar::Null) => "NULL".into(),
+            Ok(_) => "out of range".into(),
+            Err(fraction) => fraction,
+        };
+        Err(format!("would be {misfit}"))
+    }
+
+    fn evaluate(
+        &self,
+        term: &Term,
+        is_exact: bool,
+        column: &impl Fn(usize) -> Scalar,
+    ) -> std::result::Result<Number, Problem> {
+        let value = match term {
+            Term::Constant(constant) => constant.0.clone(),
+            Term::Parameter(position) => self.arguments[*position].clone(),
+            Term::Column(named) => column(named.position),
             Term::Arithmetic(parts, _) => {
-                (self.evaluate(&parts.0, column)?).apply(parts.1, &self.evaluate(&parts.2, column)?)
+                let side = |term| self.evaluate(term, is_exact, column);
+                return side(&parts.0)?.apply(parts.1, side(&parts.2)?);
             }
             Term::Viewer => unreachable!("it was refused, and is no number"),
-        }
+        };
+        Number::new(value, is_exact)
     }
 }
 

@@ -240,7 +240,7 @@ impl Summary {
             ));
         }
         let mut summary = Summary {
-            source: from.text(),
+            source: from.short_text(),
             table: tables.names().next(),
             outputs: select
                 .items()

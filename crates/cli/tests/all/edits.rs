@@ -98,7 +98,7 @@ fn an_edit_that_cannot_be_made_whole_changes_nothing() {
         ),
         (
             "UPDATE member SET gold = gold / 0 WHERE TRUE",
-            "would be NULL",
+            "is divided by zero",
         ),
         ("UPDATE member SET gold = 1.5 WHERE TRUE", "would be 1.5"),
         ("UPDATE member SET gold = 'x' WHERE TRUE", "not of type"),

@@ -3,10 +3,13 @@
 use super::SELECTIONS_MAX;
 use crate::error::{Result, invalid, too_large};
 use crate::parse::VIEWER;
+use crate::scalar::present_type;
 use crate::tree::{Kind, Parameter};
 use crate::{Catalog, Plan, Scalar};
 use smallvec::SmallVec;
-use worldkeep_schema::{Composite, Identity, Type, Value};
+use std::collections::BTreeSet;
+use std::time::Duration;
+use worldkeep_schema::{Composite, Identity, Timestamp, Type, Value};
 
 /// A plan's parameters, as the kinds that it uses them as.
 #[derive(Clone, Debug)]
@@ -28,10 +31,32 @@ impl Argument {
 }
 
 impl Plan {
-    /// Values that the query does not mention are ignored.
     pub(super) fn arguments(
         &self,
         catalog: &Catalog,
+        given: &[(impl AsRef<str>, Value)],
+    ) -> Result<Arguments> {
+        Arguments::new(catalog, (&self.parameters, &self.quoted_names), given)
+    }
+}
+
+impl Parameter {
+    /// A value for each of these, none of which is in a list.
+    pub fn values(
+        catalog: &Catalog,
+        named: (&[Parameter], &BTreeSet<String>),
+        given: &[(String, Value)],
+    ) -> Result<Vec<Scalar>> {
+        let Arguments(arguments) = Arguments::new(catalog, named, given)?;
+        Ok(arguments.iter().map(|it| it.values()[0].clone()).collect())
+    }
+}
+
+impl Arguments {
+    /// Values that the text does not mention are ignored.
+    fn new(
+        catalog: &Catalog,
+        (parameters, quoted_names): (&[Parameter], &BTreeSet<String>),
         given: &[(impl AsRef<str>, Value)],
     ) -> Result<Arguments> {
         let named = given.iter().map(|(name, value)| (name.as_ref(), value));
@@ -43,15 +68,15 @@ impl Plan {
         }
         if let Some((name, _)) = by_name
             .iter()
-            .find(|(name, _)| self.quoted_names.contains(*name))
+            .find(|(name, _)| quoted_names.contains(*name))
         {
             return Err(invalid(format!(
                 "`:{name}` is inside quotes, so its value would not be used; remove the quotes"
             )));
         }
         by_name.sort_unstable_by_key(|&(name, _)| name);
-        let mut arguments = SmallVec::with_capacity(self.parameters.len());
-        for parameter in &self.parameters {
+        let mut arguments = SmallVec::with_capacity(parameters.len());
+        for parameter in parameters {
             arguments.push(argument(catalog, parameter, &by_name)?);
         }
         Ok(Arguments(arguments))
@@ -119,7 +144,7 @@ fn typed(value: &Value, ty: &Type) -> Option<Scalar> {
 fn resolved(value: &Value, ty: &Type) -> Option<Value> {
     let variant = |variants: &Composite, name: &str, payload: &Value| {
         let index = variants.fields.iter().position(|f| f.name == name)?;
-        let payload = resolved(payload, &variants.fields[index].ty)?;
+        let payload = resolved_part(payload, &variants.fields[index].ty)?;
         Some(Value::Enum(index as u32, Box::new(payload)))
     };
     Some(match (value, ty) {
@@ -138,16 +163,51 @@ fn resolved(value: &Value, ty: &Type) -> Option<Value> {
         (Value::Named(parts), Type::Struct(inner)) if parts.len() == inner.fields.len() => {
             let fields = inner.fields.iter().map(|field| {
                 let (_, part) = parts.iter().find(|(name, _)| *name == field.name)?;
-                resolved(part, &field.ty)
+                resolved_part(part, &field.ty)
             });
             Value::Struct(fields.collect::<Option<_>>()?)
         }
         (Value::List(items), Type::List(element)) => Value::List(
             items
                 .iter()
-                .map(|item| resolved(item, element))
+                .map(|item| resolved_part(item, element))
                 .collect::<Option<_>>()?,
         ),
+        (_, Type::Struct(inner))
+            if let [only] = &inner.fields[..]
+                && let Some(part) = untagged(value, &only.name) =>
+        {
+            Value::Struct(vec![resolved_part(&part, &only.ty)?])
+        }
         _ => value.clone(),
+    })
+}
+
+/// Over HTTP, a struct whose only field is `duration` reads as a duration, and likewise for other types.
+fn untagged(value: &Value, field: &str) -> Option<Value> {
+    Some(match (value, field) {
+        (Value::Duration(time), "duration") => Value::Unsigned(time.as_micros().try_into().ok()?),
+        (Value::Timestamp(time), "timestamp") => Value::Signed(time.0),
+        (Value::Bytes(_), "bytes") | (Value::Identity(_), "identity") => value.clone(),
+        _ => return None,
+    })
+}
+
+/// Inside a list, a struct or a variant, a value may also be as an answer over HTTP has it.
+fn resolved_part(value: &Value, ty: &Type) -> Option<Value> {
+    let whole = match value {
+        Value::String(digits) => digits.parse().ok(),
+        _ => value.as_integer(),
+    };
+    Some(match (value, present_type(ty), whole) {
+        (Value::String(digits), Type::Bytes, _) => Value::Bytes(hex::decode(digits).ok()?),
+        (_, Type::F32 | Type::F64, Some(whole)) => Value::Float(whole as f64),
+        (_, Type::Timestamp, Some(whole)) => Value::Timestamp(Timestamp(whole.try_into().ok()?)),
+        (_, Type::Duration, Some(whole)) => {
+            Value::Duration(Duration::from_micros(whole.try_into().ok()?))
+        }
+        (_, Type::U64, Some(whole)) => Value::Unsigned(whole.try_into().ok()?),
+        (_, Type::I64, Some(whole)) => Value::Signed(whole.try_into().ok()?),
+        _ => return resolved(value, ty),
     })
 }

@@ -2,7 +2,7 @@
 //!
 //! A clause that is not understood here goes on as text to the query's parser, which refuses it.
 
-use super::tokens::Plain;
+use super::tokens::{Plain, check_comments};
 use crate::error::{Result, invalid};
 use sqlparser::ast::Ident;
 use sqlparser::tokenizer::{Token, Tokenizer};
@@ -12,8 +12,9 @@ use worldkeep_schema::limits::QUERY_BYTES_MAX;
 #[derive(Clone, Copy)]
 pub(crate) struct Clause<'t>(&'t [Token]);
 
-/// `None` if the text is too long or has a malformed token, which the query's parser reports.
+/// `None` if the text is too long or has a malformed token or comment, which the query's parser reports.
 pub(crate) fn tokens_of(text: &str) -> Option<Vec<Token>> {
+    check_comments(text).ok()?;
     let text = (text.len() <= QUERY_BYTES_MAX).then(|| text.trim_start_matches('\u{feff}'))?;
     let mut tokens = (Tokenizer::new(&Plain, text).with_unescape(false).tokenize()).ok()?;
     tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
@@ -34,19 +35,47 @@ impl<'t> Clause<'t> {
         self.0.is_empty()
     }
 
+    /// For people to read.
     pub fn text(self) -> String {
+        self.join(|last, next| {
+            matches!(last, Token::Colon | Token::Period | Token::LParen)
+                || matches!(next, Token::Period | Token::Comma | Token::RParen)
+        })
+    }
+
+    /// For the parser. It has no more spaces than it needs, since its length is limited.
+    pub fn short_text(self) -> String {
+        use Token::*;
+        let is_sign = |it: &Token| {
+            matches!(
+                it,
+                Eq | Neq | Lt | LtEq | Gt | GtEq | Plus | Minus | Mul | Div | Mod
+            )
+        };
+        let is_value = |it: &Token| matches!(it, Word(_) | Number(..) | SingleQuotedString(_));
+        self.join(|last, next| {
+            matches!(last, Colon | Period | LParen | RParen | Comma)
+                || matches!(next, Period | LParen | RParen | Comma)
+                || is_value(last) && is_sign(next)
+                || is_sign(last) && (is_value(next) || *next == Colon)
+        })
+    }
+
+    fn join(self, is_close: impl Fn(&Token, &Token) -> bool) -> String {
         let mut text = String::new();
         for (position, token) in self.0.iter().enumerate() {
-            let is_close = position == 0
-                || matches!(
-                    self.0[position - 1],
-                    Token::Colon | Token::Period | Token::LParen
-                )
-                || matches!(token, Token::Period | Token::Comma | Token::RParen);
-            text.extend((!is_close).then_some(' '));
+            let is_apart = position > 0 && !is_close(&self.0[position - 1], token);
+            text.extend(is_apart.then_some(' '));
             text += &token.to_string();
         }
         text
+    }
+
+    pub fn parameter_names(self) -> impl Iterator<Item = &'t str> {
+        self.0.windows(2).filter_map(|pair| match pair {
+            [Token::Colon, Token::Word(name)] => Some(name.value.as_str()),
+            _ => None,
+        })
     }
 
     /// Takes these words off its front, if it starts with them.

@@ -9,6 +9,7 @@ mod tokens;
 pub(crate) use clauses::{Clause, tokens_of};
 pub(crate) use scope::find_named;
 pub(crate) use term::VIEWER;
+pub(crate) use tokens::check_comments;
 
 use crate::error::{Result, invalid, too_large, unsupported};
 use crate::tree::{Body, Kind, Parameter, Predicate, Statement, Subquery, Term};
@@ -31,6 +32,7 @@ struct Resolver<'c> {
 }
 
 pub(crate) fn query(catalog: &Catalog, text: &str, admin: bool) -> Result<Statement> {
+    check_comments(text)?;
     let query = tokens::parse(text, |parser| parser.parse_query())?;
     let mut resolver = Resolver::new(catalog);
     let select = select_of(&query)?;
@@ -80,17 +82,18 @@ pub(crate) fn rule(catalog: &Catalog, table: &Table, text: &str) -> Result<State
     })
 }
 
-/// A value for a column of type `ty`, which may use the other columns of its row.
+/// A value for a column of type `ty`, which may use the other columns of its row. It comes with its
+/// parameters, and the names that follow a colon inside its string.
 pub(crate) fn value(
     catalog: &Catalog,
     table: &Table,
     text: &str,
     ty: &Type,
-) -> Result<(Term, Vec<Parameter>)> {
+) -> Result<(Term, Vec<Parameter>, BTreeSet<String>)> {
     let value = tokens::parse(text, |parser| parser.parse_expr())?;
     let mut resolver = Resolver::new(catalog);
     let term = resolver.term(&value, &Kind::of(ty), &scope_of(table, Author::Admin))?;
-    Ok((term, resolver.parameters))
+    Ok((term, resolver.parameters, resolver.quoted_names))
 }
 
 fn scope_of(table: &Table, author: Author) -> Scope<'_> {

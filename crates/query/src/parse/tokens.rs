@@ -8,7 +8,7 @@ use crate::error::{Result, invalid, too_large, unsupported};
 use sqlparser::dialect::Dialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace, Word};
 use worldkeep_schema::limits::QUERY_BYTES_MAX;
 
 const NESTING_MAX: usize = 48;
@@ -77,6 +77,26 @@ pub fn parse<T>(
             invalid(format!("syntax error: {reason}"))
         }
     })
+}
+
+/// Only a line feed ends a `--` comment, so what an editor shows after another line break would be
+/// left out. Ending it there would change the meaning of rules that are already published.
+pub(crate) fn check_comments(text: &str) -> Result<()> {
+    const LINE_BREAKS: [char; 6] = ['\r', '\u{b}', '\u{c}', '\u{85}', '\u{2028}', '\u{2029}'];
+    if text.len() > QUERY_BYTES_MAX || !text.contains("--") {
+        return Ok(());
+    }
+    let hides_a_line = |token: &Token| {
+        matches!(token, Token::Whitespace(Whitespace::SingleLineComment { comment, .. })
+            if comment.trim_end().contains(LINE_BREAKS))
+    };
+    match Tokenizer::new(&Plain, text).tokenize() {
+        Ok(tokens) if tokens.iter().any(hides_a_line) => Err(invalid(
+            "a `--` comment goes on past a line break that is not a line feed; end lines with LF or CRLF",
+        )),
+        // The parser reports any other fault.
+        _ => Ok(()),
+    }
 }
 
 fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {

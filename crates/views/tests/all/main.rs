@@ -2,6 +2,7 @@ mod accounts;
 mod bounds;
 mod cache;
 mod costs;
+mod edits;
 mod explain;
 mod hidden;
 mod limits;
