@@ -3,6 +3,8 @@
 //! Each voter's limit is one of the engine's counters. So a primary also keeps to the limit of a
 //! voter that is down, which could otherwise never catch up.
 
+use crate::stream::KEPT_ROOM_FACTOR;
+use crate::streams::STREAM_BYTES;
 use crate::system::{COUNTERS, RUNS, TIMERS};
 use crate::timers::stored;
 use crate::{Cause, Timer, Transaction, World};
@@ -25,6 +27,11 @@ const LIMIT_KEY: &[u8] = b"\x01\x06memory";
 /// About what a table takes of a voter's memory.
 pub fn memory_of(table: &Table) -> usize {
     on_a_voter(table.size_bytes(), table.row_bytes())
+}
+
+/// What indexes of this size in one copy of the world take of a voter's memory.
+pub fn memory_of_indexes(index_bytes: usize) -> usize {
+    on_a_voter(index_bytes, 0)
 }
 
 /// A voter keeps two copies of the world. Its checkpoints also hold on to what changes while they
@@ -91,6 +98,16 @@ impl World {
     /// The part of that which is streams, with the outcomes that they keep.
     pub fn stream_memory_bytes(&self) -> usize {
         on_a_voter(self.streams.size_bytes(), self.streams.kept_bytes())
+    }
+
+    /// How many more streams that keep nothing fit in this much of a voter's memory.
+    pub fn streams_in(bytes: usize) -> usize {
+        bytes / on_a_voter(STREAM_BYTES, 0)
+    }
+
+    /// How many bytes of outcomes fit in this much of a voter's memory.
+    pub fn outcome_bytes_in(bytes: usize) -> usize {
+        bytes / on_a_voter(KEPT_ROOM_FACTOR, 1)
     }
 
     /// From what every voter can hold, once one of them has said so.

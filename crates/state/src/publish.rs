@@ -9,7 +9,7 @@ use crate::drafts::draft_of;
 use crate::record::mismatch;
 use crate::transaction::{check_row, load_row};
 use crate::undo::Step;
-use crate::{Applied, Cause, Published, RecordError, Transaction, Undo, World};
+use crate::{Applied, Cause, Published, RecordError, Transaction, Undo, World, memory_of_indexes};
 use bytes::Bytes;
 use hashbrown::HashMap;
 use std::mem;
@@ -26,6 +26,7 @@ pub const PIECE_BYTES_MAX: usize = 256 << 10;
 
 /// About the memory that a voter needs to write rows in one go: the rows in both copies of the
 /// world, the means to undo them, and their logged form, of which it holds up to five copies.
+/// Their indexes come on top.
 pub fn memory_to_write(rows: usize, row_bytes: usize) -> usize {
     rows * 256 + row_bytes * 8
 }
@@ -130,6 +131,7 @@ const KEPT_COLUMNS: TableId = TableId(u16::MAX);
 #[derive(Debug)]
 pub struct Migration {
     bytes: Vec<u8>,
+    rows: usize,
 }
 
 impl Migration {
@@ -137,6 +139,7 @@ impl Migration {
     pub fn new(schema: &Schema) -> Self {
         Migration {
             bytes: schema.to_bytes(),
+            rows: 0,
         }
     }
 
@@ -152,6 +155,7 @@ impl Migration {
 
     pub fn push_row(&mut self, row: &[u8]) {
         write_bytes(&mut self.bytes, row);
+        self.rows += 1;
     }
 }
 
@@ -178,8 +182,8 @@ impl World {
     ) -> Result<Vec<u8>, String> {
         let mut bytes = migration.bytes;
         None::<TableId>.encode(&mut bytes);
-        // The tables that it replaces are kept until it is durable.
-        let (room, before) = (self.room_for_publish(), self.memory_bytes());
+        let room = self.room_for_publish();
+        let before: usize = self.store.tables().map(Table::index_bytes).sum();
         let old = Arc::clone(self.schema());
         let mut transaction = self.begin(undo);
         transaction.world.pending.size_bytes_max = usize::MAX;
@@ -190,8 +194,15 @@ impl World {
             RecordError::Mismatch(problem) => problem,
             other => other.to_string(),
         })?;
+        // The tables that it replaces are kept until it is durable.
+        let Some(Step::Migrated(replaced)) = transaction.undo.steps.last() else {
+            unreachable!("it was installed for undo");
+        };
+        let tables = transaction.world.store.tables().chain(&replaced.tables);
+        let after: usize = tables.map(Table::index_bytes).sum();
+        let taken = memory_to_write(migration.rows, bytes.len())
+            + memory_of_indexes(after.saturating_sub(before));
         (transaction.note_lost_positions(&old)).map_err(|error| error.to_string())?;
-        let taken = transaction.world.memory_bytes().saturating_sub(before) + bytes.len() * 8;
         transaction.world.pending.room_bytes = Some(room.saturating_sub(taken));
         hook(&mut transaction)?;
         transaction.keep_changes(&mut bytes);

@@ -9,8 +9,12 @@ use worldkeep_schema::{
 use worldkeep_store::{CacheLine, Captured};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// An idle stream keeps no more room than this.
-const IDLE_BYTES_MAX: usize = 4 << 10;
+/// The buffer of a stream's outcomes has at most this much room, and [`KEPT_ROOM_FACTOR`] times
+/// what it keeps. The world's size counts on that.
+pub(crate) const IDLE_BYTES: usize = 192;
+pub(crate) const KEPT_ROOM_FACTOR: usize = 2;
+/// The most that an outcome's length takes.
+const LENGTH_BYTES_MAX: usize = 4;
 
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
 pub struct Session {
@@ -101,6 +105,12 @@ impl Stream {
         self.kept.len() - self.start
     }
 
+    /// About what it would keep if its owner acknowledged the outcomes up to `sequence`.
+    pub fn kept_bytes_after(&self, sequence: u64) -> usize {
+        let later = self.encoded_outcomes().filter(|(each, _)| *each > sequence);
+        later.map(|(_, bytes)| 1 + bytes.len()).sum()
+    }
+
     /// The kept outcomes with their sequence numbers, in order.
     pub fn outcomes(&self) -> impl Iterator<Item = (u64, Outcome)> {
         self.encoded_outcomes()
@@ -142,6 +152,10 @@ impl Stream {
 
     #[inline]
     pub(crate) fn push_outcome(&mut self, outcome: &[u8]) {
+        let added = LENGTH_BYTES_MAX + outcome.len();
+        if self.kept.len() + added > self.kept.capacity() {
+            self.refit(added);
+        }
         write_bytes(&mut self.kept, outcome);
         self.kept_sum = self
             .kept_sum
@@ -156,6 +170,23 @@ impl Stream {
         self.kept_sum = self.kept_sum.wrapping_sub(outcome_hash(sequence, outcome));
         self.kept.truncate(self.kept.len() - framed.len());
         self.next_sequence = sequence;
+        self.give_back_room();
+    }
+
+    #[inline]
+    fn give_back_room(&mut self) {
+        if self.kept.capacity() > IDLE_BYTES + KEPT_ROOM_FACTOR * self.kept_bytes() {
+            self.refit(0);
+        }
+    }
+
+    /// Leaves room for half as much again, so that it is seldom needed.
+    #[cold]
+    fn refit(&mut self, added: usize) {
+        self.kept.drain(..std::mem::take(&mut self.start));
+        let room = IDLE_BYTES.max((self.kept.len() + added) * 3 / 2);
+        self.kept.shrink_to(room);
+        self.kept.reserve_exact(room - self.kept.len());
     }
 
     /// Drops the outcomes up to `sequence`, first showing them to `keep` for undo.
@@ -175,9 +206,9 @@ impl Stream {
         self.start = end;
         if left <= end {
             self.kept.drain(..end);
-            self.kept.shrink_to(IDLE_BYTES_MAX.max(4 * left));
             self.start = 0;
         }
+        self.give_back_room();
     }
 
     pub(crate) fn unacknowledge(&mut self, dropped: &[u8]) {
@@ -187,6 +218,7 @@ impl Stream {
         }
         self.kept.splice(..self.start, dropped.iter().copied());
         self.start = 0;
+        self.give_back_room();
     }
 
     pub(crate) fn read_captured(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {

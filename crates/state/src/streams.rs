@@ -1,5 +1,6 @@
 //! All streams, found by id or by attachment, and how many each identity has.
 
+use crate::stream::{IDLE_BYTES, KEPT_ROOM_FACTOR};
 use crate::{Attachment, Session, Stream, World};
 use std::collections::BTreeSet;
 use worldkeep_schema::{Codec, Identity, StreamId};
@@ -7,7 +8,7 @@ use worldkeep_store::{CacheLine, KeyHash, Slab, SlotId, SlotIndex};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A stream and its holder, their entries in the four indexes, and the least room for outcomes.
-const STREAM_BYTES: usize = 288;
+pub(crate) const STREAM_BYTES: usize = 224 + IDLE_BYTES;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Streams {
@@ -76,9 +77,8 @@ impl Streams {
         self.kept_bytes
     }
 
-    /// The buffer of a stream's outcomes grows by doubling.
     pub(crate) fn size_bytes(&self) -> usize {
-        self.slab.len() * STREAM_BYTES + 2 * self.kept_bytes
+        self.slab.len() * STREAM_BYTES + KEPT_ROOM_FACTOR * self.kept_bytes
     }
 
     /// `change` must leave the session alone.

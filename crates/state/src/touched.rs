@@ -2,7 +2,7 @@
 
 use crate::memory::Sizes;
 use crate::record::{op, write_op};
-use crate::{Ending, Found, TransactionError, Undo, memory_to_write};
+use crate::{Ending, Found, TransactionError, Undo, memory_of_indexes, memory_to_write};
 use hashbrown::HashTable;
 use std::ops::Range;
 use worldkeep_schema::short::{append, same};
@@ -42,6 +42,8 @@ pub(crate) struct Pending {
     pub(crate) size_bytes_max: usize,
     /// For a migration, whose size is bounded by memory alone: how much it may take.
     pub(crate) room_bytes: Option<usize>,
+    /// For a migration: how far its writes have made the indexes grow, and the most that was.
+    index_growth: (isize, usize),
     pub(crate) index_key: Vec<u8>,
     pub(crate) buffer: Vec<u8>,
 }
@@ -74,7 +76,7 @@ impl Pending {
         self.tag.clear();
         self.found.clear();
         self.sizes.is_watching = false;
-        self.room_bytes = None;
+        (self.room_bytes, self.index_growth) = (None, (0, 0));
         self.endings.clear();
         (self.size_bytes, self.size_bytes_max) = (0, size_bytes_max);
     }
@@ -162,6 +164,19 @@ impl Pending {
         Ok(())
     }
 
+    /// Makes a write that [`Pending::touch`] has allowed. What it does to the indexes of a
+    /// migration is known only afterwards, and so counts against the next write.
+    #[inline]
+    pub(crate) fn write(&mut self, table: &mut Table, write: impl FnOnce(&mut Table)) {
+        let before = self.room_bytes.map(|_| table.index_bytes());
+        write(table);
+        if let Some(before) = before {
+            let (now, most) = &mut self.index_growth;
+            *now += table.index_bytes() as isize - before as isize;
+            *most = (*most as isize).max(*now) as usize;
+        }
+    }
+
     #[inline]
     fn grow(&mut self, bytes: usize) -> Result<(), TransactionError> {
         if bytes > self.size_bytes_max - self.size_bytes {
@@ -170,7 +185,9 @@ impl Pending {
             });
         }
         if let Some(room) = self.room_bytes
-            && memory_to_write(self.touched.len(), self.size_bytes + bytes) > room
+            && memory_to_write(self.touched.len(), self.size_bytes + bytes)
+                + memory_of_indexes(self.index_growth.1)
+                > room
         {
             return Err(TransactionError::NoMemory {
                 room_mib: room >> 20,

@@ -246,10 +246,10 @@ impl Transaction<'_> {
         }
         check_unique(table, row, changed, &mut pending.index_key)?;
         pending.touch(id, key, old, row.len(), self.undo)?;
-        match slot {
+        pending.write(table, |table| match slot {
             Some(slot) => table.replace(slot, row, changed),
             None => _ = table.insert(row),
-        }
+        });
         Ok(())
     }
 
@@ -271,7 +271,7 @@ impl Transaction<'_> {
             .draft(table, key, old, None)
             .expect("no row to check");
         pending.touch(id, key, old, 0, self.undo)?;
-        table.remove(slot);
+        pending.write(table, |table| table.remove(slot));
         Ok(true)
     }
 

@@ -213,7 +213,7 @@ impl Groups {
     }
 }
 
-fn group_bytes(key: &[u8]) -> usize {
+pub(crate) fn group_bytes(key: &[u8]) -> usize {
     size_of::<Group>() + SlotIndex::ENTRY_BYTES + SmallBytes::heap_bytes(key.len())
 }
 

@@ -1,6 +1,6 @@
 //! Secondary indexes. All three kinds tolerate duplicates, the unique ones included.
 
-use crate::groups::Groups;
+use crate::groups::{Groups, group_bytes};
 use crate::small_bytes::SmallBytes;
 use crate::{Slab, SlotId, SlotIndex};
 use smallvec::SmallVec;
@@ -178,6 +178,19 @@ impl Index {
             Entries::Unique(_) => rows * SlotIndex::ENTRY_BYTES,
             Entries::Grouped(groups) => rows * MEMBER_BYTES + groups.size_bytes(),
             Entries::Ordered(_) => rows * TREE_ENTRY_BYTES + self.long_key_bytes,
+        }
+    }
+
+    /// The most that one more row adds, which is when no other has its values.
+    pub(crate) fn bytes_for(&self, layout: &RowLayout, row: &[u8], key: &mut Vec<u8>) -> usize {
+        self.write_key(layout, row, key);
+        match &self.entries {
+            Entries::Unique(_) => SlotIndex::ENTRY_BYTES,
+            Entries::Grouped(_) => MEMBER_BYTES + group_bytes(key),
+            Entries::Ordered(_) => {
+                layout.write_ordered(row, layout.key_columns(), key);
+                TREE_ENTRY_BYTES + SmallBytes::heap_bytes(key.len())
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use worldkeep_state::World;
 /// One identity may hold one part in this many of all streams, or [`FEW_STREAMS`].
 const HOLDERS_MIN: usize = 64;
 /// The last quarter of the room is for identities that hold fewer than this.
-const FEW_STREAMS: usize = 16;
+pub(crate) const FEW_STREAMS: usize = 16;
 /// At this age a guest may use half of the third quarter.
 const GUEST_HALF_AGE: Duration = Duration::from_secs(24 * 3600);
 /// Younger guests share one account for their hooks.

@@ -2,6 +2,7 @@
 //! copy of a request can run after its caller was told anything about it.
 
 use crate::Writer;
+use crate::memory::take_back;
 use crate::reserve::BRIEF_CALL;
 use crate::shares::Kind;
 use crate::turns::{Payer, Turn};
@@ -67,11 +68,12 @@ impl Ticket {
 #[derive(Clone, Copy)]
 pub(crate) struct Sender {
     pub(crate) principal: Principal,
-    kept_bytes: usize,
+    pub(crate) kept_bytes: usize,
 }
 
 impl Writer {
-    /// `None` for a request that is a repeat, early, late, or from a connection that was replaced.
+    /// `None` for a request that is a repeat, early, late, or from a connection that was replaced,
+    /// and for one that must wait for memory.
     #[inline]
     pub(crate) fn sender_in_turn(&self, ticket: Ticket) -> Option<Sender> {
         let stream = self.world().stream(ticket.request.stream)?;
@@ -80,7 +82,8 @@ impl Writer {
             && session.status == Status::Attached
             && stream.next_sequence() == ticket.request.sequence
             && ticket.request.sequence - ticket.acknowledged.max(stream.acknowledged())
-                <= REQUESTS_IN_FLIGHT_MAX;
+                <= REQUESTS_IN_FLIGHT_MAX
+            && (self.memory).has_room_for_outcome(self.world(), stream, ticket);
         in_turn.then(|| Sender {
             principal: owner_of(session),
             kept_bytes: stream.kept_bytes(),
@@ -209,9 +212,10 @@ impl Writer {
             Err(Failure::Rejected) => (Ok(()), self.reply.len()),
             Err(Failure::Failed(problem)) => (Ok(()), problem.len()),
         };
-        let fits = fits.and_then(|()| self.memory.admit_reply(reply_bytes, sender.kept_bytes));
+        let fits =
+            fits.and_then(|()| (self.memory).admit_reply(transaction.world(), sender, reply_bytes));
         if let Err(refusal) = fits {
-            drop(transaction);
+            take_back(transaction, logic);
             return self.refuse(ticket, Some(call.call), refusal);
         }
         let outcome = match ran {

@@ -5,15 +5,22 @@
 //! so that one table that grows without end does not stop the whole game.
 
 use crate::Writer;
+use crate::admission::FEW_STREAMS;
+use crate::calls::{Sender, Ticket};
 use std::collections::BTreeMap;
-use worldkeep_schema::{CallId, Refusal};
-use worldkeep_state::{Growth, Timer, Transaction, World, memory_of};
+use worldkeep_logic::Logic;
+use worldkeep_schema::limits::REQUESTS_IN_FLIGHT_MAX;
+use worldkeep_schema::{CallId, Principal, Refusal};
+use worldkeep_state::{Growth, Stream, Timer, Transaction, World, memory_of};
 
 /// Rows grow by less than this in the course of play, as when a number gains a digit.
 const SLIGHT_BYTES: isize = 1024;
-/// A stream may always keep this much of outcomes, and any that are as short as a refusal.
+/// While streams may not grow, one that keeps this much of outcomes gets no long reply.
 const KEPT_BYTES_MIN: usize = 4 << 10;
+/// A refusal in its place would take as much.
 const SHORT_REPLY_BYTES: usize = 64;
+/// While streams are crowded, those of one identity share room for this many outcomes.
+const HELD_OUTCOMES_MAX: u64 = FEW_STREAMS as u64 * REQUESTS_IN_FLIGHT_MAX;
 
 #[derive(Clone, Copy, Default, Eq, Ord, PartialEq, PartialOrd)]
 enum Level {
@@ -31,7 +38,10 @@ enum Level {
 pub(crate) struct Memory {
     level: Level,
     large_bytes: usize,
-    streams_are_large: bool,
+    /// The world is short of room, and its streams are large.
+    streams_are_crowded: bool,
+    /// How many streams there would be if they took all the room that they may.
+    streams_that_fit: Option<usize>,
     refusals: u64,
     /// The latest of those, while the world is still short of room.
     last_refusal: Option<Refusal>,
@@ -43,11 +53,16 @@ impl Memory {
     /// Once in a slice is enough, since a slice adds a few megabytes at most.
     pub(crate) fn measure(&mut self, world: &World) {
         let Some(limit) = world.memory_limit() else {
-            return self.level = Level::Roomy;
+            (self.level, self.streams_are_crowded) = (Level::Roomy, false);
+            return self.streams_that_fit = None;
         };
+        let (size, of_streams) = (world.memory_bytes(), world.stream_memory_bytes());
         self.large_bytes = limit.large;
-        self.streams_are_large = world.stream_memory_bytes() > self.large_bytes;
-        self.level = match world.memory_bytes() {
+        self.streams_are_crowded = size >= limit.nearly_full && of_streams > limit.large;
+        let room =
+            (limit.nearly_full.saturating_sub(size)).max(limit.large.saturating_sub(of_streams));
+        self.streams_that_fit = Some(world.stream_count() + World::streams_in(room));
+        self.level = match size {
             size if size >= limit.full + limit.large => Level::Overfull,
             size if size >= limit.full => Level::Full,
             size if size >= limit.nearly_full => Level::NearlyFull,
@@ -103,21 +118,59 @@ impl Memory {
         }
     }
 
-    /// For a reply that a stream is to keep, besides what it has.
+    /// Every request leaves an outcome, if only a refusal. So one for which there is no room at
+    /// all is left unread, and its node sends it again.
     #[inline]
-    pub(crate) fn admit_reply(&mut self, bytes: usize, kept_bytes: usize) -> Result<(), Refusal> {
-        match self.is_short() && bytes > SHORT_REPLY_BYTES && kept_bytes > KEPT_BYTES_MIN {
+    pub(crate) fn has_room_for_outcome(
+        &self,
+        world: &World,
+        stream: &Stream,
+        ticket: Ticket,
+    ) -> bool {
+        if !self.streams_are_crowded || stream.session().admin {
+            return true;
+        }
+        let acknowledged = ticket.acknowledged.max(stream.acknowledged());
+        let kept = ticket.request.sequence - 1 - acknowledged;
+        let share = World::outcome_bytes_in(self.large_bytes) / world.stream_count();
+        kept * u64::from(world.streams_held(stream.owner())) <= HELD_OUTCOMES_MAX
+            && (self.level < Level::Overfull || stream.kept_bytes_after(acknowledged) <= share)
+    }
+
+    /// For a reply that the sender's stream is to keep, besides what it has.
+    #[inline]
+    pub(crate) fn admit_reply(
+        &mut self,
+        world: &World,
+        sender: Sender,
+        bytes: usize,
+    ) -> Result<(), Refusal> {
+        if !self.is_short() || bytes <= SHORT_REPLY_BYTES {
+            return Ok(());
+        }
+        // What each stream may keep has a sum, and that counts once the streams are large.
+        let Principal { identity, admin } = sender.principal;
+        let is_past_sum = self.streams_are_crowded
+            && !admin
+            && (self.level == Level::Overfull
+                || world.streams_held(identity) as usize > FEW_STREAMS);
+        match is_past_sum || sender.kept_bytes > KEPT_BYTES_MIN {
             true => self.admit_stream(),
             false => Ok(()),
         }
     }
 
     pub(crate) fn admit_stream(&mut self) -> Result<(), Refusal> {
-        match self.level {
-            Level::Roomy => Ok(()),
-            Level::NearlyFull if !self.streams_are_large => Ok(()),
-            _ => self.refuse("the streams of requests".into()),
+        match self.level >= Level::Full || self.streams_are_crowded {
+            true => self.refuse("the streams of requests".into()),
+            false => Ok(()),
         }
+    }
+
+    /// The number of streams by which new ones are rationed.
+    pub(crate) fn streams_max(&self, configured: usize) -> usize {
+        self.streams_that_fit
+            .map_or(configured, |fit| fit.min(configured))
     }
 
     /// So few that they take little of the room that is left, or of the time for jobs.
@@ -129,6 +182,12 @@ impl Memory {
         self.refusals += 1;
         Err(self.last_refusal.insert(Refusal::MemoryFull(name)).clone())
     }
+}
+
+/// Undoes an entry that ran and was refused, with whatever it left in the module's statics.
+pub(crate) fn take_back(transaction: Transaction<'_>, logic: &mut dyn Logic) {
+    drop(transaction);
+    logic.reset();
 }
 
 fn name_of(growth: Growth<'_>, world: &World) -> String {

@@ -251,13 +251,13 @@ impl Writer {
             }
             None if principal.admin => (world.next_stream(), 1),
             None => {
+                self.memory.admit_stream().map_err(over_limit)?;
                 admit_stream(
                     world,
                     principal.identity,
                     self.ledger.time,
-                    self.config.streams_max,
+                    self.memory.streams_max(self.config.streams_max),
                 )?;
-                self.memory.admit_stream().map_err(over_limit)?;
                 (world.next_stream(), 1)
             }
         };

@@ -6,6 +6,7 @@
 //! [`runs`](crate::runs), as is a job's pass.
 
 use crate::Writer;
+use crate::memory::take_back;
 use crate::shares::Kind;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -181,7 +182,10 @@ impl Writer {
                 &mut self.reply,
             )
             .map_err(Undone::Failure)?;
-        self.memory.admit(&transaction).map_err(Undone::Refused)?;
+        if let Err(refusal) = self.memory.admit(&transaction) {
+            take_back(transaction, logic);
+            return Err(Undone::Refused(refusal));
+        }
         transaction.commit(&Cause::Timer(timer.call), batch);
         Ok(())
     }

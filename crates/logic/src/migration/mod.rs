@@ -28,7 +28,9 @@ use remembered::Fact;
 use std::collections::{BTreeMap, BTreeSet};
 use tables::Rewrite;
 use worldkeep_schema::{Codec, Schema, TableId};
-use worldkeep_state::{Migration, Run, Transaction, Undo, World, memory_to_write};
+use worldkeep_state::{
+    Migration, Run, Table, Transaction, Undo, World, memory_of_indexes, memory_to_write,
+};
 
 /// Counters of how many ids were ever given out. A late request or an old timer must never reach
 /// another call under its id. Tables' own counters have two-byte names, so these do not clash.
@@ -103,8 +105,10 @@ impl Plan {
         // The module may have run before, and if this fails it may be the one that carries on.
         logic.reset();
         logic.limit_migrations(limits::for_migration(self.room_bytes));
-        self.migrate(world, undo, logic, context)
-            .inspect_err(|_| logic.reset())
+        let migrated = self.migrate(world, undo, logic, context);
+        // The hook's heap must be gone before the voter's second copy of the world grows too.
+        logic.reset();
+        migrated
     }
 
     fn migrate(
@@ -157,11 +161,16 @@ impl Plan {
             }
             let table = world.table(id).expect("the plan was made for this world");
             migration.rewrite(id, table.len());
+            let (converted, mut key) = (Table::new(new.clone()), Vec::new());
             for old_row in table.rows() {
                 rewrite.convert(old_row, logic, &mut row)?;
                 migration.push_row(&row);
                 // Only code can make a row larger than the plan foresaw.
                 needed += memory_to_write(1, row.len());
+                // A row that is not valid fails the migration before any index is built.
+                if converted.layout().check(&row).is_ok() {
+                    needed += memory_of_indexes(converted.index_bytes_for(&row, &mut key));
+                }
                 self.check_room(needed, || format!("rewriting `{}`", table.def().name))?;
             }
         }

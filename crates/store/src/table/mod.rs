@@ -110,13 +110,20 @@ impl Table {
     /// About the memory that the rows and indexes take. Once the indexes have caught up, and
     /// with none being built, it depends only on the rows and the definition.
     pub fn size_bytes(&self) -> usize {
-        let indexes = self
-            .indexes
-            .iter()
-            .map(|index| index.size_bytes(self.len()));
-        let indexes = indexes.chain(self.spares.iter().map(Spare::size_bytes));
         let slot_bytes = size_of::<SmallBytes>() + SlotIndex::ENTRY_BYTES;
-        self.len() * slot_bytes + self.long_row_bytes + indexes.sum::<usize>()
+        self.len() * slot_bytes + self.long_row_bytes + self.index_bytes()
+    }
+
+    /// The part of that which is secondary indexes.
+    pub fn index_bytes(&self) -> usize {
+        let indexes = (self.indexes.iter()).map(|index| index.size_bytes(self.len()));
+        (indexes.chain(self.spares.iter().map(Spare::size_bytes))).sum()
+    }
+
+    /// The most that inserting this row adds to [`Table::index_bytes`].
+    pub fn index_bytes_for(&self, row: &[u8], key: &mut Vec<u8>) -> usize {
+        let indexes = self.indexes.iter();
+        (indexes.map(|index| index.bytes_for(&self.layout, row, key))).sum()
     }
 
     /// The rows alone, as they are encoded.

@@ -10,6 +10,7 @@
 use super::{NotYet, over_limit};
 use crate::Writer;
 use crate::calls::{owner_of, shortened};
+use crate::memory::take_back;
 use crate::modules::Compiled;
 use worldkeep_logic::{Entry, Failure, Hook};
 use worldkeep_protocol::CloseReason;
@@ -119,7 +120,7 @@ impl Writer {
                     && when != When::Now
                     && self.memory.admit_logout(&transaction).is_err() =>
             {
-                drop(transaction);
+                take_back(transaction, logic);
                 return self.linger(session);
             }
             // An administrator must be able to get in.
@@ -128,7 +129,7 @@ impl Writer {
                     && !session.admin
                     && let Err(refusal) = self.memory.admit(&transaction) =>
             {
-                drop(transaction);
+                take_back(transaction, logic);
                 let refused = Cause::OpenRefused(session.attachment, over_limit(refusal));
                 return self.ledger.record(&refused);
             }

@@ -11,4 +11,5 @@ mod requests;
 mod rig;
 mod runs;
 mod sessions;
+mod statics;
 mod timers;

@@ -1,4 +1,5 @@
 use crate::rig::{ADMIN, Client, Rig, identity, millis, publish};
+use crate::statics::ENTRIES;
 use worldkeep_protocol::{Action, CloseReason};
 use worldkeep_schema::{Outcome, Refusal};
 use worldkeep_state::Input;
@@ -266,6 +267,86 @@ fn outcomes_that_nobody_acknowledges_count_too() {
     }
     assert_eq!(last, Some(full("the streams of requests")));
     assert!(rig.committed.memory_bytes() < LIMIT);
+}
+
+#[test]
+fn whatever_is_refused_for_memory_leaves_nothing_in_statics() {
+    let (mut rig, mut player) = limited_to(LIMIT);
+    let next = fill(&mut rig, &mut player);
+    assert_eq!(ENTRIES.get(), 0, "after a call");
+    rig.ask(&mut player, rig.call("put_soon", (next, 10_000u32)));
+    let quiet = rig.open(2, false);
+    assert_ne!(ENTRIES.get(), 0);
+    rig.run_for(millis(20), millis(10));
+    assert_eq!(ENTRIES.get(), 0, "after a timer");
+    set_limit(&mut rig, 1, LIMIT / 2, &[]);
+    assert!(rig.reopen(2, true, &quiet).is_err());
+    assert_eq!(ENTRIES.get(), 0, "after a login");
+    rig.send_and_settle(&player.detach(true));
+    assert_eq!(ENTRIES.get(), 0, "after a logout");
+}
+
+/// Opens streams for one player, until it gets no more.
+fn hoard(rig: &mut Rig, player: u16) -> Vec<Client> {
+    let open = |_| {
+        let input = rig.open_input(player, false, None);
+        rig.try_open(&input).ok()
+    };
+    (0..10_000).map_while(open).collect()
+}
+
+#[test]
+fn a_player_with_many_streams_cannot_fill_the_world_with_outcomes() {
+    const LIMIT: usize = 32 << 20;
+    let (mut rig, mut bystander) = limited_to(LIMIT);
+    let mut hoarded = hoard(&mut rig, 2);
+    assert!((500..600).contains(&hoarded.len()), "{}", hoarded.len());
+    for client in &mut hoarded {
+        rig.ask(client, rig.call("echo", 16_000u32));
+    }
+    for client in &mut hoarded {
+        (0..99).for_each(|_| _ = rig.start(client, rig.call("echo", 60u32)));
+        rig.settle();
+    }
+    assert!(rig.committed.memory_bytes() > LIMIT * 7 / 8);
+    assert!(rig.committed.memory_bytes() < LIMIT);
+    let long = rig.ask(&mut bystander, rig.call("echo", 1000u32));
+    assert!(is_committed(&long), "{long:?}");
+}
+
+#[test]
+fn a_request_with_no_room_for_its_outcome_runs_once_the_earlier_ones_are_acknowledged() {
+    let (mut rig, mut player) = limited_to(LIMIT);
+    for _ in 0..20 {
+        rig.ask(&mut player, rig.call("echo", 16_000u32));
+    }
+    let size = rig.committed.memory_bytes();
+    set_limit(&mut rig, 1, size / 2, &[]);
+    let (request, input) = player.request(rig.call("echo", 0u32));
+    rig.send_and_settle(&input);
+    assert_eq!(rig.outcomes.get(&request), None);
+    rig.send(&Input::Acknowledge {
+        stream: player.stream,
+        epoch: player.epoch,
+        acknowledged: 20,
+    });
+    rig.send_and_settle(&input);
+    assert!(is_committed(&rig.outcomes[&request]));
+}
+
+#[test]
+fn a_flood_of_guests_leaves_a_small_world_room_for_rows_and_other_players() {
+    let (mut rig, mut player) = limited_to(LIMIT);
+    let refused = (100..20_000).find(|&number| {
+        let mut input = rig.open_input(number, false, None);
+        if let Input::Open { identity, .. } = &mut input {
+            *identity = identity.into_guest(0);
+        }
+        rig.try_open(&input).is_err()
+    });
+    assert!(refused > Some(2000), "{refused:?}");
+    rig.open(2, true);
+    assert!(fill(&mut rig, &mut player) > 50);
 }
 
 pub mod chores {

@@ -1,6 +1,7 @@
 //! Two writers and a committed world, joined by a log whose progress the test decides.
 
 use crate::games::{first, second, third};
+use crate::statics::Counting;
 use bytes::Bytes;
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
@@ -190,10 +191,8 @@ impl Rig {
                 }
             }
             for module in compiling.extract_if(.., |_| self.compiler_runs) {
-                writer.compiled(
-                    module.digest(),
-                    compiler.compile(module.bytes()).map_err(|error| error.0),
-                );
+                let logic = compiler.compile(module.bytes()).map_err(|error| error.0);
+                writer.compiled(module.digest(), logic.map(|it| Box::new(Counting(it)) as _));
                 more = true;
             }
         }

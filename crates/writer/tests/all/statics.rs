@@ -1,0 +1,66 @@
+//! Stands in for a module's statics, which the native host cannot reset.
+
+use std::cell::Cell;
+use worldkeep_logic::limits::Limits;
+use worldkeep_logic::{Context, Description, Entry, Failure, LogLine, Logic};
+use worldkeep_module::abi::Subject;
+use worldkeep_schema::{CallId, Schema};
+use worldkeep_state::Transaction;
+
+thread_local! {
+    /// The entries since the last reset.
+    pub static ENTRIES: Cell<u32> = const { Cell::new(0) };
+}
+
+pub struct Counting(pub Box<dyn Logic>);
+
+impl Logic for Counting {
+    fn reset(&mut self) {
+        ENTRIES.set(0);
+        self.0.reset();
+    }
+
+    fn invoke(
+        &mut self,
+        entry: Entry,
+        context: &Context,
+        arguments: &[u8],
+        transaction: &mut Transaction<'_>,
+        reply: &mut Vec<u8>,
+    ) -> Result<(), Failure> {
+        ENTRIES.set(ENTRIES.get() + 1);
+        self.0.invoke(entry, context, arguments, transaction, reply)
+    }
+
+    fn description(&self) -> &Description {
+        self.0.description()
+    }
+
+    fn bind(&mut self, schema: &Schema) {
+        self.0.bind(schema);
+    }
+
+    fn limit_migrations(&mut self, limits: Limits) {
+        self.0.limit_migrations(limits);
+    }
+
+    fn convert(&mut self, conversion: u32, row: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
+        self.0.convert(conversion, row, out)
+    }
+
+    fn set_apart(&mut self, apart: bool) {
+        self.0.set_apart(apart);
+    }
+
+    fn take_log(&mut self) -> Vec<LogLine> {
+        self.0.take_log()
+    }
+
+    fn is_job(&self, call: CallId) -> bool {
+        self.0.is_job(call)
+    }
+
+    fn first_scan(&self) -> Option<Subject> {
+        self.0.first_scan()
+    }
+}
