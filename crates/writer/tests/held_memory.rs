@@ -64,7 +64,7 @@ mod game {
 
     #[call]
     pub fn reject(_cx: &Context, bytes: u32) -> Result<()> {
-        Err("x".repeat(bytes as usize).into())
+        Err("x".repeat(bytes as usize))
     }
 
     fn fill(cx: &Context) -> Result<()> {
