@@ -8,6 +8,7 @@
 //! the epoch of the connection that numbered it, and takes only an outcome with that mark.
 
 use crate::catalog::{Catalog, Target};
+use crate::token::is_same_player;
 use crate::{Finished, Intent, Reason, Saved, SavedCall, SavedRequest, Ticket};
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -26,7 +27,7 @@ const NO_SUCH_CALL: CallId = CallId(u32::MAX);
 const NO_STREAM: StreamId = StreamId(0);
 /// One eviction may be by a late copy of this client's own Hello. Two mean another client.
 const EVICTIONS_MAX: u8 = 2;
-/// A stream is kept for an hour after its last use. So if it is gone this soon after a save, no
+/// A stream is kept for an hour after its last use. So if it has expired this soon after a save, no
 /// other client with that save has run a call on it.
 const SAVE_AGE_MAX: Duration = Duration::from_mins(30);
 
@@ -54,8 +55,10 @@ struct Pending {
     /// The node's limit has refused it, or kept it from a number when it was saved. It must not run then,
     /// since a restart could not find its outcome.
     barred_by_limit: Cell<bool>,
-    /// The outcome under its number is another request's.
+    /// The outcome under its number is another request's, or may be if it has no mark.
     id_taken: bool,
+    /// The ID under which a twin may have run it, on a stream that is gone.
+    former_id: Option<RequestId>,
     intent: Intent,
     work: Work,
 }
@@ -72,6 +75,13 @@ pub(crate) struct Calls {
     identity: Option<Identity>,
     /// Whether the token has become another player's since the latest Hello.
     has_switched: bool,
+    /// Those of the latest Hello, and of the latest that was welcomed.
+    token_sent: String,
+    token_welcomed: String,
+    /// Streams that were left at a switch of players with a call on its way, each with its owner's
+    /// token. That call can still run. So when its player returns, the client connects to the stream
+    /// once more, which shuts the old connection out, and then leaves it.
+    unfenced: Vec<(String, (WorldId, StreamId))>,
     /// How often another connection has taken the stream over.
     evictions: u8,
     /// While so many calls are pending, new ones get no number.
@@ -177,6 +187,7 @@ impl Calls {
             saved_since: Cell::new(None),
             barred_by_limit: Cell::new(false),
             id_taken: false,
+            former_id: None,
             intent: Intent::Run,
             work,
         });
@@ -296,8 +307,8 @@ impl Calls {
     }
 
     /// For a new connection's Hello.
-    pub fn resume(&mut self, offset: Option<Offset>) -> Option<Resume> {
-        self.has_switched = false;
+    pub fn resume(&mut self, offset: Option<Offset>, token: &str) -> Option<Resume> {
+        (self.has_switched, self.token_sent) = (false, token.into());
         let acknowledged = self.acknowledged;
         let resume = |(world, stream)| Resume {
             world,
@@ -305,7 +316,38 @@ impl Calls {
             acknowledged,
             offset,
         };
-        self.stream.map(resume)
+        let unfenced = || Some(self.unfenced[self.unfenced_of_hello()?].1);
+        self.stream.or_else(unfenced).map(resume)
+    }
+
+    fn unfenced_of_hello(&self) -> Option<usize> {
+        (self.unfenced.iter()).position(|(token, _)| is_same_player(token, &self.token_sent))
+    }
+
+    /// A node has said that the Hello's stream is gone, as it also does to another player.
+    pub fn stream_refused(&mut self, is_same_world: bool) {
+        // Unless the stream has expired, a twin may have run a saved call, however new the save is.
+        if let Some((_, stream)) = self.stream
+            && (!is_same_world || self.identity.is_none())
+        {
+            (self.pending.iter_mut())
+                .filter(|call| !call.may_have_run && call.saved_since.get().is_some())
+                .filter(|call| call.intent != Intent::ReportUnknown)
+                .for_each(|call| {
+                    call.intent = Intent::ReportUnknown;
+                    call.former_id = call.sequence.map(|sequence| RequestId { stream, sequence });
+                });
+        }
+        let is_on_its_way = self.pending.front().is_some_and(|call| call.may_have_run);
+        // A process that has only loaded a save does not know whose the stream is.
+        let is_anothers = self.identity.is_none() && self.next_sequence.is_some();
+        match (self.stream, self.unfenced_of_hello()) {
+            (Some(stream), _) if is_on_its_way && is_anothers => {
+                self.unfenced.push((self.token_welcomed.clone(), stream));
+            }
+            (None, Some(at)) => _ = self.unfenced.remove(at),
+            _ => {}
+        }
     }
 
     pub fn welcomed(
@@ -319,6 +361,11 @@ impl Calls {
             let problem = "the Welcome is for another stream, or has forgotten outcomes";
             return Err(Reason::Protocol(problem.into()));
         }
+        if let Some(at) = self.unfenced.iter().position(|(_, left)| *left == stream) {
+            self.unfenced.remove(at);
+            self.evictions = EVICTIONS_MAX;
+        }
+        self.token_welcomed = welcome.token.as_ref().unwrap_or(&self.token_sent).clone();
         self.settled = settled;
         self.acknowledged = self.acknowledged.max(welcome.acknowledged);
         self.expected = welcome.acknowledged + 1;
@@ -341,7 +388,11 @@ impl Calls {
                     let kept = extension
                         .marks
                         .get(sequence.wrapping_sub(self.expected) as usize);
-                    call.id_taken = kept.is_some_and(|&mark| call.mark != 0 && mark != call.mark);
+                    call.id_taken = kept.is_some_and(|&mark| match call.mark {
+                        // Any twin's connection came after the stream's first.
+                        0 => mark != 1 && self.epoch > 2,
+                        own => mark != own,
+                    });
                 }
                 None if may_number => {
                     (call.sequence, call.mark) = (Some(take_number(&mut next)), self.epoch);
@@ -458,6 +509,7 @@ impl Calls {
             withholds: self.withholds,
             identity: self.identity,
             has_switched: self.has_switched,
+            unfenced: std::mem::take(&mut self.unfenced),
             ..Calls::new(None, self.manual_acknowledge)
         };
     }
@@ -488,9 +540,11 @@ impl Calls {
         }
         if call.intent == Intent::ReportUnknown {
             (finished.request.stream, finished.request.sequence) = (NO_STREAM, 0);
+            finished.request = call.former_id.unwrap_or(finished.request);
             (finished.outcome, finished.id_taken) = (None, false);
         }
         finished.outcome.take_if(|_| finished.id_taken);
+        finished.id_taken &= call.mark != 0;
         if self.manual_acknowledge {
             self.unseen.push_back(call);
         }
@@ -552,6 +606,7 @@ impl Pending {
             saved_since: Cell::new(None),
             barred_by_limit: Cell::new(false),
             id_taken: false,
+            former_id: None,
             intent: match (sequence, saved.intent) {
                 (None, Intent::Run) => Intent::ReportUnknown,
                 (_, intent) => intent,

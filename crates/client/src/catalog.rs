@@ -96,8 +96,29 @@ fn signature_of<C: Call>() -> [Type; 3] {
     [C::ty(), C::Value::ty(), C::Error::ty()]
 }
 
+/// A call keeps its id when an enum grows. So a variant that the world lacks could be any other
+/// by the time that the call runs.
+fn fits(ours: &Type, worlds: &Type) -> bool {
+    types_agree(ours, worlds) && !has_more_variants(ours, worlds)
+}
+
+fn has_more_variants(ours: &Type, worlds: &Type) -> bool {
+    use Type::{Enum, List, Option, Struct};
+    match (ours, worlds) {
+        (Option(ours), Option(worlds)) | (List(ours), List(worlds)) => {
+            has_more_variants(ours, worlds)
+        }
+        (Struct(ours), Struct(worlds)) | (Enum(ours), Enum(worlds)) => {
+            let mut pairs = ours.fields.iter().zip(&worlds.fields);
+            ours.fields.len() > worlds.fields.len()
+                || pairs.any(|(ours, worlds)| has_more_variants(&ours.ty, &worlds.ty))
+        }
+        _ => false,
+    }
+}
+
 impl Catalog {
-    /// `None` if there is no such call, or if it would read the arguments differently.
+    /// `None` if there is no such call, or if the world might read its bytes differently.
     pub fn resolve(&self, target: &Target) -> Option<CallId> {
         let known = self.calls.get(target.name())?;
         let call = &self.schema.calls[known.position];
@@ -109,17 +130,17 @@ impl Catalog {
             return Some(call.id);
         }
         let [arguments, value, error] = target.signature();
-        let fits = types_agree(&call.arguments_type(), &arguments)
-            && types_agree(&call.value, &value)
-            && types_agree(&call.error, &error);
+        let fits = fits(&arguments, &call.arguments_type())
+            && fits(&value, &call.value)
+            && fits(&error, &call.error);
         if fits && let Some(&rust_type) = rust_type {
             known.fitting_type.get_or_init(|| rust_type);
         }
         fits.then_some(call.id)
     }
 
-    /// Gives a call the world's types, if they differ from its own by a widening that changes the
-    /// bytes, and its arguments fit. Its outcome, and a save, then name the types that it ran with.
+    /// Gives a call the world's types, if they agree with its own but do not fit them, and hold its
+    /// arguments. Its outcome, and a save, then name the types that it ran with.
     pub fn adapt(&self, target: &mut Target, arguments: &mut Vec<u8>) {
         // Whoever calls by name reads the outcome's bytes with the types that they gave.
         if matches!(target, Target::Named(_)) || self.resolve(target).is_some() {

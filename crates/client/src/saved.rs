@@ -28,7 +28,8 @@ pub struct SavedRequest {
     pub label: u64,
     /// `None` for a publish, which is cancelled unless it has run.
     pub call: Option<SavedCall>,
-    /// Tells its outcome from that of another request with the same number. 0 matches any.
+    /// Tells its outcome from that of another request with the same number. Release 0.1.0 saved
+    /// none, which is 0 here.
     pub mark: u64,
     pub intent: Intent,
 }
@@ -46,8 +47,8 @@ pub struct SavedCall {
 pub enum Intent {
     Run,
     Cancel,
-    /// It was saved before it had a number, so it may have run under any. It is cancelled, which
-    /// keeps its place among the calls, and finishes as unknown.
+    /// It may have run under another ID, as when it was saved before it had one. It is cancelled,
+    /// which keeps its place among the calls, and finishes as unknown.
     ReportUnknown,
 }
 

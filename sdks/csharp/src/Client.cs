@@ -257,12 +257,14 @@ namespace Worldkeep
         /// </summary>
         public void Acknowledge() => session.Requests.Acknowledge();
 
-        /// <summary>Drops the connection without warning, and makes a new one. It also starts a stopped client again.</summary>
+        /// <summary>
+        /// Drops the connection without warning, and makes a new one. It also starts a stopped client again. After a
+        /// <see cref="Close"/>, it logs out first.
+        /// </summary>
         public void Reconnect() => session.Reconnect();
 
         /// <summary>
-        /// Logs out, and <see cref="Stopped"/> follows in a poll. Calls that are pending then are cancelled, unless they
-        /// have run.
+        /// Logs out, and <see cref="Stopped"/> follows in a poll. Pending calls are cancelled, unless they have run.
         /// </summary>
         public void Close() => session.Close();
 

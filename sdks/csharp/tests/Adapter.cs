@@ -146,7 +146,8 @@ namespace Worldkeep.Tests
                     break;
                 case "call":
                     CallNamed((string)command["name"]).Make(command);
-                    if (command.Get("save") is true) goto case "save";
+                    if (command.Get("save") is true) Obey(new JsonObject { ["do"] = "save" });
+                    if (command.Get("close") is true) client.Close();
                     break;
                 case "lookup": CallNamed((string)command["name"]).LookUp(RequestId.Parse((string)command["request"])); break;
                 case "publish": client.Publish(Hex.Parse((string)command["module"])); break;

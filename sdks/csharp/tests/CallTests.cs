@@ -89,6 +89,39 @@ namespace Worldkeep.Tests
                 overflows.Result.Offset));
         }
 
+        public static void ASavedCallIsNotMadeAgainInARestoredWorld()
+        {
+            var node = new FakeNode().Live();
+            node.Client.Reconnect();
+            node.Poll();
+            Transfer(node, 1);
+            node.Client.Save();
+            node.Close(EndReason.OtherWorld);
+            Check.Equal("1:Cancelled", node.Live().TakeRequests());
+            node.Give(node.Frame().Byte(1 << 3 | (int)ItemKind.Outcome).Byte((int)OutcomeKind.Refused)
+                .Byte((int)Refusal.Cancelled));
+            Check.Equal("1 7-1 Unknown", Finished(node));
+        }
+
+        public static void AVariantThatTheWorldLacksIsNeitherSentNorRead()
+        {
+            WireType Prizes(params string[] names) => new WireType(TypeKind.Enum, "", names.Select(name => (name, Codec.Unit.Type)));
+            WireType Takes(WireType prize) => new WireType(TypeKind.Struct, "", new[] { ("prize", prize) });
+            var (ours, worlds) = (Prizes("Stick", "Crown"), Prizes("Stick"));
+            var (takes, gives) = (Dynamic.CodecOf(Takes(ours)), Dynamic.CodecOf(ours));
+            var choose = new CallDef<object, object, string>("choose", takes, gives, Codec.String);
+            var node = new FakeNode();
+            var stick = node.Client.Call(choose, takes.Decode(new byte[] { 0 }));
+            node.Client.Call(choose, takes.Decode(new byte[] { 1 }));
+            node.Welcome(call: new Signature("choose", Takes(worlds), worlds, Codec.String.Type));
+            node.Block(1, "account", Tables.Account.Row.Type, new Writer());
+            node.Poll();
+            Check.Equal($"1:5(00) 2:{uint.MaxValue}(01)", node.TakeRequests());
+            // A publish has added a variant meanwhile, and it need not be the crown. -1 is written as 1.
+            node.Commit(1, -1);
+            Check.Equal(OutcomeKind.Undecodable, stick.Result.Kind);
+        }
+
         public static void ALookUpDoesNotReadTheResultOfAnotherCall()
         {
             var node = new FakeNode().Live();
@@ -186,6 +219,17 @@ namespace Worldkeep.Tests
             Check.Equal(null, left);
             node.Commit(1, 42);
             Check.Equal(42, left);
+        }
+
+        public static void AReconnectAfterACloseLogsOutFirst()
+        {
+            var node = new FakeNode().Live();
+            node.Client.Close();
+            node.Client.Reconnect();
+            node.Poll();
+            Check.Equal(((byte)ClientMessage.Goodbye, Status.Closing), (node.Link.Sent.Last().Last(), node.Client.Status));
+            node.Close(EndReason.Silent);
+            Check.Equal(Status.Connecting, node.Client.Status);
         }
 
         public static void DisposeSaysGoodbyeAndStopsAtOnce()

@@ -17,8 +17,9 @@ import { broken, CallError, type ConnectionError, type Outcome } from "./errors.
 import type * as wire from "./protocol.js";
 import { REQUESTS_IN_FLIGHT_MAX } from "./protocol.js";
 import { type Intent, type Saved, writeSave } from "./saved.js";
+import { isSamePlayer } from "./token.js";
 import { Watched } from "./watched.js";
-import { convert, encodeAlike } from "./widening.js";
+import { convert, fits } from "./widening.js";
 
 /** No module has this call, so the world refuses it, and that refusal is the request's fence. */
 const NO_SUCH_CALL = 0xffff_ffff;
@@ -27,7 +28,7 @@ const NO_STREAM = { world: "00".repeat(16), stream: 0n };
 /** One eviction may be by a late copy of this client's own Hello. Two mean another client. */
 const EVICTIONS_MAX = 2;
 /**
- * A stream is kept for an hour after its last use. So if it is gone this soon after a save, no other
+ * A stream is kept for an hour after its last use. So if it has expired this soon after a save, no other
  * client with that save has run a call on it.
  */
 const SAVE_AGE_MAX_MS = 30 * 60_000;
@@ -64,7 +65,7 @@ export type Work = { readonly arguments: Uint8Array } | wire.Publish | null;
 class Pending implements PendingCall {
   sequence: number | null = null;
   request: wire.RequestId | null = null;
-  /** 0 matches any. */
+  /** Release 0.1.0 saved none, which is 0 here. */
   mark = 0n;
   /** The only identity that it may run under, once that is known. */
   owner: string | null = null;
@@ -78,8 +79,10 @@ class Pending implements PendingCall {
   barredByLimit = false;
   /** It comes from a save, so nobody holds its promise. */
   restored = false;
-  /** The outcome under its number is another request's. */
+  /** The outcome under its number is another request's, or may be if it has no mark. */
   idTaken = false;
+  /** The ID under which a twin may have run it, on a stream that is gone. */
+  formerId: wire.RequestId | null = null;
   intent: Intent = "Run";
   readonly done = new Deferred<Finished>();
   finished = this.done.promise;
@@ -118,17 +121,22 @@ class Pending implements PendingCall {
     // A cancellation is of the ID, whoever sent it.
     const isCancelled = outcome.kind === "refused" && outcome.refusal.tag === "Cancelled";
     if (this.intent === "ReportUnknown") {
-      finished = { request: "0-0", label, outcome: { kind: "unknown" } };
+      finished = { request: this.formerId ?? "0-0", label, outcome: { kind: "unknown" } };
     } else if (this.barredByLimit && isCancelled && this.sequence === null) {
       // Once it has a number, the log and saves know it as a cancellation under that ID.
       const refusal = { tag: "Overloaded" } as const;
       finished = { request: "0-0", label, outcome: { kind: "refused", refusal, temporary: true } };
     } else if (this.idTaken && !isCancelled) {
-      finished = { ...finished, outcome: { kind: "id_taken" } };
+      finished = { ...finished, outcome: { kind: this.mark ? "id_taken" : "unknown" } };
     }
     this.done.resolve(finished);
     return finished;
   }
+}
+
+interface Stream {
+  readonly world: string;
+  readonly stream: bigint;
 }
 
 export class Calls {
@@ -138,7 +146,7 @@ export class Calls {
   settled = 0;
   /** The outcome that this connection brings next. */
   expected = 1;
-  stream: { readonly world: string; readonly stream: bigint } | null = null;
+  stream: Stream | null = null;
   /** How often another connection has taken the stream over. */
   evictions = 0;
   /**
@@ -153,6 +161,17 @@ export class Calls {
   private identity: string | null = null;
   /** Whether the token has become another player's since the latest Hello. */
   private hasSwitched = false;
+  /** Those of the latest Hello, and of the latest that was welcomed. */
+  private tokenSent = "";
+  private tokenWelcomed = "";
+  /**
+   * Streams that were left at a switch of players with a call on its way, each with its owner's
+   * token. That call can still run. So when its player returns, the client connects to the stream
+   * once more, which shuts the old connection out, and then leaves it.
+   */
+  private readonly unfenced = new Map<Stream, string>();
+  /** The one of those that the latest Hello named. */
+  private fencing: Stream | undefined;
   /** That of the latest Welcome. */
   private epoch = 0n;
   /** Those that have a number come first. */
@@ -338,9 +357,29 @@ export class Calls {
   }
 
   /** For a new connection's Hello. */
-  resume(offset: number | null): wire.Resume | null {
+  resume(offset: number | null, token: string): wire.Resume | null {
     this.hasSwitched = false;
-    return this.stream && { ...this.stream, acknowledged: this.acknowledged, offset };
+    this.tokenSent = token;
+    const left = this.stream ? [] : [...this.unfenced];
+    this.fencing = left.find(([, owners]) => isSamePlayer(owners, token))?.[0];
+    const stream = this.stream ?? this.fencing;
+    return stream ? { ...stream, acknowledged: this.acknowledged, offset } : null;
+  }
+
+  /** A node has said that the Hello's stream is gone, as it also does to another player. */
+  streamRefused(isSameWorld: boolean): void {
+    // Unless the stream has expired, a twin may have run a saved call, however new the save is.
+    for (const call of isSameWorld && this.identity !== null ? [] : this.pending) {
+      if (call.mayHaveRun || call.savedOn === null || call.intent === "ReportUnknown") continue;
+      call.intent = "ReportUnknown";
+      call.formerId = call.request;
+    }
+    if (this.fencing) this.unfenced.delete(this.fencing);
+    // A process that has only loaded a save does not know whose the stream is.
+    const isAnothers = this.identity === null && this.nextSequence !== null;
+    if (this.stream && isAnothers && this.pending[0]?.mayHaveRun) {
+      this.unfenced.set(this.stream, this.tokenWelcomed);
+    }
   }
 
   welcomed(welcome: wire.Welcome): void {
@@ -350,6 +389,8 @@ export class Calls {
     if (this.stream.world !== world || this.stream.stream !== stream || nextSequence <= settled) {
       throw broken("the Welcome is for another stream, or has forgotten outcomes");
     }
+    if (this.fencing && this.unfenced.delete(this.fencing)) this.evictions = EVICTIONS_MAX;
+    this.tokenWelcomed = welcome.token ?? this.tokenSent;
     this.settled = settled;
     this.acknowledged = Math.max(this.acknowledged, acknowledged);
     this.expected = acknowledged + 1;
@@ -364,8 +405,10 @@ export class Calls {
       if (call.sequence) {
         // A client with the same save may have sent it.
         call.mayHaveRun ||= call.sequence < nextSequence;
-        const kept = marks[call.sequence - this.expected] ?? call.mark;
-        call.idTaken = call.mark !== 0n && kept !== call.mark;
+        const kept = marks[call.sequence - this.expected];
+        // Any twin's connection came after the stream's first.
+        const isOwn = call.mark ? kept === call.mark : kept === 1n || epoch <= 2n;
+        call.idTaken = kept !== undefined && !isOwn;
       } else if (this.mayNumber) {
         call.assign(stream, next++, epoch);
       }
@@ -415,7 +458,7 @@ export class Calls {
     return { tag: "Call", value: { call: this.resolve(definition), arguments: work.arguments } };
   }
 
-  /** The call under the world's types, if they differ by a widening that changes the bytes. */
+  /** The call under the world's types, if they agree with its own but do not fit them. */
   adapted(definition: CallDef): CallDef {
     if (this.resolve(definition) !== NO_SUCH_CALL) return definition;
     const call = this.schema?.calls.find((call) => call.name === definition.name);
@@ -444,12 +487,12 @@ export class Calls {
     if (id === undefined) {
       const [takes, value, error] = definition.signature;
       const call = this.schema?.calls.find((call) => call.name === definition.name);
-      const fits =
+      const isFit =
         call &&
-        encodeAlike({ struct: call.parameters }, takes) &&
-        encodeAlike(call.value, value) &&
-        encodeAlike(call.error, error);
-      id = fits ? call.id : NO_SUCH_CALL;
+        fits(takes, { struct: call.parameters }) &&
+        fits(value, call.value) &&
+        fits(error, call.error);
+      id = isFit ? call.id : NO_SUCH_CALL;
       this.ids.set(definition, id);
     }
     return id;
@@ -497,6 +540,10 @@ export class Calls {
     const isWanted = call.label !== 0 || call.savedOn !== null || call.restored;
     if (this.manualAcknowledge && isWanted) this.unseen.set(finished, call);
     return finished;
+  }
+
+  cancelAll(): void {
+    for (const call of this.pending) call.cancel();
   }
 
   /**

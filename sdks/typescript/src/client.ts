@@ -313,7 +313,7 @@ export class Client {
     this.session.reconnect();
   }
 
-  /** Logs out. Calls that are pending afterwards reject, and are cancelled unless they have run. */
+  /** Logs out. Pending calls are cancelled unless they have run, and reject if no outcome comes first. */
   async close(): Promise<void> {
     this.session.close();
     if (this.status !== "stopped") await this.nextOf("stopped");

@@ -25,9 +25,9 @@ const request = {
   ),
 };
 /**
- * What is to become of a request that has no outcome yet. `ReportUnknown`: it was saved before it
- * had a number, so it may have run under any. It is cancelled, which keeps its place among the
- * calls, and finishes as unknown.
+ * What is to become of a request that has no outcome yet. `ReportUnknown`: it may have run under
+ * another ID, as when it was saved before it had one. It is cancelled, which keeps its place among
+ * the calls, and finishes as unknown.
  */
 const intent = c.variants({ Run: c.unit, Cancel: c.unit, ReportUnknown: c.unit });
 const saved = c.struct({

@@ -131,8 +131,10 @@ export class Session {
   }
 
   close(): void {
+    this.state.calls.cancelAll();
     if (this.stopReason || this.closing) return;
-    this.flush();
+    // A flush would drop the connection on which the last player has yet to log out.
+    if (!this.state.calls.mustSwitchNow) this.flush();
     // A listener may have closed the client meanwhile.
     if (this.stopReason) return;
     if (this.status !== "live") {
@@ -214,7 +216,7 @@ export class Session {
       version: wire.VERSION,
       token,
       presence: this.options.presence,
-      resume: calls.resume(offset),
+      resume: calls.resume(offset, token),
       schemaHash: schema?.hash ?? 0n,
       queries,
       history: this.state.history.mark(cache.offset),
@@ -459,6 +461,7 @@ export class Session {
           state.history.forget();
         }
         state.resumable = false;
+        state.calls.streamRefused(close?.tag === "StreamGone");
         for (const call of state.calls.inDoubt()) report(state, call);
         state.calls.loseStream();
         return "here";

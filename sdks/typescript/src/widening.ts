@@ -40,9 +40,31 @@ export function typesAgree(left: Type, right: Type): boolean {
   return grewFrom(left, right, false) || grewFrom(right, left, false);
 }
 
-/** Whether they agree, and a value that both types have is the same bytes in each. */
-export function encodeAlike(left: Type, right: Type): boolean {
-  return grewFrom(left, right, true) || grewFrom(right, left, true);
+/**
+ * Whether a call's type may be used as it is: a value that both types have is the same bytes in
+ * each. A call keeps its id when an enum grows, so a variant that the world lacks could be any other
+ * by the time that the call runs.
+ */
+export function fits(ours: Type, worlds: Type): boolean {
+  const encodeAlike = grewFrom(worlds, ours, true) || grewFrom(ours, worlds, true);
+  return encodeAlike && !hasMoreVariants(ours, worlds);
+}
+
+/** The two types must agree. */
+function hasMoreVariants(ours: Type, worlds: Type): boolean {
+  const worldsParts = partsOf(worlds);
+  return partsOf(ours).some((part, at) => {
+    const worldsPart = worldsParts[at];
+    return !worldsPart || hasMoreVariants(part, worldsPart);
+  });
+}
+
+function partsOf(type: Type): readonly Type[] {
+  const element = elementOf(type);
+  if (element) return [element];
+  if (typeof type === "string" || "list" in type) return [];
+  if ("option" in type) return [type.option];
+  return ("enum" in type ? type.enum : type.struct).map(([, part]) => part);
 }
 
 /** Reads a value as `from` and writes it as `to`. Throws a `DecodeError` if `to` has no such value. */

@@ -33,7 +33,15 @@ type JsonQuery = string | { text: string; parameters: Record<string, JsonParamet
 type Command =
   | { do: "change"; drop?: number[]; set?: Record<string, JsonQuery> }
   | { do: "query"; query: JsonQuery }
-  | { do: "call"; name: string; arguments: unknown; label?: number; cancel?: true; save?: true }
+  | {
+      do: "call";
+      name: string;
+      arguments: unknown;
+      label?: number;
+      cancel?: true;
+      save?: true;
+      close?: true;
+    }
   | { do: "lookup"; request: RequestId; name: string }
   | { do: "token" | "answer"; token: string }
   | { do: "publish"; module: string }
@@ -124,7 +132,8 @@ class Adapter {
         );
         this.pending.push(call);
         if (command.cancel) pending.cancel();
-        return command.save && this.obey({ do: "save" });
+        if (command.save) void this.obey({ do: "save" });
+        return command.close && client.close();
       }
       case "lookup": {
         const call = this.call(command.name);

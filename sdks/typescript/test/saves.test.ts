@@ -226,3 +226,61 @@ for (const label of [0, 1]) {
     assert.deepEqual(await actions(socket), label ? ["Call"] : []);
   });
 }
+
+for (const [epoch, mark, kind] of [
+  [2n, 0n, "committed"],
+  [3n, 1n, "committed"],
+  [3n, 0n, "unknown"],
+  [3n, 2n, "unknown"],
+] as const) {
+  test(`a save of the first release meets the mark ${mark} at epoch ${epoch}`, async (context) => {
+    const { node, results } = start(context, FIRST_RELEASE_SAVE);
+    await connect(node, epoch, [mark]);
+    assert.deepEqual(results(), [[9, kind]]);
+  });
+}
+
+test("a saved call is not made again in a restored world", async (context) => {
+  const { node, client, results } = start(context);
+  const socket = await connect(node, 1n);
+  client.send(pay, { amount: 1 }, 9);
+  client.save();
+  socket.receive(new Frame(10).message({ tag: "Close", value: { tag: "OtherWorld" } }));
+  const next = await connect(node, 1n);
+  assert.deepEqual(await actions(next), ["Refuse"]);
+  next.receive(new Frame(10).outcome(1, { tag: "Refused", value: { tag: "Cancelled" } }));
+  assert.deepEqual(results(), [[9, "unknown"]]);
+});
+
+test("a variant that the world lacks is neither sent nor read", async (context) => {
+  const prizes = (...names: string[]) => ({
+    enum: names.map((name) => [name, { struct: [] }] as const),
+  });
+  const [ours, worlds] = [prizes("Stick", "Crown"), prizes("Stick")];
+  const choose = new CallDef("choose", [["prize", { option: ours }]], ours, "string");
+  const { node, client, results } = start(context);
+  const socket = await connect(node, 1n);
+  const parameters = [["prize", { option: worlds }]] as const;
+  const access = { tag: "Anyone" } as const;
+  const call = {
+    id: 7,
+    name: "choose",
+    parameters,
+    value: worlds,
+    error: "string",
+    access,
+  } as const;
+  const schema = { tables: [], calls: [call] };
+  socket.receive(new Frame(10).message({ tag: "Schema", value: { hash: 9n, schema } }));
+  for (const tag of ["Stick", "Crown"]) client.send(choose, { prize: { tag } });
+  await new Promise(setImmediate);
+  const ids = socket.sent.flatMap((sent) =>
+    sent.tag === "Request" && sent.value.action.tag === "Call" ? sent.value.action.value.call : [],
+  );
+  assert.deepEqual(ids, [7, 0xffff_ffff]);
+
+  // A publish has added a variant meanwhile, and it need not be the crown.
+  const value = { offset: 5, value: Uint8Array.of(1) };
+  socket.receive(new Frame(10).outcome(1, { tag: "Committed", value }));
+  assert.deepEqual(results(), [[0, "undecodable"]]);
+});

@@ -65,6 +65,8 @@ pub(super) struct Session {
     /// When the calls that a limit of 0 holds are refused.
     pub refusal_due: Option<Moment>,
     wish: Option<Wish>,
+    /// The program asked to reconnect while a logout was under way, which ends first.
+    reopens: bool,
     must_disconnect: bool,
     listening: bool,
     pub heard_at: Moment,
@@ -87,6 +89,7 @@ impl Session {
             bytes_received: 0,
             refusal_due: None,
             wish: None,
+            reopens: false,
             must_disconnect: false,
             listening: true,
             heard_at: Moment(0),
@@ -102,16 +105,22 @@ impl Session {
 }
 
 impl Client {
-    /// Ends the session at once, which is a logout. [`Event::Stopped`] follows. Calls that are
-    /// pending then are cancelled. To learn whether they had run, save them or reconnect.
+    /// Ends the session at once, which is a logout. [`Event::Stopped`] follows. Pending calls
+    /// are cancelled. To learn whether they had run, save them or reconnect.
     pub fn close(&mut self) {
-        self.session.wish = Some(Wish::Close);
+        self.rest.calls.cancel_all();
+        (self.session.wish, self.session.reopens) = (Some(Wish::Close), false);
     }
 
     /// Drops the connection without warning, and makes a new one. Also starts a stopped client
-    /// again, with its cache, queries and pending calls.
+    /// again, with its cache, queries and pending calls. After a close, it logs out first.
     pub fn reconnect(&mut self) {
-        self.session.wish = Some(Wish::Reconnect);
+        let session = &mut self.session;
+        session.reopens = session.phase == Phase::Closing
+            || session.may_send && session.wish == Some(Wish::Close);
+        if !session.reopens {
+            session.wish = Some(Wish::Reconnect);
+        }
         self.rest.renewal.start_afresh();
         if self.session.phase == Phase::Stopped {
             self.session.phase = Phase::Offline;
@@ -218,7 +227,7 @@ impl Client {
                 self.lose(now, Reason::Node(CloseReason::Silent), handler);
             } else if self.rest.calls.must_leave_now() {
                 self.lose(now, Reason::Node(CloseReason::Superseded), handler);
-            } else if self.rest.calls.must_switch_now() {
+            } else if self.rest.calls.must_switch_now() && self.session.wish.is_none() {
                 self.lose(now, Reason::Dropped, handler);
             }
         }
@@ -268,7 +277,10 @@ impl Client {
 
     fn grant(&mut self, wish: Wish, now: Moment, handler: &mut impl Handler) -> Option<Effect> {
         let says_goodbye = wish == Wish::Close && self.session.may_send;
-        if says_goodbye && let Some(effect) = self.next_message(now) {
+        if says_goodbye
+            && !self.session.reopens
+            && let Some(effect) = self.next_message(now)
+        {
             return Some(effect);
         }
         self.session.wish = None;
@@ -280,8 +292,7 @@ impl Client {
             return Some(Effect::Send(message));
         }
         match (wish, self.session.phase) {
-            (Wish::Close, Phase::Closing) => {}
-            (Wish::Close, Phase::Stopped) => self.rest.calls.cancel_all(),
+            (Wish::Close, Phase::Closing | Phase::Stopped) => {}
             (Wish::Close, _) => self.lose(now, Reason::Closed, handler),
             (Wish::Reconnect, _) => {
                 self.rest.dialer.forget_failures();
@@ -316,7 +327,7 @@ impl Client {
             version: VERSION,
             token: rest.token.clone(),
             presence: rest.presence,
-            resume: rest.calls.resume(offset),
+            resume: rest.calls.resume(offset, &rest.token),
             schema_hash: rest.catalog.as_ref().map_or(0, |catalog| catalog.hash),
             queries: rest.queries.for_hello(rest.resumable),
         };
@@ -371,8 +382,14 @@ impl Client {
 
     /// Ends the connection, and decides whether and where to try again.
     pub(super) fn lose(&mut self, now: Moment, mut reason: Reason, handler: &mut impl Handler) {
-        if self.session.phase == Phase::Closing && reason != Reason::Dropped {
+        if self.session.phase == Phase::Closing {
             reason = Reason::Closed;
+        }
+        if std::mem::take(&mut self.session.reopens) {
+            self.session.wish = None;
+            if reason == Reason::Closed {
+                reason = Reason::Dropped;
+            }
         }
         self.session.must_disconnect |= self.session.is_connected();
         self.session.phase = Phase::Offline;
@@ -422,10 +439,12 @@ impl Client {
                 Recovery::Here
             }
             Reason::Node(close @ (CloseReason::StreamGone | CloseReason::OtherWorld)) => {
-                if *close == CloseReason::OtherWorld {
+                let is_same_world = *close == CloseReason::StreamGone;
+                if !is_same_world {
                     (self.cache.offset, self.rest.history) = (Offset(0), None);
                 }
                 self.rest.resumable = false;
+                self.rest.calls.stream_refused(is_same_world);
                 while let Some(lost) = self.rest.calls.next_in_doubt(now) {
                     self.report(&lost, handler);
                 }

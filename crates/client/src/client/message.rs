@@ -86,12 +86,11 @@ impl Client {
                     },
                 );
             }
-            (
-                ServerMessage::Found { request, found }
-                | ServerMessage::ExtendedFound { request, found, .. },
-                _,
-            ) => {
-                let question = ClientMessage::Lookup(request);
+            (ServerMessage::Found { .. }, _) => {
+                return Err(broken("an answer lacks its extension"));
+            }
+            (ServerMessage::ExtendedFound { request, found, .. }, _) => {
+                let question = ClientMessage::ExtendedLookup(request);
                 let ticket = self.rest.questions.answer(|asked| *asked == question)?;
                 handler(
                     self,

@@ -280,7 +280,7 @@ impl Client {
         let ticket = self.next_ticket();
         self.rest
             .questions
-            .push(ticket, ClientMessage::Lookup(request));
+            .push(ticket, ClientMessage::ExtendedLookup(request));
         ticket
     }
 

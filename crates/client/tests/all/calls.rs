@@ -2,11 +2,11 @@
 
 use crate::frames::{Frame, welcome};
 use crate::harness::{Harness, Pay, config, heroes, schema};
-use worldkeep_client::protocol::{Action, ClientMessage, ServerMessage};
+use worldkeep_client::protocol::{Action, ClientMessage, Request, ServerMessage};
 use worldkeep_client::schema::{
     Call, CallId, Codec, Offset, Outcome, Refusal, StreamId, Type, Typed,
 };
-use worldkeep_client::{CloseReason, Error, Reason, Saved, Ticket};
+use worldkeep_client::{CallError, CloseReason, Error, Reason, Saved, Ticket};
 
 fn pay(harness: &mut Harness, count: u32) -> Vec<Ticket> {
     let call = |amount| harness.client.call(&Pay { amount }).unwrap();
@@ -288,4 +288,61 @@ fn a_quick_call_takes_back_the_patience_that_a_slow_handshake_gave() {
         harness.receive(Frame::from(10).transaction(1, &[]).committed());
         assert_eq!(harness.dial().1, Duration::from_millis(patience_ms));
     }
+}
+
+#[test]
+fn a_variant_that_the_world_lacks_is_neither_sent_nor_read() {
+    mod world {
+        #[derive(worldkeep_client::schema::Typed)]
+        #[expect(dead_code, reason = "only its type is used")]
+        pub enum Prize {
+            Stick,
+        }
+    }
+    #[derive(Codec, Debug, Typed)]
+    enum Prize {
+        Stick,
+        Crown,
+    }
+    #[derive(Codec, Typed)]
+    struct Choose {
+        amount: Option<Prize>,
+    }
+    impl Call for Choose {
+        const NAME: &'static str = "pay";
+        type Value = ();
+        type Error = Prize;
+    }
+    let mut harness = Harness::live(config());
+    let mut message = schema(8, Option::<world::Prize>::ty());
+    if let ServerMessage::Schema { schema, .. } = &mut message {
+        schema.calls[0].error = world::Prize::ty();
+    }
+    harness.receive(Frame::from(10).message(message));
+    for amount in [Prize::Stick, Prize::Crown].map(Some) {
+        harness.client.call(&Choose { amount }).unwrap();
+    }
+    let id = |message| match message {
+        ClientMessage::Request(Request {
+            action: Action::Call { call, .. },
+            ..
+        }) => call.0,
+        other => panic!("unexpected {other:?}"),
+    };
+    let ids = Vec::from_iter(harness.sent().into_iter().map(id));
+    assert_eq!(ids, [8, u32::MAX]);
+
+    // A publish has added a variant meanwhile, and it need not be the crown.
+    harness.receive(Frame::from(10).outcome(1, Outcome::Rejected(vec![1])));
+    let result = harness.seen.finished[0].result::<Choose>();
+    assert!(matches!(result, Err(CallError::Undecodable(_))));
+}
+
+#[test]
+fn a_look_up_asks_for_the_outcome_as_this_release_knows_it() {
+    let mut harness = Harness::live(config());
+    let ticket = pay(&mut harness, 1)[0];
+    let request = harness.client.request_id(ticket).unwrap();
+    harness.client.lookup(request);
+    assert!((harness.sent()).contains(&ClientMessage::ExtendedLookup(request)));
 }

@@ -194,3 +194,14 @@ fn patience_follows_the_link() {
         assert_eq!(harness.dial().1, Duration::from_millis(patience_ms));
     }
 }
+
+#[test]
+fn a_reconnect_after_a_close_logs_out_first() {
+    let mut harness = Harness::live(config());
+    harness.client.close();
+    harness.client.reconnect();
+    assert_eq!(harness.sent().last(), Some(&ClientMessage::Goodbye));
+    harness.cut();
+    harness.greet();
+    assert_eq!(harness.seen.endings, [Reason::Dropped]);
+}

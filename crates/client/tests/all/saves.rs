@@ -209,6 +209,28 @@ fn a_call_never_runs_under_another_identity() {
 }
 
 #[test]
+fn a_stream_that_was_left_with_a_call_on_its_way_is_fenced_when_its_player_returns() {
+    let mut harness = Harness::new(config().token("ann's"));
+    epoch(1).meet(&mut harness);
+    harness.client.call(&Pay { amount: 1 }).unwrap();
+    harness.sent();
+    let switch = |harness: &mut Harness, token: &str, stream, identity| {
+        harness.client.set_token(token);
+        harness.client.reconnect();
+        harness.greet();
+        close_with(harness, CloseReason::StreamGone);
+        let mut greeting = epoch(2);
+        (greeting.stream, greeting.identity) = (stream, identity);
+        greeting.meet(harness)
+    };
+    assert_eq!(switch(&mut harness, "bob's", 2, 3), None);
+    assert_eq!(switch(&mut harness, "ann's", 1, 2), Some(StreamId(1)));
+    let later = harness.client.call(&Pay { amount: 2 }).unwrap();
+    assert_eq!(harness.client.request_id(later), None);
+    assert_eq!(harness.greet().resume, None);
+}
+
+#[test]
 fn a_save_before_the_welcome_keeps_the_old_calls_and_leaves_a_new_one_unknown() {
     let mut second = restarted(&paying());
     second.client.call_labelled(&Pay { amount: 2 }, 9).unwrap();
@@ -236,6 +258,27 @@ fn a_save_of_the_first_release_still_settles_its_call() {
     epoch(2).keeping(1, &[]).meet(&mut harness);
     only_result(&harness).unwrap();
     assert_eq!(harness.seen.finished[0].label, 9);
+
+    // Only the stream's first connection is surely no twin's.
+    for (now, mark, is_own) in [(2, 0, true), (3, 1, true), (3, 0, false), (3, 2, false)] {
+        let mut harness = restored(&saved.to_bytes());
+        epoch(now).keeping(mark, &[]).meet(&mut harness);
+        match only_result(&harness) {
+            Ok(()) => assert!(is_own),
+            Err(error) => assert!(!is_own && matches!(error, CallError::Unknown(_))),
+        }
+    }
+}
+
+#[test]
+fn a_saved_call_is_not_made_again_in_a_restored_world() {
+    let mut harness = paying();
+    harness.client.save();
+    close_with(&mut harness, CloseReason::OtherWorld);
+    epoch(1).meet(&mut harness);
+    assert_eq!(actions(&mut harness), [CANCEL]);
+    harness.receive(Frame::from(10).outcome(1, Outcome::Refused(Refusal::Cancelled)));
+    assert!(matches!(only_result(&harness), Err(CallError::Unknown(_))));
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! Stands between a client and the nodes, and tells the client of a limit on calls as a node would.
-//! Real overload would set one at no certain moment.
+//! Real overload would set one at no certain moment. It can also hold up what the client sends.
 
 use anyhow::{Context, Result};
 use std::io::{BufRead, BufReader, Write};
 use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Mutex};
 use std::thread::spawn;
 use tungstenite::protocol::frame::coding::{Data, OpCode};
@@ -17,6 +18,7 @@ const MESSAGE_ITEM: u8 = 7;
 pub struct Limiter {
     /// The items to put first in the next frame.
     news: Arc<Mutex<Vec<u8>>>,
+    hold: Arc<Mutex<Option<SyncSender<()>>>>,
 }
 
 impl Limiter {
@@ -24,6 +26,30 @@ impl Limiter {
         let mut news = self.news.lock().expect("no holder panics");
         news.push(MESSAGE_ITEM);
         ServerMessage::CallLimit(limit).encode(&mut news);
+    }
+
+    /// Stops the connection on which the client next sends, and keeps it open to the node. The
+    /// first message on the channel says that it has. It goes on once the second is taken.
+    pub fn hold_up(&self) -> Receiver<()> {
+        let (sender, receiver) = mpsc::sync_channel(0);
+        *self.hold.lock().expect("no holder panics") = Some(sender);
+        receiver
+    }
+
+    fn carry_up(&self, from_client: &mut impl BufRead, node: &mut TcpStream) -> Result<()> {
+        loop {
+            let bytes = from_client.fill_buf()?;
+            if bytes.is_empty() {
+                return Ok(());
+            }
+            let hold = self.hold.lock().expect("no holder panics").take();
+            if let Some(hold) = hold {
+                hold.send(())?;
+                hold.send(())?;
+            }
+            let sent = node.write(bytes)?;
+            from_client.consume(sent);
+        }
     }
 
     /// Returns the address that stands for `node`.
@@ -52,8 +78,9 @@ impl Limiter {
         let request = read_head(&mut from_client)?.replace("datagrams=1", "datagrams=0");
         node.write_all(request.as_bytes())?;
         client.write_all(read_head(&mut from_node)?.as_bytes())?;
+        let limiter = self.clone();
         spawn(move || {
-            _ = std::io::copy(&mut from_client, &mut node);
+            _ = limiter.carry_up(&mut from_client, &mut node);
             node.shutdown(Shutdown::Write)
         });
         let (mut from_node, mut to_client) =

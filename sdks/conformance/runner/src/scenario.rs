@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 use worldkeep_admin::{LocalCluster, Relay};
 
@@ -38,6 +39,8 @@ enum Action {
     Carrier(Carrier),
     SpoilDatagrams(u8),
     Limit(Option<u32>),
+    /// Sends, and holds up the connection on which the client passes that on.
+    HoldUp(Value),
     Fault(Fault),
 }
 
@@ -48,6 +51,7 @@ enum Fault {
     KillNode,
     PauseNode,
     ChangeAddress,
+    LetThrough,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq)]
@@ -74,6 +78,7 @@ struct Play<'a> {
     /// For the clients that asked for them, one before each node.
     relays: BTreeMap<String, Vec<Relay>>,
     limiter: Limiter,
+    held_up: Option<Receiver<()>>,
     variables: Variables,
     /// To be restarted at the end.
     harmed: Vec<usize>,
@@ -109,6 +114,7 @@ pub fn play(
         clients: BTreeMap::new(),
         relays: BTreeMap::new(),
         limiter: Limiter::default(),
+        held_up: None,
         variables,
         harmed: Vec::new(),
     };
@@ -176,6 +182,11 @@ impl Play<'_> {
                 let client = self.client(client)?;
                 client.send(&json!({"do": "query", "query": "SELECT * FROM account"}))?;
                 client.next("rows").map(drop)
+            }
+            Action::HoldUp(command) => {
+                let held_up = self.limiter.hold_up();
+                self.step(client, &Action::Send(command.clone()))?;
+                Ok(self.held_up.insert(held_up).recv_timeout(PATIENCE)?)
             }
             Action::Fault(fault) => self.fault(client, *fault),
         }
@@ -265,6 +276,12 @@ impl Play<'_> {
                     .context("it is not connected");
             }
             Fault::ChangeAddress => return self.tell_relays(client, Relay::change_address),
+            Fault::LetThrough => {
+                self.held_up.take().context("nothing is held up")?.recv()?;
+                // A request that the node ignores gets no answer to wait for.
+                std::thread::sleep(Duration::from_millis(300));
+                return Ok(());
+            }
             Fault::KillNode | Fault::PauseNode => self.client(client)?.state()?["node"]
                 .as_u64()
                 .context("no node")? as usize,

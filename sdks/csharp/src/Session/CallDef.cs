@@ -9,8 +9,8 @@ namespace Worldkeep
         public Signature(string name, WireType arguments, WireType value, WireType error) =>
             (Name, Arguments, Value, Error) = (name, arguments, value, error);
 
-        public bool EncodesLike(Signature other) =>
-            Arguments.EncodesLike(other.Arguments) && Value.EncodesLike(other.Value) && Error.EncodesLike(other.Error);
+        public bool Fits(Signature worlds) =>
+            Arguments.Fits(worlds.Arguments) && Value.Fits(worlds.Value) && Error.Fits(worlds.Error);
 
         public bool AgreesWith(Signature other) =>
             Arguments.AgreesWith(other.Arguments) && Value.AgreesWith(other.Value) && Error.AgreesWith(other.Error);

@@ -8,8 +8,8 @@ namespace Worldkeep
         Run,
         Cancel,
         /// <summary>
-        /// It was saved before it had a number, so it may have run under any. It is cancelled, which keeps its place among the
-        /// calls, and finishes as unknown.
+        /// It may have run under another ID, as when it was saved before it had one. It is cancelled, which keeps its place among
+        /// the calls, and finishes as unknown.
         /// </summary>
         ReportUnknown,
     }
@@ -21,7 +21,7 @@ namespace Worldkeep
             new CallDef<Unit, string, string>("", Codec.Unit, Codec.String, Codec.String);
 
         /// <summary>
-        /// A stream is kept for an hour after its last use. So if it is gone this soon after a save, no other client with
+        /// A stream is kept for an hour after its last use. So if it has expired this soon after a save, no other client with
         /// that save has run a call on it.
         /// </summary>
         private static readonly TimeSpan SaveAgeMax = TimeSpan.FromMinutes(30);
@@ -32,7 +32,7 @@ namespace Worldkeep
         public ulong Label;
         /// <summary>`0-0` until it has a number.</summary>
         public RequestId Id;
-        /// <summary>0 matches any.</summary>
+        /// <summary>Release 0.1.0 saved none, which is 0 here.</summary>
         public ulong Mark;
         /// <summary>The only identity that it may run under, once that is known.</summary>
         public Identity? Owner;
@@ -44,8 +44,10 @@ namespace Worldkeep
         /// find its outcome.
         /// </summary>
         public bool IsBarredByLimit;
-        /// <summary>The outcome under its number is another request's.</summary>
+        /// <summary>The outcome under its number is another request's, or may be if it has no mark.</summary>
         public bool IsIdTaken;
+        /// <summary>The ID under which a twin may have run it, on a stream that is gone.</summary>
+        public RequestId FormerId;
         public Intent Intent;
         /// <summary>Null if it comes from a save, so that nobody waits for it.</summary>
         public Action<Outcome, Exception> Settle;
@@ -74,8 +76,8 @@ namespace Worldkeep
             if (Intent == Intent.ReportUnknown) (Id, wire) = (default, WireOutcome.Unknown);
             // Once it has a number, the log and saves know it as a cancellation under that ID.
             else if (IsBarredByLimit && isCancelled && !HasNumber) wire = WireOutcome.Refused(Refusal.Overloaded);
-            else if (IsIdTaken && !isCancelled) wire = WireOutcome.IdTaken;
-            var outcome = new Outcome(Id, Label, Signature, wire);
+            else if (IsIdTaken && !isCancelled) wire = Mark == 0 ? WireOutcome.Unknown : WireOutcome.IdTaken;
+            var outcome = new Outcome(HasNumber ? Id : FormerId, Label, Signature, wire);
             Settle?.Invoke(outcome, null);
             return outcome;
         }

@@ -49,6 +49,16 @@ namespace Worldkeep
         private Identity? identity;
         /// <summary>Whether the token has become another player's since the latest Hello.</summary>
         private bool hasSwitched;
+        /// <summary>Those of the latest Hello, and of the latest that was welcomed.</summary>
+        private string tokenSent, tokenWelcomed;
+        /// <summary>
+        /// Streams that were left at a switch of players with a call on its way, each with its owner's token. That call can still
+        /// run. So when its player returns, the client connects to the stream once more, which shuts the old connection out, and
+        /// then leaves it.
+        /// </summary>
+        private readonly List<(Identity World, ulong Stream, string Token)> unfenced = new List<(Identity, ulong, string)>();
+        /// <summary>The one of those that the latest Hello named, or the default.</summary>
+        private (Identity World, ulong Stream, string Token) fencing;
         /// <summary>How many of `pending` need no sending on this connection.</summary>
         private int sent;
 
@@ -176,13 +186,31 @@ namespace Worldkeep
         }
 
         /// <summary>The Hello's `resume`.</summary>
-        public void WriteResume(Writer writer, ulong? offset)
+        public void WriteResume(Writer writer, ulong? offset, string token)
         {
-            hasSwitched = false;
-            writer.Bool(stream != 0);
-            if (stream == 0) return;
-            world.Write(writer).Varint(stream).Varint(Acknowledged).Bool(offset != null);
+            (hasSwitched, tokenSent) = (false, token);
+            fencing = stream == 0 ? unfenced.Find(left => Tokens.IsSamePlayer(left.Token, token)) : default;
+            (Identity World, ulong Stream, string) named = stream == 0 ? fencing : (world, stream, token);
+            writer.Bool(named.Stream != 0);
+            if (named.Stream == 0) return;
+            named.World.Write(writer).Varint(named.Stream).Varint(Acknowledged).Bool(offset != null);
             if (offset != null) writer.Varint(offset.Value);
+        }
+
+        private bool EndFencing() => unfenced.RemoveAll(left => left.Stream == fencing.Stream && left.World == fencing.World) > 0;
+
+        /// <summary>A node has said that the Hello's stream is gone, as it also does to another player.</summary>
+        public void StreamRefused(bool isSameWorld)
+        {
+            // Unless the stream has expired, a twin may have run a saved call, however new the save is.
+            foreach (var request in pending.Where(request => !request.MayHaveRun && request.SavedOn != null))
+            {
+                if ((!isSameWorld || identity == null) && request.Intent != Intent.ReportUnknown)
+                    (request.Intent, request.FormerId) = (Intent.ReportUnknown, request.Id);
+            }
+            EndFencing();
+            // A process that has only loaded a save does not know whose the stream is.
+            if (identity == null && nextSequence != 0 && Oldest?.MayHaveRun == true) unfenced.Add((world, stream, tokenWelcomed));
         }
 
         public void Welcomed(Welcome welcome)
@@ -191,6 +219,8 @@ namespace Worldkeep
             ulong settled = Math.Max(Settled, welcome.Acknowledged);
             if (world != welcome.World || stream != welcome.Stream || welcome.NextSequence <= settled)
                 throw Ending.Broken("the Welcome is for another stream, or has forgotten outcomes");
+            if (EndFencing()) Evictions = EvictionsMax;
+            tokenWelcomed = welcome.Token ?? tokenSent;
             (Settled, Acknowledged, Expected) = (settled, Math.Max(Acknowledged, welcome.Acknowledged), welcome.Acknowledged + 1);
             (epoch, identity) = (welcome.Epoch, hasSwitched ? null : welcome.Identity);
             nextSequence = Math.Max(welcome.NextSequence, (pending.FindLast(request => request.HasNumber)?.Id.Sequence ?? 0) + 1);
@@ -202,7 +232,9 @@ namespace Worldkeep
                 // A client with the same save may have sent it.
                 request.MayHaveRun |= request.Id.Sequence < welcome.NextSequence;
                 ulong at = unchecked(request.Id.Sequence - Expected);
-                request.IsIdTaken = request.Mark != 0 && at < (ulong)welcome.Marks.Length && welcome.Marks[at] != request.Mark;
+                // Any twin's connection came after the stream's first.
+                request.IsIdTaken = at < (ulong)welcome.Marks.Length
+                    && (request.Mark == 0 ? welcome.Marks[at] != 1 && epoch > 2 : welcome.Marks[at] != request.Mark);
             }
             sent = pending.Count(request => request.HasNumber && request.Id.Sequence < welcome.NextSequence);
             NumberHeld();
@@ -305,6 +337,8 @@ namespace Worldkeep
             if (manualAcknowledge && (request.Label != 0 || request.SavedOn != null || request.Settle == null)) unseen.Add(request);
             return request.Finish(outcome);
         }
+
+        public void CancelAll() => pending.ForEach(request => request.Cancel());
 
         /// <summary>
         /// Lets go of those who wait. A call that they were told of no outcome for must not run later, so it is cancelled. It

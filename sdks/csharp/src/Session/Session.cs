@@ -39,6 +39,8 @@ namespace Worldkeep
         private Link link;
         private Phase phase;
         private Wish wish;
+        /// <summary>The game asked to reconnect while a logout was under way, which ends first.</summary>
+        private bool reopens;
         private string token;
         /// <summary>A Welcome renews this token, and not one that the game has set since.</summary>
         private string tokenSent;
@@ -107,9 +109,18 @@ namespace Worldkeep
         public HistoryMark? History =>
             history is HistoryMark known ? new HistoryMark(known.Term, Math.Max(known.Offset, Cache.Offset)) : history;
 
-        public void Close() => wish = Wish.Close;
+        public void Close()
+        {
+            Requests.CancelAll();
+            (wish, reopens) = (Wish.Close, false);
+        }
 
-        public void Reconnect() => (wish, StopReason, hasAskedForToken, freshToken) = (Wish.Reconnect, null, false, null);
+        public void Reconnect()
+        {
+            reopens = phase == Phase.Closing || phase == Phase.Live && wish == Wish.Close;
+            if (!reopens) wish = Wish.Reconnect;
+            (StopReason, hasAskedForToken, freshToken) = (null, false, null);
+        }
 
         /// <summary>Does all that needs no step: wishes, timers and sending.</summary>
         public void Tend()
@@ -131,12 +142,11 @@ namespace Worldkeep
             {
                 Dialer.ForgetFailures();
                 connectAt = now;
-                // A logout that is under way ends first, and so settles all that waits for it.
-                if (phase == Phase.Closing) Release(Ending.Closed());
                 if (link != null) Lose(Dropped());
                 return;
             }
-            Flush();
+            // The calls that wait may be the next session's.
+            if (!reopens && !Requests.MustSwitchNow) Flush();
             if (StopReason != null) Requests.Stop(Ending.Closed());
             else if (phase == Phase.Live)
             {
@@ -192,7 +202,7 @@ namespace Worldkeep
             }
             link.Decoder.Announced = isResumable ? Cache.Offset : 0;
             outgoing.Start(ClientMessage.ExtendedHello).Count(Wire.Version).String(token).Bool(options.Presence);
-            Requests.WriteResume(outgoing, isResumable ? Cache.Offset : (ulong?)null);
+            Requests.WriteResume(outgoing, isResumable ? Cache.Offset : (ulong?)null, token);
             Subscriptions.WriteHello(outgoing.Varint(Requests.Catalog?.Hash ?? 0), isResumable);
             Subscriptions.WriteHelloExtension(HistoryMark.Write(outgoing, History).Varint(Requests.Settled));
             Questions.AskAgain();
@@ -283,7 +293,8 @@ namespace Worldkeep
         /// <summary>Ends the connection, and decides whether and where to try again.</summary>
         public void Lose(ConnectionException reason)
         {
-            if (phase == Phase.Closing && reason.Reason != EndReason.Dropped) reason = Ending.Closed();
+            if (phase == Phase.Closing) reason = reopens ? Dropped() : Ending.Closed();
+            if (reopens) (wish, reopens) = (Wish.None, false);
             link?.Close();
             (link, phase, staging, refusalDue) = (null, Phase.Offline, null, null);
             Cache.Reset();
@@ -328,6 +339,7 @@ namespace Worldkeep
                 case EndReason.OtherWorld or EndReason.StreamGone:
                     if (reason == EndReason.OtherWorld) (Cache.Offset, history) = (0, null);
                     isResumable = false;
+                    Requests.StreamRefused(reason == EndReason.StreamGone);
                     while (Report(Requests.NextInDoubt())) { }
                     Requests.LoseStream();
                     return Recovery.Here;

@@ -114,12 +114,12 @@ namespace Worldkeep
         {
             if (!calls.TryGetValue(signature.Name, out var call)) return NoSuchCall;
             if (fitted.TryGetValue(call.Id, out var known) && known == signature) return call.Id;
-            if (!call.Signature.EncodesLike(signature)) return NoSuchCall;
+            if (!signature.Fits(call.Signature)) return NoSuchCall;
             fitted[call.Id] = signature;
             return call.Id;
         }
 
-        /// <summary>The call under the world's types, if they differ by a widening that changes the bytes.</summary>
+        /// <summary>The call under the world's types, if they agree with its own but do not fit them.</summary>
         public Signature Adapted(Signature signature) =>
             Resolve(signature) == NoSuchCall && Named(signature.Name) is Signature theirs && theirs.AgreesWith(signature)
                 ? theirs

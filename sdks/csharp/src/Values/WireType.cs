@@ -72,6 +72,17 @@ namespace Worldkeep
         /// <summary>Whether they agree, and a value that both have is the same bytes in each.</summary>
         internal bool EncodesLike(WireType other) => GrewFrom(other, true) || other.GrewFrom(this, true);
 
+        /// <summary>
+        /// Whether a call may use this type as it is. A call keeps its id when an enum grows, so a variant that the world lacks
+        /// could be any other by the time that the call runs.
+        /// </summary>
+        internal bool Fits(WireType worlds) => EncodesLike(worlds) && !HasMoreVariants(worlds);
+
+        private bool HasMoreVariants(WireType other) => Inner != null && other.Inner != null
+            ? Inner.HasMoreVariants(other.Inner)
+            : Fields.Count > other.Fields.Count
+                || Fields.Zip(other.Fields, (ours, theirs) => ours.Type.HasMoreVariants(theirs.Type)).Any(hasMore => hasMore);
+
         private bool GrewFrom(WireType older, bool sameBytes)
         {
             if (Element != null && older.Element != null) return Element.GrewFrom(older.Element, sameBytes);

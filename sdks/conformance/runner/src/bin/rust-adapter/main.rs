@@ -99,6 +99,9 @@ fn obey(
             if command["save"] == true {
                 report::saved(client);
             }
+            if command["close"] == true {
+                client.close();
+            }
         }
         "lookup" => {
             let (stream, sequence) = text(&command["request"])?

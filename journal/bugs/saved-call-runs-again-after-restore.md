@@ -1,0 +1,22 @@
+# A saved call ran twice after a restore
+
+Script: `saved-call-runs-again-after-restore`. A model that tested the C# SDK found it. All three SDKs had it.
+
+**How it showed.** A call was saved while its client was offline, and a second process ran it from the save. The world was then restored from a
+backup that held the sale. The first client was told `OtherWorld`, sent the call under a new ID, and the world had two sales.
+
+**Cause.** A call that was saved under 30 minutes ago, and never sent, was held to be free of doubt. That is true only if the stream has expired,
+which takes an hour without use. It is false after a restore, and also when a node says `StreamGone` because the token is another player's. There the
+call was reported as cancelled, though its save could still make it run.
+
+**Fix.** In those two cases such a call is cancelled on the new stream, and finishes as unknown under its old ID.
+
+**What failed.** The first version reported the call at once, before the new snapshot. The script then failed with 0 sales: the game was told
+"unknown" while its cache lacked the sale, so a game that looks before it buys again would have bought twice. The second version reported it in its
+turn on the new stream, but as `0-0`, and the simulator's seed 21 refused a call that lost its ID. Dropping the 30 minutes for every `StreamGone` was not
+built, since calls that are made offline would be lost after each long sleep.
+
+Calls that were sent are still reported as unknown before the new snapshot. A save that is made between the refusal and the call's end does not
+hold the old ID, so after a restart that call is unknown as `0-0`.
+
+**Tests.** `a_saved_call_is_not_made_again_in_a_restored_world` and its namesakes in TypeScript and C#, and the scenario `09-saved-and-switched`.
