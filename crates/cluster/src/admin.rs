@@ -11,17 +11,18 @@ use crate::{Member, Peer, VoterId};
 #[derive(Clone, Debug)]
 pub enum Command {
     /// Founds a world from the chunks of an image: of an empty world, or of a backup. Give it to
-    /// one voter. It waits for the other two, and is refused if any of the three holds a world, so
-    /// it is safe to repeat at every start.
+    /// one voter. It asks the other two, and is refused if either is silent or any of the three
+    /// holds a world, so it is safe to repeat at every start.
     Found { world: WorldId, image: Vec<Bytes> },
     /// Makes another voter the primary: the one named, or the standby that is furthest along.
     /// Give it to the primary. The reply comes once the successor leads.
     HandOver { to: Option<VoterId> },
-    /// Shuts out a voter that is gone for good, and gives its seat to a new one, which then starts
+    /// Shuts out a voter, whether or not it runs, and gives its seat to a new one, which then starts
     /// with an empty disk. Give it to the primary. `old` may be a voter that was removed before.
     Replace { old: VoterId, new: Member },
     /// Shuts out a voter that is gone for good, so that the other two can restart without its
-    /// answer. Give it to either of them. A primary commits the change; any other voter makes it alone.
+    /// answer. Give it to either of them; neither may hear it. A primary commits the change, and any
+    /// other voter makes it outside the log.
     /// **If one of their disks is old or empty, commits that only it and the removed voter held are lost.**
     Remove(VoterId),
     /// Gives up the entries that this voter knows it has lost, and that no other voter has. Give it
@@ -50,6 +51,12 @@ pub enum CommandError {
     IdTooLow(VoterId),
     #[error("{0} answered moments ago; stop it first, and wait a few seconds")]
     StillAlive(VoterId),
+    #[error(
+        "without {0}, one voter would be left alone for good; start {0}, with an empty directory if its disk is lost"
+    )]
+    Needed(VoterId),
+    #[error("this needs an answer from {0}, and none came; nothing was changed")]
+    Unanswered(VoterId),
     #[error("this needs a second voter that is reachable and in step, and there is none")]
     NoStandby,
     #[error("another command is under way")]

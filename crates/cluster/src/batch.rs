@@ -9,7 +9,7 @@ use bytes::Bytes;
 use worldkeep_log::Entry;
 use worldkeep_schema::Codec;
 
-/// The empty entry with which Raft opens a term.
+/// The empty entry with which Raft opens a term. One also comes ahead of a roster.
 pub(crate) const TERM_START: u8 = 0;
 /// One or more whole proposals.
 const WHOLE: u8 = 1;

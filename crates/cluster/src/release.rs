@@ -26,6 +26,8 @@ pub(crate) struct Release {
     released: Option<u64>,
     /// The position that committed state stands at, which is never inside a split batch.
     boundary: Position,
+    /// The bytes that had been passed on by then.
+    boundary_bytes: u64,
     unpacker: Unpacker,
     /// The last roster that was let through, until it is taken.
     roster: Option<Roster>,
@@ -81,6 +83,10 @@ impl Release {
 
     pub fn emitted_bytes(&self) -> u64 {
         self.emitted
+    }
+
+    pub fn boundary_bytes(&self) -> u64 {
+        self.boundary_bytes
     }
 
     pub fn is_serving(&self) -> bool {
@@ -149,6 +155,7 @@ impl Release {
         self.boundary = position;
         // So that a mark follows the image.
         self.count(cx, 1);
+        self.boundary_bytes = self.emitted;
     }
 
     /// Lets entries through, up to `durable`.
@@ -197,6 +204,7 @@ impl Release {
         self.released = Some(position.index);
         if self.unpacker.is_between_batches() {
             self.checksums.moved(cx, self.boundary, position);
+            self.boundary_bytes = self.emitted + bytes as u64;
             self.boundary = position;
         } else {
             self.excused_at = Some(cx.now);

@@ -84,6 +84,11 @@ impl Roster {
         Seat::all().find(|seat| self.voter(*seat) == Some(id))
     }
 
+    /// Whether `id` has no seat, and can never get one.
+    pub fn shuts_out(&self, id: VoterId) -> bool {
+        self.seat(id).is_none() && id <= self.highest_id()
+    }
+
     /// The seat that `id` holds, or held until it was removed.
     pub fn last_seat(&self, id: VoterId) -> Option<Seat> {
         self.holders()

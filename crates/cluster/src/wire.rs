@@ -110,6 +110,30 @@ pub(crate) enum Message {
     Checksums(Vec<(Place, u64)>),
     /// Answers [`Report::wants_receipt`].
     Receipt(u64),
+
+    AskConsent {
+        nonce: u64,
+        change: Change,
+    },
+    Consent {
+        nonce: u64,
+        objection: Option<Objection>,
+    },
+}
+
+/// What an operator has told the sender to do.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) enum Change {
+    Found,
+    Remove(VoterId),
+}
+
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) enum Objection {
+    HasWorld,
+    IsFounding,
+    Hears(VoterId),
+    Needs(VoterId),
 }
 
 /// The steps by which a process comes to hold its voter's seat.

@@ -288,7 +288,7 @@ impl Checkpoints {
         {
             let image = ImageId(cx.token());
             self.freed_bytes = 0;
-            self.taken_at_bytes = release.emitted_bytes();
+            self.taken_at_bytes = release.boundary_bytes();
             let source = Source::Image {
                 image,
                 pulling: false,

@@ -4,11 +4,13 @@ use bytes::Bytes;
 use worldkeep_log::Position;
 use worldkeep_schema::{Moment, WorldId};
 
+use super::consent::Poll;
 use super::seat_change::SeatChange;
 use super::store::{Lineage, Ticket};
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::{Roster, Seat};
+use crate::wire::{Change, Objection};
 use crate::{Command, CommandError, Effect, Member, VoterId};
 
 /// A command that has been accepted, and not answered yet.
@@ -20,10 +22,16 @@ pub(super) struct Pending {
 
 enum Awaited {
     Synced(Ticket),
-    /// Word from both other voters that they hold no world.
+    /// Word from both other voters that they hold no world, and then this voter's disk.
     NoWorld {
         world: WorldId,
         image: Vec<Bytes>,
+        poll: Poll,
+    },
+    /// Word from the other remaining voter that it does not hear this one either.
+    Silence {
+        gone: VoterId,
+        poll: Poll,
     },
     Founding {
         world: WorldId,
@@ -48,12 +56,26 @@ impl Voter {
             }
             Command::Purge => Err(CommandError::NoWorld),
             _ if self.pending.is_some() => Err(CommandError::Busy),
-            Command::Found { world, image } => Ok(Awaited::NoWorld { world, image }),
+            Command::Found { world, image } => {
+                let voters = self.contacts.members().iter().map(|member| member.id);
+                let others = voters.filter(|id| *id != self.store.id()).collect();
+                let poll = Poll::new(cx, Change::Found, others);
+                Ok(Awaited::NoWorld { world, image, poll })
+            }
             Command::HandOver { to } => self.hand_over(cx, to),
             Command::Replace { old, new } => self.replace(cx, old, new),
             Command::AcceptLoss => self.accept_loss(cx),
-            Command::Remove(gone) => self.remove(cx, gone),
+            Command::Remove(gone) => self.ask_to_remove(cx, gone),
         };
+        self.await_or_refuse(cx, token, accepted);
+    }
+
+    fn await_or_refuse(
+        &mut self,
+        cx: &mut Context,
+        token: u64,
+        accepted: Result<Awaited, CommandError>,
+    ) {
         match accepted {
             Ok(awaited) => {
                 self.pending = Some(Pending {
@@ -157,18 +179,47 @@ impl Voter {
         self.propose_roster(cx, roster, witness)
     }
 
-    fn remove(&mut self, cx: &mut Context, gone: VoterId) -> Result<Awaited, CommandError> {
+    /// The roster without `gone`, and the voter that stays on besides this one.
+    fn plan_removal(&self, cx: &Context, gone: VoterId) -> Result<(Roster, VoterId), CommandError> {
         let mut roster = self.roster()?;
-        let (seat, witness) = self.seat_and_witness(&roster, gone)?;
-        let answers =
-            |voter| cx.is_recent(self.heard_at.get(&voter).copied(), 2 * cx.tuning.patience());
-        if answers(gone) {
-            return Err(CommandError::StillAlive(gone));
+        if let Some(objection) = self.objection_to_removal(cx, gone)
+            && roster.seat(gone).is_some()
+        {
+            return Err(objection.into());
         }
-        if !answers(witness) {
-            return Err(CommandError::NoStandby);
+        let (seat, witness) = self.seat_and_witness(&roster, gone)?;
+        if self.is_silent(cx, witness) {
+            return Err(CommandError::Unanswered(witness));
         }
         roster.remove(seat);
+        Ok((roster, witness))
+    }
+
+    fn ask_to_remove(&self, cx: &mut Context, gone: VoterId) -> Result<Awaited, CommandError> {
+        let (_, witness) = self.plan_removal(cx, gone)?;
+        let poll = Poll::new(cx, Change::Remove(gone), vec![witness]);
+        Ok(Awaited::Silence { gone, poll })
+    }
+
+    fn advance_removal(&mut self, cx: &mut Context, gone: VoterId) {
+        if let Err(error) = self.plan_removal(cx, gone) {
+            return self.reply(cx, Err(error));
+        }
+        // A run that has just begun has not listened for long enough.
+        if !self.is_silent(cx, gone) {
+            return;
+        }
+        if let Some(poll) = self.poll().filter(|poll| !poll.undecided.is_empty()) {
+            return poll.ask(cx);
+        }
+        if let Some(Pending { token, .. }) = self.pending.take() {
+            let accepted = self.remove(cx, gone);
+            self.await_or_refuse(cx, token, accepted);
+        }
+    }
+
+    fn remove(&mut self, cx: &mut Context, gone: VoterId) -> Result<Awaited, CommandError> {
+        let (roster, witness) = self.plan_removal(cx, gone)?;
         if self.primary_id(cx) == Some(self.store.id()) {
             return self.propose_roster(cx, roster, witness);
         }
@@ -202,6 +253,33 @@ impl Voter {
         let world = cx.world.expect("a roster belongs to a world");
         self.learn(cx, Lineage { world, roster });
         self.next_query = cx.now;
+    }
+
+    fn poll(&mut self) -> Option<&mut Poll> {
+        match &mut self.pending.as_mut()?.awaited {
+            Awaited::NoWorld { poll, .. } | Awaited::Silence { poll, .. } => Some(poll),
+            _ => None,
+        }
+    }
+
+    pub(super) fn hear_consent(
+        &mut self,
+        cx: &mut Context,
+        from: VoterId,
+        nonce: u64,
+        objection: Option<Objection>,
+    ) {
+        if let Some(Err(error)) = self.poll().map(|poll| poll.hear(from, nonce, objection)) {
+            self.reply(cx, Err(error));
+        }
+    }
+
+    pub(super) fn is_founding(&self) -> bool {
+        let awaited = self.pending.as_ref().map(|pending| &pending.awaited);
+        matches!(
+            awaited,
+            Some(Awaited::NoWorld { .. } | Awaited::Founding { .. })
+        )
     }
 
     pub(super) fn awaits_roster(&self) -> bool {
@@ -244,6 +322,9 @@ impl Voter {
     }
 
     pub(super) fn advance_command(&mut self, cx: &mut Context) {
+        if let Some(Awaited::Silence { gone, .. }) = self.pending.as_ref().map(|it| &it.awaited) {
+            self.advance_removal(cx, *gone);
+        }
         let Some(pending) = &mut self.pending else {
             return;
         };
@@ -260,16 +341,31 @@ impl Voter {
         });
         let result = match &mut pending.awaited {
             Awaited::Roster { .. } if was_abandoned => Err(CommandError::NoStandby),
+            // An earlier change has committed since, and the witness is not heard any more.
+            Awaited::Roster { roster, witness }
+                if self.store.is_lineage_synced()
+                    && (self.store.roster())
+                        .is_some_and(|now| now.includes(roster) && now.shuts_out(*witness)) =>
+            {
+                Ok(())
+            }
             Awaited::Synced(ticket) if self.store.is_synced(*ticket) => Ok(()),
             Awaited::NoWorld { .. } if cx.world.is_some() => Err(CommandError::AlreadyFounded),
-            Awaited::NoWorld { world, image } => {
-                if matches!(&self.phase, Phase::Recovering(recovery) if recovery.nobody_has_a_world())
-                {
-                    // The founder's empty disk is no loss, and must say so before it holds a world.
-                    self.store.miss_nothing_after(cx, Position::default());
-                    if !self.store.is_all_synced() {
-                        return;
-                    }
+            Awaited::NoWorld { poll, .. } | Awaited::Silence { poll, .. }
+                if cx.now >= pending.deadline && !poll.undecided.is_empty() =>
+            {
+                Err(CommandError::Unanswered(poll.undecided[0]))
+            }
+            Awaited::NoWorld { poll, .. } if !poll.undecided.is_empty() => {
+                if self.has_seen_no_world {
+                    poll.ask(cx);
+                }
+                return;
+            }
+            Awaited::NoWorld { world, image, .. } => {
+                // The founder's empty disk is no loss, and must say so before it holds a world.
+                self.store.miss_nothing_after(cx, Position::default());
+                if self.store.is_all_synced() {
                     let lineage = Lineage {
                         world: *world,
                         roster: Roster::founding(self.contacts.configured()),

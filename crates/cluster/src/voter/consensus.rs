@@ -12,6 +12,7 @@ use super::election::ElectionTimer;
 use super::library::Library;
 use super::outbox::Outbox;
 use super::primary::Primary;
+use super::seat_change::is_barred;
 use super::shortcut::Shortcut;
 use super::store::Store;
 use super::translate::Outgoing;
@@ -106,6 +107,14 @@ impl Consensus {
         self.shortcut.renew_challenge(cx, seat);
     }
 
+    /// What was heard from this seat was said by a voter that has left it.
+    pub fn seat_changed(&mut self, store: &Store, seat: Seat) {
+        if let Some(primary) = &mut self.primary {
+            *primary.standby(seat) = Default::default();
+            self.library.forget(store, seat);
+        }
+    }
+
     pub fn synced(&mut self, cx: &mut Context, store: &mut Store) {
         self.library.note_synced(cx, store);
     }
@@ -173,7 +182,7 @@ impl Consensus {
         term > 0
             && match *message {
                 Raft::Vote { nonce, .. } => nonce == self.nonce,
-                Raft::TakeOver => store.unseating_term(self.seat).is_none(),
+                Raft::TakeOver => !is_barred(store, self.seat),
                 Raft::Appended { index } | Raft::Rejected { index, .. } => {
                     term != store.term() || index <= store.log.end().index
                 }
@@ -306,7 +315,9 @@ impl Consensus {
             self.library.learn_commit(&store.log, durable);
         }
         match &mut self.primary {
-            Some(primary) if primary.is_spent(cx) => {
+            Some(primary)
+                if primary.is_spent(cx) || primary.seat_change.is_stuck(cx, &self.library) =>
+            {
                 // It may be heard though it hears nothing, and the standbys would give way to it.
                 self.timer.hold_back(cx, 2 * cx.tuning.election_timeout);
                 self.library.step_down(cx, store);
@@ -318,7 +329,7 @@ impl Consensus {
                     .others()
                     .for_each(|seat| self.library.replicate(cx, store, seat));
             }
-            None if store.unseating_term(self.seat).is_some() => {}
+            None if is_barred(store, self.seat) => {}
             None if self.timer.is_due(cx, store) => self.library.campaign(cx, store),
             None => {}
         }

@@ -130,6 +130,14 @@ impl Library {
         self.progress(seat).next_idx
     }
 
+    /// The seat has passed to a machine that has acknowledged nothing.
+    pub fn forget(&mut self, store: &Store, seat: Seat) {
+        let progress = self.raft.mut_prs().get_mut(raft_id(seat));
+        let progress = progress.expect("the seats never change");
+        progress.become_probe();
+        (progress.matched, progress.next_idx) = (0, store.log.end().index + 1);
+    }
+
     fn progress(&self, seat: Seat) -> &raft::Progress {
         self.raft
             .prs()

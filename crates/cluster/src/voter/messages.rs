@@ -78,8 +78,19 @@ impl Voter {
         self.heard_at.insert(from, cx.now);
         self.release.accompanied(cx, 0);
         let is_between_holders = self.hear_stamp(cx, from, stamp);
-        if let Message::Claim(claim) = message {
-            self.hear_claim(cx, from, stamp, claim);
+        // These count before the seats are claimed, which a voter that is gone can hold up.
+        match message {
+            Message::Claim(claim) => self.hear_claim(cx, from, stamp, claim),
+            Message::AskConsent { nonce, change } => self.give_consent(cx, from, nonce, change),
+            Message::Consent { nonce, objection } => self.hear_consent(cx, from, nonce, objection),
+            Message::Answer(Answer {
+                roster: Some(ref theirs),
+                ..
+            }) => {
+                let known = self.confirmed_roster.as_ref();
+                self.confirmed_roster = Some(Roster::merged(known, theirs.clone()));
+            }
+            _ => {}
         }
         // Until there is a world, there are no seats to hold.
         if !is_between_holders && self.store.roster().is_some() {
@@ -252,6 +263,12 @@ impl Voter {
             && successors(&self.store, &self.contacts).is_empty()
             && let Some((voter, nonce)) = self.queries.pop_first()
         {
+            // A voter that is told of its removal stops. While that is on this disk alone, another
+            // voter may need it yet.
+            let is_out = |roster: Option<&Roster>| roster.is_some_and(|it| it.shuts_out(voter));
+            if is_out(self.store.roster()) && !is_out(self.confirmed_roster.as_ref()) {
+                continue;
+            }
             let (roster, end) = (self.store.roster().cloned(), Place(self.store.log.end()));
             cx.send(
                 voter,

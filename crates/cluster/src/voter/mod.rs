@@ -8,6 +8,7 @@ mod clocks;
 mod commands;
 mod commit_times;
 mod consensus;
+mod consent;
 mod disk;
 mod edges;
 mod election;
@@ -42,7 +43,7 @@ use crate::context::Context;
 use crate::feed::Feed;
 use crate::inputs::Inputs;
 use crate::release::Release;
-use crate::roster::Contacts;
+use crate::roster::{Contacts, Roster, Seat};
 use crate::uptake::{Reporter, Tally};
 use crate::wire::{Health, Message};
 use crate::{Config, ConfigError, Event, Fatal, Peer, Role, Status, VOTERS, VoterId, VoterStatus};
@@ -95,6 +96,8 @@ pub(crate) struct Voter {
     denials: other_history::Denials,
     started_at: Moment,
     heard_at: BTreeMap<VoterId, Moment>,
+    /// The changes of seats that other voters have said are on their disks.
+    confirmed_roster: Option<Roster>,
     next_query: Moment,
     /// Requests of other voters that wait for the disk, with their nonces.
     queries: BTreeMap<VoterId, u64>,
@@ -169,6 +172,7 @@ impl Voter {
             denials: BTreeMap::new(),
             started_at: cx.now,
             heard_at: BTreeMap::new(),
+            confirmed_roster: None,
             next_query: cx.now,
             queries: BTreeMap::new(),
             copy_requests: BTreeMap::new(),
@@ -224,10 +228,17 @@ impl Voter {
 
     fn learn(&mut self, cx: &mut Context, lineage: Lineage) {
         let id = self.store.id();
-        if lineage.roster.seat(id).is_none() && id <= lineage.roster.highest_id() {
+        if lineage.roster.shuts_out(id) {
             return cx.stop(Fatal::Removed(id));
         }
+        let before = self.store.roster().cloned();
         self.store.learn(cx, lineage);
+        if let (Phase::Running(consensus), Some(before), Some(after)) =
+            (&mut self.phase, before, self.store.roster())
+        {
+            let changed = Seat::all().filter(|seat| before.voter(*seat) != after.voter(*seat));
+            changed.for_each(|seat| consensus.seat_changed(&self.store, seat));
+        }
         self.keep_links(cx);
     }
 
@@ -340,7 +351,10 @@ impl Voter {
         self.release.set_input_delay(round_trip.unwrap_or_default());
         let durable = self.durable();
         self.release.advance(cx, &self.store.log, durable);
-        if let Some(roster) = self.release.take_roster() {
+        // A voter leaves only when it is told to, since the others may not know of the commit yet.
+        if let Some(roster) = self.release.take_roster()
+            && !roster.shuts_out(self.store.id())
+        {
             self.adopt_roster(cx, roster);
         }
         let others = (self.contacts.members().iter()).filter(|member| member.id != self.store.id());
@@ -407,7 +421,8 @@ impl Voter {
                 (_, Phase::Recovering(recovery)) => self
                     .claim_awaits(cx)
                     .or_else(|| Some(recovery.waiting_for(cx, self))),
-                _ => self.release.waiting_for(cx),
+                _ => (self.release.waiting_for(cx))
+                    .map(|reason| self.seat_change_awaits(cx).unwrap_or(reason)),
             },
             log_end: self.store.log.end(),
             durable: self.durable(),

@@ -2,8 +2,10 @@
 
 use std::collections::VecDeque;
 
+use super::seat_change::is_barred;
 use super::store::{Store, Ticket};
 use super::translate::Outgoing;
+use crate::batch::ROSTER;
 use crate::context::Context;
 use crate::wire::{Message, Payload, Raft, Round};
 
@@ -14,7 +16,7 @@ pub(super) struct Outbox {
 
 impl Outbox {
     pub fn post(&mut self, cx: &mut Context, store: &Store, outgoing: Outgoing) {
-        if !is_promise(&outgoing.message) {
+        if !is_promise(&outgoing.message) && !has_unsynced_roster(store, &outgoing) {
             return send(cx, store, outgoing);
         }
         let ticket = store.ticket();
@@ -54,6 +56,13 @@ fn is_promise(message: &Raft) -> bool {
     }
 }
 
+/// A roster commits only on the two voters that stay. If this disk failed to sync one that the other
+/// had been sent, the two standbys could not go on.
+fn has_unsynced_roster(store: &Store, outgoing: &Outgoing) -> bool {
+    (outgoing.entries.iter())
+        .any(|it| it.kind == ROSTER && it.position.index > store.synced_index())
+}
+
 fn supersedes(later: &Outgoing, earlier: &Outgoing) -> bool {
     match (&later.message, &earlier.message) {
         (Raft::Appended { index: new }, Raft::Appended { index: old }) => {
@@ -70,8 +79,8 @@ fn send(cx: &mut Context, store: &Store, outgoing: Outgoing) {
         message,
         entries,
     } = outgoing;
-    let is_past_its_seat = matches!(message, Raft::Append { .. } | Raft::Synced { .. })
-        && store.unseating_term(to).is_some_and(|last| last < term);
+    let is_past_its_seat =
+        matches!(message, Raft::Append { .. } | Raft::Synced { .. }) && is_barred(store, to);
     if let Some(voter) = store.roster().and_then(|roster| roster.voter(to))
         && !store.refuses(to)
         && !is_past_its_seat

@@ -197,7 +197,7 @@ impl Primary {
         {
             self.in_flight_bytes -= bytes;
         }
-        let may_append = store.is_all_synced() && self.packer.is_between_proposals();
+        let may_append = self.packer.is_between_proposals();
         self.seat_change.advance(cx, store, library, may_append);
         if !self.is_append_due(cx, store) {
             return;

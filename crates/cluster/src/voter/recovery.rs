@@ -451,7 +451,7 @@ impl Recovery {
         }
         let successors = names(successors(store, contacts));
         match &self.step {
-            _ if self.nobody_has_a_world => crate::Status::FOUNDING.into(),
+            _ if self.nobody_has_a_world && is_heard => crate::Status::FOUNDING.into(),
             _ if store
                 .roster()
                 .is_some_and(|roster| roster.seat(store.id()).is_none()) =>
@@ -485,7 +485,7 @@ impl Recovery {
 
 impl Voter {
     /// Whether `remove-voter` would take this voter to be gone.
-    fn is_silent(&self, cx: &Context, voter: VoterId) -> bool {
+    pub(super) fn is_silent(&self, cx: &Context, voter: VoterId) -> bool {
         let heard_at = self.heard_at.get(&voter).unwrap_or(&self.started_at);
         cx.now.since(*heard_at) >= 2 * cx.tuning.patience()
     }
@@ -496,6 +496,8 @@ impl Voter {
             [voter] if self.is_silent(cx, voter) => {
                 if self.store.lost_through() > self.store.log.end() {
                     "; start it, since it may hold the only copy of what this voter has lost"
+                } else if self.needs(voter) {
+                    "; start it, with an empty directory if its disk is lost"
                 } else {
                     "; start it, or if it is gone for good, remove it"
                 }

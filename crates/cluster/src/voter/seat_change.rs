@@ -3,15 +3,16 @@
 //! The voter that leaves may hold the second copy of a commit. So the primary holds proposals back,
 //! appends the roster only once the other voter that stays has its whole log, and goes on only when
 //! the roster is in force. Whichever primary commits that entry, and however late, everything before
-//! it is on both voters that stay. Nothing behind it can count on the one that leaves, not even a term's
-//! first entry: a later primary that holds the roster sends that voter no entries, and that voter does
-//! not stand while it holds the roster itself.
+//! it is on both voters that stay. Neither the entry nor anything behind it can count on the one that
+//! leaves, which is [barred](is_barred).
 
 use worldkeep_schema::{Codec, Moment};
 
+use super::Voter;
 use super::library::Library;
 use super::store::Store;
-use crate::batch::ROSTER;
+use crate::VOTERS;
+use crate::batch::{ROSTER, TERM_START};
 use crate::context::Context;
 use crate::roster::{Roster, Seat};
 
@@ -23,29 +24,46 @@ pub(super) enum SeatChange {
         roster: Roster,
         witness: Seat,
         until: Moment,
+        /// Whether the log has got an empty entry since the command. Acknowledging that shows that
+        /// the witness works now, which being level in a quiet world does not.
+        has_probed: bool,
     },
-    Appended(Roster),
-    /// The witness did not catch up in time, and nothing was appended.
+    Appended {
+        roster: Roster,
+        index: u64,
+        until: Moment,
+    },
+    /// The witness did not catch up in time, and the roster was not appended.
     Abandoned,
 }
 
 impl SeatChange {
     /// `witness` is the seat of the standby that stays.
     pub fn new(cx: &Context, store: &Store, roster: Roster, witness: Seat) -> Self {
-        let patience = cx.tuning.patience();
         SeatChange::Waiting {
             roster,
             witness,
-            until: cx.now + patience + 2 * store.last_sync_took().min(patience),
+            until: deadline(cx, store),
+            has_probed: false,
         }
     }
 
     /// Proposals wait while it is.
     pub fn is_under_way(&self) -> bool {
-        matches!(self, SeatChange::Waiting { .. } | SeatChange::Appended(_))
+        matches!(
+            self,
+            SeatChange::Waiting { .. } | SeatChange::Appended { .. }
+        )
     }
 
-    /// `may_append`: the log is synced here, and does not end inside a split proposal.
+    /// Whether the roster fails to commit. Nothing else can either, so the primary must not go on
+    /// passing for one that works.
+    pub fn is_stuck(&self, cx: &Context, library: &Library) -> bool {
+        matches!(self, SeatChange::Appended { index, until, .. }
+            if library.commit() < *index && cx.now >= *until + cx.tuning.patience())
+    }
+
+    /// `may_append`: the log does not end inside a split proposal.
     pub fn advance(
         &mut self,
         cx: &mut Context,
@@ -55,16 +73,62 @@ impl SeatChange {
     ) {
         *self = match self {
             SeatChange::Waiting { until, .. } if cx.is_due(*until) => SeatChange::Abandoned,
+            SeatChange::Waiting { .. } if !may_append => return,
+            SeatChange::Waiting { has_probed, .. } if !*has_probed => {
+                *has_probed = true;
+                return library.append(cx, store, TERM_START, Default::default());
+            }
             SeatChange::Waiting {
                 roster, witness, ..
-            } if may_append && library.matched(*witness) == store.log.end().index => {
+            } if store.synced_index().min(library.matched(*witness)) == store.log.end().index => {
                 library.append(cx, store, ROSTER, roster.to_bytes().into());
-                SeatChange::Appended(roster.clone())
+                SeatChange::Appended {
+                    roster: roster.clone(),
+                    index: store.log.end().index,
+                    until: deadline(cx, store),
+                }
             }
-            SeatChange::Appended(roster) if store.roster().is_some_and(|r| r.includes(roster)) => {
+            SeatChange::Appended { roster, .. }
+                if store.roster().is_some_and(|r| r.includes(roster)) =>
+            {
                 SeatChange::None
             }
             _ => return,
         };
+    }
+}
+
+/// For an entry that is appended now to be synced here and on the witness.
+fn deadline(cx: &Context, store: &Store) -> Moment {
+    let patience = cx.tuning.patience();
+    cx.now + patience + 2 * store.last_sync_took().min(patience)
+}
+
+/// Whether the voter in `seat` is sent no entries and does not stand, because a roster in this log
+/// takes its seat. Once an operator has removed one of the two that stay, nobody else can help to
+/// commit that roster, and no commit could have a second lasting copy anyway.
+pub(super) fn is_barred(store: &Store, seat: Seat) -> bool {
+    (store.coming_roster().zip(store.roster())).is_some_and(|(coming, known)| {
+        coming.voter(seat) != known.voter(seat)
+            && seat.others().all(|other| known.voter(other).is_some())
+    })
+}
+
+impl Voter {
+    /// The silent voters for which the world waits, if it is in the middle of a change of seats.
+    pub(super) fn seat_change_awaits(&self, cx: &Context) -> Option<String> {
+        let members = Vec::from_iter(self.store.roster()?.members().map(|member| member.id));
+        let coming = self.store.coming_roster();
+        // It may have been shut out already, and then hears nobody until the newcomer is there.
+        if members.len() < VOTERS && (coming.iter()).any(|it| it.shuts_out(self.store.id())) {
+            return Some("its replacement; start the new voter and the one that stays".into());
+        }
+        let is_changing = coming.is_some()
+            || members.len() < VOTERS
+            || (members.iter()).any(|id| self.store.incarnations().of(*id).is_none());
+        let mut silent = members;
+        silent.retain(|id| *id != self.store.id() && self.is_silent(cx, *id));
+        (is_changing && !silent.is_empty() && self.primary_id(cx).is_none())
+            .then(|| self.describe_unanswered(cx, silent))
     }
 }

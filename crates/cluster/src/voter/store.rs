@@ -345,13 +345,10 @@ impl Store {
         self.is_all_synced() && !cx.is_recent(self.last_sync_ended, rest)
     }
 
-    /// The term of a roster in the log, not in force yet, that takes this seat from its voter.
-    pub fn unseating_term(&self, seat: Seat) -> Option<u64> {
-        let (known, (Place(position), logged)) =
-            self.roster().zip(self.metadata.logged_roster.as_ref())?;
-        let unseats =
-            || Roster::merged(Some(known), logged.clone()).voter(seat) != known.voter(seat);
-        (self.log.holds(*position) && unseats()).then_some(position.term)
+    /// The roster as it will be, if the log holds a change that is not in force yet.
+    pub fn coming_roster(&self) -> Option<Roster> {
+        let (Place(position), logged) = self.metadata.logged_roster.as_ref()?;
+        (self.log.holds(*position)).then(|| Roster::merged(self.roster(), logged.clone()))
     }
 
     pub fn standings(&self) -> Standings {

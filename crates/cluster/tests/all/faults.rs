@@ -9,6 +9,7 @@ use worldkeep_log::{Disk, MemoryDisk};
 use crate::absence::has_out;
 use crate::harness::{Cluster, FIRST_EDGE, Name, TWIN, member, ms, tiny};
 use crate::operations::replace;
+use crate::seats::go_on_after_failure;
 
 const EDGES: u32 = 6;
 const THREADS: usize = 4;
@@ -371,10 +372,12 @@ impl Storm {
 
     /// Asks for a replacement just as the primary loses touch, so that it may take effect late or
     /// never. The voter that was to leave goes on running, and any one disk may be lost meanwhile.
-    fn replace_a_voter_in_doubt(&mut self) {
+    fn replace_a_voter_in_doubt(&mut self, head_start: Option<Duration>) {
         let cluster = &mut self.cluster;
         cluster.run_loaded(ms(1_000));
         let [primary, old, witness] = cluster.roles();
+        begin_replacing(cluster, primary, old);
+        head_start.inspect(|time| cluster.run(*time));
         for other in [old, witness] {
             for cut in [(primary, other), (other, primary)] {
                 if cluster.rng.u8(..4) > 0 {
@@ -382,12 +385,6 @@ impl Storm {
                 }
             }
         }
-        let command = Command::Replace {
-            old: VoterId(old),
-            new: member(4),
-        };
-        cluster.inject(primary, Event::Command { token: 0, command });
-        cluster.machine(old).may_stop = true;
         let voters = std::mem::replace(&mut cluster.voters, vec![primary, witness, 4]);
         cluster.isolate(4);
         cluster.start(4);
@@ -490,6 +487,15 @@ impl Storm {
     }
 }
 
+fn begin_replacing(cluster: &mut Cluster, primary: Name, old: Name) {
+    let command = Command::Replace {
+        old: VoterId(old),
+        new: member(4),
+    };
+    cluster.inject(primary, Event::Command { token: 0, command });
+    cluster.machine(old).may_stop = true;
+}
+
 /// Returns a summary that differs if the run does.
 fn run(seed: u64) -> (u64, usize, u64) {
     weather(&mut Storm::new(seed), seed)
@@ -501,7 +507,7 @@ fn weather(storm: &mut Storm, seed: u64) -> (u64, usize, u64) {
     match seed % 4 {
         0 => storm.replace_a_voter(),
         1 => storm.run_twins(),
-        2 => storm.replace_a_voter_in_doubt(),
+        2 => storm.replace_a_voter_in_doubt(None),
         _ => storm.diverge(),
     }
     storm.end();
@@ -555,6 +561,38 @@ fn no_durable_batch_is_lost_to_disks_from_an_earlier_absence() {
         // What a narrow link has queued trickles in at its rate, so that fault lasts until then.
         storm.cluster.run(storm.cluster.backlog());
         storm.end();
+    });
+}
+
+#[test]
+fn no_durable_batch_is_lost_to_faults_in_the_middle_of_a_replacement() {
+    run_seeds(|seed| {
+        let mut storm = Storm::new(seed);
+        let head_start = Duration::from_micros(storm.cluster.rng.u64(..8_000));
+        storm.replace_a_voter_in_doubt(Some(head_start));
+        storm.end();
+    });
+}
+
+#[test]
+fn no_durable_batch_is_lost_and_the_world_goes_on_if_a_voter_fails_in_a_replacement() {
+    run_seeds(|seed| {
+        let mut cluster = Cluster::new(seed, tiny(), 2);
+        for voter in 1..=3 {
+            cluster.machine(voter).disk_latency = ms(cluster.rng.u64(1..4));
+        }
+        cluster.run_loaded(ms(300));
+        let mut roles = cluster.roles();
+        cluster.rng.shuffle(&mut roles[1..]);
+        cluster.network.loss = cluster.rng.f64().powi(3) * 0.3;
+        begin_replacing(&mut cluster, roles[0], roles[2]);
+        let (loaded, idle) = (cluster.rng.u64(..24), cluster.rng.u64(..2_000));
+        cluster.run_loaded(ms(loaded));
+        cluster.run(Duration::from_micros(idle));
+        let (failed, returns) = (roles[cluster.rng.usize(..3)], cluster.rng.bool());
+        cluster.cut_power(failed);
+        cluster.network.loss = 0.0;
+        go_on_after_failure(&mut cluster, roles, failed, returns);
     });
 }
 

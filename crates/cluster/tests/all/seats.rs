@@ -1,9 +1,15 @@
 //! Changes of the roster, which commit through the log.
 
+use std::time::Duration;
+
 use worldkeep_cluster::{Command, CommandError, Event, Fatal, VoterId};
 use worldkeep_log::MemoryDisk;
+use worldkeep_schema::WorldId;
 
-use crate::harness::{Cluster, Name, member, ms, tiny};
+use crate::harness::{Cluster, Name, State, WORLD, member, ms, tiny};
+
+/// Shorter than any hop or sync.
+const STEP: Duration = Duration::from_micros(25);
 
 fn replacing(old: Name) -> Command {
     Command::Replace {
@@ -21,6 +27,274 @@ fn start_newcomer(cluster: &mut Cluster, staying: [Name; 2]) {
     let voters = std::mem::replace(&mut cluster.voters, vec![staying[0], staying[1], 4]);
     cluster.start(4);
     cluster.voters = voters;
+}
+
+/// A quiet world whose primary has just been told to replace a standby that runs. Returns the
+/// primary, the standby that stays and the one that leaves.
+fn begin_replacement(seed: u64) -> (Cluster, [Name; 3]) {
+    let mut cluster = Cluster::new(seed, tiny(), 0);
+    cluster.run(ms(1_000));
+    let roles @ [primary, _, old] = cluster.roles();
+    cluster.machine(old).may_stop = true;
+    let command = replacing(old);
+    cluster.inject(primary, Event::Command { token: 0, command });
+    (cluster, roles)
+}
+
+/// The same, as far as the primary's appending the roster, which it has not synced yet.
+fn log_replacement(seed: u64) -> (Cluster, [Name; 3]) {
+    let (mut dry_run, [primary, ..]) = begin_replacement(seed);
+    dry_run.run(ms(100));
+    let end = dry_run.status(primary).log_end;
+    let (mut cluster, roles) = begin_replacement(seed);
+    while cluster.status(primary).log_end < end {
+        cluster.run(STEP);
+    }
+    (cluster, roles)
+}
+
+/// The times from now, up to `limit`, by which some node has just sent something.
+fn times_of_messages(mut cluster: Cluster, limit: Duration) -> Vec<Duration> {
+    let times = (1..).map(|steps| STEP * steps).take_while(|at| *at < limit);
+    let sending = times.filter(|_| !cluster.record(|cluster| cluster.run(STEP)).is_empty());
+    [Duration::ZERO].into_iter().chain(sending).collect()
+}
+
+fn waiting_for(cluster: &Cluster, name: Name) -> String {
+    cluster.status(name).waiting_for.unwrap_or_default()
+}
+
+/// Does what the statuses ask about a voter that has failed, and requires commits. A machine that
+/// was told that it was removed is never started again.
+pub fn go_on_after_failure(cluster: &mut Cluster, roles: [Name; 3], failed: Name, returns: bool) {
+    let [primary, witness, old] = roles;
+    cluster.run(ms(4_000));
+    start_newcomer(cluster, [primary, witness]);
+    cluster.run(ms(4_000));
+    if returns {
+        cluster.start(failed);
+    } else if cluster.leader().is_none() {
+        let advises = |name: &Name| {
+            let advice = waiting_for(cluster, *name);
+            advice.contains(&format!("voter {failed}")) && advice.contains("remove it")
+        };
+        assert!(cluster.up().iter().any(advises), "no status names {failed}");
+        let survivor = if failed == primary { witness } else { primary };
+        let remove = Command::Remove(VoterId(failed));
+        assert_eq!(cluster.command(survivor, remove), Ok(()));
+    }
+    cluster.run(ms(4_000));
+    if !lists(cluster, cluster.leader().expect("nobody leads"), 4) {
+        assert_eq!(cluster.machine(old).fatal, None);
+        cluster.cut_power(4);
+    }
+    cluster.settle();
+}
+
+#[test]
+fn a_replacement_survives_the_failure_of_any_voter_after_any_message() {
+    for seed in [11, 12] {
+        for time in times_of_messages(begin_replacement(seed).0, ms(12)) {
+            for (role, returns) in (0..3).flat_map(|role| [(role, false), (role, true)]) {
+                println!("seed {seed}: role {role} fails after {time:?}; returns: {returns}");
+                let (mut cluster, roles) = begin_replacement(seed);
+                cluster.run(time);
+                match seed % 2 {
+                    0 => cluster.cut_power(roles[role]),
+                    _ if cluster.is_up(roles[role]) => cluster.kill(roles[role]),
+                    _ => {}
+                }
+                go_on_after_failure(&mut cluster, roles, roles[role], returns);
+            }
+        }
+    }
+}
+
+#[test]
+fn the_standbys_go_on_when_the_primarys_disk_fails_on_the_roster() {
+    let (mut cluster, [primary, witness, old]) = log_replacement(13);
+    cluster.machine(primary).disk.fail_after(0);
+    cluster.round_trip(witness);
+    assert!(lists(&cluster, witness, old));
+}
+
+#[test]
+fn a_roster_does_not_commit_on_the_voter_that_leaves() {
+    let (mut cluster, [primary, witness, old]) = log_replacement(14);
+    cluster.network.cuts.insert((primary, witness));
+    cluster.cut_power(witness);
+    let roster = cluster.status(primary).log_end.index;
+    cluster.run(ms(5_000));
+    assert!(cluster.status(primary).durable < roster);
+    assert!(cluster.is_up(old) && lists(&cluster, primary, old));
+}
+
+/// It copies the entry when it restarts. The last release also sent it there.
+#[test]
+fn two_voters_go_on_though_only_the_one_that_leaves_has_the_roster() {
+    let (mut cluster, roles @ [primary, witness, old]) = log_replacement(15);
+    (cluster.network.cuts).extend([(primary, witness), (witness, primary)]);
+    cluster.kill(old);
+    cluster.start(old);
+    cluster.run(ms(100));
+    assert!(cluster.status(old).log_end > cluster.status(witness).log_end);
+    cluster.cut_power(primary);
+    go_on_after_failure(&mut cluster, roles, primary, false);
+}
+
+#[test]
+fn a_voter_is_not_told_to_leave_while_only_one_other_knows_why() {
+    let (mut cluster, [primary, witness, old]) = log_replacement(16);
+    cluster.network.cuts.insert((witness, primary));
+    cluster.run(ms(10));
+    assert!(lists(&cluster, witness, 4));
+    cluster.network.cuts.insert((primary, witness));
+    cluster.run(ms(1_000));
+    cluster.cut_power(witness);
+    cluster.machine(witness).disk = MemoryDisk::default();
+    cluster.network.cuts.clear();
+    cluster.run(ms(5_000));
+    let remove = Command::Remove(VoterId(witness));
+    assert_eq!(cluster.command(primary, remove), Ok(()));
+    start_newcomer(&mut cluster, [primary, witness]);
+    cluster.run_until(ms(5_000), "the exit", |cluster| !cluster.is_up(old));
+    cluster.settle();
+}
+
+#[test]
+fn a_second_replacement_waits_for_the_first_newcomer() {
+    for seed in 0..10 {
+        let (mut cluster, [primary, witness, _]) = begin_replacement(seed);
+        cluster.machine(primary).disk_latency = ms(4);
+        cluster.machine(witness).disk_latency = ms(8);
+        cluster.run_until(ms(500), "a reply", |cluster| !cluster.replies.is_empty());
+        let to = Some(VoterId(4));
+        let second = Command::Replace {
+            old: VoterId(witness),
+            new: member(5),
+        };
+        let newcomer = cluster.status(primary).voters.into_iter();
+        let synced = newcomer.filter(|voter| voter.member == member(4));
+        assert_eq!(Vec::from_iter(synced.map(|it| it.synced)), [Some(0)]);
+        for command in [Command::HandOver { to }, second] {
+            let result = cluster.command(primary, command);
+            assert_eq!(result, Err(CommandError::NoStandby));
+        }
+        start_newcomer(&mut cluster, [primary, witness]);
+        cluster.run(ms(2_000));
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_replacement_is_refused_just_after_the_other_standby_has_died() {
+    let (mut cluster, [primary, witness, old]) = begin_replacement(17);
+    cluster.cut_power(witness);
+    cluster.round_trip(primary);
+    cluster.run(ms(2_000));
+    assert_eq!(cluster.replies[&0], Err(CommandError::NoStandby));
+    assert!(cluster.round_trip(old) < ms(50));
+}
+
+#[test]
+fn a_voter_that_either_other_one_hears_is_not_removed() {
+    let mut cluster = Cluster::new(18, tiny(), 0);
+    let [primary, standby, _] = cluster.roles();
+    (cluster.network.cuts).extend([(primary, standby), (standby, primary)]);
+    cluster.run(ms(4_000));
+    for (asked, gone) in [(standby, primary), (primary, standby)] {
+        let result = cluster.command(asked, Command::Remove(VoterId(gone)));
+        assert_eq!(result, Err(CommandError::StillAlive(VoterId(gone))));
+    }
+    cluster.network.cuts.clear();
+    cluster.settle();
+}
+
+#[test]
+fn voters_that_have_just_started_do_not_take_the_third_for_silent() {
+    let mut cluster = Cluster::new(19, tiny(), 0);
+    (1..=2).for_each(|voter| cluster.cut_power(voter));
+    cluster.isolate(3);
+    (1..=2).for_each(|voter| cluster.start(voter));
+    cluster.run(ms(100));
+    let command = Command::Remove(VoterId(3));
+    cluster.inject(1, Event::Command { token: 0, command });
+    cluster.run(ms(500));
+    cluster.network.cuts.clear();
+    cluster.settle();
+    let refusal = CommandError::StillAlive(VoterId(3));
+    assert_eq!(cluster.replies[&0], Err(refusal));
+}
+
+#[test]
+fn two_removals_never_leave_one_voter() {
+    let mut cluster = Cluster::new(20, tiny(), 0);
+    let [primary, witness, first] = cluster.roles();
+    cluster.isolate(first);
+    cluster.run(ms(3_000));
+    let end = cluster.status(primary).log_end.index;
+    let command = Command::Remove(VoterId(first));
+    cluster.inject(primary, Event::Command { token: 0, command });
+    // An empty entry comes ahead of the roster.
+    while cluster.status(primary).log_end.index < end + 2 && cluster.replies.is_empty() {
+        cluster.run(STEP);
+    }
+    cluster.cut_power(witness);
+    cluster.network.cuts.clear();
+    cluster.run(ms(6_000));
+    for asked in [primary, first] {
+        let result = cluster.command(asked, Command::Remove(VoterId(witness)));
+        assert!(result.unwrap_err().to_string().contains("empty directory"));
+    }
+    cluster.machine(first).may_stop = true;
+    cluster.machine(witness).disk = MemoryDisk::default();
+    cluster.start(witness);
+    cluster.run(ms(3_000));
+    cluster.settle();
+}
+
+fn founding(world: WorldId) -> Command {
+    let image = State::default().image();
+    Command::Found { world, image }
+}
+
+#[test]
+fn no_world_is_founded_on_the_word_of_voters_that_have_stopped_since() {
+    for delay in [0, 10_000] {
+        let mut cluster = Cluster::new(21, tiny(), 0);
+        (1..=3).for_each(|voter| cluster.kill(voter));
+        let disks = [1, 2, 3].map(|voter| std::mem::take(&mut cluster.machine(voter).disk));
+        (1..=3).for_each(|voter| cluster.start(voter));
+        cluster.run(ms(1_000));
+        (2..=3).for_each(|voter| cluster.cut_power(voter));
+        cluster.run(ms(delay));
+        assert!(delay == 0 || !cluster.status(1).awaits_founding());
+        assert!(cluster.command(1, founding(WorldId([2; 16]))).is_err());
+        for (voter, disk) in (1..=3).zip(disks).skip(1) {
+            cluster.machine(voter).disk = disk;
+            cluster.start(voter);
+        }
+        cluster.settle();
+        assert_eq!(cluster.status(1).world, Some(WORLD));
+    }
+}
+
+#[test]
+fn two_voters_that_are_told_to_found_a_world_do_not_both_do_it() {
+    for delay in (0..8).map(ms) {
+        let mut cluster = Cluster::unfounded(22, tiny());
+        cluster.run(ms(1_000));
+        for voter in [1, 2] {
+            let (token, command) = (voter.into(), founding(WorldId([voter as u8; 16])));
+            cluster.inject(voter, Event::Command { token, command });
+            cluster.run(delay);
+        }
+        cluster.run(ms(1_000));
+        if cluster.replies.values().all(Result::is_err) {
+            cluster.found();
+        }
+        cluster.settle();
+    }
 }
 
 #[test]
@@ -62,27 +336,22 @@ fn a_voter_is_not_replaced_while_it_holds_the_second_copy_of_a_commit() {
 
 #[test]
 fn a_replacement_that_commits_late_leaves_every_commit_on_both_voters_that_stay() {
-    let mut cluster = Cluster::new(3, tiny(), 0);
-    cluster.run(ms(200));
-    let [primary, witness, old] = cluster.roles();
+    let (mut cluster, [primary, witness, old]) = log_replacement(3);
     let records = cluster.referee.records();
-    cluster.machine(old).may_stop = true;
-    cluster.isolate(witness);
+    cluster.machine(witness).disk_stalled_until = cluster.now + ms(2_200);
     cluster.network.cuts.insert((old, primary));
-    let command = replacing(old);
-    cluster.inject(primary, Event::Command { token: 0, command });
     cluster.submit(primary, 10);
     cluster.run(ms(100));
     cluster.network.cuts.remove(&(old, primary));
+    cluster.run(ms(2_000));
+    assert_eq!(cluster.referee.records(), records);
+
+    start_newcomer(&mut cluster, [primary, witness]);
     cluster.run(ms(2_000));
     assert_eq!(
         cluster.machine(old).fatal,
         Some(Fatal::Removed(VoterId(old)))
     );
-    assert_eq!(cluster.referee.records(), records);
-
-    cluster.network.cuts.clear();
-    start_newcomer(&mut cluster, [primary, witness]);
     cluster.settle();
     assert!(lists(&cluster, witness, 4));
 }

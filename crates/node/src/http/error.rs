@@ -111,7 +111,9 @@ impl From<CommandError> for HttpError {
             CommandError::NotVoter | CommandError::NotPrimary(_) => {
                 (StatusCode::MISDIRECTED_REQUEST, "wrong_node")
             }
-            CommandError::NoStandby | CommandError::Busy => return Self::unavailable(error),
+            CommandError::NoStandby | CommandError::Unanswered(_) | CommandError::Busy => {
+                return Self::unavailable(error);
+            }
             CommandError::TimedOut | CommandError::Disk(_) => return Self::in_doubt(error),
             _ => (StatusCode::CONFLICT, "refused"),
         };
