@@ -135,6 +135,11 @@ pub fn player_identity(subject: &str) -> Identity {
     identity_of(PLAYER_ISSUER, subject)
 }
 
+/// The identity behind a token from [`Signer::for_admins`].
+pub fn admin_identity(subject: &str) -> Identity {
+    identity_of(ADMIN_ISSUER, subject)
+}
+
 /// A subject for a guest who is admitted now.
 pub fn guest_subject(clock: &TokenClock) -> String {
     let random = u128::from_le_bytes(crate::random_bytes());

@@ -5,9 +5,9 @@ use crate::{Config, Mail, Part, Post, ToCommitted, ToReplica, ToShard};
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_cluster::{DurableBatch, Event, ImageId, Mark, Restore};
-use worldkeep_schema::{Clock, Codec, Moment};
+use worldkeep_schema::{Clock, Codec, Moment, Offset};
 use worldkeep_sessions::{Committed, CommittedOutput, CommittedStatus};
-use worldkeep_state::{Input, World};
+use worldkeep_state::{Change, Input, World};
 
 /// How soon to look again whether the shards have read what a mark follows.
 const MARK_RECHECK: Duration = Duration::from_millis(2);
@@ -60,6 +60,10 @@ impl CommittedPart {
 
     pub fn world(&self) -> Option<&World> {
         self.committed.world()
+    }
+
+    pub fn changes_at(&self, offset: Offset) -> Option<impl Iterator<Item = Change<'_>>> {
+        self.committed.changes_at(offset)
     }
 
     pub fn status(&self) -> CommittedStatus {

@@ -97,6 +97,13 @@ pub enum Action {
     PublishWithConsent(Publish, Vec<String>),
     /// For administrators.
     Edit(Box<Edit>),
+    /// For administrators: an `INSERT`, `UPDATE` or `DELETE`, whose rows the writer finds. It ends as
+    /// an [`Edit`] does, with the number of rows after `by`, or as a dry run if it finds none.
+    Statement {
+        statement: Box<Query>,
+        by: String,
+        dry_run: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]

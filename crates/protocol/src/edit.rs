@@ -1,6 +1,6 @@
 //! An administrator's change to the rows of one table, which runs no logic.
 
-use crate::TableShape;
+use crate::{QueryError, TableShape};
 use worldkeep_schema::limits::TRANSACTION_BYTES_MAX;
 use worldkeep_schema::{Codec, Reader, Type, Value};
 
@@ -13,11 +13,11 @@ pub struct Edit {
     /// The columns that an update or a deletion rests on. They must be as in its old row, and an
     /// update writes no others.
     pub compared: Vec<u16>,
-    /// The table's counter gives only values above this from now on.
+    /// The table's counter gives only values above this from now on. New rows raise it anyway.
     pub highest_id: u64,
     /// The administrator's name.
     pub by: String,
-    /// Undoes it all; the outcome is then `Refusal::DryRun`.
+    /// Undoes it all; the outcome is then `Refusal::DryRun`, with the highest id of a new row in digits.
     pub dry_run: bool,
 }
 
@@ -42,6 +42,13 @@ pub enum EditError {
     Outdated,
     #[error("{problem}")]
     Row { position: u32, problem: String },
+    #[error("{0}")]
+    Statement(QueryError),
+    #[error(
+        "the edit writes more than the limit of {TRANSACTION_BYTES_MAX} bytes; \
+         a row that is updated or deleted counts whole"
+    )]
+    TooLarge,
 }
 
 impl RowEdit {
@@ -73,9 +80,13 @@ impl Edit {
         }
     }
 
-    /// Keeps the game from giving a new row's id out again, if its key is one unsigned integer.
-    pub fn reserve_id(&mut self, key: &[u8]) {
-        let [column] = self.shape.key[..] else { return };
+    /// The id that the game must not give out again once a new row has this key, if that is one
+    /// unsigned integer. Games set the top of a type's range aside for special rows, and a counter
+    /// that was raised to there would soon run out.
+    pub fn counted_id(&self, key: &[u8]) -> Option<u64> {
+        let [column] = self.shape.key[..] else {
+            return None;
+        };
         let mut ty = &self.shape.columns[usize::from(column)].ty;
         // A wrapper, such as `ItemId(u64)`, is encoded as what it wraps.
         while let Type::Struct(wrapper) = ty
@@ -83,8 +94,15 @@ impl Edit {
         {
             ty = &only.ty;
         }
-        if let Ok(Value::Unsigned(id)) = Value::read(ty, &mut Reader::new(key)) {
-            self.highest_id = self.highest_id.max(id);
+        let greatest = match ty {
+            Type::U8 => u8::MAX.into(),
+            Type::U16 => u16::MAX.into(),
+            Type::U32 => u32::MAX.into(),
+            _ => u64::MAX,
+        };
+        match Value::read(ty, &mut Reader::new(key)) {
+            Ok(Value::Unsigned(id)) if id < greatest - greatest / 256 => Some(id),
+            _ => None,
         }
     }
 }

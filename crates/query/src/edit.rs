@@ -19,8 +19,6 @@ pub struct EditStatement<'c> {
     kind: Kind,
     /// The condition's query, unless it inserts.
     rows_query: Option<Query>,
-    /// Every column that it names.
-    compared: Vec<u16>,
 }
 
 enum Kind {
@@ -69,7 +67,6 @@ impl<'c> EditStatement<'c> {
         if rest.take_words(&["INSERT", "INTO"]) {
             return Self::insertion(catalog, rest, given);
         }
-        let whole = rest;
         let is_update = rest.take_words(&["UPDATE"]);
         if !is_update && !rest.take_words(&["DELETE", "FROM"]) {
             return Err(invalid(
@@ -95,12 +92,6 @@ impl<'c> EditStatement<'c> {
             None => Kind::Delete,
         };
         let (name, condition, limit) = (table.name(), condition.short_text(), Edit::ROWS_MAX + 1);
-        let columns = (0..).zip(&table.definition().columns);
-        let is_named = |column: &str| {
-            whole
-                .names()
-                .any(|it| it.value.eq_ignore_ascii_case(column))
-        };
         Ok(EditStatement {
             table,
             kind,
@@ -108,10 +99,6 @@ impl<'c> EditStatement<'c> {
                 text: format!("SELECT * FROM \"{name}\" WHERE {condition} LIMIT {limit}"),
                 parameters: query.parameters.clone(),
             }),
-            compared: columns
-                .filter(|it| is_named(&it.1.name))
-                .map(|it| it.0)
-                .collect(),
         })
     }
 
@@ -176,7 +163,6 @@ impl<'c> EditStatement<'c> {
             table,
             kind: Kind::Insert(rows.collect::<Result<_>>()?),
             rows_query: None,
-            compared: Vec::new(),
         })
     }
 
@@ -220,7 +206,6 @@ impl<'c> EditStatement<'c> {
             Kind::Insert(rows) => {
                 for values in rows {
                     let row = self.row(None, values)?;
-                    edit.reserve_id(layout.key(&row, &mut Vec::new()));
                     push(&mut edit, RowEdit::Insert(row))?;
                 }
             }
@@ -236,7 +221,7 @@ impl<'c> EditStatement<'c> {
                 }
             }
         }
-        edit.compared = self.compared.clone();
+        edit.compared = (0..layout.column_count() as u16).collect();
         Ok(edit)
     }
 

@@ -135,6 +135,11 @@ impl Writer {
             Action::Call { .. } => unreachable!("calls are parsed apart"),
             Action::Refuse(refusal) => self.refuse(ticket, None, refusal),
             Action::Edit(edit) => self.edit(ticket, sender, &edit),
+            Action::Statement {
+                statement,
+                by,
+                dry_run,
+            } => self.edit_by_statement(ticket, sender, &statement, (by, dry_run)),
             Action::Timer(command) => self.command_timer(ticket, sender, command),
             Action::Publish(publish) => {
                 self.begin_publish(ticket, sender.principal, publish, Vec::new())

@@ -1,15 +1,56 @@
-//! Applies an administrator's edits. Finding their rows is a read, which a node has done, so the
-//! writer only looks each up by its key and checks that it is still as it was read.
+//! Applies an administrator's edits. A statement finds its rows here, with no call between that and
+//! its writes. Anywhere else it would read rows that calls go on changing.
 
 use crate::Writer;
 use crate::calls::{Sender, Ticket, check_size, request_cause};
-use worldkeep_protocol::{Edit, EditError, RowEdit, TableShape};
+use worldkeep_protocol::{Edit, EditError, Query, RowEdit, TableShape};
 use worldkeep_schema::{Codec, Outcome, Refusal, RowLayout, TableId, TableKind};
-use worldkeep_state::Transaction;
+use worldkeep_state::{Transaction, TransactionError};
+use worldkeep_views::Views;
+
+type Problem = Box<dyn std::error::Error>;
 
 impl Writer {
     pub(crate) fn edit(&mut self, ticket: Ticket, sender: Sender, edit: &Edit) {
-        let outcome = match self.try_edit(ticket, sender, edit) {
+        let made = self.try_edit(ticket, sender, edit, edit.by.to_bytes());
+        self.end_edit(ticket, made);
+    }
+
+    pub(crate) fn edit_by_statement(
+        &mut self,
+        ticket: Ticket,
+        sender: Sender,
+        statement: &Query,
+        (by, dry_run): (String, bool),
+    ) {
+        let made = self.find_rows(sender, statement).and_then(|found| {
+            let value = (by.clone(), found.rows.len() as u64).to_bytes();
+            let dry_run = dry_run || found.rows.is_empty();
+            self.try_edit(
+                ticket,
+                sender,
+                &Edit {
+                    by,
+                    dry_run,
+                    ..found
+                },
+                value,
+            )
+        });
+        self.end_edit(ticket, made);
+    }
+
+    fn find_rows(&mut self, sender: Sender, statement: &Query) -> Result<Edit, Outcome> {
+        if !sender.principal.admin {
+            return Err(Outcome::Refused(Refusal::Forbidden));
+        }
+        self.ledger.world.catch_up_indexes();
+        Views::edit_of(self.world(), sender.principal, statement)
+            .map_err(|error| Outcome::Rejected(EditError::Statement(error).to_bytes()))
+    }
+
+    fn end_edit(&mut self, ticket: Ticket, made: Result<(), Outcome>) {
+        let outcome = match made {
             Ok(()) => return self.stats.committed += 1,
             Err(Outcome::Refused(refusal)) => return self.refuse(ticket, None, refusal),
             Err(outcome) => outcome,
@@ -18,19 +59,27 @@ impl Writer {
         self.end_without_offset(ticket, None, &outcome);
     }
 
-    fn try_edit(&mut self, ticket: Ticket, sender: Sender, edit: &Edit) -> Result<(), Outcome> {
+    /// `value` must hold no row: a stream keeps its outcomes through a purge.
+    fn try_edit(
+        &mut self,
+        ticket: Ticket,
+        sender: Sender,
+        edit: &Edit,
+        value: Vec<u8>,
+    ) -> Result<(), Outcome> {
         self.admit_edit(sender, edit).map_err(Outcome::Refused)?;
         let (mut transaction, batch) = self.ledger.begin();
         self.memory.watch(&mut transaction);
-        apply(&mut transaction, edit).map_err(|error| Outcome::Rejected(error.to_bytes()))?;
+        let highest_new_id =
+            apply(&mut transaction, edit).map_err(|error| Outcome::Rejected(error.to_bytes()))?;
         self.memory.admit(&transaction).map_err(Outcome::Refused)?;
         if edit.dry_run {
-            return Err(Outcome::Refused(Refusal::DryRun(String::new())));
+            return Err(Outcome::Refused(Refusal::DryRun(
+                highest_new_id.to_string(),
+            )));
         }
-        let outcome = Outcome::Committed {
-            offset: transaction.offset(),
-            value: edit.by.to_bytes(),
-        };
+        let offset = transaction.offset();
+        let outcome = Outcome::Committed { offset, value };
         let cause = request_cause(ticket, None, &outcome, &mut self.encoded_outcome);
         transaction.commit(&cause, batch);
         Ok(())
@@ -50,7 +99,8 @@ impl Writer {
     }
 }
 
-fn apply(transaction: &mut Transaction<'_>, edit: &Edit) -> Result<(), EditError> {
+/// Returns the highest id of a new row, or 0.
+fn apply(transaction: &mut Transaction<'_>, edit: &Edit) -> Result<u64, EditError> {
     let id = edit.shape.table;
     let table = transaction
         .world()
@@ -61,48 +111,87 @@ fn apply(transaction: &mut Transaction<'_>, edit: &Edit) -> Result<(), EditError
         return Err(EditError::OtherShape);
     }
     let layout = edit.shape.layout();
-    let at = |position: usize| {
-        move |error: Box<dyn std::error::Error>| match error.downcast() {
-            Ok(own) => *own,
-            Err(other) => EditError::Row {
-                position: position as u32,
-                problem: other.to_string(),
-            },
-        }
-    };
-    if edit.highest_id > 0 {
-        let raised = transaction.raise_counter(&id.0.to_le_bytes(), edit.highest_id);
-        raised.map_err(|error| at(0)(error.into()))?;
+    let (mut highest_new_id, mut put_off, mut scratch) = (0, Vec::new(), Vec::new());
+    for (position, change) in edit.rows.iter().enumerate() {
+        let mut make = || -> Result<(), Problem> {
+            let Some((row, is_new)) = prepare(transaction, (id, &layout), &edit.compared, change)?
+            else {
+                return Ok(());
+            };
+            let key = layout.key(&row, &mut scratch);
+            if is_new {
+                highest_new_id = highest_new_id.max(edit.counted_id(key).unwrap_or(0));
+            }
+            match transaction.upsert(id, &row) {
+                // A later row of this edit may give up the value, as when two are swapped.
+                Err(TransactionError::NotUnique { .. }) => {
+                    transaction.delete(id, key)?;
+                    put_off.push((position, row));
+                    Ok(())
+                }
+                written => Ok(written?),
+            }
+        };
+        make().map_err(|problem| error_at(position, problem))?;
     }
-    for (position, row) in edit.rows.iter().enumerate() {
-        apply_row(transaction, (id, &layout), &edit.compared, row).map_err(at(position))?;
+    for (position, row) in put_off {
+        (transaction.insert(id, &row)).map_err(|error| error_at(position, error.into()))?;
     }
-    Ok(())
+    let used = highest_new_id.max(edit.highest_id);
+    if used > 0 {
+        let raised = transaction.raise_counter(&id.0.to_le_bytes(), used);
+        raised.map_err(|error| error_at(0, error.into()))?;
+    }
+    Ok(highest_new_id)
 }
 
-fn apply_row(
+fn error_at(position: usize, problem: Problem) -> EditError {
+    match problem.downcast() {
+        Ok(own) => *own,
+        Err(other)
+            if matches!(
+                other.downcast_ref(),
+                Some(TransactionError::TooLarge { .. })
+            ) =>
+        {
+            EditError::TooLarge
+        }
+        Err(other) => EditError::Row {
+            position: position as u32,
+            problem: other.to_string(),
+        },
+    }
+}
+
+/// Checks a change against the row that is there, and makes it if it is a deletion. Returns the row
+/// to write, if any, and whether its key is new.
+fn prepare(
     transaction: &mut Transaction<'_>,
     (id, layout): (TableId, &RowLayout),
     compared: &[u16],
-    edit: &RowEdit,
-) -> Result<(), Box<dyn std::error::Error>> {
-    let (row, new) = match edit {
-        RowEdit::Insert(row) => return Ok(transaction.insert(id, row)?),
-        RowEdit::Upsert(row) => return Ok(transaction.upsert(id, row)?),
-        RowEdit::Ensure(row) | RowEdit::Delete(row) => (row, None),
-        RowEdit::Update { old, new } => (old, Some(new)),
-    };
+    change: &RowEdit,
+) -> Result<Option<(Vec<u8>, bool)>, Problem> {
+    let (RowEdit::Insert(row)
+    | RowEdit::Ensure(row)
+    | RowEdit::Upsert(row)
+    | RowEdit::Delete(row)
+    | RowEdit::Update { old: row, .. }) = change;
     layout.check(row)?;
     let mut scratch = Vec::new();
     let key = layout.key(row, &mut scratch);
-    let current = transaction.get(id, key)?;
-    if let RowEdit::Ensure(_) = edit {
-        if current != Some(row) {
-            transaction.insert(id, row)?;
+    let (current, new) = match (change, transaction.get(id, key)?) {
+        (RowEdit::Update { .. } | RowEdit::Delete(_), None) => {
+            return Err(EditError::Outdated.into());
         }
-        return Ok(());
-    }
-    let current = current.ok_or(EditError::Outdated)?;
+        (RowEdit::Update { new, .. }, Some(current)) => (current, Some(new)),
+        (RowEdit::Delete(_), Some(current)) => (current, None),
+        (RowEdit::Ensure(_), Some(current)) if current == row => return Ok(None),
+        (RowEdit::Insert(_) | RowEdit::Ensure(_), Some(_)) => {
+            let table = transaction.table(id)?.def().name.clone();
+            return Err(TransactionError::DuplicateKey { table }.into());
+        }
+        (_, current) => return Ok(Some((row.clone(), current.is_none()))),
+    };
     let is_compared = |column: usize| compared.contains(&(column as u16));
     let changed = layout.changed(row, current);
     if (0..layout.column_count()).any(|column| changed.contains(column) && is_compared(column)) {
@@ -110,7 +199,7 @@ fn apply_row(
     }
     let Some(new) = new else {
         transaction.delete(id, key)?;
-        return Ok(());
+        return Ok(None);
     };
     layout.check(new)?;
     if !layout.has_key(new, key) {
@@ -119,6 +208,5 @@ fn apply_row(
     let columns = layout.split(new).zip(layout.split(current)).enumerate();
     let merged =
         columns.flat_map(|(column, (new, kept))| if is_compared(column) { new } else { kept });
-    let merged = Vec::from_iter(merged.copied());
-    Ok(transaction.update(id, &merged)?)
+    Ok(Some((merged.copied().collect(), false)))
 }

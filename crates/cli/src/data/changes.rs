@@ -8,8 +8,11 @@ use std::sync::atomic::Ordering;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde_json::{Map, Value as Json, json};
+use worldkeep_auth::admin_identity;
 use worldkeep_protocol::HistoryMark;
-use worldkeep_schema::{Codec, Offset, Outcome, RowLayout, Schema, TableDef, TableId, Type, Value};
+use worldkeep_schema::{
+    Codec, Offset, Outcome, Reader, RowLayout, Schema, TableDef, TableId, Type, Value,
+};
 use worldkeep_state::{Applied, Published, Receipt, World};
 
 use super::replay::{Replay, Source, Step};
@@ -257,10 +260,12 @@ fn commit_json(world: &World, applied: &Applied) -> Json {
         Some(Receipt::Outcome {
             outcome: Outcome::Committed { value, .. },
             ..
-        }) if cause == "edit" => String::from_bytes(value).ok(),
+        }) if cause == "edit" => String::decode(&mut Reader::new(value)).ok(),
         _ => None,
     };
     let session = stream.and_then(|id| Some(world.stream(id)?.session()));
+    // A client of the protocol sends any name that it likes, but its identity comes from its token's.
+    let by = by.filter(|name| session.is_some_and(|it| it.owner == admin_identity(name)));
     json!({
         "offset": world.offset().0,
         "term": world.history_mark().term.to_string(),

@@ -3,7 +3,6 @@
 use anyhow::{Result, bail};
 use clap::Args;
 use serde_json::{Value, json};
-use worldkeep_admin::ApiError;
 
 use super::Editor;
 use crate::outcome;
@@ -12,8 +11,8 @@ use crate::requests::parse_json;
 use crate::terminal::{printable_line, progress};
 
 const PATH: &str = "/v1/admin/edit";
-/// How often a statement is tried again, because a call changed one of its rows first.
-const ATTEMPTS_MAX: u64 = 20;
+/// An answer has this many of the rows that change, at most.
+const ROWS_SHOWN_MAX: usize = 100;
 
 #[derive(Args)]
 pub struct Edit {
@@ -53,13 +52,12 @@ impl Edit {
                 Ok(())
             }
         };
-        let counted = match count {
-            1 => "1 row".to_owned(),
-            _ if count > rows.len() as u64 => {
-                format!("{count} rows, of which {} are shown", rows.len())
-            }
-            _ => format!("{count} rows"),
-        };
+        let mut counted = format!("{count} row{}", if count == 1 { "" } else { "s" });
+        match rows.len() {
+            shown if shown as u64 == count => {}
+            ROWS_SHOWN_MAX => counted += &format!(", of which {ROWS_SHOWN_MAX} are shown"),
+            shown => counted += &format!(" ({} had those values already)", count - shown as u64),
+        }
         progress(&match offset {
             Some(offset) => format!("committed at offset {offset}: {counted}"),
             None if dry_run => format!("nothing was changed, as asked; it would edit {counted}"),
@@ -71,14 +69,11 @@ impl Edit {
 
 /// An edit whose answer is lost may still be on its way, so only cancelling its ID settles it.
 fn make(nodes: &mut Nodes, mut body: Value) -> Result<Value> {
-    let mut id = nodes.new_id()?;
-    let error = loop {
-        body["request_id"] = id.to_string().into();
-        match nodes.first().change(PATH, &body, "offset") {
-            Err(error) if is_outdated(&error) && id.sequence < ATTEMPTS_MAX => id.sequence += 1,
-            Err(error) if error.may_have_run() => break error,
-            answer => return Ok(answer?),
-        }
+    let id = nodes.new_id()?;
+    body["request_id"] = id.to_string().into();
+    let error = match nodes.first().change(PATH, &body, "offset") {
+        Err(error) if error.may_have_run() => error,
+        answer => return Ok(answer?),
     };
     progress(&printable_line(&format!(
         "{error}; cancelling request {id}, unless it has run"
@@ -93,8 +88,4 @@ fn make(nodes: &mut Nodes, mut body: Value) -> Result<Value> {
         "{cause}; the edit may have run, or still run; before you repeat it, settle that by \
          POST /v1/requests/{id}/cancel, with an administrator's token of the same name"
     )))
-}
-
-fn is_outdated(error: &ApiError) -> bool {
-    matches!(error, ApiError::Refused { body, .. } if body["outcome"] == "rejected" && body["retry"] == true)
 }

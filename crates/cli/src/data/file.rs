@@ -3,7 +3,8 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use worldkeep_schema::{CallId, Schema, TableDef, Type, Value};
+use serde_json::Value as Json;
+use worldkeep_schema::{CallId, Field, Schema, TableDef, Type, Value};
 use worldkeep_state::{Cause, Undo, World};
 
 use super::{cells, position_named};
@@ -11,7 +12,7 @@ use super::{cells, position_named};
 /// A row, with its number as a spreadsheet or an editor shows it.
 pub type Numbered = (usize, Vec<u8>);
 
-/// A sheet that `replaces` rows needs every column, since one that it lacks would be cleared unseen.
+/// A file that `replaces` rows needs every column and field, since one that it lacks would be cleared unseen.
 pub fn read(path: &Path, table: &TableDef, replaces: bool) -> Result<Vec<Numbered>> {
     let bytes = std::fs::read(path)?;
     let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
@@ -28,7 +29,7 @@ pub fn read(path: &Path, table: &TableDef, replaces: bool) -> Result<Vec<Numbere
         Ok(())
     };
     match text.trim_ascii_start().first() {
-        Some(b'{') => read_json_lines(text, &ty, &mut take)?,
+        Some(b'{') => read_json_lines(text, &ty, replaces, &mut take)?,
         _ => read_csv(text, table, replaces, &mut take)?,
     }
     Ok(rows)
@@ -47,14 +48,61 @@ fn scratch_world(table: &TableDef) -> World {
 fn read_json_lines(
     text: &[u8],
     ty: &Type,
+    replaces: bool,
     take: &mut impl FnMut(usize, Value) -> Result<()>,
 ) -> Result<()> {
     let lines = (1..).zip(text.split(|&byte| byte == b'\n'));
     for (number, line) in lines.filter(|(_, line)| !line.trim_ascii().is_empty()) {
-        let parse = || anyhow::Ok(Value::from_json(&worldkeep_admin::read_json(line)?, ty)?);
+        let parse = || {
+            let json = worldkeep_admin::read_json(line)?;
+            let value = Value::from_json(&json, ty)?;
+            if replaces {
+                check_whole(&json, ty)?;
+            }
+            anyhow::Ok(value)
+        };
         take(number, parse().with_context(|| format!("row {number}"))?)?;
     }
     Ok(())
+}
+
+/// Refuses an optional field that is left out, at any depth, of a valid value of `ty`.
+fn check_whole(json: &Json, ty: &Type) -> Result<()> {
+    let check_part = |part: &Json, field: &Field| {
+        check_whole(part, &field.ty).with_context(|| format!("in `{}`", field.name))
+    };
+    match (ty, json) {
+        (Type::Option(inner), Json::Array(wrapped)) if matches!(**inner, Type::Option(_)) => {
+            wrapped.iter().try_for_each(|it| check_whole(it, inner))
+        }
+        (Type::Option(inner), _) => check_whole(json, inner),
+        (Type::List(element), Json::Array(items)) => {
+            items.iter().try_for_each(|it| check_whole(it, element))
+        }
+        (Type::Struct(inner), Json::Array(parts)) => {
+            (parts.iter().zip(&inner.fields)).try_for_each(|(part, field)| check_part(part, field))
+        }
+        (Type::Struct(inner), Json::Object(parts)) => inner.fields.iter().try_for_each(|field| {
+            let missing = || format!("`{}` is missing; to clear it, give it as null", field.name);
+            check_part(parts.get(&field.name).with_context(missing)?, field)
+        }),
+        (Type::Enum(inner), _) => inner.fields.iter().try_for_each(|variant| match json {
+            Json::String(name) if name.eq_ignore_ascii_case(&variant.name) => {
+                check_part(&Json::Object(Default::default()), variant)
+            }
+            _ => json
+                .get(&variant.name)
+                .map_or(Ok(()), |it| check_part(it, variant)),
+        }),
+        _ => Ok(()),
+    }
+}
+
+/// The same for a cell. One that is not JSON has no fields, unless it names a variant.
+fn check_whole_cell(cell: &str, ty: &Type) -> Result<()> {
+    let text = cell.trim().trim_start_matches('\'');
+    let json = worldkeep_admin::read_json(text.as_bytes());
+    check_whole(&json.unwrap_or_else(|_| text.into()), ty)
 }
 
 fn read_csv(
@@ -106,7 +154,7 @@ fn read_csv(
             }
             Some(header) => take(
                 number,
-                read_row(&cells, header, table, (number, delimiter == b';'))?,
+                read_row(&cells, header, table, (number, delimiter == b';'), replaces)?,
             )?,
         }
     }
@@ -169,14 +217,28 @@ fn read_row(
     header: &[Option<usize>],
     table: &TableDef,
     (number, has_decimal_comma): (usize, bool),
+    replaces: bool,
 ) -> Result<Value> {
     let mut values = vec![Value::NONE; table.columns.len()];
     for place in 0..cells.len().max(header.len()) {
         match (cells.get(place), header.get(place).copied().flatten()) {
             (cell, Some(position)) => {
                 let column = &table.columns[position];
-                let value = (cell.context("the row ends before it"))
-                    .and_then(|cell| cells::read(cell, &column.ty, has_decimal_comma));
+                let value = cell.context("the row ends before it").and_then(|cell| {
+                    let value = cells::read(cell, &column.ty, has_decimal_comma)?;
+                    if replaces
+                        && matches!(
+                            value,
+                            Value::Option(Some(_))
+                                | Value::List(_)
+                                | Value::Struct(_)
+                                | Value::Enum(..)
+                        )
+                    {
+                        check_whole_cell(cell, &column.ty)?;
+                    }
+                    Ok(value)
+                });
                 values[position] =
                     value.with_context(|| format!("row {number}, column `{}`", column.name))?;
             }
@@ -190,4 +252,36 @@ fn read_row(
         }
     }
     Ok(Value::Struct(values))
+}
+
+#[test]
+fn a_replacement_must_give_every_field() {
+    let optional = |ty| Type::Option(Box::new(ty));
+    let stats = Type::structure("Stats", vec![Field::new("gem", optional(Type::U32))]);
+    let kind = Type::enumeration("Kind", vec![Field::new("Ring", stats.clone())]);
+    let list = optional(Type::List(Box::new(stats.clone())));
+    for (ty, whole, lacking) in [
+        (stats.clone(), r#"{"gem": null}"#, "{}"),
+        (optional(optional(stats)), r#"[{"gem": 1}]"#, "[{}]"),
+        (list, "[[null]]", r#"[{"gem": 1}, {}]"#),
+        (kind.clone(), r#"{"Ring": {"gem": 1}}"#, r#"{"Ring": {}}"#),
+        (kind, r#"{"Ring": [1]}"#, "Ring"),
+    ] {
+        let table = TableDef {
+            id: worldkeep_schema::TableId(0),
+            name: "item".into(),
+            kind: worldkeep_schema::TableKind::Rows,
+            visibility: worldkeep_schema::Visibility::Public,
+            columns: vec![Field::new("stats", ty)],
+            key: Vec::new(),
+            indexes: Vec::new(),
+        };
+        let read = |cell, replaces| read_row(&[cell], &[Some(0)], &table, (1, false), replaces);
+        assert!(
+            read(whole, true).is_ok() && read(lacking, false).is_ok(),
+            "{whole}"
+        );
+        let error = format!("{:#}", read(lacking, true).unwrap_err());
+        assert!(error.contains("`gem` is missing"), "{error}");
+    }
 }

@@ -1,5 +1,6 @@
 //! `worldkeep import`: a file's rows as a series of edits, each of which is made at most once.
 
+use std::fmt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -36,10 +37,37 @@ pub struct Import {
     #[arg(long, value_name = "ROW", default_value_t = 1)]
     from_row: usize,
     /// The request that the stopped import named with that row, so that no batch is made twice
-    #[arg(long, value_name = "ID", value_parser = parse_id, requires = "from_row", conflicts_with = "dry_run")]
-    request_id: Option<RequestId>,
+    #[arg(long, value_name = "ID", value_parser = Resumption::parse, requires = "from_row", conflicts_with = "dry_run")]
+    request_id: Option<Resumption>,
     #[command(flatten)]
     editor: Editor,
+}
+
+/// A batch's ID, and the size of the batches, without which its stream's IDs name no rows.
+#[derive(Clone, Copy)]
+struct Resumption {
+    id: RequestId,
+    batch_rows: usize,
+}
+
+impl Resumption {
+    fn parse(text: &str) -> Result<Resumption> {
+        let (id, batch_rows) = match text.split_once('/') {
+            Some((id, rows)) => (id, rows.parse()?),
+            None => (text, BATCH_ROWS_MAX),
+        };
+        let id = parse_id(id)?;
+        Ok(Resumption { id, batch_rows })
+    }
+}
+
+impl fmt::Display for Resumption {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.batch_rows {
+            BATCH_ROWS_MAX => write!(f, "{}", self.id),
+            rows => write!(f, "{}/{rows}", self.id),
+        }
+    }
 }
 
 /// Where the batches go. A stream's IDs stand for consecutive batches, each sent only after the one
@@ -51,6 +79,9 @@ struct Sender<'a> {
     id: Option<RequestId>,
     /// The next batch has been sent, and may have been made.
     is_in_doubt: bool,
+    batch_rows: usize,
+    /// Among the rows that the dry runs have found to be new.
+    highest_new_id: u64,
 }
 
 impl Import {
@@ -62,12 +93,10 @@ impl Import {
         progress(&format!("reading {}", self.file.display()));
         let rows = file::read(&self.file, table, self.replace).with_context(refusal)?;
 
-        // The game must not give out an id that a later batch brings.
-        let (mut edit, layout) = (Edit::of(TableShape::whole(table)), table.layout());
-        (rows.iter()).for_each(|(_, row)| edit.reserve_id(layout.key(row, &mut Vec::new())));
+        let mut edit = Edit::of(TableShape::whole(table));
         let mut rows = &rows[rows.partition_point(|(number, _)| *number < self.from_row)..];
-        if let Some(id) = self.request_id {
-            rows = skip_imported(&mut nodes, id, rows)?;
+        if let Some(resumption) = self.request_id {
+            rows = skip_imported(&mut nodes, resumption, rows)?;
         }
         let stop = stop_flag()?;
         let mut sender = Sender {
@@ -75,10 +104,19 @@ impl Import {
             stop: &stop,
             id: None,
             is_in_doubt: false,
+            batch_rows: BATCH_ROWS_MAX,
+            highest_new_id: 0,
         };
         edit.dry_run = true;
-        (self.send_all(&mut sender, &mut edit, rows))
-            .map_err(|(_, error)| error.context(refusal()))?;
+        while let Err((_, error)) = self.send_all(&mut sender, &mut edit, rows) {
+            // The rows that are replaced count too, and only the world knows their size.
+            let is_too_large = matches!(error.downcast_ref(), Some(ApiError::Refused { body, .. }) if body["too_large"] == true);
+            ensure!(
+                is_too_large && sender.batch_rows > 1,
+                error.context(refusal())
+            );
+            sender.batch_rows /= 2;
+        }
         if self.editor.dry_run {
             progress(&format!(
                 "nothing was changed, as asked; all {} rows would fit",
@@ -86,9 +124,10 @@ impl Import {
             ));
             return Ok(());
         }
-        edit.dry_run = false;
+        // The game must not give out an id that a later batch brings.
+        (edit.dry_run, edit.highest_id) = (false, sender.highest_new_id);
         if let Err((next, error)) = self.send_all(&mut sender, &mut edit, rows) {
-            return Err(match sender.id.filter(|_| sender.is_in_doubt) {
+            return Err(match sender.resumption().filter(|_| sender.is_in_doubt) {
                 Some(id) => outcome::in_doubt(format!(
                     "{error:#}; the rows before {next} are imported, and the next batch may be; \
                      go on within an hour, with --from-row {next} --request-id {id}"
@@ -114,13 +153,15 @@ impl Import {
         let (mut meter, mut rest) = (Progress::new(verb, rows.len()), rows);
         while let [(next, _), ..] = rest {
             // A dry run has no ID, and going on from one of its rows would leave out those before.
-            let place = sender.id.map(|id| format!("; {}", place(*next, id)));
+            let place = sender
+                .resumption()
+                .map(|id| format!("; {}", place(*next, id)));
             meter.tell(
                 rows.len() - rest.len(),
                 format_args!("{}", place.unwrap_or_default()),
             );
             let batch;
-            (batch, rest) = split_batch(rest);
+            (batch, rest) = split_batch(rest, sender.batch_rows);
             let change = if self.replace {
                 RowEdit::Upsert
             } else {
@@ -164,12 +205,22 @@ impl Sender<'_> {
                 Err(error) if error.is::<ApiError>() => return Err(error),
                 Err(error) => return Ok(Err(error)),
             };
-            progress(&place(batch[0].0, id));
+            let batch_rows = self.batch_rows;
+            progress(&place(batch[0].0, Resumption { id, batch_rows }));
         }
         let query = self.id.map(|id| format!("?request_id={id}"));
         let path = format!("/v1/admin/import{}", query.unwrap_or_default());
         let node = self.nodes.first().with_timeout(REQUEST_PATIENCE);
         let error = match (node.change_with_bytes(&path, body, "offset"), self.id) {
+            (Ok(answer), _) if is_dry => {
+                let highest = answer["highest_new_id"]
+                    .as_str()
+                    .and_then(|it| it.parse().ok());
+                let highest =
+                    highest.context("the nodes are of an earlier release; upgrade them first")?;
+                self.highest_new_id = self.highest_new_id.max(highest);
+                return Ok(Ok(()));
+            }
             (Ok(_), _) => {
                 self.advance();
                 return Ok(Ok(()));
@@ -205,6 +256,11 @@ impl Sender<'_> {
         Err(cause)
     }
 
+    fn resumption(&self) -> Option<Resumption> {
+        let batch_rows = self.batch_rows;
+        self.id.map(|id| Resumption { id, batch_rows })
+    }
+
     fn advance(&mut self) {
         if let Some(id) = &mut self.id {
             id.sequence += 1;
@@ -212,13 +268,13 @@ impl Sender<'_> {
     }
 }
 
-fn place(row: usize, id: RequestId) -> String {
+fn place(row: usize, id: Resumption) -> String {
     format!("the next is row {row}, as request {id}")
 }
 
-fn split_batch(rows: &[Numbered]) -> (&[Numbered], &[Numbered]) {
+fn split_batch(rows: &[Numbered], rows_max: usize) -> (&[Numbered], &[Numbered]) {
     let mut bytes = 0;
-    let fitting = rows.iter().take(BATCH_ROWS_MAX).take_while(|(_, row)| {
+    let fitting = rows.iter().take(rows_max).take_while(|(_, row)| {
         bytes += row.len();
         bytes <= BATCH_BYTES
     });
@@ -228,12 +284,12 @@ fn split_batch(rows: &[Numbered]) -> (&[Numbered], &[Numbered]) {
 /// Leaves out the batches that a stopped import made from `id` on, and cancels its next.
 fn skip_imported<'a>(
     nodes: &mut Nodes,
-    mut id: RequestId,
+    Resumption { mut id, batch_rows }: Resumption,
     mut rows: &'a [Numbered],
 ) -> Result<&'a [Numbered]> {
     while let [(next, _), ..] = rows {
         match nodes.cancel(id) {
-            Fate::Committed(_) | Fate::Overtaken => rows = split_batch(rows).1,
+            Fate::Committed(_) | Fate::Overtaken => rows = split_batch(rows, batch_rows).1,
             Fate::NotRun => break,
             Fate::Unknown(cause) => {
                 return Err(outcome::in_doubt(format!(

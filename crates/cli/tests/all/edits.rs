@@ -3,11 +3,14 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde_json::{Value, json};
-use worldkeep_protocol::{Edit, RowEdit, TableShape};
+use worldkeep_protocol::{
+    Action, ClientMessage, Edit, PATH, Query, Request, RowEdit, TableShape, VERSION,
+};
 use worldkeep_schema::{Codec, Identity, Schema};
 
 use crate::guild::{self, call, following, json_lines};
-use crate::world::{World, fails, refusal};
+use crate::sockets::hello;
+use crate::world::{World, eventually, fails, refusal};
 
 const INSERT: &str =
     "INSERT INTO member (id, name, gold, steps, luck, active, rank, friends) VALUES";
@@ -155,6 +158,136 @@ fn an_update_loses_no_call_that_races_with_it() {
     assert_eq!(
         members(&world, "gold, steps"),
         json!([{ "id": 1, "gold": gold, "steps": earned.len() }])
+    );
+}
+
+/// Runs `edit` while a player does `play` over and over.
+fn while_playing(play: impl Fn() + Sync, edit: impl FnOnce()) {
+    std::thread::scope(|scope| {
+        let (_editing, ended) = std::sync::mpsc::channel::<()>();
+        let play = &play;
+        scope.spawn(move || {
+            while ended.try_recv() == Err(std::sync::mpsc::TryRecvError::Empty) {
+                play();
+            }
+        });
+        edit();
+    });
+}
+
+fn post_edit(world: &World, statement: &str) -> Value {
+    let body = json!({ "statement": statement });
+    (world.cluster.admin(1).post("/v1/admin/edit", &body)).unwrap()
+}
+
+fn logged(world: &World, table: &str) -> Vec<Value> {
+    json_lines(&mut following(world, &["changes", table, "--after", "1"]))
+}
+
+#[test]
+fn an_edit_of_a_busy_row_gets_through_and_shows_what_the_log_has() {
+    let world = guild::start();
+    call(&world, "ann", "join", json!(["Ann"]));
+    let mut answers = Vec::new();
+    let earn = || _ = call(&world, "ann", "earn", json!([1, 1]));
+    while_playing(earn, || {
+        let edit = |_| post_edit(&world, "UPDATE member SET gold = gold + 1000 WHERE id = 1");
+        answers.extend((0..40).map(edit));
+    });
+    let lines = logged(&world, "member");
+    for answer in answers {
+        let line = lines.iter().find(|it| it["offset"] == answer["offset"]);
+        let change = &line.unwrap()["changes"][0];
+        let rows = json!([{ "before": change["before"], "after": change["after"] }]);
+        assert_eq!((&answer["count"], &answer["rows"]), (&json!(1), &rows));
+    }
+    let idle = post_edit(&world, "UPDATE member SET gold = gold WHERE TRUE");
+    assert_eq!((&idle["count"], &idle["rows"]), (&json!(1), &json!([])));
+}
+
+#[test]
+fn an_edit_goes_by_the_rows_and_the_subquery_of_its_own_offset() {
+    let world = guild::start();
+    call(&world, "ann", "join", json!(["Ann"]));
+    // Each item is worth one more than the last, and the member's steps follow.
+    let forge = || {
+        let steps = members_steps(&world);
+        call(&world, "ann", "forge", json!([steps + 1]));
+        call(&world, "ann", "earn", json!([1, 0]));
+    };
+    forge();
+    while_playing(forge, || {
+        for _ in 0..60 {
+            post_edit(
+                &world,
+                "DELETE FROM item WHERE worth NOT IN (SELECT steps FROM member)",
+            );
+        }
+    });
+    let (mut worths, mut steps) = (Vec::new(), json!(0));
+    for line in json_lines(&mut following(&world, &["changes", "--after", "2"])) {
+        let changes = line["changes"].as_array().unwrap();
+        match line["call"].as_str() {
+            Some("forge") => worths.push(changes[0]["after"]["worth"].clone()),
+            Some(_) => steps = changes[0]["after"]["steps"].clone(),
+            None => {
+                let mut due = Vec::from_iter(worths.extract_if(.., |worth| *worth != steps));
+                let mut deleted =
+                    Vec::from_iter(changes.iter().map(|it| it["before"]["worth"].clone()));
+                due.sort_by_key(Value::as_i64);
+                deleted.sort_by_key(Value::as_i64);
+                assert_eq!(deleted, due, "{line}");
+            }
+        }
+    }
+}
+
+fn members_steps(world: &World) -> u64 {
+    let admin = world.cluster.admin(0);
+    let answer = admin.query_from(2, "SELECT steps FROM member", json!({}));
+    answer.unwrap()["rows"][0]["steps"].as_u64().unwrap()
+}
+
+#[test]
+fn only_a_new_id_below_the_top_of_its_range_raises_the_counter() {
+    let world = guild::start();
+    let new = |id| format!("({id}, 'new {id}', 0, 0, 0, TRUE, 'Novice', :none)");
+    let insert = format!("{INSERT} {}, {}", new(u64::MAX - 9), new(7));
+    world.run(&["edit", &insert, r#"{"none": []}"#]);
+    let joined = world.player(0, "bo").call("join", json!(["Bo"])).unwrap();
+    assert_eq!(joined["value"], 8);
+}
+
+#[test]
+fn a_name_that_is_not_the_tokens_is_not_shown() {
+    let world = guild::start();
+    let token = world.run(&["token", "--admin", "mallory"]);
+    call(&world, "ann", "join", json!(["Ann"]));
+    let (mut socket, _) =
+        tungstenite::connect(format!("{}{PATH}", world.cluster.urls()[0])).unwrap();
+    socket
+        .send(hello(VERSION, token.trim().into(), None))
+        .unwrap();
+    socket.read().unwrap();
+    for (sequence, by) in [(1, "dana"), (2, "mallory")] {
+        let action = Action::Statement {
+            statement: Box::new(Query::new("UPDATE member SET gold = gold + 1 WHERE TRUE")),
+            by: by.into(),
+            dry_run: false,
+        };
+        let request = ClientMessage::Request(Request {
+            sequence,
+            acknowledged: 0,
+            action,
+        });
+        socket.send(request.to_bytes().into()).unwrap();
+    }
+    let lines = eventually("the edits", || {
+        Some(logged(&world, "member")).filter(|it| it.len() == 3)
+    });
+    assert_eq!(
+        json!([lines[1]["by"], lines[2]["by"]]),
+        json!([null, "mallory"])
     );
 }
 

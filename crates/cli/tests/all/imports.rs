@@ -140,7 +140,72 @@ fn a_replacement_clears_no_column_that_the_file_lacks() {
         import(&world, "member", &file).arg("--replace"),
         "column `motto` is missing",
     );
+    let line = r#"{"id":1,"name":"Ann","gold":0,"steps":0,"luck":0,"active":true,"rank":"Novice","friends":[]}"#;
+    fails(
+        import(&world, "member", &self::file(line)).arg("--replace"),
+        "row 1: `motto` is missing",
+    );
     assert!(export(&world, &["member"]).contains("mine"));
+}
+
+#[test]
+fn only_the_new_rows_of_a_file_raise_the_counter() {
+    let world = guild::start();
+    call(&world, "ann", "forge_with_id", json!([5000]));
+    let exported = export(&world, &["item"]);
+    let newest = || {
+        call(&world, "ann", "forge", json!([1]));
+        let text = "SELECT id FROM item WHERE worth = 1 ORDER BY id DESC";
+        world.cluster.admin(0).query(text, json!({})).unwrap()["rows"][0]["id"].clone()
+    };
+    succeeds(&mut import(&world, "item", &file(&exported)));
+    assert_eq!(newest(), 1);
+    let longer = format!("{exported}7,{},0\n", "a".repeat(32));
+    succeeds(import(&world, "item", &file(longer)).arg("--replace"));
+    assert_eq!(newest(), 8);
+}
+
+#[test]
+fn a_replacement_may_empty_long_texts_and_swap_unique_names() {
+    let world = guild::start();
+    let sheet = |name: fn(u32) -> u32, motto: &str| {
+        let row = |id| format!("{id},m{},0,0,0.0,true,Novice,{motto},[]\n", name(id));
+        format!("\u{feff}{HEADER}{}", String::from_iter((0..600).map(row)))
+    };
+    succeeds(&mut import(
+        &world,
+        "member",
+        &file(sheet(|id| id, &"x".repeat(1000))),
+    ));
+    let emptied = file(sheet(|id| id, ""));
+    let output = import(&world, "member", &emptied)
+        .arg("--replace")
+        .output()
+        .unwrap();
+    let progress = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{progress}");
+
+    // Going on from its first line finds that all its smaller batches were made, and repeats none.
+    let id = progress
+        .split("as request ")
+        .nth(1)
+        .unwrap()
+        .lines()
+        .next()
+        .unwrap();
+    let offset = call(&world, "ann", "earn", json!([599, 1]));
+    succeeds(import(&world, "member", &emptied).args([
+        "--replace",
+        "--from-row",
+        "2",
+        "--request-id",
+        id,
+    ]));
+    assert_eq!(call(&world, "ann", "earn", json!([599, 1])), offset + 1);
+
+    let swapped = sheet(|id| id ^ 1, "");
+    succeeds(import(&world, "member", &file(&swapped)).arg("--replace"));
+    assert!(export(&world, &["member"]) == swapped);
 }
 
 /// One HTTP message whose length is in its head, unless the connection has ended.

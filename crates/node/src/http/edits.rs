@@ -7,9 +7,10 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::{Map, Value as JsonValue, json};
-use worldkeep_protocol::{Action, DECODED_BYTES_MAX, Edit, EditError, Origin, Query};
+use worldkeep_engine::CommittedPart;
+use worldkeep_protocol::{Action, DECODED_BYTES_MAX, Edit, EditError, Origin, Query, RowEdit};
 use worldkeep_query::{Catalog, EditStatement, contain_panic};
-use worldkeep_schema::{Codec, Outcome, Reader, Refusal, RequestId, Schema, Type};
+use worldkeep_schema::{Codec, Offset, Outcome, Reader, Refusal, RequestId, Schema, Type};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::calls::refusal_error;
@@ -19,9 +20,8 @@ use super::queries::bind;
 use super::requests::{Request, as_outcome, parse_request_id, unknown, unknown_until_cancelled};
 use super::session::{PATIENCE, Session};
 use super::{Gateway, HttpError, Shared};
+use crate::threads::visit;
 
-/// How often a statement reads its rows again, because a call changed one of them first.
-const ATTEMPTS_MAX: usize = 20;
 const ROWS_SHOWN_MAX: usize = 100;
 
 #[derive(Deserialize)]
@@ -59,27 +59,59 @@ struct Statement<'a> {
     query: Query,
     by: &'a str,
     dry_run: bool,
-    /// Each attempt uses up an ID, so a caller that chooses its IDs makes the attempts.
     has_id: bool,
 }
 
 impl Statement<'_> {
-    /// The edit that it comes to now, and its rows as the answer shows them. The outer error is
-    /// the session's.
-    async fn read(
+    /// The edit that it comes to on this node, which reads in slices. That spares the writer a
+    /// statement that is wrong, too large or finds nothing. The outer error is the session's.
+    async fn try_out(
         &self,
         session: &mut Session,
-        statement: &EditStatement<'_>,
-    ) -> Result<Result<(JsonValue, Edit), HttpError>, HttpError> {
+    ) -> Result<Result<(JsonValue, Edit, bool), HttpError>, HttpError> {
+        let catalog = Catalog::new(&session.schema);
+        let statement = match contain_panic(|| EditStatement::parse(&catalog, &self.query)) {
+            Ok(statement) => statement,
+            Err(error) => return Ok(Err(error.into())),
+        };
         let found = match statement.rows_query() {
             Some(query) => Some(session.query(query.clone()).await?),
             None => None,
         };
         Ok(found.transpose().and_then(|found| {
-            Ok(contain_panic(|| {
-                (statement.edit(found.as_ref())).map(|edit| (rows_json(&edit), edit))
-            })?)
+            contain_panic(|| {
+                let edit = statement.edit(found.as_ref())?;
+                let ty = Type::structure("", edit.shape.columns.clone());
+                let rows = rows_json(&ty, edit.rows.iter().map(RowEdit::sides));
+                let has_found = found.is_some_and(|found| found.count > 0);
+                Ok((
+                    json!({ "count": edit.rows.len(), "rows": rows }),
+                    edit,
+                    has_found,
+                ))
+            })
         }))
+    }
+
+    /// The rows that the writer changed, as this node applied them. It may have forgotten them.
+    async fn committed_rows(&self, offset: Offset, value: &[u8]) -> Option<JsonValue> {
+        let (_by, count) = <(String, u64)>::from_bytes(value).ok()?;
+        let copy = move |committed: &mut CommittedPart| {
+            let changes = Vec::from_iter(committed.changes_at(offset)?.take(ROWS_SHOWN_MAX));
+            let ty = match changes.first() {
+                Some(change) => committed.world()?.schema().table(change.table)?.row_type(),
+                None => Type::unit(),
+            };
+            let sides = changes
+                .iter()
+                .map(|it| [it.old, it.new].map(|row| row.map(<[u8]>::to_vec)));
+            Some((ty, Vec::from_iter(sides)))
+        };
+        let (ty, sides) = visit(&self.gateway.node.router.committed, copy).await?;
+        let sides = sides
+            .iter()
+            .map(|sides| sides.each_ref().map(Option::as_deref));
+        Some(json!({ "count": count, "rows": rows_json(&ty, sides) }))
     }
 }
 
@@ -90,32 +122,39 @@ impl Request for Statement<'_> {
         } = self.gateway;
         freshness.wait(node, Duration::ZERO).await?;
         session.refresh_schema().await?;
-        let catalog = Catalog::new(&session.schema);
-        let statement = match contain_panic(|| EditStatement::parse(&catalog, &self.query)) {
-            Ok(statement) => statement,
-            Err(error) => return Ok(Err(error.into())),
+        let (tried, edit, has_found) = match self.try_out(session).await? {
+            Ok(tried) => tried,
+            Err(error) => return Ok(Err(error)),
         };
-        let mut attempts_left = if self.has_id { 1 } else { ATTEMPTS_MAX };
-        // A rejection comes back through the log, so the next read has the commit that caused it.
-        loop {
-            let (rows, mut edit) = match self.read(session, &statement).await? {
-                Ok(read) => read,
-                Err(error) => return Ok(Err(error)),
-            };
-            edit.dry_run = self.dry_run || edit.rows.is_empty();
-            edit.by = self.by.to_owned();
-            let in_doubt = if self.has_id {
-                unknown
-            } else {
-                unknown_until_cancelled
-            };
-            let id = session.next_request();
-            let outcome = send(session, edit, self.mark, in_doubt).await?;
-            attempts_left -= 1;
-            if attempts_left == 0 || rejection(&outcome) != Some(EditError::Outdated) {
-                return Ok(Ok(describe(id, outcome, rows)));
+        let (by, dry_run) = (self.by.to_owned(), self.dry_run || edit.rows.is_empty());
+        // Calls may have changed what was found since, so the writer looks again.
+        let action = match has_found {
+            true => Action::Statement {
+                statement: Box::new(self.query.clone()),
+                by,
+                dry_run,
+            },
+            false => Action::Edit(Box::new(Edit {
+                by,
+                dry_run,
+                ..edit
+            })),
+        };
+        let in_doubt = if self.has_id {
+            unknown
+        } else {
+            unknown_until_cancelled
+        };
+        let id = session.next_request();
+        let outcome = send(session, (action, dry_run), self.mark, in_doubt).await?;
+        let rows = match &outcome {
+            _ if dry_run || !has_found => tried,
+            Outcome::Committed { offset, value } => {
+                (self.committed_rows(*offset, value).await).unwrap_or_else(|| json!({}))
             }
-        }
+            _ => json!({ "count": 0, "rows": [] }),
+        };
+        Ok(Ok(describe(id, outcome, rows)))
     }
 
     fn has_mark(&self, mark: u64, _: &Schema) -> Option<bool> {
@@ -159,8 +198,9 @@ struct Batch {
 impl Request for Batch {
     async fn make(&self, session: &mut Session) -> Result<Answer, HttpError> {
         let id = session.next_request();
-        let outcome = send(session, self.edit.clone(), self.mark, unknown).await?;
-        Ok(Ok(describe(id, outcome, json!({}))))
+        let action = Action::Edit(Box::new(self.edit.clone()));
+        let outcome = send(session, (action, self.edit.dry_run), self.mark, unknown).await?;
+        Ok(Ok(describe_batch(id, outcome)))
     }
 
     fn has_mark(&self, mark: u64, _: &Schema) -> Option<bool> {
@@ -168,8 +208,16 @@ impl Request for Batch {
     }
 
     fn recall(&self, id: RequestId, outcome: Outcome, _: Origin, _: &Schema) -> Json {
-        describe(id, outcome, json!({}))
+        describe_batch(id, outcome)
     }
+}
+
+fn describe_batch(id: RequestId, outcome: Outcome) -> Json {
+    let answer = match &outcome {
+        Outcome::Refused(Refusal::DryRun(digits)) => json!({ "highest_new_id": digits }),
+        _ => json!({}),
+    };
+    describe(id, outcome, answer)
 }
 
 /// The high bit keeps it apart from an SDK's mark.
@@ -179,12 +227,12 @@ fn mark_of(request: &[u8]) -> u64 {
 
 async fn send(
     session: &mut Session,
-    edit: Edit,
+    (action, is_dry): (Action, bool),
     mark: u64,
     in_doubt: fn(RequestId, &HttpError) -> HttpError,
 ) -> Result<Outcome, HttpError> {
-    let (id, is_dry) = (session.next_request(), edit.dry_run);
-    let sending = session.marked_request(Action::Edit(Box::new(edit)), Some(mark), PATIENCE);
+    let id = session.next_request();
+    let sending = session.marked_request(action, Some(mark), PATIENCE);
     (sending.await).map_err(|error| if is_dry { error } else { in_doubt(id, &error) })
 }
 
@@ -196,11 +244,9 @@ fn describe(id: RequestId, outcome: Outcome, mut answer: JsonValue) -> Json {
             EditError::Row { position, .. } => {
                 refusal(&error.to_string()).with("position", position)
             }
-            EditError::OtherShape => refusal(&error.to_string()),
-            EditError::Outdated => refusal(
-                "calls keep changing the columns that this names; edit fewer rows at a time",
-            )
-            .with("retry", true),
+            EditError::TooLarge => refusal(&error.to_string()).with("too_large", true),
+            EditError::OtherShape | EditError::Outdated => refusal(&error.to_string()),
+            EditError::Statement(error) => error.into(),
         };
         return as_outcome(id, "rejected", error);
     }
@@ -226,11 +272,12 @@ fn rejection(outcome: &Outcome) -> Option<EditError> {
     }
 }
 
-fn rows_json(edit: &Edit) -> JsonValue {
-    let ty = Type::structure("", edit.shape.columns.clone());
-    let rows = edit.rows.iter().take(ROWS_SHOWN_MAX).map(|row| {
-        let [before, after] = row.sides().map(|row| row.map(|row| ty.json_of(row)));
+/// The first of the rows that change.
+fn rows_json<'r>(ty: &Type, sides: impl Iterator<Item = [Option<&'r [u8]>; 2]>) -> JsonValue {
+    let changed = sides.filter(|[before, after]| before != after);
+    let rows = changed.take(ROWS_SHOWN_MAX).map(|sides| {
+        let [before, after] = sides.map(|row| row.map(|row| ty.json_of(row)));
         json!({ "before": before, "after": after })
     });
-    json!({ "count": edit.rows.len(), "rows": rows.collect::<JsonValue>() })
+    rows.collect()
 }

@@ -30,7 +30,7 @@ use suspended::Retries;
 use turns::{LongReads, Work};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Moment, Offset, Timestamp, WorldId};
-use worldkeep_state::{Applied, World};
+use worldkeep_state::{Applied, Change, World};
 use worldkeep_views::{Viewer, Views};
 
 /// How soon to look again whether the shards have caught up.
@@ -115,6 +115,12 @@ impl Committed {
 
     pub fn world(&self) -> Option<&World> {
         self.loaded.as_ref().map(|loaded| &loaded.world)
+    }
+
+    /// What a recent commit changed.
+    pub fn changes_at(&self, offset: Offset) -> Option<impl Iterator<Item = Change<'_>>> {
+        let loaded = self.loaded.as_ref()?;
+        loaded.views.changes_at(&loaded.world, offset)
     }
 
     /// For taking images. Records must go through [`Committed::apply`].

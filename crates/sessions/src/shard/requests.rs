@@ -377,12 +377,13 @@ pub(super) fn screen(action: Action, admin: bool, has_room: bool) -> Result<Acti
         | Action::PublishWithConsent(..)
         | Action::Timer(_)
         | Action::Edit(_)
+        | Action::Statement { .. }
             if !admin =>
         {
             return Ok(Action::Refuse(Refusal::Forbidden));
         }
         Action::Timer(_) => return Ok(action),
-        Action::Edit(edit) => (edit.to_bytes().len(), Edit::BYTES_MAX),
+        Action::Edit(_) | Action::Statement { .. } => (action.to_bytes().len(), Edit::BYTES_MAX),
         Action::Publish(publish) | Action::PublishWithConsent(publish, _) => {
             (publish.module.len(), MODULE_BYTES_MAX)
         }

@@ -265,7 +265,10 @@ impl Simulation {
                 continue;
             };
             let ask = match request.action {
-                Action::Refuse(_) | Action::Timer(_) | Action::Edit(_) => continue,
+                Action::Refuse(_)
+                | Action::Timer(_)
+                | Action::Edit(_)
+                | Action::Statement { .. } => continue,
                 Action::Call { arguments, .. } => {
                     let Play { serial, step } =
                         Codec::from_bytes(&arguments).expect("the only call");

@@ -1,5 +1,6 @@
 //! The subscriptions of one node. Every call takes the world at the latest offset that it was given.
 
+mod edits;
 mod suspension;
 mod turns;
 

@@ -16,7 +16,7 @@ use worldkeep_schema::Principal;
 use worldkeep_state::World;
 
 /// An administrator's request may take this many times what a player's may.
-const ADMIN_WORK_FACTOR: usize = 10;
+pub(super) const ADMIN_WORK_FACTOR: usize = 10;
 /// A slice is this small a part of what is brief.
 const SLICES_PER_BRIEF_WORK: usize = 4;
 

@@ -63,7 +63,13 @@ pub fn forge(cx: &Context, worth: i64) {
     cx.insert(&Item { id, owner, worth });
 }
 
+#[call]
+pub fn forge_with_id(cx: &Context, id: u64) {
+    let owner = cx.caller();
+    cx.insert(&Item { id, owner, worth: 0 });
+}
+
 module! {
     tables: [Member, Item],
-    calls: [Join, Earn, Forge],
+    calls: [Join, Earn, Forge, ForgeWithId],
 }

@@ -1,0 +1,47 @@
+//! The rows of an administrator's statement: those that it comes to, and those that it changed.
+
+use super::{Views, catalog_of, turns::ADMIN_WORK_FACTOR};
+use crate::budget::Budget;
+use crate::history::History;
+use crate::read::Snapshot;
+use crate::rule_indexes::RuleIndexes;
+use crate::{Limits, once, timer_tables};
+use worldkeep_protocol::{Edit, Query, QueryError};
+use worldkeep_query::{EditStatement, contain_panic};
+use worldkeep_schema::{Offset, Principal};
+use worldkeep_state::{Change, World};
+
+impl Views {
+    /// For the writer, whose world has no views. It reads in one go, and needs the indexes to be
+    /// up to date.
+    pub fn edit_of(world: &World, admin: Principal, statement: &Query) -> Result<Edit, QueryError> {
+        let catalog = &catalog_of(world);
+        let snapshot = Snapshot {
+            catalog,
+            world,
+            history: &History::new(world.offset(), 0),
+            rule_indexes: &RuleIndexes::default(),
+            offset: world.offset(),
+            budget: &Budget::with(Limits::default().request_work_max * ADMIN_WORK_FACTOR, None),
+        };
+        let read = |query| match timer_tables::may_be_named(query, admin) {
+            true => timer_tables::answer(snapshot, query, admin),
+            false => {
+                let plan = catalog.plan(&query.text, admin.admin)?;
+                once::answer(snapshot, (&plan, query), admin.identity)
+            }
+        };
+        let statement = contain_panic(|| EditStatement::parse(catalog, statement))?;
+        contain_panic(|| statement.edit(statement.rows_query().map(read).transpose()?.as_ref()))
+    }
+
+    /// The changes of a commit, under today's schema. `None` once the history has let go of them.
+    pub fn changes_at(
+        &self,
+        world: &World,
+        offset: Offset,
+    ) -> Option<impl Iterator<Item = Change<'_>> + use<'_>> {
+        let is_kept = self.past.history.start() < offset && offset <= world.offset();
+        is_kept.then(|| self.past.history.commit(offset, &self.past.catalog).1)
+    }
+}
