@@ -1,6 +1,6 @@
 //! Founding a world, which takes as long as its image needs to reach the voters.
 
-use std::io::{self, Cursor, Read};
+use std::io::{self, Read};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -15,12 +15,23 @@ const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
 const STALL_MAX: Duration = Duration::from_secs(300);
 
 /// What a world starts as. The default is an empty world that is open.
-#[derive(Default)]
 pub struct Founding {
-    /// Empty, or an image's chunks, each behind its length.
-    pub image: Vec<u8>,
+    /// Nothing, or an image's chunks, each behind its length.
+    pub image: Box<dyn Read + Send>,
+    /// How much that is.
+    pub image_bytes: u64,
     /// Keeps players out and timers waiting until the world is opened.
     pub held: bool,
+}
+
+impl Default for Founding {
+    fn default() -> Self {
+        Founding {
+            image: Box::new(io::empty()),
+            image_bytes: 0,
+            held: false,
+        }
+    }
 }
 
 impl Fleet {
@@ -31,15 +42,19 @@ impl Fleet {
 
     fn found_within(
         &self,
-        Founding { image, held }: Founding,
+        Founding {
+            image,
+            image_bytes: total,
+            held,
+        }: Founding,
         stall_max: Duration,
         progress: Progress<'_>,
     ) -> Result<Status, FleetError> {
         let voter = self.voter()?;
         progress("founding, once all three voters answer");
-        let (total, sent) = (image.len() as u64, Arc::new(AtomicU64::new(0)));
+        let sent = Arc::new(AtomicU64::new(0));
         let mut upload = Upload {
-            image: Cursor::new(image),
+            image,
             sent: Arc::clone(&sent),
         };
         let ((answer, answered), receiver) = (mpsc::channel(), voter.clone());
@@ -100,14 +115,14 @@ impl Fleet {
 }
 
 struct Upload {
-    image: Cursor<Vec<u8>>,
+    image: Box<dyn Read + Send>,
     sent: Arc<AtomicU64>,
 }
 
 impl Read for Upload {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let count = self.image.read(buffer)?;
-        self.sent.store(self.image.position(), Ordering::Relaxed);
+        self.sent.fetch_add(count as u64, Ordering::Relaxed);
         Ok(count)
     }
 }
@@ -147,7 +162,8 @@ mod tests {
 
     fn found(voter: Api, stall_max: Duration) -> Result<Status, FleetError> {
         let founding = Founding {
-            image: vec![0; 100],
+            image: Box::new(&[0; 100][..]),
+            image_bytes: 100,
             held: false,
         };
         Fleet { nodes: vec![voter] }.found_within(founding, stall_max, &mut |_| {})

@@ -13,7 +13,7 @@ mod restore;
 pub use reader::Reader;
 pub use recorder::Recorder;
 pub use recording::Recording;
-pub use restore::{Point, Restored, restore};
+pub use restore::{Image, Point, Restored, restore};
 
 use worldkeep_schema::{Offset, Timestamp};
 use worldkeep_state::{ImageError, RecordError, World};

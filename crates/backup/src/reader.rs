@@ -5,7 +5,7 @@ use crate::{BackupError, Gap};
 use std::io::Read;
 use std::ops::Range;
 use worldkeep_schema::{Codec, Timestamp, WorldId};
-use worldkeep_state::{Applied, Cause, ImageLoader, World};
+use worldkeep_state::{Applied, Cause, ImageId, ImageLoader, World};
 
 /// It holds the whole world in memory, as of the latest record that it has read.
 ///
@@ -26,6 +26,8 @@ pub struct Reader<R> {
     world_id: Option<WorldId>,
     world: World,
     loading: Option<(WorldId, ImageLoader)>,
+    /// An image that is open in `world`, and that world once a later image has taken its place.
+    image: Option<(ImageId, Option<World>)>,
     /// The records of the current frame that are not applied yet.
     records: Range<usize>,
     applied: Applied,
@@ -40,6 +42,7 @@ impl<R: Read> Reader<R> {
             world_id: None,
             world: World::new(),
             loading: None,
+            image: None,
             records: 0..0,
             applied: Applied::default(),
             finished: false,
@@ -66,8 +69,15 @@ impl<R: Read> Reader<R> {
         &mut self.world
     }
 
+    /// Has [`Reader::into_world`] give the world that this image is open in, however far it reads.
+    pub(crate) fn keep_world_of(&mut self, image: ImageId) {
+        self.image = Some((image, None));
+    }
+
     pub fn into_world(self) -> World {
-        self.world
+        self.image
+            .and_then(|(_, world)| world)
+            .unwrap_or(self.world)
     }
 
     /// What the latest record did.
@@ -104,6 +114,12 @@ impl<R: Read> Reader<R> {
         }
     }
 
+    /// Whether the record that was found takes an offset, or cannot be read.
+    pub(crate) fn may_be_commit(&self) -> bool {
+        let records = self.frames.payload(self.records.clone());
+        self.world.is_next_a_commit(records).unwrap_or(true)
+    }
+
     /// Reads on to the next record, without applying it. Returns false if the file has no more.
     #[inline]
     pub(crate) fn find_record(&mut self) -> Result<bool, BackupError> {
@@ -138,9 +154,13 @@ impl<R: Read> Reader<R> {
         }
         if let Some((id, loader)) = self.loading.take_if(|(_, loader)| loader.is_complete()) {
             let old = std::mem::replace(&mut self.world, loader.finish()?);
-            if self.world_id.replace(id).is_some()
-                && let Some(gap) = Gap::between(&old, &self.world)?
+            let gap = (self.world_id.replace(id)).map(|_| Gap::between(&old, &self.world));
+            if let Some((image, kept)) = &mut self.image
+                && old.is_image_open(*image)
             {
+                *kept = Some(old);
+            }
+            if let Some(gap) = gap.transpose()?.flatten() {
                 return Err(BackupError::Gap(gap));
             }
         }

@@ -4,6 +4,7 @@ use crate::{BackupError, Gap, Reader};
 use bytes::Bytes;
 use std::io::Read;
 use worldkeep_schema::{Offset, Timestamp, WorldId};
+use worldkeep_state::{ImageId, PIECE_BYTES_MAX, World};
 
 /// Where in a backup's history to stop.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -34,7 +35,30 @@ pub struct Restored {
     pub ended_early: bool,
     /// The backup holds later commits, or is damaged where they would be.
     pub is_before_end: bool,
-    pub image: Vec<Bytes>,
+    pub image: Image,
+}
+
+/// The restored world's chunks. Each is made when it is asked for, so only the world is held.
+#[derive(Debug)]
+pub struct Image {
+    world: World,
+    id: ImageId,
+    lengths: Vec<usize>,
+}
+
+impl Image {
+    /// Those of all its chunks, in order.
+    pub fn lengths(&self) -> &[usize] {
+        &self.lengths
+    }
+}
+
+impl Iterator for Image {
+    type Item = Bytes;
+
+    fn next(&mut self) -> Option<Bytes> {
+        self.world.image_slice(self.id, PIECE_BYTES_MAX)
+    }
 }
 
 /// The world at `point`.
@@ -47,17 +71,25 @@ pub fn restore(backup: impl Read, point: Point) -> Result<Restored, BackupError>
         point == Point::End && !reader.is_finished(),
     );
     let world = reader.world_mut();
+    let (offset, rows, checksum) = (world.offset(), world.row_count(), world.checksum());
+    // Two images that are open through the same changes have the same chunks.
+    let (measured, id) = (world.begin_image(), world.begin_image());
+    reader.keep_world_of(id);
+    let is_before_end = point != Point::End && has_later_commit(&mut reader);
+    let mut world = reader.into_world();
+    let chunks = std::iter::from_fn(|| world.image_slice(measured, PIECE_BYTES_MAX));
+    let lengths = chunks.map(|chunk| chunk.len()).collect();
     Ok(Restored {
         source,
         first,
-        offset: world.offset(),
+        offset,
         time,
-        rows: world.row_count(),
-        checksum: world.checksum(),
+        rows,
+        checksum,
         gaps,
         ended_early,
-        image: world.image().collect(),
-        is_before_end: point != Point::End && has_later_commit(&mut reader),
+        is_before_end,
+        image: Image { world, id, lengths },
     })
 }
 
@@ -99,14 +131,14 @@ fn advance_to(
     }
 }
 
+/// It applies no commit, which might be a migration as large as the world.
 fn has_later_commit(reader: &mut Reader<impl Read>) -> bool {
     let offset = reader.world().offset();
-    while reader.world().offset() == offset {
-        match reader.advance() {
-            Ok(true) => {}
-            Ok(false) => return false,
-            Err(_) => return true,
+    loop {
+        match reader.find_record() {
+            Ok(false) => return reader.world().offset() != offset,
+            Ok(true) if !reader.may_be_commit() && reader.advance().is_ok() => {}
+            Ok(true) | Err(_) => return true,
         }
     }
-    true
 }

@@ -1,15 +1,16 @@
 //! `worldkeep restore`, and `worldkeep open` for a world that it left held.
 
+use std::collections::VecDeque;
 use std::fs::File;
-use std::io::BufReader;
+use std::io::{self, BufReader, Read};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use serde_json::json;
 use worldkeep_admin::{ApiError, FleetError, Founding};
-use worldkeep_backup::{Point, Recorder, Restored, utc};
-use worldkeep_schema::{Offset, Timestamp, write_bytes};
+use worldkeep_backup::{Image, Point, Recorder, Restored, utc};
+use worldkeep_schema::{Offset, Timestamp, write_bytes, write_varint};
 
 use crate::outcome::{self, show_done};
 use crate::target::{Target, ready_node};
@@ -65,11 +66,14 @@ impl Restore {
         if is_cut_short {
             progress(&format!("warning: {CUT_SHORT}"));
         }
-        let mut founding = Founding {
-            image: Vec::new(),
+        let founding = Founding {
+            image_bytes: restored.image.lengths().iter().map(framed_length).sum(),
+            image: Box::new(Framed {
+                image: restored.image,
+                unread: VecDeque::new(),
+            }),
             held: self.hold || restored.is_before_end,
         };
-        (restored.image.into_iter()).for_each(|chunk| write_bytes(&mut founding.image, &chunk));
         // Every node that loads the image checks its checksum before it serves.
         let status = match fleet.found(founding, &mut progress) {
             Err(
@@ -118,6 +122,31 @@ impl Restore {
         }
         Ok(())
     }
+}
+
+/// An image's chunks, each behind its length.
+struct Framed {
+    image: Image,
+    unread: VecDeque<u8>,
+}
+
+impl Read for Framed {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.unread.is_empty()
+            && let Some(chunk) = self.image.next()
+        {
+            let mut framed = Vec::new();
+            write_bytes(&mut framed, &chunk);
+            self.unread = framed.into();
+        }
+        self.unread.read(buffer)
+    }
+}
+
+fn framed_length(&length: &usize) -> u64 {
+    let mut prefix = Vec::new();
+    write_varint(&mut prefix, length as u64);
+    (prefix.len() + length) as u64
 }
 
 pub fn open(target: &Target) -> Result<()> {

@@ -40,6 +40,11 @@ impl World {
         Ok(Cause::read(&self.terms, &mut Reader::new(batch))?.0)
     }
 
+    /// Whether the first record of `batch` takes an offset.
+    pub fn is_next_a_commit(&self, batch: &[u8]) -> Result<bool, DecodeError> {
+        Ok(Cause::read(&self.terms, &mut Reader::new(batch))?.1)
+    }
+
     /// Applies every record of a batch. `applied` is only lent as a buffer.
     pub fn apply_batch(&mut self, batch: &[u8], applied: &mut Applied) -> Result<(), RecordError> {
         let mut reader = Reader::new(batch);

@@ -8,14 +8,16 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::json;
+use tokio::sync::mpsc;
 use worldkeep_cluster::{Command, CommandError, Role};
 use worldkeep_schema::{Reader, WorldId};
-use worldkeep_state::{ImageLoader, Input};
+use worldkeep_state::{ImageError, ImageLoader, Input};
 
 use super::error::{Answer, Json};
-use super::extract::{Admin, Empty, JsonBody, Options, read_body};
+use super::extract::{Admin, Empty, JsonBody, Options, next_part};
 use super::{HttpError, Shared};
 
+const PARTS_AHEAD: usize = 16;
 const FOUNDING_CHECK_PERIOD: Duration = Duration::from_millis(10);
 const OPENING_CHECK_PERIOD: Duration = Duration::from_millis(50);
 /// Long enough for a failover.
@@ -39,7 +41,10 @@ pub(super) async fn found(
     Options(FoundOptions { held }): Options<FoundOptions>,
     body: Body,
 ) -> Answer {
-    let body = read_body(body, usize::MAX).await?;
+    let status = gateway.node.replica_status().await;
+    // A node that holds a world has no room for another. It refuses below.
+    let can_found = status.world.is_none() && status.role != Role::Edge;
+    let image = read_image(body, can_found.then_some(held)).await?;
     // The replica would wait too, but would still found the world after the caller had given up.
     loop {
         let status = gateway.node.replica_status().await;
@@ -51,9 +56,6 @@ pub(super) async fn found(
         }
         tokio::time::sleep(FOUNDING_CHECK_PERIOD).await;
     }
-    let image = tokio::task::spawn_blocking(move || checked_image(&body, held))
-        .await
-        .expect("a panic ends the process")?;
     let world = WorldId(worldkeep_auth::random_bytes());
     gateway
         .node
@@ -64,30 +66,48 @@ pub(super) async fn found(
     Json::ok(json!({ "world": world.to_string() }))
 }
 
-/// An image that does not load would stop all three voters at every start.
-fn checked_image(body: &Bytes, held: bool) -> Result<Vec<Bytes>, HttpError> {
-    let load = || -> Result<_, Box<dyn std::error::Error>> {
-        let (mut reader, mut chunks) = (Reader::new(body), Vec::new());
-        while !reader.is_empty() {
-            chunks.push(body.slice_ref(reader.bytes()?));
-        }
-        if chunks.is_empty() {
-            chunks = worldkeep_engine::empty_image();
-        }
-        let mut world = ImageLoader::load(&chunks)?;
-        if held {
-            world.hold();
-            chunks = world.image().collect();
-        }
-        Ok(chunks)
-    };
-    load().map_err(|error| {
-        HttpError::new(
-            StatusCode::BAD_REQUEST,
-            "bad_image",
-            format!("the image does not load: {error}"),
-        )
+/// Loads the image as it arrives, so that the voter holds one world and one image at most.
+/// Without `held` it only takes the body, so that the caller gets to read its refusal.
+async fn read_image(mut body: Body, held: Option<bool>) -> Result<Vec<Bytes>, HttpError> {
+    let (sender, mut parts) = mpsc::channel(PARTS_AHEAD);
+    let loading = tokio::task::spawn_blocking(move || match held {
+        Some(held) => checked_image(std::iter::from_fn(|| parts.blocking_recv()), held),
+        None => Ok(Vec::new()),
+    });
+    while let Some(part) = next_part(&mut body).await? {
+        // A loader that has ended says why below.
+        _ = sender.send(part).await;
+    }
+    drop(sender);
+    let loaded = loading.await.expect("a panic ends the process");
+    loaded.map_err(|error| {
+        let message = format!("the image does not load: {error}");
+        HttpError::new(StatusCode::BAD_REQUEST, "bad_image", message)
     })
+}
+
+/// An image that does not load would stop all three voters at every start.
+fn checked_image(parts: impl Iterator<Item = Bytes>, held: bool) -> Result<Vec<Bytes>, ImageError> {
+    let (mut loader, mut unread, mut is_empty) = (ImageLoader::new(), Vec::new(), true);
+    for part in parts {
+        is_empty &= part.is_empty();
+        unread.extend_from_slice(&part);
+        let (mut reader, mut loaded) = (Reader::new(&unread), 0);
+        while let Ok(chunk) = reader.bytes() {
+            loader.push(chunk)?;
+            loaded = unread.len() - reader.rest().len();
+        }
+        unread.drain(..loaded);
+    }
+    let mut world = match (is_empty, unread.is_empty()) {
+        (true, _) => ImageLoader::load(worldkeep_engine::empty_image())?,
+        (false, true) => loader.finish()?,
+        (false, false) => return Err(ImageError::Incomplete),
+    };
+    if held {
+        world.hold();
+    }
+    Ok(world.image().collect())
 }
 
 /// Answers once the opening has committed. A world that is open stays so.
