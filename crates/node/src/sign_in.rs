@@ -8,7 +8,7 @@ use worldkeep_auth::{
 use worldkeep_config::SignIn;
 use worldkeep_engine::{Authenticator, SignedIn};
 use worldkeep_protocol::CloseReason;
-use worldkeep_schema::{Principal, Timestamp};
+use worldkeep_schema::{Identity, Principal, Timestamp};
 
 /// A guest's token is the only way back to that guest's possessions.
 const GUEST_TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -44,8 +44,16 @@ impl Doorkeeper {
     }
 
     pub fn probe_token(&self) -> String {
-        self.probes
-            .sign(&hex::encode(random_bytes::<8>()), Duration::from_secs(60))
+        self.own_token(&random_bytes::<8>())
+    }
+
+    /// Always of the same identity for one holder, so that its streams can be used again.
+    pub fn token_to_read_for(&self, holder: Identity) -> String {
+        self.own_token(&holder.0)
+    }
+
+    fn own_token(&self, subject: &[u8]) -> String {
+        (self.probes).sign(&hex::encode(subject), Duration::from_secs(60))
     }
 
     pub fn admit_guest(&self) -> Result<SignedIn, CloseReason> {

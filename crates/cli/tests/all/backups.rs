@@ -7,6 +7,7 @@ use serde_json::json;
 use worldkeep_admin::LocalCluster;
 
 use crate::load::{Load, TILL};
+use crate::memory::hide_secrets;
 use crate::output::exit_code_when_unread;
 use crate::world::{SHOP, World, eventually, fails, options, program, succeeds};
 
@@ -331,4 +332,39 @@ impl Drop for EndOnDrop {
         _ = self.0.kill();
         _ = self.0.wait();
     }
+}
+
+/// The most that the process has had in memory, if it still runs.
+fn peak_bytes(process: u32) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{process}/status")).ok()?;
+    let line = status.lines().find(|line| line.starts_with("VmHWM"))?;
+    Some(line.split_whitespace().nth(1)?.parse::<u64>().ok()? << 10)
+}
+
+#[test]
+fn a_held_restore_takes_one_copy_in_the_command_and_no_more_than_the_world_on_a_voter() {
+    let (world, directory) = (World::start(options()), tempfile::tempdir().unwrap());
+    hide_secrets(&world, 800);
+    let file = directory.path().join("world.backup");
+    succeeds(&mut backup(&world, file.to_str().unwrap()));
+    let file_bytes = file.metadata().unwrap().len();
+    std::os::unix::fs::symlink(world.cluster.keys(), directory.path().join("keys")).unwrap();
+    let cluster = LocalCluster::start(options().directory(directory.path()).unfounded()).unwrap();
+    let mut command = at(&cluster, &["restore", file.to_str().unwrap(), "--hold"]);
+    let (mut command, mut peak) = (command.stdout(Stdio::null()).spawn().unwrap(), 0);
+    while command.try_wait().unwrap().is_none() {
+        peak = peak_bytes(command.id()).unwrap_or(peak);
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    assert!(command.wait().unwrap().success());
+    let on_voter = peak_bytes(cluster.pid(0).unwrap()).unwrap();
+    let world_bytes = world.cluster.admin(0).status().unwrap().world_bytes;
+    let figures = format!(
+        "{peak} and {on_voter} bytes, for a file of {file_bytes} and a world of {world_bytes}"
+    );
+    println!("{figures}");
+    assert!(
+        peak < 2 * file_bytes && on_voter < world_bytes + file_bytes / 2,
+        "{figures}"
+    );
 }

@@ -1,7 +1,10 @@
 //! Real voters that run short of memory.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
 use serde_json::json;
 use worldkeep_admin::LocalOptions;
@@ -83,4 +86,87 @@ fn a_voter_keeps_to_the_limit_of_its_process() {
     fs::set_permissions(&limited, fs::Permissions::from_mode(0o755)).unwrap();
     let world = World::without_module(LocalOptions::new(&limited).threads(2));
     wait_for_limit(&world, |limit| (1..=1536 * MIB).contains(&limit));
+}
+
+/// Adds this many times 240 kB of rows.
+pub fn hide_secrets(world: &World, batches: u64) {
+    let admin = world.cluster.admin(0);
+    for batch in 0..batches {
+        let arguments = json!([4 * batch, 4, "x".repeat(60_000)]);
+        // A busy machine can make a call miss its deadline.
+        eventually("a commit", || {
+            let answer = admin.call("hide", arguments.clone()).ok()?;
+            (answer["outcome"] == "committed").then_some(())
+        });
+    }
+}
+
+fn send_query(world: &World, token: &str, query: &str) -> TcpStream {
+    let body = json!({ "query": query }).to_string();
+    let headers = format!(
+        "Host: here\r\nAuthorization: Bearer {token}\r\nContent-Length: {}",
+        body.len()
+    );
+    let mut socket = TcpStream::connect(world.cluster.address(0)).unwrap();
+    let request = format!("POST /v1/query HTTP/1.1\r\n{headers}\r\n\r\n{body}");
+    socket.write_all(request.as_bytes()).unwrap();
+    socket
+}
+
+#[test]
+fn answers_that_nobody_reads_keep_their_room_until_their_callers_leave() {
+    const SECRETS: &str = "SELECT * FROM secret";
+    let world = World::start(options());
+    hide_secrets(&world, 64);
+    let (token, mut unread) = (world.cluster.admin_token(), Vec::new());
+    let is_refused = |_: &u32| {
+        let (mut socket, mut status) = (send_query(&world, &token, SECRETS), [0; 12]);
+        socket.read_exact(&mut status).unwrap();
+        unread.push(socket);
+        &status == b"HTTP/1.1 429"
+    };
+    // Each has over 15 MB.
+    let answered = (0..18).find(is_refused);
+    assert!(answered >= Some(8), "{answered:?}");
+    drop(unread);
+    let admin = world.cluster.admin(0);
+    eventually("room", || admin.query(SECRETS, json!({})).ok());
+}
+
+#[test]
+fn a_reader_who_hangs_up_leaves_no_streams_behind() {
+    const TILLS: &str = "SELECT * FROM till";
+    let world = World::start(options());
+    let (admin, token) = (world.cluster.admin(0), world.run(&["token", "--read"]));
+    for round in 0..400 {
+        let socket = send_query(&world, token.trim(), TILLS);
+        std::thread::sleep(Duration::from_micros(round * 3));
+        drop(socket);
+        // Lets whatever it started come to an end.
+        admin.call("buy", json!(["north"])).unwrap();
+    }
+    let streams = admin.status().unwrap().streams;
+    assert!(streams < 20, "{streams}");
+}
+
+#[test]
+fn more_readers_than_a_node_keeps_sessions_for_get_one_stream_each() {
+    const READERS: u64 = 4400;
+    let world = World::start(options());
+    let admin = world.cluster.admin(0);
+    let tokens = Vec::from_iter((0..READERS).map(|it| world.cluster.player_token(&it.to_string())));
+    for _ in 0..2 {
+        std::thread::scope(|scope| {
+            for tokens in tokens.chunks(200) {
+                let read = |token: &String| admin.with_token(token).get_bytes("/v1/schema").ok();
+                scope.spawn(move || {
+                    for token in tokens {
+                        eventually("an answer", || read(token));
+                    }
+                });
+            }
+        });
+    }
+    let streams = admin.status().unwrap().streams;
+    assert!((READERS..READERS + 100).contains(&streams), "{streams}");
 }

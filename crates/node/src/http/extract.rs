@@ -102,7 +102,7 @@ fn sign_in(
         Scope::Metrics if scope < least_scope => return forbid("this token is limited to metrics"),
         Scope::Read if scope < least_scope => return forbid("this token is limited to reading"),
         // No session takes a limited token, so the node reads for its holder.
-        Scope::Metrics | Scope::Read => doorkeeper.probe_token(),
+        Scope::Metrics | Scope::Read => doorkeeper.token_to_read_for(principal.identity),
         Scope::Full => token.to_owned(),
     };
     Ok(Caller {
@@ -152,6 +152,12 @@ pub(super) async fn read_body(body: Body, limit: usize) -> Result<Bytes, HttpErr
     read_parts(body, limit, |_| Ok(())).await
 }
 
+pub(super) async fn next_part(body: &mut Body) -> Result<Option<Bytes>, HttpError> {
+    let unread = |error| HttpError::bad_request(format!("cannot read the body: {error}"));
+    let frame = body.frame().await.transpose().map_err(unread)?;
+    Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+}
+
 /// Shows `admit` each part as it arrives.
 async fn read_parts(
     mut body: Body,
@@ -159,9 +165,7 @@ async fn read_parts(
     admit: impl Fn(&[u8]) -> Result<(), CloseReason>,
 ) -> Result<Bytes, HttpError> {
     let mut whole = Vec::new();
-    while let Some(frame) = body.frame().await {
-        let unread = |error| HttpError::bad_request(format!("cannot read the body: {error}"));
-        let part = frame.map_err(unread)?.into_data().unwrap_or_default();
+    while let Some(part) = next_part(&mut body).await? {
         if whole.len() + part.len() > limit {
             return Err(CloseReason::TooLarge {
                 limit: limit as u64,

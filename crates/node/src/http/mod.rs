@@ -16,6 +16,7 @@ mod extract;
 mod founding;
 mod freshness;
 mod health;
+mod large_answers;
 mod metrics;
 mod pool;
 mod purge;
@@ -50,8 +51,8 @@ pub(crate) use closing::Closing;
 use error::HttpError;
 use freshness::Freshness;
 use health::Probe;
+use large_answers::LargeAnswers;
 use pool::Pool;
-use queries::LargeAnswers;
 use unread_body::DrainOnDrop;
 
 const TLS_HANDSHAKE_RECORD: u8 = 22;

@@ -1,9 +1,13 @@
 //! Keeps sessions open between HTTP requests, since opening one costs a commit.
+//!
+//! A stream stays in the world for an hour after its session. So those that have served only reads
+//! are remembered, and a reader who comes back, or hangs up, does not leave one behind each time.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use axum::http::StatusCode;
 use worldkeep_schema::{Identity, Principal, StreamId};
 use worldkeep_state::{Input, is_early_stream};
 
@@ -16,6 +20,9 @@ use crate::threads::visit;
 /// Well below the silence after which a client is dropped.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 const IDLE_SESSIONS_MAX: usize = 4096;
+/// Below the time for which the world keeps a stream.
+const SPARE_TIME_MAX: Duration = Duration::from_secs(50 * 60);
+const SPARE_STREAMS_MAX: usize = 1 << 18;
 const SWEEP_PERIOD: Duration = Duration::from_secs(5);
 /// Only opening a session runs the connect hook, which may have banned its player since. So this
 /// many of a player's requests in each period open theirs again, and the rest are taken on trust.
@@ -29,6 +36,30 @@ type Key = (Identity, bool, Option<StreamId>);
 pub(super) struct Pool {
     node: Arc<Node>,
     idle: Mutex<Idle>,
+    spares: Spares,
+}
+
+/// Streams that have no session and whose IDs no caller knows, with when each session ended.
+#[derive(Clone, Default)]
+struct Spares(Arc<Mutex<BTreeMap<(Key, StreamId), Instant>>>);
+
+impl Spares {
+    fn all(&self) -> MutexGuard<'_, BTreeMap<(Key, StreamId), Instant>> {
+        self.0.lock().expect("a panic ends the process")
+    }
+
+    fn put(&self, key: Key, stream: StreamId) {
+        let mut all = self.all();
+        if all.len() < SPARE_STREAMS_MAX {
+            all.insert((key, stream), Instant::now());
+        }
+    }
+
+    fn take(&self, key: Key) -> Option<StreamId> {
+        let (mut all, of_key) = (self.all(), (key, StreamId(0))..=(key, StreamId(u64::MAX)));
+        let ((_, stream), _) = all.extract_if(of_key, |_, _| true).next()?;
+        Some(stream)
+    }
 }
 
 #[derive(Default)]
@@ -54,6 +85,7 @@ impl Pool {
         Self {
             node: Arc::clone(node),
             idle: Mutex::default(),
+            spares: Spares::default(),
         }
     }
 
@@ -63,23 +95,49 @@ impl Pool {
         caller: &Caller,
         stream: Option<StreamId>,
     ) -> Result<Session, HttpError> {
-        let idle = std::iter::from_fn(|| self.take_idle(key(caller, stream)))
+        let key = key(caller, stream);
+        let mut idle = std::iter::from_fn(|| self.take_idle(key))
             // A draining node is about to close it, perhaps with a request under way.
             .find_map(|mut session| {
                 (session.catch_up() && !self.node.is_draining()).then_some(session)
             });
         let Principal { identity, admin } = caller.principal;
-        let stream = match idle {
+        let opened = match idle {
             Some(session) if admin || self.is_trusted(identity) => return Ok(session),
-            Some(ref session) => Some(session.stream),
-            None => stream,
+            Some(ref mut session) => {
+                session.if_unused = None;
+                self.open(caller, key, Some(session.stream)).await
+            }
+            None if stream.is_some() => self.open(caller, key, stream).await,
+            None => match self.open(caller, key, self.spares.take(key)).await {
+                Err(error) if error.status == StatusCode::GONE => {
+                    self.open(caller, key, None).await
+                }
+                opened => opened,
+            },
         };
-        let opened = Session::open(&self.node, &caller.token, stream).await;
         match &opened {
             Ok(_) => self.count_check(identity),
             Err(_) => drop(self.idle().checks.remove(&identity)),
         }
         opened
+    }
+
+    /// It goes on if the caller leaves, since only its end tells which stream the world has issued.
+    async fn open(
+        &self,
+        caller: &Caller,
+        key: Key,
+        stream: Option<StreamId>,
+    ) -> Result<Session, HttpError> {
+        let (node, token) = (Arc::clone(&self.node), caller.token.clone());
+        let spares = key.2.is_none().then(|| self.spares.clone());
+        let opening = tokio::spawn(async move {
+            let mut session = Session::open(&node, &token, stream).await?;
+            session.if_unused = spares.map(|spares| Box::new(move |it| spares.put(key, it)) as _);
+            Ok(session)
+        });
+        opening.await.expect("a panic ends the process")
     }
 
     /// A session for a request whose caller gave no ID, and will be told one.
@@ -144,6 +202,7 @@ impl Pool {
     pub async fn keep_sweeping(&self) {
         loop {
             tokio::time::sleep(SWEEP_PERIOD).await;
+            (self.spares.all()).retain(|_, since| since.elapsed() < SPARE_TIME_MAX);
             let idle = &mut *self.idle();
             idle.sessions.retain(|_, (_, session, since)| {
                 session.catch_up() && since.elapsed() < IDLE_TIME_MAX

@@ -1,6 +1,5 @@
 //! One-off queries and the schema, as far as the caller may see them.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -9,8 +8,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::{Map, Value as JsonValue, json};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use worldkeep_protocol::{CloseReason, FRAME_BYTES_MAX, MESSAGE_BYTES_MAX, Query, Rows};
+use worldkeep_protocol::{FRAME_BYTES_MAX, MESSAGE_BYTES_MAX, Query, Rows};
 use worldkeep_query::{Summary, contain_panic};
 use worldkeep_schema::{
     Access, Codec, Field, Reader, Schema, TableKind, Type, Value, Visibility, limits,
@@ -19,12 +17,12 @@ use worldkeep_schema::{
 use super::error::Json;
 use super::extract::{Caller, Empty, JSON_BYTES_MAX, JsonBody, Options, Viewer};
 use super::freshness::READ_AGE_MAX;
+use super::large_answers::Text;
 use super::{Gateway, HttpError, Shared};
 
 /// Larger results are turned into JSON off the threads that answer handshakes.
 const INLINE_BYTES_MAX: usize = 4 << 10;
 const ANSWER_BYTES_MAX: usize = 64 << 20;
-const LARGE_ANSWERS_BYTES_MAX: usize = 256 << 20;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -61,15 +59,20 @@ pub(super) async fn query(
         ));
     }
     let bytes = rows.rows.len() * summary.as_ref().map_or(1, |_| Summary::MEMORY_FACTOR);
+    let text = gateway.large_answers.text();
     let write = move || {
         contain_panic(|| match summary {
-            Some(summary) => rows_json(&summary.fold(&rows)?),
-            None => rows_json(&rows),
+            Some(summary) => rows_json(&summary.fold(&rows)?, text),
+            None => rows_json(&rows, text),
         })
     };
     let text = match bytes <= INLINE_BYTES_MAX {
-        true => write()?.into(),
-        false => gateway.large_answers.make(bytes, write).await?,
+        true => write()?,
+        false => {
+            let room = gateway.large_answers.reserve(bytes)?;
+            let making = tokio::task::spawn_blocking(move || (write(), room).0);
+            making.await.expect("a panic ends the process")?
+        }
     };
     Ok(([(header::CONTENT_TYPE, "application/json")], text).into_response())
 }
@@ -104,49 +107,6 @@ async fn read(
     let rows = session.query(query).await?;
     gateway.pool.put(caller, None, session);
     Ok(rows)
-}
-
-/// Bounds the memory of large answers, from their rows until the caller has read their text.
-pub(super) struct LargeAnswers(Arc<Semaphore>);
-
-impl Default for LargeAnswers {
-    fn default() -> Self {
-        Self(Arc::new(Semaphore::new(LARGE_ANSWERS_BYTES_MAX)))
-    }
-}
-
-struct Reserved {
-    text: String,
-    _room: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for Reserved {
-    fn as_ref(&self) -> &[u8] {
-        self.text.as_bytes()
-    }
-}
-
-impl LargeAnswers {
-    async fn make(
-        &self,
-        row_bytes: usize,
-        write: impl FnOnce() -> Result<String, HttpError> + Send + 'static,
-    ) -> Result<Bytes, HttpError> {
-        let room = self.reserve(row_bytes)?;
-        let making = tokio::task::spawn_blocking(move || (write(), room).0);
-        let text = making.await.expect("a panic ends the process")?;
-        Ok(Bytes::from_owner(Reserved {
-            _room: self.reserve(text.len())?,
-            text,
-        }))
-    }
-
-    fn reserve(&self, bytes: usize) -> Result<OwnedSemaphorePermit, CloseReason> {
-        let full = |_| CloseReason::OverLimit("too many large answers are under way".into());
-        Arc::clone(&self.0)
-            .try_acquire_many_owned(bytes as u32)
-            .map_err(full)
-    }
 }
 
 /// JSON has too few types, so the others are named: `{"identity": "..."}`. Any other object is a
@@ -193,23 +153,26 @@ fn type_named(name: &str) -> Option<Type> {
 }
 
 /// Written row by row, since a tree of JSON values takes many times the memory of its text.
-fn rows_json(rows: &Rows) -> Result<String, HttpError> {
+fn rows_json(rows: &Rows, mut text: Text) -> Result<Bytes, HttpError> {
     let columns: JsonValue = rows
         .shape
         .columns
         .iter()
         .map(|column| column.name.as_str())
         .collect();
-    let mut text = format!(r#"{{"offset":{},"columns":{columns},"rows":["#, rows.offset);
+    text.push(&format!(
+        r#"{{"offset":{},"columns":{columns},"rows":["#,
+        rows.offset
+    ))?;
     let (ty, mut reader) = (
         Type::structure("", rows.shape.columns.clone()),
         Reader::new(&rows.rows),
     );
     for number in 0..rows.count {
         let row = Value::read(&ty, &mut reader).expect("this node wrote the rows");
-        text.extend((number > 0).then_some(','));
-        text += &row.to_json(&ty).to_string();
-        if text.len() > ANSWER_BYTES_MAX {
+        text.push(if number > 0 { "," } else { "" })?;
+        text.push(&row.to_json(&ty).to_string())?;
+        if text.as_ref().len() > ANSWER_BYTES_MAX {
             let message =
                 format!("the answer is over {ANSWER_BYTES_MAX} bytes of JSON; ask for less");
             return Err(HttpError::new(
@@ -219,7 +182,8 @@ fn rows_json(rows: &Rows) -> Result<String, HttpError> {
             ));
         }
     }
-    Ok(text + "]}\n")
+    text.push("]}\n")?;
+    Ok(text.into_bytes())
 }
 
 #[derive(Deserialize)]

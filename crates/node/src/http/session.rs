@@ -49,6 +49,8 @@ pub(super) struct Session {
     pub next_sequence: u64,
     /// It ended because another connection took its stream.
     pub was_superseded: bool,
+    /// Gets the stream when the session ends, if no request has been made on it.
+    pub if_unused: Option<Box<dyn FnOnce(StreamId) + Send + Sync>>,
 }
 
 struct Kept {
@@ -100,6 +102,7 @@ impl Session {
             stream: StreamId(0),
             next_sequence: 0,
             was_superseded: false,
+            if_unused: None,
         };
         let resume = stream.map(|stream| Resume {
             world,
@@ -340,5 +343,8 @@ impl Drop for Session {
         self.thread.send(Letter::Local(ToSessions::Detach {
             number: self.number,
         }));
+        if let Some(keep) = self.if_unused.take().filter(|_| self.next_sequence == 1) {
+            keep(self.stream);
+        }
     }
 }
