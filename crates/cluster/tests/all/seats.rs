@@ -110,6 +110,48 @@ fn a_replacement_survives_the_failure_of_any_voter_after_any_message() {
     }
 }
 
+/// A quiet world in which the voter in role `asked` has just been told to shut out a dead one.
+fn begin_shutting_out(asked: usize, is_replaced: bool) -> (Cluster, [Name; 3]) {
+    let mut cluster = Cluster::new(23, tiny(), 0);
+    let roles @ [.., gone] = cluster.roles();
+    cluster.cut_power(gone);
+    cluster.run(ms(3_000));
+    let command = match is_replaced {
+        true => replacing(gone),
+        false => Command::Remove(VoterId(gone)),
+    };
+    cluster.inject(roles[asked], Event::Command { token: 0, command });
+    (cluster, roles)
+}
+
+#[test]
+fn shutting_out_a_dead_voter_survives_a_power_cut_after_any_message() {
+    for (asked, is_replaced) in [(0, true), (0, false), (1, false)] {
+        for time in times_of_messages(begin_shutting_out(asked, is_replaced).0, ms(12)) {
+            for role in 0..2 {
+                println!("asked {asked}, replaced {is_replaced}: {role} fails after {time:?}");
+                let (mut cluster, roles) = begin_shutting_out(asked, is_replaced);
+                let [primary, witness, gone] = roles;
+                cluster.run(time);
+                cluster.cut_power(roles[role]);
+                cluster.start(roles[role]);
+                cluster.run(ms(6_000));
+                if lists(&cluster, primary, gone) {
+                    let remove = Command::Remove(VoterId(gone));
+                    assert_eq!(cluster.command(roles[asked], remove), Ok(()));
+                }
+                start_newcomer(&mut cluster, [primary, witness]);
+                cluster.run(ms(2_000));
+                let leader = cluster.leader().expect("nobody leads");
+                if !lists(&cluster, leader, 4) {
+                    assert_eq!(cluster.command(leader, replacing(gone)), Ok(()));
+                }
+                cluster.settle();
+            }
+        }
+    }
+}
+
 #[test]
 fn the_standbys_go_on_when_the_primarys_disk_fails_on_the_roster() {
     let (mut cluster, [primary, witness, old]) = log_replacement(13);
