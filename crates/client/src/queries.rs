@@ -4,16 +4,21 @@
 use crate::{Cause, Error, Reason, Ticket};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use worldkeep_protocol::{
-    ClientMessage, HelloExtension, MESSAGE_BYTES_MAX, Query, QueryChange, QueryError,
-    QueryErrorKind, QueryId,
+    ClientMessage, HelloExtension, QUERIES_BYTES_MAX, Query, QueryChange, QueryError,
+    QueryErrorKind, QueryId, UNANSWERED_BYTES_MAX, UNANSWERED_MAX,
 };
-use worldkeep_schema::Codec;
+use worldkeep_schema::{Codec, Value, limits};
 
-/// All queries must fit in one Hello, beside a token.
-pub(crate) const QUERY_BYTES_MAX: usize = MESSAGE_BYTES_MAX - (32 << 10);
+pub(crate) const QUERY_BYTES_MAX: usize = QUERIES_BYTES_MAX;
 
-/// A node lets 1,024 changes and questions wait for their answers. Each kind gets half.
-const UNANSWERED_MAX: usize = 512;
+/// More than a value of any column has, and less than a node decodes.
+const PARAMETER_DEPTH_MAX: usize = 2 * limits::TYPE_DEPTH_MAX;
+
+/// Whether messages of these sizes may all wait at a node. Changes and questions each get half of
+/// its room.
+fn may_wait(sizes: impl ExactSizeIterator<Item = usize>) -> bool {
+    sizes.len() <= UNANSWERED_MAX / 2 && sizes.sum::<usize>() <= UNANSWERED_BYTES_MAX / 2
+}
 
 #[derive(Default)]
 pub(crate) struct Queries {
@@ -39,6 +44,8 @@ struct Pending {
     /// Those of the changes that it took the place of, then its own.
     tickets: Vec<Ticket>,
     change: QueryChange,
+    /// Of its message.
+    bytes: usize,
 }
 
 fn named_by(change: &QueryChange) -> impl Iterator<Item = QueryId> + Clone {
@@ -75,17 +82,21 @@ impl Queries {
         change: QueryChange,
         must_wait: bool,
     ) -> Result<(), Error> {
-        change.set.iter().try_for_each(check_named)?;
+        for (id, query) in &change.set {
+            check_depth(Some(*id), query)?;
+            check_named(*id, query)?;
+        }
         let own_bytes = change.to_bytes().len();
+        Error::check_size("the queries", own_bytes, QUERIES_BYTES_MAX)?;
+        let only_drops = change.set.is_empty();
         let ids = change.set.iter().map(|(id, _)| id.0.wrapping_add(1));
         self.next_id = ids.fold(self.next_id, u32::max);
-        let tickets = vec![ticket];
-        self.changes.push_back(Pending { tickets, change });
-        let mut all = Vec::new();
-        (self.after(self.changes.len()).values()).for_each(|query| query.encode(&mut all));
-        if let Err(error) =
-            Error::check_size("the queries", all.len().max(own_bytes), QUERY_BYTES_MAX)
-        {
+        self.changes.push_back(Pending {
+            tickets: vec![ticket],
+            change,
+            bytes: 1 + own_bytes,
+        });
+        if !only_drops && let Err(error) = self.check_size() {
             self.changes.pop_back();
             return Err(error);
         }
@@ -93,6 +104,14 @@ impl Queries {
             self.collapse_last();
         }
         Ok(())
+    }
+
+    /// As if every change is accepted. After a refusal they may be too large after all, and a node
+    /// then refuses those that do not fit.
+    fn check_size(&self) -> Result<(), Error> {
+        let mut all = Vec::new();
+        (self.after(self.changes.len()).values()).for_each(|query| query.encode(&mut all));
+        Error::check_size("the queries", all.len(), QUERIES_BYTES_MAX)
     }
 
     /// Removes the unsent change that sets the same queries as the last one, unless a change in
@@ -134,7 +153,7 @@ impl Queries {
 
     /// A client that needs a snapshot anyway asks for all its queries in one.
     pub fn for_hello(&mut self, resuming: bool) -> Vec<(QueryId, Query)> {
-        let as_they_stand = resuming || self.hello_refused;
+        let as_they_stand = resuming || self.hello_refused || self.check_size().is_err();
         self.in_hello = if as_they_stand { 0 } else { self.changes.len() };
         self.sent = self.in_hello;
         let queries = self.after(self.in_hello).into_iter();
@@ -151,10 +170,8 @@ impl Queries {
     }
 
     pub fn next_change(&mut self) -> Option<QueryChange> {
-        let pending = self
-            .changes
-            .get(self.sent)
-            .filter(|_| self.sent < UNANSWERED_MAX)?;
+        let pending = (self.changes.get(self.sent))
+            .filter(|_| may_wait(self.changes.range(..=self.sent).map(|it| it.bytes)))?;
         self.sent += 1;
         Some(pending.change.clone())
     }
@@ -223,7 +240,9 @@ impl Queries {
     pub fn answer(&mut self, applied: bool) -> Result<Vec<Ticket>, Reason> {
         self.expect_answer()?;
         self.sent -= 1;
-        let Pending { tickets, change } = self.changes.pop_front().expect("a change was sent");
+        let Pending {
+            tickets, change, ..
+        } = self.changes.pop_front().expect("a change was sent");
         if applied {
             for id in named_by(&change) {
                 self.standing.remove(&id);
@@ -242,8 +261,30 @@ impl Queries {
     }
 }
 
+/// A node would take a deeper value for a malformed message, and end the connection.
+pub(crate) fn check_depth(id: Option<QueryId>, query: &Query) -> Result<(), QueryError> {
+    fn fits(value: &Value, room: usize) -> bool {
+        let inside = |value| room > 0 && fits(value, room - 1);
+        match value {
+            Value::Option(Some(value)) | Value::Enum(_, value) => inside(value),
+            Value::List(values) | Value::Struct(values) => values.iter().all(inside),
+            Value::Named(parts) => parts.iter().all(|(_, value)| inside(value)),
+            _ => true,
+        }
+    }
+    let mut parameters = query.parameters.iter();
+    match parameters.find(|(_, value)| !fits(value, PARAMETER_DEPTH_MAX)) {
+        None => Ok(()),
+        Some((name, _)) => Err(QueryError {
+            query: id,
+            kind: QueryErrorKind::TooLarge,
+            reason: format!("`:{name}` is nested more than {PARAMETER_DEPTH_MAX} deep"),
+        }),
+    }
+}
+
 /// A standing query outlives publishes, which may reorder a type's fields or variants.
-fn check_named((id, query): &(QueryId, Query)) -> Result<(), QueryError> {
+fn check_named(id: QueryId, query: &Query) -> Result<(), QueryError> {
     let Some((name, _)) = query
         .parameters
         .iter()
@@ -252,7 +293,7 @@ fn check_named((id, query): &(QueryId, Query)) -> Result<(), QueryError> {
         return Ok(());
     };
     Err(QueryError {
-        query: Some(*id),
+        query: Some(id),
         kind: QueryErrorKind::Invalid,
         reason: format!(
             "`:{name}` gives fields or a variant by position; use `Query::bind_typed` or `Value::with_names`"
@@ -263,13 +304,15 @@ fn check_named((id, query): &(QueryId, Query)) -> Result<(), QueryError> {
 /// One-off queries and look-ups that have no answer yet.
 #[derive(Default)]
 pub(crate) struct Questions {
-    open: VecDeque<(Ticket, ClientMessage)>,
+    /// Each with the size of its message.
+    open: VecDeque<(Ticket, ClientMessage, usize)>,
     sent: usize,
 }
 
 impl Questions {
     pub fn push(&mut self, ticket: Ticket, question: ClientMessage) {
-        self.open.push_back((ticket, question));
+        let bytes = question.to_bytes().len();
+        self.open.push_back((ticket, question, bytes));
     }
 
     pub fn ask_again(&mut self) {
@@ -277,18 +320,16 @@ impl Questions {
     }
 
     pub fn next(&mut self) -> Option<ClientMessage> {
-        let (_, question) = self
-            .open
-            .get(self.sent)
-            .filter(|_| self.sent < UNANSWERED_MAX)?;
+        let (_, question, _) = (self.open.get(self.sent))
+            .filter(|_| may_wait(self.open.range(..=self.sent).map(|&(.., bytes)| bytes)))?;
         self.sent += 1;
         Some(question.clone())
     }
 
     pub fn answer(&mut self, is_it: impl Fn(&ClientMessage) -> bool) -> Result<Ticket, Reason> {
         let mut sent = self.open.iter().take(self.sent);
-        let position = sent.position(|(_, question)| is_it(question));
-        let (ticket, _) = (position.and_then(|at| self.open.remove(at)))
+        let position = sent.position(|(_, question, _)| is_it(question));
+        let (ticket, ..) = (position.and_then(|at| self.open.remove(at)))
             .ok_or_else(|| Reason::Protocol("an answer to no question".into()))?;
         self.sent -= 1;
         Ok(ticket)

@@ -31,8 +31,15 @@ pub const VERSION: u32 = 1;
 pub const PATH: &str = "/v1/connect";
 /// The largest WebSocket message from a player.
 pub const MESSAGE_BYTES_MAX: usize = 256 << 10;
-/// What the lists in one [`ClientMessage`] may take of a node's memory.
-pub const DECODED_BYTES_MAX: u32 = 1 << 20;
+/// What the lists in one [`ClientMessage`] may take of a node's memory. Any message that a player may
+/// send fits, since a client cannot count this. The densest list has 56 bytes for every 3 sent.
+pub const DECODED_BYTES_MAX: u32 = 20 * MESSAGE_BYTES_MAX as u32;
+/// A client's standing queries, encoded. They must all fit in one Hello, beside a token.
+pub const QUERIES_BYTES_MAX: usize = MESSAGE_BYTES_MAX - (32 << 10);
+/// How many changes of queries, one-off queries and look-ups may wait for their answers.
+pub const UNANSWERED_MAX: usize = 1024;
+/// The same in bytes, as they were sent.
+pub const UNANSWERED_BYTES_MAX: usize = 1 << 20;
 /// The largest WebSocket message from an administrator after the Welcome, which fits a module.
 pub const ADMIN_MESSAGE_BYTES_MAX: usize = limits::MODULE_BYTES_MAX + MESSAGE_BYTES_MAX;
 /// The largest frame that a client must accept.

@@ -5,6 +5,9 @@ import type { WireQuery, WireValue } from "./protocol.js";
 import { isBytes, isDate } from "./realms.js";
 import { codecFor, isOption, type Type } from "./types.js";
 
+/** More than a value of any column has, and less than a node decodes. */
+const PARAMETER_DEPTH_MAX = 32;
+
 /** A parameter whose type JavaScript cannot tell, such as an identity or an enum. */
 export class Typed {
   constructor(
@@ -37,7 +40,19 @@ export function sql(parts: TemplateStringsArray, ...values: readonly Parameter[]
 export function toWire(query: Query): WireQuery {
   if (typeof query === "string") return { text: query, parameters: [] };
   const named = Object.entries(query.parameters);
-  return { text: query.text, parameters: named.map(([name, value]) => [name, guess(value, name)]) };
+  const parameters = named.map(([name, given]): [string, WireValue] => {
+    const value = guess(given, name);
+    if (fits(value, PARAMETER_DEPTH_MAX)) return [name, value];
+    throw new RangeError(`the parameter :${name} is nested more than ${PARAMETER_DEPTH_MAX} deep`);
+  });
+  return { text: query.text, parameters };
+}
+
+function fits({ tag, value }: WireValue, room: number): boolean {
+  const inside = (part: WireValue) => room > 0 && fits(part, room - 1);
+  if (tag === "List") return value.every(inside);
+  if (tag === "Named") return value.every(([, part]) => inside(part));
+  return tag !== "Option" || value === null || inside(value);
 }
 
 function guess(value: Parameter, name: string): WireValue {

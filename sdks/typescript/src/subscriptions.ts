@@ -10,8 +10,9 @@ import * as wire from "./protocol.js";
 
 /** All queries must fit in one Hello, beside a token. */
 const QUERY_BYTES_MAX = wire.MESSAGE_BYTES_MAX - (32 << 10);
-/** A node lets 1,024 changes and questions wait for their answers. Each kind gets half. */
+/** A node lets 1,024 changes and questions, or 1 MiB, wait for answers. Each kind gets half. */
 const UNANSWERED_MAX = 512;
+const UNANSWERED_BYTES_MAX = 512 << 10;
 
 type QuerySet = Map<number, wire.WireQuery>;
 
@@ -21,8 +22,18 @@ export function checkSize(what: string, bytes: number, limit = QUERY_BYTES_MAX):
   }
 }
 
+/** The message after those that were sent, if the node has room for it. */
+function nextToSend<T extends { readonly bytes: number }>(all: readonly T[], sent: number) {
+  if (sent >= all.length || sent >= UNANSWERED_MAX) return undefined;
+  let bytes = 0;
+  for (let at = 0; at <= sent; at++) bytes += (all[at] as T).bytes;
+  return bytes <= UNANSWERED_BYTES_MAX ? all[sent] : undefined;
+}
+
 interface Pending {
   readonly change: wire.WireChange;
+  /** Of its message. */
+  readonly bytes: number;
   /** Those of the changes that it took the place of, then its own. They settle in this order. */
   waiting: Deferred<number>[];
 }
@@ -60,12 +71,14 @@ export class Subscriptions {
 
   /** A change that has to wait for a connection takes the place of one that it makes pointless. */
   push(change: wire.WireChange, mustWait: boolean): Promise<number> {
-    checkSize("the change", encode(wire.queryChange, change).length);
-    const after = apply(this.after(this.changes.length), change);
-    checkSize("the queries", encode(wire.queries, [...after]).length);
+    const bytes = encode(wire.clientMessage, { tag: "Change", value: change }).length;
+    checkSize("the change", bytes);
+    if (change.set.length > 0) {
+      checkSize("the queries", sizeOf(apply(this.after(this.changes.length), change)));
+    }
     for (const [id] of change.set) this.nextId = Math.max(this.nextId, id + 1);
     const done = new Deferred<number>();
-    const pending = { change, waiting: [done] };
+    const pending = { change, bytes, waiting: [done] };
     if (mustWait) this.collapseInto(pending);
     this.changes.push(pending);
     return done.promise;
@@ -110,7 +123,10 @@ export class Subscriptions {
 
   /** A client that needs a snapshot anyway asks for all its queries in one. */
   forHello(resuming: boolean) {
-    this.sent = this.inHello = resuming || this.helloRefused ? 0 : this.changes.length;
+    // Changes may have counted on a drop that was refused. A node refuses those that do not fit.
+    const asTheyStand =
+      resuming || this.helloRefused || sizeOf(this.after(this.changes.length)) > QUERY_BYTES_MAX;
+    this.sent = this.inHello = asTheyStand ? 0 : this.changes.length;
     const included = this.changes.slice(0, this.inHello);
     const changed = new Set(included.flatMap(({ change }) => namedBy(change)));
     return {
@@ -121,7 +137,7 @@ export class Subscriptions {
   }
 
   next(): wire.ClientMessage | undefined {
-    const waiting = this.sent < UNANSWERED_MAX ? this.changes[this.sent] : undefined;
+    const waiting = nextToSend(this.changes, this.sent);
     if (!waiting) return undefined;
     this.sent++;
     return { tag: "Change", value: waiting.change };
@@ -191,6 +207,10 @@ function namedBy(change: wire.WireChange): number[] {
   return [...change.drop, ...change.set.map(([id]) => id)];
 }
 
+function sizeOf(queries: QuerySet): number {
+  return encode(wire.queries, [...queries]).length;
+}
+
 function apply(queries: QuerySet, change: wire.WireChange): QuerySet {
   for (const id of change.drop) queries.delete(id);
   for (const [id, query] of change.set) queries.set(id, query);
@@ -202,13 +222,14 @@ export type Answer = Extract<wire.ServerMessage, { tag: "Rows" | "Found" | "Exte
 
 /** One-off queries and look-ups that have no answer yet. A node answers them in order. */
 export class Questions {
-  private readonly open: { question: Question; done: Deferred<Answer> }[] = [];
+  private readonly open: { question: Question; bytes: number; done: Deferred<Answer> }[] = [];
   private sent = 0;
 
   push(question: Question): Promise<Answer> {
-    checkSize("the query", encode(wire.clientMessage, question).length);
+    const bytes = encode(wire.clientMessage, question).length;
+    checkSize("the query", bytes);
     const done = new Deferred<Answer>();
-    this.open.push({ question, done });
+    this.open.push({ question, bytes, done });
     return done.promise;
   }
 
@@ -217,7 +238,7 @@ export class Questions {
   }
 
   next(): wire.ClientMessage | undefined {
-    const waiting = this.sent < UNANSWERED_MAX ? this.open[this.sent] : undefined;
+    const waiting = nextToSend(this.open, this.sent);
     if (waiting) this.sent++;
     return waiting?.question;
   }

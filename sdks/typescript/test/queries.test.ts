@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { sql, TableDef, Typed } from "worldkeep";
+import { type Parameter, sql, TableDef, Typed } from "worldkeep";
 import { Frame, Scripted } from "./frames.js";
 
 test("replacements that wait for a connection collapse into the last", async (context) => {
@@ -68,4 +68,55 @@ test("the text after a template's value does not become part of its name", () =>
 test("a column that the table lacks cannot be picked", () => {
   const table = new TableDef<Record<string, number>>("account", [["id", "u32"]], ["id"]);
   assert.throws(() => table.pick("id", "glod"), /no column `glod`/);
+});
+
+const refusal = {
+  tag: "ChangeRefused",
+  value: { query: null, kind: { tag: "Invalid" }, reason: "bad" },
+} as const;
+
+test("no more bytes are unanswered than a node lets wait", async (context) => {
+  const node = new Scripted();
+  context.after(() => node.stop());
+  const socket = await node.accept();
+  socket.receive(new Frame(0).welcome().snapshot(10, []));
+  for (let count = 0; count < 8; count++) {
+    node.client.replaceQuery(0, "a".repeat(100_000)).catch(() => {});
+    node.client.query("a".repeat(100_000)).catch(() => {});
+  }
+  await new Promise(setImmediate);
+  assert.equal(socket.sent.splice(0).length, 1 + 10);
+  socket.receive(new Frame(10).message(refusal));
+  await new Promise(setImmediate);
+  assert.equal(socket.sent.map(({ tag }) => tag).join(), "Change");
+});
+
+test("changes that counted on a refused drop stay out of the Hello", async (context) => {
+  const node = new Scripted();
+  context.after(() => node.stop());
+  const { client } = node;
+  const first = client.subscribe("a".repeat(150_000));
+  const socket = await node.accept();
+  socket.receive(new Frame(0).welcome().snapshot(10, []));
+  const dropped = client.unsubscribe(await first);
+  client.subscribe("a".repeat(150_000)).catch(() => {});
+  await new Promise(setImmediate);
+  socket.receive(new Frame(10).message(refusal));
+  await assert.rejects(dropped);
+  // A gap in the offsets costs a snapshot.
+  socket.receive(new Frame(70));
+  const [hello] = (await node.accept()).sent;
+  assert(hello?.tag === "ExtendedHello");
+  assert.equal(hello.value.queries.map(([id]) => id).join(), "0");
+});
+
+test("a parameter that a node could not decode is refused", async (context) => {
+  const node = new Scripted();
+  context.after(() => node.stop());
+  const nested = (depth: number): Parameter => (depth === 0 ? true : [nested(depth - 1)]);
+  const refused = node.client.query(sql`${nested(33)}`).catch((error: Error) => error.message);
+  node.client.subscribe(sql`${nested(32)}`).catch(() => {});
+  const [hello] = (await node.accept()).sent;
+  assert(hello?.tag === "ExtendedHello" && hello.value.queries.length === 1);
+  assert.match(String(await Promise.race([refused, "waiting"])), /nested more than 32/);
 });

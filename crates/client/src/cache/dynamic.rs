@@ -92,7 +92,8 @@ impl DynamicTable {
 
     /// Reads `count` rows that fill `bytes`.
     pub fn read_all(&self, count: u64, bytes: &[u8]) -> Result<Vec<DynamicRow>, Reason> {
-        if count > bytes.len() as u64 {
+        // Rows have distinct keys, so only one can be empty: that of the key `()` alone.
+        if count > bytes.len().max(1) as u64 {
             return Err(Reason::Protocol(
                 "a result has fewer rows than it says".into(),
             ));

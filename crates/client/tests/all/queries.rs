@@ -3,10 +3,10 @@
 use crate::frames::{Frame, welcome};
 use crate::harness::{Harness, Pay, config, hero, heroes};
 use worldkeep_client::protocol::{
-    ClientMessage, HelloExtension, QueryErrorKind, QueryId, ServerMessage,
+    ClientMessage, HelloExtension, QueryErrorKind, QueryId, Rows, ServerMessage,
 };
-use worldkeep_client::{Cause, Error, Query, QueryError};
-use worldkeep_schema::Value;
+use worldkeep_client::{Cause, Client, Error, Event, Query, QueryError};
+use worldkeep_schema::{Field, Offset, Type, Value};
 
 fn with_queries<const N: usize>(texts: [&str; N]) -> (Harness, [QueryId; N]) {
     let mut harness = Harness::new(config());
@@ -120,4 +120,78 @@ fn a_standing_query_takes_variants_and_fields_only_by_name() {
         .unwrap();
     let named = Value::Named(vec![("amount".into(), 2u32.into())]);
     assert_eq!(harness.greet().queries[0].1.parameters[0].1, named);
+}
+
+fn of_size(bytes: usize) -> Query {
+    Query::new("a".repeat(bytes))
+}
+
+fn refusal() -> ServerMessage {
+    ServerMessage::ChangeRefused(QueryError {
+        query: None,
+        kind: QueryErrorKind::Invalid,
+        reason: "bad".into(),
+    })
+}
+
+#[test]
+fn no_more_bytes_are_unanswered_than_a_node_lets_wait() {
+    let (mut harness, [id]) = with_queries(["a"]);
+    for _ in 0..8 {
+        harness.client.replace_query(id, of_size(100_000)).unwrap();
+        harness.client.query(of_size(100_000)).unwrap();
+    }
+    assert_eq!(harness.sent().len(), 10);
+    harness.receive(Frame::from(1).message(refusal()));
+    assert!(matches!(harness.sent()[..], [ClientMessage::Change(_)]));
+}
+
+#[test]
+fn changes_that_counted_on_a_refused_drop_stay_out_of_the_hello() {
+    let (mut harness, [id]) = with_queries([&of_size(150_000).text]);
+    harness.client.unsubscribe(id).unwrap();
+    harness.client.subscribe(of_size(150_000)).unwrap();
+    harness.sent();
+    harness.receive(Frame::from(1).message(refusal()));
+    harness.client.unsubscribe(QueryId(9)).unwrap();
+    // A gap in the offsets costs a snapshot.
+    harness.receive(Frame::from(7));
+    let ids = Vec::from_iter(harness.greet().queries.iter().map(|(id, _)| *id));
+    assert_eq!(ids, [id]);
+}
+
+#[test]
+fn a_parameter_that_a_node_could_not_decode_is_refused() {
+    let (mut harness, []) = with_queries([]);
+    let nested = |depth| {
+        let value = (0..depth).fold(Value::Bool(true), |value, _| Value::List(vec![value]));
+        Query::new("a").bind("list", value)
+    };
+    harness.client.subscribe(nested(32)).unwrap();
+    harness.client.subscribe(nested(33)).unwrap_err();
+}
+
+#[test]
+fn a_result_may_be_one_row_of_no_bytes() {
+    let (mut harness, []) = with_queries([]);
+    harness.client.query("SELECT id FROM settings").unwrap();
+    let [ClientMessage::Query { ticket, .. }] = harness.sent()[..] else {
+        panic!("no question");
+    };
+    let mut shape = heroes();
+    shape.columns = vec![Field::new("id", Type::unit())];
+    let rows = Ok(Rows {
+        offset: Offset(1),
+        shape,
+        count: 1,
+        rows: Vec::new(),
+    });
+    let frame = Frame::from(1).message(ServerMessage::Rows { ticket, rows });
+    let mut counts = Vec::new();
+    let mut handler = |_: &mut Client, event: Event<'_>| match event {
+        Event::Rows { rows: Ok(rows), .. } => counts.push(rows.rows.len()),
+        other => panic!("unexpected {other:?}"),
+    };
+    harness.client.received(harness.now, &frame.0, &mut handler);
+    assert_eq!(counts, [1]);
 }

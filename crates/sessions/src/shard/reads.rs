@@ -4,10 +4,7 @@
 
 use crate::messages::Read;
 use std::collections::VecDeque;
-use worldkeep_protocol::CloseReason;
-
-const WAITING_MAX: usize = 1024;
-const WAITING_BYTES_MAX: usize = 1 << 20;
+use worldkeep_protocol::{CloseReason, UNANSWERED_BYTES_MAX, UNANSWERED_MAX};
 
 #[derive(Default)]
 pub(super) struct Reads {
@@ -31,9 +28,9 @@ impl Reads {
         self.waiting.push_back(Waiting { read, bytes, held });
         self.held_bytes += held;
         self.waiting_bytes += bytes;
-        if self.waiting.len() > WAITING_MAX || self.waiting_bytes > WAITING_BYTES_MAX {
+        if self.waiting.len() > UNANSWERED_MAX || self.waiting_bytes > UNANSWERED_BYTES_MAX {
             return Err(CloseReason::OverLimit(format!(
-                "at most {WAITING_MAX} queries and look-ups, of {WAITING_BYTES_MAX} bytes in all, may wait"
+                "at most {UNANSWERED_MAX} queries and look-ups, of {UNANSWERED_BYTES_MAX} bytes in all, may wait"
             )));
         }
         Ok(())

@@ -1,7 +1,7 @@
 use crate::rig::{NOTES, Rig, hello};
 use worldkeep_protocol::*;
 use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX};
-use worldkeep_schema::{CallId, Codec, Outcome, Refusal, StreamId, WorldId};
+use worldkeep_schema::{CallId, Codec, Outcome, Refusal, StreamId, Value, WorldId};
 use worldkeep_sessions::Config;
 
 #[test]
@@ -193,10 +193,65 @@ fn messages_count_for_the_memory_that_they_take_once_decoded() {
     let huge = greet(1, 86_000);
     let large: Vec<_> = (2..12).map(|player| greet(player, 16_000)).collect();
     rig.run_ms(3);
+    assert_eq!(rig.heard(huge).close_reason(), Some(&CloseReason::Lagging));
+    let dropped = |peer: &&_| rig.heard(**peer).close_reason() == Some(&CloseReason::Lagging);
+    assert_eq!(large.iter().filter(dropped).count(), 8, "two of 0.9 MB fit");
+}
+
+#[test]
+fn the_densest_lists_that_fit_a_message_get_a_refusal_of_their_query() {
+    let mut rig = Rig::new(Config::default());
+    let peer = rig.join(hello(1, &[]));
+    let (room, flag) = (MESSAGE_BYTES_MAX - 100, Value::Bool(false));
+    let lists = [
+        Value::List(vec![flag.clone(); room / 2]),
+        Value::Named(vec![(String::new(), flag); room / 3]),
+    ];
+    for list in lists {
+        let query = Query::new("SELECT * FROM note WHERE id IN (:ids)").bind("ids", list);
+        rig.send(peer, &ClientMessage::Query { ticket: 1, query });
+        rig.run_ms(50);
+    }
+    let heard = rig.heard(peer);
+    assert_eq!(heard.close_reason(), None);
+    let is_refusal = |it: &&_| matches!(it, ServerMessage::Rows { rows: Err(_), .. });
+    assert_eq!(heard.messages.iter().filter(is_refusal).count(), 2);
+}
+
+#[test]
+fn a_change_is_refused_if_the_queries_would_not_fit_a_hello() {
+    let mut rig = Rig::new(Config::default());
+    let peer = rig.join(hello(1, &[]));
+    let query = Query::new("SELECT * FROM note WHERE text = :text").bind("text", vec![7u8; 60_000]);
+    let mut refusals_after = |drop: &[u32], id| {
+        let drop = drop.iter().copied().map(QueryId).collect();
+        let set = vec![(QueryId(id), query.clone())];
+        rig.send(peer, &ClientMessage::Change(QueryChange { drop, set }));
+        rig.run_ms(50);
+        let refusals = rig.heard(peer).messages.into_iter();
+        Vec::from_iter(refusals.filter_map(|message| match message {
+            ServerMessage::ChangeRefused(error) => Some(error.kind),
+            _ => None,
+        }))
+    };
+    (0..3).for_each(|id| assert_eq!(refusals_after(&[], id), []));
+    assert_eq!(refusals_after(&[0], 3), []);
+    assert_eq!(refusals_after(&[], 4), [QueryErrorKind::TooLarge]);
+}
+
+#[test]
+fn lists_that_claim_more_memory_than_a_message_can_fill_are_too_large() {
+    let mut rig = Rig::new(Config::default());
+    let peer = rig.join(hello(1, &[]));
+    let list = Value::List(vec![false.into(); 100_000]).to_bytes();
+    let query = Query::new("").bind("", false);
+    let bytes = ClientMessage::Query { ticket: 1, query }.to_bytes();
+    // In place of the flag, a list whose tag and length come twice.
+    let bytes = [&bytes[..bytes.len() - 2], &list[..4], &list].concat();
+    rig.send_bytes(peer, &bytes);
+    rig.run_ms(3);
     let too_large = CloseReason::TooLarge {
         limit: DECODED_BYTES_MAX.into(),
     };
-    assert_eq!(rig.heard(huge).close_reason(), Some(&too_large));
-    let dropped = |peer: &&_| rig.heard(**peer).close_reason() == Some(&CloseReason::Lagging);
-    assert_eq!(large.iter().filter(dropped).count(), 8, "two of 0.9 MB fit");
+    assert_eq!(rig.heard(peer).close_reason(), Some(&too_large));
 }

@@ -33,7 +33,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use subscription::distinct;
 use tries::rate_of;
-use worldkeep_protocol::{Query, QueryError, QueryErrorKind, QueryId};
+use worldkeep_protocol::{QUERIES_BYTES_MAX, Query, QueryError, QueryErrorKind, QueryId};
 use worldkeep_query::{Catalog, Order, Plan, too_large};
 use worldkeep_schema::limits::{QUERIES_MAX, SNAPSHOT_BYTES_MAX};
 use worldkeep_schema::{Allowance, Codec, ColumnMask, Identity, Principal, TableId};
@@ -287,12 +287,19 @@ impl Audience {
             "subscriptions",
         )?;
         (snapshot.budget).spend(suspended.len() + suspended_bytes / work::BYTES_PER_ROW);
+        let sent_before = current.map_or(0, |it| sent_bytes(&it.subscriptions, &it.suspended));
         let shapes = shapes_of(snapshot.catalog, &subscriptions)?;
         for next in kept..subscriptions.len() {
             let viewer = (request.principal.identity, &old[..]);
             limit = subscriptions[next].bind(snapshot, &mut self.topics, viewer)?;
             hidden.add(&subscriptions[next], false);
             self.check_bytes(held_bytes(&subscriptions[..=next]) + suspended_bytes)?;
+        }
+        if request.rows == Rows::Send {
+            // Only here is it known which of a client's earlier changes were refused.
+            let limit = sent_before.max(QUERIES_BYTES_MAX);
+            let after = sent_bytes(&subscriptions, &suspended);
+            at_most(after, limit, "bytes of queries and their parameters")?;
         }
         let new = held(&subscriptions);
         let new_count = self.count_topics(&subscriptions)?;
@@ -557,6 +564,11 @@ fn shapes_of(catalog: &Catalog, subscriptions: &[Subscription]) -> Result<Shapes
         }
     }
     Ok(shapes)
+}
+
+fn sent_bytes(subscriptions: &[Subscription], suspended: &[(QueryId, Box<[u8]>)]) -> usize {
+    let served = subscriptions.iter().map(Subscription::sent_bytes);
+    (served.chain(suspended.iter().map(|(_, query)| query.len()))).sum()
 }
 
 fn held_bytes(subscriptions: &[Subscription]) -> usize {

@@ -91,6 +91,11 @@ impl Subscription {
         ((0..count).map(next).collect::<Result<_, _>>()).unwrap_or_default()
     }
 
+    /// What it takes of a Hello, but for its id and the length of its text.
+    pub fn sent_bytes(&self) -> usize {
+        self.prepared.text.len() + self.parameters.len()
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.prepared.bytes() + self.parameters.len() + self.topic_bytes as usize
     }

@@ -35,6 +35,9 @@ namespace Worldkeep
             Bool, Unsigned, Signed, Float, String, Bytes, Timestamp, Duration, Identity, Option, List, Struct, Enum, Named,
         }
 
+        /// <summary>More than a value of any column has, and less than a node decodes.</summary>
+        private const int DepthMax = 32;
+
         private readonly int count;
         private readonly byte[] parameters;
 
@@ -62,18 +65,19 @@ namespace Worldkeep
         public Query Bind<T>(string name, Codec<T> codec, T value)
         {
             var writer = new Writer().Raw(parameters).String(name);
-            WriteValue(codec.Type, new Reader(codec.Encode(value)), writer);
+            WriteValue(codec.Type, new Reader(codec.Encode(value)), writer, 0);
             return new Query(Text, count + 1, writer.ToArray());
         }
 
         internal byte[] Encode() => new Writer().String(Text).Count(count).Raw(parameters).ToArray();
 
-        private static void WriteValue(WireType type, Reader value, Writer writer)
+        private static void WriteValue(WireType type, Reader value, Writer writer, int depth)
         {
+            if (depth > DepthMax) throw new ArgumentException($"a parameter is nested more than {DepthMax} deep");
             Writer Start(Tag tag) => writer.Count((int)tag);
             // By name, since a publish may reorder the fields or the variants under a standing query.
             void Named(IReadOnlyCollection<(string Name, WireType Type)> fields) =>
-                Start(Tag.Named).List(fields, field => WriteValue(field.Type, value, writer.String(field.Name)));
+                Start(Tag.Named).List(fields, field => WriteValue(field.Type, value, writer.String(field.Name), depth + 1));
             switch (type.Kind)
             {
                 case >= TypeKind.U8 and <= TypeKind.U64: Start(Tag.Unsigned).Varint(type.ReadInteger(value)); break;
@@ -83,12 +87,12 @@ namespace Worldkeep
                 case TypeKind.Option:
                     bool hasValue = value.Bool();
                     Start(Tag.Option).Bool(hasValue);
-                    if (hasValue) WriteValue(type.Inner, value, writer);
+                    if (hasValue) WriteValue(type.Inner, value, writer, depth + 1);
                     break;
                 case TypeKind.List:
                     int length = value.Length();
                     Start(Tag.List).Count(length);
-                    while (length-- > 0) WriteValue(type.Inner, value, writer);
+                    while (length-- > 0) WriteValue(type.Inner, value, writer, depth + 1);
                     break;
                 case TypeKind.Struct: Named(type.Fields); break;
                 case TypeKind.Enum: Named(new[] { type.Fields[value.Int()] }); break;

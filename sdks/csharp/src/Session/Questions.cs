@@ -70,6 +70,23 @@ namespace Worldkeep
         }
     }
 
+    /// <summary>A node lets 1,024 changes and questions, or 1 MiB, wait for their answers. Each kind gets half.</summary>
+    internal static class Unanswered
+    {
+        private const int CountMax = 512, BytesMax = 512 << 10;
+
+        /// <summary>Writes the message after those that were sent, if the node has room for it.</summary>
+        public static bool WriteNext<T>(Writer writer, List<T> all, Func<T, byte[]> message, ref int sent)
+        {
+            if (sent == all.Count || sent >= CountMax) return false;
+            int bytes = 0;
+            for (int at = 0; at <= sent; at++) bytes += message(all[at]).Length;
+            if (bytes > BytesMax) return false;
+            writer.Raw(message(all[sent++]));
+            return true;
+        }
+    }
+
     /// <summary>One-off queries and look-ups that have no answer yet. A node answers them in order.</summary>
     internal sealed class Questions
     {
@@ -115,12 +132,7 @@ namespace Worldkeep
 
         public void AskAgain() => sent = 0;
 
-        public bool WriteNext(Writer writer)
-        {
-            if (sent == open.Count || sent >= Wire.UnansweredMax) return false;
-            writer.Raw(open[sent++].Message);
-            return true;
-        }
+        public bool WriteNext(Writer writer) => Unanswered.WriteNext(writer, open, question => question.Message, ref sent);
 
         public void Answer(object answer)
         {

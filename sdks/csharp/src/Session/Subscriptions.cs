@@ -14,6 +14,7 @@ namespace Worldkeep
         {
             public uint[] Drop;
             public QuerySet Set;
+            public byte[] Message;
             /// <summary>Those of the changes that it took the place of, then its own. They are called in this order.</summary>
             public List<Action<ulong, Exception>> Waiting = new();
 
@@ -25,8 +26,6 @@ namespace Worldkeep
                 foreach (var query in Set) queries[query.Key] = query.Value;
                 return queries;
             }
-
-            public Writer Write(Writer writer) => WriteQueries(writer.List(Drop, id => writer.Varint(id)), Set);
         }
 
         /// <summary>Those of the standing queries whose rows the cache lacks, and why.</summary>
@@ -54,9 +53,10 @@ namespace Worldkeep
         {
             var set = new QuerySet(wanted.Set.ToDictionary(query => query.Key, query => query.Value.Encode()));
             var change = new Change { Drop = wanted.Drop.ToArray(), Set = set, Waiting = { answer } };
-            Wire.CheckSize("the change", change.Write(new Writer()).Length, Wire.QueryBytesMax);
-            Wire.CheckSize("the queries", WriteQueries(new Writer(), change.ApplyTo(After(changes.Count))).Length,
-                Wire.QueryBytesMax);
+            var message = new Writer().Start(ClientMessage.Change);
+            change.Message = WriteQueries(message.List(change.Drop, id => message.Varint(id)), set).ToArray();
+            Wire.CheckSize("the change", change.Message.Length, Wire.QueryBytesMax);
+            if (set.Count > 0) Wire.CheckSize("the queries", SizeOf(change.ApplyTo(After(changes.Count))), Wire.QueryBytesMax);
             foreach (uint id in set.Keys) nextId = Math.Max(nextId, id + 1);
             if (mustWait) CollapseInto(change);
             changes.Add(change);
@@ -85,6 +85,8 @@ namespace Worldkeep
         private QuerySet After(int count) =>
             changes.Take(count).Aggregate(new QuerySet(standing), (queries, change) => change.ApplyTo(queries));
 
+        private static int SizeOf(QuerySet queries) => WriteQueries(new Writer(), queries).Length;
+
         private static Writer WriteQueries(Writer writer, QuerySet queries) =>
             writer.List(queries, query => writer.Varint(query.Key).Raw(query.Value));
 
@@ -104,7 +106,9 @@ namespace Worldkeep
         /// <summary>A client that needs a snapshot anyway asks for all its queries in one.</summary>
         public void WriteHello(Writer writer, bool isResuming)
         {
-            sent = inHello = isResuming || helloRefused ? 0 : changes.Count;
+            // Changes may have counted on a drop that was refused. A node refuses those that do not fit.
+            bool asTheyStand = isResuming || helloRefused || SizeOf(After(changes.Count)) > Wire.QueryBytesMax;
+            sent = inHello = asTheyStand ? 0 : changes.Count;
             WriteQueries(writer, After(inHello));
         }
 
@@ -114,12 +118,7 @@ namespace Worldkeep
             writer.List(suspended, id => writer.Varint(id)).Bool(inHello > 0);
         }
 
-        public bool WriteNext(Writer writer)
-        {
-            if (sent == changes.Count || sent >= Wire.UnansweredMax) return false;
-            changes[sent++].Write(writer.Start(ClientMessage.Change));
-            return true;
-        }
+        public bool WriteNext(Writer writer) => Unanswered.WriteNext(writer, changes, change => change.Message, ref sent);
 
         public void ExpectSnapshotWithout(QueryException[] leftOut)
         {
