@@ -16,7 +16,8 @@ bad query in it, both sets stood, and the next reconnect stopped the client as `
 A Hello that asks for a snapshot also carries the waiting changes, so it could be too large with no help from the node. It now leaves them out if they
 do not fit, and they get ordinary answers. And a change that only drops is no longer refused by an SDK for the size of what waits.
 
-The check first stood before binding, and took the place of the error about a node's memory that a test of the views expects. It now comes after.
+A test of the views reached the 4 MiB of a node's memory with 70 parameters of 60 KB, and now met this limit first. Moving the check behind binding did
+not change that, so it is back in front. The test now expects this refusal, and reaches the other under a lower bound.
 
 **Cost.** Two sums over a client's queries for each change, beside those that binding makes. Not timed.
 

@@ -287,19 +287,19 @@ impl Audience {
             "subscriptions",
         )?;
         (snapshot.budget).spend(suspended.len() + suspended_bytes / work::BYTES_PER_ROW);
-        let sent_before = current.map_or(0, |it| sent_bytes(&it.subscriptions, &it.suspended));
+        if request.rows == Rows::Send {
+            // Only here is it known which of a client's earlier changes were refused.
+            let before = current.map_or(0, |it| sent_bytes(&it.subscriptions, &it.suspended));
+            let limit = before.max(QUERIES_BYTES_MAX);
+            let after = sent_bytes(&subscriptions, &suspended);
+            at_most(after, limit, "bytes of queries and their parameters")?;
+        }
         let shapes = shapes_of(snapshot.catalog, &subscriptions)?;
         for next in kept..subscriptions.len() {
             let viewer = (request.principal.identity, &old[..]);
             limit = subscriptions[next].bind(snapshot, &mut self.topics, viewer)?;
             hidden.add(&subscriptions[next], false);
             self.check_bytes(held_bytes(&subscriptions[..=next]) + suspended_bytes)?;
-        }
-        if request.rows == Rows::Send {
-            // Only here is it known which of a client's earlier changes were refused.
-            let limit = sent_before.max(QUERIES_BYTES_MAX);
-            let after = sent_bytes(&subscriptions, &suspended);
-            at_most(after, limit, "bytes of queries and their parameters")?;
         }
         let new = held(&subscriptions);
         let new_count = self.count_topics(&subscriptions)?;

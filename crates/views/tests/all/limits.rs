@@ -184,7 +184,11 @@ fn queries_topics_and_bytes_are_bounded_for_each_client() {
     let by_ids = |n| Query::new("SELECT * FROM score WHERE id IN (:ids)").bind("ids", ids(n));
     assert!(refusal(&by_ids).contains("8192 separate keys"));
     let padded = |_| Query::new("SELECT * FROM score").bind("unused", vec![0u8; 60_000]);
-    assert!(refusal(&padded).contains("memory"));
+    assert!(refusal(&padded).contains("229376 bytes of queries"));
+    let mut small = limited(|limits| limits.held_bytes_max = 100_000);
+    small.set(1, 0, padded(0)).unwrap();
+    let error = small.set(1, 1, padded(1)).unwrap_err();
+    assert!(error.reason.contains("memory"));
 
     let set = vec![(QueryId(1), "SELECT * FROM score".into()); 2];
     let twice = stage.change(
