@@ -22,6 +22,7 @@ Running `WHERE` in the writer would be serializable, but needs a second query en
 reads the rows as it does for any query, in slices, and the writer checks each by its key. Comparing whole rows would make an edit of a
 hero's gold lose to each of that hero's moves, so only the columns that the statement names are compared, and written. The edit
 is an ordinary request record, so the format did not change. What is given up is a row that starts to match between the read and the commit.
+That gave wrong answers, and the writer [now runs the statement](bugs/edit-deletes-a-needed-row.md).
 
 An import is a series of the same edits. A row that is already there, byte for byte, counts as inserted, so a batch whose answer was lost
 is simply sent again, and needs no request ID. The first batch raises the table's counter to the whole file's highest id; raising

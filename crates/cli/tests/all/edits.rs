@@ -191,8 +191,10 @@ fn an_edit_of_a_busy_row_gets_through_and_shows_what_the_log_has() {
     let mut answers = Vec::new();
     let earn = || _ = call(&world, "ann", "earn", json!([1, 1]));
     while_playing(earn, || {
-        let edit = |_| post_edit(&world, "UPDATE member SET gold = gold + 1000 WHERE id = 1");
-        answers.extend((0..40).map(edit));
+        for column in ["gold", "luck"].repeat(20) {
+            let statement = format!("UPDATE member SET {column} = {column} + 1000 WHERE id = 1");
+            answers.push(post_edit(&world, &statement));
+        }
     });
     let lines = logged(&world, "member");
     for answer in answers {
