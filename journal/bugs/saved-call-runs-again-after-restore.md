@@ -16,6 +16,10 @@ call was reported as cancelled, though its save could still make it run.
 turn on the new stream, but as `0-0`, and the simulator's seed 21 refused a call that lost its ID. Dropping the 30 minutes for every `StreamGone` was not
 built, since calls that are made offline would be lost after each long sleep.
 
+With the old ID, seed 3690 of 5,000 failed the simulator's check of order, though the calls finished in the order made. That check compares IDs, and
+started afresh when a client was told of a rollback, after which a stream may have a lower ID. It now compares these late calls with those before the
+rollback, and demands that they come before any of the new stream.
+
 Calls that were sent are still reported as unknown before the new snapshot. A save that is made between the refusal and the call's end does not
 hold the old ID, so after a restart that call is unknown as `0-0`.
 

@@ -43,6 +43,8 @@ pub(crate) struct Witness {
     /// The labels of calls that went into a save before they had an ID.
     saved_without_id: BTreeSet<u64>,
     last_finished: Option<RequestId>,
+    /// The same before the latest rollback. IDs from either side of one have no order.
+    last_before_rollback: Option<RequestId>,
     /// This process has seen commits that a rollback erased, and has not been told.
     must_be_told: bool,
     /// The label of the last call that committed.
@@ -61,6 +63,7 @@ impl Witness {
             saved_without_id: BTreeSet::new(),
             heard: BTreeSet::new(),
             last_finished: None,
+            last_before_rollback: None,
             must_be_told: false,
             last_committed: 0,
         }
@@ -114,7 +117,7 @@ impl Witness {
                 self.check_nothing_skipped(offset.next(), oracle)?;
                 self.check_cache(client, offset, oracle)?;
             }
-            Event::Finished(finished) => self.finished(finished, oracle, tally)?,
+            Event::Finished(finished) => self.finished(client, finished, oracle, tally)?,
             Event::Rows {
                 ticket,
                 rows: Ok(rows),
@@ -132,7 +135,8 @@ impl Witness {
                 ..
             } if oracle.has_rolled_back() => {
                 tally.add("clients told of a rollback");
-                (self.must_be_told, self.last_finished) = (false, None);
+                self.must_be_told = false;
+                self.last_before_rollback = self.last_finished.take();
                 (self.offset, self.cache) = (Offset(0), None);
             }
             Event::Disconnected { reason, .. } => disconnected(reason, tally)?,
@@ -236,7 +240,13 @@ impl Witness {
         Ok(())
     }
 
-    fn finished(&mut self, finished: &Finished, oracle: &Oracle, tally: &mut Tally) -> Verdict {
+    fn finished(
+        &mut self,
+        client: &Client,
+        finished: &Finished,
+        oracle: &Oracle,
+        tally: &mut Tally,
+    ) -> Verdict {
         let Finished { request, label, .. } = *finished;
         if request.sequence == 0
             && let Some(Outcome::Refused(_)) = finished.outcome
@@ -258,7 +268,15 @@ impl Witness {
             );
             return Ok(());
         }
-        let last = self.last_finished.replace(request);
+        // A saved call that a rollback put in doubt finishes first of all on the new stream.
+        let is_left_over = oracle.has_rolled_back()
+            && finished.outcome.is_none()
+            && self.last_finished.is_none()
+            && client.stream().is_some_and(|now| now != request.stream);
+        let last = match is_left_over {
+            true => self.last_before_rollback.replace(request),
+            false => self.last_finished.replace(request),
+        };
         check!(
             Once,
             last < Some(request),
