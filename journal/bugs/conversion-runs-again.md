@@ -27,6 +27,10 @@ the running module's names. I considered guessing the old text from the stored c
 first publish looks for hashes that the running module does not account for. If there are any, the tables of that moment are treated as
 0.1.0's are: a new conversion on them needs consent.
 
+My first mend stopped writing the hash, since nothing new reads it. A model that tested the mend then ran voters of both releases side by side
+(`conversion-runs-again-in-an-upgrade`): a publish and a rollback under a new primary, and the same publish under an old one, made 700 into 70,000.
+So the hash is still written.
+
 **Cost.** A function's name cannot be used for a second conversion. One that narrowed a column still reads the stored rows, so it must be deleted before
 that table changes again; the first script's control is now such a refusal, with the values intact. Still not noticed: new code under
 an old name, with an untouched parameter that does not fit the rows, or with columns that do not change. The first gets a line in the plan.

@@ -18,6 +18,9 @@ a world lifted the hold in the middle of a poll.
 
 Checks that undo their writes, bans, and administrators are exempt, or a full disk would end reading and its own repair too.
 
+That exemption went too far at first. A model that tested the mend had a timer lift a ban, and the check told the player "you are banned", for good
+(`expired-ban-denies-on-full-disk`). A check's denial is now temporary while timers wait.
+
 **Cost.** On full disks a game with a connect hook takes no logins once a timer is due, and those who leave show as online until there is room.
 
 **Tests.** The first two of `crates/writer/tests/all/outages.rs`, and the simulator's rule that no hook commits ahead of an overdue timer.

@@ -19,8 +19,10 @@ And nothing but the running module said which renames had been made.
 | Refuse each rename that the world has seen before | Only reasoned about. A name could not go back and forth, which loses nothing, and a yearly rotation would need a release without its table. |
 | Remember renames, and ask for consent to a repeat whose former name stays in use | Chosen. A repeat that a new rename makes room for is plainly meant, and is not asked about. |
 
-Tables, columns, calls and parameters all go through the one function. A world knows the renames of the module that an earlier version
-published last, and none before that.
+Tables, columns, calls and parameters all go through the one function.
 
-**Cost.** One counter for each `was`. **Tests.** `renames` in `crates/logic/tests/all`; three of its four fail on the old code, and the
-fourth holds what must stay allowed.
+At first a world of an earlier version knew only the renames of its running module, and took all others for new. A model that tested the mend lost
+everyone's gold to the first rollback after an upgrade (`upgraded-world-repeats-a-rename`). Such a world now asks about every rename whose former
+name stays in use. Telling its old tables from its new ones was not worth a second counter, for a step so rare.
+
+**Cost.** One counter for each `was`. **Tests.** `renames` in `crates/logic/tests/all`.

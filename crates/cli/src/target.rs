@@ -57,9 +57,14 @@ impl NodeFile {
         if let Some(config) = &self.config {
             return Ok(config.clone());
         }
-        let listed = target.listed_urls();
+        let in_full = |url: &String| Some(Api::new(url, None).ok()?.url().to_owned());
+        let listed = Vec::from_iter(target.listed_urls().iter().map(in_full));
         ensure!(
-            target.has_local_cluster() && target.nodes.iter().all(|url| listed.contains(url)),
+            target.has_local_cluster()
+                && target
+                    .nodes
+                    .iter()
+                    .all(|url| listed.contains(&in_full(url))),
             "this command joins the voters, and the chosen world is no local cluster; \
              give --config with the file of any of its nodes"
         );

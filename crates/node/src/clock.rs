@@ -1,14 +1,27 @@
 //! The real clocks, as the engine's parts take them.
 
 use std::sync::LazyLock;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
+use rustix::time::{ClockId, clock_gettime};
 use worldkeep_schema::{Clock, Moment};
 
-static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+/// `Instant` stands still while the machine is suspended, so a node would wake believing that what it
+/// knew of the others, and of the time, was still fresh.
+#[cfg(target_os = "linux")]
+const STEADY: ClockId = ClockId::Boottime;
+#[cfg(not(target_os = "linux"))]
+const STEADY: ClockId = ClockId::Monotonic;
+
+static START: LazyLock<Duration> = LazyLock::new(since_boot);
+
+fn since_boot() -> Duration {
+    (clock_gettime(STEADY).try_into()).expect("the clock counts up from 0")
+}
 
 pub(crate) fn now() -> Moment {
-    Moment(0) + START.elapsed()
+    let start = *START;
+    Moment(0) + since_boot().saturating_sub(start)
 }
 
 pub(crate) fn read() -> Clock {
@@ -20,4 +33,32 @@ pub(crate) fn read() -> Clock {
 
 pub(crate) fn until(moment: Moment) -> Duration {
     moment.since(now())
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::process::Command;
+
+    const ASLEEP_SECONDS: u64 = 1_000_000_000;
+    const HAS_SLEPT: &str = "WORLDKEEP_TEST_HAS_SLEPT";
+
+    /// It runs itself again in a time namespace, where the machine seems to have been suspended.
+    #[test]
+    fn time_asleep_counts() {
+        if std::env::var_os(HAS_SLEPT).is_some() {
+            return assert!(super::since_boot().as_secs() >= ASLEEP_SECONDS);
+        }
+        let after_sleep = || {
+            let mut command = Command::new("unshare");
+            command.args(["--map-root-user", "--time", "--fork", "--boottime"]);
+            command.arg(ASLEEP_SECONDS.to_string()).env(HAS_SLEPT, "1");
+            command
+        };
+        if !(after_sleep().arg("true").status()).is_ok_and(|status| status.success()) {
+            return println!("SKIPPED: this machine allows no time namespace");
+        }
+        let mut again = after_sleep();
+        again.arg(std::env::current_exe().unwrap());
+        assert!(again.arg("time_asleep_counts").status().unwrap().success());
+    }
 }

@@ -203,6 +203,6 @@ fn commands_that_read_the_log_choose_their_world_as_all_others_do() {
     let export = ["export", "wallet"];
     succeeds(here(&export).env("WORLDKEEP_KEYS", chosen.keys()));
     // Only the chosen world has that table.
-    let own = local.admin(0).url().to_owned();
+    let own = local.address(0).to_string();
     fails(here(&export).env("WORLDKEEP_NODES", own), "wallet");
 }

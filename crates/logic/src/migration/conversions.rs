@@ -53,7 +53,8 @@ fn with_tables<'a>(
 }
 
 pub(super) fn facts(module: &Description, schema: &Schema) -> Vec<Fact> {
-    let facts = |(table, it)| [by_name(table, it), by_name_and_parameter(table, it)];
+    // During a rolling upgrade, the next primary may know only the hash.
+    let facts = |(table, it)| [by_name, by_name_and_parameter, hashed].map(|fact| fact(table, it));
     with_tables(module, schema).flat_map(facts).collect()
 }
 

@@ -55,12 +55,19 @@ impl Plan {
         new: &[Name<'_>],
     ) -> Result<Vec<Option<usize>>, String> {
         let matches = match_names(old, new)?;
-        let is_remembered =
-            |name: &Name<'_>| scope.rename(name).is_some_and(|it| it.is_remembered(world));
+        let began_here = Fact::new("renames from the start ", &[]);
+        let knows_all = began_here.is_remembered(world);
+        if world.module().is_none() {
+            self.to_remember.insert(began_here);
+        }
+        // Earlier versions of Worldkeep remembered no renames.
+        let is_remembered = |name: &Name<'_>| {
+            (scope.rename(name)).is_some_and(|it| !knows_all || it.is_remembered(world))
+        };
         for (name, was) in repeated_renames(old, new, &matches, is_remembered) {
             let (name, was) = (scope.qualify(name), scope.qualify(was));
             let text = format!(
-                "rename `{was}` to `{name}` again, as an earlier publish did, and begin a new \
+                "rename `{was}` to `{name}` although an earlier publish may have, and begin a new \
                  `{was}`; to keep `{was}` as it is, remove the `was`"
             );
             self.add_loss(format!("rename:{name}"), text);

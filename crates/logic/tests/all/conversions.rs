@@ -99,11 +99,22 @@ fn a_rollback_passes_over_the_conversions_of_the_older_module() {
 }
 
 /// As 0.1.0's successor recorded `to_copper`, whose parameter it read as this text.
-fn replace_record_by_hash(rig: &mut Rig, parameter: &str) {
+fn hashed(rig: &Rig, parameter: &str) -> Vec<u8> {
     let table = rig.world.schema().table_named("hero").unwrap().id;
     let hash = xxh3_128(format!("{table} to_copper {parameter}").as_bytes());
-    let counter = [b"conversion ", &hash.to_le_bytes()[..]].concat();
-    rig.replace_record_of_conversions(&[b"conversions recorded from", &counter]);
+    [b"conversion ", &hash.to_le_bytes()[..]].concat()
+}
+
+fn replace_record_by_hash(rig: &mut Rig, parameter: &str) {
+    rig.replace_record(&[b"conversions recorded from", &hashed(rig, parameter)]);
+}
+
+#[test]
+fn a_primary_that_is_not_yet_upgraded_finds_it_recorded_too() {
+    let mut rig = world();
+    rig.publish(native(&copper::MODULE)).unwrap();
+    let counter = hashed(&rig, "(id: u32, kind: Kind, money: u32)");
+    assert_eq!(rig.world.counter(&counter), 1);
 }
 
 #[test]
@@ -132,7 +143,7 @@ fn on_a_table_of_the_first_release_it_needs_consent_even_after_other_publishes()
     let mut rig = world();
     let plan = |rig: &mut Rig| rig.plan(&*native(&copper::MODULE)).unwrap();
     assert!(plan(&mut rig).consent_needed().is_empty());
-    rig.replace_record_of_conversions(&[]);
+    rig.replace_record(&[]);
     for _ in 0..2 {
         assert_eq!(plan(&mut rig).consent_needed(), ["convert:hero.to_copper"]);
         rig.publish(native(&gold::MODULE)).unwrap();

@@ -71,6 +71,24 @@ fn the_same_holds_in_a_world_that_began_with_the_was() {
 }
 
 #[test]
+fn a_world_of_an_earlier_version_may_have_made_any_rename() {
+    let mut rig = Rig::new(native(&gold::MODULE));
+    let plan = |rig: &mut Rig, module| rig.plan(&*native(module)).unwrap();
+    assert!(
+        plan(&mut rig, &old_gold::MODULE)
+            .consent_needed()
+            .is_empty()
+    );
+    rig.replace_record(&[]);
+    rig.publish(native(&gold::MODULE)).unwrap();
+    assert_eq!(
+        plan(&mut rig, &old_gold::MODULE).consent_needed(),
+        ["rename:hero.old_gold"]
+    );
+    assert!(plan(&mut rig, &coins::MODULE).consent_needed().is_empty());
+}
+
+#[test]
 fn a_name_may_go_back_and_forth_unasked() {
     let mut rig = Rig::new(native(&gold::MODULE));
     rig.insert([gold::Hero { id: 1, gold: 7 }]);

@@ -168,10 +168,11 @@ impl Rig {
         self.replay(&batch);
     }
 
-    /// Leaves only what an earlier version would have recorded of the world's conversions.
-    pub fn replace_record_of_conversions(&mut self, counters: &[&[u8]]) {
+    /// Leaves only what an earlier version would have recorded of the world's conversions and renames.
+    pub fn replace_record(&mut self, counters: &[&[u8]]) {
         let names = self.world.counter_names();
-        let names = Vec::from_iter(names.filter(|name| name.starts_with(b"conver")));
+        let is_record = |name: &Vec<u8>| name.starts_with(b"conver") || name.starts_with(b"rename");
+        let names = Vec::from_iter(names.filter(is_record));
         let (mut undo, mut batch) = (Undo::default(), Vec::new());
         let mut transaction = self.world.begin(&mut undo);
         for name in names {

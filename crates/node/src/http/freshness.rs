@@ -3,14 +3,16 @@
 //! A node cannot tell from what it has received that nothing more is on its way. But once a request
 //! of its own has committed and come back, it has every commit from before that request was sent.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::sync::Mutex;
 use tokio::time::timeout;
+use worldkeep_schema::Moment;
 
 use super::HttpError;
 use super::health::round_trip;
 use super::session::{PATIENCE, Session};
+use crate::clock;
 use crate::node::Node;
 
 /// A read shows every commit that is older than this. Reads cost one record in each such time.
@@ -20,14 +22,14 @@ pub(super) const READ_AGE_MAX: Duration = Duration::from_millis(250);
 pub(super) struct Freshness {
     /// This node has every commit from before this moment. It has a lock of its own, so that a read
     /// that needs no round trip waits for none.
-    complete_until: std::sync::Mutex<Option<Instant>>,
+    complete_until: std::sync::Mutex<Option<Moment>>,
     session: Mutex<Option<Session>>,
 }
 
 impl Freshness {
     /// Returns once this node has every commit that is now older than `age`.
     pub async fn wait(&self, node: &Node, age: Duration) -> Result<(), HttpError> {
-        let asked = Instant::now();
+        let asked = clock::now();
         let complete_until = || {
             self.complete_until
                 .lock()
@@ -40,7 +42,7 @@ impl Freshness {
         let catching_up = async {
             let mut session = self.session.lock().await;
             if !is_fresh() {
-                let sent = Instant::now();
+                let sent = clock::now();
                 round_trip(node, &mut session, PATIENCE).await?;
                 *complete_until() = Some(sent);
             }

@@ -7,11 +7,13 @@ use serde_json::json;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 use worldkeep_protocol::Action;
+use worldkeep_schema::Moment;
 use worldkeep_schema::Refusal;
 
 use super::error::{Answer, Json};
 use super::session::Session;
 use super::{HttpError, Shared};
+use crate::clock;
 use crate::node::Node;
 
 const THREADS_PATIENCE: Duration = Duration::from_secs(10);
@@ -22,24 +24,24 @@ const VERDICT_KEPT: Duration = Duration::from_millis(500);
 /// The latest verdicts, and the session that makes the commits.
 #[derive(Default)]
 pub(super) struct Probe {
-    alive: Mutex<Option<(Instant, bool)>>,
+    alive: Mutex<Option<(Moment, bool)>>,
     commits: Mutex<Commits>,
 }
 
 #[derive(Default)]
 struct Commits {
     session: Option<Session>,
-    verdict: Option<(Instant, Result<Duration, HttpError>)>,
+    verdict: Option<(Moment, Result<Duration, HttpError>)>,
 }
 
 /// Healthy: every thread that serves traffic takes its turn. A node with no primary is healthy.
 pub(super) async fn health(State(gateway): Shared) -> Answer {
     let mut alive = gateway.probe.alive.lock().await;
-    if alive.is_none_or(|(at, _)| at.elapsed() >= VERDICT_KEPT) {
+    if alive.is_none_or(|(at, _)| clock::now().since(at) >= VERDICT_KEPT) {
         let answered = timeout(THREADS_PATIENCE, gateway.node.status())
             .await
             .is_ok();
-        *alive = Some((Instant::now(), answered));
+        *alive = Some((clock::now(), answered));
     }
     match *alive {
         Some((_, true)) => {
@@ -59,13 +61,13 @@ pub(super) async fn ready(State(gateway): Shared) -> Answer {
     }
     let mut commits = gateway.probe.commits.lock().await;
     let verdict = match &commits.verdict {
-        Some((at, verdict)) if at.elapsed() < VERDICT_KEPT => verdict.clone(),
+        Some((at, verdict)) if clock::now().since(*at) < VERDICT_KEPT => verdict.clone(),
         _ => {
             let verdict =
                 timeout(COMMIT_PATIENCE, commit(&gateway.node, &mut commits.session)).await;
             let verdict =
                 verdict.unwrap_or_else(|_| Err(HttpError::unavailable("a commit took too long")));
-            commits.verdict.insert((Instant::now(), verdict)).1.clone()
+            commits.verdict.insert((clock::now(), verdict)).1.clone()
         }
     };
     Json::ok(json!({ "ready": true, "commit_seconds": verdict?.as_secs_f64() }))

@@ -17,6 +17,8 @@ use worldkeep_protocol::CloseReason;
 use worldkeep_schema::Codec;
 use worldkeep_state::{Cause, Session, Status};
 
+const TIMERS_WAIT: &str = "timers are overdue, and wait for room on the voters' disks";
+
 /// The logic that a change of session calls for.
 #[derive(Clone, Copy)]
 enum Needed {
@@ -56,11 +58,8 @@ impl Writer {
         match needed.filter(|needed| logic.is_some_and(|logic| logic.has_hook(needed.hook()))) {
             None => self.ledger.record(&Cause::Session(session)),
             Some(_) if when == When::Later => return Err(NotYet),
-            Some(Needed::Check) => self.check_and_open(session),
-            Some(Needed::Run(_)) if timers_go_first => {
-                let reason = "timers are overdue, and wait for room on the voters' disks";
-                self.put_off_hook(session, reason);
-            }
+            Some(Needed::Check) => self.check_and_open(session, timers_go_first),
+            Some(Needed::Run(_)) if timers_go_first => self.put_off_hook(session, TIMERS_WAIT),
             Some(Needed::Run(hook)) => self.run_hook(hook, session, when),
         }
         Ok(())
@@ -146,7 +145,7 @@ impl Writer {
         }
     }
 
-    fn check_and_open(&mut self, session: Session) {
+    fn check_and_open(&mut self, session: Session, timers_wait: bool) {
         self.collect_log();
         let is_online = self.world().presences(session.owner) > 0;
         let context = self.context(owner_of(&session));
@@ -174,6 +173,8 @@ impl Writer {
                 logic.take_log();
                 self.ledger.record(&Cause::Session(session));
             }
+            // One of them may lift the ban, and a client takes a denial for final.
+            Err(_) if timers_wait => self.put_off_hook(session, TIMERS_WAIT),
             Err(failure) => self.deny(&session, failure),
         }
     }

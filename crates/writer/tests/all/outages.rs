@@ -28,6 +28,10 @@ fn on_full_disks_hooks_wait_once_a_timer_is_due() {
     assert!(matches!(refusal, Some(CloseReason::Unavailable(_))));
     // A session that only reads changes nothing.
     rig.open(3, false);
+    // The timer might have lifted this ban.
+    let banned = rig.open_input(13, false, None);
+    let refusal = rig.try_open(&banned).err();
+    assert!(matches!(refusal, Some(CloseReason::Unavailable(_))));
     rig.run_seconds(30);
     assert_eq!(rig.notes(), ["hello 1 true", "hello 2 true"]);
 
