@@ -7,6 +7,7 @@
 //! and a node that has missed some builds the rest at the publish.
 
 use crate::record::mismatch;
+use crate::rule_indexes::carry_over;
 use crate::transaction::check_row;
 use crate::undo::Step;
 use crate::{Cause, RecordError, Transaction, TransactionError, World};
@@ -29,6 +30,14 @@ pub fn drafted_table(id: TableId) -> Option<TableId> {
 fn validate(def: TableDef) -> Result<(), RecordError> {
     let (tables, calls) = (vec![def], Vec::new());
     Schema { tables, calls }.validate().map_err(mismatch)
+}
+
+/// Whether a record may have the table build this index.
+pub fn check_index(table: &TableDef, index: &IndexDef) -> Result<(), RecordError> {
+    validate(TableDef {
+        indexes: vec![index.clone()],
+        ..table.clone()
+    })
 }
 
 impl World {
@@ -61,10 +70,12 @@ impl World {
         {
             return Err(mismatch(format!("table {} cannot get a draft", def.id)));
         }
-        self.store.add(Table::new(TableDef {
+        let mut draft = Table::new(TableDef {
             id: draft_of(def.id),
             ..def.clone()
-        }));
+        });
+        carry_over(self.known_table(def.id), &mut draft);
+        self.store.add(draft);
         Ok(())
     }
 
@@ -109,10 +120,7 @@ impl World {
             .table(id)
             .ok_or_else(|| mismatch(format!("there is no table {id}")))?;
         if table.index_progress(index).is_none() {
-            validate(TableDef {
-                indexes: vec![index.clone()],
-                ..table.def().clone()
-            })?;
+            check_index(table.def(), index)?;
         }
         self.store
             .table_mut(id)

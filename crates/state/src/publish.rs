@@ -9,7 +9,10 @@ use crate::drafts::draft_of;
 use crate::record::mismatch;
 use crate::transaction::{check_row, load_row};
 use crate::undo::Step;
-use crate::{Applied, Cause, Published, RecordError, Transaction, Undo, World, memory_of_indexes};
+use crate::{
+    Applied, Cause, Published, RecordError, RuleIndexes, Transaction, Undo, World,
+    memory_of_indexes,
+};
 use bytes::Bytes;
 use hashbrown::HashMap;
 use std::mem;
@@ -319,21 +322,21 @@ impl World {
     }
 
     /// Brings every table in line with the schema. Describes a unique index that does not hold.
-    fn define_tables(&mut self) -> Option<String> {
-        let mut problem = None;
+    pub(crate) fn define_tables(&mut self) -> Option<String> {
+        let (rule_indexes, mut problem) = (RuleIndexes::of(self.schema()), None);
         for def in &self.catalog.schema.tables {
-            match self.store.table_mut(def.id) {
-                None => self.store.add(Table::new(def.clone())),
-                Some(table) if table.def() == def => {}
-                Some(table) => {
-                    if let Some(index) = table.redefine(def.clone()) {
-                        let table = &def.name;
-                        problem = Some(format!(
-                            "rows of `{table}` clash in the unique index `{index}`"
-                        ));
-                    }
-                }
+            if self.store.table(def.id).is_none() {
+                self.store.add(Table::new(def.clone()));
             }
+            let table = self.store.table_mut(def.id).expect("it was added");
+            if let Some(index) = table.redefine(def.clone()) {
+                let table = &def.name;
+                problem = Some(format!(
+                    "rows of `{table}` clash in the unique index `{index}`"
+                ));
+                continue;
+            }
+            (rule_indexes.on(def)).for_each(|index| table.add_extra_index(index));
         }
         problem
     }

@@ -92,11 +92,8 @@ impl World {
     /// An empty world that has these tables and calls but no module, for tests and tools.
     pub fn with_schema(schema: Schema) -> Self {
         let mut world = World::new();
-        schema
-            .tables
-            .iter()
-            .for_each(|def| world.store.add(Table::new(def.clone())));
         world.catalog = Catalog::new(schema);
+        world.define_tables();
         world
     }
 

@@ -25,7 +25,6 @@ mod once;
 mod plans;
 mod read;
 mod resume;
-mod rule_indexes;
 mod timer_tables;
 mod topics;
 mod views;

@@ -13,7 +13,7 @@ pub(super) fn check(world: &World, plan: &Plan) -> Result<(), String> {
         if let Some(table) = world.table(new.id).filter(|table| !table.is_empty())
             && world.draft(new.id).is_none()
         {
-            needed += memory_for(table, new, plan);
+            needed += memory_for(table, &plan.rule_indexes.declared_in(new), plan);
             plan.check_room(needed, || format!("changing `{}`", new.name))?;
         }
     }
@@ -22,7 +22,8 @@ pub(super) fn check(world: &World, plan: &Plan) -> Result<(), String> {
 
 /// The old table and indexes stay until the new ones take over.
 fn memory_for(table: &Table, new: &TableDef, plan: &Plan) -> usize {
-    let old = table.def();
+    let old = &mut table.def().clone();
+    (old.indexes).extend(table.extra_indexes().map(|(_, index)| index.clone()));
     let rewrite = plan.rewrites.get(&new.id);
     let added = (new.indexes.iter()).filter(|index| table.index_progress(index).is_none());
     if rewrite.is_none() && added.clone().next().is_none() {

@@ -29,7 +29,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tables::Rewrite;
 use worldkeep_schema::{Codec, Schema, TableId};
 use worldkeep_state::{
-    Migration, Run, Table, Transaction, Undo, World, memory_of_indexes, memory_to_write,
+    Migration, RuleIndexes, Run, Table, Transaction, Undo, World, memory_of_indexes,
+    memory_to_write,
 };
 
 /// Counters of how many ids were ever given out. A late request or an old timer must never reach
@@ -61,6 +62,7 @@ pub struct Plan {
     added_tables: Vec<TableId>,
     /// The timers, runs and failures that change, as they are to be.
     timers: Vec<(timers::State, Run)>,
+    rule_indexes: RuleIndexes,
     /// How much of a voter's memory it may take.
     room_bytes: usize,
     /// Any other table that has a draft is replaced by it.
@@ -83,11 +85,13 @@ pub fn plan(world: &World, running: &Description, module: &Description) -> Resul
         added_tables: Vec::new(),
         timers: Vec::new(),
         drafts_given_up: Vec::new(),
+        rule_indexes: RuleIndexes::default(),
         room_bytes: world.room_for_publish(),
     };
     tables::plan(world, running, module, &mut plan)?;
     (plan.to_remember).extend(conversions::facts(module, &plan.schema));
     calls::plan(world, running, module, &mut plan)?;
+    plan.rule_indexes = RuleIndexes::of(&plan.schema);
     memory::check(world, &plan)?;
     Ok(plan)
 }
@@ -161,7 +165,7 @@ impl Plan {
             }
             let table = world.table(id).expect("the plan was made for this world");
             migration.rewrite(id, table.len());
-            let (converted, mut key) = (Table::new(new.clone()), Vec::new());
+            let (converted, mut key) = (Table::new(self.rule_indexes.declared_in(new)), Vec::new());
             for old_row in table.rows() {
                 rewrite.convert(old_row, logic, &mut row)?;
                 migration.push_row(&row);

@@ -3,7 +3,7 @@
 use super::Plan;
 use crate::{Logic, limits};
 use worldkeep_schema::{IndexDef, TableId};
-use worldkeep_state::{Cause, SlotId, Table, Transaction, TransactionError, World};
+use worldkeep_state::{Cause, SlotId, Table, Transaction, TransactionError, World, check_index};
 
 /// A record of a draft's rows ends once it has this size.
 const RECORD_BYTES: usize = 64 << 10;
@@ -52,7 +52,10 @@ impl Preparation {
                 continue;
             };
             let is_rewritten = plan.rewrites.contains_key(&new.id);
-            let added = (new.indexes.iter()).filter(|index| table.index_progress(index).is_none());
+            let wanted = plan.rule_indexes.declared_in(new).indexes;
+            // A rule may compare floats, whose index no record can name.
+            let added = (wanted.iter())
+                .filter(|it| table.index_progress(it).is_none() && check_index(new, it).is_ok());
             if !is_rewritten && added.clone().next().is_none() {
                 continue;
             }

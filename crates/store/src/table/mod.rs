@@ -205,7 +205,7 @@ impl Table {
         key: &mut Vec<u8>,
         mut visit: impl FnMut(Refiling),
     ) {
-        for (index, position) in self.indexes.iter().zip(0..) {
+        for (index, position) in self.indexes.iter().zip(0..=u8::MAX) {
             let Some(groups) = index.groups().filter(|_| index.mask.intersects(changed)) else {
                 continue;
             };

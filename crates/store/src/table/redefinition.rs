@@ -71,6 +71,20 @@ impl Table {
         violated
     }
 
+    /// Keeps an index that is not unique besides those of its definition, until it is redefined.
+    pub fn add_extra_index(&mut self, def: IndexDef) {
+        let index = self.finish_index(&def).expect("it is not unique");
+        self.indexed_mask.0 |= index.mask.0;
+        self.indexes.push(index);
+    }
+
+    /// Each with its position, which follows those of the definition's.
+    #[inline]
+    pub fn extra_indexes(&self) -> impl Iterator<Item = (usize, &IndexDef)> {
+        let all = self.indexes.iter().map(|index| &index.def).enumerate();
+        all.skip(self.def.indexes.len())
+    }
+
     fn finish_index(&mut self, def: &IndexDef) -> Option<Index> {
         let Some(position) = self.spares.iter().position(|it| it.index.serves_as(def)) else {
             return Index::build(def.clone(), self.indexed());

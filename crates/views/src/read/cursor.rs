@@ -54,7 +54,7 @@ impl Cursor {
         let stored = snapshot.stored(table);
         let rest = match path::narrowest(stored, table, &filter) {
             _ if table.holds_events() => Rest::Nothing,
-            _ if snapshot.rule_indexes.find(table, &filter).is_some() => Rest::Few,
+            _ if path::by_rule_index(stored, table, &filter).is_some() => Rest::Few,
             None => Rest::SlotsBelow(stored.slot_count()),
             Some(path) if path.ordered => {
                 Rest::range(KeyRange::new(table, path, &filter), path, false)

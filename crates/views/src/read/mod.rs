@@ -13,7 +13,6 @@ pub(crate) use pass::Pass;
 
 use crate::budget::{Budget, work};
 use crate::history::History;
-use crate::rule_indexes::RuleIndexes;
 use hashbrown::HashSet;
 use links::Links;
 use path::Stored;
@@ -29,7 +28,6 @@ pub(crate) struct Snapshot<'a, 'b> {
     pub catalog: &'a Catalog,
     pub world: &'a World,
     pub history: &'a History,
-    pub rule_indexes: &'a RuleIndexes,
     pub offset: Offset,
     pub budget: &'b Budget,
 }
@@ -59,7 +57,6 @@ impl<'a, 'b> Snapshot<'a, 'b> {
             catalog: self.catalog,
             world: self.world,
             history: self.history,
-            rule_indexes: self.rule_indexes,
             offset: self.offset,
             budget,
         }
@@ -103,11 +100,8 @@ impl<'a, 'b> Snapshot<'a, 'b> {
     {
         let table = self.catalog.table(filter.table);
         let stored = self.stored(table);
-        let opened = match self.rule_indexes.find(table, filter) {
-            Some(keys) if !path::is_keyed(table, filter) => (
-                Stored::All(Box::new(keys.filter_map(|key| stored.get(key)))),
-                false,
-            ),
+        let opened = match path::by_rule_index(stored, table, filter) {
+            Some(rows) if !path::is_keyed(table, filter) => (Stored::Scattered(rows, 0), false),
             _ => path::open(stored, table, filter),
         };
         self.scan_stored((filter, also), opened)

@@ -268,6 +268,21 @@ pub(super) fn open<'a>(
     }
 }
 
+/// Some rows among which are all of `filter`'s, if an index that a rule needs narrows it.
+#[inline]
+pub(super) fn by_rule_index<'a>(
+    stored: &'a StoredTable,
+    table: &Table,
+    filter: &Filter,
+) -> Option<Rows<'a>> {
+    let is_known = |&column: &u16| filter.equal.contains(column.into());
+    let usable = (stored.extra_indexes()).filter(|(_, index)| index.columns.iter().all(is_known));
+    let (position, index) = usable.max_by_key(|(_, index)| index.columns.len())?;
+    let values = (index.columns.iter()).filter_map(|&it| filter.value_of(table, it.into()));
+    let key = SmallVec::<[u8; 32]>::from_iter(values.flatten().copied());
+    (!table.is_identified_by(filter.equal)).then(|| stored.lookup(position, &key))
+}
+
 /// The hash index that has exactly `filter`'s key, and that key.
 pub(super) fn hashed(table: &Table, filter: &Filter) -> Option<(usize, SmallVec<[u8; 32]>)> {
     let fits = |path: &&Path| !path.ordered && path.mask == filter.equal;

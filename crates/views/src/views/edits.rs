@@ -4,7 +4,6 @@ use super::{Views, catalog_of, turns::ADMIN_WORK_FACTOR};
 use crate::budget::Budget;
 use crate::history::History;
 use crate::read::Snapshot;
-use crate::rule_indexes::RuleIndexes;
 use crate::{Limits, once, timer_tables};
 use worldkeep_protocol::{Edit, Query, QueryError};
 use worldkeep_query::{EditStatement, contain_panic};
@@ -20,7 +19,6 @@ impl Views {
             catalog,
             world,
             history: &History::new(world.offset(), 0),
-            rule_indexes: &RuleIndexes::default(),
             offset: world.offset(),
             budget: &Budget::with(Limits::default().request_work_max * ADMIN_WORK_FACTOR, None),
         };

@@ -13,7 +13,6 @@ use crate::history::History;
 use crate::plans::Plans;
 use crate::read::Snapshot;
 use crate::resume::{self, StormBudget, Transaction};
-use crate::rule_indexes::RuleIndexes;
 use crate::{Deltas, Limits, Steps, Viewer};
 use hashbrown::HashMap;
 use std::fmt;
@@ -51,7 +50,6 @@ struct Past {
     history: History,
     /// A cache from before this offset may hold rows of another schema.
     schema_since: Offset,
-    rule_indexes: RuleIndexes,
 }
 
 /// Run the steps in turn with all others; they deliver nothing. `ops` bring the cache up to date.
@@ -103,7 +101,6 @@ impl Past {
             catalog: &self.catalog,
             world,
             history: &self.history,
-            rule_indexes: &self.rule_indexes,
             offset: world.offset(),
             budget,
         }
@@ -132,7 +129,6 @@ impl Views {
         let catalog = catalog_of(world);
         Views {
             past: Past {
-                rule_indexes: RuleIndexes::new(&catalog, world),
                 catalog,
                 schema_since: world.offset(),
                 history: History::new(world.offset(), limits.history_bytes_max),
@@ -166,7 +162,6 @@ impl Views {
     #[inline]
     fn write_commit(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
         (self.past.history).append(world.offset(), applied.tag(), changes_of(applied));
-        (self.past.rule_indexes).apply(&self.past.catalog, changes_of(applied));
         self.audience.accounts.set_time(world.time());
         if self.audience.is_empty() {
             return;
@@ -217,7 +212,6 @@ impl Views {
         self.trials
             .values_mut()
             .for_each(|trial| *trial = Trial::default());
-        self.past.rule_indexes = RuleIndexes::new(&self.past.catalog, world);
         self.plans = Plans::default();
         self.past.schema_since = world.offset();
         // Those who have the same rows as before get this transaction by a replay.

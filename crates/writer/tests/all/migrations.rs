@@ -65,7 +65,31 @@ game!(
 
 game!(rekeyed, { #[key] pub kind: u32, pub id: u32, #[index] pub owner: u32 }, {}, {}, {});
 
-pub static MODULES: [&Module; 5] = [
+/// The plain game's table, and another whose rule looks up its kinds.
+macro_rules! ruled_game {
+    ($name:ident, { $($columns:tt)* }, { $($extra:tt)* }) => {
+        mod $name {
+            use worldkeep_module::prelude::*;
+
+            #[table(public)]
+            pub struct Item { #[key] pub id: u32, #[index] pub owner: u32, pub kind: u32, $($columns)* }
+
+            #[table(rule = "id IN (SELECT kind FROM item WHERE owner > 0)")]
+            pub struct Kind { #[key] pub id: u32, $($extra)* }
+
+            module! { tables: [Item, Kind], calls: [] }
+        }
+    };
+}
+
+ruled_game!(ruled, {}, {});
+ruled_game!(ruled_again, {}, { #[default(0)] pub stars: u8 });
+ruled_game!(ruled_wider, { #[default(7)] pub stars: u8 }, { pub stars: u8 });
+
+pub static MODULES: [&Module; 8] = [
+    &ruled::MODULE,
+    &ruled_again::MODULE,
+    &ruled_wider::MODULE,
     &rekeyed::MODULE,
     &plain::MODULE,
     &indexed::MODULE,
@@ -123,6 +147,41 @@ fn a_migration_that_memory_cannot_hold_is_refused_and_new_code_is_not() {
         let outcome = rig.ask(&mut admin, Action::Publish(publish(module)));
         assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
     }
+}
+
+#[test]
+fn the_index_that_a_rule_needs_is_counted_prepared_and_kept() {
+    let (mut rig, mut admin) = filled();
+    let size = rig.committed.memory_bytes();
+    set_limit(&mut rig, 1, size * 3 / 2, &[]);
+    for dry_run in [true, false] {
+        let ruled = Publish {
+            dry_run,
+            ..publish(&ruled::MODULE)
+        };
+        let problem = refusal(&mut rig, &mut admin, ruled);
+        assert!(problem.contains("`item` needs"), "{problem}");
+    }
+    set_limit(&mut rig, 1, size * 8, &[]);
+    let request = prepare_half(&mut rig, &mut admin, &ruled::MODULE);
+    rig.settle();
+    assert!(matches!(rig.outcomes[&request], Outcome::Committed { .. }));
+    let with_index = rig.committed.memory_bytes();
+    assert!(with_index > size * 3 / 2, "{size} became {with_index}");
+    let loaded = ImageLoader::load(rig.committed.image()).unwrap();
+    assert_eq!(loaded.memory_bytes(), with_index);
+
+    // There is no room to build it again.
+    set_limit(&mut rig, 1, with_index, &[]);
+    let outcome = rig.ask(&mut admin, Action::Publish(publish(&ruled_again::MODULE)));
+    assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
+
+    set_limit(&mut rig, 1, size * 8, &[]);
+    let mut admin = rig.open(ADMIN, false);
+    let id = rig.committed.schema().table_named("item").unwrap().id;
+    prepare_half(&mut rig, &mut admin, &ruled_wider::MODULE);
+    let draft = rig.primary.world().draft(id).unwrap();
+    assert_eq!(draft.extra_indexes().count(), 1);
 }
 
 #[test]
