@@ -25,12 +25,13 @@ would have to go through all of the node's changes.
 | all players on the primary | held to 8,820 commits | never | 0.3 s | 124 to 243 |
 | a third on each voter | held to 23,609 | 6,676 times | 0.3 s | 123 to 561 |
 
+In a later run of the script, beside two other scripts, the others' slowest call took 2.6 s.
 I did not trace whether the last row's watchers were thinned, or were too slow to read on that machine.
 
 **What failed.** The first rule closed watchers whenever 250 ms of work left more than 500 ms. With half the watchers on one voter and a quarter on each other, it closed 5,615 though the writer
 was being held back. So the rule now gives the writer time. That run still closed 9,945, since the voter with half is left out; the gain of the change by itself is not shown.
 
-**Cost.** Other players on the thread wait up to about a second before a crowd is thinned. Closed watchers come back, and are closed again while the storm lasts.
+**Cost.** Other players on the thread wait a second or more before a crowd is thinned. Closed watchers come back, and are closed again while the storm lasts.
 
 **Tests.** `a_hot_row_that_outruns_the_shard_costs_only_its_watchers` and `a_burst_of_small_transactions_is_copied_no_faster_than_it_is_written`. The second at first passed on
 the old code, which wrote everything before it counted; it now looks at the sizes of the frames.

@@ -28,8 +28,21 @@ simulator's bound of 4 KiB, and spared outboxes that wait only for their turn to
 queries, of 4 KB once decoded, which had been answered before the old count saw them. Counting only every 16 KiB left 3 of 2,500. Now the first 64 KiB of queries come on top of the
 bound. Of 4,000 seeds one then failed, with a standby still reading its log from a slow disk, as seeds have before.
 
-**Cost.** A small delivery has two more additions and one more test. A snapshot's pieces are hashed and compared. Neither was timed here. A large answer to a one-off query is still
+**Cost.** A small delivery has two more additions and one more test. A snapshot's pieces are hashed and compared. A large answer to a one-off query is still
 copied for each asker.
+
+These are runs of `./run workloads/steady.toml`, in turns, on a VM of 32 cores that ran nothing else. Each figure is the p99 in ms with nobody left out. The first pair of each comparison
+met a busy host. Every audit was clean, and no healthy player was disconnected.
+
+| Code | p99 of each run | Median CPU, s |
+| --- | --- | --- |
+| bb8e745 | 92.7, 41.2, 42.0 | 942 |
+| e5d817d, with this change and other fixes | 65.0, 46.3, 45.8 | 948 |
+| just before this change | 60.2, 46.1, 47.1, 44.0 | 945 |
+| just after it | 49.7, 48.6, 53.0, 39.7 | 945 |
+
+The change costs no CPU that can be measured. The median p99 is 2.5 to 4 ms higher, which is within the runs' spread. In the run of 53.0 ms, 6.7% of players got a delivery later than 250 ms, as 2.4% did in
+the first run of bb8e745; I did not trace either.
 
 **Tests.** In `crates/sessions/tests/all/crowds.rs`: `a_large_transaction_is_held_once_and_reaches_every_watcher_as_a_copy_would`, `the_same_snapshot_is_held_once`,
 `the_schema_of_a_publish_is_held_once` and `a_socket_that_takes_a_long_frame_bit_by_bit_has_not_stalled`. For sockets,
