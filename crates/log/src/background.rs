@@ -1,6 +1,11 @@
 //! The background lane: checkpoints, new segments, deletions, the scrub and free space.
 //!
 //! A full disk fails a checkpoint or postpones a segment, and harms nothing else.
+//!
+//! Peers wait for the chunks that this lane reads, and a read that takes long is taken for a hang. So
+//! a turn does a few syncs at most, and leaves the rest for the next.
+
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 
@@ -30,6 +35,14 @@ pub struct Background<D: Disk> {
     unprepared: Option<Unprepared<D>>,
     /// Whether long work waits for [`Job::Step`].
     is_stepping: bool,
+    /// Whether the long work under way goes on by itself, since it was once allowed to.
+    is_hurried: bool,
+    /// Jobs for which the last turn had no time.
+    backlog: VecDeque<Job>,
+    /// About how much this turn has written or read back.
+    turn_bytes: u64,
+    /// Whether a [`Chore::GoOn`] is on its way.
+    will_go_on: bool,
     log_stalled: bool,
     space_low: bool,
 }
@@ -54,12 +67,17 @@ impl<D: Disk> Background<D> {
             wanted_segment: None,
             unprepared: None,
             is_stepping: false,
+            is_hurried: false,
+            backlog: VecDeque::new(),
+            turn_bytes: 0,
+            will_go_on: false,
             log_stalled: false,
             space_low: false,
         }
     }
 
-    /// Performs the jobs in order. After an error the lane must not be used again.
+    /// Takes one turn at the jobs, reads first. The jobs in `output` must be passed on, since one
+    /// of them calls for the next turn. After an error the lane must not be used again.
     ///
     /// # Panics
     ///
@@ -69,15 +87,41 @@ impl<D: Disk> Background<D> {
         jobs: impl IntoIterator<Item = Job>,
         output: &mut Output,
     ) -> Result<(), Error> {
-        jobs.into_iter()
-            .try_for_each(|job| self.perform_one(job, output))
+        for job in jobs {
+            match job {
+                Job::ReadChunk { .. } => self.perform_one(job, output)?,
+                Job::Upkeep(Upkeep(Chore::GoOn)) => self.will_go_on = false,
+                job => self.backlog.push_back(job),
+            }
+        }
+        self.turn_bytes = 0;
+        while self.turn_bytes < BULK_SYNC_BYTES
+            && let Some(job) = self.backlog.pop_front()
+        {
+            self.perform_one(job, output)?;
+            self.is_hurried = self.has_long_work() && (self.is_hurried || !self.is_stepping);
+        }
+        if self.is_hurried {
+            if self.unprepared.is_some() {
+                self.catch_up(output)?;
+            }
+            self.verify_checkpoint(READ_STEP_BYTES, output)?;
+            self.is_hurried = self.has_long_work();
+        }
+        if (self.is_hurried || !self.backlog.is_empty())
+            && !std::mem::replace(&mut self.will_go_on, true)
+        {
+            output.jobs.push(Job::Upkeep(Upkeep(Chore::GoOn)));
+        }
+        Ok(())
+    }
+
+    fn has_long_work(&self) -> bool {
+        self.unprepared.is_some() || self.unverified.is_some()
     }
 
     fn perform_one(&mut self, job: Job, output: &mut Output) -> Result<(), Error> {
-        if matches!(
-            job,
-            Job::BeginCheckpoint { .. } | Job::AbandonCheckpoint | Job::Hurry
-        ) {
+        if matches!(job, Job::BeginCheckpoint { .. } | Job::AbandonCheckpoint) {
             self.verify_checkpoint(u64::MAX, output)?;
         }
         match job {
@@ -103,7 +147,7 @@ impl<D: Disk> Background<D> {
             Job::Step => {
                 self.is_stepping = true;
                 match self.unprepared {
-                    Some(_) => self.prepare_segment(BULK_SYNC_BYTES, output)?,
+                    Some(_) => self.prepare_segment(output)?,
                     None => self.verify_checkpoint(READ_STEP_BYTES, output)?,
                 }
             }
@@ -174,6 +218,7 @@ impl<D: Disk> Background<D> {
         let Some((position, ref mut unfinished)) = self.unfinished else {
             return Ok(());
         };
+        self.turn_bytes += data.len() as u64;
         match unfinished.add(data) {
             Ok(()) => output.done.push(Done::ChunkWritten { position }),
             Err(error) => self.give_up(position, error, output)?,
@@ -189,16 +234,7 @@ impl<D: Disk> Background<D> {
             Ok(unverified) => self.unverified = Some((position, unverified)),
             Err(error) => self.give_up(position, error, output)?,
         }
-        self.verify_checkpoint(self.bytes_at_once(), output)
-    }
-
-    /// How much of a long piece of work is done as soon as it is asked for.
-    fn bytes_at_once(&self) -> u64 {
-        if self.is_stepping {
-            BULK_SYNC_BYTES
-        } else {
-            u64::MAX
-        }
+        self.verify_checkpoint(BULK_SYNC_BYTES, output)
     }
 
     fn verify_checkpoint(&mut self, bytes_max: u64, output: &mut Output) -> Result<(), Error> {
@@ -207,6 +243,7 @@ impl<D: Disk> Background<D> {
         };
         let read = unverified.read(bytes_max);
         if let Ok(false) = read {
+            self.turn_bytes += bytes_max;
             self.unverified = Some((position, unverified));
             return Ok(());
         }
@@ -289,7 +326,8 @@ impl<D: Disk> Background<D> {
         self.catch_up(output)
     }
 
-    fn prepare_segment(&mut self, bytes_max: u64, output: &mut Output) -> Result<(), Error> {
+    /// Does one step of it.
+    fn prepare_segment(&mut self, output: &mut Output) -> Result<(), Error> {
         let Some((number, bytes)) = self.wanted_segment else {
             return Ok(());
         };
@@ -298,8 +336,9 @@ impl<D: Disk> Background<D> {
             None if self.directory.free_bytes()? < bytes => return Ok(()),
             None => Unprepared::begin(&self.directory, number, bytes),
         };
-        match begun.and_then(|mut segment| Ok((segment.fill(&self.directory, bytes_max)?, segment)))
-        {
+        self.turn_bytes += bytes.min(BULK_SYNC_BYTES);
+        let fill = |segment: &mut Unprepared<D>| segment.fill(&self.directory, BULK_SYNC_BYTES);
+        match begun.and_then(|mut segment| Ok((fill(&mut segment)?, segment))) {
             Ok((true, _)) => {
                 self.wanted_segment = None;
                 output.tell_log(LogChore::SegmentReady { bytes });
@@ -313,7 +352,7 @@ impl<D: Disk> Background<D> {
 
     /// Does what was waiting for room, and reports whether room is scarce.
     fn catch_up(&mut self, output: &mut Output) -> Result<(), Error> {
-        self.prepare_segment(self.bytes_at_once(), output)?;
+        self.prepare_segment(output)?;
         if self.log_stalled {
             output.tell_log(LogChore::RetryWrite);
         }

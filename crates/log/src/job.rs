@@ -1,7 +1,7 @@
 //! What the replica asks of its disk, and what it hears back.
 //!
 //! Jobs of one [`Lane`] are performed in order, though a read may be answered before an earlier
-//! sync. The two lanes run independently.
+//! sync or write. The two lanes run independently.
 
 use bytes::Bytes;
 
@@ -162,12 +162,12 @@ pub enum Job {
     /// Measures free space, and retries what a full disk held up. Send it about once a second.
     CheckSpace,
     /// Does a step of the long work that waits: preparing 256 KiB of a segment, or reading back
-    /// 1 MiB of a checkpoint. From now on, such work is done only so.
+    /// 1 MiB of a checkpoint. Such work that begins from now on is done only so.
     Step,
-    /// Has long work done at once, as it is at first.
+    /// Has each step of long work follow the last at once, as they do at first.
     Hurry,
 
-    /// Work that one lane hands to the other.
+    /// Work that one lane hands to the other, or leaves for its own next turn.
     Upkeep(Upkeep),
 }
 
@@ -194,7 +194,7 @@ impl Job {
             | Job::Step
             | Job::Hurry
             | Job::Inspect { .. }
-            | Job::Upkeep(Upkeep(Chore::ForBackground(_))) => Lane::Background,
+            | Job::Upkeep(Upkeep(Chore::ForBackground(_) | Chore::GoOn)) => Lane::Background,
         }
     }
 }
@@ -261,7 +261,7 @@ pub enum Done {
 pub struct Output {
     /// For the replica.
     pub done: Vec<Done>,
-    /// For the other lane.
+    /// Each for the lane that it names.
     pub jobs: Vec<Job>,
 }
 
@@ -273,6 +273,8 @@ pub struct Upkeep(pub(crate) Chore);
 pub(crate) enum Chore {
     ForLog(LogChore),
     ForBackground(BackgroundChore),
+    /// From the background lane to itself: work is left over from its last turn.
+    GoOn,
 }
 
 #[derive(Clone, Debug)]

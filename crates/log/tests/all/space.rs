@@ -1,6 +1,6 @@
 //! Pruning, and disks that fill up.
 
-use worldkeep_log::{Config, Disk, Done, Job, MemoryDisk, Position, Storage};
+use worldkeep_log::{Config, Disk, Done, Job, Lane, MemoryDisk, Output, Position, Storage};
 
 use crate::harness::{SMALL, append, check_readable, checkpoint_jobs, entry, read, run};
 
@@ -70,6 +70,65 @@ fn long_work_goes_by_steps_until_it_is_hurried() {
         let reopened = Storage::open(disk, config).unwrap().recovered;
         assert_eq!(reopened.checkpoint.unwrap().chunk_count, 4);
     }
+}
+
+/// Otherwise a log that grows faster than the steps go would stay in one segment, which is never pruned.
+#[test]
+fn work_that_was_hurried_does_not_go_back_to_steps() {
+    let config = Config {
+        segment_bytes_min: 4 << 20,
+        segment_bytes_max: 4 << 20,
+        ..SMALL
+    };
+    let mut storage = Storage::open(MemoryDisk::default(), config).unwrap();
+    append(&mut storage, 1);
+    run(&mut storage, vec![Job::Step, Job::EndSegment]).unwrap();
+    let done = run(&mut storage, vec![Job::Hurry, Job::Step]).unwrap();
+    assert!(done.contains(&Done::SegmentEnded { index: 1 }), "{done:?}");
+}
+
+#[test]
+fn a_chunk_is_read_without_waiting_for_long_work() {
+    const STEP_BYTES: u64 = 256 << 10;
+    let config = Config {
+        segment_bytes_min: 16 * STEP_BYTES,
+        segment_bytes_max: 16 * STEP_BYTES,
+        ..SMALL
+    };
+    let disk = MemoryDisk::default();
+    let mut storage = Storage::open(disk.clone(), config).unwrap();
+    (1..=2).for_each(|index| drop(append(&mut storage, index)));
+    let position = Position { term: 1, index: 1 };
+    run(&mut storage, checkpoint_jobs(position)).unwrap();
+
+    // A segment is to be filled, and a large checkpoint written.
+    let mut output = Output::default();
+    storage.log.perform([Job::EndSegment], &mut output).unwrap();
+    let mut jobs = checkpoint_jobs(Position { term: 1, index: 2 });
+    let chunk = Job::WriteChunk(vec![7; STEP_BYTES as usize].into());
+    jobs.splice(1..3, vec![chunk; 16]);
+    jobs.append(&mut output.jobs);
+    let (before, mut is_saved) = (disk.used_bytes(), false);
+    for token in 1..50 {
+        let (used, chunk) = (disk.used_bytes(), 0);
+        jobs.retain(|job| job.lane() == Lane::Background);
+        jobs.push(Job::ReadChunk {
+            token,
+            position,
+            chunk,
+        });
+        let mut output = Output::default();
+        storage.background.perform(jobs, &mut output).unwrap();
+        assert!(disk.used_bytes() - used < 3 * STEP_BYTES);
+        let has = |is_it: fn(&Done) -> bool| output.done.iter().any(is_it);
+        assert!(has(|done| matches!(
+            done,
+            Done::Chunk { data: Some(_), .. }
+        )));
+        is_saved |= has(|done| matches!(done, Done::CheckpointSaved(_)));
+        jobs = output.jobs;
+    }
+    assert!(is_saved && disk.used_bytes() - before > 32 * STEP_BYTES);
 }
 
 #[test]
