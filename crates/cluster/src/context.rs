@@ -10,6 +10,7 @@ use worldkeep_schema::{Clock, Moment, WorldId};
 use crate::incarnation::Incarnations;
 use crate::owed::Owed;
 use crate::peers::Peers;
+use crate::transfer::Setbacks;
 use crate::wire::{self, Message, Payload};
 use crate::{Config, Counters, Effect, Fatal, Lane, Peer, Tuning};
 
@@ -26,6 +27,7 @@ pub(crate) struct Context {
     pub unchecked_term: u64,
     pub counters: Counters,
     pub peers: Peers,
+    pub setbacks: Setbacks,
     pub owed: Owed,
     pub rng: fastrand::Rng,
     /// The last reading of it.
@@ -48,6 +50,7 @@ impl Context {
             unchecked_term: 0,
             counters: Counters::default(),
             peers: Peers::default(),
+            setbacks: Setbacks::default(),
             owed: Owed::default(),
             rng: fastrand::Rng::with_seed(config.boot),
             wall_clock: Clock::default(),

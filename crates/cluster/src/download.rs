@@ -11,11 +11,14 @@ use worldkeep_schema::Moment;
 
 use crate::context::Context;
 use crate::throughput::Throughput;
+use crate::transfer::{Setbacks, Transfer};
 use crate::wire::{Manifest, Message};
-use crate::{Tuning, VoterId};
+use crate::{Tuning, VoterId, peers};
 
 /// A sender that reads a chunk more slowly than this is asked for it again.
 const SLOW_READ_BYTES_PER_MILLISECOND: u64 = 1_000;
+/// The fewest chunks that are asked for at once.
+pub(crate) const WINDOW_CHUNKS_MIN: u64 = 2;
 
 /// How many chunks of this checkpoint may be on their way at once.
 pub(crate) fn chunks_in_window(tuning: &Tuning, manifest: &Manifest) -> u64 {
@@ -23,35 +26,35 @@ pub(crate) fn chunks_in_window(tuning: &Tuning, manifest: &Manifest) -> u64 {
 }
 
 pub(crate) struct Download {
-    source: VoterId,
+    transfer: Transfer,
     manifest: Manifest,
     /// Counts of chunks: handed over in order, and asked for.
     delivered: u64,
     requested: u64,
     arrived: BTreeMap<u64, Bytes>,
     arrivals: Throughput,
-    progress_at: Moment,
-    asked_at: Moment,
+    began_at: Moment,
+    last_chunk_at: Moment,
     refused: bool,
 }
 
 impl Download {
     pub fn new(cx: &Context, source: VoterId, manifest: Manifest) -> Self {
         Self {
-            source,
+            transfer: Transfer::new(cx, source),
             manifest,
             delivered: 0,
             requested: 0,
             arrived: BTreeMap::new(),
             arrivals: Throughput::default(),
-            progress_at: cx.now,
-            asked_at: cx.now,
+            began_at: cx.now,
+            last_chunk_at: cx.now,
             refused: false,
         }
     }
 
     pub fn source(&self) -> VoterId {
-        self.source
+        self.transfer.source()
     }
 
     pub fn position(&self) -> Position {
@@ -62,28 +65,32 @@ impl Download {
         self.delivered == self.manifest.chunk_count
     }
 
-    pub fn has_failed(&self, cx: &Context) -> bool {
-        self.refused
-            || cx.now.since(self.progress_at) > cx.tuning.patience() + 3 * self.retry_after(cx)
-    }
-
     pub fn describe(&self) -> String {
-        let (source, chunk_count) = (self.source, self.manifest.chunk_count);
+        let (source, chunk_count) = (self.source(), self.manifest.chunk_count);
         format!(
             "a checkpoint from {source}: at chunk {} of {chunk_count}",
             self.delivered
         )
     }
 
-    fn retry_after(&self, cx: &Context) -> Duration {
-        let transfer = self.manifest.mean_chunk_bytes() / SLOW_READ_BYTES_PER_MILLISECOND;
-        let round_trip = cx.peers.round_trip(self.source).unwrap_or_default();
-        cx.tuning.election_timeout + 2 * round_trip + Duration::from_millis(transfer.min(10_000))
+    pub fn is_worth_leaving(&self, cx: &Context) -> bool {
+        (self.transfer).is_worth_leaving(cx, self.read_time(), self.stake())
+    }
+
+    /// How long it would take to get this far again.
+    fn stake(&self) -> Duration {
+        self.last_chunk_at.since(self.began_at)
+    }
+
+    fn read_time(&self) -> Duration {
+        let millis = self.manifest.mean_chunk_bytes() / SLOW_READ_BYTES_PER_MILLISECOND;
+        Duration::from_millis(millis.min(10_000))
     }
 
     pub fn receive(&mut self, cx: &Context, manifest: Manifest, chunk: u64, data: Option<Bytes>) {
         if manifest == self.manifest && (self.delivered..self.requested).contains(&chunk) {
-            self.progress_at = cx.now;
+            self.transfer.progressed(cx);
+            self.last_chunk_at = cx.now;
             match data {
                 Some(data) => {
                     self.arrivals.add(cx.now, data.len() as u64);
@@ -94,30 +101,43 @@ impl Download {
         }
     }
 
-    pub fn next_chunk(&mut self) -> Option<Bytes> {
-        self.arrived
-            .remove(&self.delivered)
-            .inspect(|_| self.delivered += 1)
+    pub fn next_chunk(&mut self, cx: &mut Context) -> Option<Bytes> {
+        let chunk = self.arrived.remove(&self.delivered)?;
+        self.delivered += 1;
+        if self.is_complete() {
+            cx.setbacks = Setbacks::default();
+        }
+        Some(chunk)
     }
 
     /// Enough chunks to keep the link busy, and few enough that others' messages pass.
     fn window(&mut self, cx: &Context) -> u64 {
-        let round_trip = cx.peers.round_trip(self.source).unwrap_or_default();
+        let round_trip = cx.peers.round_trip(self.source()).unwrap_or_default();
         let span = 2 * round_trip + cx.tuning.heartbeat / 4;
         let lately = self.arrivals.within(cx.now, span) / self.manifest.mean_chunk_bytes();
-        (2 + lately).min(chunks_in_window(&cx.tuning, &self.manifest))
+        (WINDOW_CHUNKS_MIN + lately).min(chunks_in_window(&cx.tuning, &self.manifest))
     }
 
-    /// Asks for the chunks that fit the window, and again for those that are overdue.
-    pub fn request(&mut self, cx: &mut Context) {
+    /// Asks for the chunks that fit the window, and again for those that are overdue. Returns whether
+    /// it is worth going on.
+    pub fn request(&mut self, cx: &mut Context) -> bool {
         if self.arrived.contains_key(&self.delivered) {
             // It is the receiver that holds things up.
-            self.progress_at = cx.now;
+            self.transfer.progressed(cx);
         }
-        self.progress_at = (cx.peers.arriving_at(self.source))
-            .map_or(self.progress_at, |at| at.max(self.progress_at));
-        let overdue = cx.now.since(self.progress_at.max(self.asked_at)) > self.retry_after(cx);
-        let first = if overdue {
+        if self.refused {
+            return false;
+        }
+        // A voter says nothing else to an edge that it does not feed.
+        peers::ping_if_due(cx, self.source().into());
+        if self
+            .transfer
+            .has_stalled(cx, self.read_time(), self.stake())
+        {
+            cx.setbacks.note(cx.now, self.source());
+            return false;
+        }
+        let first = if self.transfer.is_overdue(cx, self.read_time()) {
             self.delivered
         } else {
             self.requested
@@ -126,13 +146,14 @@ impl Download {
         self.requested = wanted.clamp(self.requested, self.manifest.chunk_count);
         for chunk in (first..self.requested).filter(|chunk| !self.arrived.contains_key(chunk)) {
             cx.send(
-                self.source,
+                self.source(),
                 Message::Fetch {
                     manifest: self.manifest,
                     chunk,
                 },
             );
-            self.asked_at = cx.now;
+            self.transfer.asked(cx);
         }
+        true
     }
 }

@@ -22,6 +22,7 @@ mod release;
 mod roster;
 mod term;
 mod throughput;
+mod transfer;
 mod uptake;
 mod voter;
 mod wire;

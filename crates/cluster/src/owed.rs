@@ -1,4 +1,4 @@
-//! The disk's jobs that a voter cannot go on without, until they are answered.
+//! The disk's jobs that a voter or its peers cannot go on without, until they are answered.
 
 use std::time::Duration;
 
@@ -11,6 +11,8 @@ enum Awaited {
     Sync(u64),
     Read(u64),
     Chunk(u64),
+    /// A chunk for a peer.
+    Upload(u64),
 }
 
 #[derive(Default)]
@@ -27,13 +29,20 @@ impl Owed {
         self.0.push((awaited, now));
     }
 
+    pub fn asked_for_peer(&mut self, now: Moment, token: u64) {
+        self.0.push((Awaited::Upload(token), now));
+    }
+
+    /// Syncs and chunks queue behind others of their kind, so each is late only from its turn on.
     pub fn answered(&mut self, now: Moment, done: &Done) {
         self.0
             .retain_mut(|(awaited, since)| match (*awaited, done) {
-                (Awaited::Sync(asked), Done::Synced { token }) => asked > *token,
+                (Awaited::Sync(asked), Done::Synced { token }) => {
+                    *since = now;
+                    asked > *token
+                }
                 (Awaited::Read(asked), Done::Read { token, .. }) => asked != *token,
-                (Awaited::Chunk(asked), Done::Chunk { token, .. }) => {
-                    // They are asked for a window at a time, so each is late only from its turn on.
+                (Awaited::Chunk(asked) | Awaited::Upload(asked), Done::Chunk { token, .. }) => {
                     *since = now;
                     asked != *token
                 }
@@ -41,8 +50,11 @@ impl Owed {
             });
     }
 
-    pub fn longest(&self, now: Moment) -> Duration {
-        let waits = self.0.iter().map(|(_, since)| now.since(*since));
+    /// The longest wait, of those for peers or of the others.
+    pub fn longest(&self, now: Moment, for_peers: bool) -> Duration {
+        let waits = (self.0.iter())
+            .filter(|(awaited, _)| matches!(awaited, Awaited::Upload(_)) == for_peers)
+            .map(|(_, since)| now.since(*since));
         waits.max().unwrap_or_default()
     }
 }

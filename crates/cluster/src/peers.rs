@@ -28,6 +28,7 @@ struct Link {
     round_trips: VecDeque<(Moment, Duration)>,
     shortest: Option<Duration>,
     arriving_at: Option<Moment>,
+    heard_at: Option<Moment>,
 }
 
 impl Peers {
@@ -64,6 +65,11 @@ impl Peers {
         self.links.get(&peer.into())?.arriving_at
     }
 
+    /// When a whole message last did.
+    pub fn heard_at(&self, peer: impl Into<Peer>) -> Option<Moment> {
+        self.links.get(&peer.into())?.heard_at
+    }
+
     pub fn arriving(&mut self, now: Moment, peer: Peer) {
         if let Some(link) = self.links.get_mut(&peer) {
             link.arriving_at = Some(now);
@@ -73,6 +79,9 @@ impl Peers {
 
 /// Takes note of any message. Returns whether it was only for measuring the link.
 pub(crate) fn hear(cx: &mut Context, from: Peer, message: &Message) -> bool {
+    if let Some(link) = cx.peers.links.get_mut(&from) {
+        link.heard_at = Some(cx.now);
+    }
     match *message {
         Message::Ping(question) => cx.send(from, Message::Pong(question)),
         Message::Pong(question) => measure(cx, from, question),
@@ -84,7 +93,7 @@ pub(crate) fn hear(cx: &mut Context, from: Peer, message: &Message) -> bool {
     true
 }
 
-fn ping_if_due(cx: &mut Context, peer: Peer) {
+pub(crate) fn ping_if_due(cx: &mut Context, peer: Peer) {
     let (now, links) = (cx.now, &mut cx.peers.links);
     match links.get_mut(&peer) {
         Some(link) if now.since(link.pinged_at) < PING_PERIOD => return,
@@ -96,6 +105,7 @@ fn ping_if_due(cx: &mut Context, peer: Peer) {
                 round_trips: VecDeque::new(),
                 shortest: None,
                 arriving_at: None,
+                heard_at: None,
             };
             links.insert(peer, link);
         }

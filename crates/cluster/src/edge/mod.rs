@@ -254,6 +254,7 @@ impl Edge {
             }
         };
         if let Some(manifest) = offer.checkpoint
+            && !cx.setbacks.holds_back(cx, voter)
             && (!has_state || self.upstream.has_searched(cx, search))
         {
             self.upstream.leave(cx);
@@ -402,7 +403,7 @@ impl Edge {
             return;
         };
         while self.release.has_room(cx) {
-            let chunk = download.next_chunk();
+            let chunk = download.next_chunk(cx);
             if (chunk.is_some() || download.is_complete()) && !std::mem::replace(begun, true) {
                 self.release.begin_image(cx);
             }
@@ -422,10 +423,8 @@ impl Edge {
                 self.catch_up(cx, token);
             }
             self.bootstrap = None;
-        } else if download.has_failed(cx) {
+        } else if !download.request(cx) {
             self.bootstrap = None;
-        } else {
-            download.request(cx);
         }
     }
 

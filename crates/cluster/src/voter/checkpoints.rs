@@ -168,7 +168,7 @@ impl Checkpoints {
         self.begin(cx, FOUNDING, lineage, &Landmarks::default(), source);
     }
 
-    /// Fetches a peer's checkpoint, unless one is being fetched or finished.
+    /// Fetches a peer's checkpoint, unless one is being finished, or fetched with some prospect.
     pub fn receive(
         &mut self,
         cx: &mut Context,
@@ -177,10 +177,11 @@ impl Checkpoints {
         manifest: Manifest,
         landmarks: &Landmarks,
     ) {
-        let busy = self
-            .writing
-            .as_ref()
-            .is_some_and(|w| !w.is_own || matches!(w.source, Source::Finishing));
+        let busy = self.writing.as_ref().is_some_and(|w| match &w.source {
+            Source::Peer(download) => download.source() == from || !download.is_worth_leaving(cx),
+            Source::Finishing => true,
+            _ => !w.is_own,
+        });
         if let Some(lineage) = store
             .lineage()
             .filter(|_| !busy && cx.now >= self.not_before)
@@ -353,13 +354,9 @@ impl Writing {
             self.write(cx, chunk);
         }
         match &mut self.source {
-            Source::Peer(download)
-                if download.has_failed(cx) || store.log.covers(self.position) =>
-            {
-                return false;
-            }
+            Source::Peer(_) if store.log.covers(self.position) => return false,
             Source::Peer(download) if download.is_complete() => self.source = Source::Exhausted,
-            Source::Peer(download) => download.request(cx),
+            Source::Peer(download) => return download.request(cx),
             Source::Founder(chunks) if chunks.is_empty() => self.source = Source::Exhausted,
             _ => {}
         }
@@ -380,7 +377,7 @@ impl Writing {
                 }
                 None
             }
-            Source::Peer(download) => download.next_chunk(),
+            Source::Peer(download) => download.next_chunk(cx),
             Source::Founder(chunks) => chunks.pop_front(),
             Source::Exhausted | Source::Finishing => None,
         }

@@ -8,7 +8,7 @@ use worldkeep_schema::Moment;
 
 use super::checkpoints::Checkpoints;
 use crate::context::Context;
-use crate::download::chunks_in_window;
+use crate::download::{WINDOW_CHUNKS_MIN, chunks_in_window};
 use crate::release::Release;
 use crate::wire::{Manifest, Message, Payload};
 use crate::{Fatal, Peer};
@@ -121,7 +121,9 @@ impl Uploads {
         manifest: Manifest,
         chunk: u64,
     ) {
-        if manifest.edition != checkpoints.edition(cx) || !self.admits(to) {
+        // On a narrow link, a peer's place lapses between two of its requests.
+        let has_begun = chunk >= WINDOW_CHUNKS_MIN;
+        if manifest.edition != checkpoints.edition(cx) || !(has_begun || self.admits(to)) {
             return cx.send(
                 to,
                 Message::Chunk {
@@ -145,6 +147,7 @@ impl Uploads {
                 manifest,
                 chunk,
             });
+            cx.owed.asked_for_peer(cx.now, token);
             cx.disk(Job::ReadChunk {
                 token,
                 position: manifest.position.0,

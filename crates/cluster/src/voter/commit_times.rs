@@ -45,6 +45,8 @@ pub(super) struct CommitTimes {
 #[derive(Default)]
 struct Link {
     checkup: Option<(Checkup, Moment)>,
+    /// How long its last sync took. A checkup shows that only for a moment.
+    last_sync_micros: u32,
     /// When it first and last said that it has a queue.
     queued: Option<(Moment, Moment)>,
     /// When the last ping that has come back was sent, and how long it took.
@@ -81,7 +83,11 @@ impl CommitTimes {
             // No pings were sent meanwhile, so their absence is no delay.
             link.last_pong = None;
         }
-        link.checkup = Some((checkup, cx.now));
+        if let Some((before, _)) = link.checkup.replace((checkup, cx.now))
+            && before.sync_micros > checkup.sync_micros
+        {
+            link.last_sync_micros = before.sync_micros;
+        }
         (link.queued).take_if(|(_, last)| !cx.is_recent(Some(*last), TEST_AGE_MAX));
         if checkup.is_queued {
             link.queued = Some((link.queued.map_or(cx.now, |(first, _)| first), cx.now));
@@ -195,6 +201,27 @@ impl CommitTimes {
     pub fn of(&self, cx: &Context, seat: Seat) -> Option<Duration> {
         let micros = self.links[seat.0].checkup(cx)?.commit_micros?;
         Some(Duration::from_micros(micros.into()))
+    }
+
+    /// Whether this disk has stalled for much longer than the one in `seat` takes to sync. A disk that
+    /// is only as slow as the others has not failed: whoever took its place would do no better.
+    pub fn is_stalled_beside(&self, cx: &Context, store: &Store, seat: Seat) -> bool {
+        (self.sync_time(cx, seat))
+            .is_some_and(|theirs| store.waited(cx) > cx.tuning.disk_stall_max + 2 * theirs)
+    }
+
+    /// How long that voter's last sync took, or the one under way if that is longer.
+    pub fn sync_time(&self, cx: &Context, seat: Seat) -> Option<Duration> {
+        let link = &self.links[seat.0];
+        let micros = link.checkup(cx)?.sync_micros.max(link.last_sync_micros);
+        Some(Duration::from_micros(micros.into()))
+    }
+
+    /// The wait for the quicker disk of the voters that are heard. Zero if one of them is idle.
+    pub fn quicker_peer_sync(&self, cx: &Context) -> Duration {
+        let checkups = self.links.iter().filter_map(|link| link.checkup(cx));
+        let micros = checkups.map(|checkup| checkup.sync_micros).min();
+        Duration::from_micros(micros.unwrap_or(0).into())
     }
 
     /// In line with entries and calls. `None` if that voter is not heard.

@@ -3,6 +3,8 @@
 //! Votes, requests for votes and acknowledgements leave only once the disk holds what they
 //! promise. Heartbeats and their answers never wait for a disk, so a slow one causes no election.
 
+use std::time::Duration;
+
 use raft::StateRole;
 use worldkeep_log::{Entry, Position};
 use worldkeep_schema::Moment;
@@ -314,6 +316,10 @@ impl Consensus {
         if let Some(durable) = self.shortcut.durable(store) {
             self.library.learn_commit(&store.log, durable);
         }
+        let vote_time = match self.library.role() {
+            StateRole::Candidate => times.quicker_peer_sync(cx),
+            _ => Duration::ZERO,
+        };
         match &mut self.primary {
             Some(primary)
                 if primary.is_spent(cx) || primary.seat_change.is_stuck(cx, &self.library) =>
@@ -330,7 +336,7 @@ impl Consensus {
                     .for_each(|seat| self.library.replicate(cx, store, seat));
             }
             None if is_barred(store, self.seat) => {}
-            None if self.timer.is_due(cx, store) => self.library.campaign(cx, store),
+            None if self.timer.is_due(cx, store, vote_time) => self.library.campaign(cx, store),
             None => {}
         }
         self.note_role(cx, store);

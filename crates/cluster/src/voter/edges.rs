@@ -5,7 +5,7 @@ use super::{Phase, Voter};
 use crate::EdgeId;
 use crate::context::Context;
 use crate::inputs::Bundle;
-use crate::roster::Roster;
+use crate::roster::{Roster, Seat};
 use crate::uptake::{Tally, send_progress};
 use crate::wire::{Beacon, Extent, Message, Offer, Payload, Place, Received};
 
@@ -52,8 +52,9 @@ impl Voter {
 
     /// A hung disk counts: an edge that falls behind the tail could never be fed again.
     fn is_poor_source(&self, cx: &mut Context) -> bool {
+        let is_hung = |seat| self.commit_times.is_stalled_beside(cx, &self.store, seat);
         self.release.is_lagging(cx)
-            || self.store.is_stalled(cx)
+            || Seat::all().any(is_hung)
             || (self.route).is_none_or(|contact| cx.is_due(contact.at + cx.tuning.overdue()))
     }
 
@@ -153,10 +154,9 @@ impl Voter {
             children: self.feed.children() as u32,
             base: self.store.log.base().index,
             durable: Place((self.store.log.position(self.durable())).unwrap_or_default()),
-            checkpoint: self
-                .checkpoints
-                .manifest(cx)
-                .filter(|_| self.uploads.admits(edge.into())),
+            checkpoint: self.checkpoints.manifest(cx).filter(|_| {
+                self.uploads.admits(edge.into()) && !self.store.are_uploads_stalled(cx)
+            }),
         };
         cx.send(edge, Message::Offer(offer));
     }

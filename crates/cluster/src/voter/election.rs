@@ -127,11 +127,18 @@ impl ElectionTimer {
     }
 
     /// Whether to ask for pre-votes now. They disturb nobody, so they are repeated briskly.
-    pub fn is_due(&mut self, cx: &mut Context, store: &Store) -> bool {
+    ///
+    /// A candidate that asks gives up the votes on their way. So it waits while the others sync, as
+    /// they have for `vote_time` now.
+    pub fn is_due(&mut self, cx: &mut Context, store: &Store, vote_time: Duration) -> bool {
         if !store.is_vote_synced() {
             // The election that this vote belongs to has not begun for the others yet.
             let allowance =
                 cx.tuning.election_timeout + 2 * store.last_sync_took().min(cx.tuning.patience());
+            self.deadline = self.deadline.max(cx.now + allowance);
+        }
+        if vote_time > cx.tuning.heartbeat {
+            let allowance = (cx.tuning.election_timeout + vote_time).min(cx.tuning.patience());
             self.deadline = self.deadline.max(cx.now + allowance);
         }
         let retry = cx.tuning.heartbeat + cx.jitter(cx.tuning.heartbeat);

@@ -323,7 +323,8 @@ impl Voter {
         self.has_seen_no_world |=
             matches!(&self.phase, Phase::Recovering(recovery) if recovery.nobody_has_a_world());
         if let Phase::Running(consensus) = &mut self.phase {
-            let (disk_low, disk_stalled) = (self.store.disk_low, self.store.is_stalled(cx));
+            let disk_low = self.store.disk_low;
+            let disk_stalled = self.store.is_stalled(cx) || self.store.are_uploads_stalled(cx);
             let is_current = self.release.is_serving() && !self.release.is_lagging(cx);
             consensus.set_health(Health {
                 fit: is_current && !disk_low && !disk_stalled,

@@ -16,6 +16,8 @@ const SMALL_GAIN: Duration = Duration::from_millis(5);
 const LARGE_GAIN: Duration = Duration::from_millis(40);
 /// How long a large gain must last. A small one takes three times as long.
 const EVIDENCE_NEEDED: Duration = Duration::from_millis(1_800);
+/// A move takes about so many of the successor's syncs. A gain must also have lasted that long.
+const MOVE_SYNCS: u32 = 4;
 /// How long after its first move a voter declines each gain. Both double with every further move.
 const LARGE_GAIN_REST: Duration = Duration::from_secs(5);
 const SMALL_GAIN_REST: Duration = Duration::from_secs(60);
@@ -67,7 +69,7 @@ impl Placement {
     }
 
     /// Takes one period's finding. Returns whether to move.
-    fn weigh(&mut self, gain: Gain, is_idle: bool) -> bool {
+    fn weigh(&mut self, gain: Gain, is_idle: bool, move_time: Duration) -> bool {
         self.evidence = match gain {
             Gain::Large | Gain::Unattainable => self.evidence + PERIOD,
             Gain::Small => self.evidence + PERIOD / 3,
@@ -75,8 +77,9 @@ impl Placement {
             Gain::None if is_idle => self.evidence.saturating_sub(PERIOD / 20),
             Gain::None => self.evidence.saturating_sub(2 * PERIOD),
         };
-        self.evidence = self.evidence.min(EVIDENCE_NEEDED);
-        self.evidence == EVIDENCE_NEEDED
+        let needed = EVIDENCE_NEEDED.max(move_time);
+        self.evidence = self.evidence.min(needed);
+        self.evidence == needed
     }
 }
 
@@ -117,7 +120,9 @@ impl Voter {
             )
         });
         let found = best.map_or(Gain::None, |(_, theirs)| gain(own, theirs));
-        if (self.placement).weigh(found, self.store.sync_time(cx).is_zero())
+        let their_sync = best.and_then(|(seat, _)| times.sync_time(cx, seat));
+        let move_time = MOVE_SYNCS * their_sync.unwrap_or_default();
+        if (self.placement).weigh(found, self.store.sync_time(cx).is_zero(), move_time)
             && let Some(((seat, theirs), primary)) = best.zip(consensus.primary_mut())
             && times.would_hold(cx, seat)
         {

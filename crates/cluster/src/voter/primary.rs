@@ -260,15 +260,10 @@ impl Primary {
         library: &Library,
         times: &CommitTimes,
     ) {
-        let is_stalled = match self.duty {
-            Duty::Leading => store.is_stalled(cx),
-            // Where all disks are this slow, nobody would ever get to lead.
-            Duty::Waiting => {
-                store.waited(cx) > cx.tuning.disk_stall_max + 2 * store.last_sync_took()
-            }
-            Duty::HandingOver { .. } => return,
-        };
-        if !(is_stalled || store.disk_low) {
+        let (is_stalled, cannot_upload) = (store.is_stalled(cx), store.are_uploads_stalled(cx));
+        if !(is_stalled || cannot_upload || store.disk_low)
+            || matches!(self.duty, Duty::HandingOver { .. })
+        {
             return;
         }
         let hears_both = self.active(cx).count() == VOTERS - 1;
@@ -281,11 +276,14 @@ impl Primary {
                     .of(cx, seat)
                     .is_some_and(|time| time < cx.tuning.patience())
             };
+            let is_quicker = |seat| times.is_stalled_beside(cx, store, seat);
             let working = (self.active(cx)).filter(|(seat, health)| {
-                !health.disk_stalled && (hears_both || has_standby(*seat))
+                !health.disk_stalled && is_quicker(*seat) && (hears_both || has_standby(*seat))
             });
             let best = working.max_by_key(|(seat, health)| (health.fit, library.matched(*seat)));
             best.map(|(seat, _)| seat)
+        } else if cannot_upload {
+            self.best_successor(cx, library)
         } else {
             let has_room = |(_, health): (Seat, Health)| !health.disk_low && !health.disk_stalled;
             self.best_successor(cx, library)

@@ -13,7 +13,9 @@
 //! has a say where the disk may be from before both were replaced. One answer is enough while
 //! the third voter is [out](super::absence), unless that one shows that it has more.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use worldkeep_log::{Entry, Position};
@@ -27,6 +29,7 @@ use super::store::{Ban, Store, VOTE_SPENT};
 use super::{Standing, Voter};
 use crate::context::Context;
 use crate::roster::{Contacts, Roster, Seat};
+use crate::transfer::{Setbacks, Transfer};
 use crate::wire::{self, Answer, Copied, Message, Place, Supply};
 use crate::{CommandError, VoterId};
 
@@ -56,13 +59,14 @@ enum Step {
 }
 
 struct Copying {
-    source: VoterId,
+    transfer: Transfer,
+    /// How often the source had been given up before.
+    setbacks: u32,
     best: Position,
     /// What each voter knew to be committed.
     commits: Vec<Position>,
     /// A position in this log that the source is thought to hold.
     after: Position,
-    progress_at: Moment,
     awaits_checkpoint: bool,
     /// Whether the last request was answered in full. One that is repeated asks for little, or its
     /// answers would pile up on a slow link.
@@ -287,18 +291,15 @@ impl Recovery {
         let has_seat = store
             .roster()
             .is_some_and(|roster| roster.seat(store.id()).is_some());
-        let best = answers
-            .iter()
-            .map(|(voter, answer)| (answer.end.0, *voter))
-            .max();
-        let Some((best, source)) =
-            best.filter(|(best, _)| has_seat && store.log.end().max(*best).index > 0)
+        let best = answers.iter().map(|(_, answer)| answer.end.0).max();
+        let Some(best) = best.filter(|best| has_seat && store.log.end().max(*best).index > 0)
         else {
             self.ask_again(cx, store);
             self.nobody_has_a_world = store.roster().is_none();
             self.nobody_has_a_checkpoint = has_seat;
             return;
         };
+        let source = choose_source(cx, answers, best);
         let term = answers
             .iter()
             .map(|(_, answer)| answer.term)
@@ -348,13 +349,13 @@ impl Recovery {
         self.next_ask = cx.now;
         let after = store.log.end();
         self.step = Step::Copying(Copying {
-            source,
+            transfer: Transfer::new(cx, source),
+            setbacks: cx.setbacks.count(source),
             best,
             commits: holdings.iter().map(|it| it.committed).collect(),
             after,
-            progress_at: cx.now,
             awaits_checkpoint: false,
-            is_answered: false,
+            is_answered: true,
         });
     }
 
@@ -365,13 +366,13 @@ impl Recovery {
         // With the first checkpoint and without the term, this disk would pass for a founder's.
         let awaits_term = copying.best == FOUNDING && !store.is_vote_synced();
         if awaits_term || checkpoints.is_receiving() || store.log.is_congested(&cx.tuning) {
-            copying.progress_at = cx.now;
+            copying.transfer.progressed(cx);
             return;
         }
         if std::mem::take(&mut copying.awaits_checkpoint) {
             copying.after = store.log.end();
-            self.next_ask = cx.now;
         }
+        let source = copying.transfer.source();
         if store.log.end() >= copying.best {
             // Another disk may be lost as soon as this one is checked, so it must know what it holds.
             let held = copying.commits.iter().filter(|it| store.log.holds(**it));
@@ -379,12 +380,18 @@ impl Recovery {
                 store.note_committed(cx, committed.index);
             }
             store.record_committed(cx);
+            cx.setbacks = Setbacks::default();
             self.step = Step::Syncing;
-        } else if cx.now.since(copying.progress_at) > 2 * cx.tuning.patience() {
+        } else if cx.setbacks.count(source) > copying.setbacks {
+            // Its checkpoint has stalled.
             self.ask_again(cx, store);
-        } else if cx.tick(&mut self.next_ask, cx.tuning.election_timeout) {
+        } else if (copying.transfer).has_stalled(cx, Duration::ZERO, Duration::ZERO) {
+            cx.setbacks.note(cx.now, source);
+            self.ask_again(cx, store);
+        } else if copying.is_answered || copying.transfer.is_overdue(cx, Duration::ZERO) {
+            copying.transfer.asked(cx);
             cx.send(
-                copying.source,
+                source,
                 Message::Copy {
                     nonce: self.nonce,
                     after: Place(copying.after),
@@ -426,13 +433,10 @@ impl Recovery {
         if copied.end.0 >= copying.best
             && copying.take(cx, store, checkpoints, copied.supply, entries)
         {
-            copying.progress_at = cx.now;
+            copying.transfer.progressed(cx);
             copying.is_answered = copied.is_last;
-            self.next_ask = match copied.is_last {
-                true => cx.now,
-                false => cx.now + cx.tuning.election_timeout,
-            };
         } else {
+            cx.setbacks.note(cx.now, copying.transfer.source());
             self.ask_again(cx, store);
         }
         Ok(())
@@ -468,11 +472,12 @@ impl Recovery {
             }
             Step::Asking { .. } => voter.describe_unanswered(cx, unanswered),
             Step::Copying(Copying {
-                source,
+                transfer,
                 best,
                 after,
                 ..
             }) => {
+                let source = transfer.source();
                 format!(
                     "the log of {source}: at entry {} of {}",
                     after.index, best.index
@@ -523,6 +528,15 @@ pub(super) fn successors(store: &Store, contacts: &Contacts) -> Vec<VoterId> {
     others.filter(|id| *id > roster.highest_id()).collect()
 }
 
+/// The voter with the `best` log, unless it has failed as a source more often than the other. A log
+/// that ends in the same term is a part of the best one, and may have reached it since it answered.
+fn choose_source(cx: &Context, answers: &[(VoterId, Answer)], best: Position) -> VoterId {
+    let sources = (answers.iter()).filter(|(_, answer)| answer.end.0.term == best.term);
+    let choice = sources
+        .max_by_key(|(voter, answer)| (Reverse(cx.setbacks.count(*voter)), answer.end.0, *voter));
+    choice.expect("one of them gave the best answer").0
+}
+
 impl Copying {
     /// Returns whether the source is still of use.
     fn take(
@@ -554,7 +568,7 @@ impl Copying {
                 manifest.position.0.max(committed)
             }
             Supply::Checkpoint(manifest, landmarks) => {
-                checkpoints.receive(cx, store, self.source, manifest, &landmarks);
+                checkpoints.receive(cx, store, self.transfer.source(), manifest, &landmarks);
                 self.awaits_checkpoint = true;
                 return true;
             }

@@ -25,6 +25,8 @@ use crate::{ConfigError, VoterId};
 const FORMAT: u8 = 2;
 /// A sync tells of the disk's speed for this long after it has ended.
 const SYNC_AGE_MAX: Duration = Duration::from_millis(250);
+/// A chunk is answered at the end of the background lane's next turn, so it waits for two turns.
+const SYNCS_BEFORE_CHUNK_MAX: u32 = 8;
 const SLOW_SYNC: Duration = Duration::from_millis(10);
 
 /// A vote for nobody, which cannot be given again.
@@ -565,10 +567,16 @@ impl Store {
 
     /// How long the disk has owed an answer. A read counts, since no sync need follow it.
     pub fn waited(&self, cx: &Context) -> Duration {
-        cx.owed.longest(cx.now)
+        cx.owed.longest(cx.now, false)
     }
 
     pub fn is_stalled(&self, cx: &Context) -> bool {
         self.waited(cx) > cx.tuning.disk_stall_max
+    }
+
+    /// Whether the read of a chunk for a peer hangs. Commits do not need that lane of the disk.
+    pub fn are_uploads_stalled(&self, cx: &Context) -> bool {
+        let allowed = cx.tuning.disk_stall_max + SYNCS_BEFORE_CHUNK_MAX * self.last_sync_took;
+        cx.owed.longest(cx.now, true) > allowed
     }
 }

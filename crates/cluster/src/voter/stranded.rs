@@ -30,6 +30,8 @@ impl Stranded {
         if self.reading.is_some() {
             return true;
         }
+        // Once it is back, a piece is part of the log, and a better log may replace it for good.
+        self.pieces.retain(|piece| !log.holds(piece.end()));
         let link = |(number, piece): (usize, &Log)| {
             let shared = piece.last_shared(log)?;
             (piece.end() > log.end() && shared.index >= committed).then_some((number, shared))

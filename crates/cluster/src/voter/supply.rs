@@ -13,7 +13,7 @@ use crate::wire::{Copied, Message, Payload, Place, Supply};
 pub(super) struct CopyRequest {
     nonce: u64,
     after: Position,
-    /// No further message follows once this is used up.
+    /// No further entry follows the first once this is used up.
     bytes_left: usize,
 }
 
@@ -46,7 +46,8 @@ impl CopyRequest {
                 (Some(hint), _) if hint != after => Supply::Mismatch(Place(hint)),
                 _ if after.index >= end.index => Supply::Entries,
                 _ => {
-                    match log.read(after.index + 1, end.index, 2 * cx.tuning.entry_bytes_max) {
+                    let bytes_max = self.bytes_left.min(2 * cx.tuning.entry_bytes_max);
+                    match log.read(after.index + 1, end.index, bytes_max) {
                         Read::Entries(found) => entries = found,
                         Read::Later => return false,
                         Read::Pruned => {}

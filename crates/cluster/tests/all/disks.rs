@@ -1,8 +1,8 @@
 //! Disks that are slow, hang or fill up.
 
-use worldkeep_cluster::{Role, Tuning};
+use worldkeep_cluster::{Role, Tuning, term_count};
 
-use crate::harness::{Cluster, Name, ms, tiny};
+use crate::harness::{Cluster, FIRST_EDGE, Name, ms, tiny};
 use crate::restarts::make_candidate;
 
 fn hang(cluster: &mut Cluster, voter: Name) {
@@ -127,6 +127,66 @@ fn disks_that_are_all_slower_than_a_hang_still_commit() {
         }
     }
     assert!(periods_with_commits > 20 * 30 / 5, "{periods_with_commits}");
+}
+
+fn slow_down(cluster: &mut Cluster, latency: u64) {
+    (1..=3).for_each(|voter| cluster.machine(voter).disk_latency = ms(latency));
+}
+
+#[track_caller]
+fn commit_within(cluster: &mut Cluster, node: Name, limit: u64) {
+    let input = cluster.submit(node, 10);
+    cluster.run_until(ms(limit), "a commit", |cluster| {
+        !cluster.process(node).unconfirmed.contains_key(&input)
+    });
+}
+
+#[test]
+fn equally_slow_disks_keep_their_primary_and_commit_every_call() {
+    for (seed, latency) in (0..).zip([2_100, 3_000, 4_500, 10_000].repeat(2)) {
+        let mut cluster = Cluster::new(seed, tiny(), 1);
+        slow_down(&mut cluster, latency);
+        commit_within(&mut cluster, 1, 20 * latency);
+        let term = cluster.status(1).term;
+        for node in [1, 2, 3, FIRST_EDGE].repeat(3) {
+            commit_within(&mut cluster, node, 10 * latency);
+            cluster.run(ms(seed * 300));
+        }
+        assert!(term_count(cluster.status(1).term) <= term_count(term) + 1);
+    }
+}
+
+#[test]
+fn equally_slow_disks_replace_a_primary_that_dies_or_hangs() {
+    for (seed, latency) in (0..).zip([2_100, 4_500, 10_000].repeat(4)) {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        slow_down(&mut cluster, latency);
+        commit_within(&mut cluster, 1, 20 * latency);
+        let [primary, standby, _] = cluster.roles();
+        match seed % 2 {
+            0 => cluster.cut_power(primary),
+            _ => cluster.machine(primary).disk_stalled_until = cluster.now + ms(3_600_000),
+        }
+        commit_within(&mut cluster, standby, 20 * latency);
+    }
+}
+
+#[test]
+fn any_mix_of_slow_disks_commits_after_a_restart_and_a_failover() {
+    const LATENCIES: [u64; 3] = [1, 1_500, 4_500];
+    for mix in 0..27 {
+        let mut cluster = Cluster::new(mix as u64, tiny(), 0);
+        for (voter, digit) in [(1, mix % 3), (2, mix / 3 % 3), (3, mix / 9)] {
+            cluster.machine(voter).disk_latency = ms(LATENCIES[digit]);
+        }
+        let [primary, standby, _] = cluster.roles();
+        cluster.submit(primary, 20_000);
+        cluster.run(ms(3_000));
+        cluster.kill(primary);
+        commit_within(&mut cluster, standby, 90_000);
+        cluster.start(primary);
+        commit_within(&mut cluster, primary, 300_000);
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod absence;
 mod backups;
+mod catching_up;
 mod checksums;
 mod clocks;
 mod damage;

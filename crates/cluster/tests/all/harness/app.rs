@@ -12,6 +12,7 @@ use worldkeep_schema::{Codec, Reader};
 use super::referee::Referee;
 
 const IMAGE_CHUNKS: u64 = 7;
+const BALLAST_BYTES: usize = 256 << 10;
 /// The id of inputs that leave no record, like repeats of calls that the writer has already.
 pub const REPEAT: u64 = 0;
 
@@ -64,7 +65,7 @@ pub struct App {
     pub disk_full: bool,
     /// Makes its checksums wrong, until it loads an image.
     pub flipped_bits: u64,
-    /// Chunks of 256 KiB that are added to its images, which then cannot be loaded.
+    /// Chunks of 256 KiB that are added to its images, and passed over when one is loaded.
     pub ballast_chunks: usize,
     /// The term and the state of a writer that runs ahead.
     pub leading: Option<(u64, State)>,
@@ -86,6 +87,7 @@ impl App {
                     ..App::default()
                 }
             }
+            Restore::Chunk(chunk) if chunk.len() == BALLAST_BYTES => {}
             Restore::Chunk(chunk) => self.loading.push(chunk),
             Restore::End => {
                 let state = State::decode(&mut Reader::new(&self.loading[0])).unwrap();
@@ -147,7 +149,7 @@ impl App {
 
     pub fn take_image(&mut self, image: ImageId) {
         let mut chunks = self.committed.expect("an image of nothing").image();
-        let ballast = (0..self.ballast_chunks).map(|_| Bytes::from(vec![7; 256 << 10]));
+        let ballast = (0..self.ballast_chunks).map(|_| Bytes::from(vec![7; BALLAST_BYTES]));
         chunks.extend(ballast);
         self.image = Some((image, chunks.into()));
     }

@@ -12,6 +12,8 @@ use super::{FIRST_EDGE, Name};
 pub struct Network {
     /// Pairs from whose first to whose second nothing gets through.
     pub cuts: BTreeSet<(Name, Name)>,
+    /// The same for the bulk connection alone, as when large packets are dropped.
+    pub bulk_cuts: BTreeSet<(Name, Name)>,
     /// The shares of messages that are lost, sent twice, and held up to `straggle_max`.
     pub loss: f64,
     pub duplicates: f64,
@@ -71,7 +73,8 @@ impl Network {
         bytes: usize,
     ) -> Delivery {
         let (from, to, lane) = path;
-        if self.cuts.contains(&(from, to)) || rng.f64() < self.loss {
+        let is_bulk_cut = lane == Lane::Bulk && self.bulk_cuts.contains(&(from, to));
+        if self.cuts.contains(&(from, to)) || is_bulk_cut || rng.f64() < self.loss {
             return Delivery::default();
         }
         let time_at = |rate: u32| Duration::from_secs(bytes as u64) / rate;

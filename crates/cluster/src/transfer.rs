@@ -1,0 +1,103 @@
+//! When a node that pulls a log or a checkpoint from a voter asks again, and when it gives up.
+//!
+//! Silence may mean a lost message, a hung disk, or only a slow one. So every wait that ends in
+//! vain makes the next one longer, until it is long enough for any source that works at all.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use worldkeep_schema::Moment;
+
+use crate::VoterId;
+use crate::context::Context;
+
+const DOUBLINGS_MAX: u32 = 5;
+/// Limits how long a source is waited for because of the work that would be lost.
+const STAKE_MAX: Duration = Duration::from_secs(30);
+
+pub(crate) struct Transfer {
+    source: VoterId,
+    progress_at: Moment,
+    asked_at: Moment,
+}
+
+/// How often each voter was given up as a source since a transfer last ended well.
+#[derive(Default)]
+pub(crate) struct Setbacks {
+    counts: BTreeMap<VoterId, u32>,
+    last_at: Option<Moment>,
+}
+
+impl Transfer {
+    pub fn new(cx: &Context, source: VoterId) -> Self {
+        Self {
+            source,
+            progress_at: cx.now,
+            asked_at: cx.now,
+        }
+    }
+
+    pub fn source(&self) -> VoterId {
+        self.source
+    }
+
+    pub fn progressed(&mut self, cx: &Context) {
+        self.progress_at = cx.now;
+    }
+
+    pub fn asked(&mut self, cx: &Context) {
+        self.asked_at = cx.now;
+    }
+
+    /// Part of any message counts, since the answer is that one or waits behind it.
+    fn last_progress(&self, cx: &Context) -> Moment {
+        let arriving_at = cx.peers.arriving_at(self.source);
+        self.progress_at.max(arriving_at.unwrap_or_default())
+    }
+
+    /// How long an answer usually takes at most, if the source needs so long to `read` it.
+    fn answer_time(&self, cx: &Context, read: Duration) -> Duration {
+        let round_trip = cx.peers.round_trip(self.source).unwrap_or_default();
+        cx.tuning.election_timeout + 2 * round_trip + read
+    }
+
+    /// Repeats get rarer, since each may be answered in the end.
+    pub fn is_overdue(&self, cx: &Context, read: Duration) -> bool {
+        let progress_at = self.last_progress(cx);
+        let waited = (self.asked_at.since(progress_at) / 2).min(2 * cx.tuning.patience());
+        cx.now.since(progress_at.max(self.asked_at)) > self.answer_time(cx, read).max(waited)
+    }
+
+    /// Whether the wait has cost more than the time at `stake`, so that another source may be tried.
+    pub fn is_worth_leaving(&self, cx: &Context, read: Duration, stake: Duration) -> bool {
+        cx.now.since(self.last_progress(cx)) > self.answer_time(cx, read) + stake.min(STAKE_MAX)
+    }
+
+    /// A source that is still there is also given the time at `stake`, which a fresh start would cost.
+    pub fn has_stalled(&self, cx: &Context, read: Duration, stake: Duration) -> bool {
+        let usual = cx.tuning.patience() + 3 * self.answer_time(cx, read);
+        let doublings = cx.setbacks.count(self.source).min(DOUBLINGS_MAX);
+        let patience = match cx.is_recent(cx.peers.heard_at(self.source), usual) {
+            true => usual * (1 << doublings) + stake.min(STAKE_MAX),
+            false => usual,
+        };
+        cx.now.since(self.last_progress(cx)) > patience
+    }
+}
+
+impl Setbacks {
+    pub fn note(&mut self, now: Moment, source: VoterId) {
+        *self.counts.entry(source).or_default() += 1;
+        self.last_at = Some(now);
+    }
+
+    pub fn count(&self, source: VoterId) -> u32 {
+        self.counts.get(&source).copied().unwrap_or(0)
+    }
+
+    /// Whether to wait for an offer from a voter that has failed less often than this one.
+    pub fn holds_back(&self, cx: &Context, source: VoterId) -> bool {
+        let wait = self.count(source) * cx.tuning.patience() / 2;
+        cx.is_recent(self.last_at, wait.min(STAKE_MAX))
+    }
+}
