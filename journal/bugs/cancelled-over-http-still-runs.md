@@ -25,5 +25,6 @@ had ended takes requests again, if it outlives the upgrade.
 That last script passes only on the code `stream_gone`, so it still fails, as its control now does. A copy also accepts an `out_of_order` that names no erased ID and ran
 nothing. It passes, and fails against the last release. Answering `stream_gone` without ending the stream was considered, but that code has meant "will not run".
 
-**Tests.** `cancelling_a_skipped_id_says_nothing_final_and_cancels_no_other`, which fails against the last release. Two tests of restores had asserted that
-the stream ends, and now assert that nothing runs and that no erased ID is named.
+Those costs proved too high, and the end of a stream [came back](ended-stream-runs-after-upgrade.md), enforced by the writer.
+
+**Tests.** `cancelling_a_skipped_id_says_nothing_final_and_cancels_no_other`, which fails against the last release.

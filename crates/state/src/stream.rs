@@ -63,6 +63,10 @@ const _: () = assert!(
 );
 
 impl Stream {
+    /// Marks the cancellation that ends a stream. No other request has it: the upper half of an SDK's
+    /// mark is 0, and that of one over HTTP has its top bit set.
+    pub const END_MARK: u64 = 1 << 32;
+
     pub(crate) fn new(session: Session) -> Self {
         Stream {
             session,
@@ -121,6 +125,12 @@ impl Stream {
     pub fn marks_after(&self, sequence: u64) -> Vec<u64> {
         let later = self.encoded_outcomes().filter(|(each, _)| *each > sequence);
         later.map(|(_, bytes)| decode_kept(bytes).1.mark).collect()
+    }
+
+    /// If so it gets no further session, so nothing can run on it or acknowledge the mark.
+    pub fn has_ended(&self) -> bool {
+        (self.encoded_outcomes().last())
+            .is_some_and(|(_, bytes)| decode_kept(bytes).1.mark == Self::END_MARK)
     }
 
     pub fn outcome(&self, sequence: u64) -> Option<Outcome> {

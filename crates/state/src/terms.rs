@@ -97,6 +97,22 @@ impl World {
         (self.terms.starts.last()).is_none_or(|start| self.has_issued_since(start.term, stream))
     }
 
+    /// The latest offset to which a restore or a rollback may have taken this stream back.
+    ///
+    /// A term that may follow one skips stream IDs, and one that began with a hand-over does not.
+    pub fn last_break_of(&self, stream: StreamId) -> Option<Offset> {
+        let starts = &self.terms.starts;
+        let pairs = starts.windows(2).rev();
+        let mut since = pairs.take_while(|pair| pair[1].last_stream >= stream);
+        let may_have_skipped = |pair: &&[TermStart]| {
+            let gap = pair[1].last_stream.0 - pair[0].last_stream.max(stream).0;
+            pair[1].term != pair[0].term && gap >= skipped_streams(pair[1].term)
+        };
+        let older_than_all = || starts.first().filter(|first| first.last_stream >= stream);
+        let start = since.find(may_have_skipped).map(|pair| &pair[1]);
+        start.or_else(older_than_all).map(|start| start.offset)
+    }
+
     /// Whether the stream is known to be from `term` or a later one. The terms' numbers cannot
     /// tell, since a restored world counts afresh.
     fn has_issued_since(&self, term: u64, stream: StreamId) -> bool {
@@ -174,6 +190,31 @@ mod tests {
         assert!(world.next_stream() > stream && world.is_from_latest_term(stream));
         let marks = [1, 5, 6].map(|offset| world.has_passed(mark(20, offset)));
         assert_eq!(marks, [Some(true), Some(true), Some(false)]);
+    }
+
+    #[test]
+    fn only_a_term_that_skipped_is_a_break_and_only_for_older_streams() {
+        let mut world = world_of([(10, 0)]);
+        let mut begin = |cause| {
+            world.position.last_stream = world.next_stream();
+            world.position.offset.0 += 1;
+            let stream = world.position.last_stream;
+            world.record(&cause, &mut Undo::default(), &mut Vec::new());
+            stream
+        };
+        let causes = [
+            Cause::Term(20),
+            Cause::UnbrokenTerm(30),
+            Cause::Term(40),
+            Cause::Term(40),
+            Cause::UnbrokenTerm(50),
+        ];
+        let breaks = (causes.map(&mut begin)).map(|stream| world.last_break_of(stream));
+        let latest = Some(Offset(3));
+        assert_eq!(breaks, [latest, latest, latest, None, None]);
+        assert_eq!(world.last_break_of(world.next_stream()), None);
+        let from_before_terms = world_of([(10, 1)]).last_break_of(StreamId(1));
+        assert_eq!(from_before_terms, Some(Offset(0)));
     }
 
     #[test]

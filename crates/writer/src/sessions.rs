@@ -233,7 +233,7 @@ impl Writer {
         }
         let owned = |id| {
             let stream = world.stream(id);
-            (stream.filter(|stream| stream.owner() == principal.identity))
+            (stream.filter(|stream| stream.owner() == principal.identity && !stream.has_ended()))
                 .ok_or(CloseReason::StreamGone)
         };
         let stream = stream.map(owned).transpose()?;

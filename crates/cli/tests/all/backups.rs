@@ -277,7 +277,7 @@ fn a_purge_takes_the_past_off_every_voter_or_names_the_one_that_it_missed() {
 
 /// The restored world counts its terms afresh, so the old world's are the higher.
 #[test]
-fn a_worker_that_is_ahead_of_a_restored_world_is_told_to_take_a_new_stream() {
+fn a_worker_that_is_ahead_of_a_restored_world_loses_its_stream() {
     let mut world = World::start(options());
     for _ in 0..2 {
         let primary = world.cluster.primary().unwrap();
@@ -295,12 +295,10 @@ fn a_worker_that_is_ahead_of_a_restored_world_is_told_to_take_a_new_stream() {
 
     let (restored, _directory) = restore(&world, &file, &[]);
     let worker = (restored.admin(0)).with_token(&world.cluster.player_token("worker"));
-    let answer = worker.call_as(Some(&id(2)), "buy", json!([TILL]));
-    let said = format!("{:?}", answer.unwrap_err());
-    assert!(
-        said.contains("take a new stream") && !said.contains(&id(1)),
-        "{said}"
-    );
+    for sequence in [2, 1] {
+        let answer = worker.call_as(Some(&id(sequence)), "buy", json!([TILL]));
+        assert_eq!(answer.unwrap()["code"], "stream_gone");
+    }
 }
 
 /// After a restore onto new machines, the old world's nodes have the same keys and numbers.

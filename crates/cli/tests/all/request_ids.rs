@@ -43,7 +43,9 @@ fn cancelling_a_skipped_id_says_nothing_final_and_cancels_no_other() {
     let admin = world.cluster.admin(1);
     let answer = error_body(cancel(&admin, &id(2)));
     assert_eq!(answer["code"], "out_of_order");
-    assert!(answer.get("outcome").is_none() && !answer.to_string().contains(&id(1)));
+    assert!(answer.get("outcome").is_none());
+    // A hand-over erases nothing.
+    assert_eq!(answer["next_request_id"], id(1));
     let bought = admin.call_as(Some(&id(1)), "buy", json!(["inn"])).unwrap();
     assert_eq!(bought["outcome"], "committed");
 
@@ -55,6 +57,86 @@ fn cancelling_a_skipped_id_says_nothing_final_and_cancels_no_other() {
     ] {
         assert_eq!(refusal(answer), (409, "cancelled".into()));
     }
+}
+
+/// As far as a node can tell, that may have erased commits.
+fn restart_voters(world: &mut World) {
+    crate::rollbacks::restart_all(world, |_| {});
+}
+
+#[test]
+fn any_request_ends_a_stream_that_may_have_gone_back_and_none_runs_on_it() {
+    let mut world = World::start(options());
+    let admin = world.cluster.admin(0);
+    let (stall, buy) = (batch(&admin, false), |api: &Api, id: &str| {
+        api.call_as(Some(id), "buy", json!(["inn"])).unwrap()
+    });
+    let streams = [(); 4].map(|()| open_stream(&admin));
+    let kept = streams.each_ref().map(|id| buy(&admin, &id(1)));
+    restart_voters(&mut world);
+
+    let edit = |id: &str| json!({ "statement": "DELETE FROM till WHERE TRUE", "request_id": id });
+    type Kind<'a> = &'a dyn Fn(&Api, &str) -> Value;
+    let kinds: [Kind<'_>; 4] = [
+        &buy,
+        &|api, id| cancel(api, id).unwrap(),
+        &|api, id| error_body(import(api, id, &stall)),
+        &|api, id| error_body(api.post("/v1/admin/edit", &edit(id))),
+    ];
+    let nodes = [0, 1, 2].map(|node| world.cluster.admin(node));
+    let is_ended = |answer: Value| {
+        assert_eq!(answer["outcome"], "gone", "{answer}");
+        assert_eq!(answer["code"], "stream_gone", "{answer}");
+    };
+    for ((id, kept), first) in streams.iter().zip(kept).zip(kinds) {
+        is_ended(first(&nodes[0], &id(4)));
+        for node in &nodes {
+            for sequence in 2..=5 {
+                kinds
+                    .iter()
+                    .for_each(|it| is_ended(it(node, &id(sequence))));
+                is_ended(node.get(&format!("/v1/requests/{}", id(sequence))).unwrap());
+            }
+            assert_eq!(buy(node, &id(1)), kept);
+        }
+    }
+    assert_eq!(nodes[0].call("buy", json!(["inn"])).unwrap()["value"], 5);
+    assert_eq!(nodes[0].call("buy", json!(["stall"])).unwrap()["value"], 1);
+}
+
+#[test]
+fn a_skipped_id_ends_no_games_stream_and_names_no_id_that_may_be_erased() {
+    let mut world = World::start(options());
+    let token = world.cluster.player_token("ann");
+    let mut config = Config::new([&world.cluster.urls()[0]]).token(token);
+    config.manual_acknowledge = true;
+    let mut game = Connection::connect_with(config, world.socket_options(), PATIENCE).unwrap();
+    let bought = game.call_dynamic("buy", vec!["stall".into()]).unwrap();
+    game.close().unwrap();
+    let played = |sequence| format!("{}-{sequence}", bought.request.stream);
+    let unused = open_stream(&world.player(0, "ann"));
+    restart_voters(&mut world);
+
+    let ann = world.player(1, "ann");
+    let buy = |id: String| ann.call_as(Some(&id), "buy", json!(["stall"]));
+    let answers = [
+        eventually("the stream", || {
+            Some(error_body(cancel(&ann, &played(3)))).filter(|it| it["retry"] == false)
+        }),
+        error_body(buy(played(3))),
+        error_body(cancel(&ann, &unused(2))),
+    ];
+    for answer in answers {
+        assert_eq!(answer["code"], "out_of_order");
+        assert!(answer.get("outcome").is_none() && answer.get("next_request_id").is_none());
+        let said = answer.to_string();
+        assert!(!said.contains(&played(2)) && !said.contains(&unused(1)));
+    }
+    assert_eq!(buy(played(2)).unwrap()["value"], 2);
+    assert_eq!(buy(unused(1)).unwrap()["value"], 3);
+    let after_a_commit = error_body(buy(unused(3)));
+    assert_eq!(after_a_commit["code"], "out_of_order");
+    assert!(!after_a_commit.to_string().contains(&unused(2)));
 }
 
 #[test]

@@ -5,13 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde_json::{Value, json};
-use worldkeep_admin::ApiError;
 use worldkeep_client::{CloseReason, Event, Reason};
 
 use crate::http::open_stream;
 use crate::world::{World, options};
 
-fn restart_all(world: &mut World, meanwhile: impl Fn(&std::path::Path)) {
+pub fn restart_all(world: &mut World, meanwhile: impl Fn(&std::path::Path)) {
     (0..3).for_each(|node| world.cluster.kill(node));
     for node in 0..3 {
         meanwhile(world.cluster.node_directory(node));
@@ -84,17 +83,12 @@ fn a_stream_that_went_back_gives_no_erased_id_to_another_call() {
     }
     restart_all(&mut world, put_back);
 
-    for (node, sequence) in [(0, 5), (1, 3), (2, 4), (2, 5)] {
-        let Err(ApiError::Refused { code, body, .. }) = buy(&world, node, ahead(sequence)) else {
-            panic!("a request ran although it skipped erased IDs");
-        };
-        assert_eq!(code, "out_of_order");
-        assert!(!body.to_string().contains(&ahead(2)), "{body}");
-    }
-    for erased in 2..=4 {
-        let path = format!("/v1/requests/{}", ahead(erased));
-        let found: Value = world.player(0, "worker").get(&path).unwrap();
-        assert_eq!(found["outcome"], "pending");
+    for (node, sequence) in [(0, 5), (0, 2), (1, 2), (1, 3), (2, 4), (2, 5)] {
+        let answer = buy(&world, node, ahead(sequence)).unwrap();
+        assert_eq!(
+            (&answer["outcome"], &answer["code"]),
+            (&json!("gone"), &json!("stream_gone"))
+        );
     }
     assert_eq!(buy(&world, 1, ahead(1)).unwrap(), kept);
     assert_eq!(buy(&world, 1, level(1)).unwrap()["value"], 2);

@@ -155,6 +155,10 @@ impl Request for Asked<'_> {
         self.action(schema).is_err()
     }
 
+    fn is_cancellation(&self) -> bool {
+        self.arguments.is_none()
+    }
+
     fn has_mark(&self, mark: u64, schema: &Schema) -> Option<bool> {
         let differences = mark ^ self.mark(self.action(schema).ok().as_ref())?;
         Some(differences >> 32 == 0 || differences << 32 == 0)

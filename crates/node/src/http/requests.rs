@@ -9,12 +9,14 @@ use axum::http::StatusCode;
 use worldkeep_protocol::{Found, Origin};
 use worldkeep_schema::limits::REQUESTS_IN_FLIGHT_MAX;
 use worldkeep_schema::{Outcome, Refusal, RequestId, Schema};
-use worldkeep_state::is_early_stream;
+use worldkeep_state::{Stream, is_early_stream};
 
 use super::error::{Answer, Json};
 use super::extract::Caller;
 use super::session::Session;
 use super::{Gateway, HttpError};
+use crate::node::Node;
+use crate::threads::visit;
 
 /// For a look-up in place of a request that could not be made, which has had its own wait.
 const LOOK_UP_PATIENCE: Duration = Duration::from_secs(2);
@@ -27,6 +29,10 @@ pub(super) trait Request {
 
     /// Whether `make` would say that the ID is still unused.
     fn leaves_id_unused(&self, _: &Schema) -> bool {
+        false
+    }
+
+    fn is_cancellation(&self) -> bool {
         false
     }
 
@@ -54,12 +60,18 @@ impl Gateway {
             },
         };
         let id = id.unwrap_or(session.next_request());
-        let mut answer = attempt(&mut session, id, request).await;
+        let mut answer = attempt(&self.node, &mut session, id, request).await;
         if session.was_superseded && stream.is_some() {
             // The first attempt may have run, so only an outcome is certain from here on.
             let in_doubt = |error| unknown(id, &error);
-            session = (Session::open(&self.node, &caller.token, stream).await).map_err(in_doubt)?;
-            answer = attempt(&mut session, id, request).await.map_err(in_doubt);
+            session = match Session::open(&self.node, &caller.token, stream).await {
+                Ok(session) => session,
+                Err(error) => {
+                    return (self.without_stream(caller, id, request, error).await)
+                        .map_err(in_doubt);
+                }
+            };
+            answer = (attempt(&self.node, &mut session, id, request).await).map_err(in_doubt);
         }
         let answer = answer?;
         self.pool.put(caller, stream, session);
@@ -92,23 +104,26 @@ impl Gateway {
         request: &impl Request,
         error: HttpError,
     ) -> Answer {
-        match error.body["code"].as_str() {
-            Some("stream_gone") => {
-                let message = format!(
-                    "the stream has expired or is not this caller's; request {id} will not run now, but may have if it was sent before"
-                );
-                Ok(as_outcome(id, "gone", error.with("message", message)))
-            }
-            // As when a client that is online holds it. Its outcome may be known all the same.
-            Some("unavailable") => {
-                let looking = self.look_up(caller, id, request);
-                match tokio::time::timeout(LOOK_UP_PATIENCE, looking).await {
-                    Ok(Ok(answer)) if answer.1["outcome"] != "pending" => Ok(answer),
-                    _ => Err(error),
-                }
-            }
-            _ => Err(error),
+        let is_gone = error.body["code"] == "stream_gone";
+        if !is_gone && error.body["code"] != "unavailable" {
+            return Err(error);
         }
+        // Its outcome may be known all the same, as when the stream has ended, or a client that is
+        // online holds it.
+        let looking = tokio::time::timeout(LOOK_UP_PATIENCE, self.look_up(caller, id, request));
+        if let Ok(Ok(answer)) = looking.await
+            && answer.1["outcome"] != "pending"
+            && !(is_gone && answer.1["code"] == "gone")
+        {
+            return Ok(answer);
+        }
+        if !is_gone {
+            return Err(error);
+        }
+        let message = format!(
+            "the stream has expired, has ended or is not this caller's; request {id} will not run now, but may have if it was sent before"
+        );
+        Ok(as_outcome(id, "gone", error.with("message", message)))
     }
 
     pub(super) async fn look_up(
@@ -126,6 +141,7 @@ impl Gateway {
 
 /// The errors are as those of [`Request::make`].
 async fn attempt(
+    node: &Node,
     session: &mut Session,
     id: RequestId,
     request: &impl Request,
@@ -134,14 +150,11 @@ async fn attempt(
         let found = session.look_up(id).await?;
         return Ok(Ok(judge(request, id, found, &session.schema)));
     }
+    if session.has_ended {
+        return Ok(Ok(ended(id)));
+    }
     if id.sequence > session.next_sequence {
-        // It does not name the next ID, which may have been used in a history that was erased.
-        let message = format!(
-            "request {id} has not run, and cannot while an earlier ID of its stream is unused; if you \
-             skipped none, a restore or a rollback has erased some of your requests, so take a new stream"
-        );
-        let error = HttpError::new(StatusCode::CONFLICT, "out_of_order", message);
-        return Ok(Err(error));
+        return answer_skip(node, session, id, request).await;
     }
     if session.is_full() {
         let message = format!(
@@ -154,6 +167,49 @@ async fn attempt(
     request.make(session).await
 }
 
+/// The caller has skipped IDs by mistake, or had used them in a history that was erased. Then it
+/// must not be told the next ID, or it would give one ID to two requests.
+async fn answer_skip(
+    node: &Node,
+    session: &mut Session,
+    id: RequestId,
+    request: &impl Request,
+) -> Result<Answer, HttpError> {
+    let out_of_order = |message| HttpError::new(StatusCode::CONFLICT, "out_of_order", message);
+    // The session has just been opened through the primary, so this node is in the present history.
+    let last_break = visit(&node.router.committed, move |committed| {
+        Some(committed.world()?.last_break_of(id.stream))
+    });
+    let reloading = || HttpError::unavailable("it is loading the world");
+    let Some(last_break) = last_break.await.ok_or_else(reloading)? else {
+        let next = session.next_request();
+        let error = out_of_order(format!("request {id} cannot run before {next}"));
+        return Ok(Err(error.with("next_request_id", next.to_string())));
+    };
+    // The end would take a game's outcomes and saved calls from it, and an SDK notices an erased
+    // history by itself. Back ends cancel such calls, also before any has run.
+    let may_be_a_games = session.keeps_an_sdks_outcome()
+        || request.is_cancellation() && !session.keeps_a_workers_outcome();
+    // A worker that has committed since was level with its stream, or is repeating its erased calls.
+    if may_be_a_games || session.has_committed_after(last_break) {
+        return Ok(Err(out_of_order(format!(
+            "request {id} has not run, and cannot while an earlier ID of its stream is unused; if you \
+             skipped none, a restore or a rollback has erased some of your requests, so take a new stream"
+        ))));
+    }
+    session.end_stream().await?;
+    Ok(Ok(ended(id)))
+}
+
+fn ended(id: RequestId) -> Json {
+    let message = format!(
+        "the stream has ended, since a request skipped IDs that a restore or a rollback may have \
+         erased; request {id} will not run now, but may have if it was sent before; take a new stream"
+    );
+    let error = HttpError::new(StatusCode::GONE, "stream_gone", message);
+    as_outcome(id, "gone", error)
+}
+
 /// The answer for an ID that an earlier request may have used.
 pub(super) fn judge(
     request: &impl Request,
@@ -164,6 +220,7 @@ pub(super) fn judge(
     let error =
         |status, code, message: &str| as_outcome(id, code, HttpError::new(status, code, message));
     let outcome = match found {
+        _ if origin.mark == Stream::END_MARK => return ended(id),
         Found::Outcome(outcome) => outcome,
         Found::Pending => {
             let message = "it has no outcome yet, and may still run";

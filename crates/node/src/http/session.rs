@@ -17,6 +17,7 @@ use worldkeep_schema::limits::{KEPT_OUTCOME_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, R
 use worldkeep_schema::{
     Codec, DecodeError, Offset, Outcome, Reader, Refusal, RequestId, Schema, StreamId,
 };
+use worldkeep_state::Stream;
 
 use super::HttpError;
 use crate::node::Node;
@@ -49,6 +50,8 @@ pub(super) struct Session {
     pub next_sequence: u64,
     /// It ended because another connection took its stream.
     pub was_superseded: bool,
+    /// The stream takes no more requests.
+    pub has_ended: bool,
     /// Gets the stream when the session ends, if no request has been made on it.
     pub if_unused: Option<Box<dyn FnOnce(StreamId) + Send + Sync>>,
 }
@@ -57,6 +60,9 @@ struct Kept {
     bytes: usize,
     /// An SDK made the request, so only that SDK knows when the game has had the outcome.
     is_an_sdks: bool,
+    /// Of a call or an edit that an earlier session made for an HTTP caller.
+    is_a_workers: bool,
+    committed_at: Option<Offset>,
 }
 
 enum Heard {
@@ -102,6 +108,7 @@ impl Session {
             stream: StreamId(0),
             next_sequence: 0,
             was_superseded: false,
+            has_ended: false,
             if_unused: None,
         };
         let resume = stream.map(|stream| Resume {
@@ -145,6 +152,28 @@ impl Session {
     /// Whether another request would have to acknowledge an outcome that is an SDK's.
     pub fn is_full(&self) -> bool {
         self.kept.len() as u64 >= REQUESTS_IN_FLIGHT_MAX && self.kept[0].is_an_sdks
+    }
+
+    /// Whether a game has yet to take one of the stream's outcomes.
+    pub fn keeps_an_sdks_outcome(&self) -> bool {
+        self.kept.iter().any(|kept| kept.is_an_sdks)
+    }
+
+    /// Whether the stream had served a call or an edit over HTTP when the session opened.
+    pub fn keeps_a_workers_outcome(&self) -> bool {
+        self.kept.iter().any(|kept| kept.is_a_workers)
+    }
+
+    pub fn has_committed_after(&self, offset: Offset) -> bool {
+        (self.kept.iter()).any(|kept| kept.committed_at > Some(offset))
+    }
+
+    /// Uses the next ID to make sure that neither it nor a later one ever runs.
+    pub async fn end_stream(&mut self) -> Result<(), HttpError> {
+        let cancel = Action::Refuse(Refusal::Cancelled);
+        (self.marked_request(cancel, Some(Stream::END_MARK), PATIENCE)).await?;
+        self.has_ended = true;
+        Ok(())
     }
 
     /// A cancellation may be of an SDK's saved call, so it lets go of no more than it must.
@@ -303,11 +332,16 @@ impl Session {
 
     fn hear_outcome(&mut self, sequence: Option<u64>, outcome: Outcome) {
         // The upper half of an SDK's mark is 0. So is that of a cancellation over HTTP.
-        let has_sdks_mark =
-            (self.earlier_marks.pop_front()).is_some_and(|mark| (1..1 << 32).contains(&mark));
+        let mark = self.earlier_marks.pop_front().unwrap_or(0);
+        let has_sdks_mark = (1..1 << 32).contains(&mark);
         self.kept.push_back(Kept {
             bytes: outcome.to_bytes().len(),
             is_an_sdks: has_sdks_mark && outcome != Outcome::Refused(Refusal::Cancelled),
+            is_a_workers: mark >> 63 == 1,
+            committed_at: match outcome {
+                Outcome::Committed { offset, .. } => Some(offset),
+                _ => None,
+            },
         });
         self.heard.push_back(Heard::Outcome(sequence, outcome));
     }
@@ -315,6 +349,8 @@ impl Session {
     fn hear(&mut self, message: Box<ServerMessage>, offset: &mut Offset) {
         match *message {
             ServerMessage::ExtendedWelcome(welcome, extension) => {
+                // A primary of an earlier release gives such a stream a session.
+                self.has_ended = extension.marks.last() == Some(&Stream::END_MARK);
                 self.earlier_marks = extension.marks.into();
                 (self.stream, self.next_sequence) = (welcome.stream, welcome.next_sequence);
                 self.acknowledged = welcome.acknowledged;

@@ -9,7 +9,7 @@ use worldkeep_protocol::{
     Block, Found, Origin, QueryChange, QueryError, QueryErrorKind, ServerMessage, ops,
 };
 use worldkeep_schema::{CallId, Identity, Offset, Principal, RequestId};
-use worldkeep_state::World;
+use worldkeep_state::{Stream, World};
 use worldkeep_views::{Eviction, Subscribed, Viewer, Views};
 
 impl Committed {
@@ -170,6 +170,10 @@ fn look_up(world: &World, asker: Identity, request: RequestId) -> (Found, Origin
         // Another node may have seen this stream issued before this one has.
         None if request.stream >= world.next_stream() => Found::Pending,
         Some(stream) if stream.owner() == asker => {
+            if request.sequence >= stream.next_sequence() - 1 && stream.has_ended() {
+                let (call, mark) = (None, Stream::END_MARK);
+                return (Found::Gone, Origin { call, mark });
+            }
             match stream.outcome_with_origin(request.sequence) {
                 Some((outcome, Origin { mark: 0, .. })) => {
                     let call = (0..).map(CallId).find(|&id| world.call(id).is_none());

@@ -1,7 +1,8 @@
 use crate::rig::{Rig, identity, millis};
 use std::time::Duration;
-use worldkeep_protocol::CloseReason;
-use worldkeep_state::Receipt;
+use worldkeep_protocol::{Action, CloseReason};
+use worldkeep_schema::Refusal;
+use worldkeep_state::{Input, Receipt};
 
 #[test]
 fn hooks_run_for_an_identitys_first_and_last_session() {
@@ -40,6 +41,25 @@ fn a_hook_that_fails_leaves_no_trace_but_cannot_keep_a_player_in() {
         (rig.committed.online_count(), rig.committed.stream_count()),
         (0, 2)
     );
+}
+
+#[test]
+fn a_stream_that_was_ended_gets_no_session_from_any_primary() {
+    let (mut rig, _) = Rig::new();
+    let mut worker = rig.open(1, false);
+    let (_, mut end) = worker.request(Action::Refuse(Refusal::Cancelled));
+    if let Input::Request { mark, .. } = &mut end {
+        // As stored by earlier releases too.
+        *mark = 1 << 32;
+    }
+    rig.send_and_settle(&end);
+    for presence in [false, true] {
+        assert_eq!(
+            rig.reopen(1, presence, &worker).err(),
+            Some(CloseReason::StreamGone)
+        );
+        rig.fail_over(0);
+    }
 }
 
 #[test]
