@@ -16,14 +16,14 @@ a stream was guessed from the terms that the node had followed, and a node that 
 | Cancel every ID up to the one named | It cancels calls that nobody gave up, and any number of them. |
 | Delete the mechanism | Chosen. It existed only because `out_of_order` named the next ID. |
 
-A skipped ID now always gets `out_of_order`, which has no outcome and names no other ID. So nothing is claimed that the writer does not enforce. Calls,
+A skipped ID then always got `out_of_order`, which has no outcome and named no other ID. So nothing was claimed that the writer did not enforce. Calls,
 cancellations, edits and batches pass through one function for this, in `http/requests.rs`.
 
-**Cost.** `out_of_order` has lost `next_request_id`. A worker that is ahead of a restored world gets it in place of `stream_gone`. A stream that the last release
-had ended takes requests again, if it outlives the upgrade.
+**Cost.** `out_of_order` lost `next_request_id`. A worker that was ahead of a restored world got it in place of `stream_gone`. A stream that the last release
+had ended took requests again, if it outlived the upgrade.
 
-That last script passes only on the code `stream_gone`, so it still fails, as its control now does. A copy also accepts an `out_of_order` that names no erased ID and ran
-nothing. It passes, and fails against the last release. Answering `stream_gone` without ending the stream was considered, but that code has meant "will not run".
+That last script passes only on the code `stream_gone`, so it still failed, and its control too. A copy also accepted an `out_of_order` that named no erased ID and ran
+nothing. It passed, and failed against the last release. Answering `stream_gone` without ending the stream was considered, but that code has meant "will not run".
 
 Those costs proved too high, and the end of a stream [came back](ended-stream-runs-after-upgrade.md), enforced by the writer.
 

@@ -1,7 +1,5 @@
 //! Reads a whole file of CSV or JSON Lines as rows of a table, and checks them against each other.
 
-use std::path::Path;
-
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value as Json;
 use worldkeep_schema::{CallId, Field, Schema, TableDef, Type, Value};
@@ -12,10 +10,28 @@ use super::{cells, position_named};
 /// A row, with its number as a spreadsheet or an editor shows it.
 pub type Numbered = (usize, Vec<u8>);
 
+/// A row's number, and how many bytes of the file it takes.
+pub type RowSize = (usize, usize);
+
+/// Those of the rows that [`read`] gives, whatever the table is like.
+pub fn row_sizes(bytes: &[u8]) -> Result<Vec<RowSize>> {
+    let text = without_order_mark(bytes);
+    if is_json_lines(text) {
+        return Ok(Vec::from_iter(
+            lines(text).map(|(number, line)| (number, line.len())),
+        ));
+    }
+    let mut sizes = Vec::new();
+    read_records(text, |number, cells| {
+        sizes.push((number, cells.iter().map(|cell| cell.len() + 1).sum()));
+        Ok(())
+    })?;
+    Ok(sizes.into_iter().skip(1).collect())
+}
+
 /// A file that `replaces` rows needs every column and field, since one that it lacks would be cleared unseen.
-pub fn read(path: &Path, table: &TableDef, replaces: bool) -> Result<Vec<Numbered>> {
-    let bytes = std::fs::read(path)?;
-    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+pub fn read(bytes: &[u8], table: &TableDef, replaces: bool) -> Result<Vec<Numbered>> {
+    let text = without_order_mark(bytes);
     let (mut rows, ty) = (Vec::new(), table.row_type());
     let mut scratch = scratch_world(table);
     let mut take = |number: usize, value: Value| {
@@ -28,11 +44,25 @@ pub fn read(path: &Path, table: &TableDef, replaces: bool) -> Result<Vec<Numbere
         rows.push((number, row));
         Ok(())
     };
-    match text.trim_ascii_start().first() {
-        Some(b'{') => read_json_lines(text, &ty, replaces, &mut take)?,
-        _ => read_csv(text, table, replaces, &mut take)?,
+    match is_json_lines(text) {
+        true => read_json_lines(text, &ty, replaces, &mut take)?,
+        false => read_csv(text, table, replaces, &mut take)?,
     }
     Ok(rows)
+}
+
+fn without_order_mark(bytes: &[u8]) -> &[u8] {
+    bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes)
+}
+
+fn is_json_lines(text: &[u8]) -> bool {
+    text.trim_ascii_start().starts_with(b"{")
+}
+
+/// Those that are not empty, with their numbers.
+fn lines(text: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
+    let lines = (1..).zip(text.split(|&byte| byte == b'\n'));
+    lines.filter(|(_, line)| !line.trim_ascii().is_empty())
 }
 
 /// Holds the file's rows to the same rules as the real table does.
@@ -51,8 +81,7 @@ fn read_json_lines(
     replaces: bool,
     take: &mut impl FnMut(usize, Value) -> Result<()>,
 ) -> Result<()> {
-    let lines = (1..).zip(text.split(|&byte| byte == b'\n'));
-    for (number, line) in lines.filter(|(_, line)| !line.trim_ascii().is_empty()) {
+    for (number, line) in lines(text) {
         let parse = || {
             let json = worldkeep_admin::read_json(line)?;
             let value = Value::from_json(&json, ty)?;
@@ -111,24 +140,44 @@ fn read_csv(
     replaces: bool,
     take: &mut impl FnMut(usize, Value) -> Result<()>,
 ) -> Result<()> {
-    // A column's name has none of these, so the header's first is the delimiter.
+    let (has_decimal_comma, mut header) = (delimiter(text) == b';', None);
+    read_records(text, |number, cells| match &header {
+        None => {
+            let columns = read_header(cells, table, replaces);
+            header = Some(columns.with_context(|| format!("row {number}"))?);
+            Ok(())
+        }
+        Some(header) => take(
+            number,
+            read_row(cells, header, table, (number, has_decimal_comma), replaces)?,
+        ),
+    })?;
+    header.map(drop).context("the file is empty")
+}
+
+/// A column's name has none of the three, so the header's first is the delimiter.
+fn delimiter(text: &[u8]) -> u8 {
     let first_line = text
         .trim_ascii_start()
         .split(|byte| b"\r\n".contains(byte))
         .next();
     let delimiter = first_line.and_then(|line| line.iter().find(|byte| b",;\t".contains(byte)));
-    let delimiter = delimiter.copied().unwrap_or(b',');
+    delimiter.copied().unwrap_or(b',')
+}
+
+/// Gives the cells of each row that is not empty, the header's too, with its number.
+fn read_records(text: &[u8], mut take: impl FnMut(usize, &[&str]) -> Result<()>) -> Result<()> {
     let mut builder = csv::ReaderBuilder::new();
     let mut reader = (builder
-        .delimiter(delimiter)
+        .delimiter(delimiter(text))
         .has_headers(false)
         .flexible(true))
     .from_reader(text);
-    let (mut record, mut number, mut header) = (csv::ByteRecord::new(), 0, None);
+    let (mut record, mut number) = (csv::ByteRecord::new(), 0);
     loop {
         let start = reader.position().byte() as usize;
         if !reader.read_byte_record(&mut record)? {
-            return header.map(drop).context("the file is empty");
+            return Ok(());
         }
         number += 1 + empty_lines_at(text, start);
         ensure!(
@@ -144,18 +193,8 @@ fn read_csv(
             str::from_utf8(cell).with_context(advice)
         });
         let cells = cells.collect::<Result<Vec<_>>>()?;
-        match &header {
-            _ if cells.iter().all(|cell| cell.trim().is_empty()) => {}
-            None => {
-                header = Some(
-                    read_header(&cells, table, replaces)
-                        .with_context(|| format!("row {number}"))?,
-                )
-            }
-            Some(header) => take(
-                number,
-                read_row(&cells, header, table, (number, delimiter == b';'), replaces)?,
-            )?,
+        if !cells.iter().all(|cell| cell.trim().is_empty()) {
+            take(number, &cells)?;
         }
     }
 }

@@ -1,6 +1,5 @@
 //! `worldkeep import`: a file's rows as a series of edits, each of which is made at most once.
 
-use std::fmt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -11,15 +10,13 @@ use worldkeep_admin::ApiError;
 use worldkeep_protocol::{Edit, RowEdit, TableShape};
 use worldkeep_schema::{Codec, RequestId, Schema};
 
-use super::file::{self, Numbered};
+use super::batches::{Cut, Resumption};
+use super::file::{self, Numbered, RowSize};
 use super::{Editor, Progress, table_of_rows};
 use crate::outcome;
-use crate::request_ids::{Fate, Nodes, parse_id};
+use crate::request_ids::{Fate, Nodes};
 use crate::terminal::{progress, stop_flag};
 
-/// Players wait while a batch is applied, on the writer and on each node.
-const BATCH_ROWS_MAX: usize = 500;
-const BATCH_BYTES: usize = 32 << 10;
 /// Longer than a node waits for the primary.
 const REQUEST_PATIENCE: Duration = Duration::from_secs(15);
 const BATCH_PATIENCE: Duration = Duration::from_secs(60);
@@ -43,33 +40,6 @@ pub struct Import {
     editor: Editor,
 }
 
-/// A batch's ID, and the size of the batches, without which its stream's IDs name no rows.
-#[derive(Clone, Copy)]
-struct Resumption {
-    id: RequestId,
-    batch_rows: usize,
-}
-
-impl Resumption {
-    fn parse(text: &str) -> Result<Resumption> {
-        let (id, batch_rows) = match text.split_once('/') {
-            Some((id, rows)) => (id, rows.parse()?),
-            None => (text, BATCH_ROWS_MAX),
-        };
-        let id = parse_id(id)?;
-        Ok(Resumption { id, batch_rows })
-    }
-}
-
-impl fmt::Display for Resumption {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.batch_rows {
-            BATCH_ROWS_MAX => write!(f, "{}", self.id),
-            rows => write!(f, "{}/{rows}", self.id),
-        }
-    }
-}
-
 /// Where the batches go. A stream's IDs stand for consecutive batches, each sent only after the one
 /// before it has committed. So one row and its ID lead to how far a stopped import had got.
 struct Sender<'a> {
@@ -79,7 +49,7 @@ struct Sender<'a> {
     id: Option<RequestId>,
     /// The next batch has been sent, and may have been made.
     is_in_doubt: bool,
-    batch_rows: usize,
+    cut: Cut,
     /// Among the rows that the dry runs have found to be new.
     highest_new_id: u64,
 }
@@ -91,31 +61,43 @@ impl Import {
         let table = table_of_rows(&schema, &self.table)?;
         let refusal = || format!("nothing was imported from {}", self.file.display());
         progress(&format!("reading {}", self.file.display()));
-        let rows = file::read(&self.file, table, self.replace).with_context(refusal)?;
+        let text = std::fs::read(&self.file).with_context(refusal)?;
+        // This comes first, so that a file which no longer fits its table can be mended.
+        let from_row = match self.request_id {
+            Some(resumption) => resumption.find_next_row(&mut nodes, &text, self.from_row)?,
+            None => self.from_row,
+        };
+        let refusal = || match self.request_id {
+            Some(_) => format!(
+                "the rows before {from_row} are imported, and no others; go on with --from-row {from_row} alone"
+            ),
+            None => refusal(),
+        };
+        let rows = file::read(&text, table, self.replace).with_context(refusal)?;
+        let (sizes, cut) = (file::row_sizes(&text)?, Cut::of(&text));
+        drop(text);
 
         let mut edit = Edit::of(TableShape::whole(table));
-        let mut rows = &rows[rows.partition_point(|(number, _)| *number < self.from_row)..];
-        if let Some(resumption) = self.request_id {
-            rows = skip_imported(&mut nodes, resumption, rows)?;
-        }
+        let skipped = rows.partition_point(|(number, _)| *number < from_row);
+        let (rows, sizes) = (&rows[skipped..], &sizes[skipped..]);
         let stop = stop_flag()?;
         let mut sender = Sender {
             nodes,
             stop: &stop,
             id: None,
             is_in_doubt: false,
-            batch_rows: BATCH_ROWS_MAX,
+            cut,
             highest_new_id: 0,
         };
         edit.dry_run = true;
-        while let Err((_, error)) = self.send_all(&mut sender, &mut edit, rows) {
+        while let Err((_, error)) = self.send_all(&mut sender, &mut edit, rows, sizes) {
             // The rows that are replaced count too, and only the world knows their size.
             let is_too_large = matches!(error.downcast_ref(), Some(ApiError::Refused { body, .. }) if body["too_large"] == true);
             ensure!(
-                is_too_large && sender.batch_rows > 1,
+                is_too_large && sender.cut.rows_max > 1,
                 error.context(refusal())
             );
-            sender.batch_rows /= 2;
+            sender.cut.rows_max /= 2;
         }
         if self.editor.dry_run {
             progress(&format!(
@@ -126,17 +108,19 @@ impl Import {
         }
         // The game must not give out an id that a later batch brings.
         (edit.dry_run, edit.highest_id) = (false, sender.highest_new_id);
-        if let Err((next, error)) = self.send_all(&mut sender, &mut edit, rows) {
-            return Err(match sender.resumption().filter(|_| sender.is_in_doubt) {
-                Some(id) => outcome::in_doubt(format!(
-                    "{error:#}; the rows before {next} are imported, and the next batch may be; \
+        if let Err((next, error)) = self.send_all(&mut sender, &mut edit, rows, sizes) {
+            return Err(
+                match sender.resumption(next).filter(|_| sender.is_in_doubt) {
+                    Some(id) => outcome::in_doubt(format!(
+                        "{error:#}; the rows before {next} are imported, and the next batch may be; \
                      go on within an hour, with --from-row {next} --request-id {id}"
-                )),
-                None if next == rows[0].0 => error.context(refusal()),
-                None => outcome::in_doubt(format!(
-                    "{error:#}; the rows before {next} are imported; go on with --from-row {next}"
-                )),
-            });
+                    )),
+                    None if next == rows[0].0 => error.context(refusal()),
+                    None => outcome::in_doubt(format!(
+                        "{error:#}; the rows before {next} are imported; go on with --from-row {next}"
+                    )),
+                },
+            );
         }
         progress(&format!("imported {} rows", rows.len()));
         Ok(())
@@ -148,20 +132,22 @@ impl Import {
         sender: &mut Sender<'_>,
         edit: &mut Edit,
         rows: &[Numbered],
+        sizes: &[RowSize],
     ) -> Result<(), (usize, Error)> {
         let verb = if edit.dry_run { "checked" } else { "imported" };
         let (mut meter, mut rest) = (Progress::new(verb, rows.len()), rows);
         while let [(next, _), ..] = rest {
             // A dry run has no ID, and going on from one of its rows would leave out those before.
             let place = sender
-                .resumption()
+                .resumption(*next)
                 .map(|id| format!("; {}", place(*next, id)));
             meter.tell(
                 rows.len() - rest.len(),
                 format_args!("{}", place.unwrap_or_default()),
             );
             let batch;
-            (batch, rest) = split_batch(rest, sender.batch_rows);
+            let count = sender.cut.first_batch(&sizes[rows.len() - rest.len()..]);
+            (batch, rest) = rest.split_at(count);
             let change = if self.replace {
                 RowEdit::Upsert
             } else {
@@ -205,8 +191,7 @@ impl Sender<'_> {
                 Err(error) if error.is::<ApiError>() => return Err(error),
                 Err(error) => return Ok(Err(error)),
             };
-            let batch_rows = self.batch_rows;
-            progress(&place(batch[0].0, Resumption { id, batch_rows }));
+            progress(&place(batch[0].0, self.cut.resumption(batch[0].0, id)));
         }
         let query = self.id.map(|id| format!("?request_id={id}"));
         let path = format!("/v1/admin/import{}", query.unwrap_or_default());
@@ -256,9 +241,8 @@ impl Sender<'_> {
         Err(cause)
     }
 
-    fn resumption(&self) -> Option<Resumption> {
-        let batch_rows = self.batch_rows;
-        self.id.map(|id| Resumption { id, batch_rows })
+    fn resumption(&self, row: usize) -> Option<Resumption> {
+        self.id.map(|id| self.cut.resumption(row, id))
     }
 
     fn advance(&mut self) {
@@ -270,34 +254,4 @@ impl Sender<'_> {
 
 fn place(row: usize, id: Resumption) -> String {
     format!("the next is row {row}, as request {id}")
-}
-
-fn split_batch(rows: &[Numbered], rows_max: usize) -> (&[Numbered], &[Numbered]) {
-    let mut bytes = 0;
-    let fitting = rows.iter().take(rows_max).take_while(|(_, row)| {
-        bytes += row.len();
-        bytes <= BATCH_BYTES
-    });
-    rows.split_at(fitting.count().max(1))
-}
-
-/// Leaves out the batches that a stopped import made from `id` on, and cancels its next.
-fn skip_imported<'a>(
-    nodes: &mut Nodes,
-    Resumption { mut id, batch_rows }: Resumption,
-    mut rows: &'a [Numbered],
-) -> Result<&'a [Numbered]> {
-    while let [(next, _), ..] = rows {
-        match nodes.cancel(id) {
-            Fate::Committed(_) | Fate::Overtaken => rows = split_batch(rows, batch_rows).1,
-            Fate::NotRun => break,
-            Fate::Unknown(cause) => {
-                return Err(outcome::in_doubt(format!(
-                    "{cause}; so it is not known whether row {next} and those after it are imported"
-                )));
-            }
-        }
-        id.sequence += 1;
-    }
-    Ok(rows)
 }

@@ -1,5 +1,6 @@
 //! An operator's commands for a world's rows. `docs/data.md` is their manual.
 
+mod batches;
 mod cells;
 mod changes;
 mod edit;

@@ -210,3 +210,54 @@ fn an_import_that_goes_on_from_any_of_its_lines_repeats_no_batch() {
         );
     }
 }
+
+#[test]
+fn an_import_goes_on_from_the_right_row_after_a_publish_and_refuses_another_file() {
+    let (world, directory) = (guild::start(), tempfile::tempdir().unwrap());
+    guild::call(&world, "ann", "forge", json!([0]));
+    let owner = (world.player(0, "ann")).query("SELECT owner FROM item", json!({}));
+    let owner = owner.unwrap()["rows"][0]["owner"].clone();
+    // Rows of so many sizes that no two batches need be alike.
+    let items = |name, more: &str| {
+        let rows = (2..=5_000).map(|id| {
+            let padding = " ".repeat(id % 301);
+            format!("{{\"id\": {id}, \"owner\": {owner}, \"worth\": 1{more}{padding}}}\n")
+        });
+        file(&directory, name, String::from_iter(rows))
+    };
+    let (original, mended) = (items("original", ""), items("mended", ", \"level\": 2"));
+    let batches = AtomicUsize::new(0);
+    let proxy = meddler::start(&world.cluster.admin(0), move |request, forward| {
+        let is_batch = request.is_post_to("/v1/admin/import?request_id");
+        match is_batch && batches.fetch_add(1, Relaxed) == 4 {
+            true => Some(Message::answer(
+                403,
+                r#"{"code":"forbidden","message":"","retry":false}"#,
+            )),
+            false => forward(&request),
+        }
+    });
+    let (_, said) = ending(&mut world.command(&["import", "item", &original, "--node", &proxy]));
+    let first_line = said.split_once("the next is row 1, as request ").unwrap().1;
+    let id = first_line.lines().next().unwrap();
+    let next = said.split_once("--from-row ").unwrap().1.trim();
+    let resume = |table, file, row| {
+        world.command(&["import", table, file, "--from-row", row, "--request-id", id])
+    };
+    let edited = items("edited", &" ".repeat(50));
+    fails(&mut resume("item", &edited, "1"), "another file");
+    fails(&mut resume("item", &original, "2"), "another row");
+
+    guild::publish_next(&world);
+    let advice = format!("go on with --from-row {next} alone");
+    fails(&mut resume("relic", &original, "1"), &advice);
+    world.run(&["import", "relic", &mended, "--from-row", next]);
+    let made: u64 = next.parse().unwrap();
+    let query = "SELECT level, count(*) AS n FROM relic GROUP BY level ORDER BY level";
+    let offset = guild::call(&world, "ann", "melt", json!([0]));
+    let answer = world.cluster.admin(0).query_from(offset, query, json!({}));
+    assert_eq!(
+        answer.unwrap()["rows"],
+        json!([{ "level": 1, "n": made }, { "level": 2, "n": 5_000 - made }])
+    );
+}
