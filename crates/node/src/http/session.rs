@@ -72,6 +72,31 @@ enum Heard {
 }
 
 impl Session {
+    fn new(
+        thread: Address<ShardPart, ToSessions>,
+        number: u64,
+        frames: UnboundedReceiver<Vec<u8>>,
+    ) -> Self {
+        let (heard, block_offset, schema) = Default::default();
+        Self {
+            thread,
+            number,
+            frames,
+            heard,
+            parts: Parts::default(),
+            block_offset,
+            acknowledged: 0,
+            kept: VecDeque::new(),
+            earlier_marks: VecDeque::new(),
+            schema,
+            stream: StreamId(0),
+            next_sequence: 0,
+            was_superseded: false,
+            has_ended: false,
+            if_unused: None,
+        }
+    }
+
     /// Opens a new stream, or takes `stream` over from whichever connection has it.
     pub async fn open(
         node: &Node,
@@ -93,24 +118,7 @@ impl Session {
             number,
             frames: sender,
         }));
-        let (heard, block_offset, schema) = Default::default();
-        let mut session = Self {
-            thread,
-            number,
-            frames,
-            heard,
-            parts: Parts::default(),
-            block_offset,
-            acknowledged: 0,
-            kept: VecDeque::new(),
-            earlier_marks: VecDeque::new(),
-            schema,
-            stream: StreamId(0),
-            next_sequence: 0,
-            was_superseded: false,
-            has_ended: false,
-            if_unused: None,
-        };
+        let mut session = Self::new(thread, number, frames);
         let resume = stream.map(|stream| Resume {
             world,
             stream,
@@ -255,8 +263,11 @@ impl Session {
         while let Ok(frame) = self.frames.try_recv() {
             self.read(&frame);
         }
-        self.heard.clear();
-        !self.frames.is_closed()
+        // The thread drops its end of the channel only some time after it has sent the Close.
+        let was_closed = self.heard.drain(..).any(
+            |heard| matches!(heard, Heard::Message(it) if matches!(*it, ServerMessage::Close(_))),
+        );
+        !was_closed && !self.frames.is_closed()
     }
 
     fn send(&self, message: ClientMessage) {
@@ -382,5 +393,22 @@ impl Drop for Session {
         if let Some(keep) = self.if_unused.take().filter(|_| self.next_sequence == 1) {
             keep(self.stream);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use worldkeep_net::Mailbox;
+
+    #[test]
+    fn an_idle_session_is_over_at_its_close_although_its_channel_is_still_open() {
+        let (thread, frames) = mpsc::unbounded_channel();
+        let mut session = Session::new(Mailbox::new(), 0, frames);
+        assert!(session.catch_up());
+        let mut frame = Offset(0).to_bytes();
+        ops::write_message(&mut frame, &ServerMessage::Close(CloseReason::Superseded));
+        thread.send(frame).unwrap();
+        assert!(!session.catch_up());
     }
 }
