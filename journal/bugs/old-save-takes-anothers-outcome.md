@@ -9,16 +9,48 @@ reload, the first tab was told that its purchase had committed, with the copy's 
 **Cause.** A save of 0.1.0 has no marks. Today's SDKs gave its calls the mark 0, which matched any outcome. The node trusted an old client that had
 only just loaded a save, since it shows no epoch.
 
-**Fix.** No exact one exists: a twin looks just like a plain reload. So such a call finishes as unknown if its number has run, and the node withholds
-such outcomes from an old client that shows no epoch.
+**Fix, in today's SDKs.** No exact one exists: a twin looks just like a plain reload. So such a call finishes as unknown if its number has run.
 
 One case is certain, and keeps its outcome. A later connection numbers its calls above all that had run by its Welcome, and shuts the earlier ones out.
 So if the stream's first connection ran a number, every save that has that number has the same call. That is so if the outcome has the mark 1, or if
 this is only the stream's second connection. The second test is for outcomes that nodes of 0.1.0 wrote, which have no mark. Making every such call
 unknown would have been one line shorter, and was not built.
 
-**Cost.** A lone client of 0.1.0 that had reconnected before it made a call, and is then reloaded, is told "unknown" where it had its outcome before.
-A test that promised the outcome there now promises it only for the first connection.
+**Cost.** If a lone client of 0.1.0 had reconnected before it made a call, today's SDK reports that call of its save as unknown. That happens once, at the upgrade.
 
-**Tests.** `a_save_of_the_first_release_still_settles_its_call` and its like in TypeScript, and `a_reloaded_tab_is_not_given_the_outcome_of_its_twins_call`.
-C# has the same rule for saves that another SDK has converted, and no test of it.
+**Tests.** `a_save_of_the_first_release_still_settles_its_call` and its like in TypeScript. C# has the same rule for saves that another SDK has converted,
+and no test of it.
+
+## With the SDK of 0.1.0 it is still open
+
+`old-tab-takes-its-twins-outcome` still fails.
+
+**What was tried, and undone.** Commit 5e06522 had the node apply the same rule to a plain `Hello` that shows no epoch, by raising the Welcome's
+`acknowledged`. The script passed. But the outside check's chapter `operations` failed: its clients restart now and then, and had their own outcomes
+withheld. So would every client of 0.1.0 that saves its calls, from its second reload on. A test of the node had said so, and was changed with that commit.
+It is back as it was.
+
+**Why the node cannot serve both.** These two histories send it the same bytes:
+
+| Connection | A lone client | Twins |
+| --- | --- | --- |
+| 1 | it connects and saves | the tab connects and saves; it then saves "shield" as call 1, and cannot send it |
+| 2 | it loads the save, saves "sword" as call 1, sends it, and dies | the copy loads the earlier save, sends "sword" as call 1, and is closed |
+| 3 | it loads its last save | the tab loads its last save |
+
+The lone client must get outcome 1, and the tab must not. Only the saved call differs. The old SDK does not send a call that the Welcome counts as run. Of
+its save it sends the world, the stream and the last settled number. It refuses a Welcome that changes the first two, so no epoch can be hidden there.
+
+**Options not built.**
+
+- Lower the Welcome's `next_sequence`, so that the call is sent again, and compare it. The world keeps no arguments. A client without that call would
+  also give the number to a new one.
+- Hold the Welcome until a living twin has had time to come back. That is the script's case. But each such reload would wait, the stream would have to store what was
+  learned, and a twin that has been closed would still go unseen.
+- Withhold only from browsers, by their headers. A lone page would lose its outcomes all the same.
+
+**Why the lone client wins.** The manuals of 0.1.0 promise that saved calls finish with their outcomes, and say that only one page or process may use a save
+at a time. The next release's protocol promises all outcomes to a Hello with the hash 0. So a client that follows them now gets no wrong answer, and loses
+nothing. A duplicated tab is an easy way to break that rule, and the cure is to release the game with today's SDK.
+
+**Tests.** `a_lone_client_that_is_reloaded_twice_gets_its_outcome`, and `a_reloaded_tab_is_not_given_the_outcome_of_its_twins_call`, which is expected to fail.

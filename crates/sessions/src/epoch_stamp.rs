@@ -42,23 +42,18 @@ fn first_stamp(stream: StreamId) -> u32 {
 }
 
 /// The number of the last outcome whose request came from a connection later than the client's own.
-/// A client that has only just read a save shows no connection. It can be sure only of the stream's
-/// first, since any twin came later.
+/// A client that has only just read a save shows no connection, and is trusted: its Hello is the same
+/// whether it made those requests or a twin did, and a lone client is promised their outcomes.
 pub(crate) fn last_outcome_of_another(hello: &Hello, stream: &Stream) -> Option<u64> {
-    let resume = hello.resume.as_ref()?;
+    let resume = hello.resume.as_ref().filter(|_| hello.schema_hash != 0)?;
     let stamped = (hello.schema_hash as u32).wrapping_sub(first_stamp(resume.stream));
     let own_epoch = Some(u64::from(stamped))
-        .filter(|epoch| hello.schema_hash != 0 && *epoch < stream.epoch())
-        .or(resume.offset.map(|_| 1));
-    // Nodes of release 0.1.0 wrote the mark 0, whichever connection the request came from.
-    let may_be_anothers = |mark| match own_epoch {
-        Some(own_epoch) => mark > own_epoch,
-        None => mark != 1 && stream.epoch() > 2,
-    };
+        .filter(|epoch| *epoch < stream.epoch())
+        .or(resume.offset.map(|_| 1))?;
     let marked = stream.outcomes().zip(stream.marks_after(0));
     // A cancellation is of the ID, whatever call it was meant for.
     let others = marked.filter(|((_, outcome), mark)| {
-        may_be_anothers(*mark) && *outcome != Outcome::Refused(Refusal::Cancelled)
+        *mark > own_epoch && *outcome != Outcome::Refused(Refusal::Cancelled)
     });
     others.last().map(|((sequence, _), _)| sequence)
 }
