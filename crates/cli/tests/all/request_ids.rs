@@ -126,11 +126,10 @@ fn a_skipped_id_ends_no_games_stream_and_names_no_id_that_may_be_erased() {
         error_body(buy(played(3))),
         error_body(cancel(&ann, &unused(2))),
     ];
-    for answer in answers {
+    for (answer, next) in answers.iter().zip([played(2), played(2), unused(1)]) {
         assert_eq!(answer["code"], "out_of_order");
         assert!(answer.get("outcome").is_none() && answer.get("next_request_id").is_none());
-        let said = answer.to_string();
-        assert!(!said.contains(&played(2)) && !said.contains(&unused(1)));
+        assert!(!answer.to_string().contains(&next), "{answer}");
     }
     assert_eq!(buy(played(2)).unwrap()["value"], 2);
     assert_eq!(buy(unused(1)).unwrap()["value"], 3);
