@@ -56,9 +56,11 @@ pub fn printable_line(text: &str) -> String {
             '\n' => line += "\\n",
             '\r' => line += "\\r",
             '\t' => line += "\\t",
-            // The controls, the separators of lines and paragraphs, and the overrides of direction.
+            // The controls, the separators of lines and paragraphs, and the marks and overrides of direction.
             '\0'..='\x1f'
             | '\x7f'..='\u{9f}'
+            | '\u{61c}'
+            | '\u{200e}'..='\u{200f}'
             | '\u{2028}'..='\u{202e}'
             | '\u{2066}'..='\u{2069}' => line += &format!("\\u{:04x}", u32::from(c)),
             _ => line.push(c),

@@ -1,6 +1,6 @@
 // Asks each node for its status once a second, and draws it.
 //
-// Rows hold whatever players typed, so all data reaches the page through `textContent`.
+// Rows hold whatever players typed, so all data reaches the page as text nodes.
 
 const PERIOD_MS = 1000;
 const TIMEOUT_MS = 2500;
@@ -44,17 +44,36 @@ async function ask(session, url, body) {
 
 async function observe(session, url) {
   const [status, ready] = await Promise.allSettled([ask(session, `${url}/v1/admin/status`), ask(session, `${url}/ready`)]);
-  const before = previous.get(url);
-  const comparable = status.value && before?.boot === status.value.boot && before.serving;
-  const perSecond = (key) => (comparable ? (status.value[key] - before[key]) / (status.value.uptime_seconds - before.uptime_seconds) : 0);
-  return { url, status: status.value, error: status.reason, commitMs: ready.value && ready.value.commit_seconds * 1000, perSecond };
+  const last = previous.get(url);
+  // Rates need two samples of one process. Without them they are unknown, which is not 0.
+  const before = status.value && last?.boot === status.value.boot && last.serving ? last : undefined;
+  const seconds = before && status.value.uptime_seconds - before.uptime_seconds;
+  const perSecond = (key) => before && (status.value[key] - before[key]) / seconds;
+  return { url, status: status.value, before, seconds, error: status.reason, commitMs: ready.value && ready.value.commit_seconds * 1000, perSecond };
+}
+
+/** How fast the newest offset rises. One node's own rate would show its restarts and its catching up. */
+function commitRate(nodes) {
+  const sampled = nodes.filter((node) => node.before);
+  const [newest] = sampled.toSorted((a, b) => b.status.offset - a.status.offset);
+  const commits = newest && newest.status.offset - Math.max(...sampled.map((node) => node.before.offset));
+  return commits >= 0 ? commits / newest.seconds : undefined;
+}
+
+/** Escapes what the command escapes, and keeps each quoted string from reordering what is around it. */
+function showText(target, text) {
+  const spell = (c) => ({ "\n": "\\n", "\r": "\\r", "\t": "\\t" })[c] ?? `\\u${c.charCodeAt(0).toString(16).padStart(4, "0")}`;
+  const parts = text.replace(/[\p{Cc}\p{Bidi_Control}\u2028\u2029]/gu, spell).split(/("(?:[^"\\]|\\.)*")/);
+  const isolated = (textContent) => Object.assign(document.createElement("bdi"), { dir: "ltr", textContent });
+  target.replaceChildren();
+  parts.forEach((part, index) => target.append(index % 2 ? isolated(part) : part));
 }
 
 function fillTable(id, header, rows) {
   const line = (tag, cells, trouble) => {
     const row = document.createElement("tr");
     row.classList.toggle("trouble", Boolean(trouble));
-    for (const cell of cells) row.appendChild(document.createElement(tag)).textContent = cell;
+    for (const cell of cells) showText(row.appendChild(document.createElement(tag)), cell);
     return row;
   };
   element(id).replaceChildren(line("th", header), ...rows.map((row) => line("td", row.cells, row.trouble)));
@@ -62,7 +81,7 @@ function fillTable(id, header, rows) {
 
 function showNodes(nodes, newest, primary) {
   const header = ["Node", "Role", "Offset", "Commits behind", "Unsynced entries", "Clients", "Frames/s", "Cores", "Memory", "State"];
-  const row = ({ url, status, error, perSecond }) => {
+  const row = ({ url, status, before, error, perSecond }) => {
     if (!status) return { cells: [url, ...Array(header.length - 2).fill(""), error.code ? error.message : "no answer"], trouble: true };
     const synced = primary?.voters.find((voter) => voter.id === status.id)?.synced;
     const state = !status.serving ? `waiting for ${status.waiting_for ?? "the world to load"}` : status.draining ? "draining" : "serving";
@@ -79,8 +98,8 @@ function showNodes(nodes, newest, primary) {
       count(newest - status.offset),
       synced == null ? "" : count(primary.log_end - synced),
       count(status.clients),
-      count(perSecond("frames_sent")),
-      perSecond("cpu_seconds").toFixed(2),
+      before ? count(perSecond("frames_sent")) : "",
+      before ? perSecond("cpu_seconds").toFixed(2) : "",
       `${count(status.rss_bytes / 2 ** 20)} MiB`,
       [state, ...notes].join("; "),
     ];
@@ -100,7 +119,7 @@ function plot(name, sample, digits) {
   const samples = history[name];
   samples.push(sample);
   samples.splice(0, samples.length - SAMPLES_KEPT);
-  element(`${name}-now`).textContent = sample === undefined ? "no answer" : count(sample, digits);
+  element(`${name}-now`).textContent = sample === undefined ? "unknown" : count(sample, digits);
 
   const canvas = element(name);
   const { clientWidth: width, clientHeight: height } = canvas;
@@ -125,18 +144,22 @@ function plot(name, sample, digits) {
   pen.stroke();
 }
 
+function showRows(state, columns = [], rows = []) {
+  const text = (value) => (typeof value === "string" ? value : JSON.stringify(value));
+  element("rows").replaceChildren();
+  if (columns.length) fillTable("rows", columns, rows.map((row) => ({ cells: columns.map((column) => text(row[column])) })));
+  showText(element("query-state"), state);
+}
+
 /** An edge or a standby takes the query if there is one, to spare the primary. */
 async function runQuery(session, nodes) {
   const node = nodes.findLast(({ status }) => status?.serving && !status.draining && status.role !== "primary") ?? nodes[0];
-  try {
-    const { offset, columns, rows } = await ask(session, `${node.url}/v1/query`, { query: watchedQuery });
-    const text = (value) => (typeof value === "string" ? value : JSON.stringify(value));
-    fillTable("rows", columns, rows.slice(0, ROWS_SHOWN).map((row) => ({ cells: columns.map((column) => text(row[column])) })));
-    element("query-state").textContent = `${Math.min(rows.length, ROWS_SHOWN)} of ${count(rows.length)} rows at offset ${count(offset)}`;
-  } catch (error) {
-    fillTable("rows", [], []);
-    element("query-state").textContent = error.message;
-  }
+  const query = watchedQuery;
+  const { offset, columns, rows, error } = await ask(session, `${node.url}/v1/query`, { query }).catch((error) => ({ error }));
+  if (query !== watchedQuery) return;
+  if (error) return showRows(error.message);
+  const shown = rows.slice(0, ROWS_SHOWN);
+  showRows(`${shown.length} of ${count(rows.length)} rows at offset ${count(offset)}`, columns, shown);
 }
 
 /** Returns false if the token is no good. */
@@ -154,7 +177,7 @@ async function refresh(session) {
   element("summary").textContent = newest ? `world ${newest.world ?? "not founded"} · term ${newest.term} · ${count(newest.rows)} rows` : "no node answers";
   showNodes(nodes, newest?.offset, primary);
   showCalls(primary);
-  plot("rate", newest && nodes.find((node) => node.status === newest).perSecond("offset"), 0);
+  plot("rate", commitRate(nodes), 0);
   plot("latency", latencies.length ? Math.max(...latencies) : undefined, 1);
   previous = new Map(nodes.map((node) => [node.url, node.status]));
   if (watchedQuery) await runQuery(session, nodes);
@@ -182,6 +205,10 @@ element("sign-in").addEventListener("submit", (event) => {
 element("query-form").addEventListener("submit", (event) => {
   event.preventDefault();
   watchedQuery = element("query").value.trim();
+  showRows("");
 });
+
+// A link that is pasted into this tab differs only after the `#`, so the browser loads nothing.
+addEventListener("hashchange", () => location.reload());
 
 run();

@@ -1,36 +1,11 @@
 /** Plays Emberfall in headless Chromium against three real voters, through the page alone. */
 
 import assert from "node:assert/strict";
-import { after, afterEach, before, test } from "node:test";
-import type { Browser, Page } from "playwright-core";
-import { eventually, PATIENCE_MS, startBrowser, startWorld } from "./world.js";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import { eventually, useVillage } from "./world.js";
 
-let world: Awaited<ReturnType<typeof startWorld>>;
-let browser: Browser;
-const pageErrors: Error[] = [];
-
-before(async () => {
-  world = await startWorld("test/village.toml");
-  browser = await startBrowser();
-});
-
-afterEach(async () => {
-  await Promise.all(browser.contexts().map((context) => context.close()));
-  assert.deepEqual(pageErrors.splice(0), []);
-});
-
-after(() => Promise.all([browser?.close(), world?.stop()]));
-
-async function visit(name: string): Promise<Page> {
-  const page = await browser.newPage({ viewport: { width: 900, height: 700 } });
-  page.setDefaultTimeout(PATIENCE_MS);
-  page.on("pageerror", (error) => pageErrors.push(error));
-  await page.goto(world.address);
-  await page.getByLabel("Your name").fill(name);
-  await page.getByRole("button", { name: "Enter" }).click();
-  await page.getByText("heroes in view").waitFor();
-  return page;
-}
+const { world, visit } = useVillage();
 
 async function figure(page: Page, selector: string): Promise<number> {
   const text = await page.locator(selector).first().innerText();
@@ -56,7 +31,7 @@ async function walk(page: Page): Promise<void> {
 function primary(): Promise<{ number: number; pid: number }> {
   return eventually(async () => {
     const nodes: { state: string; pid: number }[] = await (
-      await fetch(`${world.address}nodes`)
+      await fetch(`${world().address}nodes`)
     ).json();
     assert.deepEqual(nodes.map(({ state }) => state).sort(), ["primary", "standby", "standby"]);
     const at = nodes.findIndex(({ state }) => state === "primary");
@@ -166,7 +141,7 @@ test("the page's own button kills the primary, and the game goes on", async () =
 
 test("the host refuses other sites' pages, and names that are empty or too long", async () => {
   const post = (path: string, request: RequestInit) =>
-    fetch(world.address + path, { method: "POST", ...request });
+    fetch(world().address + path, { method: "POST", ...request });
   assert.equal(
     (await post("kill-primary", { headers: { origin: "http://example.com" } })).status,
     403,

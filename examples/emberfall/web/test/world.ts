@@ -4,29 +4,36 @@ import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
-import { mkdtemp, rm } from "node:fs/promises";
+import { mkdtemp, readdir, rm, rmdir } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { delimiter, join, resolve } from "node:path";
 import { createInterface } from "node:readline";
+import { after, afterEach, before } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { chromium } from "playwright-core";
+import { type Browser, chromium, type Page } from "playwright-core";
 
 /** Suits a very busy machine. Nothing here asserts how fast anything is. */
 export const PATIENCE_MS = 90_000;
 
+export const programPath = (name: string) =>
+  resolve(process.env.CARGO_TARGET_DIR ?? "../../../target", "debug", name);
+
 export async function startWorld(...options: string[]) {
-  const program = resolve(process.env.CARGO_TARGET_DIR ?? "../../../target", "debug/emberfall");
-  const child = spawn(program, ["run", "--play", "--directory", tmpdir(), ...options], {
+  const program = programPath("emberfall");
+  const directory = await mkdtemp(join(tmpdir(), "emberfall-world-"));
+  const child = spawn(program, ["run", "--play", "--directory", directory, ...options], {
     stdio: ["ignore", "pipe", "inherit"],
   });
   const ended = once(child, "exit");
   const stop = async () => {
     child.kill("SIGINT");
     await ended;
+    // A world that failed leaves its logs here.
+    if ((await readdir(directory)).length === 0) await rmdir(directory);
   };
   for await (const line of createInterface(child.stdout)) {
     const address = /http:\S+/.exec(line)?.[0];
-    if (address) return { address, stop, nodes: () => servingNodes(address) };
+    if (address) return { address, directory, stop, nodes: () => servingNodes(address) };
   }
   throw new Error(`${program} printed no address, and ended with ${await ended}`);
 }
@@ -68,6 +75,50 @@ function findBrowser(): string {
 export function startBrowser() {
   return chromium.launch({ executablePath: findBrowser(), args: BROWSER_OPTIONS });
 }
+
+/** Gives a file's tests one world and one browser, and fails a test whose page throws. */
+export function useVillage() {
+  let world: Awaited<ReturnType<typeof startWorld>>;
+  let browser: Browser;
+  const pageErrors: Error[] = [];
+
+  before(async () => {
+    world = await startWorld("test/village.toml");
+    browser = await startBrowser();
+  });
+  afterEach(async () => {
+    await Promise.all(browser.contexts().map((context) => context.close()));
+    assert.deepEqual(pageErrors.splice(0), []);
+  });
+  after(() => Promise.all([browser?.close(), world?.stop()]));
+
+  async function open(url = world.address): Promise<Page> {
+    const page = await browser.newPage({ viewport: { width: 900, height: 700 } });
+    page.setDefaultTimeout(PATIENCE_MS);
+    page.on("pageerror", (error) => pageErrors.push(error));
+    await page.goto(url);
+    return page;
+  }
+
+  async function visit(name: string): Promise<Page> {
+    const page = await open();
+    await page.getByLabel("Your name").fill(name);
+    await page.getByRole("button", { name: "Enter" }).click();
+    await page.getByText("heroes in view").waitFor();
+    return page;
+  }
+
+  /** Makes a hero who has no page. */
+  async function admit(name: string): Promise<Pass> {
+    const response = await fetch(`${world.address}join`, { method: "POST", body: name });
+    if (!response.ok) assert.fail(await response.text());
+    return response.json();
+  }
+
+  return { world: () => world, open, visit, admit };
+}
+
+export type Pass = { token: string; character: number; view_radius: number };
 
 /**
  * Playwright's own browser shows every page and holds back no timer. In this one a tab can be

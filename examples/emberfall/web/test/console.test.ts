@@ -1,0 +1,127 @@
+/** The operator's console, on the village's nodes. It is here because these tests can drive a browser. */
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { readdir } from "node:fs/promises";
+import { join } from "node:path";
+import { test } from "node:test";
+import { promisify } from "node:util";
+import type { Page } from "playwright-core";
+import { asDrawn } from "./drawn.js";
+import { eventually, programPath, useVillage } from "./world.js";
+
+const { world, open, admit } = useVillage();
+
+async function worldkeep(...args: string[]): Promise<string> {
+  const { directory, nodes } = world();
+  const [run = ""] = await readdir(directory);
+  const urls = (await nodes()).map(({ url }) => url.replace(/^ws/, "http"));
+  const target = ["--keys", join(directory, run, "keys"), "--node", urls.join(",")];
+  const { stdout } = await promisify(execFile)(programPath("worldkeep"), [...args, ...target]);
+  return stdout.trim();
+}
+
+async function watch(page: Page, query: string): Promise<void> {
+  await page.getByLabel("Query").fill(query);
+  await page.getByRole("button", { name: "Watch" }).click();
+}
+
+/** Answers the page's requests to `path` with `answer`, in the nodes' place. */
+function standIn(page: Page, path: string, answer: (url: string) => object | undefined) {
+  return page.route(`**${path}`, (route) => {
+    const json = answer(route.request().url());
+    const headers = { "access-control-allow-origin": "*" };
+    return json ? route.fulfill({ json, headers }) : route.abort();
+  });
+}
+
+test("a link that is pasted into an open tab signs in, and leaves the address bar", async () => {
+  const link = await worldkeep("console");
+  const address = link.replace(/#.*/, "");
+  const page = await open(address);
+  await page.getByRole("button", { name: "Sign in" }).waitFor();
+  for (const column of ["price", "stock"]) {
+    await page.goto(`${link}&query=SELECT+${column}+FROM+market`);
+    await page.locator("#rows").getByText(column).waitFor();
+    assert.equal(page.url(), address);
+  }
+});
+
+test("the commit rate holds while a node restarts and catches up, and is never a guess", async () => {
+  const link = await worldkeep("console");
+  const fields = new URLSearchParams(new URL(link).hash.slice(1));
+  const [restarted = ""] = fields.getAll("node");
+  const headers = { authorization: `Bearer ${fields.get("token")}` };
+  const status = await (await fetch(`${restarted}/v1/admin/status`, { headers })).json();
+
+  // The world commits 160 a second. The first node dies, and comes back level. It dies again,
+  // and comes back far behind.
+  const lags = [0, 0, null, 0, 0, null, 700, 0, 0];
+  const asked = new Map<string, number>();
+  const page = await open("about:blank");
+  await standIn(page, "/v1/admin/status", (url) => {
+    const second = asked.get(url) ?? 0;
+    asked.set(url, second + 1);
+    const past = url.startsWith(restarted) ? lags.slice(0, second + 1) : [];
+    if (past.at(-1) === null) return undefined;
+    const boot = past.filter((lag) => lag === null).length;
+    const offset = 160 * second - (past.at(-1) ?? 0);
+    return { ...status, serving: true, boot, offset, uptime_seconds: second };
+  });
+  await page.addInitScript(() => {
+    const rates: (string | null)[] = [];
+    Object.assign(window, { rates });
+    new MutationObserver((changes) => {
+      for (const { target } of changes)
+        if ((target as Element).id === "rate-now") rates.push(target.textContent);
+    }).observe(document, { childList: true, subtree: true });
+    // A busy machine must not make the stand-ins miss a turn.
+    AbortSignal.timeout = () => new AbortController().signal;
+  });
+  await page.goto(link);
+  const rates = await eventually(async () => {
+    const rates = await page.evaluate<string[]>("rates");
+    assert.ok(rates.length >= lags.length);
+    return rates.slice(0, lags.length);
+  });
+  assert.deepEqual(rates, ["unknown", ...lags.slice(1).map(() => "160")]);
+});
+
+test("an emptied query shows no rows, though an answer was on its way", async () => {
+  const page = await open(await worldkeep("console"));
+  await watch(page, "SELECT price FROM market");
+  await page.locator("#rows td").first().waitFor();
+  const { late } = await new Promise<{ late: () => Promise<void> }>((resolve) =>
+    page.route("**/v1/query", (route) => resolve({ late: () => route.continue() }), { times: 1 }),
+  );
+  await watch(page, "");
+  // The next round of asking starts only after the last has been drawn.
+  await Promise.all([page.waitForRequest("**/v1/admin/status"), late()]);
+  assert.equal(await page.locator("#rows tr").count(), 0);
+  assert.equal(await page.locator("#query-state").textContent(), "");
+});
+
+test("a name is drawn as `worldkeep query` prints it", async () => {
+  const page = await open(await worldkeep("console"));
+  for (const name of ["a   b", "ab\u202ecd", "\u200f10 20", "a\nb\tc\u2069"]) {
+    const query = `SELECT name FROM character WHERE id = ${(await admit(name)).character}`;
+    const printed = await eventually(async () => {
+      const [, row] = (await worldkeep("query", query)).split("\n");
+      return row?.replace(/^\d+ +/, "") ?? assert.fail("the hero is not there yet");
+    });
+    await watch(page, query);
+    await eventually(async () => {
+      assert.equal(await page.locator("#rows td").last().evaluate(asDrawn), printed);
+    });
+  }
+});
+
+test("a name inside a value leaves the rest of the value in order", async () => {
+  const page = await open(await worldkeep("console"));
+  const rows = [{ scores: ["\u05d0", 10, 20, "\u05d1"] }];
+  await standIn(page, "/v1/query", () => ({ offset: 1, columns: ["scores"], rows }));
+  await watch(page, "SELECT scores FROM board");
+  await eventually(async () => {
+    assert.equal(await page.locator("#rows td").evaluate(asDrawn), '["\u05d0",10,20,"\u05d1"]');
+  });
+});
