@@ -118,6 +118,20 @@ pub fn combine(cx: &Context, stamp: Stamp, first: u32, second: u32) -> Result<()
     make_item(cx, me, first.kind ^ second.kind, quantity)
 }
 
+/// Moves all the goods of `items` to the item `into`, which keeps its kind.
+#[call]
+pub fn merge(cx: &Context, stamp: Stamp, items: Vec<u32>, into: u32) -> Result<()> {
+    let me = begin(cx, stamp)?;
+    let kind = own_item(cx, me, into)?.kind;
+    for id in items {
+        ensure!(id != into, "that takes two items");
+        let quantity = own_item(cx, me, id)?.quantity;
+        take_goods(cx, me, Some(id), quantity)?;
+        give_goods(cx, me, Some(into), kind, quantity)?;
+    }
+    Ok(())
+}
+
 /// Breaks one item into two.
 #[call]
 pub fn split(cx: &Context, stamp: Stamp, item: u32) -> Result<()> {

@@ -26,7 +26,7 @@ module! {
         Walk, Attack, Gather, Combine, Split, Propose, Accept, Deal, Bank, Failing, Teleport,
         Expire, Roam, StartRoaming, ReadClock, SetSkew,
         SeedRealm, SeedPlayers, SeedCharacters, SeedItems, SeedNodes, SeedMonsters, SeedGuilds,
-        SeedMarkets,
+        SeedMarkets, Merge,
     ],
     connect: enter,
     disconnect: leave,

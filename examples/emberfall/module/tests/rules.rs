@@ -130,6 +130,23 @@ fn the_server_checks_distances() {
 }
 
 #[test]
+fn merging_keeps_the_goods_and_takes_each_of_ones_own_items_once() {
+    let world = TestWorld::new(&MODULE);
+    let ([ann, ..], stamp) = (seed(&world), stamp(&world));
+    ann.call(Split { stamp, item: 0 }).unwrap();
+    let pack = || ann.query::<Item>("SELECT * FROM item").unwrap();
+    let (into, other) = (pack()[0].id, pack()[1].id);
+    let merge = |items, into| ann.call(Merge { stamp, items, into });
+    assert_rejected(merge(vec![into], into), "that takes two items");
+    assert_rejected(merge(vec![other, other], into), "you have no such item");
+    assert_rejected(merge(vec![1], into), "you have no such item");
+    assert_rejected(merge(vec![other], 1), "you have no such item");
+    merge(vec![other], into).unwrap();
+    let stacks: Vec<_> = pack().iter().map(|item| (item.id, item.quantity)).collect();
+    assert_eq!(stacks, [(into, 10)]);
+}
+
+#[test]
 fn players_see_and_spend_only_what_is_theirs() {
     let world = TestWorld::new(&MODULE);
     let ([ann, _bob, cat], stamp) = (seed(&world), stamp(&world));

@@ -22,8 +22,8 @@ function showNodes(nodes: readonly ClusterNode[]): void {
   const describe = ({ state }: ClusterNode, at: number) =>
     Object.assign(make("li", make("small", `node ${at + 1}`), state), { className: state });
   byId("nodes").replaceChildren(...nodes.map(describe));
-  const isOut = ({ state }: ClusterNode) => state === "down" || state === "starting";
-  byId<HTMLButtonElement>("kill").disabled = nodes.length === 0 || nodes.some(isOut);
+  byId<HTMLButtonElement>("kill").disabled =
+    nodes.length === 0 || nodes.some(({ serves }) => !serves);
 }
 
 function showLink({ client, callMs }: Game): void {

@@ -78,7 +78,7 @@ export class Controls {
     const hero = clicked(game.rows(tables.avatar));
     const node = clicked(game.rows(tables.node));
     if (monster) game.attack(monster.id);
-    else if (hero) game.picked = hero.id;
+    else if (hero) game.pick(hero.id);
     else if (node) game.gather(node);
     else this.destination = point;
   }

@@ -15,6 +15,15 @@ export function make<T extends keyof HTMLElementTagNameMap>(
   return element;
 }
 
+/** What a line of text is made of. A name is a part of its own, from `nameTag`. */
+export type Phrase = (Node | string)[];
+
+/**
+ * A player's name, in a box that it cannot reach out of. A `bdi` alone would not do: a name can
+ * end the isolation with U+2069 or U+2029. See the style sheet.
+ */
+export const nameTag = (name: string) => make("bdi", name);
+
 export function button(label: string, act: () => unknown): HTMLButtonElement {
   const element = make("button", label);
   element.addEventListener("click", act);
@@ -22,8 +31,8 @@ export function button(label: string, act: () => unknown): HTMLButtonElement {
 }
 
 /** Leaves the same text alone, so that a screen reader does not announce it again. */
-export function setText(element: HTMLElement, text: string): void {
-  if (element.textContent !== text) element.textContent = text;
+export function setText(element: HTMLElement, ...text: Phrase): void {
+  if (element.textContent !== make("span", ...text).textContent) element.replaceChildren(...text);
 }
 
 export function onSubmit(form: HTMLFormElement, act: (fields: FormData) => unknown): void {

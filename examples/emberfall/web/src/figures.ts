@@ -7,6 +7,7 @@ import { goodOf } from "./goods.js";
 type Pen = CanvasRenderingContext2D;
 
 const HIT_POINTS_FULL = 100;
+const LABEL = { width: 80, above: 8, below: 3 };
 
 export function oval(
   pen: Pen,
@@ -57,8 +58,14 @@ export function label(pen: Pen, text: string, colour: string, x: number, y: numb
     lineJoin: "round",
   });
   Object.assign(pen, { fillStyle: colour, strokeStyle: "#000b", lineWidth: 1.6 });
-  pen.strokeText(text, x, y);
-  pen.fillText(text, x, y);
+  // A name can be very wide, or stack its accents high, and must not cover the labels around it.
+  pen.save();
+  pen.beginPath();
+  pen.rect(x - LABEL.width / 2 - 1, y - LABEL.above, LABEL.width + 2, LABEL.above + LABEL.below);
+  pen.clip();
+  pen.strokeText(text, x, y, LABEL.width);
+  pen.fillText(text, x, y, LABEL.width);
+  pen.restore();
 }
 
 export function ring(pen: Pen, colour: string): void {

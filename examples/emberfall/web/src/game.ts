@@ -6,6 +6,7 @@
 
 import { type CallDef, CallError, Client, type TableDef } from "worldkeep";
 import { calls, type Market, type Node, type Offer, type Stamp, tables } from "./bindings.js";
+import { nameTag, type Phrase } from "./dom.js";
 import { nearest, type Point, pointOf } from "./geometry.js";
 import { type Good, goodOf } from "./goods.js";
 import type { ClusterNode, Pass } from "./host.js";
@@ -18,15 +19,15 @@ const stamp = (): Stamp => ({ bits: ((Date.now() * 125) % 2 ** 31) * 2 });
 export class Game {
   readonly client: Client;
   readonly me: number;
-  /** The hero that offers go to, if the player has picked one. */
-  picked: number | null = null;
+  /** The hero that offers go to. The trade panel sets it as it names them, so the two agree. */
+  partner: number | undefined;
   /** From sending the last call to its outcome. */
   callMs: number | null = null;
 
   constructor(
     readonly pass: Pass,
     nodes: readonly ClusterNode[],
-    readonly tell: (news: string) => void,
+    readonly tell: (...news: Phrase) => void,
   ) {
     this.me = pass.character;
     this.client = new Client({
@@ -64,16 +65,27 @@ export class Game {
     return avatar && pointOf(avatar);
   }
 
-  /** The hero who was picked, while in view, or else the nearest. */
-  get partner(): number | undefined {
+  /** Lasts through a reload, as the pass does. */
+  pick(hero: number): void {
+    sessionStorage.setItem(`picked by ${this.me}`, `${hero}`);
+  }
+
+  /** Of the heroes in view: the one who was picked, or else `kept`, or else the nearest. */
+  findPartner(kept?: number): number | undefined {
     const others = [...this.rows(tables.avatar)].filter(({ id }) => id !== this.me);
-    const picked = others.find(({ id }) => id === this.picked);
-    return (picked ?? (this.position && nearest(others, this.position)))?.id;
+    const picked = sessionStorage.getItem(`picked by ${this.me}`);
+    const chosen =
+      others.find(({ id }) => `${id}` === picked) ?? others.find(({ id }) => id === kept);
+    return (chosen ?? (this.position && nearest(others, this.position)))?.id;
   }
 
   /** Only guildmates' names are visible. */
   nameOf(character: number): string {
     return this.rows(tables.character).get(character)?.name ?? `Hero ${character}`;
+  }
+
+  tagOf(character: number): HTMLElement {
+    return nameTag(this.nameOf(character));
   }
 
   /** Calls that cross in flight can leave several stacks of one good. The largest is first. */
@@ -84,6 +96,10 @@ export class Game {
 
   stackOf(good: Good) {
     return this.stacksOf(good).at(0);
+  }
+
+  quantityOf(good: Good): number {
+    return this.stacksOf(good).reduce((sum, stack) => sum + stack.quantity, 0);
   }
 
   walk(east: number, south: number) {
@@ -116,26 +132,31 @@ export class Game {
   }
 
   async propose(good: Good, quantity: number, price: number) {
-    const [buyer, stack] = [this.partner, this.stackOf(good)];
+    const [buyer, [stack, ...rest]] = [this.partner, this.stacksOf(good)];
     if (buyer === undefined) return this.tell("Nobody is near enough to trade with.");
-    if (!stack || stack.quantity < quantity)
+    if (!stack || this.quantityOf(good) < quantity)
       return this.tell(`You cannot spare that much ${good.name}.`);
+    // An offer comes out of one stack.
+    if (stack.quantity < quantity) {
+      const merge = { stamp: stamp(), items: rest.map(({ id }) => id), into: stack.id };
+      if (!(await this.call(calls.merge, merge))) return;
+    }
     await this.call(calls.propose, { stamp: stamp(), buyer, item: stack.id, quantity, price });
   }
 
   accept(offer: Offer) {
     const good = goodOf(offer.kind);
     const accept = { stamp: stamp(), offer: offer.id, into: this.stackOf(good)?.id ?? null };
-    const news = `Bought ${offer.quantity} ${good.name} from ${this.nameOf(offer.seller)}.`;
-    return this.call(calls.accept, accept, news);
+    const news = [`Bought ${offer.quantity} ${good.name} from `, this.tagOf(offer.seller), "."];
+    return this.call(calls.accept, accept, ...news);
   }
 
   /** Resolves to whether the call committed, and tells the player if not. */
-  private async call<A, V, E>(call: CallDef<A, V, E>, args: NoInfer<A>, news?: string) {
+  private async call<A, V, E>(call: CallDef<A, V, E>, args: NoInfer<A>, ...news: Phrase) {
     const sent = performance.now();
     try {
       await this.client.call(call, args);
-      if (news) this.tell(news);
+      if (news.length > 0) this.tell(...news);
       return true;
     } catch (error) {
       const rejected = error instanceof CallError && error.outcome.kind === "rejected";

@@ -9,8 +9,9 @@ export interface Pass {
 
 export interface ClusterNode {
   readonly url: string;
-  /** Its role if it serves, or else `down` or `starting`. */
+  /** Its role if it serves, or else `down`, `starting`, `waiting` or `silent`. */
   readonly state: string;
+  readonly serves: boolean;
 }
 
 async function ask<T>(path: string, request?: RequestInit): Promise<T> {

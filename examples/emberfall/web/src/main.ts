@@ -11,15 +11,19 @@ import { Scene } from "./scene.js";
 
 function askForPass(): Promise<Pass> {
   const gate = byId<HTMLDialogElement>("gate");
+  const enter = byId<HTMLButtonElement>("enter");
   gate.addEventListener("cancel", (event) => event.preventDefault());
   gate.showModal();
   return new Promise((resolve) => {
     onSubmit(byId<HTMLFormElement>("join"), async (fields) => {
+      // Each request makes a hero. A disabled button also stops the Enter key.
+      enter.disabled = true;
       try {
         resolve(await join(String(fields.get("name"))));
         gate.close();
       } catch (error) {
         setText(byId("refusal"), error instanceof Error ? error.message : String(error));
+        enter.disabled = false;
       }
     });
   });

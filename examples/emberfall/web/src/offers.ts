@@ -47,8 +47,8 @@ class OfferRow {
     this.accept = button("Accept", () => game.accept(offer));
     this.element =
       offer.seller === game.me
-        ? make("li", `Offering ${goods} to ${game.nameOf(offer.buyer)} ${price}…`)
-        : make("li", `${game.nameOf(offer.seller)}: ${goods} ${price}`, this.accept);
+        ? make("li", make("span", `Offering ${goods} to `, game.tagOf(offer.buyer), ` ${price}…`))
+        : make("li", make("span", game.tagOf(offer.seller), `: ${goods} ${price}`), this.accept);
   }
 
   settle(): void {

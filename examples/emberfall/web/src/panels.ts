@@ -2,7 +2,7 @@
 
 import type { TableDef, Update } from "worldkeep";
 import { tables } from "./bindings.js";
-import { byId, make, onSubmit, setText } from "./dom.js";
+import { byId, make, nameTag, onSubmit, type Phrase, setText } from "./dom.js";
 import type { Game } from "./game.js";
 import { STEPS_PER_CELL } from "./geometry.js";
 import { GOODS, goodOf } from "./goods.js";
@@ -12,9 +12,9 @@ const NEWS_KEPT = 6;
 const MEMBERS_SHOWN = 30;
 const REFRESH_MS = 250;
 
-export function tell(news: string): void {
+export function tell(...news: Phrase): void {
   const list = byId("news");
-  list.append(make("li", news));
+  list.append(make("li", ...news));
   if (list.children.length > NEWS_KEPT) list.firstElementChild?.remove();
 }
 
@@ -29,6 +29,7 @@ export function showPanels(game: Game): void {
   follow(offerList(), tables.offer);
   follow(showGuild, tables.guild, tables.character);
   game.client.on("update", (update) => tellOfSales(game, update));
+  showSurroundings(game);
   setInterval(() => showSurroundings(game), REFRESH_MS);
 
   const form = byId<HTMLFormElement>("trade");
@@ -43,11 +44,10 @@ export function showPanels(game: Game): void {
 
 function showHero(game: Game): void {
   const gold = game.rows(tables.character).get(game.me)?.gold ?? 0n;
-  setText(byId("name"), game.nameOf(game.me));
+  setText(byId("name"), game.tagOf(game.me));
   setText(byId("gold"), gold.toLocaleString("en"));
   const stacks = GOODS.map((good) => {
-    const quantity = game.stacksOf(good).reduce((sum, stack) => sum + stack.quantity, 0);
-    const stack = make("li", make("b", `${quantity}`), make("small", good.name));
+    const stack = make("li", make("b", `${game.quantityOf(good)}`), make("small", good.name));
     stack.style.color = good.colour;
     return stack;
   });
@@ -60,8 +60,10 @@ function tellOfSales(game: Game, { cause, changes }: Update): void {
   for (const { old: offer, new: standing } of changes.of(tables.offer)) {
     if (standing || offer.seller !== game.me) continue;
     const paid = changes.of(tables.character).some((change) => change.new?.id === game.me);
-    const buyer = game.nameOf(offer.buyer);
-    tell(paid ? `${buyer} paid you ${offer.price} gold.` : `${buyer} let your offer lapse.`);
+    tell(
+      game.tagOf(offer.buyer),
+      paid ? ` paid you ${offer.price} gold.` : " let your offer lapse.",
+    );
   }
 }
 
@@ -74,13 +76,22 @@ function showGuild(game: Game): void {
     make("small", `bank ${guild.bank.toLocaleString("en")}`),
   );
   byId("members").replaceChildren(
-    ...newestFirst.slice(0, MEMBERS_SHOWN).map(({ name }) => make("li", name)),
+    ...newestFirst.slice(0, MEMBERS_SHOWN).map(({ name }) => make("li", nameTag(name))),
   );
 }
 
+function showPartner(game: Game): void {
+  // A player who is at the form has read the heading, so a passer-by does not take it over.
+  const isAtForm = document.querySelector("#trade:hover, #trade :is(input, select):focus");
+  game.partner = game.findPartner(isAtForm ? game.partner : undefined);
+  const heading =
+    game.partner === undefined ? ["nobody near"] : ["with ", game.tagOf(game.partner)];
+  setText(byId("partner"), ...heading);
+}
+
 function showSurroundings(game: Game): void {
-  const { position, partner } = game;
-  setText(byId("partner"), partner === undefined ? "nobody near" : `with ${game.nameOf(partner)}`);
+  showPartner(game);
+  const { position } = game;
   if (!position) return;
   const metres = (steps: number) => Math.round((steps * 32) / STEPS_PER_CELL);
   const others = game.rows(tables.avatar).size - 1;

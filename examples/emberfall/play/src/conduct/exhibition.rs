@@ -17,12 +17,16 @@ use worldkeep_auth::{Signer, player_identity};
 const VISITOR_GOLD: u64 = 2500;
 const VISITOR_STACKS: u32 = 4;
 
-pub struct Exhibition<'a> {
-    stage: &'a Stage,
-    plan: Plan,
+pub struct Exhibition {
     crew: Crew,
     clock: RunClock,
     timeline: Timeline,
+}
+
+/// Admits visitors.
+pub struct Gate<'a> {
+    stage: &'a Stage,
+    plan: Plan,
     visitors: u32,
 }
 
@@ -35,9 +39,9 @@ pub struct Pass {
     view_radius: u16,
 }
 
-impl<'a> Exhibition<'a> {
+impl Exhibition {
     /// Returns once the bots have logged in.
-    pub fn open(stage: &'a Stage, script: &Script, node: &Api) -> Result<Self> {
+    pub fn open<'a>(stage: &'a Stage, script: &Script, node: &Api) -> Result<(Self, Gate<'a>)> {
         let (plan, clock) = (Plan::new(script.workload()?), RunClock::start());
         node.publish(&stage.module, PublishOptions::default())
             .context("cannot publish the game")?;
@@ -49,14 +53,17 @@ impl<'a> Exhibition<'a> {
         let timeline = Timeline::new(&plan.workload, clock.now() + LEAD_IN);
         crew.tell(&ToWorker::Start(timeline.start()))?;
         steward.start_timers(&plan, &timeline, skew)?;
-        Ok(Self {
-            stage,
-            plan,
+        let exhibition = Self {
             crew,
             clock,
             timeline,
+        };
+        let gate = Gate {
+            stage,
+            plan,
             visitors: 0,
-        })
+        };
+        Ok((exhibition, gate))
     }
 
     /// Whether the workload is still being played. Fails if a worker has.
@@ -64,7 +71,9 @@ impl<'a> Exhibition<'a> {
         while self.crew.hear(Duration::ZERO)?.is_some() {}
         Ok(self.clock.now() < self.timeline.end())
     }
+}
 
+impl Gate<'_> {
     /// Makes a character in the largest town and the largest guild.
     pub fn admit(&mut self, name: &str) -> Result<Pass> {
         let visitor = self.visitors;

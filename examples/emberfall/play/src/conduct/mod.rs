@@ -8,7 +8,7 @@ mod recorder;
 mod steward;
 
 pub use crew::listen_for_workers;
-pub use exhibition::Exhibition;
+pub use exhibition::{Exhibition, Gate};
 pub use monitor::Usage;
 
 use crate::audit::{self, Audit, Findings, Position, Violation};

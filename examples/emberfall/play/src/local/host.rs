@@ -2,18 +2,22 @@
 //!
 //! The page plays over its own WebSocket to the cluster. This server only hands out files and
 //! passes, and shows and kills nodes. It answers no page but its own.
+//! The thread that serves never waits for a node.
 
+use super::watch::{State, Watch};
 use super::{Layout, Servers, set_up};
-use crate::conduct::Exhibition;
+use crate::conduct::{Exhibition, Gate};
 use crate::wire::Script;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::io::{Cursor, Read};
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+use std::time::Duration;
 use tiny_http::{Header, Method, Request, Response, Server};
-use worldkeep_admin::LocalError;
+use worldkeep_admin::{LocalError, Role};
 
 /// Long enough to see that the game goes on without the node.
 const OUTAGE: Duration = Duration::from_secs(5);
@@ -22,14 +26,15 @@ const NAME_CHARACTERS_MAX: usize = 32;
 
 type Answer = Response<Cursor<Vec<u8>>>;
 
-struct Host<'a> {
+struct Host {
     servers: Servers,
-    exhibition: Exhibition<'a>,
+    /// Requests to join, for the thread that admits visitors.
+    visitors: Sender<Request>,
     /// By URL path. Nothing else is ever read from the disk.
     files: BTreeMap<String, Vec<u8>>,
     address: String,
-    /// Since when each dead node has been down.
-    down: BTreeMap<usize, Instant>,
+    /// One for each node.
+    watches: Vec<Watch>,
 }
 
 /// Runs until the workload ends. `site` is the built browser client.
@@ -39,25 +44,29 @@ pub fn host(layout: &Layout, script: &Script, site: &Path) -> Result<()> {
         .with_context(|| format!("cannot read the browser client in {}", site.display()))?;
     let server = Server::http("127.0.0.1:0").map_err(|error| anyhow!(error))?;
     let local = set_up(layout, script)?;
-    let mut host = Host {
-        exhibition: Exhibition::open(&local.stage, script, &local.servers.cluster.admin(0))?,
+    let cluster = &local.servers.cluster;
+    let (exhibition, gate) = Exhibition::open(&local.stage, script, &cluster.admin(0))?;
+    let (visitors, queue) = mpsc::channel();
+    let host = Host {
+        watches: (0..cluster.node_count())
+            .map(|_| Watch::default())
+            .collect(),
         servers: local.servers,
+        visitors,
         files,
         address: server.server_addr().to_string(),
-        down: BTreeMap::new(),
     };
-    println!("Play at http://{}/ (Ctrl-C ends the world)", host.address);
-    while host.exhibition.is_open()? {
-        host.revive()?;
-        if let Some(mut request) = server.recv_timeout(TURN)? {
-            let answer = (host.answer(&mut request))
-                .unwrap_or_else(|error| plain(400, &format!("{error:#}")));
-            // A browser that has gone away needs no answer.
-            _ = request.respond(answer);
-        }
+    thread::scope(|scope| {
+        scope.spawn(|| admit_visitors(gate, queue));
+        host.serve(&server, &exhibition)
+    })
+}
+
+fn admit_visitors(mut gate: Gate, queue: Receiver<Request>) {
+    for mut request in queue {
+        let pass = read_name(&mut request).and_then(|name| gate.admit(&name));
+        respond(request, pass.map(|pass| json_answer(json!(pass))));
     }
-    eprintln!("The workload has ended.");
-    Ok(())
 }
 
 fn read_files(directory: &Path, url: &str, files: &mut BTreeMap<String, Vec<u8>>) -> Result<()> {
@@ -73,7 +82,27 @@ fn read_files(directory: &Path, url: &str, files: &mut BTreeMap<String, Vec<u8>>
     Ok(())
 }
 
-impl Host<'_> {
+impl Host {
+    fn serve(mut self, server: &Server, exhibition: &Exhibition) -> Result<()> {
+        // The first page should find the primary, and start on it.
+        let mut is_announced = false;
+        while exhibition.is_open()? {
+            self.revive()?;
+            for (node, watch) in self.watches.iter_mut().enumerate() {
+                watch.poll(self.servers.cluster.admin(node));
+            }
+            if !is_announced && self.primary().is_some() {
+                println!("Play at http://{}/ (Ctrl-C ends the world)", self.address);
+                is_announced = true;
+            }
+            if let Some(request) = server.recv_timeout(TURN)? {
+                self.answer(request);
+            }
+        }
+        eprintln!("The workload has ended.");
+        Ok(())
+    }
+
     fn revive(&mut self) -> Result<()> {
         while let Err(error) = self.servers.cluster.check_running() {
             match error {
@@ -83,10 +112,12 @@ impl Host<'_> {
                 other => return Err(other.into()),
             }
         }
-        let rested = |_: &usize, since: &mut Instant| since.elapsed() > OUTAGE;
-        for (node, _) in self.down.extract_if(.., rested) {
-            eprintln!("Starting node {} again.", node + 1);
-            self.servers.restart(node)?;
+        for (node, watch) in self.watches.iter_mut().enumerate() {
+            if matches!(watch.state, State::Down { since } if since.elapsed() > OUTAGE) {
+                eprintln!("Starting node {} again.", node + 1);
+                self.servers.restart(node)?;
+                *watch = Watch::default();
+            }
         }
         Ok(())
     }
@@ -94,27 +125,29 @@ impl Host<'_> {
     fn kill(&mut self, node: usize) {
         eprintln!("Node {} was killed.", node + 1);
         self.servers.cluster.kill(node);
-        self.down.insert(node, Instant::now());
+        self.watches[node] = Watch::of_killed_node();
     }
 
-    fn answer(&mut self, request: &mut Request) -> Result<Answer> {
+    fn answer(&mut self, request: Request) {
         let header = |name| {
             let header = request.headers().iter().find(|h| h.field.equiv(name));
             header.map(|header| header.value.as_str())
         };
         let origin = format!("http://{}", self.address);
         if header("Host") != Some(&self.address) || header("Origin").is_some_and(|o| o != origin) {
-            return Ok(plain(403, &format!("use {origin}/")));
+            return respond(request, Ok(plain(403, &format!("use {origin}/"))));
         }
-        let value = match (request.method(), request.url()) {
-            (Method::Get, "/nodes") => self.nodes().into(),
-            (Method::Post, "/kill-primary") => self.kill_primary()?,
-            (Method::Post, "/join") => json!(self.exhibition.admit(&read_name(request)?)?),
-            (Method::Get, "/") => return Ok(self.file("/index.html")),
-            (Method::Get, path) => return Ok(self.file(path)),
-            _ => return Ok(plain(404, "not found")),
+        let answer = match (request.method(), request.url()) {
+            (Method::Get, "/nodes") => Ok(self.nodes()),
+            (Method::Post, "/kill-primary") => self.kill_primary().map(|()| self.nodes()),
+            (Method::Post, "/join") => {
+                return (self.visitors.send(request)).expect("the gate outlasts the host");
+            }
+            (Method::Get, "/") => Ok(self.file("/index.html")),
+            (Method::Get, path) => Ok(self.file(path)),
+            _ => Ok(plain(404, "not found")),
         };
-        Ok(typed(value.to_string().into(), "application/json"))
+        respond(request, answer);
     }
 
     fn file(&self, path: &str) -> Answer {
@@ -130,38 +163,33 @@ impl Host<'_> {
         }
     }
 
-    /// A node's role if it serves, or else "down" or "starting".
-    fn state(&self, node: usize) -> &'static str {
-        if self.down.contains_key(&node) {
-            return "down";
-        }
-        match self.servers.cluster.admin(node).status() {
-            Ok(status) if status.serving => status.role.name(),
-            _ => "starting",
-        }
-    }
-
-    fn nodes(&self) -> Vec<Value> {
+    fn nodes(&self) -> Answer {
         let cluster = &self.servers.cluster;
-        let describe =
-            |(node, url)| json!({"url": url, "pid": cluster.pid(node), "state": self.state(node)});
-        cluster
-            .urls()
-            .into_iter()
-            .enumerate()
-            .map(describe)
-            .collect()
+        let describe = |(node, url): (usize, _)| {
+            let (pid, state) = (cluster.pid(node), self.watches[node].state);
+            json!({"url": url, "pid": pid, "state": state.name(), "serves": state.serves()})
+        };
+        json_answer(
+            cluster
+                .urls()
+                .into_iter()
+                .enumerate()
+                .map(describe)
+                .collect(),
+        )
     }
 
-    fn kill_primary(&mut self) -> Result<Value> {
-        let nodes = 0..self.servers.cluster.node_count();
-        let states: Vec<_> = nodes.map(|node| self.state(node)).collect();
-        let is_whole = !states.contains(&"down") && !states.contains(&"starting");
-        match states.iter().position(|state| *state == "primary") {
+    fn primary(&self) -> Option<usize> {
+        (self.watches.iter()).position(|watch| watch.state == State::Serving(Role::Primary))
+    }
+
+    fn kill_primary(&mut self) -> Result<()> {
+        let is_whole = self.watches.iter().all(|watch| watch.state.serves());
+        match self.primary() {
             Some(primary) if is_whole => self.kill(primary),
             _ => bail!("wait until every node serves again"),
         }
-        Ok(self.nodes().into())
+        Ok(())
     }
 }
 
@@ -174,6 +202,15 @@ fn read_name(request: &mut Request) -> Result<String> {
         "a name has 1 to {NAME_CHARACTERS_MAX} characters"
     );
     Ok(name.into())
+}
+
+fn respond(request: Request, answer: Result<Answer>) {
+    // A browser that has gone away needs no answer.
+    _ = request.respond(answer.unwrap_or_else(|error| plain(400, &format!("{error:#}"))));
+}
+
+fn json_answer(value: Value) -> Answer {
+    typed(value.to_string().into(), "application/json")
 }
 
 fn typed(body: Vec<u8>, kind: &str) -> Answer {

@@ -4,6 +4,7 @@ mod faults;
 mod host;
 mod relay;
 mod veth;
+mod watch;
 
 pub use faults::Schedule;
 pub use host::host;
