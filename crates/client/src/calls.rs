@@ -164,7 +164,6 @@ impl Calls {
         self.unseen.retain(|call| call.ticket != ticket);
     }
 
-    #[cfg(feature = "net")]
     pub fn is_unseen(&self, ticket: Ticket) -> bool {
         self.unseen.iter().rev().any(|call| call.ticket == ticket)
     }

@@ -42,8 +42,8 @@ pub enum Event<'a> {
     Disconnected { node: usize, reason: &'a Reason },
     /// The client has stopped for good, unless it is told to reconnect.
     Stopped(&'a Reason),
-    /// Only from a `Connection`: this many events came during blocking requests, beyond those that
-    /// it could keep for this poll. The cache shows them all, so read it afresh.
+    /// This many events came during blocking requests or after a handler's panic, beyond those that
+    /// could be kept for this poll. The cache shows them all, so read it afresh.
     Missed(u64),
 }
 

@@ -15,6 +15,7 @@ mod config;
 mod dialer;
 mod error;
 mod event;
+mod held;
 #[cfg(feature = "net")]
 mod net;
 mod queries;

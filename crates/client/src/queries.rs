@@ -9,8 +9,6 @@ use worldkeep_protocol::{
 };
 use worldkeep_schema::{Codec, Value, limits};
 
-pub(crate) const QUERY_BYTES_MAX: usize = QUERIES_BYTES_MAX;
-
 /// More than a value of any column has, and less than a node decodes.
 const PARAMETER_DEPTH_MAX: usize = 2 * limits::TYPE_DEPTH_MAX;
 

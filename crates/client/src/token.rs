@@ -1,6 +1,7 @@
 //! Whose a token is, and how the game is asked for a fresh one when a node has refused it.
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 
@@ -63,7 +64,8 @@ impl Renewal {
         };
         let (sender, receiver) = mpsc::channel();
         (self.awaited, self.has_asked) = (Some(receiver.into()), true);
-        source(TokenRequest(sender));
+        // A panic drops the request, which stops the client.
+        _ = catch_unwind(AssertUnwindSafe(|| source(TokenRequest(sender))));
         true
     }
 

@@ -52,7 +52,9 @@ namespace Worldkeep
 
         private readonly Session session;
         private readonly int pendingCallsMax;
-        private bool isBusy, mustDispose;
+        private bool isBusy;
+        /// <summary>Set from `Dispose` until the step that it was called in is complete, and the session has stopped.</summary>
+        private ConnectionException disposal;
 
         /// <summary>It starts to connect at the first poll.</summary>
         public Client(ClientOptions options) =>
@@ -84,9 +86,9 @@ namespace Worldkeep
 
         public Cache Cache => session.Cache;
 
-        public Status Status => session.Status;
+        public Status Status => disposal != null ? Status.Stopped : session.Status;
 
-        public ConnectionException StopReason => session.StopReason;
+        public ConnectionException StopReason => session.StopReason ?? disposal;
 
         /// <summary>The position among the nodes of the one that it is on, or will try next.</summary>
         public int Node => session.Dialer.Node;
@@ -261,7 +263,10 @@ namespace Worldkeep
         /// Drops the connection without warning, and makes a new one. It also starts a stopped client again. After a
         /// <see cref="Close"/>, it logs out first.
         /// </summary>
-        public void Reconnect() => session.Reconnect();
+        public void Reconnect()
+        {
+            if (disposal == null) session.Reconnect();
+        }
 
         /// <summary>
         /// Logs out, and <see cref="Stopped"/> follows in a poll. Pending calls are cancelled, unless they have run.
@@ -270,11 +275,12 @@ namespace Worldkeep
 
         /// <summary>
         /// Logs out and stops at once, with no further poll. If the node does not hear of it, it waits out its grace
-        /// period.
+        /// period. In a handler, the step that is being reported is the last.
         /// </summary>
         public void Dispose()
         {
-            mustDispose = true;
+            disposal = Ending.Closed();
+            session.Close();
             Flush();
         }
 
@@ -282,13 +288,12 @@ namespace Worldkeep
         {
             if (isBusy) throw new InvalidOperationException("a client cannot be polled from its own handlers, or from two threads");
             isBusy = true;
-            if (mustDispose) session.Close();
         }
 
         private void End()
         {
-            if (mustDispose) session.Abandon();
-            isBusy = mustDispose = false;
+            if (disposal != null) session.Abandon();
+            (isBusy, disposal) = (false, null);
             session.Callbacks.Rethrow();
         }
 

@@ -99,6 +99,7 @@ namespace Worldkeep.Tests
                 frame.Buffer[random.Next(frame.Length)] ^= (byte)(random.Next(2) * random.Next(256));
                 node.Client.Disconnected += _ => refused++;
                 node.Give(frame);
+                Check.Equal(null, node.Client.StopReason?.InnerException);
                 if (node.Client.Cache.Offset == 1) Check.Equal(2, TotalGold(node));
             }
             Check.Equal(true, refused > 1000);

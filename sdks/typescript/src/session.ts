@@ -2,7 +2,7 @@
 
 import { DecodeError, Writer } from "./binary.js";
 import type { Dialer } from "./dialer.js";
-import { broken, ConnectionError, closedBy } from "./errors.js";
+import { broken, ConnectionError, closedBy, incompatible } from "./errors.js";
 import { FrameReader, report, type State } from "./frames.js";
 import { Pacer } from "./pacer.js";
 import * as wire from "./protocol.js";
@@ -256,7 +256,11 @@ export class Session {
     } catch (error) {
       if (error instanceof DecodeError) this.lose(broken(error.message));
       else if (error instanceof ConnectionError) this.lose(error);
-      else throw error;
+      else {
+        // The program's own table definition would throw again on the next connection.
+        this.state.resumable = false;
+        this.lose(Object.assign(incompatible(String(error)), { cause: error }));
+      }
       return true;
     }
     this.heardAt = performance.now();

@@ -13,6 +13,7 @@ const pay = new CallDef<{ amount: number }, undefined, string>(
   "string",
 );
 const hero = (id: number, gold: number) => ({ id, gold });
+type Hero = ReturnType<typeof hero>;
 const START = [hero(1, 100), hero(2, 100)];
 
 /** At offset 10, with the heroes of `START`. */
@@ -194,7 +195,9 @@ test("damaged frames never throw or tear the cache", async (context) => {
     .writer.finish();
   for (const at of bytes.keys()) {
     for (const damage of [0, 1, 9, 11, 0x7f, 0xff]) {
-      const { node, socket, updates, rows } = await live(context);
+      const { node, socket, client, updates, rows } = await live(context);
+      const causes: unknown[] = [];
+      client.on("stopped", ({ cause }) => cause && causes.push(cause));
       const told = new Map(rows().map((row) => [row.id, row]));
       socket.receive(bytes.with(at, damage));
       for (const change of updates.flatMap((update) => update.changes.of(heroes))) {
@@ -202,6 +205,7 @@ test("damaged frames never throw or tear the cache", async (context) => {
         if (change.new) told.set(change.new.id, change.new);
       }
       assert.deepEqual(new Set(told.values()), new Set(rows()), `byte ${at} as ${damage}`);
+      assert.deepEqual(causes, []);
       node.stop();
     }
   }
@@ -233,6 +237,21 @@ test("a listener that closes the client stops the frame at a whole transaction",
   client.on("update", () => node.stop());
   socket.receive(new Frame(10).transaction().update(hero(1, 1)).transaction().update(hero(1, 2)));
   assert.deepEqual([client.status, client.cache.offset, rows()[0]], ["stopped", 11, hero(1, 1)]);
+});
+
+test("a table definition that throws stops the client before the transaction", async (context) => {
+  const error = new Error("unlucky");
+  const table = new TableDef(heroes.name, heroes.columns, heroes.key, function (row: Hero) {
+    if (row.gold === 13) throw error;
+    Object.assign(this, row);
+  });
+  const { socket, client, rows } = await live(context, { tables: [table] });
+  const call = client.call(pay, { amount: 1 });
+  socket.receive(new Frame(10).transaction().update(hero(1, 13)));
+  socket.receive(new Frame(11).transaction().update(hero(2, 5)).update(hero(1, 6)));
+  assert.equal(client.status, "stopped");
+  await assert.rejects(call, { kind: "incompatible", cause: error });
+  assert.deepEqual([client.cache.offset, rows()], [11, [hero(1, 13), hero(2, 100)]]);
 });
 
 test("wrong values are named, and never sent", async (context) => {

@@ -16,6 +16,7 @@ pub(crate) use typed::{RowTypes, decode_rows, types_agree};
 
 use crate::Reason;
 use std::any::Any;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use store::{AnyStore, Operation, Store};
 use worldkeep_protocol::TableShape;
 use worldkeep_protocol::ops::{self, Item};
@@ -89,7 +90,9 @@ impl Cache {
         let Ok(at) = self.tables.binary_search_by_key(&table, |entry| entry.id) else {
             return Err(Reason::Protocol(format!("table {table} has no shape")));
         };
-        self.tables[at].store.apply(operation, body, changes)?;
+        let store = &mut self.tables[at].store;
+        catch_unwind(AssertUnwindSafe(|| store.apply(operation, body, changes)))
+            .unwrap_or_else(|panic| Err(panicked(store.encoded_shape(), &*panic)))?;
         Ok(true)
     }
 
@@ -162,6 +165,20 @@ impl Entry {
     fn has_shape(&self, shape: &TableShape) -> bool {
         self.id == shape.table && self.store.encoded_shape() == shape.to_bytes()
     }
+}
+
+/// A row type's codec may be the program's own, and would panic again on the next connection.
+#[cold]
+fn panicked(shape: &[u8], panic: &(dyn Any + Send)) -> Reason {
+    let table = TableShape::from_bytes(shape)
+        .expect("its own encoding")
+        .name;
+    let text =
+        (panic.downcast_ref::<String>().map(String::as_str)).or(panic.downcast_ref().copied());
+    Reason::Incompatible(format!(
+        "the row type of `{table}` panicked: {}",
+        text.unwrap_or_default()
+    ))
 }
 
 /// `RowLayout` trusts its shape, and this one came over the network.

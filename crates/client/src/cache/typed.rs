@@ -9,6 +9,7 @@ use super::{DynamicRow, DynamicTable};
 use crate::Reason;
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use worldkeep_protocol::{TableShape, splice};
 use worldkeep_schema::{Codec, DecodeError, Field, Reader, Row, RowLayout, Type};
@@ -143,6 +144,22 @@ fn does_not_fit<R: Row>(error: DecodeError) -> Reason {
     Reason::Incompatible(format!("a value in `{}` does not fit: {error}", R::TABLE))
 }
 
+/// Reads with a row type that has exactly the world's types. Its codec may still refuse a valid value,
+/// and then another connection would not help. `check` tells that from a node's fault.
+#[inline]
+fn read_own<R: Row, T>(
+    reader: &mut Reader<'_>,
+    read: impl FnOnce(&mut Reader<'_>) -> Result<T, DecodeError>,
+    check: fn(&RowLayout, &mut Reader<'_>) -> Result<(), DecodeError>,
+) -> Result<T, Reason> {
+    let start = reader.rest();
+    read(reader).map_err(|error| {
+        let layout = RowLayout::new(&R::columns(), R::KEY);
+        check(&layout, &mut Reader::new(start))
+            .map_or_else(Reason::from, |()| does_not_fit::<R>(error))
+    })
+}
+
 impl Mapping {
     /// Reads a field's column, which has been checked, and writes it as the field's type.
     fn convert<R: Row>(
@@ -206,7 +223,9 @@ impl<R: Row> Binding for TypedTable<R> {
     #[inline]
     fn read_row(&self, reader: &mut Reader<'_>) -> Result<R, Reason> {
         match &self.mapping {
-            None => Ok(R::decode(reader)?),
+            None => read_own::<R, _>(reader, R::decode, |layout, it| {
+                layout.read_row(it).map(drop)
+            }),
             Some(mapping) => mapping.read_row(reader),
         }
     }
@@ -214,7 +233,9 @@ impl<R: Row> Binding for TypedTable<R> {
     #[inline]
     fn read_key(&self, reader: &mut Reader<'_>) -> Result<R::Key, Reason> {
         match &self.mapping {
-            None => Ok(R::Key::decode(reader)?),
+            None => read_own::<R, _>(reader, R::Key::decode, |layout, it| {
+                layout.read_key(it).map(drop)
+            }),
             Some(mapping) => mapping.read_key::<R>(reader),
         }
     }
@@ -224,14 +245,17 @@ impl<R: Row> Binding for TypedTable<R> {
         if let Some(mapping) = &self.mapping {
             return mapping.patch(row, reader);
         }
-        let mask = reader.take(self.column_count.div_ceil(8))?;
-        for (at, mut bits) in mask.iter().copied().enumerate() {
-            while bits != 0 {
-                row.decode_column(at * 8 + bits.trailing_zeros() as usize, reader)?;
-                bits &= bits - 1;
+        let patch = |reader: &mut Reader<'_>| {
+            let mask = reader.take(self.column_count.div_ceil(8))?;
+            for (at, mut bits) in mask.iter().copied().enumerate() {
+                while bits != 0 {
+                    row.decode_column(at * 8 + bits.trailing_zeros() as usize, reader)?;
+                    bits &= bits - 1;
+                }
             }
-        }
-        Ok(true)
+            Ok(true)
+        };
+        read_own::<R, _>(reader, patch, |layout, it| layout.skip_patch(it).map(drop))
     }
 
     fn splice_to_patch(&self, row: &R, reader: &mut Reader<'_>) -> Result<Vec<u8>, Reason> {
@@ -252,7 +276,8 @@ impl<R: Row> Binding for TypedTable<R> {
     }
 
     fn same(left: &R, right: &R) -> bool {
-        left.to_bytes() == right.to_bytes()
+        // The block is applied by now, and a change too many does no harm.
+        catch_unwind(AssertUnwindSafe(|| left.to_bytes() == right.to_bytes())).unwrap_or(false)
     }
 
     fn owns(&self, _: &R) -> bool {

@@ -5,6 +5,7 @@
 //! time. Once it has asked to disconnect, the driver must tell it nothing more of that one.
 
 use super::link_patience::LinkPatience;
+use super::panics::Interruption;
 use super::{Client, Handler};
 use crate::token::Answer;
 use crate::{Event, Reason};
@@ -76,6 +77,7 @@ pub(super) struct Session {
     due: Moment,
     /// A message that the last one had no room for.
     held_over: Option<Box<[u8]>>,
+    pub interruption: Option<Box<Interruption>>,
 }
 
 impl Session {
@@ -96,6 +98,7 @@ impl Session {
             patience: Duration::ZERO,
             due: Moment(0),
             held_over: None,
+            interruption: None,
         }
     }
 
@@ -130,6 +133,20 @@ impl Client {
     /// The next thing for the driver to do.
     #[inline]
     pub fn poll(&mut self, now: Moment, handler: &mut impl Handler) -> Option<Effect> {
+        let effect = self.poll_keeping_panic(now, handler);
+        if effect.is_none() {
+            self.pass_panic_on();
+        }
+        effect
+    }
+
+    /// For a driver that [takes the panic](Client::take_panic) when its own state allows.
+    #[inline]
+    pub(crate) fn poll_keeping_panic(
+        &mut self,
+        now: Moment,
+        handler: &mut impl Handler,
+    ) -> Option<Effect> {
         let is_due = self.next_wake().is_some_and(|wake| wake <= now);
         is_due.then(|| self.poll_due(now, handler)).flatten()
     }
@@ -138,7 +155,10 @@ impl Client {
     #[inline]
     pub fn next_wake(&self) -> Option<Moment> {
         let session = &self.session;
-        if session.must_disconnect || session.wish.is_some() || session.has_work && session.may_send
+        if session.must_disconnect
+            || session.wish.is_some()
+            || self.is_interrupted()
+            || session.has_work && session.may_send
         {
             return Some(Moment(0));
         }
@@ -213,6 +233,16 @@ impl Client {
 
     /// The connection has ended, or could not be made.
     pub fn disconnected(&mut self, now: Moment, why: impl ToString, handler: &mut impl Handler) {
+        self.disconnected_keeping_panic(now, why, handler);
+        self.pass_panic_on();
+    }
+
+    pub(crate) fn disconnected_keeping_panic(
+        &mut self,
+        now: Moment,
+        why: impl ToString,
+        handler: &mut impl Handler,
+    ) {
         if self.session.is_connected() {
             self.lose(now, Reason::Network(why.to_string()), handler);
         }
@@ -220,6 +250,10 @@ impl Client {
     }
 
     fn poll_due(&mut self, now: Moment, handler: &mut impl Handler) -> Option<Effect> {
+        self.catch_up(handler);
+        if self.is_interrupted() {
+            return None;
+        }
         if self.session.may_send {
             // After a long pause the node has dropped the connection, whatever frames are still
             // to be read. A call that was written into it would be in doubt for nothing.
@@ -232,6 +266,9 @@ impl Client {
             }
         }
         self.refuse_held_calls(now, handler);
+        if self.is_interrupted() {
+            return None;
+        }
         if let Some(wish) = self.session.wish
             && let Some(effect) = self.grant(wish, now, handler)
         {
@@ -410,15 +447,15 @@ impl Client {
             Recovery::Stop => {
                 self.session.phase = Phase::Stopped;
                 self.rest.reason = reason.clone();
-                handler(self, Event::Stopped(&reason));
+                self.tell(handler, Event::Stopped(&reason));
             }
             recovery => {
                 self.session.due = self.rest.dialer.lost(now, recovery == Recovery::Elsewhere);
                 if recovery == Recovery::SameNode {
                     self.rest.dialer.node = node;
                 }
-                handler(
-                    self,
+                self.tell(
+                    handler,
                     Event::Disconnected {
                         node,
                         reason: &reason,

@@ -21,9 +21,11 @@ struct Open<'a> {
 impl Client {
     /// One binary WebSocket message has arrived.
     pub fn received(&mut self, now: Moment, frame: &[u8], handler: &mut impl Handler) {
+        self.catch_up(handler);
         let mut changes = std::mem::take(&mut self.rest.changes);
         self.received_using(now, frame, &mut changes, handler);
         self.rest.changes = changes;
+        self.pass_panic_on();
     }
 
     /// Lets many clients share one `Changes`, which then stays in the processor's cache.
@@ -168,7 +170,7 @@ impl Client {
             call,
             bytes: open.bytes_left - bytes_left,
         };
-        handler(self, Event::Update(update));
+        self.tell(handler, Event::Update(update));
         changes.clear();
     }
 
@@ -209,8 +211,10 @@ impl Client {
     }
 
     pub(super) fn report(&mut self, call: &Finished, handler: &mut impl Handler) {
-        self.rest.calls.reporting(call.ticket);
-        handler(self, Event::Finished(call));
+        if !self.is_interrupted() {
+            self.rest.calls.reporting(call.ticket);
+        }
+        self.tell(handler, Event::Finished(call));
     }
 
     fn settle(&mut self, sequence: u64, outcome: Outcome) -> Result<Option<Finished>, Reason> {

@@ -30,7 +30,7 @@ impl Client {
             }
             (ServerMessage::Schema { hash, schema }, _) => {
                 self.rest.catalog = Some(self.rest.shared_catalog.intern(hash, schema));
-                handler(self, Event::Schema);
+                self.tell(handler, Event::Schema);
             }
             (ServerMessage::Resumed { shapes }, phase) => {
                 if phase != Phase::Syncing
@@ -42,7 +42,7 @@ impl Client {
                     ));
                 }
                 self.go_live(now);
-                handler(self, Event::Resumed);
+                self.tell(handler, Event::Resumed);
             }
             (ServerMessage::Part { bytes, is_last }, _) => {
                 if let Some(whole) = self.rest.parts.add(&bytes, is_last)? {
@@ -63,7 +63,7 @@ impl Client {
             (ServerMessage::ChangeRefused(error), _) => {
                 for ticket in self.rest.queries.answer(false)? {
                     let (ticket, error) = (Some(ticket), &error);
-                    handler(self, Event::QueryRefused { ticket, error });
+                    self.tell(handler, Event::QueryRefused { ticket, error });
                 }
             }
             (ServerMessage::QueriesSuspended(left_out), _) => {
@@ -78,8 +78,8 @@ impl Client {
                 let ticket = self.rest.questions.answer(
                     |asked| matches!(asked, ClientMessage::Query { ticket: ours, .. } if *ours == ticket),
                 )?;
-                handler(
-                    self,
+                self.tell(
+                    handler,
                     Event::Rows {
                         ticket,
                         rows: &rows,
@@ -92,8 +92,8 @@ impl Client {
             (ServerMessage::ExtendedFound { request, found, .. }, _) => {
                 let question = ClientMessage::ExtendedLookup(request);
                 let ticket = self.rest.questions.answer(|asked| *asked == question)?;
-                handler(
-                    self,
+                self.tell(
+                    handler,
                     Event::Found {
                         ticket,
                         found: &found,
@@ -122,7 +122,7 @@ impl Client {
             self.rest.token = token;
         }
         self.enter(Phase::Syncing, now, self.rest.dialer.patience());
-        handler(self, Event::Connected { node: self.node() });
+        self.tell(handler, Event::Connected { node: self.node() });
         while let Some(call) = self.rest.calls.next_forgotten() {
             self.report(&call, handler);
         }
@@ -145,7 +145,7 @@ impl Client {
         self.session.announced = offset;
         if self.follows_world() && offset > self.cache.offset {
             self.cache.offset = offset;
-            handler(self, Event::Progress(offset));
+            self.tell(handler, Event::Progress(offset));
         }
         Ok(())
     }
@@ -195,12 +195,12 @@ impl Client {
                 call: None,
                 bytes,
             };
-            handler(self, Event::Update(update));
+            self.tell(handler, Event::Update(update));
             changes.clear();
         }
         for error in &left_out {
-            handler(
-                self,
+            self.tell(
+                handler,
                 Event::QueryRefused {
                     ticket: None,
                     error,

@@ -8,6 +8,7 @@ mod drive;
 mod frame;
 mod link_patience;
 mod message;
+mod panics;
 
 pub use drive::Effect;
 
@@ -15,15 +16,15 @@ use crate::cache::RowTypes;
 use crate::calls::{Calls, Work};
 use crate::catalog::{Catalog, SharedCatalog, Target};
 use crate::dialer::Dialer;
-use crate::queries::{QUERY_BYTES_MAX, Queries, Questions};
+use crate::queries::{Queries, Questions, check_depth};
 use crate::token::{Renewal, is_same_player};
 use crate::{Cache, Changes, Config, Error, Event, Reason, Saved, Ticket};
 use drive::{Phase, Session};
 use std::sync::Arc;
 use std::time::Duration;
 use worldkeep_protocol::{
-    Action, Block, ClientMessage, HistoryMark, Parts, Publish, Query, QueryChange, QueryError,
-    QueryId,
+    Action, Block, ClientMessage, HistoryMark, Parts, Publish, QUERIES_BYTES_MAX, Query,
+    QueryChange, QueryError, QueryId,
 };
 use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX};
 use worldkeep_schema::{
@@ -31,6 +32,9 @@ use worldkeep_schema::{
 };
 
 /// Takes a client's events. It may read the cache and make requests.
+///
+/// If it panics, the panic comes out once the client is consistent, and the next poll brings the
+/// events that followed.
 pub trait Handler: FnMut(&mut Client, Event<'_>) {}
 
 impl<F: FnMut(&mut Client, Event<'_>)> Handler for F {}
@@ -265,7 +269,8 @@ impl Client {
     /// Runs a query once, and leaves the cache alone. [`Event::Rows`] answers.
     pub fn query(&mut self, query: impl Into<Query>) -> Result<Ticket, Error> {
         let query = query.into();
-        Error::check_size("the query", query.to_bytes().len(), QUERY_BYTES_MAX)?;
+        check_depth(None, &query)?;
+        Error::check_size("the query", query.to_bytes().len(), QUERIES_BYTES_MAX)?;
         let ticket = self.next_ticket();
         let question = ClientMessage::Query {
             ticket: ticket.0 as u32,
@@ -382,7 +387,6 @@ impl Client {
         Some(self.rest.calls.save(now, self.history_mark()))
     }
 
-    #[cfg(feature = "net")]
     pub(crate) fn calls_mut(&mut self) -> &mut Calls {
         &mut self.rest.calls
     }

@@ -5,13 +5,14 @@
 //!
 //! What happens while a request waits is kept for the next poll, so its handler sees every step.
 
-use super::held::HeldEvents;
 use super::{ClientId, Pool, SocketOptions, Waker};
+use crate::held::HeldEvents;
 use crate::{
     Cache, CallError, Cause, Client, Config, Error, Event, Finished, Handler, QueryRows, Status,
     Ticket,
 };
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::{Duration, Instant};
 use worldkeep_protocol::{Found, Publish, Query, QueryChange, QueryId};
 use worldkeep_schema::{Call, Offset, RequestId, Schema, Value};
@@ -236,14 +237,15 @@ impl Connection {
         self.client_mut()
             .calls_mut()
             .withhold_outcomes(is_unwatched);
-        let polled = self.poll_pool(left, |client, event| {
+        let hold = |client: &mut Client, event: Event<'_>| {
             if !take(&event) {
                 held.push(client, event);
             }
-        });
+        };
+        let polled = catch_unwind(AssertUnwindSafe(|| self.poll_pool(left, hold)));
         self.client_mut().calls_mut().withhold_outcomes(false);
         self.held = held;
-        polled
+        polled.unwrap_or_else(|panic| resume_unwind(panic))
     }
 
     fn time_left(&self, started: Instant) -> Result<Duration, Error> {
@@ -322,7 +324,9 @@ impl Connection {
         &mut self,
         mut handler: impl FnMut(&mut Client, Event<'_>),
     ) -> Result<(&mut Pool, impl PoolHandler), Error> {
-        if let Some(reason) = self.client().stop_reason() {
+        if let Some(reason) = self.client().stop_reason()
+            && !self.client().is_interrupted()
+        {
             return Err(Error::Stopped(reason.clone()));
         }
         let (last_failure, listener) = (&mut self.last_failure, &mut self.listener);
@@ -343,10 +347,10 @@ impl Connection {
                     }
                     _ => {}
                 }
-                if let Some(listener) = listener {
-                    listener(client, &event);
-                }
+                let listen = || listener.iter_mut().for_each(|it| it(client, &event));
+                let listened = catch_unwind(AssertUnwindSafe(listen));
                 handler(client, event);
+                listened.unwrap_or_else(|panic| resume_unwind(panic));
             },
         ))
     }

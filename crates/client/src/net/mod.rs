@@ -3,7 +3,6 @@
 mod blocking;
 mod datagrams;
 mod endpoint;
-mod held;
 mod link;
 mod pool;
 mod slot;

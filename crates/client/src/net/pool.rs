@@ -317,7 +317,14 @@ impl Pool {
     fn serve_queue(&mut self, handler: &mut impl FnMut(ClientId, &mut Client, Event<'_>)) {
         let round = self.queue.len();
         for position in 0..round {
-            self.serve(self.queue[position], handler);
+            let at = self.queue[position];
+            self.serve(at, handler);
+            if let Some(panic) = (self.slots[at].as_mut()).and_then(|slot| slot.client.take_panic())
+            {
+                self.queue.drain(..=position);
+                self.shared.deadline = None;
+                std::panic::resume_unwind(panic);
+            }
         }
         self.queue.drain(..round);
     }
@@ -340,7 +347,7 @@ impl Pool {
 
         let socket = slot.socket.as_ref();
         let has_input = slot.backlog.is_some() || socket.is_some_and(|socket| socket.has_input());
-        slot.queued = slot.reading && has_input;
+        slot.queued = slot.reading && has_input || slot.client.is_interrupted();
         if slot.queued {
             self.queue.push(at);
         }

@@ -76,6 +76,7 @@ impl Slot {
     /// Reads what has arrived, and does all that the client then asks for.
     #[inline]
     pub fn serve(&mut self, token: Token, shared: &mut Shared, handler: &mut impl Handler) {
+        self.client.catch_up(handler);
         if self.reading
             && let Err(error) = self.read(shared, handler)
         {
@@ -94,7 +95,7 @@ impl Slot {
             self.client.measured_round_trip(round_trip);
         }
         loop {
-            let result = match self.client.poll(shared.now, handler) {
+            let result = match self.client.poll_keeping_panic(shared.now, handler) {
                 Some(effect) => self.perform(effect, token, shared),
                 None => match self.write(shared) {
                     Ok(()) => return,
@@ -228,7 +229,8 @@ impl Slot {
     #[cold]
     fn fail(&mut self, error: io::Error, shared: &mut Shared, handler: &mut impl Handler) {
         self.hang_up(shared);
-        self.client.disconnected(shared.now, error, handler);
+        self.client
+            .disconnected_keeping_panic(shared.now, error, handler);
     }
 
     fn hang_up(&mut self, shared: &mut Shared) {

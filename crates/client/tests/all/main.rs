@@ -6,6 +6,7 @@ mod calls;
 mod connection;
 mod frames;
 mod harness;
+mod panics;
 mod queries;
 mod saves;
 mod sockets;

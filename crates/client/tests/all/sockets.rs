@@ -5,6 +5,7 @@ use crate::harness::{Hero, hero, heroes};
 use rustls::pki_types::PrivateKeyDer;
 use std::io::{Read, Write};
 use std::net::TcpListener;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tungstenite::Message;
@@ -168,4 +169,22 @@ fn bad_addresses_fail_at_once() {
         connect(&["ftp://localhost"]),
         Err(Error::Address { .. })
     ));
+}
+
+#[test]
+fn a_listener_that_panics_keeps_no_event_from_the_handler() {
+    let client = Client::new(node(None));
+    let mut connection = Connection::start(client, SocketOptions::default(), PATIENCE).unwrap();
+    connection.on_event(|_, _| panic!("a slip"));
+    let (started, mut panics, mut seen) = (Instant::now(), 0, Vec::new());
+    while panics < 2 {
+        assert!(started.elapsed() < PATIENCE);
+        let note = |_: &mut Client, event: Event<'_>| match event {
+            Event::Update(update) => seen.push(update.changes.of::<Hero>().len()),
+            _ => seen.push(0),
+        };
+        let poll = || connection.poll(Duration::from_millis(10), note).unwrap();
+        panics += usize::from(catch_unwind(AssertUnwindSafe(poll)).is_err());
+    }
+    assert_eq!(seen, [0, ROWS as usize]);
 }

@@ -141,21 +141,23 @@ namespace Worldkeep
         private void ReadColumn(int at, Reader reader, ref TRow row)
         {
             ref var column = ref columns[at];
-            if (column.Own < 0) column.Type.Convert(column.Type, reader, converted.Clear());
-            else table.Columns[column.Own].Read(column.Differs ? Converted(at, reader) : reader, ref row);
-        }
-
-        private Reader Converted(int at, Reader reader)
-        {
-            var own = table.Columns[columns[at].Own];
+            if (column.Own < 0)
+            {
+                column.Type.Convert(column.Type, reader, converted.Clear());
+                return;
+            }
+            var (own, start) = (table.Columns[column.Own], reader.Position);
             try
             {
-                columns[at].Type.Convert(own.Type, reader, converted.Clear());
-                return scratch.Over(converted);
+                if (column.Differs) column.Type.Convert(own.Type, reader, converted.Clear());
+                own.Read(column.Differs ? scratch.Over(converted) : reader, ref row);
             }
-            catch (DecodeException error)
+            catch (Exception error)
             {
-                throw Ending.Incompatible($"a value of `{shape.Name}.{own.Name}` does not fit: {error.Message}");
+                // This throws if the node is at fault. Otherwise the row type is, and another connection would not help.
+                reader.Position = start;
+                Dynamic.CodecOf(column.Type).Read(reader);
+                throw Ending.Incompatible($"a value of `{shape.Name}.{own.Name}` does not fit: {error.Message}", error);
             }
         }
     }

@@ -102,7 +102,7 @@ namespace Worldkeep
                 }
                 catch (Exception error)
                 {
-                    End(error);
+                    End(Ending.OfReading(error));
                 }
             }
             lock (room)

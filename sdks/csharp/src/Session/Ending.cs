@@ -40,7 +40,19 @@ namespace Worldkeep
     {
         public static ConnectionException Broken(string problem) => new ConnectionException(EndReason.Protocol, problem);
 
-        public static ConnectionException Incompatible(string problem) => new ConnectionException(EndReason.Incompatible, problem);
+        public static ConnectionException Incompatible(string problem, Exception cause = null) =>
+            new ConnectionException(EndReason.Incompatible, problem, cause);
+
+        /// <summary>
+        /// For what was thrown while a frame was read or applied. Any but the SDK's own comes from a row type's codec, and would
+        /// come again on the next connection.
+        /// </summary>
+        public static ConnectionException OfReading(Exception error) => error switch
+        {
+            ConnectionException reason => reason,
+            DecodeException => new ConnectionException(EndReason.Protocol, error.Message, error),
+            _ => Incompatible($"a row could not be read: {error.Message}", error),
+        };
 
         public static ConnectionException Closed() => new ConnectionException(EndReason.Closed, "the client was closed");
 

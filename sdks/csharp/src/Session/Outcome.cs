@@ -149,8 +149,9 @@ namespace Worldkeep
                 if (Kind == OutcomeKind.Committed) value = Read(name, values);
                 else if (Kind == OutcomeKind.Rejected) error = Read(name, errors);
             }
-            catch (DecodeException problem)
+            catch (Exception problem)
             {
+                // The codec may be the game's own.
                 wire = new WireOutcome { Kind = OutcomeKind.Undecodable, Offset = Offset, Message = problem.Message };
             }
         }

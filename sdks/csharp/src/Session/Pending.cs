@@ -20,8 +20,8 @@ namespace Worldkeep
         public bool IsDone { get; private set; }
 
         /// <summary>
-        /// A <see cref="QueryException"/>, or a <see cref="ConnectionException"/> if the client stopped first. Otherwise
-        /// null.
+        /// A <see cref="QueryException"/>, or a <see cref="ConnectionException"/> if the client stopped first or a
+        /// query's rows do not fit their type. Otherwise null.
         /// </summary>
         public Exception Error { get; private set; }
 
@@ -68,17 +68,38 @@ namespace Worldkeep
     internal sealed class Callbacks
     {
         private readonly Queue<Action> deferred = new Queue<Action>();
+        /// <summary>Splitting a delegate makes garbage, so it is done once for each.</summary>
+        private readonly ConditionalWeakTable<Delegate, Delegate[]> split = new();
         private List<Exception> thrown;
 
         public bool HasThrown => thrown != null;
 
-        public void Defer(Action action) => deferred.Enqueue(action);
+        public void Defer(Action actions)
+        {
+            foreach (Action action in actions.GetInvocationList()) deferred.Enqueue(action);
+        }
 
+        /// <summary>Each handler is called, whatever the ones before it throw.</summary>
         public void Raise<T>(Action<T> handlers, T argument)
+        {
+            foreach (Action<T> handler in Split(handlers)) Run(handler, argument);
+        }
+
+        public void Raise(Action handlers)
+        {
+            foreach (Action handler in Split(handlers)) Run(handler);
+        }
+
+        private Delegate[] Split(Delegate handlers) =>
+            handlers == null ? Array.Empty<Delegate>() : split.GetValue(handlers, all => all.GetInvocationList());
+
+        private void Run(Action handler) => Run(action => action(), handler);
+
+        private void Run<T>(Action<T> handler, T argument)
         {
             try
             {
-                handlers?.Invoke(argument);
+                handler(argument);
             }
             catch (Exception error)
             {
@@ -86,11 +107,9 @@ namespace Worldkeep
             }
         }
 
-        public void Raise(Action handlers) => Raise(action => action?.Invoke(), handlers);
-
         public void RunDeferred()
         {
-            while (deferred.Count > 0) Raise(deferred.Dequeue());
+            while (deferred.Count > 0) Run(deferred.Dequeue());
         }
 
         public void Rethrow()

@@ -120,7 +120,6 @@ namespace Worldkeep
                     pending.Settle(read(answer));
                 }
                 catch (Exception error)
-                    when (error is QueryException or ConnectionException or DecodeException or ArgumentException)
                 {
                     // The cache is not touched, so only this question fails.
                     pending.Settle(default, error);

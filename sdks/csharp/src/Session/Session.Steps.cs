@@ -23,13 +23,9 @@ namespace Worldkeep
                     if (now >= deadline) break;
                 }
             }
-            catch (ConnectionException error)
+            catch (Exception error)
             {
-                Lose(error);
-            }
-            catch (DecodeException error)
-            {
-                Lose(Ending.Broken(error.Message));
+                Lose(Ending.OfReading(error));
             }
             taken?.StepsTaken();
         }

@@ -31,8 +31,6 @@ namespace Worldkeep
         public const int ModuleBytesMax = 32 << 20;
         public const int ArgumentBytesMax = 64 << 10;
         public const ulong RequestsInFlightMax = 256;
-        /// <summary>A node lets 1,024 changes and questions wait for their answers. Each kind gets half.</summary>
-        public const int UnansweredMax = 512;
 
         public static Writer Start(this Writer writer, ClientMessage message) => writer.Count((int)message);
 

@@ -1,4 +1,5 @@
-//! Events that came while a blocking request waited, kept for the program's next poll.
+//! Events that came while a blocking request waited or after a handler panicked, kept for the
+//! program's next poll.
 
 use crate::{Cause, Changes, Client, Event, Finished, QueryRows, Reason, Ticket, Update};
 use std::collections::{BTreeSet, VecDeque};
@@ -11,7 +12,7 @@ const EVENTS_MAX: usize = 1 << 16;
 const BYTES_MAX: usize = worldkeep_protocol::FRAME_BYTES_MAX;
 
 #[derive(Default)]
-pub(super) struct HeldEvents {
+pub(crate) struct HeldEvents {
     /// Each with its size.
     events: VecDeque<(Held, usize)>,
     bytes: usize,
@@ -97,6 +98,7 @@ impl HeldEvents {
     }
 
     /// The program has had this call's outcome in another way.
+    #[cfg(feature = "net")]
     pub fn withdraw(&mut self, call: Ticket) {
         self.finished.remove(&call);
         self.late.retain(|late| late.ticket != call);
@@ -130,7 +132,7 @@ impl HeldEvents {
             }),
             Held::Finished(ref finished) => match self.finished.remove(&finished.ticket) {
                 true => {
-                    client.calls_mut().hand_over(finished.ticket);
+                    client.calls_mut().reporting(finished.ticket);
                     Event::Finished(finished)
                 }
                 false => return,
