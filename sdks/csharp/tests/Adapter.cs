@@ -23,6 +23,9 @@ namespace Worldkeep.Tests
             "account", Codec.U32, new[] { "id" }, Codec.U32.Field("id", (ref Purse it) => ref it.Id),
                 Codec.I64.Field("gold", (ref Purse it) => ref it.Gold));
 
+        /// <summary>What a handler throws on purpose.</summary>
+        private sealed class Slip : Exception { }
+
         private sealed class TableView
         {
             public Func<IEnumerable<object>> Rows, Changes, Events;
@@ -54,7 +57,15 @@ namespace Worldkeep.Tests
             var adapter = new Adapter((JsonObject)Json.Parse(lines.Take()));
             while (!lines.IsCompleted)
             {
-                adapter.client.PollUntil(() => lines.Count > 0, TimeSpan.FromMilliseconds(1));
+                try
+                {
+                    adapter.client.PollUntil(() => lines.Count > 0, TimeSpan.FromMilliseconds(1));
+                }
+                catch (Exception error)
+                    when (error is Slip || error is AggregateException all && all.InnerExceptions.All(it => it is Slip))
+                {
+                    Print("thrown", new JsonObject());
+                }
                 while (lines.TryTake(out string line)) adapter.Obey((JsonObject)Json.Parse(line));
             }
         }
@@ -75,6 +86,11 @@ namespace Worldkeep.Tests
             if (bindings == "gold_only") Add(Purses);
             if (bindings == null) AddGeneratedTables();
             if (bindings != "none") AddGeneratedCalls();
+            if (options.Get("throwing_handler") is true)
+            {
+                client.Updated += _ => throw new Slip();
+                client.Finished += _ => throw new Slip();
+            }
             client.Updated += update => Print(update.Cause.ToString().ToLowerInvariant(), new JsonObject
             {
                 ["offset"] = update.Offset,
@@ -240,6 +256,8 @@ namespace Worldkeep.Tests
                 string text => bound.Bind(parameter.Key, text),
                 decimal number => bound.Bind(parameter.Key, (long)number),
                 JsonObject typed when typed.Get("u64") is string digits => bound.Bind(parameter.Key, ulong.Parse(digits)),
+                JsonObject list when list.Get("numbers") is decimal count =>
+                    bound.Bind(parameter.Key, Codec.List(Codec.I32), Enumerable.Range(1000, (int)count).ToArray()),
                 var typed => bound.Bind(parameter.Key, Identity.Parse((string)((JsonObject)typed)["identity"])),
             });
 

@@ -25,10 +25,11 @@ interface Options {
   manual_acknowledge?: boolean;
   fresh_token?: boolean;
   save_in_updates?: boolean;
+  throwing_handler?: boolean;
   bindings?: "none" | "gold_only";
 }
 
-type JsonParameter = number | string | { identity: string } | { u64: string };
+type JsonParameter = number | string | { identity: string } | { u64: string } | { numbers: number };
 type JsonQuery = string | { text: string; parameters: Record<string, JsonParameter> };
 type Command =
   | { do: "change"; drop?: number[]; set?: Record<string, JsonQuery> }
@@ -73,6 +74,18 @@ class Adapter {
     // The suite saves only transfers.
     this.pending = Array.from({ length: client.pendingCalls }, () => calls.transfer);
 
+    if (options.throwing_handler) {
+      const slip = new Error("a slip");
+      for (const name of ["update", "finished"] as const) {
+        client.on(name, () => {
+          throw slip;
+        });
+      }
+      process.on("uncaughtException", (error) => {
+        if (error !== slip) throw error;
+        print("thrown", {});
+      });
+    }
     client.on("schema", (schema) => {
       for (const { name, columns } of schema.tables) this.rowTypes.set(name, { struct: columns });
     });
@@ -186,6 +199,7 @@ function toQuery(query: JsonQuery): Query {
   if (typeof query === "string") return query;
   const parameter = (json: JsonParameter): Parameter => {
     if (typeof json !== "object") return json;
+    if ("numbers" in json) return Array.from({ length: json.numbers }, (_, at) => 1000 + at);
     return "u64" in json ? BigInt(json.u64) : new Typed("identity", json.identity);
   };
   const parameters = Object.entries(query.parameters).map(([name, json]) => [

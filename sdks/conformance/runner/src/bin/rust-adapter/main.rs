@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail};
 use bindings::{Crash, Keep, Open, Relocate, Remove, Reset, Transfer, WriteNote};
 use report::{AccountGold, Reporter};
 use serde_json::Value as Json;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::Duration;
 use worldkeep_client::{
@@ -15,6 +16,9 @@ use worldkeep_client::{
     Ticket, TokenRequest,
 };
 use worldkeep_schema::{Call, Codec, RequestId, StreamId, Value};
+
+/// What a handler panics with on purpose.
+struct Slip;
 
 fn main() -> Result<()> {
     let mut pool = Pool::new()?;
@@ -46,14 +50,24 @@ fn main() -> Result<()> {
             )?,
             Err(TryRecvError::Disconnected) => return Ok(()),
             Err(TryRecvError::Empty) => {
-                pool.poll(Duration::from_secs(1), |_, client, event| {
+                let handler = |_, client: &mut Client, event: Event<'_>| {
+                    let slips = matches!(event, Event::Update(_) | Event::Finished(_));
                     let is_own = matches!(&event, Event::Update(update) if update.call.is_some());
                     reporter.event(client, event);
                     if is_own && options["save_in_updates"] == true {
                         report::saved(client);
                         client.acknowledge();
                     }
-                })?;
+                    if slips && options["throwing_handler"] == true {
+                        resume_unwind(Box::new(Slip));
+                    }
+                };
+                let poll = AssertUnwindSafe(|| pool.poll(Duration::from_secs(1), handler));
+                match catch_unwind(poll) {
+                    Ok(polled) => polled?,
+                    Err(panic) if panic.is::<Slip>() => println!(r#"{{"event": "thrown"}}"#),
+                    Err(panic) => resume_unwind(panic),
+                }
             }
         }
     }
@@ -187,7 +201,10 @@ fn query(json: &Json) -> Result<Query> {
             (Some(integer), _, _) => Value::Signed(integer),
             (_, Some(identity), _) => Value::Identity(identity.parse()?),
             (_, _, Some(digits)) => Value::Unsigned(digits.parse()?),
-            _ => text(value)?.into(),
+            _ => match value["numbers"].as_i64() {
+                Some(count) => Value::List((1000..1000 + count).map(Value::Signed).collect()),
+                None => text(value)?.into(),
+            },
         };
         query = query.bind(name, value);
     }
