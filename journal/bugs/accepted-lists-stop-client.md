@@ -20,5 +20,7 @@ client. Each SDK now refuses one that is over 32 deep, twice what a column's typ
 
 **Cost.** One message may take 5 MiB of a node while it waits, and so may one batch of an import. A message still counts toward its session thread's 128 MiB.
 
-**Tests.** `the_densest_lists_that_fit_a_message_get_a_refusal_of_their_query` in the sessions, and a test of the depth in each SDK.
+**Tests.** `the_densest_lists_that_fit_a_message_get_a_refusal_of_their_query` in the sessions, a test of the depth in each SDK, and the scenario
+`05-long-lists`. Its first version asked 150 queries of 4,000 keys as a player and had not ended after 6 minutes, in any SDK. An administrator, who has no
+share of the time to wait for, plays it in 1.4 s.
 The older test of 86,000 parameters now expects the thread's bound to close that client, and a new one reaches `TooLarge` with lists that lie about their lengths.
