@@ -15,3 +15,6 @@ to 250 ms late.
 
 **Tests.** The first three in `page.test.ts`. The first holds the panel's timer while a hero comes nearer. Its first form cleared all of the
 page's timers, which would have stopped the SDK's too.
+
+The test of the pick failed once under load. It clicked while the view still glided: 4 of 4 such clicks missed, and 0 of 4 after a second.
+One miss started a walk, and the test then waited in vain for the old place. It now lets the view settle, and puts the hero back.

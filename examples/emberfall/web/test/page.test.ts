@@ -115,14 +115,20 @@ test("a picked hero stays picked through a reload", async () => {
   const me = await puppet(lender, pass);
   await (await puppet(lender, await admit("Beside"))).standAt(40);
   await (await puppet(lender, await admit("Picked"))).standAt(80);
-  // A click can meet a passer-by.
-  await eventually(async () => {
+  const goHome = async () => {
     await me.standAt(40);
+    await page.getByText("10 m east, 0 m south").waitFor({ timeout: PATIENCE_MS / 10 });
+  };
+  // A click can meet a passer-by, or the ground, which starts a walk.
+  await eventually(async () => {
+    await goHome();
+    // The view glides after the hero.
+    await page.waitForTimeout(1000);
     const { width, height } = (await page.locator("#map").boundingBox()) ?? assert.fail("no map");
     const pixels = Math.max(width, height) / (2 * 128 * pass.view_radius);
     await page.mouse.click(width / 2 + 40 * pixels, height / 2 - 5 * pixels);
     await page.reload();
-    await page.getByText("10 m east, 0 m south").waitFor();
+    await goHome();
     assert.equal(await page.locator("#partner").textContent(), "with Picked");
   });
 });
