@@ -61,8 +61,7 @@ impl Shard {
     /// May close connections.
     pub(super) fn count_all(&mut self, now: Moment) {
         self.held = self.measure();
-        let bytes_max = self.config.queued_bytes_max - self.config.uncounted_bytes_max()
-            + self.held.asked.min(ASKED_BYTES_FREE);
+        let bytes_max = self.room() + self.held.asked.min(ASKED_BYTES_FREE);
         if self.held.bytes > bytes_max {
             self.frames.iter_mut().for_each(|frame| frame.shrink());
             self.close_furthest_behind(now, bytes_max);
@@ -70,6 +69,11 @@ impl Shard {
             self.held.is_over = self.held.bytes > bytes_max;
         }
         self.shared.forget_unused();
+    }
+
+    /// The bound, less what may be added before the next count.
+    fn room(&self) -> usize {
+        self.config.queued_bytes_max - self.config.uncounted_bytes_max()
     }
 
     fn measure(&self) -> Held {
@@ -118,7 +122,7 @@ impl Shard {
     /// Among those that are not behind, or whose end would free little, the largest holders go first.
     fn close_furthest_behind(&mut self, now: Moment, bytes_max: usize) {
         let little = bytes_max / self.status.connections.max(1) / 2;
-        let (mut holders, mut spared) = (Vec::new(), 0);
+        let (mut holders, mut spared, mut largest_reader) = (Vec::new(), 0, 0);
         for (slot, connection) in self.connections.iter().enumerate() {
             let mut bytes = self.own_bytes(slot) + self.share_of_buffers(slot);
             let behind = Some(self.time_behind(now, slot)).filter(|&it| it >= BEHIND_MIN);
@@ -126,13 +130,16 @@ impl Shard {
             if behind.is_none() && !is_stalled {
                 spared += bytes - connection.asked_bytes();
                 bytes = connection.asked_bytes();
+            } else if behind.is_none() {
+                largest_reader = largest_reader.max(bytes - connection.asked_bytes());
             }
             let rank = Some((behind, is_stalled)).filter(|_| bytes > little);
             holders.extend((bytes > 0).then_some((rank, bytes, slot)));
         }
         holders.sort_unstable();
+        // One reader always fits, or it would come back for the same bytes and be closed again.
         // Some room is always left for the others.
-        let bytes_max = bytes_max + spared.saturating_sub(bytes_max / 8 * 7);
+        let bytes_max = bytes_max + (spared + largest_reader).saturating_sub(self.room() / 8 * 7);
         let mut own_bytes: usize = (0..self.frames.len())
             .map(|slot| self.own_bytes(slot))
             .sum();

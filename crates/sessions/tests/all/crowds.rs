@@ -1,9 +1,9 @@
 //! Many watchers of the same rows, on a shard that has room for few copies of them.
 
-use crate::rig::{NOTES, Peer, Rig, hello};
+use crate::rig::{NOTES, Peer, Rig, WORLD, hello};
 use crate::{armoury, game};
 use worldkeep_logic::native_module;
-use worldkeep_protocol::{Action, ClientMessage, CloseReason, ServerMessage};
+use worldkeep_protocol::{Action, ClientMessage, CloseReason, Hello, Query, Resume, ServerMessage};
 use worldkeep_schema::Codec;
 use worldkeep_sessions::Config;
 
@@ -207,4 +207,48 @@ fn a_socket_that_takes_a_long_frame_bit_by_bit_has_not_stalled() {
         rig.take_some(readers[0]);
     }
     assert_eq!([0, 1].map(|n| rig.wire(readers[n]).closed), [false, true]);
+}
+
+/// A client comes back 300 kB behind, over a socket that takes a frame in each period.
+/// Returns whether it got it all. Its queries wait meanwhile.
+fn catches_up_past_the_bound(period_ms: u64, queries: u32) -> bool {
+    let mut rig = rig_with_room(32 << 10);
+    let author = rig.join(hello(1, &[]));
+    let first = rig.join(hello(2, &[NOTES]));
+    let resume = Some(Resume {
+        world: WORLD,
+        stream: rig.heard(first).welcome().stream,
+        acknowledged: 0,
+        offset: Some(rig.heard(first).offset),
+    });
+    rig.hang_up(first);
+    (0..10).for_each(|id| rig.write(author, id, 30_000));
+    let reader = rig.connect();
+    stall(&mut rig, &[reader]);
+    let hello = Hello {
+        resume,
+        ..hello(2, &[NOTES])
+    };
+    rig.send(reader, &ClientMessage::Hello(hello));
+    rig.run_ms(3);
+    for ticket in 0..queries {
+        let query = Query::new(format!("{NOTES} WHERE id = 99")).bind("unused", vec![0u8; 4000]);
+        rig.send(reader, &ClientMessage::Query { ticket, query });
+    }
+    for _ in 0..20 {
+        rig.run_ms(period_ms);
+        if rig.wire(reader).closed {
+            return false;
+        }
+        rig.unstall(reader);
+        stall(&mut rig, &[reader]);
+    }
+    rig.heard(reader).transactions.len() == 10
+}
+
+#[test]
+fn a_reader_that_alone_passes_the_bound_catches_up_unless_it_stalls() {
+    assert!(catches_up_past_the_bound(50, 0));
+    assert!(catches_up_past_the_bound(50, 3));
+    assert!(!catches_up_past_the_bound(1000, 0));
 }
