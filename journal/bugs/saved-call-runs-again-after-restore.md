@@ -20,7 +20,12 @@ With the old ID, seed 3690 of 5,000 failed the simulator's check of order, thoug
 started afresh when a client was told of a rollback, after which a stream may have a lower ID. It now compares these late calls with those before the
 rollback, and demands that they come before any of the new stream.
 
-Calls that were sent are still reported as unknown before the new snapshot. A save that is made between the refusal and the call's end does not
-hold the old ID, so after a restart that call is unknown as `0-0`.
+Calls that were sent are still reported as unknown before the new snapshot.
+
+At first a save that was made between the refusal and the call's end did not hold the old ID, so after a restart that call was unknown as `0-0`. The simulator's
+seed 2449 refused that. A save now has a fourth intent, `ReportUnknownAs`, with the ID. A finished call whose outcome the game has yet to take keeps its ID in the
+same way. Earlier saves load as before, but an earlier SDK cannot load one with this intent. Finishing the call at once would have needed no new format, but is the
+first version above. The simulator also forgets the order of these late calls at a restart, as it does for all others, since an older save reports them again.
 
 **Tests.** `a_saved_call_is_not_made_again_in_a_restored_world` and its namesakes in TypeScript and C#, and the scenario `09-saved-and-switched`.
+For the ID, `a_call_that_a_restore_put_in_doubt_keeps_its_id_through_a_save` and its namesakes.

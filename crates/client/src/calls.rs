@@ -57,8 +57,6 @@ struct Pending {
     barred_by_limit: Cell<bool>,
     /// The outcome under its number is another request's, or may be if it has no mark.
     id_taken: bool,
-    /// The ID under which a twin may have run it, on a stream that is gone.
-    former_id: Option<RequestId>,
     intent: Intent,
     work: Work,
 }
@@ -186,7 +184,6 @@ impl Calls {
             saved_since: Cell::new(None),
             barred_by_limit: Cell::new(false),
             id_taken: false,
-            former_id: None,
             intent: Intent::Run,
             work,
         });
@@ -331,11 +328,7 @@ impl Calls {
         {
             (self.pending.iter_mut())
                 .filter(|call| !call.may_have_run && call.saved_since.get().is_some())
-                .filter(|call| call.intent != Intent::ReportUnknown)
-                .for_each(|call| {
-                    call.intent = Intent::ReportUnknown;
-                    call.former_id = call.sequence.map(|sequence| RequestId { stream, sequence });
-                });
+                .for_each(|call| call.report_unknown(stream));
         }
         let is_on_its_way = self.pending.front().is_some_and(|call| call.may_have_run);
         // A process that has only loaded a save does not know whose the stream is.
@@ -500,7 +493,8 @@ impl Calls {
         }
         let mut unseen = std::mem::take(&mut self.unseen);
         for call in &mut unseen {
-            (call.sequence, call.intent) = (None, Intent::ReportUnknown);
+            call.report_unknown(self.stream.map_or(NO_STREAM, |(_, stream)| stream));
+            call.sequence = None;
         }
         *self = Calls {
             pending,
@@ -537,10 +531,8 @@ impl Calls {
         {
             *refusal = Refusal::Overloaded;
         }
-        if call.intent == Intent::ReportUnknown {
-            (finished.request.stream, finished.request.sequence) = (NO_STREAM, 0);
-            finished.request = call.former_id.unwrap_or(finished.request);
-            (finished.outcome, finished.id_taken) = (None, false);
+        if let Some(request) = call.unknown_as() {
+            (finished.request, finished.outcome, finished.id_taken) = (request, None, false);
         }
         finished.outcome.take_if(|_| finished.id_taken);
         finished.id_taken &= call.mark != 0;
@@ -559,6 +551,27 @@ impl Pending {
     fn cancel(&mut self) {
         if self.intent == Intent::Run {
             self.intent = Intent::Cancel;
+        }
+    }
+
+    /// `stream` is gone. The call keeps the ID that it had there, in saves too.
+    fn report_unknown(&mut self, stream: StreamId) {
+        if self.unknown_as().is_none() {
+            self.intent = self.sequence.map_or(Intent::ReportUnknown, |sequence| {
+                Intent::ReportUnknownAs(RequestId { stream, sequence })
+            });
+        }
+    }
+
+    /// The ID to report, if it is to finish as unknown whatever its outcome.
+    fn unknown_as(&self) -> Option<RequestId> {
+        match self.intent {
+            Intent::Run | Intent::Cancel => None,
+            Intent::ReportUnknown => Some(RequestId {
+                stream: NO_STREAM,
+                sequence: 0,
+            }),
+            Intent::ReportUnknownAs(request) => Some(request),
         }
     }
 
@@ -605,7 +618,6 @@ impl Pending {
             saved_since: Cell::new(None),
             barred_by_limit: Cell::new(false),
             id_taken: false,
-            former_id: None,
             intent: match (sequence, saved.intent) {
                 (None, Intent::Run) => Intent::ReportUnknown,
                 (_, intent) => intent,

@@ -1,7 +1,7 @@
 //! What a client stores to carry on in another process. The TypeScript SDK writes the same bytes.
 
 use worldkeep_protocol::HistoryMark;
-use worldkeep_schema::{Codec, DecodeError, Reader, StreamId, Type, WorldId};
+use worldkeep_schema::{Codec, DecodeError, Reader, RequestId, StreamId, Type, WorldId};
 
 /// Stands where a save of release 0.1.0 has its world's ID.
 const SIGNATURE: &[u8; 16] = b"worldkeep save 2";
@@ -50,6 +50,8 @@ pub enum Intent {
     /// It may have run under another ID, as when it was saved before it had one. It is cancelled,
     /// which keeps its place among the calls, and finishes as unknown.
     ReportUnknown,
+    /// The same for one that had this ID on a stream that is gone. It finishes under that ID.
+    ReportUnknownAs(RequestId),
 }
 
 impl Codec for Saved {

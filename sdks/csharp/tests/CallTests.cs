@@ -103,6 +103,21 @@ namespace Worldkeep.Tests
             Check.Equal("1 7-1 Unknown", Finished(node));
         }
 
+        public static void ACallThatARestorePutInDoubtKeepsItsIdThroughASave()
+        {
+            var first = new FakeNode().Live();
+            first.Client.Reconnect();
+            first.Poll();
+            Transfer(first, 1);
+            first.Client.Save();
+            first.Close(EndReason.OtherWorld);
+            var node = new FakeNode(new ClientOptions { Tables = Tables.All, Saved = first.Client.Save() }).Live();
+            Check.Equal("1:Cancelled", node.TakeRequests());
+            node.Give(node.Frame().Byte(1 << 3 | (int)ItemKind.Outcome).Byte((int)OutcomeKind.Refused)
+                .Byte((int)Refusal.Cancelled));
+            Check.Equal("1 7-1 Unknown", Finished(node));
+        }
+
         public static void AVariantThatTheWorldLacksIsNeitherSentNorRead()
         {
             WireType Prizes(params string[] names) => new WireType(TypeKind.Enum, "", names.Select(name => (name, Codec.Unit.Type)));

@@ -109,6 +109,12 @@ class Pending implements PendingCall {
     if (this.intent === "Run") this.intent = "Cancel";
   }
 
+  /** Its stream is gone. It keeps the ID that it had there, in saves too. */
+  reportUnknown(): void {
+    if (this.intent !== "ReportUnknown") this.formerId = this.request;
+    this.intent = "ReportUnknown";
+  }
+
   assign(stream: bigint, sequence: number, mark: bigint): void {
     this.sequence = sequence;
     this.mark = mark;
@@ -328,11 +334,14 @@ export class Calls {
     }
     const calls = [...this.unseen.values(), ...this.pending];
     calls.sort((left, right) => Number(!left.sequence) - Number(!right.sequence));
-    const requests = calls.map(({ sequence, label, work, definition, mark, intent }) => {
-      const { name, signature } = definition;
-      const call = work && "arguments" in work ? { name, signature, ...work } : null;
-      return { sequence: sequence ?? 0, label, call, mark, intent: { tag: intent } };
-    });
+    const requests = calls.map(
+      ({ sequence, label, work, definition, mark, intent: tag, formerId }) => {
+        const { name, signature } = definition;
+        const call = work && "arguments" in work ? { name, signature, ...work } : null;
+        const intent = formerId ? ({ tag: "ReportUnknownAs", value: formerId } as const) : { tag };
+        return { sequence: sequence ?? 0, label, call, mark, intent };
+      },
+    );
     const settled = this.lastBeforeUnseen();
     return writeSave({ ...(this.stream ?? NO_STREAM), settled, history, requests });
   }
@@ -351,7 +360,12 @@ export class Calls {
       if (sequence) pending.assign(stream, sequence, mark);
       pending.mayHaveRun = sequence > 0;
       pending.restored = true;
-      pending.intent = !sequence && intent.tag === "Run" ? "ReportUnknown" : intent.tag;
+      if (intent.tag === "ReportUnknownAs") {
+        pending.intent = "ReportUnknown";
+        pending.formerId = intent.value;
+      } else {
+        pending.intent = !sequence && intent.tag === "Run" ? "ReportUnknown" : intent.tag;
+      }
       return pending;
     });
   }
@@ -370,9 +384,7 @@ export class Calls {
   streamRefused(isSameWorld: boolean): void {
     // Unless the stream has expired, a twin may have run a saved call, however new the save is.
     for (const call of isSameWorld && this.identity !== null ? [] : this.pending) {
-      if (call.mayHaveRun || call.savedOn === null || call.intent === "ReportUnknown") continue;
-      call.intent = "ReportUnknown";
-      call.formerId = call.request;
+      if (!call.mayHaveRun && call.savedOn !== null) call.reportUnknown();
     }
     if (this.fencing) this.unfenced.delete(this.fencing);
     // A process that has only loaded a save does not know whose the stream is.
@@ -527,8 +539,8 @@ export class Calls {
   loseStream(): void {
     for (const call of this.pending) call.sequence = call.request = call.savedOn = null;
     for (const call of this.unseen.values()) {
+      call.reportUnknown();
       call.sequence = null;
-      call.intent = "ReportUnknown";
     }
     this.stream = this.nextSequence = null;
     this.sent = this.settled = this.acknowledged = this.forgettable = this.evictions = 0;

@@ -65,7 +65,7 @@ const queryError = c.struct({
 
 /** A stream and a sequence number, as `12-3`. */
 export type RequestId = string;
-const requestId = c.mapped(
+export const requestId = c.mapped(
   c.tuple(c.u64, c.counter),
   ([stream, sequence]): RequestId => `${stream}-${sequence}`,
   (id) => {

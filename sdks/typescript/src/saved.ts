@@ -2,7 +2,7 @@
 
 import { fromHex, toHex } from "./binary.js";
 import * as c from "./codec.js";
-import { historyMark } from "./protocol.js";
+import { historyMark, requestId } from "./protocol.js";
 import { typeCodec } from "./types.js";
 import { toUtf8 } from "./utf8.js";
 
@@ -27,9 +27,15 @@ const request = {
 /**
  * What is to become of a request that has no outcome yet. `ReportUnknown`: it may have run under
  * another ID, as when it was saved before it had one. It is cancelled, which keeps its place among
- * the calls, and finishes as unknown.
+ * the calls, and finishes as unknown. `ReportUnknownAs`: the same for one that had this ID on a
+ * stream that is gone. It finishes under that ID.
  */
-const intent = c.variants({ Run: c.unit, Cancel: c.unit, ReportUnknown: c.unit });
+const intent = c.variants({
+  Run: c.unit,
+  Cancel: c.unit,
+  ReportUnknown: c.unit,
+  ReportUnknownAs: requestId,
+});
 const saved = c.struct({
   ...place,
   history: c.option(historyMark),
@@ -38,7 +44,7 @@ const saved = c.struct({
 const firstRelease = c.struct({ ...place, requests: c.list(c.struct(request)) });
 
 export type Saved = c.ValueOf<typeof saved>;
-export type Intent = c.ValueOf<typeof intent>["tag"];
+export type Intent = Exclude<c.ValueOf<typeof intent>["tag"], "ReportUnknownAs">;
 
 export function writeSave(save: Saved): string {
   return SIGNATURE + toHex(c.encode(saved, save));

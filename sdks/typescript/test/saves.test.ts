@@ -32,7 +32,7 @@ function start(context: TestContext, saved?: string) {
   const finished: Finished[] = [];
   node.client.on("finished", (call) => finished.push(call));
   const results = () => finished.map(({ label, outcome }) => [label, outcome.kind]);
-  return { node, client: node.client, results };
+  return { node, client: node.client, finished, results };
 }
 
 async function actions(socket: FakeSocket): Promise<string[]> {
@@ -250,6 +250,19 @@ test("a saved call is not made again in a restored world", async (context) => {
   assert.deepEqual(await actions(next), ["Refuse"]);
   next.receive(new Frame(10).outcome(1, { tag: "Refused", value: { tag: "Cancelled" } }));
   assert.deepEqual(results(), [[9, "unknown"]]);
+});
+
+test("a call that a restore put in doubt keeps its ID through a save", async (context) => {
+  const first = start(context);
+  const socket = await connect(first.node, 1n);
+  first.client.send(pay, { amount: 1 }, 9);
+  first.client.save();
+  socket.receive(new Frame(10).message({ tag: "Close", value: { tag: "OtherWorld" } }));
+  const { node, finished } = start(context, first.client.save());
+  const next = await connect(node, 1n);
+  assert.deepEqual(await actions(next), ["Refuse"]);
+  next.receive(new Frame(10).outcome(1, { tag: "Refused", value: { tag: "Cancelled" } }));
+  assert.deepEqual(finished, [{ request: "1-1", label: 9, outcome: { kind: "unknown" } }]);
 });
 
 test("a variant that the world lacks is neither sent nor read", async (context) => {

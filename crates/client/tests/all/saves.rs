@@ -271,6 +271,21 @@ fn a_save_of_the_first_release_still_settles_its_call() {
 }
 
 #[test]
+fn a_call_that_a_restore_put_in_doubt_keeps_its_id_through_a_save() {
+    let mut first = paying();
+    first.client.save();
+    close_with(&mut first, CloseReason::OtherWorld);
+    let mut second = restarted(&first);
+    let mut greeting = epoch(1);
+    greeting.stream = 2;
+    greeting.meet(&mut second);
+    assert_eq!(actions(&mut second), [CANCEL]);
+    second.receive(Frame::from(10).outcome(1, Outcome::Refused(Refusal::Cancelled)));
+    assert!(matches!(only_result(&second), Err(CallError::Unknown(_))));
+    assert_eq!(second.seen.finished[0].request.to_string(), "1-1");
+}
+
+#[test]
 fn a_saved_call_is_not_made_again_in_a_restored_world() {
     let mut harness = paying();
     harness.client.save();

@@ -93,7 +93,7 @@ impl Witness {
     pub fn restart(&mut self) {
         self.must_be_told = false;
         self.cache = None;
-        self.last_finished = None;
+        (self.last_finished, self.last_before_rollback) = (None, None);
         self.questions.clear();
     }
 

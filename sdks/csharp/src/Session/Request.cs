@@ -12,6 +12,8 @@ namespace Worldkeep
         /// the calls, and finishes as unknown.
         /// </summary>
         ReportUnknown,
+        /// <summary>Only in a save: the same, followed by the ID that it had on a stream that is gone.</summary>
+        ReportUnknownAs,
     }
 
     /// <summary>A call or a publish without an outcome.</summary>
@@ -69,6 +71,12 @@ namespace Worldkeep
             if (Intent == Intent.Run) Intent = Intent.Cancel;
         }
 
+        /// <summary>Its stream is gone. It keeps the ID that it had there, in saves too.</summary>
+        public void ReportUnknown()
+        {
+            if (Intent != Intent.ReportUnknown) (Intent, FormerId) = (Intent.ReportUnknown, Id);
+        }
+
         public Outcome Finish(WireOutcome wire)
         {
             // A cancellation is of the ID, whoever sent it.
@@ -92,7 +100,9 @@ namespace Worldkeep
                 Signature.Error.Write(writer);
                 writer.Bytes(Body);
             }
-            writer.Varint(Mark).Count((int)Intent);
+            writer.Varint(Mark);
+            if (FormerId.Sequence == 0) writer.Count((int)Intent);
+            else writer.Count((int)Intent.ReportUnknownAs).Varint(FormerId.Stream).Varint(FormerId.Sequence);
         }
 
         public static Request Restore(Reader reader, ulong stream)
@@ -106,7 +116,9 @@ namespace Worldkeep
                     new Signature(reader.String(), WireType.Read(reader), WireType.Read(reader), WireType.Read(reader));
                 request.Body = reader.Bytes();
             }
-            (request.Mark, request.Intent) = (reader.Varint(), (Intent)reader.Variant(3));
+            (request.Mark, request.Intent) = (reader.Varint(), (Intent)reader.Variant(4));
+            if (request.Intent == Intent.ReportUnknownAs)
+                (request.Intent, request.FormerId) = (Intent.ReportUnknown, new RequestId(reader.Varint(), reader.Varint()));
             if (sequence == 0 && request.Intent == Intent.Run) request.Intent = Intent.ReportUnknown;
             return request;
         }

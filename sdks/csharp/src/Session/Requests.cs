@@ -205,8 +205,7 @@ namespace Worldkeep
             // Unless the stream has expired, a twin may have run a saved call, however new the save is.
             foreach (var request in pending.Where(request => !request.MayHaveRun && request.SavedOn != null))
             {
-                if ((!isSameWorld || identity == null) && request.Intent != Intent.ReportUnknown)
-                    (request.Intent, request.FormerId) = (Intent.ReportUnknown, request.Id);
+                if (!isSameWorld || identity == null) request.ReportUnknown();
             }
             EndFencing();
             // A process that has only loaded a save does not know whose the stream is.
@@ -326,7 +325,11 @@ namespace Worldkeep
         public void LoseStream()
         {
             foreach (var request in pending) (request.Id, request.SavedOn) = (default, null);
-            foreach (var request in unseen) (request.Id, request.Intent) = (default, Intent.ReportUnknown);
+            foreach (var request in unseen)
+            {
+                request.ReportUnknown();
+                request.Id = default;
+            }
             (world, stream, nextSequence, sent, Settled, Acknowledged, forgettable, Evictions) = (default, 0, 0, 0, 0, 0, 0, 0);
         }
 
