@@ -203,6 +203,7 @@ fn commands_that_read_the_log_choose_their_world_as_all_others_do() {
     let export = ["export", "wallet"];
     succeeds(here(&export).env("WORLDKEEP_KEYS", chosen.keys()));
     // Only the chosen world has that table.
-    let own = local.address(0).to_string();
-    fails(here(&export).env("WORLDKEEP_NODES", own), "wallet");
+    for own in [local.admin(0).url(), &local.address(0).to_string()] {
+        fails(here(&export).env("WORLDKEEP_NODES", own), "wallet");
+    }
 }

@@ -1,16 +1,12 @@
 using System;
 using System.Collections.Generic;
 using System.Text;
-using System.Text.RegularExpressions;
 
 namespace Worldkeep
 {
     /// <summary>Whose a token is.</summary>
     internal static class Tokens
     {
-        /// <summary>A JSON string, perhaps with the string that is its value, or a brace. .NET Standard has no JSON reader.</summary>
-        private const string Part = @"(""(?:[^""\\]|\\.)*"")(?:\s*:\s*(""(?:[^""\\]|\\.)*""))?|[{}]";
-
         /// <summary>
         /// A node makes an identity of a token's issuer and subject alone, but says nothing of a token that it refuses or has
         /// yet to see. So the client reads the two claims itself.
@@ -24,16 +20,36 @@ namespace Worldkeep
             string[] parts = token.Split('.');
             if (parts.Length < 2) return null;
             string base64 = parts[1].Replace('-', '+').Replace('_', '/').PadRight((parts[1].Length + 3) / 4 * 4, '=');
-            if (!Regex.IsMatch(base64, @"^[A-Za-z0-9+/]+={0,2}\z")) return null;
-            var (claims, depth) = (new Dictionary<string, string>(), 0);
-            foreach (Match part in Regex.Matches(Encoding.UTF8.GetString(Convert.FromBase64String(base64)), Part))
-            {
-                if (part.Length == 1) depth += part.Value == "{" ? 1 : -1;
-                else if (depth == 1 && part.Groups[2].Success) claims[part.Groups[1].Value] = part.Groups[2].Value;
-            }
+            Dictionary<string, string> claims;
+            try { claims = OutermostStrings(Encoding.UTF8.GetString(Convert.FromBase64String(base64))); }
+            catch (FormatException) { return null; }
             return claims.TryGetValue("\"iss\"", out string issuer) && claims.TryGetValue("\"sub\"", out string subject)
                 ? issuer + subject
                 : null;
+        }
+
+        /// <summary>The members of a JSON object whose values are strings. .NET Standard has no JSON reader.</summary>
+        private static Dictionary<string, string> OutermostStrings(string json)
+        {
+            var members = new Dictionary<string, string>();
+            (int depth, string name, char previous) = (0, "", ' ');
+            for (int at = 0; at < json.Length; at++)
+            {
+                char first = json[at];
+                if (first == '"')
+                {
+                    int start = at++;
+                    while (at < json.Length && json[at] != '"') at += json[at] == '\\' ? 2 : 1;
+                    if (at >= json.Length) break;
+                    string text = json.Substring(start, at + 1 - start);
+                    if (depth == 1 && previous == ':') members[name] = text;
+                    else name = text;
+                }
+                else if (first == '{') depth++;
+                else if (first == '}') depth--;
+                if (!char.IsWhiteSpace(first)) previous = first;
+            }
+            return members;
         }
     }
 }
