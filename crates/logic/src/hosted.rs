@@ -19,6 +19,12 @@ pub(crate) trait Runtime: Send + 'static {
     /// As [`Logic::reset`].
     fn reset(&mut self);
 
+    /// As [`Logic::retire`].
+    fn retire(&mut self);
+
+    /// As [`Logic::use_retired`].
+    fn use_retired(&mut self, is_used: bool) -> bool;
+
     /// As [`Logic::set_apart`].
     fn set_apart(&mut self, apart: bool);
 }
@@ -92,6 +98,14 @@ impl<R: Runtime> Logic for Hosted<R> {
 
     fn reset(&mut self) {
         self.runtime.reset();
+    }
+
+    fn retire(&mut self) {
+        self.runtime.retire();
+    }
+
+    fn use_retired(&mut self, is_used: bool) -> bool {
+        self.runtime.use_retired(is_used)
     }
 
     fn invoke(

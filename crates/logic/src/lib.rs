@@ -49,6 +49,17 @@ pub trait Logic: Send {
     /// Makes the next entry find the module's statics as they start. The native host cannot.
     fn reset(&mut self);
 
+    /// As [`reset`](Logic::reset), but the instance is kept, in place of any that was retired before.
+    fn retire(&mut self) {
+        self.reset();
+    }
+
+    /// Has entries run on the retired instance until this is called with `false`. If there is none,
+    /// it returns `false` and changes nothing.
+    fn use_retired(&mut self, _is_used: bool) -> bool {
+        false
+    }
+
     /// Runs a call or a hook, and replaces `reply` with its value or error.
     ///
     /// The caller has checked the access and the arguments, and undoes the transaction on any

@@ -7,7 +7,7 @@ use crate::stream::KEPT_ROOM_FACTOR;
 use crate::streams::STREAM_BYTES;
 use crate::system::{COUNTERS, RUNS, TIMERS};
 use crate::timers::stored;
-use crate::{Cause, Timer, Transaction, World};
+use crate::{Cause, Stream, Timer, Transaction, World};
 use std::collections::BTreeMap;
 use worldkeep_schema::{CallId, Codec, TableId};
 use worldkeep_store::Table;
@@ -18,6 +18,9 @@ const RESERVE_SHARE: usize = 8;
 const LARGE_SHARE: usize = 16;
 /// However full the world is, a publish may add one part in this many of the limit.
 const PUBLISH_SHARE_MIN: usize = 256;
+
+/// Under a [`Ration`], the streams of one identity share room for this many outcomes.
+const HELD_OUTCOMES_MAX: u64 = 4096;
 
 /// The least of the voters' limits. A voter's own has its number after this name.
 const LIMIT: &[u8] = b"memory";
@@ -48,6 +51,26 @@ pub struct MemoryLimit {
     /// From here on, what is large may not grow.
     pub nearly_full: usize,
     pub large: usize,
+}
+
+/// What players' streams may keep, in a world that they are about to fill.
+#[derive(Clone, Copy, Debug)]
+pub struct Ration {
+    /// For each stream, once the world is well past its limit.
+    bytes_max: Option<usize>,
+}
+
+impl Ration {
+    /// The outcomes up to this one must be acknowledged before the stream's next request has room.
+    pub fn least_acknowledged(self, world: &World, stream: &Stream) -> u64 {
+        if stream.session().admin {
+            return 0;
+        }
+        let count_max = HELD_OUTCOMES_MAX / u64::from(world.streams_held(stream.owner())).max(1);
+        let by_count = (stream.next_sequence() - 1).saturating_sub(count_max);
+        let by_size = self.bytes_max.map(|it| stream.acknowledged_to_keep(it));
+        by_count.max(by_size.unwrap_or(0))
+    }
 }
 
 /// What a transaction has done to the size of one table.
@@ -105,9 +128,16 @@ impl World {
         bytes / on_a_voter(STREAM_BYTES, 0)
     }
 
-    /// How many bytes of outcomes fit in this much of a voter's memory.
-    pub fn outcome_bytes_in(bytes: usize) -> usize {
-        bytes / on_a_voter(KEPT_ROOM_FACTOR, 1)
+    /// It begins halfway through the reserve, since a world with one table that has stopped growing
+    /// may stay at the start of it for good.
+    pub fn ration(&self) -> Option<Ration> {
+        let (limit, size) = (self.memory_limit()?, self.memory_bytes());
+        let is_needed = size >= limit.nearly_full.midpoint(limit.full)
+            && self.stream_memory_bytes() > limit.large;
+        let share = || limit.large / on_a_voter(KEPT_ROOM_FACTOR, 1) / self.stream_count().max(1);
+        is_needed.then(|| Ration {
+            bytes_max: (size >= limit.full + limit.large).then(share),
+        })
     }
 
     /// From what every voter can hold, once one of them has said so.

@@ -109,10 +109,14 @@ impl Stream {
         self.kept.len() - self.start
     }
 
-    /// About what it would keep if its owner acknowledged the outcomes up to `sequence`.
-    pub fn kept_bytes_after(&self, sequence: u64) -> usize {
-        let later = self.encoded_outcomes().filter(|(each, _)| *each > sequence);
-        later.map(|(_, bytes)| 1 + bytes.len()).sum()
+    /// How far its owner must acknowledge for it to keep at most this many bytes.
+    pub(crate) fn acknowledged_to_keep(&self, bytes_max: usize) -> u64 {
+        let (mut reader, mut through) = (Reader::new(&self.kept[self.start..]), self.acknowledged);
+        while reader.rest().len() > bytes_max {
+            reader.bytes().expect("a kept outcome");
+            through += 1;
+        }
+        through
     }
 
     /// The kept outcomes with their sequence numbers, in order.

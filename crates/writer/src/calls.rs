@@ -2,7 +2,6 @@
 //! copy of a request can run after its caller was told anything about it.
 
 use crate::Writer;
-use crate::memory::take_back;
 use crate::reserve::BRIEF_CALL;
 use crate::shares::Kind;
 use crate::turns::{Payer, Turn};
@@ -192,6 +191,11 @@ impl Writer {
     #[inline]
     fn run_call(&mut self, ticket: Ticket, call: &CallInput<'_>, sender: Sender) {
         let context = self.context(sender.principal);
+        let (entry, now) = (Entry::Call(call.call), self.ledger.now);
+        let trial = (entry, &context, call.arguments);
+        if let Err(refusal) = self.try_on_retired(trial, Some(sender), |it| it.watch_growth()) {
+            return self.refuse(ticket, Some(call.call), refusal);
+        }
         let Some(logic) = self.modules.logic() else {
             let problem = "the primary could not compile the module; hand over, or publish another";
             self.stats.failed += 1;
@@ -204,7 +208,6 @@ impl Writer {
         let (mut transaction, batch) = self.ledger.begin();
         transaction.hint(self.lead.foresight.hints(call));
         self.memory.watch(&mut transaction);
-        let entry = Entry::Call(call.call);
         let ran = logic.invoke(
             entry,
             &context,
@@ -212,15 +215,9 @@ impl Writer {
             &mut transaction,
             &mut self.reply,
         );
-        let (fits, reply_bytes) = match &ran {
-            Ok(()) => (self.memory.admit(&transaction), self.reply.len()),
-            Err(Failure::Rejected) => (Ok(()), self.reply.len()),
-            Err(Failure::Failed(problem)) => (Ok(()), problem.len()),
-        };
-        let fits =
-            fits.and_then(|()| (self.memory).admit_reply(transaction.world(), sender, reply_bytes));
-        if let Err(refusal) = fits {
-            take_back(transaction, logic);
+        if let Err(refusal) = (self.memory).admit_run(&transaction, &ran, &self.reply, Some(sender))
+        {
+            (self.memory.trials).take_back(entry, transaction, logic, now);
             return self.refuse(ticket, Some(call.call), refusal);
         }
         let outcome = match ran {

@@ -29,6 +29,7 @@ mod shedding;
 mod stats;
 mod timer_errors;
 mod timers;
+mod trials;
 mod turns;
 mod window;
 

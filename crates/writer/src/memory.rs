@@ -7,11 +7,11 @@
 use crate::Writer;
 use crate::admission::FEW_STREAMS;
 use crate::calls::{Sender, Ticket};
+use crate::trials::Trials;
 use std::collections::BTreeMap;
-use worldkeep_logic::Logic;
-use worldkeep_schema::limits::REQUESTS_IN_FLIGHT_MAX;
+use worldkeep_logic::Failure;
 use worldkeep_schema::{CallId, Principal, Refusal};
-use worldkeep_state::{Growth, Stream, Timer, Transaction, World, memory_of};
+use worldkeep_state::{Growth, Ration, Stream, Timer, Transaction, World, memory_of};
 
 /// Rows grow by less than this in the course of play, as when a number gains a digit.
 const SLIGHT_BYTES: isize = 1024;
@@ -19,8 +19,6 @@ const SLIGHT_BYTES: isize = 1024;
 const KEPT_BYTES_MIN: usize = 4 << 10;
 /// A refusal in its place would take as much.
 const SHORT_REPLY_BYTES: usize = 64;
-/// While streams are crowded, those of one identity share room for this many outcomes.
-const HELD_OUTCOMES_MAX: u64 = FEW_STREAMS as u64 * REQUESTS_IN_FLIGHT_MAX;
 
 #[derive(Clone, Copy, Default, Eq, Ord, PartialEq, PartialOrd)]
 enum Level {
@@ -36,10 +34,12 @@ enum Level {
 
 #[derive(Default)]
 pub(crate) struct Memory {
+    pub(crate) trials: Trials,
     level: Level,
     large_bytes: usize,
     /// The world is short of room, and its streams are large.
     streams_are_crowded: bool,
+    ration: Option<Ration>,
     /// How many streams there would be if they took all the room that they may.
     streams_that_fit: Option<usize>,
     refusals: u64,
@@ -53,12 +53,13 @@ impl Memory {
     /// Once in a slice is enough, since a slice adds a few megabytes at most.
     pub(crate) fn measure(&mut self, world: &World) {
         let Some(limit) = world.memory_limit() else {
-            (self.level, self.streams_are_crowded) = (Level::Roomy, false);
+            (self.level, self.streams_are_crowded, self.ration) = (Level::Roomy, false, None);
             return self.streams_that_fit = None;
         };
         let (size, of_streams) = (world.memory_bytes(), world.stream_memory_bytes());
         self.large_bytes = limit.large;
         self.streams_are_crowded = size >= limit.nearly_full && of_streams > limit.large;
+        self.ration = self.streams_are_crowded.then(|| world.ration()).flatten();
         let room =
             (limit.nearly_full.saturating_sub(size)).max(limit.large.saturating_sub(of_streams));
         self.streams_that_fit = Some(world.stream_count() + World::streams_in(room));
@@ -94,6 +95,25 @@ impl Memory {
         }
     }
 
+    /// For an entry that has run. A call has a sender, whose stream is to keep the reply.
+    #[inline]
+    pub(crate) fn admit_run(
+        &mut self,
+        transaction: &Transaction<'_>,
+        ran: &Result<(), Failure>,
+        reply: &[u8],
+        sender: Option<Sender>,
+    ) -> Result<(), Refusal> {
+        let reply_bytes = match ran {
+            Ok(()) => self.admit(transaction).map(|()| reply.len())?,
+            Err(Failure::Rejected) => reply.len(),
+            Err(Failure::Failed(problem)) => problem.len(),
+        };
+        sender.map_or(Ok(()), |sender| {
+            self.admit_reply(transaction.world(), sender, reply_bytes)
+        })
+    }
+
     #[cold]
     fn admit_growth(&mut self, transaction: &Transaction<'_>) -> Result<(), Refusal> {
         let growth = transaction.growth();
@@ -127,14 +147,10 @@ impl Memory {
         stream: &Stream,
         ticket: Ticket,
     ) -> bool {
-        if !self.streams_are_crowded || stream.session().admin {
-            return true;
-        }
-        let acknowledged = ticket.acknowledged.max(stream.acknowledged());
-        let kept = ticket.request.sequence - 1 - acknowledged;
-        let share = World::outcome_bytes_in(self.large_bytes) / world.stream_count();
-        kept * u64::from(world.streams_held(stream.owner())) <= HELD_OUTCOMES_MAX
-            && (self.level < Level::Overfull || stream.kept_bytes_after(acknowledged) <= share)
+        self.ration.is_none_or(|ration| {
+            ticket.acknowledged.max(stream.acknowledged())
+                >= ration.least_acknowledged(world, stream)
+        })
     }
 
     /// For a reply that the sender's stream is to keep, besides what it has.
@@ -155,13 +171,19 @@ impl Memory {
             && (self.level == Level::Overfull
                 || world.streams_held(identity) as usize > FEW_STREAMS);
         match is_past_sum || sender.kept_bytes > KEPT_BYTES_MIN {
-            true => self.admit_stream(),
+            true => self.refuse_for_streams(self.level >= Level::Full || self.streams_are_crowded),
             false => Ok(()),
         }
     }
 
+    /// Streams that are not large have their sixteenth however large the tables are, so that
+    /// players still get into a world whose limit was lowered, or that an upgrade counts higher.
     pub(crate) fn admit_stream(&mut self) -> Result<(), Refusal> {
-        match self.level >= Level::Full || self.streams_are_crowded {
+        self.refuse_for_streams(self.streams_are_crowded)
+    }
+
+    fn refuse_for_streams(&mut self, is_refused: bool) -> Result<(), Refusal> {
+        match is_refused {
             true => self.refuse("the streams of requests".into()),
             false => Ok(()),
         }
@@ -182,12 +204,6 @@ impl Memory {
         self.refusals += 1;
         Err(self.last_refusal.insert(Refusal::MemoryFull(name)).clone())
     }
-}
-
-/// Undoes an entry that ran and was refused, with whatever it left in the module's statics.
-pub(crate) fn take_back(transaction: Transaction<'_>, logic: &mut dyn Logic) {
-    drop(transaction);
-    logic.reset();
 }
 
 fn name_of(growth: Growth<'_>, world: &World) -> String {

@@ -6,7 +6,6 @@
 //! [`runs`](crate::runs), as is a job's pass.
 
 use crate::Writer;
-use crate::memory::take_back;
 use crate::shares::Kind;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -149,7 +148,7 @@ impl Writer {
     pub(crate) fn call_for(
         &mut self,
         timer: &mut Timer,
-        prepare: impl FnOnce(&mut Transaction<'_>, &mut Timer) -> Result<(), TransactionError>,
+        prepare: impl Fn(&mut Transaction<'_>, &mut Timer) -> Result<(), TransactionError>,
     ) -> Result<(), Undone> {
         let mut context = self.context(NOBODY);
         context.timer = Some(Firing {
@@ -160,22 +159,32 @@ impl Writer {
         let is_short = self.memory.is_short();
         let job_timer_bytes = (is_short && logic.is_job(timer.call))
             .then(|| self.ledger.begin().0.memory_of_timer(timer));
+        let begin = |transaction: &mut Transaction<'_>, timer: &mut Timer| {
+            // A run is larger than the timer that it was, and must not pay for more than that would.
+            if is_short && job_timer_bytes.is_none() && transaction.world().run(timer.id).is_some()
+            {
+                let restored = transaction
+                    .cancel(timer.id)
+                    .and_then(|_| transaction.put_timer(timer));
+                restored.expect("one timer fits in a transaction");
+            }
+            match job_timer_bytes {
+                Some(bytes) => transaction.watch_growth_of_step(timer.id, bytes),
+                None if is_short => transaction.watch_growth(),
+                None => {}
+            }
+            prepare(transaction, timer).expect("one timer fits in a transaction");
+        };
+        let (entry, now) = (Entry::Call(timer.call), self.ledger.now);
+        let trial = (entry, &context, &timer.arguments[..]);
+        (self.try_on_retired(trial, None, |it| begin(it, &mut timer.clone())))
+            .map_err(Undone::Refused)?;
+        let logic = self.modules.logic().expect("timers wait for logic");
         let (mut transaction, batch) = self.ledger.begin();
-        // A run is larger than the timer that it was, and must not pay for more than that would.
-        if is_short && job_timer_bytes.is_none() && transaction.world().run(timer.id).is_some() {
-            let restored = transaction
-                .cancel(timer.id)
-                .and_then(|_| transaction.put_timer(timer));
-            restored.expect("one timer fits in a transaction");
-        }
-        match job_timer_bytes {
-            Some(bytes) => transaction.watch_growth_of_step(timer.id, bytes),
-            None => self.memory.watch(&mut transaction),
-        }
-        prepare(&mut transaction, timer).expect("one timer fits in a transaction");
+        begin(&mut transaction, timer);
         logic
             .invoke(
-                Entry::Call(timer.call),
+                entry,
                 &context,
                 &timer.arguments,
                 &mut transaction,
@@ -183,7 +192,7 @@ impl Writer {
             )
             .map_err(Undone::Failure)?;
         if let Err(refusal) = self.memory.admit(&transaction) {
-            take_back(transaction, logic);
+            (self.memory.trials).take_back(entry, transaction, logic, now);
             return Err(Undone::Refused(refusal));
         }
         transaction.commit(&Cause::Timer(timer.call), batch);

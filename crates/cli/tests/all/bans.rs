@@ -78,6 +78,22 @@ fn a_banned_player_gets_in_nowhere_and_can_be_thrown_out() {
 }
 
 #[test]
+fn a_reader_who_is_turned_away_comes_back_to_the_same_stream() {
+    let world = club();
+    let (admin, web) = (world.cluster.admin(0), world.player(0, "ann"));
+    let who = json!([player_identity("ann").to_string()]);
+    let read = || web.query("SELECT * FROM inside", json!({}));
+    for _ in 0..20 {
+        eventually("an answer", || read().ok());
+        admin.call("ban", who.clone()).unwrap();
+        eventually("the ban", || read().err());
+        admin.call("pardon", who.clone()).unwrap();
+    }
+    let streams = admin.status().unwrap().streams;
+    assert!(streams < 15, "{streams}");
+}
+
+#[test]
 fn a_guests_token_is_renewed_at_each_visit() {
     let world = World::start(options().configure(|_, config| config.sign_in.guests = true));
     let guests = Signer::for_guests(&WorldKeys::load(&world.cluster.keys()).unwrap());

@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use worldkeep_admin::LocalOptions;
 
 use crate::world::{PROGRAM, World, eventually, options};
@@ -169,4 +169,42 @@ fn more_readers_than_a_node_keeps_sessions_for_get_one_stream_each() {
     }
     let streams = admin.status().unwrap().streams;
     assert!((READERS..READERS + 100).contains(&streams), "{streams}");
+}
+
+#[test]
+fn workers_of_one_identity_get_their_outcomes_however_full_the_world_is() {
+    const WORKERS: usize = 100;
+    let mut world = World::start(options());
+    let shop = world.player(0, "shop");
+    let open = |_| {
+        eventually("a stream", || {
+            shop.post::<Value>("/v1/streams", &json!({})).ok()
+        })
+    };
+    let streams = Vec::from_iter((0..WORKERS).map(open));
+    let work = |world: &World, sequences: std::ops::Range<u64>| {
+        std::thread::scope(|scope| {
+            for (stream, sequences) in streams.iter().zip(std::iter::repeat(sequences)) {
+                let (shop, stream) = (world.player(0, "shop"), stream["stream"].to_string());
+                scope.spawn(move || {
+                    for sequence in sequences {
+                        let id = format!("{}-{sequence}", stream.trim_matches('"'));
+                        let body = json!({ "arguments": ["x".repeat(60)], "request_id": id });
+                        eventually("an outcome", || {
+                            let answer = shop.post::<Value>("/v1/call/echo", &body).ok()?;
+                            answer.get("outcome").cloned().filter(|it| it != "pending")
+                        });
+                    }
+                });
+            }
+        });
+    };
+    work(&world, 1..66);
+    hide_secrets(&world, 48);
+    for node in 0..3 {
+        world.cluster.config_mut(node).memory_mib = Some(64);
+    }
+    (0..3).for_each(|node| world.cluster.restart(node).unwrap());
+    wait_for_limit(&world, |limit| limit == 32 * MIB);
+    work(&world, 66..70);
 }

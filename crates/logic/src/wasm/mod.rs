@@ -82,6 +82,7 @@ impl Compiler for WasmCompiler {
             ticker: self.ticker.clone(),
             instance: None,
             set_aside: None,
+            retired: None,
         })
     }
 }
@@ -91,11 +92,24 @@ struct Wasm {
     ticker: Ticker,
     instance: Option<Instance>,
     set_aside: Option<Instance>,
+    retired: Option<Instance>,
 }
 
 impl Runtime for Wasm {
     fn reset(&mut self) {
         self.instance = None;
+    }
+
+    fn retire(&mut self) {
+        self.retired = self.instance.take();
+    }
+
+    fn use_retired(&mut self, is_used: bool) -> bool {
+        let swaps = !is_used || self.retired.is_some();
+        if swaps {
+            std::mem::swap(&mut self.instance, &mut self.retired);
+        }
+        swaps
     }
 
     fn set_apart(&mut self, apart: bool) {

@@ -71,3 +71,16 @@ fn a_module_that_is_published_again_has_new_statics() {
     rig.publish(used).unwrap();
     assert_eq!(rig.call(CountCalls {}), Ok(1));
 }
+
+#[test]
+fn a_retired_instance_keeps_its_statics_to_itself() {
+    let mut rig = Rig::new(wasm_probe());
+    assert!(!rig.logic.use_retired(true));
+    (1..4).for_each(|calls| assert_eq!(rig.call(CountCalls {}), Ok(calls)));
+    rig.logic.retire();
+    assert_eq!(rig.call(CountCalls {}), Ok(1));
+    assert!(rig.logic.use_retired(true));
+    assert_eq!(rig.call(CountCalls {}), Ok(4));
+    rig.logic.use_retired(false);
+    assert_eq!(rig.call(CountCalls {}), Ok(2));
+}

@@ -106,12 +106,14 @@ impl Pool {
             Some(session) if admin || self.is_trusted(identity) => return Ok(session),
             Some(ref mut session) => {
                 session.if_unused = None;
-                self.open(caller, key, Some(session.stream)).await
+                let is_unused = session.next_sequence == 1;
+                self.open(caller, key, Some(session.stream), is_unused)
+                    .await
             }
-            None if stream.is_some() => self.open(caller, key, stream).await,
-            None => match self.open(caller, key, self.spares.take(key)).await {
+            None if stream.is_some() => self.open(caller, key, stream, false).await,
+            None => match self.open(caller, key, self.spares.take(key), true).await {
                 Err(error) if error.status == StatusCode::GONE => {
-                    self.open(caller, key, None).await
+                    self.open(caller, key, None, true).await
                 }
                 opened => opened,
             },
@@ -129,11 +131,20 @@ impl Pool {
         caller: &Caller,
         key: Key,
         stream: Option<StreamId>,
+        is_unused: bool,
     ) -> Result<Session, HttpError> {
         let (node, token) = (Arc::clone(&self.node), caller.token.clone());
         let spares = key.2.is_none().then(|| self.spares.clone());
+        let unused = spares.clone().filter(|_| is_unused);
         let opening = tokio::spawn(async move {
-            let mut session = Session::open(&node, &token, stream).await?;
+            let opened = Session::open(&node, &token, stream).await;
+            // The world still has the stream of a caller who was turned away.
+            if let (Err(error), Some(spares), Some(stream)) = (&opened, &unused, stream)
+                && error.status != StatusCode::GONE
+            {
+                spares.put(key, stream);
+            }
+            let mut session = opened?;
             session.if_unused = spares.map(|spares| Box::new(move |it| spares.put(key, it)) as _);
             Ok(session)
         });

@@ -59,7 +59,8 @@ pub(super) async fn query(
         ));
     }
     let bytes = rows.rows.len() * summary.as_ref().map_or(1, |_| Summary::MEMORY_FACTOR);
-    let text = gateway.large_answers.text();
+    let answer = gateway.large_answers.begin(caller.principal);
+    let text = answer.text();
     let write = move || {
         contain_panic(|| match summary {
             Some(summary) => rows_json(&summary.fold(&rows)?, text),
@@ -69,7 +70,7 @@ pub(super) async fn query(
     let text = match bytes <= INLINE_BYTES_MAX {
         true => write()?,
         false => {
-            let room = gateway.large_answers.reserve(bytes)?;
+            let room = answer.reserve(bytes)?;
             let making = tokio::task::spawn_blocking(move || (write(), room).0);
             making.await.expect("a panic ends the process")?
         }

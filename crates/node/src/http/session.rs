@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::sync::mpsc::{self, UnboundedReceiver};
-use worldkeep_engine::ShardPart;
+use worldkeep_engine::{CommittedPart, ShardPart};
 use worldkeep_protocol::ops::{self, Item};
 use worldkeep_protocol::{
     Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, CloseReason, Found, Hello, HelloExtension,
@@ -22,7 +22,7 @@ use worldkeep_state::Stream;
 use super::HttpError;
 use crate::node::Node;
 use crate::threads::sessions::ToSessions;
-use crate::threads::{Address, Letter};
+use crate::threads::{Address, Letter, visit};
 
 /// How many of a stream's latest outcomes stay open to look-up.
 const OUTCOMES_KEPT: usize = 64;
@@ -32,8 +32,14 @@ const KEPT_BYTES_MAX: usize = KEPT_OUTCOME_BYTES_MAX - 2 * RESULT_BYTES_MAX;
 /// Long enough for a failover.
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 
+/// A request that takes longer may be waiting for its stream to keep less.
+const RATION_CHECK_PERIOD: Duration = Duration::from_millis(250);
+
 pub(super) struct Session {
     thread: Address<ShardPart, ToSessions>,
+    committed: Address<CommittedPart>,
+    /// Whether to look at the world's ration of outcomes before the next request.
+    may_be_rationed: bool,
     number: u64,
     frames: UnboundedReceiver<Vec<u8>>,
     heard: VecDeque<Heard>,
@@ -74,12 +80,15 @@ enum Heard {
 impl Session {
     fn new(
         thread: Address<ShardPart, ToSessions>,
+        committed: Address<CommittedPart>,
         number: u64,
         frames: UnboundedReceiver<Vec<u8>>,
     ) -> Self {
         let (heard, block_offset, schema) = Default::default();
         Self {
             thread,
+            committed,
+            may_be_rationed: true,
             number,
             frames,
             heard,
@@ -118,7 +127,7 @@ impl Session {
             number,
             frames: sender,
         }));
-        let mut session = Self::new(thread, number, frames);
+        let mut session = Self::new(thread, Arc::clone(&node.router.committed), number, frames);
         let resume = stream.map(|stream| Resume {
             world,
             stream,
@@ -143,7 +152,7 @@ impl Session {
             .await?;
         // The kept outcomes follow, perhaps in later frames. A request must know of them all, to
         // acknowledge enough of them.
-        while session.acknowledged + (session.kept.len() as u64) + 1 < session.next_sequence {
+        while session.awaits_outcome() {
             session.wait_for(PATIENCE, Some).await?;
         }
         Ok(session)
@@ -199,6 +208,34 @@ impl Session {
         }
     }
 
+    /// The writer leaves a request unread while its stream keeps more than its ration, and an HTTP
+    /// caller has no way to acknowledge. Says whether it let go of anything.
+    async fn keep_to_ration(&mut self) -> bool {
+        let stream = self.stream;
+        let least = visit(&self.committed, move |committed| {
+            let world = committed.world()?;
+            Some(
+                world
+                    .ration()?
+                    .least_acknowledged(world, world.stream(stream)?),
+            )
+        });
+        // A busy thread must not hold up the request, which looks again if it has to wait.
+        let least = tokio::time::timeout(RATION_CHECK_PERIOD, least).await;
+        let (least, before) = (least.ok().flatten(), self.acknowledged);
+        self.may_be_rationed = least.is_some();
+        while Some(self.acknowledged) < least
+            && self.kept.pop_front_if(|kept| !kept.is_an_sdks).is_some()
+        {
+            self.acknowledged += 1;
+        }
+        self.acknowledged > before
+    }
+
+    fn awaits_outcome(&self) -> bool {
+        self.acknowledged + (self.kept.len() as u64) + 1 < self.next_sequence
+    }
+
     /// After an error the request may or may not have run.
     pub async fn request(
         &mut self,
@@ -214,6 +251,9 @@ impl Session {
         mark: Option<u64>,
         patience: Duration,
     ) -> Result<Outcome, HttpError> {
+        if self.may_be_rationed && !self.kept.is_empty() {
+            self.keep_to_ration().await;
+        }
         let sequence = self.next_sequence;
         self.next_sequence += 1;
         self.make_room_for(&action);
@@ -295,6 +335,7 @@ impl Session {
     ) -> Result<T, HttpError> {
         let start = tokio::time::Instant::now();
         let (deadline, mut heartbeat) = (start + patience, start + CLIENT_HEARTBEAT_PERIOD);
+        let mut check = start + RATION_CHECK_PERIOD;
         loop {
             while let Some(heard) = self.heard.pop_front() {
                 if let Heard::Message(message) = &heard
@@ -307,9 +348,16 @@ impl Session {
                     return Ok(picked);
                 }
             }
-            match tokio::time::timeout_at(deadline.min(heartbeat), self.frames.recv()).await {
+            let wake = deadline.min(heartbeat).min(check);
+            match tokio::time::timeout_at(wake, self.frames.recv()).await {
                 Ok(Some(frame)) => self.read(&frame),
                 Ok(None) => return Err(HttpError::unavailable("the session ended")),
+                Err(_) if check < deadline.min(heartbeat) => {
+                    if self.awaits_outcome() && self.keep_to_ration().await {
+                        self.send(ClientMessage::Acknowledge(self.acknowledged));
+                    }
+                    check = tokio::time::Instant::now() + RATION_CHECK_PERIOD;
+                }
                 Err(_) if heartbeat < deadline => {
                     heartbeat += CLIENT_HEARTBEAT_PERIOD;
                     self.send(ClientMessage::Acknowledge(self.acknowledged));
@@ -404,7 +452,7 @@ mod tests {
     #[test]
     fn an_idle_session_is_over_at_its_close_although_its_channel_is_still_open() {
         let (thread, frames) = mpsc::unbounded_channel();
-        let mut session = Session::new(Mailbox::new(), 0, frames);
+        let mut session = Session::new(Mailbox::new(), Mailbox::new(), 0, frames);
         assert!(session.catch_up());
         let mut frame = Offset(0).to_bytes();
         ops::write_message(&mut frame, &ServerMessage::Close(CloseReason::Superseded));

@@ -10,12 +10,11 @@
 use super::{NotYet, over_limit};
 use crate::Writer;
 use crate::calls::{owner_of, shortened};
-use crate::memory::take_back;
 use crate::modules::Compiled;
 use worldkeep_logic::{Entry, Failure, Hook};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::Codec;
-use worldkeep_state::{Cause, Session, Status};
+use worldkeep_state::{Cause, Session, Status, Transaction};
 
 const TIMERS_WAIT: &str = "timers are overdue, and wait for room on the voters' disks";
 
@@ -107,11 +106,22 @@ impl Writer {
     fn run_hook(&mut self, hook: Hook, session: Session, when: When) {
         self.stats.hooks_run += 1;
         let context = self.context(owner_of(&session));
+        let (entry, now) = (Entry::Hook(hook), self.ledger.now);
+        let log_in = |transaction: &mut Transaction<'_>| {
+            transaction.assume_online(session.owner, true);
+            transaction.watch_growth();
+        };
+        if hook == Hook::Connect
+            && !session.admin
+            && let Err(refusal) = self.try_on_retired((entry, &context, &[]), None, log_in)
+        {
+            let refused = Cause::OpenRefused(session.attachment, over_limit(refusal));
+            return self.ledger.record(&refused);
+        }
         let logic = self.modules.logic().expect("logic that has the hook");
         let (mut transaction, batch) = self.ledger.begin();
         transaction.assume_online(session.owner, hook == Hook::Connect);
         self.memory.watch(&mut transaction);
-        let entry = Entry::Hook(hook);
         let failure = match logic.invoke(entry, &context, &[], &mut transaction, &mut self.reply) {
             // Without its changes, the game would take the player to be online for good.
             Ok(())
@@ -119,7 +129,7 @@ impl Writer {
                     && when != When::Now
                     && self.memory.admit_logout(&transaction).is_err() =>
             {
-                take_back(transaction, logic);
+                (self.memory.trials).take_back(entry, transaction, logic, now);
                 return self.linger(session);
             }
             // An administrator must be able to get in.
@@ -128,7 +138,7 @@ impl Writer {
                     && !session.admin
                     && let Err(refusal) = self.memory.admit(&transaction) =>
             {
-                take_back(transaction, logic);
+                (self.memory.trials).take_back(entry, transaction, logic, now);
                 let refused = Cause::OpenRefused(session.attachment, over_limit(refusal));
                 return self.ledger.record(&refused);
             }

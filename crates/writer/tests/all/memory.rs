@@ -1,5 +1,5 @@
 use crate::rig::{ADMIN, Client, Rig, identity, millis, publish};
-use crate::statics::ENTRIES;
+use crate::statics::{ENTRIES, RETIRED};
 use worldkeep_protocol::{Action, CloseReason};
 use worldkeep_schema::{Outcome, Refusal};
 use worldkeep_state::Input;
@@ -150,7 +150,7 @@ fn past_the_limit_nothing_grows_but_logouts_and_administrators_pass() {
         full("the table `upload`")
     );
     assert!(is_committed(&put(&mut rig, &mut player, 0, 10_000)));
-    for (stream, name) in [(None, "streams"), (Some(quiet.stream), "`visit`")] {
+    for (stream, name) in [(None, "`visit`"), (Some(quiet.stream), "`visit`")] {
         let open = rig.open_input(2, true, stream);
         let refused = rig.try_open(&open).unwrap_err();
         assert!(
@@ -284,6 +284,40 @@ fn whatever_is_refused_for_memory_leaves_nothing_in_statics() {
     assert_eq!(ENTRIES.get(), 0, "after a login");
     rig.send_and_settle(&player.detach(true));
     assert_eq!(ENTRIES.get(), 0, "after a logout");
+}
+
+#[test]
+fn many_refusals_cost_few_instances_and_hold_up_no_call_that_fits() {
+    let (mut rig, mut player) = limited_to(LIMIT);
+    RETIRED.set(Some(0));
+    let next = fill(&mut rig, &mut player);
+    for id in next..next + 100 {
+        assert!(!is_committed(&put(&mut rig, &mut player, id, 10_000)));
+    }
+    assert_eq!((RETIRED.get(), ENTRIES.get()), (Some(1), 0));
+    assert!(is_committed(&put(&mut rig, &mut player, 0, 10_000)));
+    assert_eq!(ENTRIES.get(), 1);
+    for id in next..next + 100 {
+        rig.ask(&mut player, rig.call("put_soon", (id, 10_000u32)));
+    }
+    rig.run_seconds(5);
+    assert!(rig.primary.memory_refusals().0 > 400);
+    assert!(RETIRED.get() < Some(8), "{:?}", RETIRED.get());
+}
+
+#[test]
+fn a_world_whose_tables_are_past_its_limit_still_gives_streams_until_they_are_large() {
+    let (mut rig, ..) = well_past_its_limit();
+    let mut newcomer = rig.open(2, false);
+    assert!(is_committed(
+        &rig.ask(&mut newcomer, rig.call("echo", 0u32))
+    ));
+    let refused = (100..20_000).find(|&number| {
+        let input = rig.open_input(number, false, None);
+        rig.try_open(&input).is_err()
+    });
+    assert!(refused > Some(400), "{refused:?}");
+    assert!(rig.committed.stream_memory_bytes() < LIMIT / 15);
 }
 
 /// Opens streams for one player, until it gets no more.

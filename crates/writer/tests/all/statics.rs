@@ -10,6 +10,9 @@ use worldkeep_state::Transaction;
 thread_local! {
     /// The entries since the last reset.
     pub static ENTRIES: Cell<u32> = const { Cell::new(0) };
+    /// How many instances were retired. They are kept for trials only once this is set.
+    pub static RETIRED: Cell<Option<u32>> = const { Cell::new(None) };
+    static ENTRIES_OF_OTHER: Cell<u32> = const { Cell::new(0) };
 }
 
 pub struct Counting(pub Box<dyn Logic>);
@@ -18,6 +21,19 @@ impl Logic for Counting {
     fn reset(&mut self) {
         ENTRIES.set(0);
         self.0.reset();
+    }
+
+    fn retire(&mut self) {
+        RETIRED.set(RETIRED.get().map(|count| count + 1));
+        self.reset();
+    }
+
+    fn use_retired(&mut self, _: bool) -> bool {
+        let has_one = RETIRED.get() > Some(0);
+        if has_one {
+            ENTRIES.set(ENTRIES_OF_OTHER.replace(ENTRIES.get()));
+        }
+        has_one
     }
 
     fn invoke(

@@ -23,6 +23,11 @@ pub fn ban(cx: &Context, who: Identity) {
 }
 
 #[call(admin)]
+pub fn pardon(cx: &Context, who: Identity) {
+    cx.delete::<Banned>(&who);
+}
+
+#[call(admin)]
 pub fn kick(cx: &Context, who: Identity, reason: String) {
     cx.end_sessions(who, &reason);
 }
@@ -53,7 +58,7 @@ fn leave(cx: &Context) -> Result<()> {
 
 module! {
     tables: [Inside, Banned],
-    calls: [Ban, Kick, Resign, Arrivals],
+    calls: [Ban, Pardon, Kick, Resign, Arrivals],
     connect: enter,
     disconnect: leave,
 }
