@@ -63,11 +63,22 @@ pub enum Test {
         right: usize,
     },
     /// Whether the rule lets through what the query asks for. It looks at no column.
-    Verdict {
-        holds: bool,
-        /// Keeps different guesses apart, so that their number does not depend on which hold.
-        guess: u64,
-    },
+    Verdict(Verdict),
+}
+
+/// On a query's guess at what one branch of a rule opens. It is a filter's last test.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+pub struct Verdict {
+    pub holds: bool,
+    /// Whether the guess holds in the columns of the filter's key, whatever it does in the others.
+    pub has_key: bool,
+    /// Keeps different guesses apart, so that their number does not depend on which hold.
+    pub guess: u64,
+    /// The columns that the branch constrains, and those of them that the query does too.
+    pub ruled: ColumnMask,
+    pub guessed: ColumnMask,
+    /// How many of the filter's first tests are the branch's comparisons of two columns.
+    pub comparisons: u32,
 }
 
 impl Test {
@@ -85,7 +96,7 @@ impl Test {
                 comparison,
                 right,
             } => comparison.holds(&table.value(row, *left), &table.value(row, *right)),
-            Test::Verdict { holds, .. } => *holds,
+            Test::Verdict(verdict) => verdict.holds,
         }
     }
 
@@ -98,7 +109,7 @@ impl Test {
             + match self {
                 Test::Within { low, high, .. } => bound(low) + bound(high),
                 Test::NoneOf { values, .. } => values.iter().map(Scalar::bytes).sum(),
-                Test::Columns { .. } | Test::Verdict { .. } => 0,
+                Test::Columns { .. } | Test::Verdict(_) => 0,
             }
     }
 
@@ -106,7 +117,7 @@ impl Test {
         match *self {
             Test::Within { column, .. } | Test::NoneOf { column, .. } => 1 << column,
             Test::Columns { left, right, .. } => 1 << left | 1 << right,
-            Test::Verdict { .. } => 0,
+            Test::Verdict(_) => 0,
         }
     }
 }
@@ -162,6 +173,14 @@ impl Filter {
     #[inline]
     pub fn passes_tests(&self, table: &Table, row: &[u8]) -> bool {
         self.tests.iter().all(|test| test.passes(table, row))
+    }
+
+    #[inline]
+    pub fn verdict(&self) -> Option<&Verdict> {
+        match self.tests.last()? {
+            Test::Verdict(verdict) => Some(verdict),
+            _ => None,
+        }
     }
 
     /// The time that matching `row` may take, in rows of a few bytes under one test.

@@ -30,6 +30,8 @@ pub(crate) struct Shape {
     /// The columns that it constrains by itself, and those that it does through a link.
     pub constrained: ColumnMask,
     pub linked: ColumnMask,
+    /// The columns that its text alone fixes, so that there is nothing to guess.
+    pub stated: ColumnMask,
     /// Whether all that it opens can be said as one set of conditions, in which no key comes twice.
     pub is_one_permit: bool,
 }
@@ -118,6 +120,14 @@ impl Shape {
                 shape.tests += 1;
             }
         }
+        let unstated = step.conditions.iter().filter(|(_, condition)| {
+            !matches!(
+                condition,
+                Condition::Compare(Comparison::Equal, Term::Constant(_) | Term::Viewer)
+                    | Condition::Null { negated: false }
+            )
+        });
+        shape.stated.0 = unstated.fold(shape.equal.0, |mask, (column, _)| mask & !(1 << column));
         for joined in &branch.links {
             let known = (joined.on.iter()).fold(joined.step.fixed().0, |m, on| m | 1 << on.1);
             shape.links.push(link(joined.step.table, known));

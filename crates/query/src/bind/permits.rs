@@ -31,6 +31,7 @@ static NO_RULE: Shape = Shape {
     is_looked_up: false,
     constrained: ColumnMask(0),
     linked: ColumnMask(0),
+    stated: ColumnMask(0),
     is_one_permit: true,
 };
 
@@ -160,7 +161,16 @@ impl<'a> Binder<'a, '_, '_> {
                     both.multiply(&mut self.scratch, &mut *give);
                 }
             } else {
-                select_with_verdicts((own, guessed), (permits, branch), &mut self.scratch, give);
+                let ruled = ColumnMask(match purpose {
+                    Purpose::Rows { .. } => shape.constrained.0,
+                    Purpose::Partners => shape.constrained.0 | shape.linked.0,
+                });
+                select_with_verdicts(
+                    (own, guessed, ruled),
+                    (permits, branch),
+                    &mut self.scratch,
+                    give,
+                );
             }
             debug_assert!(made <= selected.most, "more selections than were paid for");
             all = match purpose {
@@ -194,7 +204,7 @@ impl<'a> Binder<'a, '_, '_> {
                 0
             });
         };
-        let guessed = ColumnMask(asked.0 & shape.constrained.0);
+        let guessed = ColumnMask(asked.0 & shape.constrained.0 & !shape.stated.0);
         if !shape.is_looked_up || guessed.is_empty() || table.holds_events() {
             return ColumnMask(0);
         }

@@ -5,6 +5,7 @@
 //! they are read from the last to the first.
 
 use super::Snapshot;
+use super::guesses::searched_filter;
 use super::path::{self, KeyRange};
 use crate::budget::work;
 use std::ops::Bound::{Excluded, Included};
@@ -77,9 +78,12 @@ impl Cursor {
         (order, count): (&Order, usize),
     ) -> Option<(Cursor, Vec<u16>)> {
         let walk = snapshot.best_walk(selection, order, count)?;
-        let filter = selection.filter.clone();
+        let filter = searched_filter(selection).into_owned();
         let range = KeyRange::new(snapshot.catalog.table(filter.table), walk.path, &filter);
-        let rest = Rest::range(range, walk.path, walk.descending);
+        let rest = match snapshot.skips_path(&selection.filter, &selection.links, walk.path) {
+            true => Rest::Nothing,
+            false => Rest::range(range, walk.path, walk.descending),
+        };
         Some((Cursor { filter, rest }, walk.columns))
     }
 

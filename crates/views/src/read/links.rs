@@ -3,7 +3,7 @@
 //! Rows with the same values have the same partners, so a search that had to pass over any is not
 //! repeated. One hidden partner would otherwise be counted once for every row that joins it.
 
-use super::Snapshot;
+use super::{Snapshot, guesses};
 use crate::budget::work;
 use std::collections::BTreeMap;
 use worldkeep_query::{Filter, Key, Link, Selection};
@@ -30,6 +30,13 @@ impl<'a, 'b, 's> Links<'a, 'b, 's> {
 
     #[inline]
     pub fn hold_for(&mut self, row: &[u8]) -> bool {
+        if guesses::is_wrong(self.selection) {
+            // It goes as far as a row that a right guess finds hidden.
+            let links = self.selection.links.iter().enumerate();
+            let mut of_rule = links.filter(|(_, link)| link.kind.of_rule);
+            of_rule.all(|(at, link)| self.has_partner((at, link), row) != link.kind.negated);
+            return false;
+        }
         self.first_failed(row).is_none()
     }
 

@@ -1,6 +1,7 @@
 //! Reads the rows of a selection, at the latest offset or at any that the history reaches.
 
 mod cursor;
+mod guesses;
 mod hidden;
 mod links;
 mod ordered;
@@ -141,9 +142,14 @@ impl<'a, 'b> Snapshot<'a, 'b> {
     #[inline]
     pub fn for_each(self, selection: &Selection, mut visit: impl FnMut(&'a [u8]) -> bool) {
         let mut links = Links::new(self, selection);
-        let Some(link) = self.best_link(selection) else {
+        let link = self.best_link(selection);
+        if self.skips_search(selection, link) {
+            return;
+        }
+        let filter = &*guesses::searched_filter(selection);
+        let Some(link) = link else {
             let linked = |row: &&[u8]| links.hold_for(row);
-            self.scan(&selection.filter).filter(linked).all(visit);
+            self.scan(filter).filter(linked).all(visit);
             return;
         };
         let (table, far) = self.tables(selection, link);
@@ -155,8 +161,8 @@ impl<'a, 'b> Snapshot<'a, 'b> {
                 .for_each(|it| _ = self.budget.spend(it.key.len() / work::BYTES_PER_ROW));
             // Partners with the same values lead to the same rows, and all others to other rows.
             (joined.filter(|joined| seen.insert(joined.key.clone()))).is_none_or(|joined| {
-                let joined = joined.with_key_of(&selection.filter, table);
-                (self.scan_both(&joined, Some(&selection.filter)))
+                let joined = joined.with_key_of(filter, table);
+                (self.scan_both(&joined, Some(filter)))
                     .filter(|row| links.hold_for(row))
                     .all(&mut visit)
             })

@@ -4,6 +4,7 @@
 //! agrees on only the leading columns serves too, with ties read whole. Else all rows are sorted.
 
 use super::Snapshot;
+use super::guesses::searched_filter;
 use super::links::Links;
 use super::path::{self, KeyRange, Stored};
 use crate::budget::work;
@@ -241,7 +242,10 @@ impl<'a> Snapshot<'a, '_> {
         (start_row, count): (Option<&[u8]>, usize),
         mut offer: impl FnMut(&'a [u8]) -> bool,
     ) {
-        let filter = &selection.filter;
+        if self.skips_path(&selection.filter, &selection.links, walk.path) {
+            return;
+        }
+        let filter = &*searched_filter(selection);
         let table = self.catalog.table(filter.table);
         let stored = walk.open(self.stored(table), (table, filter), start_row);
         let mut scan = self.scan_stored((filter, None), (stored, false));

@@ -4,6 +4,7 @@
 
 use super::Snapshot;
 use super::cursor::Cursor;
+use super::guesses::searched_filter;
 use super::links::Links;
 use super::ordered::ties;
 use crate::budget::work;
@@ -53,7 +54,13 @@ impl Pass {
                 left: first.1,
                 last: None,
             });
-        } else if let Some(link) = snapshot.best_link(selection) {
+            return pass;
+        }
+        let link = snapshot.best_link(selection);
+        if snapshot.skips_search(selection, link) {
+            return pass;
+        }
+        if let Some(link) = link {
             pass.partners = Some(Partners {
                 link: link.clone(),
                 cursor: Cursor::new(snapshot, link.filter.clone()),
@@ -61,7 +68,10 @@ impl Pass {
                 seen: HashSet::new(),
             });
         } else {
-            (pass.cursors).push(Cursor::new(snapshot, selection.filter.clone()));
+            (pass.cursors).push(Cursor::new(
+                snapshot,
+                searched_filter(selection).into_owned(),
+            ));
         }
         pass
     }
@@ -112,7 +122,8 @@ impl Pass {
         cursor.read(snapshot, count, rows);
         let table = snapshot.catalog.table(selection.filter.table);
         if self.partners.is_some() {
-            rows.retain(|row| selection.filter.matches(table, row));
+            let filter = searched_filter(selection);
+            rows.retain(|row| filter.matches(table, row));
         }
         let mut links = Links::new(snapshot, selection);
         rows.retain(|row| links.hold_for(row));

@@ -474,3 +474,63 @@ fn the_limit_on_rows_does_not_show_in_how_many_ways_a_row_is_visible() {
     });
     assert_eq!(is_refused[0], is_refused[1], "counted twice");
 }
+
+#[test]
+fn a_key_that_the_rule_does_not_open_costs_none_of_its_rows() {
+    const MINE: &str = "channel IN (SELECT channel FROM member WHERE who = :viewer)";
+    let rules = [
+        MINE.to_owned(),
+        format!("{MINE} AND deleted = 0"),
+        format!("{MINE} AND id NOT IN (SELECT id FROM muted)"),
+        "EXISTS (SELECT 1 FROM member m WHERE m.who = :viewer \
+         AND m.channel = message.channel AND message.at > m.since)"
+            .to_owned(),
+    ];
+    let columns = [
+        ("channel", Type::U32),
+        ("who", Type::Identity),
+        ("since", Type::U32),
+    ];
+    for rule in rules {
+        let member = table("member", &columns).hashed("who").private();
+        let message = numbers("message", "id channel at deleted").ordered("channel at");
+        let muted = numbers("muted", "id").private();
+        let mut stage = Stage::new(schema([member, muted, message.rule(&rule)]));
+        stage.fill("message", 20_000, |n| row![n, 1, n, u32::from(n < 9)]);
+        stage.put("member", row![2, identity(1), 5]);
+        stage.put("message", row![20_000, 2, 7, 0]);
+        for rest in ["", "AND deleted = 0", "ORDER BY at DESC LIMIT 50"] {
+            let text = format!("SELECT * FROM message WHERE channel IN (1, 2) AND at > 0 {rest}");
+            let work = stage.real_work(1, Query::new(&text)).unwrap();
+            assert!(work < 2000, "{work}: {text} under {rule}");
+            assert_eq!(stage.ask(1, &*text).unwrap().len(), 1);
+        }
+    }
+}
+
+/// Relics at site 4711, all of which are buried, for a player whose quest is at `site`.
+fn hunt(site: u32) -> Stage {
+    let relic = numbers("relic", "id site kind").ordered("site kind").rule(
+        "site IN (SELECT site FROM quest WHERE id = 1) AND id NOT IN (SELECT id FROM buried)",
+    );
+    let (quest, buried) = (numbers("quest", "id site"), numbers("buried", "id"));
+    let mut stage = Stage::new(schema([quest.private(), buried.private(), relic]));
+    stage.put("quest", row![1, site]);
+    stage.fill("buried", 3000, |n| row![n]);
+    stage.fill("relic", 3000, |n| row![n, 4711, n]);
+    stage
+}
+
+#[test]
+fn a_wrong_guess_meets_the_rules_join_as_a_right_one_does() {
+    for rest in ["", "ORDER BY kind LIMIT 5"] {
+        let work = |stage: &mut Stage, guess: &str| {
+            let text = format!("SELECT * FROM relic WHERE {guess} {rest}");
+            stage.real_work(1, Query::new(text)).unwrap()
+        };
+        let [right, wrong] = ["site >= 4000", "site >= 5000"].map(|it| work(&mut hunt(4711), it));
+        assert_eq!(right, wrong);
+        let [right, wrong] = [4711, 5].map(|site| work(&mut hunt(site), "site = 4711"));
+        assert_eq!(right, wrong);
+    }
+}
