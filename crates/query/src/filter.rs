@@ -187,7 +187,8 @@ impl Filter {
     #[inline]
     pub fn work(&self, row: &[u8]) -> usize {
         const BYTES_PER_ROW: usize = 256;
-        1 + self.tests.len() / 3 + self.tests.len() * row.len() / BYTES_PER_ROW
+        let tests = self.tests.len() - usize::from(self.verdict().is_some());
+        1 + tests / 3 + tests * row.len() / BYTES_PER_ROW
     }
 
     /// Every column that decides whether a row matches.

@@ -111,11 +111,7 @@ impl<'a> Binder<'a, '_, '_> {
     ) -> Result<Selected> {
         let Some(rule) = self.plan.rule(own.domains.table.id()) else {
             own.domains.settle(ColumnMask(0));
-            let selected = self.price(
-                own,
-                (&NO_RULE, Opened::new(&NO_RULE, &[])),
-                (purpose, false),
-            )?;
+            let selected = self.price(own, (&NO_RULE, Opened::new(&NO_RULE, &[])), purpose)?;
             if selected.most > 0 {
                 own.multiply(&mut self.scratch, give);
             }
@@ -143,7 +139,7 @@ impl<'a> Binder<'a, '_, '_> {
                 Opened::new(shape, &permits),
                 self.guessed(own, shape, purpose),
             );
-            let selected = self.price(own, (shape, opened), (purpose, !guessed.is_empty()))?;
+            let selected = self.price(own, (shape, opened), purpose)?;
             let mut made = 0;
             let give = &mut |selection: Selection| {
                 made += 1;
@@ -229,7 +225,7 @@ impl<'a> Binder<'a, '_, '_> {
         &mut self,
         own: &Conditions,
         (shape, opened): (&Shape, Opened),
-        (purpose, has_verdicts): (Purpose, bool),
+        purpose: Purpose,
     ) -> Result<Selected> {
         let (keys, mut filters) = (self.pay_for_filters(own)?, SmallVec::<[Filter; 1]>::new());
         if keys > 0 {
@@ -245,8 +241,7 @@ impl<'a> Binder<'a, '_, '_> {
         let spares = own.choices().map(|join| join.selected.spare);
         let own_tests = filters.iter().map(|filter| filter.tests.len()).max();
         let partner_tests: usize = own.joins.iter().map(|join| join.selected.tests).sum();
-        let tests =
-            own_tests.unwrap_or(0) + partner_tests + shape.tests + usize::from(has_verdicts);
+        let tests = own_tests.unwrap_or(0) + partner_tests + shape.tests;
         let selected = Selected {
             most: filters.len().saturating_mul(copies),
             spare: spares.fold(permitted.min(FREE_PERMITS), usize::max),

@@ -287,10 +287,11 @@ impl<'a> Snapshot<'a, '_> {
             return None;
         }
         let least = work_per_row(search.tests, search.links.len());
-        // Testing a row costs by its width, which no rough size bounds.
-        if search.tests > 0 {
-            return Some(PREPAID_ROWS_MAX * least);
-        }
+        // Testing a row costs by its width, which no rough size bounds. Looking up its partners does not.
+        let width = match search.tests {
+            0 => 0,
+            tests => PREPAID_ROWS_MAX * work_per_row(tests, 0),
+        };
         let crowded = search.links.iter().filter(|(_, is_unique)| !is_unique);
         let partners: usize = crowded.map(|&(far, _)| self.rough_rows(far)).sum();
         let rows = if is_one {
@@ -298,7 +299,7 @@ impl<'a> Snapshot<'a, '_> {
         } else {
             self.rough_rows(form.table)
         };
-        Some((rows * (least + partners)).min(PREPAID_ROWS_MAX * least))
+        Some((rows * (least + partners) + width).min(PREPAID_ROWS_MAX * least))
     }
 
     pub fn rough_rows(self, table: TableId) -> usize {

@@ -534,3 +534,29 @@ fn a_wrong_guess_meets_the_rules_join_as_a_right_one_does() {
         assert_eq!(right, wrong);
     }
 }
+
+#[test]
+fn a_join_of_two_small_tables_with_rules_is_answered() {
+    let mine = |column| format!("{column} IN (SELECT hero FROM player WHERE who = :viewer)");
+    let player = table("player", &[("hero", Type::U32), ("who", Type::Identity)]);
+    let item = numbers("item", "id owner listed kind price").hashed("owner");
+    let offer = numbers("offer", "id item buyer seller").hashed("item");
+    let mut stage = Stage::new(schema([
+        player.hashed("who").private(),
+        (item.hashed("kind")).rule(&format!("{} OR listed = 1", mine("owner"))),
+        (offer.hashed("buyer").hashed("seller")).rule(&format!(
+            "{} OR {}",
+            mine("buyer"),
+            mine("seller")
+        )),
+    ]));
+    stage.put("player", row![1, identity(1)]);
+    stage.fill("item", 30, |n| row![n, n % 5, n % 2, 1, 5]);
+    stage.fill("offer", 30, |n| row![n, n, n % 3, n % 5]);
+    for text in [
+        "SELECT i.* FROM item i JOIN offer o ON o.item = i.id WHERE o.seller IN (1, 2, 3, 4, 5, 6, 7, 8)",
+        "SELECT o.* FROM offer o JOIN item i ON o.item = i.id WHERE i.kind IN (1, 2, 3, 4) AND i.price < 10",
+    ] {
+        assert!(!stage.ask(1, text).unwrap().is_empty());
+    }
+}
