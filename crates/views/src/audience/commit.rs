@@ -84,7 +84,7 @@ impl Audience {
                 deltas,
             );
         }
-        let oversized = matched.may_be_oversized().then(|| {
+        let oversized = matched.may_be_oversized(&self.limits).then(|| {
             let moved = shifts.iter().map(|(id, _)| *id);
             self.evict_oversized((after.catalog, &matched), moved, deltas)
         });

@@ -116,6 +116,47 @@ fn a_commit_that_brings_more_than_a_snapshot_may_have_evicts_only_those_who_woul
     }
 }
 
+/// A closed zone with `chunks` rows of 32 KiB.
+fn closed_zone(chunks: u32, limits: Limits) -> Stage {
+    let mut columns = Vec::from(["id", "zone", "a", "b", "c"].map(|name| (name, Type::U32)));
+    columns.push(("tiles", Type::String));
+    let chunk = table("chunk", &columns).hashed("zone");
+    let mut stage = Stage::limited(schema([numbers("zone", "id open"), chunk]), limits);
+    (0..chunks).for_each(|n| stage.put("chunk", row![n, 1, 0, 0, 0, "x".repeat(32 << 10)]));
+    stage
+}
+
+const OPEN_CHUNKS: &str = "FROM chunk c JOIN zone z ON c.zone = z.id WHERE z.open = 1";
+
+#[test]
+fn each_choice_of_columns_counts_toward_the_bytes_of_a_commit() {
+    for (choices, fits) in [([""; 4], true), (["", ", c.a", ", c.b", ", c.c"], false)] {
+        let limits = Limits {
+            deltas_bytes_max: 1 << 20,
+            ..Limits::default()
+        };
+        let mut stage = closed_zone(12, limits);
+        for (client, more) in (1..).zip(choices) {
+            let text = format!("SELECT c.id, c.tiles{more} {OPEN_CHUNKS}");
+            stage.set(client, 0, &*text).unwrap();
+        }
+        stage.put("zone", row![1, 1]);
+        assert_eq!(stage.evicted.is_empty(), fits);
+    }
+}
+
+#[test]
+fn a_row_that_two_queries_share_counts_once_toward_the_bytes_of_a_commit() {
+    let mut stage = closed_zone(300, Limits::default());
+    for (id, column) in (0..).zip(["a", "b"]) {
+        let text = format!("SELECT c.* {OPEN_CHUNKS} AND c.{column} = 0");
+        stage.set(1, id, &*text).unwrap();
+    }
+    stage.put("zone", row![1, 1]);
+    assert_eq!(stage.evicted, []);
+    assert_eq!(stage.caches[&1].rows().len(), 300);
+}
+
 #[test]
 fn a_move_that_is_too_large_for_a_commit_becomes_a_snapshot() {
     let mut stage = limited(|limits| limits.commit_work_max = 500);
