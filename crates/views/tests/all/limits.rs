@@ -1,13 +1,13 @@
 //! No client can make a node read or hold without bound, or harm another by trying.
 
 use crate::row;
-use crate::stage::{ADMIN, Stage};
+use crate::stage::{ADMIN, Stage, principal};
 use crate::stories::{around, guildmates};
 use crate::tables::{game, numbers, schema, table};
 use worldkeep_protocol::{Query, QueryChange, QueryErrorKind, QueryId};
 use worldkeep_schema::limits::QUERIES_MAX;
 use worldkeep_schema::{Offset, Type, Value};
-use worldkeep_views::{Eviction, Limits};
+use worldkeep_views::{Eviction, Limits, Views};
 
 fn limited(change: impl FnOnce(&mut Limits)) -> Stage {
     let mut limits = Limits::default();
@@ -351,4 +351,15 @@ fn planning_stops_once_a_change_is_sure_to_be_refused() {
         let error = stage.change(1, &change).unwrap_err();
         assert!(error.reason.contains(cause), "{error}");
     }
+}
+
+#[test]
+fn an_edit_finds_its_rows_by_the_indexes_that_rules_need() {
+    let post = numbers("post", "id author").rule("author NOT IN (SELECT hero FROM ban)");
+    let ban = numbers("ban", "id hero").private();
+    let mut stage = Stage::new(schema([ban, post.hashed("author")]));
+    stage.fill("ban", 10_000, |n| row![n, n]);
+    let heroes = Value::List((0..500u32).map(Value::from).collect());
+    let statement = Query::new("DELETE FROM ban WHERE hero IN (:heroes)").bind("heroes", heroes);
+    Views::edit_of(&stage.world, principal(ADMIN), &statement).unwrap();
 }
