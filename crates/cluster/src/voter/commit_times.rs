@@ -45,8 +45,8 @@ pub(super) struct CommitTimes {
 #[derive(Default)]
 struct Link {
     checkup: Option<(Checkup, Moment)>,
-    /// How long its last sync took. A checkup shows that only for a moment.
-    last_sync_micros: u32,
+    /// How long its last two syncs took, the later first. A checkup shows that only for a moment.
+    last_syncs_micros: [u32; 2],
     /// When it first and last said that it has a queue.
     queued: Option<(Moment, Moment)>,
     /// When the last ping that has come back was sent, and how long it took.
@@ -86,7 +86,7 @@ impl CommitTimes {
         if let Some((before, _)) = link.checkup.replace((checkup, cx.now))
             && before.sync_micros > checkup.sync_micros
         {
-            link.last_sync_micros = before.sync_micros;
+            link.last_syncs_micros = [before.sync_micros, link.last_syncs_micros[0]];
         }
         (link.queued).take_if(|(_, last)| !cx.is_recent(Some(*last), TEST_AGE_MAX));
         if checkup.is_queued {
@@ -206,14 +206,19 @@ impl CommitTimes {
     /// Whether this disk has stalled for much longer than the one in `seat` takes to sync. A disk that
     /// is only as slow as the others has not failed: whoever took its place would do no better.
     pub fn is_stalled_beside(&self, cx: &Context, store: &Store, seat: Seat) -> bool {
-        (self.sync_time(cx, seat))
-            .is_some_and(|theirs| store.waited(cx) > cx.tuning.disk_stall_max + 2 * theirs)
+        let link = &self.links[seat.0];
+        link.checkup(cx).is_some_and(|checkup| {
+            // A job may wait for two syncs. Twice the last one would take a single stall for a pace.
+            let [last, before] = link.last_syncs_micros.map(u64::from);
+            let theirs = Duration::from_micros(last + before.max(checkup.sync_micros.into()));
+            store.waited(cx) > cx.tuning.disk_stall_max + theirs
+        })
     }
 
     /// How long that voter's last sync took, or the one under way if that is longer.
     pub fn sync_time(&self, cx: &Context, seat: Seat) -> Option<Duration> {
         let link = &self.links[seat.0];
-        let micros = link.checkup(cx)?.sync_micros.max(link.last_sync_micros);
+        let micros = link.checkup(cx)?.sync_micros.max(link.last_syncs_micros[0]);
         Some(Duration::from_micros(micros.into()))
     }
 

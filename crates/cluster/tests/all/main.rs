@@ -18,5 +18,6 @@ mod placement;
 mod restarts;
 mod rollbacks;
 mod seats;
+mod stalls;
 mod twins;
 mod voters;
