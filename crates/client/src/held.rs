@@ -97,6 +97,11 @@ impl HeldEvents {
         self.events.push_back((held, bytes));
     }
 
+    #[cfg(feature = "net")]
+    pub fn has_outcome(&self, call: Ticket) -> bool {
+        self.finished.contains(&call)
+    }
+
     /// The program has had this call's outcome in another way.
     #[cfg(feature = "net")]
     pub fn withdraw(&mut self, call: Ticket) {

@@ -250,8 +250,17 @@ impl Client {
     }
 
     fn poll_due(&mut self, now: Moment, handler: &mut impl Handler) -> Option<Effect> {
+        // Effects go first, or a handler that keeps panicking would keep them back for good.
+        let effect = self.next_effect(now, handler);
+        if effect.is_some() || !self.is_interrupted() {
+            return effect;
+        }
         self.catch_up(handler);
-        if self.is_interrupted() {
+        self.next_effect(now, handler)
+    }
+
+    fn next_effect(&mut self, now: Moment, handler: &mut impl Handler) -> Option<Effect> {
+        if self.is_keeping_panic() {
             return None;
         }
         if self.session.may_send {
@@ -266,7 +275,7 @@ impl Client {
             }
         }
         self.refuse_held_calls(now, handler);
-        if self.is_interrupted() {
+        if self.is_keeping_panic() {
             return None;
         }
         if let Some(wish) = self.session.wish

@@ -2,7 +2,7 @@
 //!
 //! The panic is put off until the input at hand is applied. Meanwhile the handler is not called and
 //! nothing is sent, since the program may be in no state to go on. If it catches the panic and does
-//! go on, its next poll brings the events that it has not had.
+//! go on, its next poll sends what is waiting, and then brings the events that it has not had.
 
 use super::{Client, Handler};
 use crate::Event;
@@ -42,9 +42,21 @@ impl Client {
         self.session.interruption.is_some()
     }
 
+    /// Whether a panic has yet to reach the program.
+    #[inline]
+    pub(super) fn is_keeping_panic(&self) -> bool {
+        (self.session.interruption.as_ref()).is_some_and(|it| it.panic.is_some())
+    }
+
+    /// Whether this call's `Finished` is among the events that followed a panic.
+    #[cfg(feature = "net")]
+    pub(crate) fn holds_outcome(&self, call: crate::Ticket) -> bool {
+        (self.session.interruption.as_ref()).is_some_and(|it| it.events.has_outcome(call))
+    }
+
     /// Hands over the events that followed a panic, once that has been passed on.
     #[inline]
-    pub(crate) fn catch_up(&mut self, handler: &mut impl Handler) {
+    pub(super) fn catch_up(&mut self, handler: &mut impl Handler) {
         while let Some(mut held) = (self.session.interruption).take_if(|it| it.panic.is_none())
             && !held.events.is_empty()
         {

@@ -35,6 +35,8 @@ pub struct Connection {
     /// Why the client is offline, if it is.
     last_failure: Option<String>,
     held: HeldEvents,
+    /// A handler's panic cut the last delivery of `held` short, and the poll with it.
+    was_cut_short: bool,
     /// The latest calls to have finished, unless [`Connection::wait`] has returned them.
     finished: BTreeMap<Ticket, Finished>,
 }
@@ -66,6 +68,7 @@ impl Connection {
             listener: None,
             last_failure: None,
             held: HeldEvents::default(),
+            was_cut_short: false,
             finished: BTreeMap::new(),
         })
     }
@@ -189,7 +192,7 @@ impl Connection {
             self.client_mut().calls_mut().hand_over(ticket);
             return Ok(finished);
         }
-        if !self.client().is_pending(ticket) {
+        if !self.client().is_pending(ticket) && !self.client().holds_outcome(ticket) {
             return Err(Error::UnknownTicket);
         }
         let finished = self.wait_for(|event| match event {
@@ -229,20 +232,29 @@ impl Connection {
     fn poll_and_hold(
         &mut self,
         started: Instant,
-        mut take: impl FnMut(&Event<'_>) -> bool,
+        take: impl FnMut(&Event<'_>) -> bool,
     ) -> Result<(), Error> {
         let left = self.time_left(started)?;
+        self.holding(take, |this, hold| this.poll_pool(left, hold))
+    }
+
+    /// Gives `run` a handler that keeps the events which `take` does not take.
+    fn holding(
+        &mut self,
+        mut take: impl FnMut(&Event<'_>) -> bool,
+        run: impl FnOnce(&mut Self, &mut dyn FnMut(&mut Client, Event<'_>)) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         let mut held = std::mem::take(&mut self.held);
         let is_unwatched = self.listener.is_none();
         self.client_mut()
             .calls_mut()
             .withhold_outcomes(is_unwatched);
-        let hold = |client: &mut Client, event: Event<'_>| {
+        let mut hold = |client: &mut Client, event: Event<'_>| {
             if !take(&event) {
                 held.push(client, event);
             }
         };
-        let polled = catch_unwind(AssertUnwindSafe(|| self.poll_pool(left, hold)));
+        let polled = catch_unwind(AssertUnwindSafe(|| run(self, &mut hold)));
         self.client_mut().calls_mut().withhold_outcomes(false);
         self.held = held;
         polled.unwrap_or_else(|panic| resume_unwind(panic))
@@ -293,6 +305,10 @@ impl Connection {
             // They come before any new event, and a poll keeps that order.
             return self.poll(Duration::ZERO, handler);
         }
+        self.flush_pool(handler)
+    }
+
+    fn flush_pool(&mut self, handler: impl FnMut(&mut Client, Event<'_>)) -> Result<(), Error> {
         let (pool, handler) = self.prepare(handler)?;
         pool.flush(handler);
         Ok(())
@@ -301,8 +317,15 @@ impl Connection {
     /// Delivers at least one event, and returns what is left of `budget`.
     fn deliver_held(&mut self, budget: Duration, handler: &mut impl Handler) -> Duration {
         let started = Instant::now();
+        if std::mem::take(&mut self.was_cut_short) {
+            // This one may be cut short too, so send first. It fails only if the client has
+            // stopped, which the events will say.
+            _ = self.holding(|_| false, |this, hold| this.flush_pool(hold));
+        }
         loop {
+            self.was_cut_short = true;
             self.held.deliver(self.pool.client_mut(self.id), handler);
+            self.was_cut_short = false;
             let left = budget.saturating_sub(started.elapsed());
             if self.held.is_empty() || left.is_zero() {
                 return left;

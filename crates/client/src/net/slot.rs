@@ -76,7 +76,15 @@ impl Slot {
     /// Reads what has arrived, and does all that the client then asks for.
     #[inline]
     pub fn serve(&mut self, token: Token, shared: &mut Shared, handler: &mut impl Handler) {
-        self.client.catch_up(handler);
+        if self.client.is_interrupted() {
+            // Reading waits until the handler has caught up, or its events could pile up until
+            // outcomes are missed. Meanwhile the silence is not the node's.
+            self.client.heard(shared.now);
+            self.drive(token, shared, handler);
+            if self.client.is_interrupted() {
+                return;
+            }
+        }
         if self.reading
             && let Err(error) = self.read(shared, handler)
         {
@@ -94,6 +102,12 @@ impl Slot {
         {
             self.client.measured_round_trip(round_trip);
         }
+        self.drive(token, shared, handler);
+    }
+
+    /// Does all that the client asks for.
+    #[inline]
+    fn drive(&mut self, token: Token, shared: &mut Shared, handler: &mut impl Handler) {
         loop {
             let result = match self.client.poll_keeping_panic(shared.now, handler) {
                 Some(effect) => self.perform(effect, token, shared),

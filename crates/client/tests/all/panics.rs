@@ -5,7 +5,7 @@ use crate::harness::{Harness, Pay, config, hero, heroes};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use worldkeep_client::protocol::{CloseReason, ServerMessage};
 use worldkeep_client::schema::{Codec, DecodeError, Reader, Row, Type, Typed};
-use worldkeep_client::{Change, Client, Event, Reason, Status};
+use worldkeep_client::{Change, Client, Effect, Event, Reason, Status};
 
 #[test]
 fn what_follows_a_panic_in_a_handler_comes_with_the_next_poll() {
@@ -37,6 +37,21 @@ fn what_follows_a_panic_in_a_handler_comes_with_the_next_poll() {
         (harness.seen.updates.len(), harness.seen.endings),
         (2, vec![])
     );
+}
+
+#[test]
+fn a_call_is_sent_though_the_handler_panics_at_every_event() {
+    let mut harness = Harness::live(config());
+    let (client, now) = (&mut harness.client, harness.now);
+    let mut handler = |_: &mut Client, _: Event<'_>| panic!("a slip");
+    let frame = (0..3).fold(Frame::from(10), |frame, _| frame.transaction(1, &[]));
+    let receive = || client.received(now, &frame.0, &mut handler);
+    catch_unwind(AssertUnwindSafe(receive)).unwrap_err();
+    client.call(&Pay { amount: 1 }).unwrap();
+    let mut poll = || catch_unwind(AssertUnwindSafe(|| client.poll(now, &mut handler)));
+    assert!(matches!(poll(), Ok(Some(Effect::Send(_)))));
+    assert!(poll().is_err() && poll().is_err());
+    assert!(matches!(poll(), Ok(None)));
 }
 
 /// Refuses 13, and panics at 14.

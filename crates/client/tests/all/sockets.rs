@@ -1,14 +1,16 @@
 //! The pool over loopback, against tungstenite's server.
 
 use crate::frames::{Frame, welcome};
-use crate::harness::{Hero, hero, heroes};
+use crate::harness::{Hero, Pay, hero, heroes, schema};
 use rustls::pki_types::PrivateKeyDer;
 use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use tungstenite::Message;
+use worldkeep_client::protocol::ClientMessage;
+use worldkeep_client::schema::{Codec, Reader, Type};
 use worldkeep_client::{
     Client, Conditions, Config, Connection, Error, Event, Pool, SocketOptions, Status, Trust,
 };
@@ -187,4 +189,93 @@ fn a_listener_that_panics_keeps_no_event_from_the_handler() {
         panics += usize::from(catch_unwind(AssertUnwindSafe(poll)).is_err());
     }
     assert_eq!(seen, [0, ROWS as usize]);
+}
+
+/// How many transactions [`paying_node`] sends at a time.
+const BURST: u64 = 10;
+
+/// Follows its snapshot with a burst, and commits each call at the end of another. The receiver
+/// hears of each call once it has been answered.
+fn paying_node() -> (Connection, mpsc::Receiver<()>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut config = Config::new([format!("ws://{}", listener.local_addr().unwrap())]);
+    config.silence_max = PATIENCE;
+    let (answered, answers) = mpsc::channel();
+    std::thread::spawn(move || -> Option<()> {
+        let mut socket = tungstenite::accept(listener.accept().ok()?.0).ok()?;
+        socket.read().ok()?;
+        let burst = |frame| (0..BURST).fold(frame, |it: Frame, _| it.transaction(1, &[]));
+        let greeting = Frame::from(0)
+            .message(welcome(1, 1, 0))
+            .message(schema(7, Type::U32));
+        let frame = burst(greeting.block(5, true, &[], Frame::default()));
+        socket.send(Message::Binary(frame.0.into())).ok()?;
+        let mut offset = 5;
+        loop {
+            let bytes = socket.read().ok()?.into_data();
+            let mut reader = Reader::new(&bytes);
+            while let Ok(message) = ClientMessage::decode(&mut reader) {
+                if let ClientMessage::Request(_) | ClientMessage::MarkedRequest(..) = message {
+                    offset += BURST;
+                    let frame = burst(Frame::from(offset)).committed();
+                    socket.send(Message::Binary(frame.0.into())).ok()?;
+                    answered.send(()).ok()?;
+                }
+            }
+        }
+    });
+    let connection = Connection::start(Client::new(config), SocketOptions::default(), PATIENCE);
+    (connection.unwrap(), answers)
+}
+
+/// Polls as a game loop does, until the handler has had one update and panicked.
+fn panic_at_an_update(connection: &mut Connection) {
+    let started = Instant::now();
+    let slip = |_: &mut Client, event: Event<'_>| assert!(!matches!(event, Event::Update(_)));
+    while catch_unwind(AssertUnwindSafe(|| connection.poll_within(PATIENCE, slip))).is_ok() {
+        assert!(started.elapsed() < PATIENCE);
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+#[test]
+fn an_outcome_that_followed_a_panic_can_be_waited_for_once() {
+    let (mut connection, _answers) = paying_node();
+    let ticket = connection.client_mut().call(&Pay { amount: 1 }).unwrap();
+    while connection.client().is_pending(ticket) {
+        panic_at_an_update(&mut connection);
+    }
+    connection.wait(ticket).unwrap().result::<Pay>().unwrap();
+    assert!(matches!(connection.wait(ticket), Err(Error::UnknownTicket)));
+    let check = |_: &mut Client, event: Event<'_>| assert!(!matches!(event, Event::Finished(_)));
+    connection.poll(Duration::ZERO, check).unwrap();
+}
+
+#[test]
+fn a_game_that_catches_a_panic_in_every_frame_still_sends() {
+    for has_waited in [false, true] {
+        let (mut connection, answers) = paying_node();
+        if has_waited {
+            (connection.wait_until(|client| client.offset().0 == 5 + BURST)).unwrap();
+        }
+        panic_at_an_update(&mut connection);
+        connection.client_mut().call(&Pay { amount: 1 }).unwrap();
+        panic_at_an_update(&mut connection);
+        answers.recv_timeout(PATIENCE).unwrap();
+    }
+}
+
+#[test]
+fn nothing_more_is_read_until_the_events_after_a_panic_are_handed_over() {
+    let (mut connection, answers) = paying_node();
+    panic_at_an_update(&mut connection);
+    connection.client_mut().call(&Pay { amount: 1 }).unwrap();
+    panic_at_an_update(&mut connection);
+    answers.recv_timeout(PATIENCE).unwrap();
+    for _ in 1..BURST {
+        panic_at_an_update(&mut connection);
+    }
+    assert_eq!(connection.client().offset().0, 5 + BURST);
+    panic_at_an_update(&mut connection);
+    assert_eq!(connection.client().offset().0, 5 + 2 * BURST);
 }
