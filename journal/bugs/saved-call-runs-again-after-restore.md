@@ -17,8 +17,9 @@ turn on the new stream, but as `0-0`, and the simulator's seed 21 refused a call
 built, since calls that are made offline would be lost after each long sleep.
 
 With the old ID, seed 3690 of 5,000 failed the simulator's check of order, though the calls finished in the order made. That check compares IDs, and
-started afresh when a client was told of a rollback, after which a stream may have a lower ID. It now compares these late calls with those before the
-rollback, and demands that they come before any of the new stream.
+started afresh when a client was told of a rollback, after which a stream may have a lower ID. A first change compared these late calls with those
+before the rollback, but a model that tested the SDKs' mends read that a late or repeated one with a higher ID could pass, and that a second rollback forgot
+the order. The check now orders all of a process's calls by how many rollbacks the player had been told of when it last had their stream, and then by ID.
 
 Calls that were sent are still reported as unknown before the new snapshot.
 

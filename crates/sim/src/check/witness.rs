@@ -7,7 +7,7 @@ use worldkeep_client::{
     Ticket, Update,
 };
 use worldkeep_protocol::Query;
-use worldkeep_schema::{Offset, Outcome, RequestId};
+use worldkeep_schema::{Offset, Outcome, RequestId, StreamId};
 
 use super::model::Row;
 use super::watch::view;
@@ -42,9 +42,12 @@ pub(crate) struct Witness {
     pub heard: BTreeSet<RequestId>,
     /// The labels of calls that went into a save before they had an ID.
     saved_without_id: BTreeSet<u64>,
-    last_finished: Option<RequestId>,
-    /// The same before the latest rollback. IDs from either side of one have no order.
-    last_before_rollback: Option<RequestId>,
+    /// With its stream's era, since IDs from either side of a rollback have no order.
+    last_finished: Option<(u32, RequestId)>,
+    /// How often this player has been told of a rollback.
+    era: u32,
+    /// The era in which the player last had each stream.
+    eras: BTreeMap<StreamId, u32>,
     /// This process has seen commits that a rollback erased, and has not been told.
     must_be_told: bool,
     /// The label of the last call that committed.
@@ -63,7 +66,8 @@ impl Witness {
             saved_without_id: BTreeSet::new(),
             heard: BTreeSet::new(),
             last_finished: None,
-            last_before_rollback: None,
+            era: 0,
+            eras: BTreeMap::new(),
             must_be_told: false,
             last_committed: 0,
         }
@@ -93,7 +97,7 @@ impl Witness {
     pub fn restart(&mut self) {
         self.must_be_told = false;
         self.cache = None;
-        (self.last_finished, self.last_before_rollback) = (None, None);
+        self.last_finished = None;
         self.questions.clear();
     }
 
@@ -104,6 +108,7 @@ impl Witness {
         oracle: &Oracle,
         tally: &mut Tally,
     ) -> Verdict {
+        (self.eras).extend(client.stream().map(|stream| (stream, self.era)));
         match *event {
             Event::Update(ref update) => {
                 tally.add(if update.cause == Cause::Snapshot {
@@ -117,7 +122,7 @@ impl Witness {
                 self.check_nothing_skipped(offset.next(), oracle)?;
                 self.check_cache(client, offset, oracle)?;
             }
-            Event::Finished(finished) => self.finished(client, finished, oracle, tally)?,
+            Event::Finished(finished) => self.finished(finished, oracle, tally)?,
             Event::Rows {
                 ticket,
                 rows: Ok(rows),
@@ -136,7 +141,7 @@ impl Witness {
             } if oracle.has_rolled_back() => {
                 tally.add("clients told of a rollback");
                 self.must_be_told = false;
-                self.last_before_rollback = self.last_finished.take();
+                self.era += 1;
                 (self.offset, self.cache) = (Offset(0), None);
             }
             Event::Disconnected { reason, .. } => disconnected(reason, tally)?,
@@ -240,13 +245,7 @@ impl Witness {
         Ok(())
     }
 
-    fn finished(
-        &mut self,
-        client: &Client,
-        finished: &Finished,
-        oracle: &Oracle,
-        tally: &mut Tally,
-    ) -> Verdict {
+    fn finished(&mut self, finished: &Finished, oracle: &Oracle, tally: &mut Tally) -> Verdict {
         let Finished { request, label, .. } = *finished;
         if request.sequence == 0
             && let Some(Outcome::Refused(_)) = finished.outcome
@@ -268,19 +267,14 @@ impl Witness {
             );
             return Ok(());
         }
-        // A saved call that a rollback put in doubt finishes first of all on the new stream.
-        let is_left_over = oracle.has_rolled_back()
-            && finished.outcome.is_none()
-            && self.last_finished.is_none()
-            && client.stream().is_some_and(|now| now != request.stream);
-        let last = match is_left_over {
-            true => self.last_before_rollback.replace(request),
-            false => self.last_finished.replace(request),
+        let Some(&era) = self.eras.get(&request.stream) else {
+            broken!(Once, "{request} is of a stream that the player never had")
         };
+        let last = self.last_finished.replace((era, request));
         check!(
             Once,
-            last < Some(request),
-            "request {request} finished after {last:?}"
+            last < Some((era, request)),
+            "request {request} of era {era} finished after {last:?}"
         );
         let Some(outcome) = &finished.outcome else {
             tally.add("outcomes expired or already acknowledged");
