@@ -226,10 +226,21 @@ fn queries_topics_and_bytes_are_bounded_for_each_client() {
     assert!(refusal(&by_ids).contains("8192 separate keys"));
     let padded = |_| Query::new("SELECT * FROM score").bind("unused", vec![0u8; 60_000]);
     assert!(refusal(&padded).contains("229376 bytes of queries"));
+    // A short text whose plan is large, since its alternatives are multiplied out.
+    let either = |n| format!(" AND (points <> {n} OR id <> {n})");
+    let alternatives: String = (0..5).map(either).collect();
+    let branching = |n| Query::new(format!("SELECT * FROM score WHERE id = {n}{alternatives}"));
+    let reason = refusal(&branching);
+    assert!(
+        reason.contains("4194304 bytes of a node's memory"),
+        "{reason}"
+    );
     let mut small = limited(|limits| limits.held_bytes_max = 100_000);
     small.set(1, 0, padded(0)).unwrap();
     let error = small.set(1, 1, padded(1)).unwrap_err();
     assert!(error.reason.contains("memory"));
+    small.disconnect(1);
+    assert_eq!(small.views.statistics().topics, 0);
 
     let set = vec![(QueryId(1), "SELECT * FROM score".into()); 2];
     let twice = stage.change(
