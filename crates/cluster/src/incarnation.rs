@@ -52,6 +52,11 @@ impl Incarnations {
         self.all().any(|incarnation| incarnation.boot == boot)
     }
 
+    /// Whether no run of `voter` has held its seat before a given one, which may hold it now.
+    pub fn is_first_run(&self, voter: VoterId, is_holder: bool) -> bool {
+        self.of(voter).is_none_or(|it| it.count == 0 && is_holder)
+    }
+
     pub fn merged(self, other: Self) -> Self {
         let (ours, theirs) = (self.0, other.0);
         Self((

@@ -56,6 +56,15 @@ pub struct Checkpoint {
     pub data_bytes: u64,
 }
 
+/// A stretch of whole entries that damage has cut off from the log.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Piece {
+    /// The position that they follow, or if that was lost, the [presumed](Position::presumed_predecessor) one.
+    pub base: Position,
+    /// At least one.
+    pub entries: Vec<Position>,
+}
+
 /// What a directory held when it was opened. All of it is synced.
 ///
 /// `base.index <= checkpoint.position.index <= last().index`, and `base` is (0, 0) when there is
@@ -72,9 +81,9 @@ pub struct Recovered {
     /// How far the log once went, if that is known to be past its end. [`Position::UNKNOWN`] if the
     /// directory was empty, or the end was lost too. It lasts until a [`Job::LostThrough`].
     pub lost_through: Position,
-    /// Stretches of whole entries that damage has cut off from the log. Each ends past the log's
-    /// end, and is kept until the log gets there. [`Job::ReadStranded`] fetches them.
-    pub stranded: Vec<Vec<Position>>,
+    /// Each ends past the log's end, and is kept until the log gets there. [`Job::ReadStranded`]
+    /// fetches them.
+    pub stranded: Vec<Piece>,
     /// Bytes of an interrupted write that were trimmed. Normal after a power cut.
     pub torn_bytes: u64,
     /// Synced data that could not be read, one sentence a finding. Pruning through the log's end

@@ -29,7 +29,7 @@ pub use background::Background;
 pub use checks::{Checks, ImageCheck};
 pub use disk::{Disk, DiskFile, MemoryDisk, MemoryFile, RealDisk};
 pub use error::Error;
-pub use job::{Checkpoint, Done, Entry, Job, Lane, Output, Position, Recovered, Upkeep};
+pub use job::{Checkpoint, Done, Entry, Job, Lane, Output, Piece, Position, Recovered, Upkeep};
 pub use log::Log;
 
 /// Sizes of the files, and when the disk counts as nearly full.

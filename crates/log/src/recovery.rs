@@ -14,7 +14,7 @@ use crate::index::Index;
 use crate::log::{Active, Content};
 use crate::replay::Replay;
 use crate::scrub::Extent;
-use crate::{Background, Checks, Config, Disk, Error, Log, Position, Recovered, Storage};
+use crate::{Background, Checks, Config, Disk, Error, Log, Piece, Position, Recovered, Storage};
 use crate::{segment, synced_end};
 
 pub(crate) fn recover<D: Disk>(
@@ -71,13 +71,17 @@ pub(crate) fn recover<D: Disk>(
     };
     stranded.retain(|piece| index.last() < piece.last().min(lost_through));
 
+    let as_piece = |piece: &Index| Piece {
+        base: piece.base(),
+        entries: piece.positions(),
+    };
     let recovered = Recovered {
         metadata: replay.metadata.as_deref().map(Bytes::copy_from_slice),
         checkpoint,
         base: index.base(),
         entries: index.positions(),
         lost_through,
-        stranded: stranded.iter().map(Index::positions).collect(),
+        stranded: stranded.iter().map(as_piece).collect(),
         torn_bytes: if is_sound { replay.tail.torn_bytes } else { 0 },
         damage,
     };

@@ -58,8 +58,12 @@ impl Landmarks {
     }
 
     /// Entries that damage has taken may yet be given up by an operator.
-    pub fn forget_lost(&mut self, log: &Log) {
+    /// Returns their positions, which still [show](committed_in) what is committed.
+    pub fn forget_lost(&mut self, log: &Log) -> Vec<Position> {
+        let lost = Vec::from_iter(self.positions().filter(|it| !log.covers(*it)));
         self.0.retain(|place| log.covers(place.0));
+        self.extend(log, committed_in(log, &lost));
+        lost
     }
 
     pub fn up_to(&self, checkpoint: Position) -> Landmarks {
@@ -82,6 +86,19 @@ impl Landmarks {
     }
 }
 
+/// The index up to which `log` is committed if these positions are, whether or not it reaches them.
+/// One primary wrote all entries of a term, so those before a commit of their term are committed too.
+pub(super) fn committed_in(log: &Log, commits: &[Position]) -> u64 {
+    let held = |commit: &Position| {
+        (log.last_possible_match(*commit)).filter(|held| held.term == commit.term)
+    };
+    commits
+        .iter()
+        .filter_map(held)
+        .max()
+        .map_or(0, |it| it.index)
+}
+
 /// Whether no log can hold both. Terms only rise along one history.
 pub(super) fn are_at_odds(one: Position, other: Position) -> bool {
     one.index <= other.index && one.term > other.term
@@ -91,6 +108,15 @@ pub(super) fn are_at_odds(one: Position, other: Position) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_lost_commit_proves_only_entries_of_its_own_term() {
+        let at = |term, index| Position { term, index };
+        let log = Log::of(at(1, 1), &[at(3, 2), at(3, 3), at(5, 4), at(5, 5)]);
+        for (commit, index) in [(at(5, 9), 5), (at(3, 9), 3), (at(4, 9), 0), (at(6, 9), 0)] {
+            assert_eq!(committed_in(&log, &[commit]), index);
+        }
+    }
 
     #[test]
     fn a_pruned_log_still_tells_its_own_positions_from_all_others() {

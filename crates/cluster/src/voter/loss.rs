@@ -89,6 +89,18 @@ impl Loss {
         })
     }
 
+    /// For a voter whose offset is that of entry `applied`.
+    pub fn describe_at(&self, applied: u64) -> String {
+        let words = self.describe();
+        if applied >= self.kept.index {
+            return words;
+        }
+        format!(
+            "{words}; this voter's offset counts only up to entry {applied}, so a backup that is \
+             past it may still be older than the log"
+        )
+    }
+
     pub fn describe(&self) -> String {
         let one = |&(voter, through): &(VoterId, Position)| match through {
             Position::UNKNOWN => format!("{voter} has lost its log or the end of it"),

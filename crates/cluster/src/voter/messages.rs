@@ -78,6 +78,10 @@ impl Voter {
         self.heard_at.insert(from, cx.now);
         self.release.accompanied(cx, 0);
         let is_between_holders = self.hear_stamp(cx, from, stamp);
+        if let Message::Answer(answer) = &message {
+            let is_from_holder = stamp.is_from_holder(from, self.store.incarnations());
+            self.note_report(from, answer, is_from_holder);
+        }
         // These count before the seats are claimed, which a voter that is gone can hold up.
         match message {
             Message::Claim(claim) => self.hear_claim(cx, from, stamp, claim),

@@ -1,6 +1,7 @@
 //! A voter: it keeps the log on disk, and is the primary or a standby.
 
 mod absence;
+mod advice;
 mod checkpoints;
 mod chunks;
 mod claim;
@@ -96,6 +97,7 @@ pub(crate) struct Voter {
     denials: other_history::Denials,
     started_at: Moment,
     heard_at: BTreeMap<VoterId, Moment>,
+    reports: BTreeMap<VoterId, advice::Report>,
     /// The changes of seats that other voters have said are on their disks.
     confirmed_roster: Option<Roster>,
     next_query: Moment,
@@ -172,6 +174,7 @@ impl Voter {
             denials: BTreeMap::new(),
             started_at: cx.now,
             heard_at: BTreeMap::new(),
+            reports: BTreeMap::new(),
             confirmed_roster: None,
             next_query: cx.now,
             queries: BTreeMap::new(),
@@ -423,7 +426,7 @@ impl Voter {
                     .claim_awaits(cx)
                     .or_else(|| Some(recovery.waiting_for(cx, self))),
                 _ => (self.release.waiting_for(cx))
-                    .map(|reason| self.seat_change_awaits(cx).unwrap_or(reason)),
+                    .map(|reason| self.world_awaits(cx).unwrap_or(reason)),
             },
             log_end: self.store.log.end(),
             durable: self.durable(),

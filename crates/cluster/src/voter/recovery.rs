@@ -375,10 +375,7 @@ impl Recovery {
         let source = copying.transfer.source();
         if store.log.end() >= copying.best {
             // Another disk may be lost as soon as this one is checked, so it must know what it holds.
-            let held = copying.commits.iter().filter(|it| store.log.holds(**it));
-            if let Some(committed) = held.max() {
-                store.note_committed(cx, committed.index);
-            }
+            store.note_commits(cx, &copying.commits);
             store.record_committed(cx);
             cx.setbacks = Setbacks::default();
             self.step = Step::Syncing;
@@ -448,7 +445,7 @@ impl Recovery {
         let unanswered = self.unanswered(store, contacts);
         let is_heard = unanswered.iter().all(|id| !voter.is_silent(cx, *id));
         if let Some(loss) = self.settled_loss(cx).filter(|_| is_heard) {
-            return loss.describe();
+            return loss.describe_at(voter.release.released().unwrap_or(0));
         }
         if let Some(fork) = self.fork {
             return fork.describe();
@@ -493,24 +490,6 @@ impl Voter {
     pub(super) fn is_silent(&self, cx: &Context, voter: VoterId) -> bool {
         let heard_at = self.heard_at.get(&voter).unwrap_or(&self.started_at);
         cx.now.since(*heard_at) >= 2 * cx.tuning.patience()
-    }
-
-    /// Removal is advised only of one silent voter, and not if this one needs what that one has.
-    pub(super) fn describe_unanswered(&self, cx: &Context, voters: Vec<VoterId>) -> String {
-        let advice = match voters[..] {
-            [voter] if self.is_silent(cx, voter) => {
-                if self.store.lost_through() > self.store.log.end() {
-                    "; start it, since it may hold the only copy of what this voter has lost"
-                } else if self.needs(voter) {
-                    "; start it, with an empty directory if its disk is lost"
-                } else {
-                    "; start it, or if it is gone for good, remove it"
-                }
-            }
-            _ => "",
-        };
-        let names = Vec::from_iter(voters.iter().map(VoterId::to_string));
-        format!("an answer from {}{advice}", names.join(" and "))
     }
 }
 

@@ -8,10 +8,8 @@
 
 use worldkeep_schema::{Codec, Moment};
 
-use super::Voter;
 use super::library::Library;
 use super::store::Store;
-use crate::VOTERS;
 use crate::batch::{ROSTER, TERM_START};
 use crate::context::Context;
 use crate::roster::{Roster, Seat};
@@ -112,23 +110,4 @@ pub(super) fn is_barred(store: &Store, seat: Seat) -> bool {
         coming.voter(seat) != known.voter(seat)
             && seat.others().all(|other| known.voter(other).is_some())
     })
-}
-
-impl Voter {
-    /// The silent voters for which the world waits, if it is in the middle of a change of seats.
-    pub(super) fn seat_change_awaits(&self, cx: &Context) -> Option<String> {
-        let members = Vec::from_iter(self.store.roster()?.members().map(|member| member.id));
-        let coming = self.store.coming_roster();
-        // It may have been shut out already, and then hears nobody until the newcomer is there.
-        if members.len() < VOTERS && (coming.iter()).any(|it| it.shuts_out(self.store.id())) {
-            return Some("its replacement; start the new voter and the one that stays".into());
-        }
-        let is_changing = coming.is_some()
-            || members.len() < VOTERS
-            || (members.iter()).any(|id| self.store.incarnations().of(*id).is_none());
-        let mut silent = members;
-        silent.retain(|id| *id != self.store.id() && self.is_silent(cx, *id));
-        (is_changing && !silent.is_empty() && self.primary_id(cx).is_none())
-            .then(|| self.describe_unanswered(cx, silent))
-    }
 }

@@ -10,7 +10,7 @@ use worldkeep_log::{Entry, Job, Position, Recovered};
 use worldkeep_schema::{Codec, Moment, Reader, WorldId};
 
 use super::absence::{Standing, Standings};
-use super::landmarks::{Landmarks, are_at_odds};
+use super::landmarks::{Landmarks, are_at_odds, committed_in};
 use super::stranded::Stranded;
 use super::sync_gap::SyncGap;
 use crate::batch::ROSTER;
@@ -130,6 +130,8 @@ pub(super) struct Store {
     metadata: Metadata,
     /// From when the latest landmark goes with a sync, if the disk lacks it.
     landmark_due: Option<Moment>,
+    /// The landmarks that the log did not reach when it was opened.
+    lost_commits: Vec<Position>,
     lost_through: Position,
     stranded: Stranded,
     latest: Ticket,
@@ -192,6 +194,7 @@ impl Store {
         let mut store = Self {
             log: Log::of(disk.base, &disk.entries),
             landmark_due: None,
+            lost_commits: Vec::new(),
             lost_through: disk.lost_through,
             stranded: Stranded::new(&disk.stranded),
             disk_low: false,
@@ -209,7 +212,7 @@ impl Store {
             gap: SyncGap::default(),
             next_sync: cx.now,
         };
-        store.metadata.landmarks.forget_lost(&store.log);
+        store.lost_commits = store.metadata.landmarks.forget_lost(&store.log);
         // After damage, or a crash just behind a checkpoint, the metadata can be the older.
         if let Some(checkpoint) = &disk.checkpoint {
             let label = Label::read(&checkpoint.metadata)?;
@@ -332,6 +335,12 @@ impl Store {
             let is_first = self.committed().term > term;
             self.landmark_due = Some(if is_first { cx.now } else { later });
         }
+    }
+
+    /// Takes note of what these commits, and those that damage took from this log, show of it.
+    pub fn note_commits(&mut self, cx: &mut Context, commits: &[Position]) {
+        let commits = [commits, &self.lost_commits].concat();
+        self.note_committed(cx, committed_in(&self.log, &commits));
     }
 
     /// Has the latest commit synced, without waiting for another change.

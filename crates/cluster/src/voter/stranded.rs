@@ -4,7 +4,7 @@
 //! positions, from a peer or from a checkpoint, the rest of it follows, just as a peer's log would.
 //! So voters with damage in different places mend each other in turns.
 
-use worldkeep_log::{Entry, Job, Position};
+use worldkeep_log::{Entry, Job, Piece, Position};
 
 use crate::context::Context;
 use crate::log::Log;
@@ -17,8 +17,8 @@ pub(super) struct Stranded {
 }
 
 impl Stranded {
-    pub fn new(pieces: &[Vec<Position>]) -> Self {
-        let as_log = |piece: &Vec<Position>| Log::of(piece[0].presumed_predecessor(), piece);
+    pub fn new(pieces: &[Piece]) -> Self {
+        let as_log = |piece: &Piece| Log::of(piece.base, &piece.entries);
         Self {
             pieces: pieces.iter().map(as_log).collect(),
             reading: None,

@@ -246,3 +246,80 @@ fn a_young_world_whose_logs_are_gone_does_not_pass_for_a_new_one() {
     cluster.run(ms(3_000));
     assert!((1..=3).all(|voter| waiting_for(&cluster, voter).contains("accept-loss")));
 }
+
+#[test]
+fn segments_that_are_put_back_end_the_wait_for_consent() {
+    for segment in 0..3 {
+        let mut cluster = long_log(12);
+        let names =
+            [1, 2, 3].map(|voter| (voter, files(&mut cluster, voter, "log-").remove(segment)));
+        restart_all(&mut cluster, |cluster| {
+            for (voter, name) in &names {
+                cluster.machine(*voter).disk.rename(name, "away").unwrap();
+            }
+        });
+        cluster.run(ms(3_000));
+        assert!(waiting_for(&cluster, 1).contains("accept-loss"));
+        restart_all(&mut cluster, |cluster| {
+            for (voter, name) in &names {
+                cluster.machine(*voter).disk.rename("away", name).unwrap();
+            }
+        });
+        assert_repairs_itself(&mut cluster);
+    }
+}
+
+/// The operator compares the offset that they show with a backup's.
+#[test]
+fn voters_that_wait_for_consent_load_all_that_damage_has_left() {
+    // In the second case, the two disks mend each other up to a segment that both lack.
+    for damaged in [[Some(2), None, None], [Some(1), Some(2), None]] {
+        let mut cluster = long_log(13);
+        cluster.run(ms(500));
+        restart_all(&mut cluster, |cluster| {
+            for (voter, segment) in (1..=3).zip(damaged) {
+                let Some(segment) = segment else {
+                    cluster.machine(voter).disk = MemoryDisk::default();
+                    continue;
+                };
+                let later = &files(cluster, voter, "log-")[3];
+                cluster.machine(voter).disk.remove(later).unwrap();
+                flip_a_bit(cluster, voter, "log-", segment);
+            }
+        });
+        cluster.run(ms(5_000));
+        for voter in 1..=3 {
+            let (status, words) = (cluster.status(voter), waiting_for(&cluster, voter));
+            assert!(words.ends_with("`worldkeep accept-loss`"), "{words}");
+            assert!(status.log_end.index > 20);
+            assert_eq!(status.released, status.log_end.index);
+        }
+    }
+}
+
+#[test]
+fn no_voter_advises_removing_one_that_may_hold_what_another_has_lost() {
+    for restarts in [false, true] {
+        let mut cluster = long_log(14);
+        let [primary, standby, behind] = cluster.roles();
+        cluster.isolate(behind);
+        cluster.round_trip(primary);
+        cluster.cut_power(primary);
+        cluster.cut_power(standby);
+        cluster.network.cuts.clear();
+        cluster.machine(standby).disk = MemoryDisk::default();
+        cluster.start(standby);
+        if restarts {
+            cluster.kill(behind);
+            cluster.start(behind);
+        }
+        cluster.run(ms(5_000));
+        for words in [standby, behind].map(|voter| waiting_for(&cluster, voter)) {
+            assert!(words.contains(&format!("voter {primary};")), "{words}");
+            assert!(
+                words.contains("only copy") && !words.contains("remove"),
+                "{words}"
+            );
+        }
+    }
+}

@@ -9,7 +9,7 @@ use worldkeep_log::{Disk, MemoryDisk};
 use crate::absence::has_out;
 use crate::harness::{Cluster, FIRST_EDGE, Name, TWIN, member, ms, tiny};
 use crate::operations::replace;
-use crate::seats::go_on_after_failure;
+use crate::seats::{STEP, go_on_after_failure};
 
 const EDGES: u32 = 6;
 const THREADS: usize = 4;
@@ -372,12 +372,17 @@ impl Storm {
 
     /// Asks for a replacement just as the primary loses touch, so that it may take effect late or
     /// never. The voter that was to leave goes on running, and any one disk may be lost meanwhile.
+    /// Without a `head_start`, it loses touch between appending the roster and sending it.
     fn replace_a_voter_in_doubt(&mut self, head_start: Option<Duration>) {
         let cluster = &mut self.cluster;
         cluster.run_loaded(ms(1_000));
         let [primary, old, witness] = cluster.roles();
+        let end = cluster.status(primary).log_end.index;
         begin_replacing(cluster, primary, old);
-        head_start.inspect(|time| cluster.run(*time));
+        match head_start {
+            Some(time) => cluster.run(time),
+            None => run_until_roster(cluster, primary, witness, end),
+        }
         for other in [old, witness] {
             for cut in [(primary, other), (other, primary)] {
                 if cluster.rng.u8(..4) > 0 {
@@ -494,6 +499,23 @@ fn begin_replacing(cluster: &mut Cluster, primary: Name, old: Name) {
     };
     cluster.inject(primary, Event::Command { token: 0, command });
     cluster.machine(old).may_stop = true;
+}
+
+/// The log went up to `end` before the command. It gets an empty entry, and then nothing until the
+/// witness has all of it. The next entry is the roster.
+fn run_until_roster(cluster: &mut Cluster, primary: Name, witness: Name, end: u64) {
+    let deadline = cluster.now + ms(1_000);
+    loop {
+        let status = cluster.status(primary);
+        let voters = status.voters.iter();
+        let mut synced = voters.filter(|it| it.member == member(witness));
+        let synced = synced.next().and_then(|it| it.synced).unwrap();
+        if synced > end && status.log_end.index == synced + 1 {
+            return;
+        }
+        assert!(cluster.now < deadline, "no roster was appended");
+        cluster.run(STEP);
+    }
 }
 
 /// Returns a summary that differs if the run does.

@@ -281,3 +281,18 @@ fn voters_that_wait_for_consent_load_all_that_the_survivor_has_committed() {
         assert_eq!(state.records, cluster.referee.records());
     }
 }
+
+#[test]
+fn voters_say_so_if_their_offset_leaves_out_the_end_of_the_log() {
+    let mut cluster = Cluster::new(1, Tuning::default(), 0);
+    cluster.run_loaded(ms(100));
+    let [survivor] = copies(&mut cluster, [3]);
+    restart_from(&mut cluster, [empty(1), empty(2), survivor]);
+    assert_waits_for_operator(&mut cluster, &VOTERS);
+    for status in VOTERS.map(|voter| cluster.status(voter)) {
+        assert!(status.released < status.log_end.index);
+        let words = status.waiting_for.unwrap();
+        let caveat = format!("counts only up to entry {}", status.released);
+        assert!(words.contains(&caveat), "{words}");
+    }
+}

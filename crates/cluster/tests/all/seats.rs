@@ -9,7 +9,7 @@ use worldkeep_schema::WorldId;
 use crate::harness::{Cluster, Name, State, WORLD, member, ms, tiny};
 
 /// Shorter than any hop or sync.
-const STEP: Duration = Duration::from_micros(25);
+pub const STEP: Duration = Duration::from_micros(25);
 
 fn replacing(old: Name) -> Command {
     Command::Replace {
@@ -108,6 +108,47 @@ fn a_replacement_survives_the_failure_of_any_voter_after_any_message() {
             }
         }
     }
+}
+
+/// A world with a log to copy, whose newcomer has a slow disk and has just started.
+fn begin_catching_up() -> (Cluster, [Name; 2]) {
+    let mut cluster = Cluster::new(24, tiny(), 0);
+    cluster.run_loaded(ms(20));
+    let [primary, witness, old] = cluster.roles();
+    cluster.cut_power(old);
+    assert_eq!(cluster.command(primary, replacing(old)), Ok(()));
+    cluster.machine(4).disk_latency = ms(5);
+    start_newcomer(&mut cluster, [primary, witness]);
+    cluster.voters = vec![primary, witness, 4];
+    (cluster, [primary, witness])
+}
+
+#[test]
+fn the_survivor_offers_removal_if_a_voter_dies_while_the_newcomer_catches_up() {
+    let mut stops = 0;
+    for time in times_of_messages(begin_catching_up().0, ms(300)) {
+        for role in 0..2 {
+            let (mut cluster, staying) = begin_catching_up();
+            let (dead, survivor) = (staying[role], staying[1 - role]);
+            cluster.run(time);
+            cluster.cut_power(dead);
+            cluster.run(ms(5_000));
+            if cluster.leader().is_none() {
+                stops += 1;
+                let [words, newcomers] = [survivor, 4].map(|it| waiting_for(&cluster, it));
+                assert!(
+                    words.contains(&format!("voter {dead};")),
+                    "{time:?}: {words}"
+                );
+                assert!(words.ends_with("remove it"), "{time:?}: {words}");
+                assert!(!newcomers.contains("only copy"), "{time:?}: {newcomers}");
+                let remove = Command::Remove(VoterId(dead));
+                assert_eq!(cluster.command(survivor, remove), Ok(()));
+            }
+            cluster.settle();
+        }
+    }
+    assert!(stops > 10, "{stops}");
 }
 
 /// A quiet world in which the voter in role `asked` has just been told to shut out a dead one.
@@ -378,24 +419,37 @@ fn a_voter_is_not_replaced_while_it_holds_the_second_copy_of_a_commit() {
 
 #[test]
 fn a_replacement_that_commits_late_leaves_every_commit_on_both_voters_that_stay() {
-    let (mut cluster, [primary, witness, old]) = log_replacement(3);
-    let records = cluster.referee.records();
-    cluster.machine(witness).disk_stalled_until = cluster.now + ms(2_200);
-    cluster.network.cuts.insert((old, primary));
-    cluster.submit(primary, 10);
-    cluster.run(ms(100));
-    cluster.network.cuts.remove(&(old, primary));
-    cluster.run(ms(2_000));
-    assert_eq!(cluster.referee.records(), records);
+    for is_cut_off in [true, false] {
+        let (mut cluster, [primary, witness, old]) = log_replacement(3);
+        let (records, roster) = (cluster.referee.records(), cluster.status(primary).log_end);
+        match is_cut_off {
+            true => cluster.isolate(witness),
+            false => cluster.machine(witness).disk_stalled_until = cluster.now + ms(2_200),
+        }
+        cluster.submit(primary, 10);
+        cluster.run(ms(100));
+        assert_eq!(cluster.status(primary).log_end, roster, "a call got past");
+        cluster.run(ms(2_000));
+        assert_eq!(cluster.referee.records(), records);
+        assert!(cluster.status(old).log_end < roster);
+        assert_eq!(cluster.machine(old).fatal, None);
 
-    start_newcomer(&mut cluster, [primary, witness]);
-    cluster.run(ms(2_000));
-    assert_eq!(
-        cluster.machine(old).fatal,
-        Some(Fatal::Removed(VoterId(old)))
-    );
-    cluster.settle();
-    assert!(lists(&cluster, witness, 4));
+        // With the vote of the one that leaves, the witness could win and drop the roster.
+        let is_with_primary = |cut: &(Name, Name)| cut.0 == primary || cut.1 == primary;
+        cluster.network.cuts.retain(|cut| !is_with_primary(cut));
+        cluster.run(ms(2_000));
+        assert_eq!(
+            cluster.machine(old).fatal,
+            Some(Fatal::Removed(VoterId(old)))
+        );
+        let [ahead, behind] = [primary, witness].map(|it| cluster.status(it).log_end);
+        assert_eq!(ahead, behind);
+
+        cluster.network.cuts.clear();
+        start_newcomer(&mut cluster, [primary, witness]);
+        cluster.settle();
+        assert!(lists(&cluster, witness, 4));
+    }
 }
 
 #[test]

@@ -19,12 +19,14 @@ fn open(disk: &MemoryDisk) -> Storage<MemoryDisk> {
     storage
 }
 
+fn pieces(recovered: &Recovered) -> impl Iterator<Item = &Vec<Position>> {
+    let stranded = recovered.stranded.iter().map(|piece| &piece.entries);
+    stranded.chain([&recovered.entries])
+}
+
 /// Of entries 1 to 30.
 fn lost(recovered: &Recovered) -> Vec<u64> {
-    let is_kept = |entry| {
-        let mut pieces = recovered.stranded.iter().chain([&recovered.entries]);
-        pieces.any(|piece| piece.contains(&entry))
-    };
+    let is_kept = |entry| pieces(recovered).any(|piece| piece.contains(&entry));
     (1..=30).filter(|&index| !is_kept(at(index))).collect()
 }
 
@@ -99,7 +101,7 @@ fn a_missing_segment_is_named_and_later_ones_are_kept() {
     let recovered = open(&disk).recovered;
     assert_eq!(recovered.damage, ["memory/log-000000000002 is missing"]);
     assert_eq!(recovered.metadata.unwrap(), "vote");
-    assert_eq!(recovered.stranded[0].last(), Some(&at(30)));
+    assert_eq!(recovered.stranded[0].entries.last(), Some(&at(30)));
     assert_eq!(recovered.lost_through, at(30));
 }
 
@@ -326,7 +328,7 @@ fn any_mangling_recovers_pieces_of_logs_that_the_disk_once_held() {
         let mut storage = Storage::open(disk, SMALL).unwrap();
         check_readable(&mut storage).unwrap();
         let recovered = &storage.recovered;
-        for piece in recovered.stranded.iter().chain([&recovered.entries]) {
+        for piece in pieces(recovered) {
             assert!(history.iter().any(|model| model.holds(piece)), "{seed}");
         }
         // A log may end where no sync did only if it says that it was longer.

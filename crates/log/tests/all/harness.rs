@@ -116,7 +116,7 @@ pub fn check_readable<D: Disk>(storage: &mut Storage<D>) -> Result<(), Error> {
         read(storage, recovered.base.index + 1, usize::MAX)?,
         expected
     );
-    for piece in &recovered.stranded {
+    for piece in recovered.stranded.iter().map(|piece| &piece.entries) {
         let job = Job::ReadStranded {
             token: 0,
             first: piece[0],
