@@ -73,18 +73,30 @@ fn what_a_failed_sync_left_in_the_cache_is_not_taken_for_synced() {
 
 #[test]
 fn a_group_costs_one_write_one_sync_and_the_note_of_it() {
-    let disk = MemoryDisk::default();
-    let mut storage = Storage::open(disk.clone(), worldkeep_log::Config::default()).unwrap();
-    let jobs = (1..=50).flat_map(|index| {
-        [
-            Job::Append(vec![entry(1, index)]),
-            Job::Sync { token: index },
-        ]
-    });
-    disk.fail_after(3);
-    let done = run(&mut storage, jobs.collect()).unwrap();
+    let write_group = |operations| {
+        let disk = MemoryDisk::default();
+        let mut storage = Storage::open(disk.clone(), worldkeep_log::Config::default()).unwrap();
+        let jobs = (1..=50).flat_map(|index| {
+            [
+                Job::Append(vec![entry(1, index)]),
+                Job::Sync { token: index },
+            ]
+        });
+        disk.fail_after(operations);
+        run(&mut storage, jobs.collect())
+    };
+    // The error names the first operation that was not allowed.
+    let steps = [
+        "cannot write memory/log-000000000001",
+        "cannot sync memory/log-000000000001",
+        "cannot write memory/synced",
+    ];
+    for (operations, step) in (0..).zip(steps) {
+        let error = write_group(operations).unwrap_err().to_string();
+        assert!(error.starts_with(step), "{error}");
+    }
     assert_eq!(
-        done,
+        write_group(3).unwrap(),
         (1..=50)
             .map(|token| Done::Synced { token })
             .collect::<Vec<_>>()
