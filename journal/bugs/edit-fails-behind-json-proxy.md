@@ -24,6 +24,6 @@ Letting the node run through the caller's IDs was considered, but one ID would t
 
 A publish and the timers' commands got no such ID. They exit with 3 and say what to look at.
 
-**Cost.** An edit costs a stream and one more request, and needs upgraded nodes. So do `open` and `purge` to report success. A proxy's own refusal, such as a 413, now gives 3.
+**Cost.** An edit costs a stream and one more request, and needs upgraded nodes. So does `open` to report success, and so did `purge` [at first](purge-disowns-a-voter-of-the-last-release.md). A proxy's own refusal, such as a 413, now gives 3.
 
 **Tests.** `crates/cli/tests/all/lost_answers.rs` runs 17 commands against nine false or missing answers. All its tests fail against the last release.

@@ -28,6 +28,8 @@ pub enum FleetError {
     NoSuchNode(&'static str),
     #[error("{0} and {1} hold different worlds")]
     DifferentWorlds(String, String),
+    #[error("voters of different releases cannot found a world together; upgrade voter {0} first")]
+    MixedReleases(u32),
     #[error("nothing was restarted: {0}")]
     Unsafe(String),
     #[error("the remaining nodes were not restarted: {0}")]

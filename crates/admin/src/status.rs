@@ -91,6 +91,8 @@ pub struct Status {
     /// How long a commit takes if this voter is the primary, by its disk and its links.
     pub commit_seconds: Option<f64>,
     pub checkpoints: u64,
+    /// Purges that have been completed. Earlier releases do not count them.
+    pub purges: Option<u64>,
     pub peer_messages_sent: u64,
     pub peer_bytes_sent: u64,
 
@@ -125,6 +127,14 @@ pub struct Status {
     /// User and system time of the whole process.
     pub cpu_seconds: f64,
     pub rss_bytes: u64,
+}
+
+impl Status {
+    /// Whether the node runs a release from before voters asked each other about commands. Those
+    /// have the same `version`.
+    pub(crate) fn is_of_earlier_release(&self) -> bool {
+        self.purges.is_none()
+    }
 }
 
 /// What a node is doing for the cluster.

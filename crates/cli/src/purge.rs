@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use serde_json::json;
+use serde_json::{Value, json};
+use worldkeep_admin::Api;
 
 use crate::outcome;
 use crate::target::Target;
@@ -25,9 +26,9 @@ pub fn purge(target: &Target) -> Result<()> {
             continue;
         };
         progress(&format!("voter {id} is writing a checkpoint"));
-        if let Err(error) = node.change("/v1/admin/purge", &json!({}), "purged") {
-            may_have_run |= error.may_have_run();
-            missed.push(format!("voter {id}: {error}"));
+        if let Err(error) = purge_voter(&node) {
+            may_have_run |= error.may_have_run;
+            missed.push(format!("voter {id}: {}", error.cause));
         }
     }
     let problem = format!("erased rows may still be on a disk: {}", missed.join("; "));
@@ -41,4 +42,31 @@ pub fn purge(target: &Target) -> Result<()> {
         "the files of all {} voters hold nothing that was erased before this command",
         voters.len()
     ))
+}
+
+struct Miss {
+    cause: String,
+    may_have_run: bool,
+}
+
+/// The node answers `{}`, as a proxy might by itself, so only the node's status shows success.
+fn purge_voter(node: &Api) -> Result<(), Miss> {
+    let miss = |cause: &dyn ToString, may_have_run| Miss {
+        cause: cause.to_string(),
+        may_have_run,
+    };
+    let before = node.status().map_err(|error| miss(&error, false))?;
+    (node.post::<Value>("/v1/admin/purge", &json!({})))
+        .map_err(|error| miss(&error, error.may_have_run()))?;
+    let after = node.status().map_err(|error| miss(&error, true))?;
+    let has_purged = match after.purges {
+        Some(_) => after.purges > before.purges,
+        // An earlier release shows only the checkpoint that every purge takes.
+        None => after.checkpoints > before.checkpoints,
+    };
+    if after.boot != before.boot || !has_purged {
+        let cause = "its status shows no purge; it has restarted, or the answer was a proxy's";
+        return Err(miss(&cause, true));
+    }
+    Ok(())
 }

@@ -57,6 +57,10 @@ pub enum CommandError {
     Needed(VoterId),
     #[error("this needs an answer from {0}, and none came; nothing was changed")]
     Unanswered(VoterId),
+    #[error(
+        "this needs an answer from {0}, which runs but gave none; nothing was changed. An earlier release cannot answer: upgrade {0} and repeat the command. If it has this release, check its links"
+    )]
+    RunsButUnanswered(VoterId),
     #[error("this needs a second voter that is reachable and in step, and there is none")]
     NoStandby,
     #[error("another command is under way")]
@@ -146,6 +150,7 @@ pub struct Counters {
     /// Elections in which this voter stood, pre-votes not counted.
     pub elections: u64,
     pub checkpoints: u64,
+    pub purges: u64,
     pub restores: u64,
     /// Findings of damaged or missing files, and those of them whose files have been replaced.
     pub damage_found: u64,

@@ -261,3 +261,42 @@ fn an_import_goes_on_from_the_right_row_after_a_publish_and_refuses_another_file
         json!([{ "level": 1, "n": made }, { "level": 2, "n": 5_000 - made }])
     );
 }
+
+/// A proxy through which the node answers as one of the release before, which counts no purges.
+fn as_earlier_release(world: &World, node: usize, drops_purge: bool) -> String {
+    meddler::start(&world.cluster.admin(node), move |request, forward| {
+        if request.is_post_to("/v1/admin/purge") {
+            if !drops_purge {
+                forward(&request);
+            }
+            return Some(Message::answer(200, "{}"));
+        }
+        let answer = forward(&request)?;
+        if !request.head[0].starts_with("GET /v1/admin/status") {
+            return Some(answer);
+        }
+        let mut status: serde_json::Value = serde_json::from_slice(&answer.body).unwrap();
+        status.as_object_mut().unwrap().remove("purges");
+        Some(Message::answer(200, &status.to_string()))
+    })
+}
+
+#[test]
+fn commands_work_in_an_upgrade_or_say_what_to_upgrade() {
+    let world = World::start(options());
+    let mixed = |command, drops_purge| {
+        let mut nodes = [0, 1, 2].map(|node| world.cluster.admin(node).url().to_owned());
+        nodes[2] = as_earlier_release(&world, 2, drops_purge);
+        let mut command = world.command(&[command]);
+        ending(command.env("WORLDKEEP_NODES", nodes.join(",")))
+    };
+    let (status, said) = mixed("purge", false);
+    assert_eq!(status, 0, "{said}");
+    let (status, said) = mixed("purge", true);
+    assert!(status == 3 && said.contains("voter 3: "), "{said}");
+    let (status, said) = mixed("found", false);
+    assert!(status == 1 && said.contains("upgrade voter 3"), "{said}");
+
+    let answer = world.cluster.admin(0).post("/v1/admin/purge", &json!({}));
+    assert_eq!(answer.ok(), Some(json!({})));
+}

@@ -354,7 +354,11 @@ impl Voter {
             Awaited::NoWorld { poll, .. } | Awaited::Silence { poll, .. }
                 if cx.now >= pending.deadline && !poll.undecided.is_empty() =>
             {
-                Err(CommandError::Unanswered(poll.undecided[0]))
+                let undecided = poll.undecided.clone();
+                match undecided.iter().find(|voter| self.is_silent(cx, **voter)) {
+                    Some(silent) => Err(CommandError::Unanswered(*silent)),
+                    None => Err(CommandError::RunsButUnanswered(undecided[0])),
+                }
             }
             Awaited::NoWorld { poll, .. } if !poll.undecided.is_empty() => {
                 if self.has_seen_no_world {

@@ -46,6 +46,7 @@ impl Purges {
         self.deleted_through = through;
         let is_done = |purge: &mut Purge| purge.segment_end.is_some_and(|end| end <= through);
         for Purge { token, .. } in self.waiting.extract_if(.., is_done) {
+            cx.counters.purges += 1;
             cx.emit(Effect::Reply {
                 token,
                 result: Ok(()),

@@ -304,3 +304,23 @@ fn handing_over_to_the_primary_itself_succeeds_and_changes_nothing() {
     cluster.run_loaded(ms(2_000));
     assert_eq!(cluster.status(primary).term, term);
 }
+
+/// A voter of an earlier release is heard too, and drops the question unread.
+#[test]
+fn a_removal_that_a_running_voter_does_not_answer_says_to_upgrade_it() {
+    let mut cluster = Cluster::new(30, tiny(), 0);
+    let [asked, deaf, gone] = cluster.roles();
+    cluster.kill(gone);
+    cluster.network.cuts.insert((asked, deaf));
+    cluster.run(ms(3_000));
+    let refusal = cluster.command(asked, Command::Remove(VoterId(gone)));
+    let refusal = refusal.unwrap_err().to_string();
+    assert!(
+        refusal.contains(&format!("upgrade voter {deaf}")),
+        "{refusal}"
+    );
+    cluster.kill(deaf);
+    cluster.run(ms(3_000));
+    let refusal = cluster.command(asked, Command::Remove(VoterId(gone)));
+    assert_eq!(refusal, Err(CommandError::Unanswered(VoterId(deaf))));
+}

@@ -111,7 +111,10 @@ impl From<CommandError> for HttpError {
             CommandError::NotVoter | CommandError::NotPrimary(_) => {
                 (StatusCode::MISDIRECTED_REQUEST, "wrong_node")
             }
-            CommandError::NoStandby | CommandError::Unanswered(_) | CommandError::Busy => {
+            CommandError::NoStandby
+            | CommandError::Unanswered(_)
+            | CommandError::RunsButUnanswered(_)
+            | CommandError::Busy => {
                 return Self::unavailable(error);
             }
             CommandError::TimedOut | CommandError::Disk(_) => return Self::in_doubt(error),

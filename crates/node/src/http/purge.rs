@@ -18,5 +18,5 @@ pub(super) async fn purge(
     health::commit(&gateway.node, &mut None).await?;
     gateway.node.router.command(Command::Purge).await?;
     tracing::info!(by = %caller.principal.identity, "purged the disk");
-    Json::ok(json!({ "purged": true }))
+    Json::ok(json!({}))
 }
