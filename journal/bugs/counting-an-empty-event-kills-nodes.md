@@ -18,7 +18,7 @@ Two other ways were not built. Refusing empty events would make logs that have o
 Catching around binding and reading would leave topics half changed, and so caches wrong; a panic there still ends the node.
 
 While reading the fold I also mended a lead of the model that tested queries: a `SUM` of finite floats gave infinity, where the
-manual promises a refusal.
+manual promises a refusal. A model that tested the core showed the same, as `float-sum-overflows-to-infinity`.
 
 **Tests.** `odd_schemas.rs` makes schemas with 0 to 128 columns of units, empty enums, nested options and lists, with random rules,
 and runs random queries, subscriptions, summaries, edits and `EXPLAIN`s on them, one text in eight with a word spoiled. On the old code it

@@ -1,7 +1,7 @@
 # A dry run published behind a proxy
 
 Scripts: `dry-run-publishes-behind-a-proxy`, found by a model that tested the specifications. `option-in-the-url-is-ignored`, by one that
-tested from other products' bug reports. `error-is-not-json`, by one that tested the clients.
+tested from other products' bug reports. `error-is-not-json`, by one that tested the clients. `rolling-restart-stops-behind-a-proxy`, by the first, has the same cause.
 
 **How it showed.** Behind nginx with `proxy_pass http://node$uri;`, `publish --dry-run` made the module live, and `restore --hold` left the world
 open. With no proxy, `POST /v1/admin/edit?dry_run=true` deleted 5 rows of 5, and a call sent twice with `?request_id=` ran twice. A path that was

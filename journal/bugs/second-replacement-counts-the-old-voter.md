@@ -1,6 +1,6 @@
 # A second replacement took the old voter's word for the newcomer's
 
-Found by a model that tested the voters.
+Script: `second-replacement-counts-the-old-voter`. Found by a model that tested the voters.
 
 **How it showed.** `replace-voter 3 4` and `replace-voter 2 5` within 400 ms, in a quiet world, shut out both standbys though voter 4 had never
 run. One disk held the world, and it stopped.

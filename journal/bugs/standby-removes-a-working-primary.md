@@ -1,6 +1,6 @@
 # A standby removed a working primary
 
-Found by a model that tested the voters.
+Script: `standby-removes-a-working-primary`. Found by a model that tested the voters.
 
 **How it showed.** With the link between the primary and one standby cut, `remove-voter` on that standby shut the primary out for good, though the
 third voter heard it all the while.
