@@ -22,7 +22,7 @@ an election it is the pair that meets the conflict, and their newer commits woul
 rule used to ignore forks; it now holds up a voter whose own commits the best log lacks.
 
 **Cost.** Two voters that restart together without the third take 1 s longer. The metadata, up to about 1 KiB, is written five times a second
-under load, and each quiet spell begins with one more sync.
+under load ([since made smaller](quiet-world-outgrows-its-log-bound.md)), and each quiet spell begins with one more sync.
 
 **What remains.** If the third cannot be reached, the pair goes on. Commits of the last 0.2 s before a voter died are not on its record.
 

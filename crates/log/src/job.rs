@@ -73,6 +73,8 @@ pub struct Piece {
 pub struct Recovered {
     /// The last [`Job::Metadata`]; `None` on an empty disk.
     pub metadata: Option<Bytes>,
+    /// The last [`Job::Committed`], if it came after that.
+    pub committed: Option<Position>,
     pub checkpoint: Option<Checkpoint>,
     /// The position just before the first of `entries`.
     pub base: Position,
@@ -107,8 +109,8 @@ pub enum Lane {
 
 /// A request to the disk. Tokens mean nothing to it, and come back in the answer.
 ///
-/// Changes (`Append`, `EndAt`, `Metadata`, `LostThrough`) wait in memory for a `Sync`. Those that are performed
-/// together end up in one group, which is recovered whole or not at all.
+/// Changes (`Append`, `EndAt`, `Metadata`, `Committed`, `LostThrough`) wait in memory for a `Sync`.
+/// Those that are performed together end up in one group, which is recovered whole or not at all.
 #[derive(Clone, Debug)]
 pub enum Job {
     /// Appends consecutive entries. The first may have any index up to one past the end of the
@@ -119,6 +121,8 @@ pub enum Job {
     EndAt(Position),
     /// Replaces the small value kept beside the log: term, vote, members and the like.
     Metadata(Bytes),
+    /// Adds the latest commit to the last `Metadata`, in far less room than a new one would take.
+    Committed(Position),
     /// Replaces [`Recovered::lost_through`] for later starts.
     LostThrough(Position),
     /// Answered by [`Done::Synced`] once all earlier changes are on disk.
@@ -187,6 +191,7 @@ impl Job {
             Job::Append(_)
             | Job::EndAt(_)
             | Job::Metadata(_)
+            | Job::Committed(_)
             | Job::LostThrough(_)
             | Job::ReadStranded { .. }
             | Job::EndSegment

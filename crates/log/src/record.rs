@@ -44,8 +44,12 @@ pub(crate) enum Record<'a> {
     /// Holds until the next one, or the end of its segment.
     LostThrough(Position),
     /// The size of the segment's file when it was begun. No crash makes it shorter.
+    ///
+    /// It is repeated to carry each [`Job::Committed`](crate::Job::Committed). Earlier readers of
+    /// this version skip a field that they do not know, but take an unknown tag for damage.
     Prepared {
         bytes: u64,
+        committed: Option<Position>,
     },
     CheckpointStart {
         position: Position,
@@ -103,9 +107,12 @@ impl<'a> Record<'a> {
                 out.put_u8(LOST_THROUGH);
                 put_position(out, position);
             }
-            Record::Prepared { bytes } => {
+            Record::Prepared { bytes, committed } => {
                 out.put_u8(PREPARED);
                 out.put_u64_le(bytes);
+                if let Some(committed) = committed {
+                    put_position(out, committed);
+                }
             }
             Record::Metadata(data) => {
                 out.put_u8(METADATA);
@@ -173,6 +180,7 @@ impl<'a> Record<'a> {
             LOST_THROUGH => Record::LostThrough(position(body)?),
             PREPARED => Record::Prepared {
                 bytes: number(body)?,
+                committed: position(body),
             },
             METADATA => Record::Metadata(body),
             CHECKPOINT_START => Record::CheckpointStart {

@@ -77,6 +77,7 @@ pub(crate) fn recover<D: Disk>(
     };
     let recovered = Recovered {
         metadata: replay.metadata.as_deref().map(Bytes::copy_from_slice),
+        committed: replay.committed,
         checkpoint,
         base: index.base(),
         entries: index.positions(),
@@ -95,6 +96,7 @@ pub(crate) fn recover<D: Disk>(
         index,
         stranded,
         metadata: replay.metadata,
+        committed: replay.committed,
         lost_through,
         segments: replay.segments,
         checkpoint_index: position.index,
@@ -177,6 +179,7 @@ fn active_segment<D: Disk>(
             number,
             used_bytes,
             prepared_bytes: file.size()?,
+            stated_bytes: (replay.tail.prepared_bytes).expect("no log goes on in format 1"),
             file,
         });
     }
@@ -186,6 +189,7 @@ fn active_segment<D: Disk>(
         file: segment::prepare(directory, number, prepared_bytes)?,
         used_bytes: 0,
         prepared_bytes,
+        stated_bytes: prepared_bytes,
     })
 }
 

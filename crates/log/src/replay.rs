@@ -24,6 +24,7 @@ pub(crate) struct Replay {
     pub current: Index,
     pub earlier: Vec<Index>,
     pub metadata: Option<Vec<u8>>,
+    pub committed: Option<Position>,
     pub lost_through: Position,
     pub segments: VecDeque<SegmentStart>,
     pub damage: Vec<String>,
@@ -225,9 +226,15 @@ impl Replay {
     /// Returns false for a record that cannot come next.
     fn apply(&mut self, segment: u64, located: &Located) -> bool {
         match located.record {
-            Record::Metadata(data) => data.clone_into(self.metadata.get_or_insert_default()),
+            Record::Metadata(data) => {
+                data.clone_into(self.metadata.get_or_insert_default());
+                self.committed = None;
+            }
             Record::LostThrough(position) => self.lost_through = position,
-            Record::Prepared { bytes } => self.tail.prepared_bytes = Some(bytes),
+            Record::Prepared { bytes, committed } => {
+                self.tail.prepared_bytes = Some(bytes);
+                self.committed = committed.or(self.committed);
+            }
             Record::Entry { .. } if self.is_in_gap => {
                 self.add_after_gap(Slot::of(segment, located).expect("it is an entry"));
                 self.is_in_gap = false;

@@ -25,6 +25,8 @@ pub(super) const FOUNDING: Position = Position { term: 1, index: 1 };
 const PACED_BYTES_PER_SECOND: u32 = 8 << 20;
 /// Gives the disk's other long work the same rate.
 const STEP_PERIOD: Duration = Duration::from_millis(32);
+/// In a quiet world, each entry is followed by a group that records its commit.
+const COMMIT_GROUP_BYTES: u64 = 45;
 
 pub(super) struct Checkpoints {
     newest: Option<Checkpoint>,
@@ -330,9 +332,11 @@ impl Checkpoints {
         };
         let threshold = cx.tuning.checkpoint_log_bytes.max(newest.data_bytes);
         let threshold = threshold.saturating_mul(if in_demand { 4 } else { 1 });
+        let entries = (release.boundary().index).saturating_sub(newest.position.index);
+        let other_bytes = self.freed_bytes + entries * COMMIT_GROUP_BYTES;
         release.released().is_some()
-            && release.boundary().index > newest.position.index
-            && release.emitted_bytes() - self.taken_at_bytes + self.freed_bytes >= threshold
+            && entries > 0
+            && release.emitted_bytes() - self.taken_at_bytes + other_bytes >= threshold
     }
 }
 

@@ -12,7 +12,7 @@ use crate::wire::Place;
 const LANDMARKS_MAX: usize = 65;
 
 /// Oldest first.
-#[derive(Clone, Debug, Default, Codec)]
+#[derive(Clone, Debug, Default, Codec, Eq, PartialEq)]
 pub(crate) struct Landmarks(Vec<Place>);
 
 impl Landmarks {
@@ -44,13 +44,20 @@ impl Landmarks {
     }
 
     /// Keeps only the first and the last position of a term.
-    fn push(&mut self, position: Position) {
+    pub fn push(&mut self, position: Position) {
         if position > self.last() {
             if matches!(self.0[..], [.., first, _] if first.0.term == position.term) {
                 self.0.pop();
             }
             self.0.push(Place(position));
         }
+    }
+
+    /// Whether `earlier` and the latest of these are enough to rebuild them, within one term.
+    pub fn follow_from(&self, earlier: &Landmarks) -> bool {
+        let mut rebuilt = earlier.clone();
+        rebuilt.push(self.last());
+        earlier.last().term == self.last().term && rebuilt == *self
     }
 
     pub fn positions(&self) -> impl Iterator<Item = Position> {

@@ -130,6 +130,8 @@ pub(super) struct Store {
     metadata: Metadata,
     /// From when the latest landmark goes with a sync, if the disk lacks it.
     landmark_due: Option<Moment>,
+    /// Those in the last metadata that this run wrote.
+    written_landmarks: Landmarks,
     /// The landmarks that the log did not reach when it was opened.
     lost_commits: Vec<Position>,
     lost_through: Position,
@@ -179,7 +181,7 @@ pub fn world_of_checkpoint(metadata: &[u8]) -> Option<String> {
 
 impl Store {
     pub fn open(cx: &mut Context, id: VoterId, disk: &Recovered) -> Result<Self, ConfigError> {
-        let metadata = match &disk.metadata {
+        let mut metadata = match &disk.metadata {
             Some(stored) => Metadata::read(stored)?,
             None => Metadata::new(id),
         };
@@ -189,11 +191,15 @@ impl Store {
                 found: metadata.id,
             });
         }
+        if let Some(committed) = disk.committed {
+            metadata.landmarks.push(committed);
+        }
         cx.world = metadata.lineage.as_ref().map(|lineage| lineage.world);
         cx.incarnations = Some(metadata.incarnations);
         let mut store = Self {
             log: Log::of(disk.base, &disk.entries),
             landmark_due: None,
+            written_landmarks: Landmarks::default(),
             lost_commits: Vec::new(),
             lost_through: disk.lost_through,
             stranded: Stranded::new(&disk.stranded),
@@ -263,6 +269,7 @@ impl Store {
 
     fn write_metadata(&mut self, cx: &mut Context) -> Ticket {
         self.landmark_due = None;
+        self.written_landmarks = self.landmarks().clone();
         self.change(cx, Job::Metadata(to_stored(&self.metadata)))
     }
 
@@ -345,7 +352,12 @@ impl Store {
 
     /// Has the latest commit synced, without waiting for another change.
     pub fn record_committed(&mut self, cx: &mut Context) {
-        if self.landmark_due.is_some() {
+        if self.landmark_due.take().is_none() {
+            return;
+        }
+        if self.landmarks().follow_from(&self.written_landmarks) {
+            self.change(cx, Job::Committed(self.committed()));
+        } else {
             self.write_metadata(cx);
         }
     }

@@ -1,6 +1,7 @@
 //! Disks that are slow, hang or fill up.
 
 use worldkeep_cluster::{Role, Tuning, term_count};
+use worldkeep_log::Disk;
 
 use crate::harness::{Cluster, FIRST_EDGE, Name, ms, tiny};
 use crate::restarts::make_candidate;
@@ -229,4 +230,36 @@ fn memory_that_a_migration_has_freed_brings_the_next_checkpoint_nearer() {
         cluster.run(ms(1_000));
         assert_eq!(cluster.status(voter).counters.checkpoints, before + taken);
     }
+}
+
+#[test]
+fn a_quiet_world_takes_its_checkpoint_within_the_bound_on_its_log() {
+    let mut cluster = Cluster::new(1, tiny(), 0);
+    let log_bytes = |cluster: &mut Cluster| {
+        let (disk, mut bytes) = (cluster.machine(1).disk.copy(), 0);
+        for name in disk
+            .list()
+            .unwrap()
+            .iter()
+            .filter(|it| it.starts_with("log-"))
+        {
+            disk.tamper(name, |content| {
+                bytes += content.iter().rposition(|byte| *byte != 0).unwrap_or(0) as u64;
+            });
+        }
+        bytes
+    };
+    let (before, checkpoints) = (
+        log_bytes(&mut cluster),
+        cluster.status(1).counters.checkpoints,
+    );
+    let (mut calls, mut grown) = (0, 0);
+    while cluster.status(1).counters.checkpoints == checkpoints {
+        grown = log_bytes(&mut cluster) - before;
+        cluster.round_trip(1);
+        cluster.run(ms(400));
+        calls += 1;
+    }
+    assert!(grown <= tiny().checkpoint_log_bytes, "{grown} bytes");
+    assert!(grown / calls < 160, "{grown} bytes for {calls} calls");
 }

@@ -46,6 +46,7 @@ pub(crate) struct Content {
     pub index: Index,
     pub stranded: Vec<Index>,
     pub metadata: Option<Vec<u8>>,
+    pub committed: Option<Position>,
     pub lost_through: Position,
     /// Oldest first. The last is the active one.
     pub segments: VecDeque<SegmentStart>,
@@ -78,6 +79,8 @@ pub(crate) struct Active<D: Disk> {
     pub file: File<D>,
     pub used_bytes: u64,
     pub prepared_bytes: u64,
+    /// The size that its records state. The file may have grown since.
+    pub stated_bytes: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -130,6 +133,11 @@ impl<D: Disk> Log<D> {
                 Job::Metadata(data) => {
                     self.stage(Record::Metadata(&data));
                     self.content.metadata = Some(data.into());
+                    self.content.committed = None;
+                }
+                Job::Committed(position) => {
+                    self.content.committed = Some(position);
+                    self.state_size();
                 }
                 Job::LostThrough(position) => {
                     self.stage(Record::LostThrough(position));
@@ -299,10 +307,10 @@ impl<D: Disk> Log<D> {
         }
     }
 
-    /// Says in the active segment how large its file is.
+    /// Says in the active segment how large its file was begun, and the latest commit.
     pub(crate) fn state_size(&mut self) {
-        let bytes = self.active.prepared_bytes;
-        self.stage(Record::Prepared { bytes });
+        let (bytes, committed) = (self.active.stated_bytes, self.content.committed);
+        self.stage(Record::Prepared { bytes, committed });
     }
 
     /// Says in the active segment that the log ends elsewhere than its records so far suggest.
@@ -440,6 +448,7 @@ impl<D: Disk> Log<D> {
             file,
             used_bytes: 0,
             prepared_bytes: bytes,
+            stated_bytes: bytes,
         };
         // It may have been deleted with the directory.
         self.synced_end = SyncedEnd::open(&self.directory)?;

@@ -139,3 +139,24 @@ fn reads_see_unsynced_entries_and_respect_their_limit() {
     assert_eq!(read(&mut storage, 2, 1).unwrap(), [entry(2, 2)]);
     assert_eq!(read(&mut storage, 4, 1).unwrap(), []);
 }
+
+#[test]
+fn the_latest_commit_outlasts_its_segment_but_not_newer_metadata() {
+    let disk = MemoryDisk::default();
+    let reopened = || {
+        let copy = disk.copy();
+        copy.cut_power(0);
+        Storage::open(copy, SMALL).unwrap().recovered.committed
+    };
+    let mut storage = Storage::open(disk.clone(), SMALL).unwrap();
+    let committed = entry(1, 1).position;
+    for (job, expected) in [
+        (Job::Metadata("vote".into()), None),
+        (Job::Committed(committed), Some(committed)),
+        (Job::EndSegment, Some(committed)),
+        (Job::Metadata("later".into()), None),
+    ] {
+        run(&mut storage, vec![job, Job::Sync { token: 1 }]).unwrap();
+        assert_eq!(reopened(), expected);
+    }
+}
