@@ -154,6 +154,16 @@ mod tests {
         assert_eq!(Fork::find(&holdings), BEST_IS_FOREIGN);
     }
 
+    /// An open bug. These are the disks of a run in which the first voter had every commit.
+    #[test]
+    #[should_panic(expected = "would lose its commits")]
+    fn an_entry_that_two_hold_but_never_committed_bans_nobody() {
+        let behind = |id| holding(id, &[1, 3, 3], 1);
+        let holdings = [holding(1, &[1, 3, 5, 5], 1), behind(2), behind(3)];
+        let fork = Fork::find(&holdings);
+        assert_ne!(fork, BEST_IS_FOREIGN, "voter 1 would lose its commits");
+    }
+
     /// They could commit at any moment after they have answered.
     #[test]
     fn two_running_voters_that_never_reached_a_term_prove_it_foreign() {
