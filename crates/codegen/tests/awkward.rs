@@ -80,6 +80,7 @@ fn schema() -> Schema {
             table(0, "trade", trade.clone(), &[0, 1]),
             table(1, "option", odd, &[0]),
             table(2, "3d_ping", fields([("who", Type::Identity)]), &[]),
+            table(3, "constructor", fields([("constructor", Type::U32)]), &[0]),
         ],
         calls: vec![
             call(

@@ -1,6 +1,7 @@
 //! Derives `Codec`, `Typed` and `Row`. The traits are documented in `worldkeep-schema`.
 
 mod codec;
+mod recursion;
 mod row;
 mod typed;
 

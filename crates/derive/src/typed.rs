@@ -1,9 +1,10 @@
 use proc_macro2::TokenStream as Tokens;
-use quote::quote;
+use quote::{quote, quote_spanned};
 use syn::ext::IdentExt;
 use syn::{Data, DataEnum, DeriveInput, Fields, Ident};
 
 pub fn expand(input: &DeriveInput, schema: &Tokens) -> syn::Result<Tokens> {
+    crate::recursion::check(input)?;
     let ident = &input.ident;
     let name = ident.unraw().to_string();
     let description = match &input.data {
@@ -19,12 +20,14 @@ pub fn expand(input: &DeriveInput, schema: &Tokens) -> syn::Result<Tokens> {
         Data::Union(_) => return Err(syn::Error::new_spanned(ident, "a union has no type")),
     };
     let sorts_as_derived = sorts_as_derived(input, schema);
+    // Types that contain each other make this constant a cycle, and the compiler then shows its span.
+    let constant = quote_spanned!(ident.span()=> const SORTS_AS_DERIVED: bool = #sorts_as_derived;);
     let generics = crate::bounded(input, &quote!(#schema::Typed));
     let (parameters, arguments, conditions) = generics.split_for_impl();
     Ok(quote! {
         #[automatically_derived]
         impl #parameters #schema::Typed for #ident #arguments #conditions {
-            const SORTS_AS_DERIVED: bool = #sorts_as_derived;
+            #constant
             fn ty() -> #schema::Type { #description }
         }
     })

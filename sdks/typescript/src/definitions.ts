@@ -4,6 +4,9 @@ import type { Codec } from "./codec.js";
 import { codecFor, type Field, type Type } from "./types.js";
 import { codecAcross, typesAgree } from "./widening.js";
 
+/** Names that all objects have, such as `constructor`, keep their usual types unless they are listed. */
+type Columns = Record<string, unknown> & Record<keyof typeof Object.prototype, unknown>;
+
 /** A table whose rows are `R`. `K` is its key: one value, or an array for several columns. */
 export class TableDef<R = unknown, K = unknown> {
   /** Only carries the types. */
@@ -14,7 +17,7 @@ export class TableDef<R = unknown, K = unknown> {
     readonly columns: readonly Field[],
     readonly key: readonly string[],
     /** Generated for each table, since code that all tables share copies a row far more slowly. */
-    readonly assign?: (this: Record<string, unknown>, row: never) => void,
+    readonly assign?: (this: Columns, row: never) => void,
   ) {}
 
   /** For queries that select only these columns. They must include the key. */

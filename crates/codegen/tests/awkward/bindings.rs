@@ -11,6 +11,7 @@ pub fn with_tables(config: worldkeep_client::Config) -> worldkeep_client::Config
         .table::<Trade>()
         .table::<OptionRow>()
         .table::<Row3dPing>()
+        .table::<Constructor>()
 }
 
 #[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed, schema::Row)]
@@ -40,6 +41,13 @@ pub struct OptionRow {
 #[row(table = "3d_ping")]
 pub struct Row3dPing {
     pub who: schema::Identity,
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed, schema::Row)]
+#[row(table = "constructor")]
+pub struct Constructor {
+    #[key]
+    pub constructor: u32,
 }
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]

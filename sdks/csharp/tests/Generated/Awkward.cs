@@ -28,6 +28,11 @@ namespace Bindings
         public Sdk::Identity Who;
     }
 
+    public partial struct Constructor
+    {
+        public uint ConstructorItem;
+    }
+
     public partial struct Worldkeep
     {
         public uint Value;
@@ -456,6 +461,11 @@ namespace Bindings
             Sdk::Codec.Unit,
             new string[] {  },
             Sdk::Codec.Identity.Field("who", (ref Game::Row3dPing it) => ref it.Who));
+        public static readonly Sdk::TableDef<Game::Constructor, uint> Constructor = new(
+            "constructor",
+            Sdk::Codec.U32,
+            new string[] { "constructor" },
+            Sdk::Codec.U32.Field("constructor", (ref Game::Constructor it) => ref it.ConstructorItem));
         public static readonly Sdk::TableDef<Game::Worldkeep, (uint, uint, uint, uint, uint, uint, uint, uint, uint, uint, uint, uint, uint, uint)> Worldkeep = new(
             "worldkeep",
             Sdk::Codec.Struct(
@@ -561,7 +571,7 @@ namespace Bindings
             Sdk::Codec.Bool,
             new string[] { "value__" },
             Sdk::Codec.Bool.Field("value__", (ref Game::ValueRow2 it) => ref it.Value));
-        public static readonly Sdk::TableDef[] All = { Trade, Option, Item3dPing, Worldkeep, Value, ValueItem, ToStringItem, Item, Item0, Item0Item, Class, System, TablesItem, AllItem, Calls, Game, Sdk, ValueItem2 };
+        public static readonly Sdk::TableDef[] All = { Trade, Option, Item3dPing, Constructor, Worldkeep, Value, ValueItem, ToStringItem, Item, Item0, Item0Item, Class, System, TablesItem, AllItem, Calls, Game, Sdk, ValueItem2 };
     }
 
     public static class Calls

@@ -22,6 +22,10 @@ export interface Row3dPing {
   readonly who: worldkeep.Identity;
 }
 
+export interface Constructor {
+  readonly constructor: number;
+}
+
 export interface TradeCall {
   readonly in: number;
 }
@@ -92,6 +96,12 @@ export const tables = {
     [["who", "identity"]],
     [],
     function (row: Row3dPing) { this.who = row.who; },
+  ),
+  constructor: new worldkeep.TableDef<Constructor, number>(
+    "constructor",
+    [["constructor", "u32"]],
+    ["constructor"],
+    function (row: Constructor) { this.constructor = row.constructor; },
   ),
 };
 
