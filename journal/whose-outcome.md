@@ -61,4 +61,4 @@ With that release's TypeScript SDK, two tabs that bought for 15 s took each othe
 | Put the epoch into the schema's hash, which the client repeats and does not save | Chosen. None of 831 calls took another's outcome, and 21 ended as unknown. It costs a schema for each reconnect. |
 
 A tab that has only loaded its save shows no epoch. Withholding from all of those would take the outcomes from every ordinary reload.
-It [later came to that](bugs/old-save-takes-anothers-outcome.md), but for the outcomes of a stream's first connection.
+It [later came to that](bugs/old-save-takes-anothers-outcome.md), but for the outcomes of a client that has had all its stream's connections.

@@ -21,14 +21,13 @@ unknown would have been one line shorter, and was not built.
 **Tests.** `a_save_of_the_first_release_still_settles_its_call` and its like in TypeScript. C# has the same rule for saves that another SDK has converted,
 and no test of it.
 
-## With the SDK of 0.1.0 it is still open
+## With the SDK of 0.1.0
 
-`old-tab-takes-its-twins-outcome` still fails.
-
-**What was tried, and undone.** Commit 5e06522 had the node apply the same rule to a plain `Hello` that shows no epoch, by raising the Welcome's
+**The first fix was undone.** Commit 5e06522 had the node apply the same rule to a plain `Hello` that shows no epoch, by raising the Welcome's
 `acknowledged`. The script passed. But the outside check's chapter `operations` failed: its clients restart now and then, and had their own outcomes
-withheld. So would every client of 0.1.0 that saves its calls, from its second reload on. A test of the node had said so, and was changed with that commit.
-It is back as it was.
+withheld. So would every client of 0.1.0 that saves its calls, from its second reload on. Commit fa23c66 let the lone client win, since the manuals of 0.1.0
+promise it its outcomes and forbid sharing a save. That was the wrong choice. A duplicated tab shares a save without anyone's asking, and a game can handle
+"unknown", but not a purchase that is reported and never ran.
 
 **Why the node cannot serve both.** These two histories send it the same bytes:
 
@@ -49,8 +48,25 @@ its save it sends the world, the stream and the last settled number. It refuses 
   learned, and a twin that has been closed would still go unseen.
 - Withhold only from browsers, by their headers. A lone page would lose its outcomes all the same.
 
-**Why the lone client wins.** The manuals of 0.1.0 promise that saved calls finish with their outcomes, and say that only one page or process may use a save
-at a time. The next release's protocol promises all outcomes to a Hello with the hash 0. So a client that follows them now gets no wrong answer, and loses
-nothing. A duplicated tab is an easy way to break that rule, and the cure is to release the game with today's SDK.
+- Trust a save that has acknowledged an outcome of the connection in question, which proves that it had that connection. The world has dropped that
+  outcome's mark by then, so each request of an old client would have to record more.
 
-**Tests.** `a_lone_client_that_is_reloaded_twice_gets_its_outcome`, and `a_reloaded_tab_is_not_given_the_outcome_of_its_twins_call`, which is expected to fail.
+**Fix.** The node withholds again, but less than 5e06522 did. That commit also denied a client that had reconnected, called, and was reloaded once, as
+any phone's game does. A stream can have a twin only once somebody has loaded a save of it. So the stamp in the schema's hash now also says that its client is
+the stream's *founder*: it showed the previous epoch at every connection. A founder's requests get the mark 1, which the node and today's SDKs already take
+for certain. Nothing new is stored. A Hello that never got its Welcome ends that status, which errs toward "unknown".
+
+A client that shows a hash but no stamp has had a connection, so it still gets the outcomes that nodes of 0.1.0 wrote without a mark. 5e06522 withheld those
+if it asked for a snapshot.
+
+**Cost.** A client of 0.1.0 that has been reloaded, and is reloaded again with a call unsettled, is told "unknown". It can still look the ID up until it
+acknowledges. Clients that only reconnect, and those with an `ExtendedHello`, lose nothing.
+
+**What is left.** Rust clients of 0.1.0 that are made from one `Config` share the newest hash. Twins in one process can thus show each other's stamp, and
+look like a client that has reconnected. That is from reading, and was not run.
+
+**The outside check.** Every second player now sends an `ExtendedHello` in all chapters, and must be sent every outcome, restarted or not. So must a plain
+player that has not just restarted. One that has may be denied outcomes, and looks them up. So every call still needs its true outcome, and no verdict changed.
+
+**Tests.** Those in the sessions' `twins.rs`. `a_reloaded_tab_is_not_given_the_outcome_of_its_twins_call` had been expected to fail.
+`a_lone_client_that_is_reloaded_twice_gets_its_outcome` asked for the opposite from the same bytes, and is gone.

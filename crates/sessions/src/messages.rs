@@ -1,5 +1,6 @@
 //! What shards and committed state say to each other.
 
+use crate::epoch_stamp::EpochStamp;
 use bytes::Bytes;
 use std::ops::Range;
 use std::sync::Arc;
@@ -90,6 +91,7 @@ pub(crate) enum News {
         welcome: Welcome,
         extension: Option<WelcomeExtension>,
         epoch: u64,
+        stamp: Option<EpochStamp>,
         window: Option<CallWindow>,
     },
     /// An encoded `Schema` message.

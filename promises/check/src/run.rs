@@ -43,7 +43,7 @@ pub fn play(chapter: &Chapter, seed: u64, rounds: u32) -> Result<()> {
         let mut rng = Rng::with_seed(seed);
         let cluster = Cluster::found(directory, chapter.small_disks, chapter.long_links)?;
         cluster.target.publish("first.wasm")?;
-        let load = Load::start(&cluster.target, chapter.extended_players, &mut rng);
+        let load = Load::start(&cluster.target, chapter.tests_extensions, &mut rng);
         let mut stage = Stage {
             cluster,
             load,

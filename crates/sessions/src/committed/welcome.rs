@@ -58,10 +58,10 @@ impl Committed {
         } else {
             &schemas.players
         };
-        let (mut is_stamped, mut withheld) = (false, 0);
+        let (mut stamp, mut withheld) = (None, 0);
         if extension.is_none() {
             (schemas.check_positions(hello)).map_err(CloseReason::BadQuery)?;
-            is_stamped = EpochStamp::new(stream_id, epoch).is_some();
+            stamp = EpochStamp::new(hello, epoch);
             withheld = last_outcome_of_another(hello, stream).unwrap_or(0);
         }
         let asked = Asked::new(&hello.queries, extension)?;
@@ -99,10 +99,11 @@ impl Committed {
                     term: world.history_mark().term,
                 }),
                 epoch,
+                stamp,
                 window,
             },
         );
-        if schema.hash != hello.schema_hash || is_stamped {
+        if schema.hash != hello.schema_hash || stamp.is_some() {
             release.tell(viewer, News::Schema(schema.item.clone()));
         }
         let mut outcomes = stream

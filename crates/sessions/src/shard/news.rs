@@ -87,7 +87,6 @@ impl Shard {
         };
         let (frame, stamp) = (&mut self.frames[slot], session.requests.epoch_stamp());
         let out = frame.items();
-        let stamp = stamp.filter(|_| !session.is_extended);
         let written = stamp.map_or(0, |stamp| stamp.write_schema_start(item, out));
         frame.share(whole.after(written));
         true
@@ -232,12 +231,13 @@ impl Shard {
                     welcome,
                     extension,
                     epoch,
+                    stamp,
                     window,
                 },
                 Phase::Opening,
             ) => {
                 connection.phase = Phase::Live(Session {
-                    requests: Requests::new(welcome, *epoch, window.clone()),
+                    requests: Requests::new(welcome, *epoch, *stamp, window.clone()),
                     reads: Reads::default(),
                     said_goodbye: false,
                     is_extended: extension.is_some(),

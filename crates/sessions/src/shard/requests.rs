@@ -41,6 +41,7 @@ pub(super) struct Uplink {
 pub(super) struct Requests {
     stream: StreamId,
     epoch: u64,
+    stamp: Option<EpochStamp>,
     /// Every request up to this one has an outcome.
     settled: u64,
     acknowledged: u64,
@@ -98,10 +99,16 @@ impl Uplink {
 }
 
 impl Requests {
-    pub fn new(welcome: &Welcome, epoch: u64, window: Option<CallWindow>) -> Self {
+    pub fn new(
+        welcome: &Welcome,
+        epoch: u64,
+        stamp: Option<EpochStamp>,
+        window: Option<CallWindow>,
+    ) -> Self {
         Requests {
             stream: welcome.stream,
             epoch,
+            stamp,
             settled: welcome.next_sequence - 1,
             acknowledged: 0,
             pending: VecDeque::new(),
@@ -119,7 +126,7 @@ impl Requests {
     }
 
     pub fn epoch_stamp(&self) -> Option<EpochStamp> {
-        EpochStamp::new(self.stream, self.epoch)
+        self.stamp
     }
 
     pub fn is_idle(&self) -> bool {
@@ -162,7 +169,7 @@ impl Requests {
             epoch,
             sequence,
             acknowledged,
-            mark: mark.unwrap_or(epoch),
+            mark: mark.or_else(|| self.stamp?.mark()).unwrap_or(epoch),
             weight: self.rate.weigh(now),
             action,
         }

@@ -57,27 +57,61 @@ fn a_tab_is_not_given_the_outcome_of_its_twins_call() {
     }
 }
 
-/// Expected to fail. The node hears the same as from a lone client that is reloaded twice.
+/// The node hears the same from a lone client that is reloaded twice, which therefore gets none either.
 #[test]
-#[should_panic(expected = "its twin's outcome")]
 fn a_reloaded_tab_is_not_given_the_outcome_of_its_twins_call() {
-    let mut rig = Rig::new(Config::default());
-    let tab = rig.join(hello(1, &[]));
-    let twin = load_save_of(&mut rig, tab);
-    call(&mut rig, twin);
-    let tab = load_save_of(&mut rig, tab);
-    assert_eq!(rig.heard(tab).outcomes, [], "it got its twin's outcome");
+    for (tabs_reconnects, twins_reconnects) in [(0, 0), (2, 0), (0, 2), (2, 2)] {
+        let mut rig = Rig::new(Config::default());
+        let first = rig.join(hello(1, &[]));
+        let tab = (0..tabs_reconnects).fold(first, |tab, _| come_back(&mut rig, tab));
+        let twin = load_save_of(&mut rig, tab);
+        let twin = (0..twins_reconnects).fold(twin, |twin, _| come_back(&mut rig, twin));
+        call(&mut rig, twin);
+        let tab = load_save_of(&mut rig, tab);
+        assert_eq!(rig.heard(tab).welcome().acknowledged, 1);
+        assert_eq!(rig.heard(tab).outcomes, []);
+    }
 }
 
 #[test]
-fn a_lone_client_that_is_reloaded_twice_gets_its_outcome() {
+fn a_reloaded_twin_is_not_given_the_outcome_of_the_first_tabs_later_call() {
+    for reconnects in 0..3 {
+        let mut rig = Rig::new(Config::default());
+        let first = rig.join(hello(1, &[]));
+        let tab = (0..reconnects).fold(first, |tab, _| come_back(&mut rig, tab));
+        let twin = load_save_of(&mut rig, tab);
+        let tab = come_back(&mut rig, tab);
+        let tab = come_back(&mut rig, tab);
+        call(&mut rig, tab);
+        let twin = load_save_of(&mut rig, twin);
+        assert_eq!(rig.heard(twin).outcomes, []);
+    }
+}
+
+#[test]
+fn a_client_that_has_had_all_connections_gets_its_outcome_after_any_reloads() {
+    for reconnects in 0..4 {
+        let mut rig = Rig::new(Config::default());
+        let first = rig.join(hello(1, &[]));
+        let mut tab = (0..reconnects).fold(first, |tab, _| come_back(&mut rig, tab));
+        call(&mut rig, tab);
+        for _ in 0..3 {
+            tab = load_save_of(&mut rig, tab);
+            assert_eq!(rig.heard(tab).outcomes.len(), 1);
+        }
+    }
+}
+
+#[test]
+fn a_reloaded_client_gets_its_outcome_after_reconnects() {
     let mut rig = Rig::new(Config::default());
     let first = rig.join(hello(1, &[]));
-    let second = load_save_of(&mut rig, first);
-    call(&mut rig, second);
-    let third = load_save_of(&mut rig, second);
-    assert_eq!(rig.heard(third).welcome().acknowledged, 0);
-    assert_eq!(rig.heard(third).outcomes.len(), 1);
+    let mut tab = load_save_of(&mut rig, first);
+    call(&mut rig, tab);
+    for _ in 0..3 {
+        tab = come_back(&mut rig, tab);
+        assert_eq!(rig.heard(tab).outcomes.len(), 1);
+    }
 }
 
 #[test]

@@ -29,7 +29,7 @@ pub struct Chapter {
     pub faults: &'static [Fault],
     pub small_disks: bool,
     pub long_links: bool,
-    pub extended_players: bool,
+    pub tests_extensions: bool,
     /// Runs once the record has passed.
     pub epilogue: fn(&mut Cluster, &Record) -> Result<()>,
 }
@@ -40,7 +40,7 @@ const fn chapter(name: &'static str, faults: &'static [Fault]) -> Chapter {
         faults,
         small_disks: false,
         long_links: false,
-        extended_players: false,
+        tests_extensions: false,
         epilogue: |_, _| Ok(()),
     }
 }
@@ -63,7 +63,7 @@ pub const CHAPTERS: &[Chapter] = &[
     },
     chapter("pressure", pressure::FAULTS),
     Chapter {
-        extended_players: true,
+        tests_extensions: true,
         ..chapter("readers", readers::FAULTS)
     },
     Chapter {

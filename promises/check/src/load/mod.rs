@@ -30,8 +30,8 @@ struct Shared {
     /// For each client, the highest nonce that it saw committed.
     newest_commits: [AtomicU64; PLAYERS + 1],
     refusals: AtomicU64,
-    /// Whether every second player sends an `ExtendedHello`.
-    has_extended_players: bool,
+    /// Whether the players with an `ExtendedHello` watch long values, and half of them keep to limits.
+    tests_extensions: bool,
     call_limits: Mutex<[Option<u64>; PLAYERS]>,
 }
 
@@ -52,7 +52,7 @@ pub struct Load {
 }
 
 impl Load {
-    pub fn start(target: &Target, has_extended_players: bool, rng: &mut Rng) -> Load {
+    pub fn start(target: &Target, tests_extensions: bool, rng: &mut Rng) -> Load {
         let shared = Arc::new(Shared {
             nodes: Mutex::new(target.nodes.clone()),
             mix: Mutex::new(Mix::Play),
@@ -61,7 +61,7 @@ impl Load {
             nonces: AtomicU64::new(1),
             newest_commits: Default::default(),
             refusals: AtomicU64::new(0),
-            has_extended_players,
+            tests_extensions,
             call_limits: Default::default(),
         });
         let start = |number, rng: &mut Rng| {

@@ -33,6 +33,7 @@ pub const TEMPORARY: [&str; 5] = [
 pub struct Player {
     number: usize,
     is_extended: bool,
+    tests_extensions: bool,
     /// For each call that has been sent, the epoch in which it first was.
     marks: Vec<u64>,
     token: String,
@@ -59,6 +60,8 @@ struct Link {
     ready: bool,
     last_sent: u64,
     last_outcome: u64,
+    /// Calls whose outcomes the Welcome passed over, and that have yet to be looked up.
+    withheld: Vec<u64>,
     asked: VecDeque<Asked>,
     outbox: Vec<u8>,
     closed: Option<String>,
@@ -78,8 +81,9 @@ fn sql(views: &[View]) -> Vec<String> {
 impl Player {
     pub fn new(number: usize, target: &Target, shared: Arc<Shared>, mut rng: Rng) -> Self {
         let name = format!("player-{number}");
-        let is_extended = shared.has_extended_players && number % 2 == 1;
-        let views = match SLOW_READERS.contains(&number) || is_extended {
+        let is_extended = number % 2 == 1;
+        let tests_extensions = is_extended && shared.tests_extensions;
+        let views = match SLOW_READERS.contains(&number) || tests_extensions {
             true => vec![
                 View::Whole(Table::Ballast),
                 View::Whole(Table::Account),
@@ -90,6 +94,7 @@ impl Player {
         Player {
             number,
             is_extended,
+            tests_extensions,
             marks: Vec::new(),
             token: target.token(&name),
             shared,
@@ -159,7 +164,9 @@ impl Player {
     /// Half of the players ignore their limit, so their calls wait at the node.
     fn calls_in_flight(&self, mix: Mix) -> usize {
         match self.shared.call_limits.lock().unwrap()[self.number] {
-            Some(limit) if self.number % 4 == 1 => mix.calls_in_flight().min(limit as usize),
+            Some(limit) if self.tests_extensions && self.number % 4 == 1 => {
+                mix.calls_in_flight().min(limit as usize)
+            }
             _ => mix.calls_in_flight(),
         }
     }
@@ -255,6 +262,11 @@ impl Player {
                 self.history.calls.push(self.shared.new_call(&mut self.rng));
             }
         }
+        let stream = self.welcome.as_ref().map_or(0, |welcome| welcome.stream);
+        for sequence in self.link.withheld.drain(..) {
+            self.link.asked.push_back(Asked::Lookup(sequence));
+            self.link.outbox.extend(outbound::lookup(stream, sequence));
+        }
         // Acknowledging late makes nodes send outcomes again, and lets them be looked up.
         let looking_up = self
             .link
@@ -312,7 +324,7 @@ impl Player {
             _ if self.link.asked.len() > 3 => return,
             (0, _) if !self.is_slow_reader() => {
                 let mut views = workload::any_views(&mut self.rng);
-                if self.is_extended && self.rng.u32(..4) > 0 {
+                if self.tests_extensions && self.rng.u32(..4) > 0 {
                     views.push(View::Whole(Table::Ballast));
                 }
                 let message = outbound::change(8, &sql(&views));
@@ -347,7 +359,8 @@ impl Player {
                     sequence.unwrap_or(due) == due,
                     "outcome {sequence:?} came in place of {due}"
                 );
-                self.on_outcome(due, outcome)?;
+                let cache_offset = self.history.steps.last().map_or(0, |step| step.offset);
+                self.on_outcome(due, outcome, Some(cache_offset))?;
             }
             Heard::Message(Message::Welcome(welcome)) => self.on_welcome(welcome)?,
             Heard::Message(Message::Schema(schema)) => self.schema = schema,
@@ -385,14 +398,22 @@ impl Player {
             same_stream && Some(welcome.identity) == self.history.who,
             "welcomed as another: {welcome:?}"
         );
+        // A client of 0.1.0 that has restarted cannot be told from a twin, so it may be denied
+        // outcomes. It looks them up instead, and all the checks of outcomes still apply.
+        let may_be_a_twin = !self.is_extended && self.schema.hash == 0;
+        let passed_over_max = match may_be_a_twin {
+            true => welcome.next_sequence - 1,
+            false => self.acknowledged,
+        };
         ensure!(
             (self.settled + 1..=made + 1).contains(&welcome.next_sequence)
-                && welcome.acknowledged == self.acknowledged,
+                && (self.acknowledged..=passed_over_max).contains(&welcome.acknowledged),
             "{welcome:?}, with {made} calls made, {} settled and {} acknowledged",
             self.settled,
             self.acknowledged
         );
-        self.link.last_outcome = self.acknowledged;
+        self.link.last_outcome = welcome.acknowledged;
+        self.link.withheld = (self.settled + 1..=welcome.acknowledged).collect();
         // Starting lower than necessary repeats requests that have run.
         self.link.last_sent = self.rng.u64(self.acknowledged..welcome.next_sequence);
         self.welcome = Some(welcome);
@@ -418,16 +439,20 @@ impl Player {
         Ok(())
     }
 
-    fn on_outcome(&mut self, sequence: u64, outcome: Outcome) -> Result<()> {
+    fn on_outcome(
+        &mut self,
+        sequence: u64,
+        outcome: Outcome,
+        cache_offset: Option<u64>,
+    ) -> Result<()> {
         let call = self
             .history
             .calls
             .get_mut(sequence as usize - 1)
             .context("an outcome of no request")?;
-        let cache_offset = self.history.steps.last().map_or(0, |step| step.offset);
-        self.shared
-            .report(self.number, call, outcome, Some(cache_offset));
-        self.settled = self.settled.max(sequence);
+        self.shared.report(self.number, call, outcome, cache_offset);
+        let later = self.history.calls[self.settled as usize..].iter();
+        self.settled += later.take_while(|call| call.outcome().is_some()).count() as u64;
         Ok(())
     }
 
@@ -444,12 +469,7 @@ impl Player {
                 },
             ) if asked == sequence => {
                 // A look-up may overtake the replay that brings the cache up to date.
-                self.shared.report(
-                    self.number,
-                    &mut self.history.calls[sequence as usize - 1],
-                    outcome,
-                    None,
-                );
+                self.on_outcome(sequence, outcome, None)?;
             }
             (asked, answer) => bail!("asked {asked:?}, and got {answer:?}"),
         }
