@@ -1,6 +1,7 @@
 //! What a node asks of the operating system for its process as a whole.
 
 use std::io;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit};
@@ -90,7 +91,7 @@ pub(crate) fn raise_open_files_limit() -> usize {
 
 /// The path by which this program was started. A symbolic link in it is kept, so that a restart
 /// follows the link to wherever it points by then.
-pub fn program_path() -> io::Result<std::path::PathBuf> {
+pub fn program_path() -> io::Result<PathBuf> {
     #[cfg(target_os = "linux")]
     {
         use std::os::unix::ffi::OsStrExt;
@@ -121,4 +122,21 @@ pub fn resident_bytes() -> u64 {
         .and_then(|pages| pages.parse().ok())
         .unwrap_or(0);
     pages * rustix::param::page_size() as u64
+}
+
+/// How much CPU time the process or thread with this directory in `/proc` has had.
+pub(crate) fn cpu_time_of(directory: &Path) -> Option<Duration> {
+    let stat = std::fs::read_to_string(directory.join("stat")).ok()?;
+    // The name, which may hold anything, is the second field. The times are the 14th and 15th.
+    let times = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
+    let ticks: Option<u64> = times.map(|time| time.parse::<u64>().ok()).sum();
+    Some(Duration::from_secs(ticks?) / rustix::param::clock_ticks_per_second() as u32)
+}
+
+pub(crate) fn cpu_time_of_thread(name: &str) -> Option<Duration> {
+    let threads = std::fs::read_dir("/proc/self/task").ok()?.flatten();
+    let has_name = |thread: &PathBuf| {
+        std::fs::read_to_string(thread.join("comm")).is_ok_and(|it| it.trim_end() == name)
+    };
+    cpu_time_of(&threads.map(|thread| thread.path()).find(has_name)?)
 }

@@ -3,29 +3,88 @@
 //! Heartbeats come from the replica's thread, so the other voters would never notice that the
 //! writer or committed state has stopped. A false alarm costs one hand-over and loses nothing.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use worldkeep_cluster::{Command, Role};
+use worldkeep_writer::Stats;
 
-use crate::clock;
 use crate::node::Node;
 use crate::threads::visit;
+use crate::{clock, process};
 
 const CHECK_PERIOD: Duration = Duration::from_secs(1);
 /// Turns take milliseconds, so even a very busy machine stays far below this.
 const TURN_PATIENCE: Duration = Duration::from_secs(10);
+/// For a writer that works on a migration. It doubles each time that it runs out, so that an
+/// endless loop is cut short, and a migration of any length ends on some later try.
+const MIGRATION_PATIENCE_FIRST: Duration = Duration::from_secs(600);
+/// The compilation goes on after a hand-over, so none is cut short.
+const COMPILER_PATIENCE: Duration = Duration::from_secs(20);
 /// Keeps voters that all have the same trouble from passing the lead round without pause.
 const PAUSE_AFTER_ALARM: Duration = Duration::from_secs(30);
 
+/// What the writer did when it was asked for its figures.
+#[derive(Clone, Copy)]
+enum Writer {
+    Answers(Stats),
+    /// It is silent, but uses the CPU.
+    Works,
+    Stands,
+}
+
+/// How long the writer's present excuse has lasted.
+struct Excuses {
+    migrating: Duration,
+    migration_patience: Duration,
+    compiling: Duration,
+}
+
+impl Excuses {
+    fn new() -> Self {
+        Excuses {
+            migrating: Duration::ZERO,
+            migration_patience: MIGRATION_PATIENCE_FIRST,
+            compiling: Duration::ZERO,
+        }
+    }
+
+    fn judge(&mut self, writer: Writer, is_publishing: bool) -> Option<&'static str> {
+        let migrating = std::mem::take(&mut self.migrating) + TURN_PATIENCE;
+        let compiling = std::mem::take(&mut self.compiling) + CHECK_PERIOD;
+        match writer {
+            Writer::Works if is_publishing && migrating <= self.migration_patience => {
+                self.migrating = migrating;
+                None
+            }
+            Writer::Works if is_publishing => {
+                self.migration_patience *= 2;
+                Some("a migration has held the writer for too long")
+            }
+            Writer::Works | Writer::Stands => Some("the writer does not respond"),
+            Writer::Answers(stats) if stats.logic_pending => {
+                self.compiling = compiling;
+                (compiling > COMPILER_PATIENCE).then_some("the world's module is not compiled yet")
+            }
+            // The publish may be what mends it.
+            Writer::Answers(stats) if stats.logic_failed && !is_publishing => {
+                Some("this voter cannot compile the world's module")
+            }
+            Writer::Answers(_) => None,
+        }
+    }
+}
+
 impl Node {
     pub async fn keep_watch(self: Arc<Self>) {
+        let mut excuses = Excuses::new();
         loop {
             sleep(CHECK_PERIOD).await;
-            if self.replica_status().await.role == Role::Primary
-                && let Some(trouble) = self.trouble().await
-            {
+            if self.replica_status().await.role != Role::Primary {
+                (excuses.migrating, excuses.compiling) = Default::default();
+            } else if let Some(trouble) = self.trouble(&mut excuses).await {
                 tracing::error!("handing over, because {trouble}");
                 match self.router.command(Command::HandOver { to: None }).await {
                     Ok(()) => sleep(PAUSE_AFTER_ALARM).await,
@@ -35,18 +94,16 @@ impl Node {
         }
     }
 
-    async fn trouble(&self) -> Option<&'static str> {
-        let logic_failed = timeout(TURN_PATIENCE, self.logic_failed()).await;
+    async fn trouble(&self, excuses: &mut Excuses) -> Option<&'static str> {
+        let answer = visit(&self.router.voter.writer, |writer| writer.status());
+        let writer = observe(answer, "writer", TURN_PATIENCE).await;
         let is_publishing = visit(&self.router.committed, |committed| {
             committed.world().is_some_and(|world| world.has_staged())
         });
-        match (timeout(TURN_PATIENCE, is_publishing).await, logic_failed) {
-            (Err(_), Ok(_)) if self.may_be_applying_migration().await => None,
-            (Err(_), _) => Some("committed state does not respond"),
-            // A migration may hold the writer for as long as it needs.
-            (Ok(true), _) | (_, Ok(false)) => None,
-            (_, Ok(true)) => Some("this voter cannot compile the world's module"),
-            (_, Err(_)) => Some("the writer does not respond"),
+        match timeout(TURN_PATIENCE, is_publishing).await {
+            Ok(is_publishing) => excuses.judge(writer, is_publishing),
+            Err(_) if self.may_be_applying_migration().await => None,
+            Err(_) => Some("committed state does not respond"),
         }
     }
 
@@ -59,5 +116,76 @@ impl Node {
     pub async fn logic_failed(&self) -> bool {
         let writer = &self.router.voter.writer;
         self.config.id.is_some() && visit(writer, |writer| writer.status().logic_failed).await
+    }
+}
+
+/// A thread whose CPU time cannot be read is taken to work.
+async fn observe(answer: impl Future<Output = Stats>, thread: &str, patience: Duration) -> Writer {
+    let mut answer = pin!(answer);
+    if let Ok(stats) = timeout(patience / 10, &mut answer).await {
+        return Writer::Answers(stats);
+    }
+    let before = process::cpu_time_of_thread(thread);
+    match timeout(patience - patience / 10, answer).await {
+        Ok(stats) => Writer::Answers(stats),
+        Err(_) if before.is_some() && process::cpu_time_of_thread(thread) == before => {
+            Writer::Stands
+        }
+        Err(_) => Writer::Works,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::{self, TryRecvError};
+
+    use super::*;
+
+    fn checks_until_alarm(excuses: &mut Excuses, writer: Writer) -> Option<usize> {
+        (1..1000).find(|_| excuses.judge(writer, true).is_some())
+    }
+
+    #[test]
+    fn a_publish_excuses_only_a_writer_that_works_and_for_longer_at_each_try() {
+        let excuses = &mut Excuses::new();
+        assert_eq!(checks_until_alarm(excuses, Writer::Stands), Some(1));
+        assert_eq!(checks_until_alarm(excuses, Writer::Works), Some(61));
+        assert_eq!(checks_until_alarm(excuses, Writer::Works), Some(121));
+        assert!(excuses.judge(Writer::Works, false).is_some());
+    }
+
+    #[test]
+    fn a_primary_does_not_wait_for_its_compiler_without_end() {
+        let (excuses, mut stats) = (&mut Excuses::new(), Stats::default());
+        assert_eq!(checks_until_alarm(excuses, Writer::Answers(stats)), None);
+        stats.logic_pending = true;
+        let checks = checks_until_alarm(excuses, Writer::Answers(stats));
+        assert_eq!(checks, Some(21));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_silent_thread_that_works_is_told_from_one_that_stands() {
+        let (stop, stopped) = mpsc::channel::<()>();
+        let thread = std::thread::Builder::new().name("watched".into());
+        let thread = thread.spawn(move || {
+            while stopped.try_recv() == Err(TryRecvError::Empty) {}
+            _ = stopped.recv();
+        });
+        while process::cpu_time_of_thread("watched").is_none() {}
+        let is_seen = async |as_expected: fn(Writer) -> bool| {
+            for _ in 0..300 {
+                let patience = Duration::from_millis(200);
+                if as_expected(observe(std::future::pending(), "watched", patience).await) {
+                    return true;
+                }
+            }
+            false
+        };
+        assert!(is_seen(|writer| matches!(writer, Writer::Works)).await);
+        stop.send(()).unwrap();
+        assert!(is_seen(|writer| matches!(writer, Writer::Stands)).await);
+        drop(stop);
+        thread.unwrap().join().unwrap();
     }
 }

@@ -21,6 +21,8 @@ pub struct Stats {
     pub ahead_bytes: usize,
     /// The world's module did not compile here, so no call, hook or timer can run.
     pub logic_failed: bool,
+    /// The world's module is not compiled here yet, so all inputs wait.
+    pub logic_pending: bool,
 }
 
 /// All runs of one call on this writer, by clients and by timers, however they ended.
@@ -53,6 +55,7 @@ impl Writer {
             queued_bytes: self.lead.intake.size_bytes() + self.lead.turns.size_bytes(),
             ahead_bytes: self.ledger.ahead_bytes(),
             logic_failed: matches!(self.modules.active(), Some(Compiled::Failed(_))),
+            logic_pending: matches!(self.modules.active(), Some(Compiled::Pending)),
             ..self.stats
         }
     }

@@ -115,7 +115,9 @@ impl Voter {
         let consensus = self.phase.consensus().ok_or(not_primary.clone())?;
         let primary = consensus.primary().ok_or(not_primary)?;
         let to = match to {
-            None => primary.best_successor(cx, consensus.library()),
+            None => (primary.heirs(cx))
+                .max_by_key(|(seat, it)| (it.fit, !it.disk_low, consensus.library().matched(*seat)))
+                .map(|(seat, _)| seat),
             // It is so already, as an operator finds who repeats the command.
             Some(id) if id == self.store.id() => {
                 let (term, to) = (primary.term - 1, consensus.seat());
@@ -124,9 +126,9 @@ impl Voter {
             Some(id) => {
                 let seat = roster.seat(id).ok_or(CommandError::UnknownVoter(id))?;
                 primary
-                    .active(cx)
-                    .any(|(active, health)| active == seat && health.fit)
-                    .then_some(seat)
+                    .heirs(cx)
+                    .map(|(heir, _)| heir)
+                    .find(|heir| *heir == seat)
             }
         };
         let (term, to) = (primary.term, to.ok_or(CommandError::NoStandby)?);

@@ -221,6 +221,13 @@ impl Primary {
             .max_by_key(|seat| library.matched(*seat))
     }
 
+    /// The standbys that a command may make the primary. None serves until this voter leads, so
+    /// until then that is not asked of them.
+    pub fn heirs(&self, cx: &Context) -> impl Iterator<Item = (Seat, Health)> {
+        let is_waiting = matches!(self.duty, Duty::Waiting);
+        (self.active(cx)).filter(move |(_, it)| it.fit || is_waiting && !it.disk_stalled)
+    }
+
     pub fn hand_over(&mut self, cx: &mut Context, to: Seat) {
         if !matches!(self.duty, Duty::HandingOver { .. }) {
             self.stop_leading(cx);

@@ -1,4 +1,6 @@
-//! A stall that all disks share, as on common storage.
+//! Disks and writers that stand still.
+
+use worldkeep_cluster::{Command, Role, VoterId};
 
 use crate::harness::{Cluster, ms, tiny};
 
@@ -14,6 +16,36 @@ fn a_primary_whose_disk_alone_stays_hung_is_replaced_soon_after_the_others_recov
         cluster.run(ms(stall));
         cluster.run_until(ms(4_000), "a commit", |cluster| {
             !cluster.process(standby).unconfirmed.contains_key(&input)
+        });
+    }
+}
+
+#[test]
+fn a_winner_that_cannot_begin_to_lead_can_hand_over() {
+    for (seed, names_successor) in [(0, false), (1, true)] {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        let [primary, stuck, other] = cluster.roles();
+        cluster.machine(stuck).app_stalled_until = cluster.now + ms(3_600_000);
+        for _ in 0..200 {
+            cluster.submit(primary, 1_000);
+            cluster.run(ms(5));
+        }
+        // Only the stuck voter and the primary have the whole log.
+        cluster.kill(other);
+        cluster.submit(primary, 10);
+        cluster.run(ms(100));
+        cluster.kill(primary);
+        cluster.start(other);
+        cluster.run(ms(1_000));
+        cluster.start(primary);
+        cluster.run(ms(10_000));
+        assert_eq!(cluster.status(stuck).role, Role::Primary);
+        assert!(!cluster.is_serving(other));
+        let to = names_successor.then_some(VoterId(other));
+        assert_eq!(cluster.command(stuck, Command::HandOver { to }), Ok(()));
+        let input = cluster.submit(other, 10);
+        cluster.run_until(ms(4_000), "a commit", |cluster| {
+            !cluster.process(other).unconfirmed.contains_key(&input)
         });
     }
 }
