@@ -11,9 +11,9 @@ use crate::{Deltas, Eviction, Limits};
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet};
 use worldkeep_query::{Catalog, too_large};
-use worldkeep_schema::TableId;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_state::Change;
+use worldkeep_store::SlotId;
 
 pub(super) type TopicSet = HashSet<TopicId, FixedState>;
 
@@ -29,31 +29,39 @@ impl Matched<'_> {
     }
 }
 
-/// A table, and the bits of the columns that are chosen of it.
-type Choice = (TableId, u128);
-
 /// The bytes of one commit's operations.
 #[derive(Default)]
 struct Sizes {
-    by_topic: HashMap<TopicId, (Choice, usize), FixedState>,
-    /// With each row once, however many topics have it.
-    by_choice: HashMap<Choice, usize, FixedState>,
+    by_topic: HashMap<TopicId, TopicSize, FixedState>,
+    /// With each form of a row once, however many topics have it.
+    total: usize,
+}
+
+#[derive(Default)]
+struct TopicSize {
+    bytes: usize,
+    /// Each row's position among the affected rows, and its bytes.
+    rows: Vec<(u32, u32)>,
 }
 
 impl Sizes {
-    /// At least what a viewer of `topics` gets, which is each row once.
-    fn of(&self, topics: &[TopicId]) -> usize {
-        let sizes = topics.iter().filter_map(|topic| self.by_topic.get(topic));
-        let mut sizes = Vec::from_iter(sizes.copied());
-        sizes.sort_unstable();
-        let together = |sizes: &[(Choice, usize)]| {
-            let (choice, greatest) = sizes[sizes.len() - 1];
-            let distinct = self.by_choice.get(&choice).copied().unwrap_or(0);
-            let sum: usize = sizes.iter().map(|it| it.1).sum();
-            // A topic that is too large was not counted to its end.
-            sum.min(distinct).max(greatest)
-        };
-        sizes.chunk_by(|a, b| a.0 == b.0).map(together).sum()
+    /// Whether a viewer of `topics` would get too much. It gets each row once.
+    fn are_too_large(&self, topics: &[TopicId]) -> bool {
+        let sizes = topics.iter().map(|topic| &self.by_topic[topic]);
+        if sizes.clone().map(|size| size.bytes).sum::<usize>() <= SNAPSHOT_BYTES_MAX {
+            return false;
+        }
+        // A topic that is too large was not counted to its end.
+        if sizes.clone().any(|size| size.bytes > SNAPSHOT_BYTES_MAX) {
+            return true;
+        }
+        let mut by_row = HashMap::<u32, u32, FixedState>::default();
+        for &(row, bytes) in sizes.flat_map(|size| &size.rows) {
+            let longest = by_row.entry(row).or_default();
+            *longest = bytes.max(*longest);
+        }
+        let bytes = by_row.into_values().map(|bytes| bytes as usize);
+        bytes.sum::<usize>() > SNAPSHOT_BYTES_MAX
     }
 }
 
@@ -68,14 +76,15 @@ impl Audience {
         deltas: &mut Deltas,
     ) -> TopicSet {
         let sizes = self.sizes(catalog, matched);
-        if sizes.by_choice.values().sum::<usize>()
-            <= SNAPSHOT_BYTES_MAX.min(self.limits.deltas_bytes_max)
-        {
+        if sizes.total <= SNAPSHOT_BYTES_MAX.min(self.limits.deltas_bytes_max) {
             return TopicSet::default();
         }
-        let oversized = self.watchers_with(|watcher| {
-            sizes.of(&held(&watcher.subscriptions)) > SNAPSHOT_BYTES_MAX
-                && !is_shadow(watcher.viewer)
+        let mut known = HashMap::<_, _, FixedState>::default();
+        let mut oversized = self.watchers_with(|watcher| !is_shadow(watcher.viewer));
+        oversized.retain(|&id| {
+            let mut topics = held(&self.watchers[SlotId(id)].subscriptions);
+            topics.retain(|topic| sizes.by_topic.contains_key(topic));
+            *(known.entry(topics.into_vec())).or_insert_with_key(|it| sizes.are_too_large(it))
         });
         let moved = HashSet::<_, FixedState>::from_iter(moved);
         for id in oversized.into_iter().filter(|id| !moved.contains(id)) {
@@ -83,35 +92,35 @@ impl Audience {
             self.evict(id, Eviction::TooLarge(error), deltas);
         }
         let oversized =
-            (sizes.by_topic.into_iter()).filter(|(_, size)| size.1 > SNAPSHOT_BYTES_MAX);
+            (sizes.by_topic.into_iter()).filter(|(_, size)| size.bytes > SNAPSHOT_BYTES_MAX);
         oversized.map(|(topic, _)| topic).collect()
     }
 
     /// Stops counting a topic once it is too large. So is any that does not fit beside the others.
     fn sizes(&self, catalog: &Catalog, matched: &Matched) -> Sizes {
         let mut sizes = Sizes::default();
-        let (mut op, mut forms, mut total) = (Vec::new(), Vec::new(), 0);
+        let (mut op, mut forms) = (Vec::new(), Vec::new());
         for hits in matched.hits.chunk_by(|left, right| left.row == right.row) {
             let change = &matched.rows[hits[0].row as usize];
             forms.clear();
             for hit in hits {
                 let encoder = self.topics[hit.group].encoder();
-                let choice = (change.table, encoder.columns().0);
-                let (_, size) = sizes.by_topic.entry(hit.topic).or_insert((choice, 0));
-                if *size > SNAPSHOT_BYTES_MAX || total > self.limits.deltas_bytes_max {
-                    *size = SNAPSHOT_BYTES_MAX + 1;
+                let size = sizes.by_topic.entry(hit.topic).or_default();
+                if size.bytes > SNAPSHOT_BYTES_MAX || sizes.total > self.limits.deltas_bytes_max {
+                    size.bytes = SNAPSHOT_BYTES_MAX + 1;
                     continue;
                 }
-                let form = (choice, hit.sides);
+                let form = (encoder.columns(), hit.sides);
                 let known = forms.iter().find(|(other, _)| *other == form);
-                *size += known.map(|it| it.1).unwrap_or_else(|| {
+                let bytes = known.map(|it| it.1).unwrap_or_else(|| {
                     op.clear();
                     encoder.write_change(catalog.table(change.table), change, hit.sides, &mut op);
                     forms.push((form, op.len()));
-                    total += op.len();
-                    *sizes.by_choice.entry(choice).or_default() += op.len();
+                    sizes.total += op.len();
                     op.len()
                 });
+                size.bytes += bytes;
+                size.rows.push((hit.row, bytes as u32));
             }
         }
         sizes

@@ -158,6 +158,20 @@ fn a_row_that_two_queries_share_counts_once_toward_the_bytes_of_a_commit() {
 }
 
 #[test]
+fn a_row_that_two_queries_share_counts_once_whatever_others_get() {
+    let mut stage = closed_zone(600, Limits::default());
+    let half = |condition| format!("SELECT c.* {OPEN_CHUNKS} AND c.id {condition}");
+    stage.set(1, 0, &*half("< 300")).unwrap();
+    stage.set(1, 1, &*half("< 300 AND c.a = 0")).unwrap();
+    stage.set(2, 0, &*half(">= 300")).unwrap();
+    stage.set(3, 0, &*half("< 300")).unwrap();
+    stage.set(3, 1, &*half(">= 300")).unwrap();
+    stage.put("zone", row![1, 1]);
+    assert!(matches!(stage.evicted[..], [(3, Eviction::TooLarge(_))]));
+    assert_eq!([1, 2].map(|n| stage.caches[&n].rows().len()), [300; 2]);
+}
+
+#[test]
 fn a_move_that_is_too_large_for_a_commit_becomes_a_snapshot() {
     let mut stage = limited(|limits| limits.commit_work_max = 500);
     stage.fill("monster", 1000, |n| row![n, 20, 20, 1]);
