@@ -59,6 +59,9 @@ pub struct Update<'a> {
     /// Set if this transaction is the client's own call. One replayed after a reconnect is not
     /// marked, so rely on [`Event::Finished`].
     pub call: Option<&'a Finished>,
+    /// Set on a snapshot that may not have all the events since the last update, as after a long
+    /// time away. Never set if no query was on events.
+    pub lacks_events: bool,
     /// Its size on the wire.
     pub bytes: usize,
 }

@@ -33,6 +33,7 @@ enum Held {
         tag: Vec<u8>,
         changes: Changes,
         call: Option<Finished>,
+        lacks_events: bool,
     },
     Finished(Finished),
     QueryRefused(Option<Ticket>, QueryError),
@@ -76,6 +77,7 @@ impl HeldEvents {
                     tag: update.tag.to_vec(),
                     changes: update.changes.clone(),
                     call: update.call.cloned(),
+                    lacks_events: update.lacks_events,
                 }
             }
             Event::Finished(finished) => {
@@ -127,12 +129,14 @@ impl HeldEvents {
                 ref tag,
                 ref changes,
                 ref call,
+                lacks_events,
             } => Event::Update(Update {
                 cause,
                 offset,
                 tag,
                 changes,
                 call: call.as_ref(),
+                lacks_events,
                 bytes,
             }),
             Held::Finished(ref finished) => match self.finished.remove(&finished.ticket) {

@@ -100,7 +100,11 @@ pub(crate) enum News {
     Items(Bytes),
     /// Like `Items`, but large enough to be counted as a snapshot is.
     Bulk(Bytes),
-    Block(Block, Vec<u8>),
+    Block {
+        block: Block,
+        ops: Vec<u8>,
+        has_all_events: bool,
+    },
     /// A missed transaction.
     Replay {
         offset: Offset,
@@ -137,7 +141,7 @@ impl Release {
         self.owned_bytes += size_of::<News>()
             + match &news {
                 News::Items(bytes) | News::Bulk(bytes) => bytes.len(),
-                News::Block(_, ops) | News::Replay { ops, .. } => ops.len(),
+                News::Block { ops, .. } | News::Replay { ops, .. } => ops.len(),
                 _ => 0,
             };
         self.notices.push(Notice::For(viewer, Box::new(news)));

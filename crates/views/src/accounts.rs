@@ -7,13 +7,15 @@
 //! Matching knows no players: it counts its work on [meters](Meter). Each player who holds a meter
 //! pays for all of it, or its [crowd's](crate::crowds) part, so a bill does not show whether anybody
 //! else watches the same rows. Bills are only added up when the meters' total says that somebody may be over.
+//! The exception is a *common* meter, which two players hold for reasons that tell nothing of their
+//! parameters or of hidden rows. The node pays for most of that, while its own allowance lasts.
 //! Time is the world's, so a node that is catching up charges what a live one does.
 
 use crate::budget::{Limits, TIME_PER_ROW};
 use crate::crowds::{Crowds, PARTS, Source, TextId};
 use crate::meter::Meter;
 use foldhash::fast::FixedState;
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_schema::{Allowance, Identity, Moment, Timestamp};
@@ -33,6 +35,11 @@ const PERIOD_MICROS: u64 = BRIEF_HOLD.as_micros() as u64 * TIME_SHARE as u64;
 const WORK_PER_WRITTEN_ROW: usize = 2048;
 const WORK_PER_WRITTEN_ROW_BOUNDS: (usize, usize) = (8, 128);
 
+/// Of what a common meter counts in a period, its holders pay for this much.
+const COMMON_WORK_BILLED: usize = BRIEF_WORK / 8;
+/// For the rest, on all common meters together.
+const COMMON_ALLOWANCE: Allowance = Allowance::new(Duration::from_millis(200), 2);
+
 type ByPlayer<T> = HashMap<Identity, T, FixedState>;
 
 #[derive(Default)]
@@ -46,8 +53,26 @@ pub(crate) struct Accounts {
     period: Period,
     /// Only those that are not full.
     reserves: ByPlayer<Reserve>,
-    overdrawn: HashSet<Identity, FixedState>,
+    overdrawn: ByPlayer<Bill>,
+    /// How many players hold each meter [openly](Hold::is_open).
+    open_holders: HashMap<Meter, u32, FixedState>,
+    /// Of the [`COMMON_ALLOWANCE`].
+    common_full_at: Moment,
     total: usize,
+}
+
+/// What a player had used in the period in which it ran out.
+pub(crate) struct Bill {
+    pub total: usize,
+    /// On no meter.
+    pub own: usize,
+    by_meter: HashMap<Meter, usize, FixedState>,
+}
+
+impl Bill {
+    pub fn on(&self, meter: Meter) -> usize {
+        self.by_meter.get(&meter).copied().unwrap_or(0)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +81,8 @@ struct Hold {
     count: u32,
     /// The text among whose players it is divided.
     crowd: Option<TextId>,
+    /// Whether others may find out that somebody holds it.
+    is_open: bool,
 }
 
 #[derive(Default)]
@@ -132,8 +159,17 @@ impl Accounts {
     }
 
     #[inline]
-    fn read(&mut self, meter: Meter, units: usize, rate_max: usize) {
-        *self.period.readings.entry(meter).or_default() += units;
+    fn read(&mut self, meter: Meter, mut units: usize, rate_max: usize) {
+        let reading = self.period.readings.entry(meter).or_default();
+        let excess = units.min((*reading + units).saturating_sub(COMMON_WORK_BILLED));
+        if excess > 0 && (self.open_holders.get(&meter)).is_some_and(|&count| count > 1) {
+            let mut allowance = COMMON_ALLOWANCE.with_full_at(self.common_full_at);
+            if allowance.try_spend(self.now, time_of(excess)) {
+                units -= excess;
+            }
+            self.common_full_at = allowance.full_at();
+        }
+        *reading += units;
         self.period.metered += units * rate_max;
         self.period.total += units * rate_max;
         self.total += units * rate_max;
@@ -176,7 +212,7 @@ impl Accounts {
 
     /// All their viewers must be evicted, in this commit or the next.
     #[inline]
-    pub fn overdrawn(&self) -> &HashSet<Identity, FixedState> {
+    pub fn overdrawn(&self) -> &ByPlayer<Bill> {
         &self.overdrawn
     }
 
@@ -184,7 +220,7 @@ impl Accounts {
     pub fn meters_of_overdrawn(&self) -> BTreeMap<Meter, u32> {
         let mut meters = BTreeMap::new();
         for ((meter, player), hold) in &self.holds {
-            if self.overdrawn.contains(player) {
+            if self.overdrawn.contains_key(player) {
                 *meters.entry(*meter).or_default() += hold.count;
             }
         }
@@ -218,10 +254,21 @@ impl Accounts {
             crowd: source
                 .filter(|&it| self.crowds.add_meter(it, player))
                 .map(|it| it.text),
+            // A group is a form of query, whatever its parameters.
+            is_open: source.is_some_and(|it| {
+                it.is_public && (it.is_fixed || matches!(meter, Meter::Group(_)))
+            }),
         });
         let before = *hold;
         hold.count = before.count.strict_add_signed(change);
         let after = *hold;
+        if after.is_open && (before.count == 0 || after.count == 0) {
+            let holders = self.open_holders.entry(meter).or_default();
+            *holders = holders.strict_add_signed(change);
+            if *holders == 0 {
+                self.open_holders.remove(&meter);
+            }
+        }
         if after.count == 0 {
             self.holds.remove(&(meter, player));
             after
@@ -252,7 +299,7 @@ impl Accounts {
     }
 
     /// The [`PARTS`] that a player pays for each unit on a meter.
-    fn rate(&self, meter: Meter, Hold { count, crowd }: Hold) -> isize {
+    fn rate(&self, meter: Meter, Hold { count, crowd, .. }: Hold) -> isize {
         let times = match meter {
             Meter::WrittenRows => count,
             _ => count.min(1),
@@ -280,7 +327,7 @@ impl Accounts {
         for (player, used) in self.add_up() {
             let (used, limit) = (used.max(0) as usize, share + self.reserve_of(player));
             if used > limit {
-                self.draw(player, used - share);
+                self.draw(player, used);
                 self.adjust(player, -((used * PARTS) as isize));
             } else {
                 slack = slack.min(limit - used);
@@ -311,7 +358,7 @@ impl Accounts {
         if self.period.metered + self.period.own_max as usize / PARTS > share {
             for (player, used) in self.add_up() {
                 if used > share as isize {
-                    self.draw(player, used as usize - share);
+                    self.draw(player, used as usize);
                 }
             }
         }
@@ -331,7 +378,27 @@ impl Accounts {
         self.period.safe = BRIEF_WORK + self.least_reserve();
     }
 
-    fn draw(&mut self, player: Identity, work: usize) {
+    fn bill_of(&self, player: Identity, total: usize) -> Bill {
+        let by_meter = self
+            .period
+            .readings
+            .iter()
+            .filter_map(|(&meter, &reading)| {
+                let rate = self.rate(meter, *self.holds.get(&(meter, player))?);
+                Some((meter, rate as usize * reading / PARTS))
+            });
+        let by_meter = HashMap::from_iter(by_meter);
+        let own = total.saturating_sub(by_meter.values().sum());
+        Bill {
+            total,
+            own,
+            by_meter,
+        }
+    }
+
+    /// Takes from a player's reserve what it has `used` beyond its share.
+    fn draw(&mut self, player: Identity, used: usize) {
+        let work = used - self.period.share;
         let is_overdrawn = work > self.reserve_of(player);
         let reserve = self.reserves.entry(player).or_insert(Reserve {
             allowance: Allowance::new(time_of(self.reserve), LONG_HOLD_SHARE),
@@ -340,7 +407,7 @@ impl Accounts {
         reserve.allowance.spend(self.now, time_of(work));
         if is_overdrawn {
             reserve.is_barred = true;
-            self.overdrawn.insert(player);
+            self.overdrawn.insert(player, self.bill_of(player, used));
         }
     }
 }

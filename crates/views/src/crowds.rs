@@ -31,6 +31,9 @@ pub(crate) struct TextId(u64);
 pub(crate) struct Source {
     pub text: TextId,
     pub topics: usize,
+    /// Whether no rule has a part in what it comes to, and whether no parameter has either.
+    pub is_public: bool,
+    pub is_fixed: bool,
 }
 
 #[derive(Default)]
@@ -71,7 +74,7 @@ impl Crowds {
     }
 
     /// Returns whether the player may have one more meter divided under this text.
-    pub fn add_meter(&mut self, Source { text, topics }: Source, player: Identity) -> bool {
+    pub fn add_meter(&mut self, Source { text, topics, .. }: Source, player: Identity) -> bool {
         self.change(text, player, |member| {
             // A view that moves holds its new topics before it releases the old ones.
             let has_room = member.divided_meters < 2 * topics + SPARE_METERS;

@@ -36,4 +36,4 @@ pub use deltas::{Deltas, Steps, Viewer};
 pub use fanout::Fanout;
 pub use flat_map::FlatMap;
 pub use resume::Transaction;
-pub use views::{Eviction, Resumed, Statistics, Subscribed, Turn, Views};
+pub use views::{Eviction, Gap, Resumed, Statistics, Subscribed, Turn, Views};

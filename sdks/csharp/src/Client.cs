@@ -36,9 +36,14 @@ namespace Worldkeep
         public readonly byte[] Tag;
         /// <summary>Set if the transaction is this client's call.</summary>
         public readonly Outcome Call;
+        /// <summary>
+        /// Set on a snapshot that may not have all the events since the last update, as after a long time away. Never set if no
+        /// query was on events.
+        /// </summary>
+        public readonly bool LacksEvents;
 
-        internal Update(UpdateCause cause, ulong offset, byte[] tag, Outcome call) =>
-            (Cause, Offset, Tag, Call) = (cause, offset, tag, call);
+        internal Update(UpdateCause cause, ulong offset, byte[] tag, Outcome call, bool lacksEvents = false) =>
+            (Cause, Offset, Tag, Call, LacksEvents) = (cause, offset, tag, call, lacksEvents);
     }
 
     /// <summary>

@@ -96,6 +96,7 @@ namespace Worldkeep.Tests
                 ["offset"] = update.Offset,
                 ["tag"] = Hex.Format(update.Tag),
                 ["own"] = update.Call != null,
+                ["lacks_events"] = update.LacksEvents,
                 ["changes"] = client.Cache.TableNames.SelectMany(name => TableNamed(name).Changes()),
                 ["events"] = client.Cache.TableNames.SelectMany(name => TableNamed(name).Events()),
             });

@@ -73,10 +73,12 @@ class Store {
   readonly name: string;
   readonly binding: Binding;
   readonly shapeText: string;
+  readonly holdsEvents: boolean;
 
   constructor(shape: Shape, definition: TableDef | undefined) {
     this.name = shape.name;
     this.shapeText = JSON.stringify(shape);
+    this.holdsEvents = shape.kind.tag === "Events";
     this.binding = new Binding(shape, definition);
     if (definition) this.binding.checkKey(definition);
   }
@@ -199,6 +201,10 @@ export class RowCache implements Cache {
   /** Whether these are the shapes in force, so that a resumed session can go on with the rows. */
   hasShapes(shapes: readonly Shape[]): boolean {
     return shapes.length === this.byId.size && shapes.every((shape) => this.holding(shape));
+  }
+
+  get hasEventTables(): boolean {
+    return [...this.byId.values()].some((store) => store.holdsEvents);
   }
 
   /** Returns the block's net effect. */

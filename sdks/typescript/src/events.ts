@@ -10,6 +10,11 @@ import type { Schema } from "./protocol.js";
 export class Update {
   /** Set if this is the client's own call, unless it is replayed after a reconnect. */
   call: Finished | null = null;
+  /**
+   * Set on a snapshot that may not have all the events since the last update, as after a long time
+   * away. Never set if no query was on events.
+   */
+  lacksEvents = false;
   readonly #frame: Uint8Array;
   readonly #tagStart: number;
   readonly #tagEnd: number;

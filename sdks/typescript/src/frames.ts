@@ -47,6 +47,8 @@ export class FrameReader {
   private open: Update | null = null;
   private parts: Writer | null = null;
   private block: { readonly start: wire.Block; readonly operations: Writer } | null = null;
+  /** Whether it has had the empty piece, by which a node says that no event is missing. */
+  private blockHasAllEvents = false;
 
   constructor(
     private readonly state: State,
@@ -181,6 +183,7 @@ export class FrameReader {
           throw broken("a piece is outside a block, or the block is too large");
         }
         this.block.operations.raw(message.value);
+        this.blockHasAllEvents ||= message.value.length === 0;
         break;
       case "BlockEnd":
         this.endBlock();
@@ -252,6 +255,7 @@ export class FrameReader {
       throw broken("a block is out of order");
     if (!start.reset) this.state.subscriptions.expectBlock();
     this.block = { start, operations: new Writer() };
+    this.blockHasAllEvents = false;
   }
 
   private endBlock(): void {
@@ -259,6 +263,7 @@ export class FrameReader {
     const { start, operations } = this.block;
     const { offset, reset } = start;
     const { cache, subscriptions, events } = this.state;
+    const lacksEvents = reset && cache.hasEventTables && !this.blockHasAllEvents;
     const changes = cache.applyBlock(start, operations.finish());
     this.block = null;
     cache.offset = this.announced = offset;
@@ -268,7 +273,9 @@ export class FrameReader {
     }
     const { leftOut, restored } = subscriptions.blockApplied(start);
     const cause = reset ? "snapshot" : "queries";
-    events.emit("update", new Update(cause, offset, changes, NO_TAG, 0));
+    const update = new Update(cause, offset, changes, NO_TAG, 0);
+    update.lacksEvents = lacksEvents;
+    events.emit("update", update);
     for (const error of leftOut) events.emit("queryDropped", error);
     if (restored !== null) events.emit("queryRestored", restored);
   }

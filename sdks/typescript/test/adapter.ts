@@ -89,11 +89,12 @@ class Adapter {
     client.on("schema", (schema) => {
       for (const { name, columns } of schema.tables) this.rowTypes.set(name, { struct: columns });
     });
-    client.on("update", ({ cause, offset, tag, call, changes }) => {
+    client.on("update", ({ cause, offset, tag, call, changes, lacksEvents }) => {
       print(cause, {
         offset,
         tag: toJson("bytes", tag),
         own: call !== null,
+        lacks_events: lacksEvents,
         changes: changes.all.map(({ table, old, new: row }) => ({
           table,
           old: this.row(table, old),

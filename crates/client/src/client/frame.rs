@@ -168,6 +168,7 @@ impl Client {
             tag: open.tag,
             changes,
             call,
+            lacks_events: false,
             bytes: open.bytes_left - bytes_left,
         };
         self.tell(handler, Event::Update(update));

@@ -7,7 +7,7 @@ use crate::{Changes, Event, QueryRows, Reason, Update};
 use worldkeep_protocol::{
     Block, ClientMessage, FRAME_BYTES_MAX, ServerMessage, Welcome, WelcomeExtension,
 };
-use worldkeep_schema::{Moment, Offset};
+use worldkeep_schema::{Moment, Offset, TableKind};
 
 impl Client {
     pub(super) fn message(
@@ -51,6 +51,7 @@ impl Client {
             }
             (ServerMessage::BlockStart(block), _) => self.start_block(block)?,
             (ServerMessage::Piece(piece), _) => match &mut self.rest.block {
+                Some(_) if piece.is_empty() => self.rest.block_has_all_events = true,
                 Some((_, bytes)) if bytes.is_empty() => *bytes = piece,
                 Some((_, bytes)) if bytes.len() <= FRAME_BYTES_MAX => bytes.extend(piece),
                 _ => {
@@ -159,6 +160,7 @@ impl Client {
         }
         self.session.in_block = true;
         self.rest.block = Some((block, Vec::new()));
+        self.rest.block_has_all_events = false;
         Ok(())
     }
 
@@ -180,6 +182,8 @@ impl Client {
             .apply_block(&shapes, reset, &operations, &self.rest.row_types, changes)?;
         (self.cache.offset, self.session.announced) = (offset, offset);
 
+        let mut lacks_events = reset && self.rest.watches_events && !self.rest.block_has_all_events;
+        self.rest.watches_events = shapes.iter().any(|shape| shape.kind == TableKind::Events);
         let (causes, left_out) = self.rest.queries.block_applied(reset)?;
         if reset {
             self.go_live(now);
@@ -193,6 +197,7 @@ impl Client {
                 tag: &[],
                 changes,
                 call: None,
+                lacks_events: std::mem::take(&mut lacks_events),
                 bytes,
             };
             self.tell(handler, Event::Update(update));

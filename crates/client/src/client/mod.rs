@@ -54,6 +54,10 @@ struct Rest {
     dialer: Dialer,
     /// The block that is arriving, and its operations so far.
     block: Option<(Block, Vec<u8>)>,
+    /// Whether that block has had the empty piece, by which a node says that no event is missing.
+    block_has_all_events: bool,
+    /// As of the last block.
+    watches_events: bool,
     parts: Parts,
     /// Whether the cache holds exactly the results of the standing queries.
     resumable: bool,
@@ -105,6 +109,8 @@ impl Client {
             questions: Questions::default(),
             dialer,
             block: None,
+            block_has_all_events: false,
+            watches_events: false,
             parts: Parts::default(),
             resumable: false,
             history,

@@ -7,7 +7,7 @@ use super::reads::send_block;
 use super::turns::Work;
 use super::{Committed, Loaded, welcome};
 use crate::messages::{News, Notice};
-use worldkeep_protocol::CloseReason;
+use worldkeep_protocol::{CloseReason, QueryId};
 use worldkeep_schema::{Offset, Outcome};
 use worldkeep_views::{Eviction, Subscribed, Viewer};
 
@@ -16,6 +16,8 @@ pub(super) struct Behind {
     offset: Offset,
     /// Where to try to replay from, and whether it needs a snapshot there.
     replay: Option<(Offset, bool)>,
+    /// The queries that have overdrawn its player, and are to be suspended.
+    costly: Vec<QueryId>,
     outcomes: Vec<(u64, Outcome)>,
     pub waiting: Vec<Work>,
 }
@@ -29,6 +31,7 @@ impl Committed {
         eviction: &Eviction,
     ) {
         let allowed = match eviction {
+            _ if self.may_suspend(viewer) => Ok(()),
             Eviction::SchemaChanged | Eviction::Postponed => Ok(()),
             Eviction::TooLarge(_) => self.check_may_watch(viewer),
             Eviction::Overdrawn => Err(eviction.to_string()),
@@ -39,12 +42,13 @@ impl Committed {
         let behind = Behind {
             offset: Offset(offset.0 - 1),
             replay: match eviction {
-                Eviction::Postponed => Some((Offset(offset.0 - 1), false)),
+                Eviction::Postponed | Eviction::Overdrawn => Some((Offset(offset.0 - 1), false)),
                 // It takes several times as long as a later snapshot, which has the events meanwhile
                 // for any client but one of release 0.1.0.
                 Eviction::SchemaChanged if !self.may_suspend(viewer) => Some((offset, true)),
                 _ => None,
             },
+            costly: Vec::new(),
             outcomes: Vec::from_iter(outcome),
             waiting: Vec::from_iter(self.stop_reading(viewer)),
         };
@@ -76,10 +80,16 @@ impl Committed {
 
     /// `None` if it was cut short.
     pub(super) fn catch_up(&mut self, viewer: Viewer) -> Option<()> {
-        let behind = self.behind.get_mut(&viewer).expect("only those catch up");
-        let (from, replay) = (behind.offset, behind.replay.take());
         let may_suspend = self.may_suspend(viewer);
         let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
+        let behind = self.behind.get_mut(&viewer).expect("only those catch up");
+        let costly = views.take_costly(viewer);
+        if !costly.is_empty() {
+            views.stop_reading(viewer);
+            behind.costly.extend(costly);
+            behind.replay = None;
+        }
+        let (from, replay, costly) = (behind.offset, behind.replay.take(), behind.costly.clone());
         let release = &mut self.releases.open;
         if let Some((offset, with_snapshot)) = replay
             && let Some(resumed) =
@@ -93,7 +103,12 @@ impl Committed {
                     viewer,
                     offset,
                     true,
-                    Subscribed { steps, ops, shapes },
+                    Subscribed {
+                        steps,
+                        ops,
+                        shapes,
+                        has_all_events: false,
+                    },
                 );
             } else {
                 release.notices.push(Notice::Watching(steps));
@@ -104,8 +119,8 @@ impl Committed {
             held.extend(outcomes);
             release.tell(viewer, News::Progress(world.offset()));
         } else if may_suspend {
-            let from = from.max(views.statistics().history_start);
-            self.send_what_fits(viewer, &[], Some(from))?;
+            let reason = Eviction::Overdrawn.to_string();
+            self.send_what_fits(viewer, (&costly, &reason), Some(from))?;
         } else {
             match views.resnapshot(world, viewer, &mut release.deltas) {
                 Ok(snapshot) => {

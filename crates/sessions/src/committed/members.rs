@@ -31,8 +31,6 @@ pub(super) struct Members {
 pub(super) struct Member {
     pub principal: Principal,
     pub stage: Stage,
-    /// Whether the views know it.
-    pub is_watching: bool,
     pub has_queries: bool,
     /// Whether its client can be told that a query is suspended. Any other is disconnected.
     pub may_suspend: bool,
@@ -136,7 +134,6 @@ impl Members {
         let member = Member {
             principal: greeting.principal,
             stage,
-            is_watching: false,
             has_queries: false,
             may_suspend: greeting.extension.is_some(),
         };

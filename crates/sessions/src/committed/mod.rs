@@ -275,10 +275,11 @@ impl Committed {
         };
         self.players.leave(viewer, &member);
         self.retries.forget(viewer);
-        if let (true, Some(loaded)) = (member.is_watching, &mut self.loaded) {
+        // Its events may be kept even before its Welcome.
+        if let Some(loaded) = &mut self.loaded {
             let release = &mut self.releases.open;
             let steps = loaded.views.remove(viewer, &mut release.deltas);
-            release.notices.push(Notice::Watching(steps));
+            (release.notices).extend((!steps.is_empty()).then_some(Notice::Watching(steps)));
         }
     }
 }

@@ -57,7 +57,8 @@ impl Committed {
                 }
             }
             Work::DropBySnapshot(change) => {
-                self.send_what_fits(viewer, &change.drop, None)?;
+                let reason = "the query has grown too large to be dropped row by row";
+                self.send_what_fits(viewer, (&change.drop, reason), None)?;
                 // Those queries are suspended now, so no row is left to read.
                 self.views().set_turn(None);
                 self.change(viewer, principal, change).err().map(refusal)
@@ -154,14 +155,15 @@ pub(super) fn send_block(
     release.notices.push(Notice::Watching(rows.steps));
     release.tell(
         viewer,
-        News::Block(
-            Block {
+        News::Block {
+            block: Block {
                 offset,
                 reset,
                 shapes: rows.shapes,
             },
-            rows.ops,
-        ),
+            ops: rows.ops,
+            has_all_events: rows.has_all_events,
+        },
     );
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use worldkeep_protocol::{CloseReason, HelloExtension, Query, QueryError, QueryId};
 use worldkeep_schema::{Offset, Principal};
 use worldkeep_state::World;
-use worldkeep_views::{Deltas, Resumed, Subscribed, Viewer, Views, check_ids};
+use worldkeep_views::{Deltas, Gap, Resumed, Subscribed, Viewer, Views, check_ids};
 
 /// The queries of a Hello.
 pub(super) struct Asked<'h> {
@@ -56,9 +56,18 @@ impl<'h> Asked<'h> {
             Ok(Some(resumed)) => Ok(Start::Resumed(resumed)),
             Err(error) if !self.may_suspend || views.was_cut_short() => Err(error),
             _ if self.may_suspend => {
+                if let Some(after) = from {
+                    let is_connected = false;
+                    let gap = Gap {
+                        after,
+                        is_connected,
+                    };
+                    let kept = views.keep_events(world, (viewer, principal), queries, gap);
+                    let Some(()) = kept else { return Ok(None) };
+                }
                 let snapshot = views.snapshot_what_fits(world, viewer, principal, queries, deltas);
                 return Ok(snapshot.map(|(mut rows, left_out)| {
-                    from.inspect(|&from| views.add_missed_events(world, viewer, from, &mut rows));
+                    from.inspect(|_| views.add_kept_events(world, viewer, &mut rows));
                     Start::Snapshot(rows, left_out)
                 }));
             }

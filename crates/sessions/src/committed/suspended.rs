@@ -125,20 +125,25 @@ impl Committed {
         Some(())
     }
 
-    /// Sends a snapshot of what can be served of a client's queries, without those of `unwanted`, and
-    /// with the events that it has `missed_after` an offset. `None` if it was cut short.
+    /// Sends a snapshot of what can be served of a client's queries, without those that are `unwanted`
+    /// for some reason, and with the events that it has `missed_after` an offset.
+    /// `None` if it was cut short.
     pub(super) fn send_what_fits(
         &mut self,
         viewer: Viewer,
-        unwanted: &[QueryId],
+        unwanted: (&[QueryId], &str),
         missed_after: Option<Offset>,
     ) -> Option<()> {
         let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
         let release = &mut self.releases.open;
+        if let Some(after) = missed_after {
+            views.keep_events_after(world, (viewer, unwanted.0), after)?;
+        }
         let (mut rows, left_out) =
             views.resnapshot_what_fits(world, viewer, unwanted, &mut release.deltas)?;
-        if let Some(from) = missed_after {
-            views.add_missed_events(world, viewer, from, &mut rows);
+        match missed_after {
+            Some(_) => views.add_kept_events(world, viewer, &mut rows),
+            None => rows.has_all_events = true,
         }
         self.retries.announce(self.now, release, viewer, left_out);
         self.snapshots += 1;

@@ -72,7 +72,6 @@ impl Committed {
             &mut release.deltas,
         )?;
         let Some(start) = start else { return Ok(None) };
-        member.is_watching = true;
         views.suspend(viewer, &asked.suspended);
         for (id, _) in &asked.suspended {
             self.retries.schedule(self.now, viewer, *id);

@@ -263,10 +263,17 @@ impl Shard {
                 frame.items().extend_from_slice(items);
                 frame.seal(&mut connection.sealed);
             }
-            (News::Block(block, ops), Phase::Live(_)) => {
+            (
+                News::Block {
+                    block,
+                    ops,
+                    has_all_events,
+                },
+                Phase::Live(_),
+            ) => {
                 frame.block(
                     (&mut connection.sealed, &mut self.shared),
-                    block,
+                    (block, *has_all_events),
                     ops,
                     piece_bytes,
                 );

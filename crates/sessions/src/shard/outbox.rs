@@ -183,11 +183,15 @@ impl OpenFrame {
     pub fn block(
         &mut self,
         (sealed, shared): (&mut SealedFrames, &mut Shared),
-        block: &Block,
+        (block, has_all_events): (&Block, bool),
         ops: &[u8],
         piece_bytes: usize,
     ) {
         self.message(&ServerMessage::BlockStart(block.clone()));
+        // It says so in a way that clients of earlier releases pass over.
+        if has_all_events {
+            self.message(&ServerMessage::Piece(Vec::new()));
+        }
         for (number, piece) in ops.chunks(piece_bytes).enumerate() {
             if number > 0 {
                 self.seal(sealed);

@@ -128,7 +128,7 @@ impl Audience {
     fn is_overdrawn(&self, watcher: &Watcher) -> bool {
         watcher
             .payer()
-            .is_some_and(|payer| self.accounts.overdrawn().contains(&payer))
+            .is_some_and(|payer| self.accounts.overdrawn().contains_key(&payer))
     }
 
     /// Sorted and distinct.

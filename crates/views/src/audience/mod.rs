@@ -1,5 +1,6 @@
 //! The viewers, their queries, and the topics that they hold.
 
+mod blame;
 mod commit;
 mod joining;
 mod long_read;
@@ -19,6 +20,7 @@ use crate::alterations::{Alterations, Effect};
 use crate::budget::work;
 use crate::crowds::{Source, TextId};
 use crate::deltas::TopicId;
+use crate::plans::Prepared;
 use crate::read::Snapshot;
 use crate::topics::{Role, Topics};
 use crate::{Deltas, Eviction, Limits, Viewer};
@@ -34,7 +36,7 @@ use std::sync::Arc;
 use subscription::distinct;
 use tries::rate_of;
 use worldkeep_protocol::{QUERIES_BYTES_MAX, Query, QueryError, QueryErrorKind, QueryId};
-use worldkeep_query::{Catalog, Order, Plan, too_large};
+use worldkeep_query::{Catalog, Order, too_large};
 use worldkeep_schema::limits::{QUERIES_MAX, SNAPSHOT_BYTES_MAX};
 use worldkeep_schema::{Allowance, Codec, ColumnMask, Identity, Principal, TableId};
 use worldkeep_store::{Slab, SlotId};
@@ -57,6 +59,8 @@ pub(crate) struct Audience {
     /// By their viewers, each of which has one at most.
     reads: HashMap<Viewer, LongRead>,
     started_reads: Vec<Viewer>,
+    /// See [`Audience::take_costly`].
+    costly: HashMap<Viewer, Vec<QueryId>>,
     shuffles: u64,
     /// Kept for its capacity.
     hits: Vec<Hit>,
@@ -103,9 +107,12 @@ impl Watcher {
                 .topics
                 .iter()
                 .flat_map(|it| topics.binary_search(it));
+            let Prepared { text, plan, .. } = &*subscription.prepared;
             let source = Source {
                 text: subscription.prepared.text_id,
                 topics: subscription.topic_count(),
+                is_public: !plan.has_rules(),
+                is_fixed: !text.contains(':'),
             };
             found.for_each(|at| _ = sources[at].get_or_insert(source));
         }
@@ -159,6 +166,7 @@ impl Audience {
             by_viewer: HashMap::new(),
             reads: HashMap::new(),
             started_reads: Vec::new(),
+            costly: HashMap::new(),
             shuffles: 0,
             hits: Vec::new(),
         }
@@ -185,13 +193,13 @@ impl Audience {
         Some((watcher.principal, queries.collect()))
     }
 
-    /// Each of a viewer's plans as it was last bound.
-    pub fn plans_of(&self, viewer: Viewer) -> impl Iterator<Item = &Plan> {
-        let subscriptions = self
-            .watcher(viewer)
-            .into_iter()
-            .flat_map(|w| &w.subscriptions);
-        subscriptions.map(|subscription| &subscription.prepared.plan)
+    /// As they were last bound.
+    pub fn subscriptions_of(&self, viewer: Viewer) -> &[Subscription] {
+        (self.watcher(viewer)).map_or(&[], |watcher| &watcher.subscriptions)
+    }
+
+    pub fn principal_of(&self, viewer: Viewer) -> Principal {
+        self.watchers[SlotId(self.by_viewer[&viewer])].principal
     }
 
     /// Keeps queries for a viewer that has none of their rows, until a change names them.
@@ -373,6 +381,7 @@ impl Audience {
 
     pub fn remove(&mut self, viewer: Viewer, deltas: &mut Deltas) {
         if let Some(id) = self.by_viewer.remove(&viewer) {
+            self.costly.remove(&viewer);
             self.release_all(id, deltas);
             let watcher = self.watchers.remove(SlotId(id));
             watcher.for_each_text(|text, payer| self.accounts.crowds.remove_query(text, payer));
@@ -407,6 +416,9 @@ impl Audience {
     }
 
     fn evict(&mut self, id: WatcherId, eviction: Eviction, deltas: &mut Deltas) {
+        if eviction == Eviction::Overdrawn {
+            self.blame_queries(id);
+        }
         self.release_all(id, deltas);
         let watcher = &mut self.watchers[SlotId(id)];
         watcher.evicted = true;

@@ -1,9 +1,11 @@
 //! The subscriptions of one node. Every call takes the world at the latest offset that it was given.
 
 mod edits;
+mod events;
 mod suspension;
 mod turns;
 
+pub use events::Gap;
 pub use turns::Turn;
 
 use crate::alterations::Alterations;
@@ -14,6 +16,7 @@ use crate::plans::Plans;
 use crate::read::Snapshot;
 use crate::resume::{self, StormBudget, Transaction};
 use crate::{Deltas, Limits, Steps, Viewer};
+use events::Listeners;
 use hashbrown::HashMap;
 use std::fmt;
 use std::time::Duration;
@@ -35,6 +38,7 @@ pub struct Views {
     cut_short: bool,
     unfinished: HashMap<Viewer, Unfinished>,
     trials: HashMap<Viewer, Trial>,
+    listeners: Listeners,
     work: usize,
     /// What long reads were charged for their slices.
     sliced: usize,
@@ -59,6 +63,8 @@ pub struct Subscribed {
     pub ops: Vec<u8>,
     /// Of all the viewer's tables. `ops` assume that any other, or any in another shape, is dropped.
     pub shapes: Vec<TableShape>,
+    /// Whether it is a snapshot with every event of the transactions that it stands for.
+    pub has_all_events: bool,
 }
 
 #[derive(Debug)]
@@ -141,6 +147,7 @@ impl Views {
             cut_short: false,
             unfinished: HashMap::new(),
             trials: HashMap::new(),
+            listeners: Listeners::default(),
             work: 0,
             sliced: 0,
             uncharged: 0,
@@ -156,6 +163,9 @@ impl Views {
             (Some(_), None) => self.write_commit(world, applied, deltas),
             (Some(_), Some(published)) => self.publish(world, applied, published, deltas),
         });
+        if !self.listeners.is_empty() {
+            self.collect_events(world.offset(), deltas, steps);
+        }
         steps
     }
 
@@ -216,9 +226,15 @@ impl Views {
         self.past.schema_since = world.offset();
         // Those who have the same rows as before get this transaction by a replay.
         (self.past.history).restart(Offset(world.offset().0 - u64::from(!oversized)));
+        self.listen_from_publish(world, deltas);
         if !oversized {
-            self.write_commit(world, applied, deltas);
+            return self.write_commit(world, applied, deltas);
         }
+        // Only listeners still watch the tables that it wrote.
+        let is_event = |change: &Change| self.past.catalog.table(change.table).holds_events();
+        let unused = Budget::with(0, None);
+        let events = changes_of(applied).filter(is_event);
+        (self.audience).commit(self.past.latest(world, &unused), events, deltas);
     }
 
     /// Adds, replaces and drops queries at once, or on an error changes nothing.
@@ -287,7 +303,9 @@ impl Views {
     ) -> Result<Option<Resumed>, QueryError> {
         self.request(principal, |views, budget| {
             let set = views.prepare(principal, queries, budget)?;
-            let Some((ops, transactions)) = views.replay(world, principal, &set, from) else {
+            let terms = (views.must_be_brief(), true);
+            let Some((ops, transactions)) = views.replay(world, principal, &set, from, terms)
+            else {
                 return Ok(None);
             };
             let request = Wanted::new(viewer, principal, queries, Rows::Count).request(set);
@@ -295,6 +313,7 @@ impl Views {
             let (steps, changed) =
                 deltas.record(|deltas| views.audience.change(snapshot, request, deltas));
             let shapes = views.describe(&changed?.1);
+            views.forget_events(viewer);
             Ok(Some(Resumed {
                 steps,
                 shapes,
@@ -316,6 +335,7 @@ impl Views {
             .audience
             .queries_of(viewer)
             .expect("a viewer that was added");
+        self.forget_events(viewer);
         self.snapshot(world, viewer, principal, &queries, deltas)
     }
 
@@ -349,6 +369,7 @@ impl Views {
     /// A viewer that is not here is ignored.
     pub fn remove(&mut self, viewer: Viewer, deltas: &mut Deltas) -> Steps {
         self.stop_reading(viewer);
+        self.forget_events(viewer);
         deltas
             .record(|deltas| self.audience.remove(viewer, deltas))
             .0
@@ -358,6 +379,12 @@ impl Views {
     pub fn barred_for(&self, world: &World, principal: Principal) -> Option<Duration> {
         let barred_for = (self.audience.accounts).barred_for(principal.identity, world.time());
         barred_for.filter(|_| !principal.admin)
+    }
+
+    /// Which queries of an evicted viewer have overdrawn its player since this was last asked. A
+    /// snapshot that is under way must then begin again without them.
+    pub fn take_costly(&mut self, viewer: Viewer) -> Vec<QueryId> {
+        self.audience.take_costly(viewer)
     }
 
     /// The viewers that did not get the latest commit, and will get no more. Each needs a
@@ -439,22 +466,26 @@ impl Views {
         principal: Principal,
         set: &[Subscription],
         (from, rows): (Offset, Rows),
+        (is_brief, may_be_in_storm): (bool, bool),
     ) -> Option<(Vec<u8>, Vec<Transaction>)> {
         if !(self.past.history.start()..world.offset()).contains(&from) {
             return (from == world.offset() && rows == Rows::Ignore).then(Default::default);
         }
-        let work_max = if self.must_be_brief() {
-            self.limits.brief_work
-        } else {
-            usize::MAX
+        let work_max = match is_brief {
+            true => self.limits.brief_work.min(self.limits.resume_work_max),
+            false => self.limits.resume_work_max,
         };
-        self.storm_budget.spend(world.offset(), work_max, |budget| {
+        let mut attempt = |budget: &Budget| {
             let start = self.past.latest(world, budget).at(from);
             let missed = resume::replay(start, self.limits, principal, (set.to_vec(), rows));
             self.work += budget.open_charge();
             self.uncharged += budget.spent().saturating_sub(budget.open_charge());
             missed
-        })
+        };
+        match may_be_in_storm {
+            true => self.storm_budget.spend(world.offset(), work_max, attempt),
+            false => attempt(&Budget::new(work_max)),
+        }
     }
 }
 

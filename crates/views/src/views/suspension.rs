@@ -8,9 +8,9 @@ use super::{Subscribed, Views};
 use crate::audience::{Rows, blame};
 use crate::{Deltas, Viewer};
 use hashbrown::HashSet;
-use worldkeep_protocol::{FRAME_BYTES_MAX, Query, QueryError, QueryErrorKind, QueryId};
+use worldkeep_protocol::{Query, QueryError, QueryErrorKind, QueryId};
 use worldkeep_query::too_large;
-use worldkeep_schema::{Offset, Principal};
+use worldkeep_schema::Principal;
 use worldkeep_state::World;
 
 /// How many requests' worth of work may go into trying queries one at a time, and then into those
@@ -81,12 +81,13 @@ impl Views {
         Some((snapshot, trial.left_out))
     }
 
-    /// The same with the queries that a viewer has. Those of `unwanted` are suspended untried.
+    /// The same with the queries that a viewer has. Those of `unwanted` are suspended untried, for
+    /// this reason.
     pub fn resnapshot_what_fits(
         &mut self,
         world: &World,
         viewer: Viewer,
-        unwanted: &[QueryId],
+        (unwanted, reason): (&[QueryId], &str),
         deltas: &mut Deltas,
     ) -> WhatFits {
         let (principal, mut queries) = self
@@ -97,8 +98,7 @@ impl Views {
         let untried = Vec::from_iter(queries.extract_if(.., |(id, _)| unwanted.contains(id)));
         let (snapshot, mut left_out) =
             self.snapshot_what_fits(world, viewer, principal, &queries, deltas)?;
-        let outgrown = too_large("the query has grown too large to be dropped row by row");
-        left_out.extend(untried.iter().map(|(id, _)| blame(*id, outgrown.clone())));
+        left_out.extend(untried.iter().map(|(id, _)| blame(*id, too_large(reason))));
         self.suspend(viewer, &[earlier, untried].concat());
         Some((snapshot, left_out))
     }
@@ -168,50 +168,6 @@ impl Views {
                         .extend(later.map(|(id, _)| blame(*id, crowded())));
                 }
             }
-        }
-    }
-
-    /// Adds to a viewer's fresh snapshot the events that its queries matched after `from`, unless
-    /// the history has lost them or they cost too much. So one query's trouble spares the others.
-    pub fn add_missed_events(
-        &mut self,
-        world: &World,
-        viewer: Viewer,
-        from: Offset,
-        snapshot: &mut Subscribed,
-    ) {
-        if from < self.past.schema_since {
-            return;
-        }
-        let (principal, mut queries) =
-            (self.audience.queries_of(viewer)).expect("a viewer that was added");
-        let mut plans = self.audience.plans_of(viewer);
-        let holds_events = |table| self.past.catalog.table(table).holds_events();
-        queries.retain(|_| plans.next().is_some_and(|plan| holds_events(plan.table())));
-        drop(plans);
-        if queries.is_empty() {
-            return;
-        }
-        let was_cut_short = self.cut_short;
-        let set = self.request(principal, |views, budget| {
-            views.prepare(principal, &queries, budget)
-        });
-        self.cut_short = was_cut_short;
-        let Ok(mut set) = set else {
-            return;
-        };
-        let replay = |views: &mut Views, set: &[_]| {
-            Some(views.replay(world, principal, set, (from, Rows::Ignore))?.1)
-        };
-        let mut missed = replay(self, &set);
-        // One of these may be at fault itself. Finding it is cheap only for a single commit.
-        if missed.is_none() && set.len() > 1 && from.next() == world.offset() {
-            set.retain(|one| replay(self, std::slice::from_ref(one)).is_some());
-            missed = replay(self, &set);
-        }
-        let events = Vec::from_iter(missed.into_iter().flatten().flat_map(|(.., ops)| ops));
-        if snapshot.ops.len() + events.len() <= FRAME_BYTES_MAX {
-            snapshot.ops.extend(events);
         }
     }
 

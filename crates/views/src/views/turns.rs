@@ -199,7 +199,12 @@ impl Views {
         });
         let (ops, shapes) = changed?;
         let shapes = self.describe(&shapes);
-        Ok(Subscribed { steps, ops, shapes })
+        Ok(Subscribed {
+            steps,
+            ops,
+            shapes,
+            has_all_events: false,
+        })
     }
 
     /// Runs work that cannot be done in slices, within its limit.

@@ -1,10 +1,10 @@
 //! A player pays for what its standing queries cost in commits, and nobody else does.
 
 use crate::row;
-use crate::stage::{ADMIN, SAME_PLAYER, Stage, principal};
+use crate::stage::{ADMIN, SAME_PLAYER, Stage, principal, viewer};
 use crate::tables::{numbers, schema};
 use std::time::Duration;
-use worldkeep_protocol::Query;
+use worldkeep_protocol::{Query, QueryId};
 use worldkeep_views::{Eviction, Limits};
 
 const UNITS: u32 = 20_000;
@@ -141,11 +141,21 @@ fn nobody_pays_for_seeing_every_commit_or_for_an_occasional_large_move() {
 }
 
 #[test]
-fn a_costly_topic_ends_a_player_as_soon_whoever_shares_it_and_never_an_administrator() {
+fn an_administrator_or_a_topic_that_players_share_is_not_ended() {
+    for clients in [&[ADMIN][..], &[3, 4]] {
+        let mut stage = stage(Limits::default());
+        (clients.iter()).for_each(|&client| stage.set(client, 0, UNINDEXED_TOP).unwrap());
+        assert_eq!(play(&mut stage, 200), None);
+    }
+}
+
+#[test]
+fn a_parameter_does_not_show_in_how_soon_another_player_runs_out() {
+    let top = Query::new(UNINDEXED_TOP.replace("5000", ":end")).bind("end", 5000u32);
     let [admin, alone, with_player, with_admin] =
         [&[ADMIN][..], &[3], &[3, 4], &[3, ADMIN]].map(|clients| {
             let mut stage = stage(Limits::default());
-            (clients.iter()).for_each(|&client| stage.set(client, 0, UNINDEXED_TOP).unwrap());
+            (clients.iter()).for_each(|&client| stage.set(client, 0, top.clone()).unwrap());
             let ended_at = play(&mut stage, 200);
             let players = clients.iter().filter(|&&client| client != ADMIN);
             assert!(stage.evicted.iter().map(|(client, _)| client).eq(players));
@@ -239,6 +249,49 @@ fn a_crowd_stays_in_a_busy_chat() {
         stage.pass(Duration::from_millis(1));
         stage.put("line", row![n, 0]);
         assert_eq!(stage.evicted.len(), 0, "at line {n}");
+    }
+}
+
+#[test]
+fn a_few_stay_in_a_busy_chat_however_they_give_their_numbers() {
+    for is_inlined in [false, true] {
+        let mut stage = crowded(CHAT);
+        CROWD.for_each(|client| drop(stage.disconnect(client)));
+        stage.put("channel", row![0, 0]);
+        for _ in 0..2 {
+            stage.pass(Duration::from_secs(61));
+            stage.put("channel", row![0, 1]);
+        }
+        for client in [3, 4] {
+            let query = match is_inlined {
+                true => Query::new(CHAT.replace(":me", &client.to_string())),
+                false => Query::new(CHAT).bind("me", client),
+            };
+            stage.set(client, 0, query).unwrap();
+        }
+        for n in 0..4000 {
+            stage.pass(Duration::from_millis(1));
+            stage.put("line", row![n, 0]);
+            assert_eq!(stage.evicted.len(), 0, "at line {n}");
+        }
+    }
+}
+
+#[test]
+fn only_the_query_that_overdraws_a_player_is_blamed() {
+    for costly in [WIDE_VIEW, UNINDEXED_TOP, WIDE_JOIN] {
+        let mut stage = stage(Limits {
+            commit_work_max: 1_000_000,
+            ..Limits::default()
+        });
+        let cheap = "SELECT * FROM unit WHERE x < 3";
+        for (id, text) in (0..).zip(["SELECT * FROM zone", costly, cheap]) {
+            stage.set(ABUSER, id, text).unwrap();
+        }
+        stage.set(ABUSER + SAME_PLAYER, 0, cheap).unwrap();
+        play(&mut stage, 5000).unwrap();
+        let blamed = [ABUSER, ABUSER + SAME_PLAYER].map(|it| stage.views.take_costly(viewer(it)));
+        assert_eq!(blamed, [vec![QueryId(1)], vec![]], "{costly}");
     }
 }
 

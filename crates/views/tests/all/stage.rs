@@ -45,7 +45,7 @@ pub fn principal(client: u32) -> Principal {
     }
 }
 
-fn viewer(client: u32) -> Viewer {
+pub fn viewer(client: u32) -> Viewer {
     Viewer {
         shard: (client % SHARDS) as u16,
         slot: client / SHARDS,
@@ -216,8 +216,12 @@ impl Stage {
 
     /// Returns the ids of the queries that were left out.
     pub fn resnapshot_what_fits(&mut self, client: u32) -> Vec<u32> {
-        let snapshot =
-            (self.views).resnapshot_what_fits(&self.world, viewer(client), &[], &mut self.deltas);
+        let snapshot = (self.views).resnapshot_what_fits(
+            &self.world,
+            viewer(client),
+            (&[], ""),
+            &mut self.deltas,
+        );
         let Some((subscribed, left_out)) = snapshot else {
             return Vec::new();
         };

@@ -7,6 +7,7 @@ namespace Worldkeep
     {
         public readonly int Id;
         public readonly string Name;
+        public readonly bool HoldsEvents;
         public readonly WireType Row;
         public readonly int[] Key;
         private readonly byte[] encoding;
@@ -15,7 +16,7 @@ namespace Worldkeep
         {
             int start = reader.Position;
             (Id, Name) = ((int)reader.Varint(ushort.MaxValue), reader.String());
-            reader.Variant(2);
+            HoldsEvents = reader.Variant(2) == 1;
             Row = WireType.ReadFields(reader);
             Key = reader.List(r => r.Variant(Row.Fields.Count));
             encoding = new Reader().Over(reader.Buffer, start, reader.Position - start).Raw(reader.Position - start);

@@ -123,7 +123,11 @@ namespace Worldkeep
                     if (block != null) throw Ending.Broken("a block starts inside a block");
                     (block, pieces) = (new Block(reader), new Writer());
                     break;
-                case ServerMessage.Piece: Append(pieces ?? throw Ending.Broken("a piece is outside a block"), reader); break;
+                case ServerMessage.Piece:
+                    int before = pieces?.Length ?? throw Ending.Broken("a piece is outside a block");
+                    Append(pieces, reader);
+                    block.HasAllEvents |= pieces.Length == before;
+                    break;
                 case ServerMessage.BlockEnd: EndBlock(); break;
                 case ServerMessage.Part when !isInParts:
                     Append(parts ??= new Writer(), reader);

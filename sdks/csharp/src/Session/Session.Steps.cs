@@ -8,6 +8,8 @@ namespace Worldkeep
     {
         /// <summary>The block that is being staged.</summary>
         private IEnumerator staging;
+        /// <summary>As of the last block.</summary>
+        private bool watchesEvents;
 
         /// <summary>Takes at least one step if there is any, and goes on until the deadline.</summary>
         public void TakeSteps(double deadline)
@@ -71,11 +73,13 @@ namespace Worldkeep
             if (block.Offset < Cache.Offset) throw Ending.Broken("a block is out of order");
             if (!block.IsSnapshot) Subscriptions.ExpectBlock();
             foreach (object step in Cache.StageBlock(block)) yield return step;
+            bool lacksEvents = block.IsSnapshot && watchesEvents && !block.HasAllEvents;
+            watchesEvents = Array.Exists(block.Shapes, shape => shape.HoldsEvents);
             Cache.Commit(block.Offset, block);
             if (block.IsSnapshot) GoLive();
             var (leftOut, restored) = Subscriptions.BlockApplied(block);
             client.RaiseUpdated(new Update(block.IsSnapshot ? UpdateCause.Snapshot : UpdateCause.Queries, block.Offset,
-                Array.Empty<byte>(), null));
+                Array.Empty<byte>(), null, lacksEvents));
             Cache.Reset();
             client.RaiseQueryNews(leftOut, restored);
         }

@@ -64,6 +64,8 @@ namespace Worldkeep
         public readonly Shape[] Shapes;
         /// <summary>The tables whose rows it replaces.</summary>
         public TableFeed[] Filled;
+        /// <summary>Whether it has had the empty piece, by which a node says that no event is missing.</summary>
+        public bool HasAllEvents;
 
         public Block(Reader reader) => (Offset, IsSnapshot, Shapes) = (reader.Varint(), reader.Bool(), Shape.ReadAll(reader));
 

@@ -139,6 +139,7 @@ fn update_json(update: &Update<'_>) -> Json {
         "offset": update.offset.0,
         "tag": hex::encode(update.tag),
         "own": update.call.is_some(),
+        "lacks_events": update.lacks_events,
         "changes": changes.concat(),
         "events": Vec::from_iter(events.map(|(table, row)| json!({"table": table, "row": row}))),
     })
