@@ -1,12 +1,19 @@
 //! The operator's consent to a loss that the voters know of.
 
-use anyhow::{Result, ensure};
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Error, Result, ensure};
 use clap::Args;
 use serde_json::json;
-use worldkeep_admin::ApiError;
+use worldkeep_admin::{ApiError, Role};
 
 use crate::outcome::{self, SEE_STATUS};
 use crate::target::Target;
+
+/// How long the voters have to go on, before the command says that they have not.
+const PATIENCE: Duration = Duration::from_secs(15);
+const POLL_PERIOD: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
 pub struct AcceptLoss {
@@ -27,27 +34,49 @@ impl AcceptLoss {
         );
         let fleet = self.target.fleet()?;
         fleet.voter()?;
-        let mut accepted = Vec::new();
-        for (node, status) in fleet.nodes.iter().zip(fleet.statuses()) {
-            let Some(id) = status.ok().and_then(|status| status.id) else {
-                continue;
-            };
-            match node.change("/v1/admin/accept-loss", &json!({}), "primary") {
-                Ok(_) => accepted.push(format!("voter {id} has given up the entries that it lost")),
-                Err(ApiError::Refused { code, .. }) if code == "no_loss" => {}
-                Err(error) if accepted.is_empty() => outcome::of(Err(error), SEE_STATUS)?,
-                Err(error) => {
-                    let done = accepted.join("; ");
-                    return Err(outcome::in_doubt(format!(
-                        "{done}; but voter {id}: {error}"
-                    )));
+        let (mut accepted, start) = (BTreeSet::new(), Instant::now());
+        // It may take a second voter's consent, and that one may learn of the loss a little later.
+        loop {
+            let mut waits = None;
+            for (node, status) in fleet.nodes.iter().zip(fleet.statuses()) {
+                let Some((id, status)) = status.ok().and_then(|it| Some((it.id?, it))) else {
+                    continue;
+                };
+                if accepted.contains(&id) {
+                    if status.role != Role::Recovering {
+                        return outcome::show_done(describe(&accepted, "\n"));
+                    }
+                    waits = status.waiting_for;
+                    continue;
+                }
+                match node.change("/v1/admin/accept-loss", &json!({}), "primary") {
+                    Ok(_) => drop(accepted.insert(id)),
+                    Err(ApiError::Refused { code, .. }) if code == "no_loss" => {}
+                    Err(error) if accepted.is_empty() => outcome::of(Err(error), SEE_STATUS)?,
+                    Err(error) => return Err(partly(&accepted, format!("voter {id}: {error}"))),
                 }
             }
+            ensure!(
+                !accepted.is_empty(),
+                "no voter that answers is waiting for a loss to be accepted; see `worldkeep status`"
+            );
+            if start.elapsed() > PATIENCE {
+                let waits = waits.unwrap_or_else(|| "what `worldkeep status` says".into());
+                let rest = format!(
+                    "the world still waits, so check that all voters are named; it waits for {waits}"
+                );
+                return Err(partly(&accepted, rest));
+            }
+            std::thread::sleep(POLL_PERIOD);
         }
-        ensure!(
-            !accepted.is_empty(),
-            "no voter that answers is waiting for a loss to be accepted; see `worldkeep status`"
-        );
-        outcome::show_done(accepted.join("\n"))
     }
+}
+
+fn describe(accepted: &BTreeSet<u32>, separator: &str) -> String {
+    let line = |id| format!("voter {id} has given up the entries that it lost");
+    Vec::from_iter(accepted.iter().map(line)).join(separator)
+}
+
+fn partly(accepted: &BTreeSet<u32>, rest: String) -> Error {
+    outcome::in_doubt(format!("{}; but {rest}", describe(accepted, "; ")))
 }

@@ -1,9 +1,13 @@
 //! Damaged and lost disks, as an operator meets them.
 
 use std::fs;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use serde_json::json;
+use worldkeep_admin::Role;
 
+use crate::meddler::{self, Message};
 use crate::world::{World, eventually, fails, options, succeeds};
 
 fn buy(world: &World, node: usize) {
@@ -42,6 +46,41 @@ fn after_two_lost_disks_the_world_waits_until_the_loss_is_accepted() {
     succeeds(&mut world.command(&accept));
     world.cluster.wait_until_agreed().unwrap();
     assert_eq!(world.sales(0, "stall"), 1);
+}
+
+/// Each of the three knows of a loss, so it takes the consent of two.
+#[test]
+fn accept_loss_succeeds_only_once_the_world_goes_on() {
+    let mut world = World::start(options());
+    buy(&world, 0);
+    world.cluster.wait_until_agreed().unwrap();
+    for node in 0..3 {
+        world.cluster.kill(node);
+        let files = fs::read_dir(data(&world, node)).unwrap().flatten();
+        (files.filter(|file| file.file_name().to_string_lossy().starts_with("log-")))
+            .for_each(|file| fs::remove_file(file.path()).unwrap());
+    }
+    (0..3).for_each(|node| world.cluster.restart(node).unwrap());
+    for node in 0..3 {
+        eventually("word of the loss", || {
+            let words = world.cluster.admin(node).status().ok()?.waiting_for?;
+            words.contains("accept-loss").then_some(())
+        });
+    }
+    let first = world.cluster.admin(0).url().to_owned();
+    let is_refused = AtomicBool::new(true);
+    let late = meddler::start(&world.cluster.admin(1), move |request, forward| {
+        if request.is_post_to("/v1/admin/accept-loss") && is_refused.swap(false, Relaxed) {
+            let refusal = r#"{"code":"no_loss","message":"not yet","retry":false}"#;
+            return Some(Message::answer(409, refusal));
+        }
+        forward(&request)
+    });
+    // The second voter says at first that it knows of no loss.
+    let mut accept = world.command(&["accept-loss", "--accept-risk"]);
+    succeeds(accept.env("WORLDKEEP_NODES", format!("{first},{late}")));
+    let roles = [0, 1].map(|node| world.cluster.admin(node).status().unwrap().role);
+    assert_ne!(roles, [Role::Recovering; 2]);
 }
 
 #[test]

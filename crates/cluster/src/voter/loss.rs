@@ -63,7 +63,6 @@ impl Holding {
     }
 }
 
-#[derive(Clone, Eq, PartialEq)]
 pub(super) struct Loss {
     /// The end of the best log.
     pub kept: Position,
@@ -87,6 +86,12 @@ impl Loss {
             is_final: short().all(|holding| holding.end == kept),
             is_forked: Fork::find(holdings).is_some(),
         })
+    }
+
+    /// Whether this is `earlier`, but for voters that have given up their part in it since.
+    pub fn remains_of(&self, earlier: &Loss) -> bool {
+        let state = |loss: &Loss| (loss.kept, loss.is_final, loss.is_forked);
+        state(self) == state(earlier) && self.voters.iter().all(|it| earlier.voters.contains(it))
     }
 
     /// For a voter whose offset is that of entry `applied`.

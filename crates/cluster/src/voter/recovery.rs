@@ -128,15 +128,19 @@ impl Recovery {
     }
 
     fn note_loss(&mut self, cx: &Context, loss: Option<Loss>) {
-        if loss.as_ref() != self.loss.as_ref().map(|(known, _)| known) {
-            if let Some(loss) = loss.as_ref().filter(|loss| loss.is_final) {
-                tracing::warn!(
-                    "unless a voter can mend its log, this one waits for {}",
-                    loss.describe()
-                );
+        let known = self.loss.take();
+        self.loss = loss.map(|loss| match known {
+            Some((known, since)) if loss.remains_of(&known) => (loss, since),
+            _ => {
+                if loss.is_final {
+                    tracing::warn!(
+                        "unless a voter can mend its log, this one waits for {}",
+                        loss.describe()
+                    );
+                }
+                (loss, cx.now)
             }
-            self.loss = loss.map(|loss| (loss, cx.now));
-        }
+        });
     }
 
     pub fn link_up(&mut self, cx: &Context) {

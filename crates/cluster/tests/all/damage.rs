@@ -248,6 +248,24 @@ fn a_young_world_whose_logs_are_gone_does_not_pass_for_a_new_one() {
 }
 
 #[test]
+fn one_voters_consent_does_not_make_the_others_deny_their_loss() {
+    for pause in [0, 100, 400] {
+        let mut cluster = long_log(15);
+        restart_all(&mut cluster, |cluster| {
+            for voter in 1..=3 {
+                let segment = &files(cluster, voter, "log-")[3];
+                cluster.machine(voter).disk.remove(segment).unwrap();
+            }
+        });
+        cluster.run(ms(5_000));
+        assert_eq!(cluster.command(1, Command::AcceptLoss), Ok(()));
+        cluster.run(ms(pause));
+        assert!(waiting_for(&cluster, 2).contains("accept-loss"));
+        assert_eq!(cluster.command(2, Command::AcceptLoss), Ok(()));
+    }
+}
+
+#[test]
 fn segments_that_are_put_back_end_the_wait_for_consent() {
     for segment in 0..3 {
         let mut cluster = long_log(12);
