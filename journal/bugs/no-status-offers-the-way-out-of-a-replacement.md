@@ -17,7 +17,7 @@ newcomer refers to the survivor's status.
 This also mends the opposite case, found by reading: a whole voter that restarted beside an emptied one advised removing the third, which might hold the only copy.
 
 **Limits.** A newcomer that restarts before it has learnt how long the log is looks like an emptied voter, so the advice is then the careful one. The
-first run after an upgrade from 0.1.0, which recorded no runs, passes for a newcomer's.
+first run after an upgrade from 0.1.0 passed for a newcomer's, which is [mended since](upgraded-voter-passes-for-a-newcomer.md).
 
 **Cost.** None on the path of a call. No message changes.
 

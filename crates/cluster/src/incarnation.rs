@@ -7,7 +7,7 @@
 use worldkeep_schema::Codec;
 
 use crate::VoterId;
-use crate::roster::Seat;
+use crate::roster::{Roster, Seat};
 
 /// One run of a voter. Of two in one seat, the greater came later.
 #[derive(Clone, Copy, Debug, Codec, Eq, Ord, PartialEq, PartialOrd)]
@@ -39,6 +39,15 @@ pub(crate) struct Stamp {
 }
 
 impl Incarnations {
+    /// Stands for runs of these voters that left no record, and so comes before any claim of theirs.
+    pub fn unrecorded(roster: &Roster) -> Self {
+        let of_seat = |seat| {
+            let (voter, count, boot) = (roster.voter(Seat(seat))?, 0, 0);
+            Some(Incarnation { voter, count, boot })
+        };
+        Self(std::array::from_fn(of_seat).into())
+    }
+
     fn all(&self) -> impl Iterator<Item = Incarnation> {
         <[_; 3]>::from(self.0).into_iter().flatten()
     }

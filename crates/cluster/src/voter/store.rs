@@ -10,6 +10,7 @@ use worldkeep_log::{Entry, Job, Position, Recovered};
 use worldkeep_schema::{Codec, Moment, Reader, WorldId};
 
 use super::absence::{Standing, Standings};
+use super::checkpoints::FOUNDING;
 use super::landmarks::{Landmarks, are_at_odds, committed_in};
 use super::stranded::Stranded;
 use super::sync_gap::SyncGap;
@@ -226,6 +227,13 @@ impl Store {
             store.learn(cx, label.lineage);
         }
         store.adopt_term(cx, disk.last().term);
+        // Format 1 recorded no runs, so the voters' next ones would pass for those of newcomers.
+        if store.incarnations() == Incarnations::default()
+            && store.log.end() > FOUNDING
+            && let Some(unrecorded) = store.roster().map(Incarnations::unrecorded)
+        {
+            store.learn_incarnations(cx, unrecorded);
+        }
         Ok(store)
     }
 

@@ -1,7 +1,8 @@
 //! Damage on several disks at once, and more loss than the promises allow for.
 
-use worldkeep_cluster::{Command, CommandError, Role, Tuning};
-use worldkeep_log::{Disk, MemoryDisk};
+use bytes::Bytes;
+use worldkeep_cluster::{Command, CommandError, Role, Tuning, world_of_log};
+use worldkeep_log::{Disk, Job, MemoryDisk, Storage};
 
 use crate::harness::{Cluster, FIRST_EDGE, Name, ms, tiny};
 
@@ -340,4 +341,35 @@ fn no_voter_advises_removing_one_that_may_hold_what_another_has_lost() {
             );
         }
     }
+}
+
+/// Format 1 of a voter's metadata is the beginning of today's, up to where the runs are recorded.
+fn put_in_format_1(disk: &MemoryDisk) {
+    let open = || Storage::open(disk.clone(), Default::default()).unwrap();
+    let stored = open().recovered.metadata.unwrap();
+    let mut beginnings = (1..stored.len()).map(|end| Bytes::from([&[1], &stored[1..end]].concat()));
+    let old = beginnings.find(|old| world_of_log(old).is_some()).unwrap();
+    let jobs = [Job::Metadata(old), Job::Sync { token: 1 }];
+    open().log.perform(jobs, &mut Default::default()).unwrap();
+}
+
+#[test]
+fn the_first_run_after_an_upgrade_from_format_1_does_not_pass_for_a_newcomers() {
+    let mut cluster = long_log(16);
+    let [primary, standby, behind] = cluster.roles();
+    cluster.isolate(behind);
+    cluster.round_trip(primary);
+    cluster.network.cuts.clear();
+    (1..=3).for_each(|voter| cluster.cut_power(voter));
+    cluster.machine(standby).disk = MemoryDisk::default();
+    put_in_format_1(&cluster.machine(behind).disk);
+    put_in_format_1(&cluster.machine(primary).disk);
+    cluster.start(standby);
+    cluster.start(behind);
+    cluster.run(ms(5_000));
+    for words in [standby, behind].map(|voter| waiting_for(&cluster, voter)) {
+        assert!(words.contains("only copy"), "{words}");
+    }
+    cluster.start(primary);
+    cluster.settle();
 }
