@@ -37,6 +37,12 @@ impl Peers {
         self.links.get(&peer.into())?.shortest
     }
 
+    /// The longest of the last seconds, so it includes queues and hiccups.
+    pub fn longest_round_trip(&self, peer: impl Into<Peer>) -> Option<Duration> {
+        let measured = &self.links.get(&peer.into())?.round_trips;
+        measured.iter().map(|(_, took)| *took).max()
+    }
+
     pub fn round_trips(&self, now: Moment) -> Vec<(Peer, Duration)> {
         (self.links.iter())
             .filter(|(_, link)| now.since(link.pinged_at) < MEMORY)

@@ -138,7 +138,10 @@ impl Voter {
                 // Unless the disk was copied, its lock shows that the holder has ended.
                 let is_new = (claims.heirs.get(&from)).is_none_or(|(asked, _)| *asked != nonce);
                 if predecessor == known.of(from) && is_new {
-                    let until = cx.now + cx.tuning.heartbeat / 2;
+                    // The shortest may be to the asker, which answers to the same number.
+                    let round_trip = cx.peers.longest_round_trip(from);
+                    let echo_time = round_trip.map_or(cx.tuning.patience(), |it| 2 * it);
+                    let until = cx.now + cx.tuning.heartbeat / 2 + echo_time;
                     claims.heirs.insert(from, (nonce, until));
                 }
             }

@@ -164,3 +164,21 @@ fn a_restart_waits_for_no_silence() {
         cluster.settle();
     }
 }
+
+#[test]
+fn a_clone_does_not_displace_a_working_voter_that_is_far_away() {
+    for (round_trip, role, is_clone_near) in [(40, 0, false), (40, 1, true), (120, 0, true)] {
+        let mut cluster = Cluster::new(9, tiny(), 0);
+        let voter = cluster.roles()[role];
+        let others = Vec::from_iter((1..=3).filter(|other| *other != voter));
+        let far = [voter, voter + TWIN];
+        let far = &far[..if is_clone_near { 1 } else { 2 }];
+        cluster.network.separate(far, &others, ms(round_trip));
+        let disk = cluster.machine(voter).disk.copy();
+        cluster.run_loaded(ms(1_200));
+        let twin = start_twin(&mut cluster, voter, disk);
+        cluster.run_loaded(ms(3_000));
+        assert_lost(&mut cluster, twin);
+        cluster.settle();
+    }
+}
