@@ -126,8 +126,16 @@ impl Replica {
         edge.catch_up(&mut self.cx, token);
     }
 
-    pub fn handle(&mut self, now: Moment, event: Event) {
+    /// Brings [`Self::status`] up to date after a pause. Handling and advancing include it.
+    pub fn set_time(&mut self, now: Moment) {
         self.cx.set_time(now);
+        if let Node::Voter(voter) = &mut self.node {
+            voter.note_time(&mut self.cx);
+        }
+    }
+
+    pub fn handle(&mut self, now: Moment, event: Event) {
+        self.set_time(now);
         match (event, &mut self.node) {
             _ if self.cx.is_stopped() => {}
             (Event::Message { from, message }, _) => {
@@ -178,7 +186,7 @@ impl Replica {
 
     /// Acts on the events so far and on the time. Returns when to call it again at the latest.
     pub fn advance(&mut self, now: Moment) -> Moment {
-        self.cx.set_time(now);
+        self.set_time(now);
         match &mut self.node {
             _ if self.cx.is_stopped() => {}
             Node::Voter(voter) => voter.advance(&mut self.cx),

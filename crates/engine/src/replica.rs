@@ -32,6 +32,12 @@ impl ReplicaPart {
         self.replica.status()
     }
 
+    /// For a caller that may be the first to reach this part after a pause.
+    pub fn status_at(&mut self, now: Moment) -> Status {
+        self.replica.set_time(now);
+        self.status()
+    }
+
     /// As [`Replica::agreed_time`].
     pub fn agreed_time(&self) -> Option<Clock> {
         self.replica.agreed_time()

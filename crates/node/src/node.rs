@@ -138,7 +138,9 @@ impl Node {
     }
 
     pub fn replica_status(&self) -> impl Future<Output = worldkeep_cluster::Status> + use<> {
-        visit(&self.router.replica, |replica| replica.status())
+        visit(&self.router.replica, |replica| {
+            replica.status_at(crate::clock::now())
+        })
     }
 
     /// Logs changes of role, and what game logic has logged.

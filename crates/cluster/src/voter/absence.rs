@@ -22,7 +22,7 @@ use super::consensus::Consensus;
 use super::store::Store;
 use super::{Phase, Voter};
 use crate::context::Context;
-use crate::roster::Seat;
+use crate::roster::{Roster, Seat};
 use crate::wire::{Message, Raft, View};
 use crate::{VOTERS, VoterId};
 
@@ -48,6 +48,11 @@ impl Standings {
         let mut all = <[_; VOTERS]>::from(self.0);
         all[seat.0] = standing;
         Self(all.into())
+    }
+
+    pub fn refused(self, roster: Option<&Roster>) -> Vec<VoterId> {
+        let seats = Seat::all().filter(|seat| self.of(*seat) != Standing::In);
+        seats.filter_map(|seat| roster?.voter(seat)).collect()
     }
 }
 
@@ -184,6 +189,20 @@ impl Voter {
         }
     }
 
+    /// A pause counts only briefly for this voter, but in full for the others. So after one in which
+    /// they may have put it out, it trusts nothing that it had heard or that has been waiting for it.
+    pub fn note_time(&mut self, cx: &mut Context) {
+        let now = cx.clock().now;
+        let limit = (cx.tuning.silence_max / 2).max(cx.tuning.contact_timeout);
+        if now.since(self.in_touch_at) >= limit {
+            self.in_touch_at = now;
+            self.release.stop_serving(cx);
+            if let Phase::Running(consensus) = &mut self.phase {
+                consensus.lose_touch(cx, &mut self.store);
+            }
+        }
+    }
+
     pub(super) fn track_absences(&mut self, cx: &mut Context) {
         if let Some(own) = self.phase.consensus().map(Consensus::seat) {
             (own.others()).for_each(|third| self.track_absence(cx, third, own.third(third)));
@@ -207,7 +226,9 @@ impl Voter {
             *absence = Absence::new(cx, absent);
         }
         let silent_for = absence.silent_for(cx);
-        let is_silent = absent.is_some() && silent_for >= cx.tuning.silence_max;
+        // Two that exchange no Raft message can never be a pair, and would only cut the third off.
+        let is_silent =
+            absent.is_some() && silent_for >= cx.tuning.silence_max && !self.store.refuses(partner);
         let is_back = cx.is_recent(absence.returned_at, cx.tuning.patience());
         let word = absence.word(cx);
         let next = match (standing, word.map(|word| word.standing), word) {

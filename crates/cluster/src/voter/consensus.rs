@@ -109,6 +109,16 @@ impl Consensus {
         self.shortcut.renew_challenge(cx, seat);
     }
 
+    /// Takes a primary to be working only on word that is sent from now on.
+    pub fn lose_touch(&mut self, cx: &mut Context, store: &mut Store) {
+        (self.contact, self.has_fresh_heartbeat) = (None, false);
+        (self.seat.others()).for_each(|seat| self.shortcut.renew_challenge(cx, seat));
+        if self.primary.as_ref().is_some_and(Primary::is_leading) {
+            self.library.step_down(cx, store);
+            self.note_role(cx, store);
+        }
+    }
+
     /// What was heard from this seat was said by a voter that has left it.
     pub fn seat_changed(&mut self, store: &Store, seat: Seat) {
         if let Some(primary) = &mut self.primary {

@@ -16,7 +16,7 @@ pub(super) enum Fork {
     BestIsForeign(VoterId),
     /// This disk is, and it cannot win.
     LesserIsForeign(VoterId),
-    /// The best log lacks a commit of this other disk, and nothing shows which of them is right.
+    /// The best log lacks what this other disk has, or may have, committed, and nothing shows which of them is right.
     Undecided { best: VoterId, other: VoterId },
     /// The best log has passed through so many terms that it cannot be compared with this other
     /// disk, and the third does not speak for it.
@@ -57,12 +57,24 @@ impl Fork {
         // one of their disks is old, or the best log is foreign. A disk with a loss forgets votes.
         let is_unknown =
             both(&|it| it.term < best.end.term && it.lost_through == Position::default());
-        // An entry that both held within its own term is committed, even if neither knows it.
-        let shared = others[0].end.min(others[1].end);
+        let [one, other] = others;
+        let shared = one.end.min(other.end);
         let lacks_shared = both(&|it| it.term == shared.term) && best.lacks(shared);
+        // Only a recorded commit proves that there are two histories.
+        let is_forked = best.lacks(one.committed) || best.lacks(other.committed);
         let is_foreign = both(&|it| best.lacks(it.committed))
-            || is_unknown && (lacks_shared || both(&|it| it.is_checked));
-        is_foreign.then_some(Fork::BestIsForeign(best.voter))
+            || is_unknown && (lacks_shared && is_forked || both(&|it| it.is_checked));
+        if is_foreign {
+            return Some(Fork::BestIsForeign(best.voter));
+        }
+        // An entry that both hold within its own term may be committed, though neither knows it.
+        // A voter that is refused copies entries too, but its copy counts for nothing.
+        let count_together =
+            !one.refused.contains(&other.voter) && !other.refused.contains(&one.voter);
+        (is_unknown && lacks_shared && count_together).then_some(Fork::Undecided {
+            best: best.voter,
+            other: one.voter,
+        })
     }
 
     /// A log that only reaches back to the founding is in every history, and so speaks for none.
@@ -126,6 +138,7 @@ mod tests {
             committed: entries[entries.len() - 1 - open],
             outline: Landmarks::default().outline(&log),
             is_checked: false,
+            refused: Vec::new(),
         }
     }
 
@@ -154,14 +167,34 @@ mod tests {
         assert_eq!(Fork::find(&holdings), BEST_IS_FOREIGN);
     }
 
-    /// An open bug. These are the disks of a run in which the first voter had every commit.
+    /// These are the disks of a run in which the first voter had every commit.
     #[test]
-    #[should_panic(expected = "would lose its commits")]
     fn an_entry_that_two_hold_but_never_committed_bans_nobody() {
         let behind = |id| holding(id, &[1, 3, 3], 1);
         let holdings = [holding(1, &[1, 3, 5, 5], 1), behind(2), behind(3)];
         let fork = Fork::find(&holdings);
         assert_ne!(fork, BEST_IS_FOREIGN, "voter 1 would lose its commits");
+    }
+
+    #[test]
+    fn an_entry_that_two_hold_needs_an_operator_unless_one_refuses_the_other() {
+        let fork = |refused: &[u32]| {
+            let second = Holding {
+                refused: refused.iter().copied().map(VoterId).collect(),
+                ..holding(2, &[1, 3], 1)
+            };
+            Fork::find(&[holding(1, &[1, 5], 0), second, holding(3, &[1, 3], 1)])
+        };
+        assert!(matches!(fork(&[]), Some(Fork::Undecided { .. })));
+        assert!(matches!(fork(&[1]), Some(Fork::Undecided { .. })));
+        assert_eq!(fork(&[3]), None);
+    }
+
+    #[test]
+    fn a_commit_that_one_has_recorded_and_the_other_holds_proves_the_best_log_foreign() {
+        let [recorded, held] = [holding(2, &[1, 3], 0), holding(3, &[1, 3], 1)];
+        let holdings = [holding(1, &[1, 5], 0), recorded, held];
+        assert_eq!(Fork::find(&holdings), BEST_IS_FOREIGN);
     }
 
     /// They could commit at any moment after they have answered.

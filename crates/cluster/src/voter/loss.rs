@@ -24,6 +24,8 @@ pub(super) struct Holding {
     pub outline: Landmarks,
     /// It has passed the restart rule.
     pub is_checked: bool,
+    /// The voters with which it exchanges no Raft message.
+    pub refused: Vec<VoterId>,
 }
 
 impl Holding {
@@ -36,6 +38,7 @@ impl Holding {
             committed: store.committed(),
             outline: store.outline(),
             is_checked: false,
+            refused: store.standings().refused(store.roster()),
         }
     }
 
@@ -48,6 +51,7 @@ impl Holding {
             committed: answer.committed.0,
             outline: answer.outline.clone(),
             is_checked: answer.testimony.is_checked,
+            refused: answer.testimony.standings.refused(answer.roster.as_ref()),
         }
     }
 

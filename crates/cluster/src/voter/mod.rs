@@ -86,6 +86,8 @@ pub(crate) struct Voter {
     tally: Tally,
     /// The contact that the route for inputs was last judged by.
     route: Option<Contact>,
+    /// By the machine's own clock: when it last heard a working primary, or forgot what it had heard.
+    in_touch_at: Moment,
     disk_full: bool,
     next_space_check: Moment,
 
@@ -164,6 +166,7 @@ impl Voter {
             reporter: Reporter::default(),
             tally: Tally::default(),
             route: None,
+            in_touch_at: cx.clock().now,
             disk_full: false,
             next_space_check: cx.now,
             contacts,
@@ -350,6 +353,7 @@ impl Voter {
         let contact = self.phase.consensus().and_then(Consensus::contact);
         if let Some(contact) = contact.filter(|new| self.route.is_none_or(|old| new.at > old.at)) {
             self.release.sight(cx, contact.commit);
+            self.in_touch_at = cx.clock().now;
         }
         let round_trip = contact.and_then(|it| self.commit_times.round_trip(cx, it.primary));
         self.release.set_input_delay(round_trip.unwrap_or_default());

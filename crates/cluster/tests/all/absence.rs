@@ -354,3 +354,77 @@ fn heartbeats_that_waited_in_a_cut_link_do_not_make_a_voter_that_is_out_serve() 
     cluster.network.cuts.clear();
     cluster.run_until(ms(5_000), "it serves", |cluster| cluster.is_serving(third));
 }
+
+/// The third copies an entry from the primary, which then loses it, and later gets it back with an
+/// old disk. Two disks now hold it in its own term, though the standby has committed another.
+#[test]
+fn an_entry_that_a_voter_copied_while_it_was_out_does_not_pass_for_a_commit() {
+    for seed in 0..12 {
+        let (mut cluster, [primary, standby, third]) = pair_and_third(seed);
+        cluster.run(ms(500));
+        let without_entry = cluster.machine(primary).disk.copy();
+        cluster.isolate(standby);
+        cluster.submit(primary, 10);
+        cluster.run(ms(1_500));
+        cluster.kill(third);
+        cluster.network.cuts = [(primary, standby), (standby, primary)].into();
+        cluster.start(third);
+        cluster.run(ms(1_000));
+        let end = cluster.status(primary).log_end;
+        assert!(cluster.status(third).log_end == end && cluster.status(standby).log_end < end);
+        let with_entry = cluster.machine(primary).disk.copy();
+
+        cluster.isolate(third);
+        cluster.run(ms(1_500));
+        cluster.network.cuts.clear();
+        cluster.isolate(third);
+        restart_from(&mut cluster, primary, without_entry);
+        cluster.round_trip(standby);
+        cluster.run_loaded(ms(10 + 50 * seed));
+
+        restart_from(&mut cluster, primary, with_entry);
+        for voter in [standby, third].into_iter().take(1 + seed as usize % 2) {
+            cluster.kill(voter);
+            cluster.start(voter);
+        }
+        cluster.network.cuts.clear();
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_voter_that_is_out_does_not_help_to_put_out_one_of_the_pair() {
+    for away in 0..2 {
+        let (mut cluster, roles @ [.., third]) = pair_and_third(18);
+        cluster.cut_power(roles[away]);
+        cluster.run(ms(3_000));
+        cluster.network.cuts.clear();
+        cluster.run(ms(35_000));
+        cluster.cut_power(third);
+        cluster.run(ms(3_000));
+        cluster.start(roles[away]);
+        cluster.round_trip(roles[away]);
+    }
+}
+
+/// What was sent to it meanwhile waits, and is the first that it hears.
+#[test]
+fn a_voter_that_was_paused_until_it_was_out_serves_only_once_it_can_stand_in() {
+    for (role, pauses) in [(0, 1), (1, 1), (1, 2)] {
+        let mut cluster = Cluster::new(19, Tuning::default(), 0);
+        let paused = cluster.roles()[role];
+        let pair = Vec::from_iter((1..=3).filter(|voter| *voter != paused));
+        if pauses > 1 {
+            cluster.isolate(paused);
+        }
+        for _ in 0..pauses {
+            cluster.pause(paused, cluster.now + ms(35_000 / pauses));
+            cluster.run(ms(35_000 / pauses + 1));
+        }
+        assert!(!cluster.is_serving(paused), "{role}, {pauses}");
+        cluster.network.cuts.clear();
+        cluster.run_until(ms(5_000), "it serves", |cluster| cluster.is_serving(paused));
+        cluster.cut_power(pair[0]);
+        cluster.round_trip(pair[1]);
+    }
+}
