@@ -3,6 +3,7 @@
 use super::SELECTIONS_MAX;
 use crate::error::{Result, invalid, too_large};
 use crate::parse::VIEWER;
+use crate::positions::depends_on_order;
 use crate::scalar::present_type;
 use crate::tree::{Kind, Parameter};
 use crate::{Catalog, Plan, Scalar};
@@ -101,6 +102,13 @@ fn argument(
     if matches!(kind, Kind::Typed(ty) if catalog.ambiguous.are_used_by(value, ty)) {
         return Err(invalid(format!(
             "`:{name}` is given by position, and a publish has changed what that position means; give it by name"
+        )));
+    }
+    let is_order_unknown =
+        || (by_name.binary_search_by_key(&Value::UNKNOWN_ORDER, |it| it.0)).is_ok();
+    if matches!(kind, Kind::Typed(ty) if is_order_unknown() && depends_on_order(value, ty)) {
+        return Err(invalid(format!(
+            "`:{name}` is given by position, and a client of release 0.1.0 does not say which order it was built with; upgrade its SDK, or give a variant's name as text"
         )));
     }
     let convert = |value| {

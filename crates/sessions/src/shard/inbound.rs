@@ -4,9 +4,9 @@ use super::requests::{Worth, screen};
 use super::{ConnectionId, Phase, Shard};
 use crate::messages::{Greeting, Question, Read};
 use worldkeep_protocol::{
-    ClientMessage, CloseReason, DECODED_BYTES_MAX, Hello, HelloExtension, VERSION,
+    ClientMessage, CloseReason, DECODED_BYTES_MAX, Hello, HelloExtension, Query, VERSION,
 };
-use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader};
+use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader, Value};
 
 /// Messages that change nothing, in one sweep's time. A reconnect repeats a window of requests.
 const IDLE_MESSAGES_MAX: u32 = 2048;
@@ -67,7 +67,7 @@ impl Shard {
         &mut self,
         clock: Clock,
         slot: u32,
-        hello: Hello,
+        mut hello: Hello,
         extension: Option<HelloExtension>,
     ) -> Result<(), CloseReason> {
         let from = hello.resume.as_ref().and_then(|resume| resume.offset);
@@ -77,6 +77,9 @@ impl Shard {
             return Err(CloseReason::Unavailable("it is being drained".into()));
         }
         let signed_in = self.authenticator.sign_in(&hello.token, clock.wall)?;
+        if extension.is_none() {
+            (hello.queries.iter_mut()).for_each(|(_, query)| note_unknown_order(query));
+        }
         let connection = &mut self.connections[slot as usize];
         connection.phase = Phase::Opening;
         connection.is_viewer = true;
@@ -95,7 +98,7 @@ impl Shard {
         &mut self,
         now: Moment,
         slot: u32,
-        message: ClientMessage,
+        mut message: ClientMessage,
         bytes: usize,
         held: usize,
     ) -> Result<(), CloseReason> {
@@ -104,6 +107,14 @@ impl Shard {
             unreachable!("the caller checked the phase");
         };
         connection.heard_at = now;
+        match &mut message {
+            _ if session.is_extended => {}
+            ClientMessage::Change(change) => {
+                (change.set.iter_mut()).for_each(|(_, query)| note_unknown_order(query));
+            }
+            ClientMessage::Query { query, .. } => note_unknown_order(query),
+            _ => {}
+        }
         let mut held_for_reads = 0;
         let mut read = |read| {
             held_for_reads = held;
@@ -173,6 +184,13 @@ impl Shard {
         } else if let Some(read) = session.reads.start() {
             self.ask(slot, Question::Read(read));
         }
+    }
+}
+
+fn note_unknown_order(query: &mut Query) {
+    if (query.parameters.iter()).any(|(_, value)| value.is_positional()) {
+        query.parameters.reserve_exact(1);
+        (query.parameters).push((Value::UNKNOWN_ORDER.into(), true.into()));
     }
 }
 

@@ -230,30 +230,50 @@ fn a_resume_that_one_query_spoils_still_brings_the_others_their_events() {
 }
 
 #[test]
-fn an_old_client_that_missed_a_publish_keeps_a_positional_value_only_if_it_means_the_same() {
+fn an_old_client_may_give_a_variant_only_by_name() {
     let mut rig = Rig::new(Config::default());
     rig.publish(native_module(&armoury::first::MODULE).to_vec());
-    let first = rig.join(hello(1, &[]));
-    let ServerMessage::Schema { hash, .. } = rig.heard(first).messages[1] else {
-        panic!("the schema follows the Welcome");
+    let sword = Value::Enum(0, Box::new(Value::Struct(Vec::new())));
+    let asking = |kind: &Value| Query {
+        text: "SELECT * FROM item WHERE kind = :kind".into(),
+        parameters: vec![("kind".into(), kind.clone())],
     };
-    let come_back = |rig: &mut Rig, schema_hash, kind: Value| {
-        let mut hello = Hello {
-            schema_hash,
-            ..hello(1, &["SELECT * FROM item WHERE kind = :kind"])
+    let greeting = |kind| Hello {
+        queries: vec![(QueryId(0), asking(kind))],
+        ..hello(1, &[])
+    };
+    let name = Value::from("Sword");
+    for (kind, is_refused) in [(&sword, true), (&name, false)] {
+        let peer = rig.join(greeting(kind));
+        let expected = if is_refused { "closed" } else { "snapshot" };
+        assert_eq!(story(&rig, peer), [expected]);
+
+        let (peer, query) = (rig.join(hello(2, &[])), asking(kind));
+        let (drop, set) = (Vec::new(), greeting(kind).queries);
+        rig.send(peer, &ClientMessage::Change(QueryChange { drop, set }));
+        rig.send(peer, &ClientMessage::Query { ticket: 0, query });
+        rig.run_ms(3);
+        let messages = format!("{:?}", rig.heard(peer).messages);
+        let refusals = messages.matches("is given by position").count();
+        assert_eq!(refusals, 2 * usize::from(is_refused));
+    }
+
+    // A newer program that gives a number has chosen to, and is refused once that has had two names.
+    for (module, expected) in [
+        (&armoury::shouting::MODULE, "snapshot"),
+        (&armoury::reordered::MODULE, "closed"),
+    ] {
+        rig.publish(native_module(module).to_vec());
+        let extension = HelloExtension {
+            has_new_queries: true,
+            ..HelloExtension::default()
         };
-        hello.queries[0].1.parameters.push(("kind".into(), kind));
-        let peer = rig.join(hello);
-        story(rig, peer)
-    };
-    let sword = || Value::Enum(0, Box::new(Value::Struct(Vec::new())));
-    rig.publish(native_module(&armoury::shouting::MODULE).to_vec());
-    assert_eq!(come_back(&mut rig, hash, sword()), ["snapshot"]);
-    let unknown = !hash;
-    assert_eq!(come_back(&mut rig, unknown, sword()), ["closed"]);
-    rig.publish(native_module(&armoury::reordered::MODULE).to_vec());
-    assert_eq!(come_back(&mut rig, hash, sword()), ["closed"]);
-    assert_eq!(come_back(&mut rig, unknown, "Sword".into()), ["snapshot"]);
-    // One that starts after the publish may have been built before it.
-    assert_eq!(come_back(&mut rig, 0, sword()), ["closed"]);
+        let peer = rig.connect();
+        rig.send(
+            peer,
+            &ClientMessage::ExtendedHello(greeting(&sword), extension),
+        );
+        rig.run_ms(3);
+        assert_eq!(story(&rig, peer), [expected]);
+    }
 }
