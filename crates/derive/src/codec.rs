@@ -4,8 +4,10 @@ use syn::{Data, DeriveInput, Fields};
 
 pub fn expand(input: &DeriveInput, schema: &Tokens) -> syn::Result<Tokens> {
     let name = &input.ident;
+    let mut types = Vec::new();
     let (encode, decode) = match &input.data {
         Data::Struct(data) => {
+            types.extend(data.fields.iter().map(|field| &field.ty));
             let (pattern, write, read) = fields(&quote!(Self), &data.fields, schema);
             (
                 quote!(let #pattern = self; #write),
@@ -15,6 +17,7 @@ pub fn expand(input: &DeriveInput, schema: &Tokens) -> syn::Result<Tokens> {
         Data::Enum(data) => {
             let (mut writes, mut reads) = (Vec::new(), Vec::new());
             for (index, variant) in (0u64..).zip(&data.variants) {
+                types.extend(variant.fields.iter().map(|field| &field.ty));
                 let ident = &variant.ident;
                 let (pattern, write, read) = fields(&quote!(Self::#ident), &variant.fields, schema);
                 writes.push(quote!(#pattern => { #schema::write_varint(out, #index); #write }));
@@ -41,6 +44,11 @@ pub fn expand(input: &DeriveInput, schema: &Tokens) -> syn::Result<Tokens> {
             fn decode(
                 reader: &mut #schema::Reader<'_>,
             ) -> ::core::result::Result<Self, #schema::DecodeError> { #decode }
+            #[inline]
+            #[allow(unconditional_recursion)]
+            fn is_exact() -> ::core::primitive::bool {
+                true #(&& <#types as #schema::Codec>::is_exact())*
+            }
         }
     })
 }

@@ -26,6 +26,13 @@ pub trait Codec: Sized {
         Ok(value)
     }
 
+    /// Whether `encode` is known to give back the bytes that `decode` read. A handwritten pair may
+    /// not, as when it sorts a list. It must not be asked of a recursive type.
+    #[doc(hidden)]
+    fn is_exact() -> bool {
+        false
+    }
+
     /// Lets `Vec<u8>` be copied whole.
     #[doc(hidden)]
     fn encode_list(list: &[Self], out: &mut Vec<u8>) {
@@ -108,6 +115,10 @@ macro_rules! codec {
             fn decode($reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
                 $decode
             }
+
+            fn is_exact() -> bool {
+                true
+            }
         }
     )+};
 }
@@ -171,6 +182,10 @@ impl Codec for u8 {
     fn decode_list(reader: &mut Reader<'_>) -> Result<Vec<u8>, DecodeError> {
         reader.bytes().map(Vec::from)
     }
+
+    fn is_exact() -> bool {
+        true
+    }
 }
 
 /// Fixed-size bytes, with no length.
@@ -184,6 +199,10 @@ impl<const N: usize> Codec for [u8; N] {
     fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         reader.array()
     }
+
+    fn is_exact() -> bool {
+        true
+    }
 }
 
 impl<T: Codec> Codec for Vec<T> {
@@ -196,6 +215,10 @@ impl<T: Codec> Codec for Vec<T> {
     fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         T::decode_list(reader)
     }
+
+    fn is_exact() -> bool {
+        T::is_exact()
+    }
 }
 
 impl<T: Codec> Codec for Box<T> {
@@ -206,6 +229,10 @@ impl<T: Codec> Codec for Box<T> {
     fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         reader.take_room(size_of::<T>())?;
         reader.nested(T::decode).map(Box::new)
+    }
+
+    fn is_exact() -> bool {
+        T::is_exact()
     }
 }
 
@@ -225,6 +252,10 @@ impl<T: Codec> Codec for Option<T> {
             false => Ok(None),
         }
     }
+
+    fn is_exact() -> bool {
+        T::is_exact()
+    }
 }
 
 /// An enum of `Ok` and `Err`.
@@ -243,6 +274,10 @@ impl<T: Codec, E: Codec> Codec for Result<T, E> {
             true => Err(E::decode(reader)?),
         })
     }
+
+    fn is_exact() -> bool {
+        T::is_exact() && E::is_exact()
+    }
 }
 
 impl Codec for () {
@@ -252,6 +287,10 @@ impl Codec for () {
     #[inline]
     fn decode(_: &mut Reader<'_>) -> Result<Self, DecodeError> {
         Ok(())
+    }
+
+    fn is_exact() -> bool {
+        true
     }
 }
 
@@ -266,6 +305,10 @@ macro_rules! tuple_codec {
             #[inline]
             fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
                 Ok(($($element::decode(reader)?,)+))
+            }
+
+            fn is_exact() -> bool {
+                $($element::is_exact())&&+
             }
         }
     };

@@ -42,6 +42,37 @@ namespace Worldkeep.Tests
             Check.Equal((true, 3000L), (PollsToApply(node) > 10, TotalGold(node)));
         }
 
+        private struct Bag
+        {
+            public uint Id;
+            public SortedSet<uint> Items;
+        }
+
+        public static void ASpliceEditsTheWorldsBytesThoughAMapGivesOthersBack()
+        {
+            var items = Codec.List(Codec.U32).Map(ids => new SortedSet<uint>(ids), ids => ids.ToArray());
+            var bags = new TableDef<Bag, uint>("bag", Codec.U32, new[] { "id" },
+                Codec.U32.Field("id", (ref Bag it) => ref it.Id), items.Field("items", (ref Bag it) => ref it.Items));
+            var node = new FakeNode(new ClientOptions { Tables = new[] { bags } });
+            node.Welcome();
+            Writer Insert(Writer frame, int id, params byte[] ids) => frame.Byte((int)ItemKind.Insert).Count(id).Bytes(ids);
+            string SetFirst(int id, int item)
+            {
+                node.Give(node.Transaction().Varint(1 << 19 | (int)ItemKind.Update).Count(id).Byte(0b10)
+                    .Count(1).Count(1).Count(1).Bytes(new[] { (byte)item }));
+                node.Client.Cache.Table(bags).TryGet((uint)id, out var bag);
+                return string.Join(" ", bag.Items);
+            }
+            node.Block(1, "bag", bags.Row.Type, Insert(Insert(new Writer(), 0, 1, 2, 3), 1, 9, 8, 7));
+            node.Poll();
+            node.Give(node.Transaction().Byte((int)ItemKind.Delete).Count(0));
+            Check.Equal(("1 7 8", "2 7 8"), (SetFirst(1, 1), SetFirst(1, 2)));
+            node.Give(Insert(node.Transaction(), 2, 5, 4, 4));
+            Check.Equal("4 6", SetFirst(2, 6));
+            node.Give(node.Transaction().Byte((int)ItemKind.Update).Count(2).Byte(0b10).Bytes(new byte[] { 1, 2 }));
+            Check.Equal(("2 3", "2 4"), (SetFirst(2, 3), SetFirst(2, 4)));
+        }
+
         public static void ASnapshotIsReportedAsItsDifference()
         {
             var (node, changes) = (new FakeNode().Live(Accounts(3)), new List<string>());

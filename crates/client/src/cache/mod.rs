@@ -5,6 +5,7 @@
 
 mod changes;
 mod dynamic;
+mod encodings;
 mod store;
 mod typed;
 

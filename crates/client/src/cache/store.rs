@@ -1,5 +1,6 @@
 //! One table's rows, for any way of decoding them.
 
+use super::encodings::Encodings;
 use super::{Change, Changes};
 use crate::Reason;
 use foldhash::fast::FixedState;
@@ -23,6 +24,10 @@ pub(super) trait Binding: 'static {
     fn patch(&self, row: &mut Self::Row, reader: &mut Reader<'_>) -> Result<bool, Reason>;
     /// Reads a splice of the row, and returns the patch that does the same.
     fn splice_to_patch(&self, row: &Self::Row, reader: &mut Reader<'_>) -> Result<Vec<u8>, Reason>;
+    /// Whether a row is sure to give back the bytes that it was read from.
+    fn is_exact() -> bool {
+        true
+    }
     fn same(left: &Self::Row, right: &Self::Row) -> bool;
     /// Whether the row is of this table, since tables without a type share one list of changes.
     fn owns(&self, row: &Self::Row) -> bool;
@@ -63,6 +68,8 @@ pub(super) struct Store<B: Binding> {
     list_hint: usize,
     /// Only ever compared, and a tenth of the size of a decoded shape.
     encoded_shape: Box<[u8]>,
+    /// `None` if the rows are exact.
+    encodings: Option<Box<Encodings>>,
 }
 
 /// The seed is fixed so that a simulation visits rows in the same order each time.
@@ -78,6 +85,7 @@ impl<B: Binding> Store<B> {
             binding,
             list_hint: 0,
             encoded_shape: shape.to_bytes().into(),
+            encodings: (!B::is_exact()).then(|| Box::new(Encodings::new(shape))),
         }
     }
 
@@ -120,13 +128,17 @@ impl<B: Binding> Store<B> {
         body: &mut Reader<'_>,
         is_splice: bool,
     ) -> Result<Option<Change<B::Row>>, Reason> {
+        let start = body.rest();
         let key = self.binding.read_key(body)?;
         let Some(entry) = Self::find(&mut self.rows, &key) else {
             return Err(self.mismatch("an update of a row that is not cached"));
         };
         let row = entry.into_mut();
         let mut new = row.clone();
-        let patch = is_splice.then(|| self.binding.splice_to_patch(row, body));
+        let patch = is_splice.then(|| match &self.encodings {
+            None => self.binding.splice_to_patch(row, body),
+            Some(encodings) => encodings.splice_to_patch(body.read_since(start), body),
+        });
         let touched = match patch.transpose()? {
             None => self.binding.patch(&mut new, body)?,
             Some(patch) => {
@@ -166,7 +178,7 @@ impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
         body: &mut Reader<'_>,
         changes: &mut Changes,
     ) -> Result<(), Reason> {
-        let list = changes.list_mut(&mut self.list_hint);
+        let (start, list) = (body.rest(), changes.list_mut(&mut self.list_hint));
         match operation {
             Operation::Insert => {
                 let row = self.binding.read_row(body)?;
@@ -185,7 +197,10 @@ impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
             },
             Operation::Event => list.events.push(self.binding.read_row(body)?),
         }
-        Ok(())
+        match &mut self.encodings {
+            None => Ok(()),
+            Some(encodings) => encodings.apply(operation, &mut Reader::new(start)),
+        }
     }
 
     fn undo(&mut self, changes: &Changes) {

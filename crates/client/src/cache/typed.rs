@@ -275,6 +275,10 @@ impl<R: Row> Binding for TypedTable<R> {
         Ok(splice::to_patch(reader, self.column_count, old_value)?)
     }
 
+    fn is_exact() -> bool {
+        R::is_exact()
+    }
+
     fn same(left: &R, right: &R) -> bool {
         // The block is applied by now, and a change too many does no harm.
         catch_unwind(AssertUnwindSafe(|| left.to_bytes() == right.to_bytes())).unwrap_or(false)

@@ -2,8 +2,9 @@
 
 use crate::frames::{Frame, shape};
 use crate::harness::{Harness, Hero, config, hero, heroes};
+use std::collections::BTreeSet;
 use worldkeep_client::protocol::{Block, ServerMessage, ops};
-use worldkeep_client::schema::{Codec, Offset, Row, Type};
+use worldkeep_client::schema::{Codec, DecodeError, Offset, Reader, Row, Type, Typed};
 use worldkeep_client::{Cause, Change, Client, Config, Event, Reason, Status};
 
 fn pay(frame: Frame, gold: u32) -> Frame {
@@ -298,4 +299,60 @@ fn a_splice_edits_the_worlds_encoding_and_passes_over_columns_that_the_row_lacks
     let mut harness = Harness::live(config());
     harness.receive(frame);
     assert_eq!(harness.rows(), [hero(1, 201)]);
+}
+
+#[derive(Clone)]
+struct Sorted(BTreeSet<u32>);
+
+impl Typed for Sorted {
+    fn ty() -> Type {
+        Vec::<u32>::ty()
+    }
+}
+
+impl Codec for Sorted {
+    fn encode(&self, out: &mut Vec<u8>) {
+        Vec::from_iter(self.0.iter().copied()).encode(out);
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(Sorted(Vec::decode(reader)?.into_iter().collect()))
+    }
+}
+
+#[test]
+fn a_splice_edits_the_worlds_encoding_though_a_codec_writes_another() {
+    #[derive(Clone, Codec, Row)]
+    #[row(table = "bag")]
+    struct Bag {
+        #[key]
+        id: u32,
+        items: Option<Vec<u32>>,
+    }
+    #[derive(Clone, Codec, Row)]
+    #[row(table = "bag")]
+    struct SortedBag {
+        #[key]
+        id: u32,
+        items: Option<Sorted>,
+    }
+    let bag = |first, count| Bag {
+        id: 1,
+        items: Some(Vec::from_iter([first].into_iter().chain((10..count).rev()))),
+    };
+    let shape = shape::<Bag>(4);
+    let rows = Frame::default().insert(&shape, &bag(1, 90));
+    let mut frame = (Frame::from(10).block(11, true, std::slice::from_ref(&shape), rows))
+        .transaction(1, &[])
+        .update(&shape, &bag(1, 90), &bag(101, 80));
+    for first in [101, 102] {
+        frame = frame.transaction(1, &[]);
+        let (old, new) = (bag(first, 80).to_bytes(), bag(first + 1, 80).to_bytes());
+        ops::write_splice(&mut frame.0, shape.table, &shape.layout(), &old, &new);
+    }
+    let mut harness = Harness::live(config().table::<SortedBag>());
+    harness.receive(frame);
+    let cached = harness.client.cache().table::<SortedBag>().get(&1);
+    let Sorted(items) = cached.unwrap().items.clone().unwrap();
+    assert_eq!(items, (10..80).chain([103]).collect());
 }

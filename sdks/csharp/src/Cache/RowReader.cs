@@ -62,6 +62,14 @@ namespace Worldkeep
             return row;
         }
 
+        /// <summary>For the cache.</summary>
+        public TRow ReadRow(Reader reader, ref Originals originals)
+        {
+            TRow row = table.Detach(default);
+            for (int at = 0; at < columns.Length; at++) ReadColumn(at, reader, ref row, ref originals);
+            return row;
+        }
+
         /// <summary>Returns a row that has only its key.</summary>
         public TRow ReadKey(Reader reader)
         {
@@ -79,13 +87,13 @@ namespace Worldkeep
         }
 
         /// <summary>Returns the row type's columns that it has set.</summary>
-        public ColumnSet ReadPatch(Reader reader, ref TRow row)
+        public ColumnSet ReadPatch(Reader reader, ref TRow row, ref Originals originals)
         {
             var changed = default(ColumnSet);
             for (int mask = ReadMask(reader), at = 0; at < columns.Length; at++)
             {
                 if (!IsMarked(reader, mask, at)) continue;
-                ReadColumn(at, reader, ref row);
+                ReadColumn(at, reader, ref row, ref originals);
                 if (columns[at].Own >= 0) changed.Add(columns[at].Own);
             }
             return changed;
@@ -94,14 +102,14 @@ namespace Worldkeep
         /// <summary>
         /// Applies a splice to the row, or only reads past it. Returns whether it names a column of the row type.
         /// </summary>
-        public bool ReadSplice(Reader reader, ref TRow row, bool applies)
+        public bool ReadSplice(Reader reader, ref TRow row, ref Originals originals, bool applies)
         {
             bool touches = false;
             for (int mask = ReadMask(reader), at = 0; at < columns.Length; at++)
             {
                 if (!IsMarked(reader, mask, at)) continue;
                 touches |= columns[at].Own >= 0;
-                var before = applies && columns[at].Own >= 0 ? EncodingOf(at, ref row) : null;
+                var before = applies && columns[at].Own >= 0 ? EncodingOf(at, ref row, originals) : null;
                 spliced.Clear();
                 for (int edits = reader.Length(); edits > 0; edits--)
                 {
@@ -112,17 +120,18 @@ namespace Worldkeep
                 }
                 if (before == null) continue;
                 spliced.Raw(before, before.Left);
-                ReadColumn(at, oldReader.Over(spliced), ref row);
+                ReadColumn(at, oldReader.Over(spliced), ref row, ref originals);
                 oldReader.Finish();
             }
             return touches;
         }
 
         /// <summary>As the node has it.</summary>
-        private Reader EncodingOf(int at, ref TRow row)
+        private Reader EncodingOf(int at, ref TRow row, Originals originals)
         {
             var own = table.Columns[columns[at].Own];
-            own.Write(converted.Clear(), ref row);
+            if (originals[columns[at].Own] is byte[] original) converted.Clear().Raw(original);
+            else own.Write(converted.Clear(), ref row);
             own.Type.Convert(columns[at].Type, scratch.Over(converted), old.Clear());
             return oldReader.Over(old);
         }
@@ -137,6 +146,30 @@ namespace Worldkeep
 
         private static bool IsMarked(Reader reader, int mask, int column) =>
             (reader.Buffer[mask + (column >> 3)] >> (column & 7) & 1) != 0;
+
+        private void ReadColumn(int at, Reader reader, ref TRow row, ref Originals originals)
+        {
+            var (own, start) = (columns[at].Own, reader.Position);
+            ReadColumn(at, reader, ref row);
+            if (own < 0 || !table.Columns[own].IsMapped) return;
+            // Where the types differ, this has the value in the row type's already.
+            if (!columns[at].Differs) converted.Clear().Raw(reader.Buffer, start, reader.Position - start);
+            originals = originals.With(own, WritesBack(table.Columns[own], ref row, converted) ? null : converted.ToArray());
+        }
+
+        private bool WritesBack(Field<TRow> column, ref TRow row, Writer bytes)
+        {
+            try
+            {
+                column.Write(old.Clear(), ref row);
+                return old.HasSameBytes(bytes);
+            }
+            catch (Exception)
+            {
+                // The game's own map has no way back for this value.
+                return false;
+            }
+        }
 
         private void ReadColumn(int at, Reader reader, ref TRow row)
         {

@@ -3,6 +3,28 @@ using System.Collections.Generic;
 
 namespace Worldkeep
 {
+    /// <summary>
+    /// The bytes from which a row's columns were read, for those that a <see cref="Codec{T}.Map"/> would write otherwise. A splice
+    /// edits these. Most rows have none, and then it takes no memory.
+    /// </summary>
+    internal readonly struct Originals
+    {
+        private readonly byte[][] columns;
+
+        private Originals(byte[][] columns) => this.columns = columns;
+
+        public byte[] this[int column] => column < columns?.Length ? columns[column] : null;
+
+        public Originals With(int column, byte[] bytes)
+        {
+            if (this[column] == bytes) return this;
+            var copy = new byte[Math.Max(column + 1, columns?.Length ?? 0)][];
+            columns?.CopyTo(copy, 0);
+            copy[column] = bytes;
+            return new Originals(copy);
+        }
+    }
+
     /// <summary>A table's rows by key. They lie side by side, so a loop over them is quick.</summary>
     internal sealed class RowStore<TRow> where TRow : struct
     {
@@ -10,6 +32,7 @@ namespace Worldkeep
         public readonly TableDef<TRow> Def;
         public TRow[] Rows = new TRow[4];
         public RowKey[] Keys = new RowKey[4];
+        public Originals[] Originals = new Originals[4];
         private readonly Dictionary<RowKey, int> places = new Dictionary<RowKey, int>();
 
         public RowStore(TableDef<TRow> def) => Def = def;
@@ -19,7 +42,7 @@ namespace Worldkeep
         /// <summary>Returns -1 if there is no such row.</summary>
         public int Find(in RowKey key) => places.TryGetValue(key, out int place) ? place : -1;
 
-        public void Put(in RowKey key, in TRow row)
+        public void Put(in RowKey key, in TRow row, Originals originals)
         {
             int place = Find(key);
             if (place < 0) places.Add(key, place = Count);
@@ -27,8 +50,9 @@ namespace Worldkeep
             {
                 Array.Resize(ref Rows, 2 * place);
                 Array.Resize(ref Keys, 2 * place);
+                Array.Resize(ref Originals, 2 * place);
             }
-            (Rows[place], Keys[place]) = (row, key);
+            (Rows[place], Keys[place], Originals[place]) = (row, key, originals);
         }
 
         /// <summary>The last row moves to its place.</summary>
@@ -36,10 +60,10 @@ namespace Worldkeep
         {
             int place = Find(key), last = Count - 1;
             if (place < 0) return;
-            (Rows[place], Keys[place]) = (Rows[last], Keys[last]);
+            (Rows[place], Keys[place], Originals[place]) = (Rows[last], Keys[last], Originals[last]);
             places[Keys[place]] = place;
             places.Remove(key);
-            (Rows[last], Keys[last]) = (default, default);
+            (Rows[last], Keys[last], Originals[last]) = (default, default, default);
         }
     }
 }

@@ -105,8 +105,8 @@ namespace Worldkeep
         private RowStore<TRow> heir;
         private bool isCommitted;
         private readonly Buffer<Change<TRow>> changes = new Buffer<Change<TRow>>();
-        /// <summary>For each change, unless there is an heir: its row's key, and its place before the update.</summary>
-        private readonly Buffer<(RowKey Key, int Place)> targets = new Buffer<(RowKey, int)>();
+        /// <summary>For each change, unless there is an heir: its row's key, its place before the update, and its originals.</summary>
+        private readonly Buffer<(RowKey Key, int Place, Originals Originals)> targets = new Buffer<(RowKey, int, Originals)>();
         private readonly Buffer<TRow> events = new Buffer<TRow>();
 
         internal Table(string name) : base(name) { }
@@ -122,23 +122,24 @@ namespace Worldkeep
 
         internal void StageEvent(in TRow row) => events.Add(row);
 
-        internal void StageInsert(in RowKey key, in TRow row)
+        internal void StageInsert(in RowKey key, in TRow row, Originals originals)
         {
             if (store.Find(key) >= 0) throw Ending.Broken($"an insert of a row that is cached, in `{Name}`");
-            Stage(ChangeKind.Insert, key, -1, row);
+            Stage(ChangeKind.Insert, key, -1, row, originals);
         }
 
-        internal ref TRow Cached(in RowKey key, out int place)
+        internal ref TRow Cached(in RowKey key, out int place, out Originals originals)
         {
             place = store.Find(key);
             if (place < 0) throw Ending.Broken($"a change to a row that is not cached, in `{Name}`");
+            originals = store.Originals[place];
             return ref store.Rows[place];
         }
 
-        internal void Stage(ChangeKind kind, in RowKey key, int place, in TRow row)
+        internal void Stage(ChangeKind kind, in RowKey key, int place, in TRow row, Originals originals)
         {
             changes.Add(new Change<TRow>(kind, place < 0 ? default : store.Rows[place], row));
-            targets.Add((key, place));
+            targets.Add((key, place, originals));
         }
 
         internal override IEnumerable StageDrop() => StageHeir(new RowStore<TRow>(null));
@@ -183,12 +184,15 @@ namespace Worldkeep
             // Updates come first, since a delete moves another row.
             for (int at = 0; at < targets.Count; at++)
             {
-                if (changes.Items[at].Kind == ChangeKind.Update) store.Rows[targets.Items[at].Place] = changes.Items[at].New;
+                if (changes.Items[at].Kind != ChangeKind.Update) continue;
+                store.Rows[targets.Items[at].Place] = changes.Items[at].New;
+                store.Originals[targets.Items[at].Place] = targets.Items[at].Originals;
             }
             for (int at = 0; at < targets.Count; at++)
             {
-                if (changes.Items[at].Kind == ChangeKind.Insert) store.Put(targets.Items[at].Key, changes.Items[at].New);
-                else if (changes.Items[at].Kind == ChangeKind.Delete) store.Remove(targets.Items[at].Key);
+                ref var target = ref targets.Items[at];
+                if (changes.Items[at].Kind == ChangeKind.Insert) store.Put(target.Key, changes.Items[at].New, target.Originals);
+                else if (changes.Items[at].Kind == ChangeKind.Delete) store.Remove(target.Key);
             }
         }
 

@@ -35,6 +35,7 @@ namespace Worldkeep
             public RowKey Key;
             /// <summary>For an update, only the `Changed` columns count.</summary>
             public TRow Row;
+            public Originals Originals;
             public ColumnSet Changed;
             /// <summary>It needs the old row, which only the game's thread has.</summary>
             public byte[] Splice;
@@ -60,13 +61,14 @@ namespace Worldkeep
 
         public override bool Decode(ItemKind kind, bool isSplice, Reader reader)
         {
-            bool isWhole = kind == ItemKind.Insert || kind == ItemKind.Event;
-            var operation = new Operation { Kind = kind, Row = isWhole ? decoder.ReadRow(reader) : decoder.ReadKey(reader) };
+            var operation = new Operation { Kind = kind };
+            operation.Row = kind == ItemKind.Insert ? decoder.ReadRow(reader, ref operation.Originals)
+                : kind == ItemKind.Event ? decoder.ReadRow(reader) : decoder.ReadKey(reader);
             if (kind != ItemKind.Event) operation.Key = decoder.KeyOf(ref operation.Row);
             if (filling != null && kind != ItemKind.Event)
             {
                 int count = filling.Count;
-                filling.Put(operation.Key, operation.Row);
+                filling.Put(operation.Key, operation.Row, operation.Originals);
                 if (kind != ItemKind.Insert || filling.Count == count)
                     throw Ending.Broken($"the first rows of `{Shape.Name}` are not all new");
                 return false;
@@ -74,14 +76,14 @@ namespace Worldkeep
             if (isSplice)
             {
                 int start = reader.Position;
-                if (!decoder.ReadSplice(reader, ref operation.Row, applies: false)) return false;
+                if (!decoder.ReadSplice(reader, ref operation.Row, ref operation.Originals, applies: false)) return false;
                 int length = reader.Position - start;
                 reader.Position = start;
                 operation.Splice = reader.Raw(length);
             }
             else if (kind == ItemKind.Update)
             {
-                operation.Changed = decoder.ReadPatch(reader, ref operation.Row);
+                operation.Changed = decoder.ReadPatch(reader, ref operation.Row, ref operation.Originals);
                 if (operation.Changed.IsEmpty) return false;
             }
             operations.Enqueue(operation);
@@ -94,26 +96,28 @@ namespace Worldkeep
             while (count-- > 0 && operations.TryDequeue(out var operation))
             {
                 if (operation.Kind == ItemKind.Event) table.StageEvent(operation.Row);
-                else if (operation.Kind == ItemKind.Insert) table.StageInsert(operation.Key, operation.Row);
+                else if (operation.Kind == ItemKind.Insert) table.StageInsert(operation.Key, operation.Row, operation.Originals);
                 else StageChange(table, ref operation);
             }
         }
 
         private void StageChange(Table<TRow> table, ref Operation operation)
         {
-            TRow row = table.Cached(operation.Key, out int place);
+            TRow row = table.Cached(operation.Key, out int place, out var originals);
             if (operation.Kind == ItemKind.Delete)
             {
-                table.Stage(ChangeKind.Delete, operation.Key, place, default);
+                table.Stage(ChangeKind.Delete, operation.Key, place, default, default);
                 return;
             }
             row = def.Detach(row);
-            if (operation.Splice != null) splicer.ReadSplice(new Reader(operation.Splice), ref row, applies: true);
+            if (operation.Splice != null) splicer.ReadSplice(new Reader(operation.Splice), ref row, ref originals, applies: true);
             for (int at = 0; at < def.Columns.Length; at++)
             {
-                if (operation.Changed.Has(at)) def.Columns[at].Copy(ref operation.Row, ref row);
+                if (!operation.Changed.Has(at)) continue;
+                def.Columns[at].Copy(ref operation.Row, ref row);
+                originals = originals.With(at, operation.Originals[at]);
             }
-            table.Stage(ChangeKind.Update, operation.Key, place, row);
+            table.Stage(ChangeKind.Update, operation.Key, place, row, originals);
         }
 
         public override IEnumerable StageFilled(Table table)

@@ -8,8 +8,11 @@ namespace Worldkeep
     {
         internal readonly Func<Reader, T> Read;
         internal readonly Action<Writer, T> Write;
+        /// <summary>Whether some part of it is a <see cref="Map"/>, so that it may write other bytes than it has read.</summary>
+        internal readonly bool IsMapped;
 
-        internal Codec(WireType type, Func<Reader, T> read, Action<Writer, T> write) => (Type, Read, Write) = (type, read, write);
+        internal Codec(WireType type, Func<Reader, T> read, Action<Writer, T> write, bool isMapped = false) =>
+            (Type, Read, Write, IsMapped) = (type, read, write, isMapped);
 
         public WireType Type { get; }
 
@@ -30,15 +33,20 @@ namespace Worldkeep
         }
 
         /// <summary>The same bytes as another C# type.</summary>
-        public Codec<TOther> Map<TOther>(Func<T, TOther> to, Func<TOther, T> from) =>
-            new Codec<TOther>(Type, reader => to(Read(reader)), (writer, value) => Write(writer, from(value)));
+        public Codec<TOther> Map<TOther>(Func<T, TOther> to, Func<TOther, T> from) => As(to, from, isMapped: true);
+
+        /// <summary>A map of the SDK's own, which loses nothing.</summary>
+        internal Codec<TOther> Wrap<TOther>(Func<T, TOther> to, Func<TOther, T> from) => As(to, from, IsMapped);
+
+        private Codec<TOther> As<TOther>(Func<T, TOther> to, Func<TOther, T> from, bool isMapped) =>
+            new Codec<TOther>(Type, reader => to(Read(reader)), (writer, value) => Write(writer, from(value)), isMapped);
 
         /// <summary>A field or a column of this type, such as `Field("gold", (ref Account row) => ref row.Gold)`.</summary>
         public Field<TOwner> Field<TOwner>(string name, Place<TOwner, T> place) => new Field<TOwner, T>(name, this, place);
 
         /// <summary>A variant of `TEnum` whose payload is this type, which must be a subclass of it.</summary>
         public Variant<TEnum> Variant<TEnum>(string name) where TEnum : class =>
-            new Variant<TEnum>(name, value => value is T, Map(value => (TEnum)(object)value, value => (T)(object)value));
+            new Variant<TEnum>(name, value => value is T, Wrap(value => (TEnum)(object)value, value => (T)(object)value));
     }
 
     /// <summary>Where a field is in its owner.</summary>
@@ -48,8 +56,9 @@ namespace Worldkeep
     {
         internal readonly string Name;
         internal readonly WireType Type;
+        internal readonly bool IsMapped;
 
-        private protected Field(string name, WireType type) => (Name, Type) = (name, type);
+        private protected Field(string name, WireType type, bool isMapped) => (Name, Type, IsMapped) = (name, type, isMapped);
 
         internal abstract void Read(Reader reader, ref TOwner owner);
 
@@ -63,7 +72,7 @@ namespace Worldkeep
         private readonly Codec<T> codec;
         private readonly Place<TOwner, T> place;
 
-        public Field(string name, Codec<T> codec, Place<TOwner, T> place) : base(name, codec.Type) =>
+        public Field(string name, Codec<T> codec, Place<TOwner, T> place) : base(name, codec.Type, codec.IsMapped) =>
             (this.codec, this.place) = (codec, place);
 
         internal override void Read(Reader reader, ref TOwner owner) => place(ref owner) = codec.Read(reader);
@@ -124,7 +133,8 @@ namespace Worldkeep
             {
                 writer.Bool(option.HasValue);
                 if (option.HasValue) inner.Write(writer, option.Value);
-            });
+            },
+            inner.IsMapped);
 
         public static Codec<T[]> List<T>(Codec<T> element) => new Codec<T[]>(
             new WireType(TypeKind.List, element.Type),
@@ -133,7 +143,8 @@ namespace Worldkeep
             {
                 writer.Count(Writer.Required(items).Length);
                 foreach (T item in items) element.Write(writer, item);
-            });
+            },
+            element.IsMapped);
 
         public static Codec<T> Struct<T>(string name, params Field<T>[] fields) where T : struct =>
             Record(name, () => default, fields);
@@ -150,7 +161,8 @@ namespace Worldkeep
             (writer, value) =>
             {
                 foreach (var field in fields) field.Write(writer, ref value);
-            });
+            },
+            fields.Any(field => field.IsMapped));
 
         /// <summary>An enum without payloads, as the number of its variant.</summary>
         public static Codec<int> Enum(string name, params string[] variants) => new Codec<int>(
@@ -167,7 +179,8 @@ namespace Worldkeep
                 while (number < variants.Length && !variants[number].Matches(Writer.Required(value))) number++;
                 if (number == variants.Length) throw NoVariant(name, value);
                 variants[number].Payload.Write(writer.Count(number), value);
-            });
+            },
+            variants.Any(variant => variant.Payload.IsMapped));
 
         private static ArgumentException NoVariant(string name, object value) =>
             new ArgumentException($"{value} is no variant of {name}");

@@ -72,9 +72,9 @@ namespace Worldkeep
         private static Variant<object> Variant(string name, WireType payload) => new Variant<object>(
             name,
             value => value is KeyValuePair<string, object> pair && pair.Key == name,
-            Boxed(CodecOf(payload).Map(value => new KeyValuePair<string, object>(name, value), pair => pair.Value)));
+            Boxed(CodecOf(payload).Wrap(value => new KeyValuePair<string, object>(name, value), pair => pair.Value)));
 
-        private static Codec<object> Boxed<T>(Codec<T> codec) => codec.Map<object>(
+        private static Codec<object> Boxed<T>(Codec<T> codec) => codec.Wrap<object>(
             value => value,
             value => value is T typed ? typed : throw new ArgumentException($"`{value}` is not the C# type of {codec.Type}"));
     }
