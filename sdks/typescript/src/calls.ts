@@ -79,6 +79,8 @@ class Pending implements PendingCall {
   barredByLimit = false;
   /** It comes from a save, so nobody holds its promise. */
   restored = false;
+  /** Its promise has passed the outcome on, though perhaps only to another promise. */
+  awaited = false;
   /** The outcome under its number is another request's, or may be if it has no mark. */
   idTaken = false;
   /** The ID under which a twin may have run it, on a stream that is gone. */
@@ -102,7 +104,7 @@ class Pending implements PendingCall {
 
   /** Whether the program has shown that it will ask for the outcome, however late. */
   get mustBeTaken(): boolean {
-    return this.label !== 0 && !this.restored && this.intent === "Run";
+    return this.label !== 0 && !this.restored && !this.awaited && this.intent === "Run";
   }
 
   cancel(): void {
@@ -266,20 +268,37 @@ export class Calls {
       if (outcome.kind !== "committed") throw new CallError(request, outcome);
       return outcome.value as V;
     });
-    return this.watch(call, value);
+    return this.manualAcknowledge ? new Watched(value, () => this.handOverCall(call)) : value;
   }
 
-  private watch<T>(call: Pending, result: Promise<T>): Promise<T> {
-    if (!this.manualAcknowledge) return result;
-    const handOver = () => {
-      for (const [finished, unseen] of this.unseen) if (unseen === call) this.handOver(finished);
-    };
-    return new Watched(result, handOver);
+  private handOverCall(call: Pending): void {
+    for (const [finished, unseen] of this.unseen) if (unseen === call) this.handOver(finished);
+  }
+
+  /**
+   * A promise cannot tell the program's `await` from a `Promise.all` that waits for more, or a race
+   * that is over. So the program has had an outcome only once it reads it.
+   */
+  private watchOutcome(call: Pending): Promise<Finished> {
+    const handOver = () => this.handOverCall(call);
+    const watched = call.done.promise.then(({ request, label, outcome }) => ({
+      request,
+      label,
+      get outcome() {
+        handOver();
+        return outcome;
+      },
+    }));
+    // Nobody has to wait for it.
+    watched.catch(() => {});
+    return new Watched(watched, () => {
+      call.awaited = true;
+    });
   }
 
   push(definition: CallDef, work: Work, label: number): PendingCall {
     const call = new Pending(definition, work, label);
-    call.finished = this.watch(call, call.done.promise);
+    if (this.manualAcknowledge) call.finished = this.watchOutcome(call);
     call.owner = this.identity;
     this.adapt(call);
     const isBehindHeld = this.limit !== null && this.pending.at(-1)?.sequence === null;

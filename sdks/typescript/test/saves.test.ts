@@ -186,7 +186,7 @@ async function awaiting(context: TestContext) {
   return { client: node.client, socket, commit, saved };
 }
 
-test("an outcome stays in saves until the game has awaited it", async (context) => {
+test("an outcome stays in saves until the game has read it", async (context) => {
   const { client, commit, saved } = await awaiting(context);
   const { finished } = client.send(pay, { amount: 1 }, 1);
   const value = client.call(pay, { amount: 2 });
@@ -196,18 +196,36 @@ test("an outcome stays in saves until the game has awaited it", async (context) 
   assert.equal(saved(), 2);
   await value;
   assert.equal(saved(), 1);
-  await finished;
+  assert.equal((await finished).outcome.kind, "committed");
   assert.equal(saved(), 0);
 });
 
 test("a save after one await still holds the calls that finished with it", async (context) => {
   const { client, commit, saved } = await awaiting(context);
   const buyers = [1, 2, 3].map(async (label) => {
-    await client.send(pay, { amount: 1 }, label).finished;
+    const { outcome } = await client.send(pay, { amount: 1 }, label).finished;
+    assert.equal(outcome.kind, "committed");
     return saved();
   });
   await commit(1, 2, 3);
   assert.deepEqual(await Promise.all(buyers), [2, 1, 0]);
+});
+
+test("an outcome that only other promises have had stays in saves", async (context) => {
+  const { client, commit, saved } = await awaiting(context);
+  const buy = (label: number) => client.send(pay, { amount: 1 }, label).finished;
+  await Promise.race([buy(1), "the timeout"]);
+  buy(2).catch(() => {});
+  const both = Promise.all([3, 4].map(async (label) => await buy(label)));
+  await commit(1, 2, 3);
+  await new Promise(setImmediate);
+  assert.equal(saved(), 4);
+  await commit(4);
+  assert.deepEqual(
+    (await both).map(({ outcome }) => outcome.kind),
+    ["committed", "committed"],
+  );
+  assert.equal(saved(), 2);
 });
 
 for (const label of [0, 1]) {

@@ -1,0 +1,25 @@
+# An outcome that only a `Promise.all` had was dropped from saves
+
+Script: `outcome-behind-promise-all-is-forgotten`. Found by a model that tested the SDKs' mends. It is a gap in the mend of `acknowledge-forgets-unread-outcome`.
+
+**How it showed.** A TypeScript game saved two purchases and awaited them together. The first committed, the game saved again and died. After the restart
+only the second was reported. A race that a timeout had won did the same.
+
+**Cause.** Any `then` on the call's promise counted as the game's having the outcome.
+
+**Options.** Only the last was built.
+
+| Option | Trouble |
+| --- | --- |
+| Tell `await` from a combinator: both read `constructor`, and only the second calls `then` | An `async` wrapper inside the `Promise.all` brings the bug back, and transpiled code has no `await`. |
+| Only a listener counts | A game without one is told of its last 256 purchases again at every restart. |
+| The outcome counts as had when the game reads `outcome` | Chosen. C#'s `Result` works so already. |
+
+A game may await a labelled call and never read it. That must not stall the stream, so such a call is forgotten once it would shut the window, like one without a label.
+
+**Limits.** `client.call` resolves to the bare value, on which nothing can be watched, so there `then` still counts. Such a call has no label and shows no ID, so
+a restarted game could not tell which it was. In Rust and C# the game's own code takes each result, and they have no such gap.
+
+**Cost.** With `manualAcknowledge`, one more object and promise for each call. An outcome that is awaited but never read is reported again after a restart.
+
+**Tests.** "an outcome that only other promises have had stays in saves" failed before the fix. Two older tests awaited a call without reading it, and now read it.
