@@ -235,9 +235,15 @@ impl Calls {
             .for_each(Pending::cancel);
     }
 
-    /// Whether the next call needs a connection that is made with the present token.
+    /// Whether a call waits for a connection that is made with the present token. Nothing more is
+    /// then asked as the last player.
+    pub fn is_switching(&self) -> bool {
+        self.has_switched && (self.pending.back()).is_some_and(|call| call.sequence.is_none())
+    }
+
+    /// Whether it is switching, and no outcome is still to come on this connection.
     pub fn must_switch_now(&self) -> bool {
-        self.has_switched && (self.pending.front()).is_some_and(|call| call.sequence.is_none())
+        self.is_switching() && self.sent == 0
     }
 
     pub fn evicted(&mut self) {

@@ -239,9 +239,17 @@ export class Calls {
     for (const call of this.pending) if (call.owner === null && !call.sequence) call.cancel();
   }
 
-  /** Whether the next call needs a connection that is made with the present token. */
+  /**
+   * Whether a call waits for a connection that is made with the present token. Nothing more is then
+   * asked as the last player.
+   */
+  get isSwitching(): boolean {
+    return this.hasSwitched && this.pending.at(-1)?.sequence === null;
+  }
+
+  /** Whether it is switching, and no outcome is still to come on this connection. */
   get mustSwitchNow(): boolean {
-    return this.hasSwitched && this.pending[0]?.sequence === null;
+    return this.isSwitching && this.sent === 0;
   }
 
   acknowledge(): void {

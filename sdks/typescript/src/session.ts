@@ -315,7 +315,7 @@ export class Session {
       this.refusalTimer ??= setTimeout(() => this.refuseHeld(), REFUSAL_DELAY_MS);
     }
     const messages = [];
-    for (const source of [subscriptions, calls, questions]) {
+    for (const source of calls.isSwitching ? [] : [subscriptions, calls, questions]) {
       for (let message = source.next(); message; message = source.next()) messages.push(message);
     }
     if (messages.length > 0) this.send(messages);

@@ -228,6 +228,24 @@ test("an outcome that only other promises have had stays in saves", async (conte
   assert.equal(saved(), 2);
 });
 
+test("a new player's call holds back all that is unsent, and waits for what was sent", async (context) => {
+  const { node, client, results } = start(context);
+  const socket = await connect(node, 1n);
+  client.send(pay, { amount: 1 }, 1);
+  await actions(socket);
+  client.send(pay, { amount: 2 }, 2);
+  client.token = "bob's";
+  client.send(pay, { amount: 3 }, 3);
+  client.query("SELECT * FROM secret").catch(() => {});
+  await new Promise(setImmediate);
+  assert.deepEqual([socket.sent, client.status], [[], "live"]);
+  const value = { offset: 5, value: new Uint8Array() };
+  socket.receive(new Frame(10).outcome(1, { tag: "Committed", value }));
+  await new Promise(setImmediate);
+  assert.deepEqual([socket.sent, results()], [[], [[1, "committed"]]]);
+  assert.notEqual(client.status, "live");
+});
+
 for (const label of [0, 1]) {
   test(`only an unread outcome with a label holds later calls up: ${label}`, async (context) => {
     const { client, socket, commit } = await awaiting(context);

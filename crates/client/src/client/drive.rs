@@ -418,6 +418,9 @@ impl Client {
     /// Changes of queries go first, so that a call's rows reach a query that was made before it.
     fn next_waiting(&mut self, now: Moment) -> Option<ClientMessage> {
         let rest = &mut *self.rest;
+        if rest.calls.is_switching() {
+            return None;
+        }
         (rest.queries.next_change().map(ClientMessage::Change))
             .or_else(|| {
                 let request = rest.calls.next_request(rest.catalog.as_deref());

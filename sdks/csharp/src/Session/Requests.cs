@@ -87,8 +87,13 @@ namespace Worldkeep
         /// <summary>Whether it is leaving, and no call depends on the stream any more.</summary>
         public bool MustLeaveNow => IsLeaving && Oldest?.HasNumber != true;
 
-        /// <summary>Whether the next call needs a connection that is made with the present token.</summary>
-        public bool MustSwitchNow => hasSwitched && Oldest?.HasNumber == false;
+        /// <summary>
+        /// Whether a call waits for a connection that is made with the present token. Nothing more is then asked as the last player.
+        /// </summary>
+        public bool IsSwitching => hasSwitched && pending.Count > 0 && !pending[pending.Count - 1].HasNumber;
+
+        /// <summary>Whether it is switching, and no outcome is still to come on this connection.</summary>
+        public bool MustSwitchNow => IsSwitching && sent == 0;
 
         /// <summary>Calls finish in order, so one without a number waits for those before it.</summary>
         public bool HasOneToRefuse => Limit != null && Oldest?.HasNumber == false;

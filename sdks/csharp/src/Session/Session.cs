@@ -263,7 +263,7 @@ namespace Worldkeep
                 Lose(Dropped());
                 return;
             }
-            for (int whole = 0; WriteNext(); whole = outgoing.Length)
+            for (int whole = 0; !Requests.IsSwitching && WriteNext(); whole = outgoing.Length)
             {
                 if (whole > 0 && outgoing.Length > Wire.MessageBytesMax) Send(whole);
             }
