@@ -17,6 +17,8 @@ a swap of those is a type error.
 Only the binder knows that a struct is a tuple, and only the session knows the client. The session adds a parameter that no text can name. Wrapping the value itself was the first
 plan, but a standing query's parameters are decoded again, and a value at the limit of nesting would then have been past it.
 
+The check that such a Hello names a schema which the node has held is gone: what passes now has only one reading.
+
 A setting by which an operator vouches for the old order was not built. Newer SDKs send names, so a number from them is the program's own choice, and the older rule still guards it.
 
 **Cost.** A shipped game of 0.1.0 that binds an enum, or such a struct, in a query is refused even if its order is right. It needs a new release. Calls are not affected.

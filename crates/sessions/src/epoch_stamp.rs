@@ -46,13 +46,9 @@ impl EpochStamp {
         let mut fields = Reader::new(fields);
         let hash = fields.varint().expect("the node encoded it");
         out.extend_from_slice(header_and_variant);
-        write_varint(out, without_stamp(hash) | u64::from(self.value));
+        write_varint(out, (hash >> 32 << 32) | u64::from(self.value));
         item.len() - fields.rest().len()
     }
-}
-
-pub(crate) fn without_stamp(hash: u64) -> u64 {
-    hash >> 32 << 32
 }
 
 /// A new Rust client may start with the hash that a client of another stream was sent.

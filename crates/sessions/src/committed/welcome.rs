@@ -60,7 +60,6 @@ impl Committed {
         };
         let (mut stamp, mut withheld) = (None, 0);
         if extension.is_none() {
-            (schemas.check_positions(hello)).map_err(CloseReason::BadQuery)?;
             stamp = EpochStamp::new(hello, epoch);
             withheld = last_outcome_of_another(hello, stream).unwrap_or(0);
         }
