@@ -10,6 +10,8 @@ use worldkeep_schema::Offset;
 /// bytes are those on the wire, and leave room for the largest snapshot.
 const EVENTS_MAX: usize = 1 << 16;
 const BYTES_MAX: usize = worldkeep_protocol::FRAME_BYTES_MAX;
+/// How many finished calls can still be waited for.
+pub(crate) const FINISHED_MAX: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct HeldEvents {
@@ -18,9 +20,9 @@ pub(crate) struct HeldEvents {
     bytes: usize,
     /// How many came after `events`, and found no room.
     missed: u64,
-    /// The outcomes among those that the world keeps until the program has had them. They follow
-    /// [`Event::Missed`], and do not count as missed.
-    late: Vec<Finished>,
+    /// The latest outcomes among those, and any that the world keeps until the program has had them.
+    /// They follow [`Event::Missed`], and do not count as missed.
+    late: VecDeque<Finished>,
     /// The calls in `events` and `late` whose outcomes are still to be handed over.
     finished: BTreeSet<Ticket>,
 }
@@ -59,10 +61,8 @@ impl HeldEvents {
     pub fn push(&mut self, client: &mut Client, event: Event<'_>) {
         if self.has_overflowed() || self.events.len() >= EVENTS_MAX || self.bytes >= BYTES_MAX {
             match event {
-                Event::Finished(call) if client.calls_mut().is_unseen(call.ticket) => {
-                    self.finished.insert(call.ticket);
-                    self.late.push(call.clone());
-                }
+                Event::Finished(call) => self.push_late(client, call),
+                Event::Missed(count) => self.missed += count,
                 _ => self.missed += 1,
             }
             return;
@@ -93,10 +93,23 @@ impl HeldEvents {
             Event::Resumed => Held::Resumed,
             Event::Progress(offset) => Held::Progress(offset),
             Event::Schema => Held::Schema,
-            Event::Missed(_) => unreachable!("only this type makes that event"),
+            // A blocking request has taken over the events that followed a panic.
+            Event::Missed(count) => return self.missed += count,
         };
         self.bytes += bytes;
         self.events.push_back((held, bytes));
+    }
+
+    fn push_late(&mut self, client: &mut Client, call: &Finished) {
+        self.finished.insert(call.ticket);
+        self.late.push_back(call.clone());
+        let may_go = |oldest: &mut Finished| !client.calls_mut().is_unseen(oldest.ticket);
+        if self.late.len() > FINISHED_MAX
+            && let Some(oldest) = self.late.pop_front_if(may_go)
+        {
+            self.finished.remove(&oldest.ticket);
+            self.missed += 1;
+        }
     }
 
     #[cfg(feature = "net")]

@@ -6,7 +6,7 @@
 //! What happens while a request waits is kept for the next poll, so its handler sees every step.
 
 use super::{ClientId, Pool, SocketOptions, Waker};
-use crate::held::HeldEvents;
+use crate::held::{FINISHED_MAX, HeldEvents};
 use crate::{
     Cache, CallError, Cause, Client, Config, Error, Event, Finished, Handler, QueryRows, Status,
     Ticket,
@@ -18,8 +18,6 @@ use worldkeep_protocol::{Found, Publish, Query, QueryChange, QueryId};
 use worldkeep_schema::{Call, Offset, RequestId, Schema, Value};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
-/// How many finished calls can still be waited for.
-const FINISHED_MAX: usize = 4096;
 
 type Listener = Box<dyn FnMut(&mut Client, &Event<'_>) + Send>;
 
@@ -198,10 +196,10 @@ impl Connection {
         let finished = self.wait_for(|event| match event {
             Event::Finished(finished) if finished.ticket == ticket => Some((*finished).clone()),
             _ => None,
-        });
+        })?;
         self.finished.remove(&ticket);
         self.client_mut().calls_mut().hand_over(ticket);
-        finished
+        Ok(finished)
     }
 
     /// Follows the world until `done` holds, or the timeout passes.

@@ -196,7 +196,7 @@ const BURST: u64 = 10;
 
 /// Follows its snapshot with a burst, and commits each call at the end of another. The receiver
 /// hears of each call once it has been answered.
-fn paying_node() -> (Connection, mpsc::Receiver<()>) {
+fn paying_node(length: u64) -> (Connection, mpsc::Receiver<()>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut config = Config::new([format!("ws://{}", listener.local_addr().unwrap())]);
     config.silence_max = PATIENCE;
@@ -204,7 +204,7 @@ fn paying_node() -> (Connection, mpsc::Receiver<()>) {
     std::thread::spawn(move || -> Option<()> {
         let mut socket = tungstenite::accept(listener.accept().ok()?.0).ok()?;
         socket.read().ok()?;
-        let burst = |frame| (0..BURST).fold(frame, |it: Frame, _| it.transaction(1, &[]));
+        let burst = |frame| (0..length).fold(frame, |it: Frame, _| it.transaction(1, &[]));
         let greeting = Frame::from(0)
             .message(welcome(1, 1, 0))
             .message(schema(7, Type::U32));
@@ -216,7 +216,7 @@ fn paying_node() -> (Connection, mpsc::Receiver<()>) {
             let mut reader = Reader::new(&bytes);
             while let Ok(message) = ClientMessage::decode(&mut reader) {
                 if let ClientMessage::Request(_) | ClientMessage::MarkedRequest(..) = message {
-                    offset += BURST;
+                    offset += length;
                     let frame = burst(Frame::from(offset)).committed();
                     socket.send(Message::Binary(frame.0.into())).ok()?;
                     answered.send(()).ok()?;
@@ -240,7 +240,7 @@ fn panic_at_an_update(connection: &mut Connection) {
 
 #[test]
 fn an_outcome_that_followed_a_panic_can_be_waited_for_once() {
-    let (mut connection, _answers) = paying_node();
+    let (mut connection, _answers) = paying_node(BURST);
     let ticket = connection.client_mut().call(&Pay { amount: 1 }).unwrap();
     while connection.client().is_pending(ticket) {
         panic_at_an_update(&mut connection);
@@ -252,9 +252,31 @@ fn an_outcome_that_followed_a_panic_can_be_waited_for_once() {
 }
 
 #[test]
+fn an_outcome_can_be_waited_for_though_more_followed_the_panic_than_is_kept() {
+    let length = 70_000;
+    let (mut connection, _answers) = paying_node(length);
+    while connection.client().offset().0 < 5 + length {
+        connection.poll(PATIENCE, |_, _| {}).unwrap();
+    }
+    let ticket = connection.client_mut().call(&Pay { amount: 1 }).unwrap();
+    let slip = |_: &mut Client, event: Event<'_>| assert!(!matches!(event, Event::Update(_)));
+    while catch_unwind(AssertUnwindSafe(|| connection.poll(PATIENCE, slip))).is_ok() {}
+    assert!(!connection.client().is_pending(ticket));
+    connection.wait(ticket).unwrap().result::<Pay>().unwrap();
+    let (mut updates, mut missed) = (0, 0);
+    let count = |_: &mut Client, event: Event<'_>| match event {
+        Event::Update(_) => updates += 1,
+        Event::Missed(count) => missed += count,
+        _ => {}
+    };
+    connection.poll(Duration::ZERO, count).unwrap();
+    assert!(missed > 0 && updates + missed == length - 1);
+}
+
+#[test]
 fn a_game_that_catches_a_panic_in_every_frame_still_sends() {
     for has_waited in [false, true] {
-        let (mut connection, answers) = paying_node();
+        let (mut connection, answers) = paying_node(BURST);
         if has_waited {
             (connection.wait_until(|client| client.offset().0 == 5 + BURST)).unwrap();
         }
@@ -267,7 +289,7 @@ fn a_game_that_catches_a_panic_in_every_frame_still_sends() {
 
 #[test]
 fn nothing_more_is_read_until_the_events_after_a_panic_are_handed_over() {
-    let (mut connection, answers) = paying_node();
+    let (mut connection, answers) = paying_node(BURST);
     panic_at_an_update(&mut connection);
     connection.client_mut().call(&Pay { amount: 1 }).unwrap();
     panic_at_an_update(&mut connection);
