@@ -116,8 +116,11 @@ impl Shard {
             _ => {}
         }
         let mut held_for_reads = 0;
-        let mut read = |read| {
+        let mut read = |read: Read| {
             held_for_reads = held;
+            if read.holds_up_calls() {
+                session.requests.await_change();
+            }
             session
                 .reads
                 .push(read, bytes, held)

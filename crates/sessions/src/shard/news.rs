@@ -315,7 +315,11 @@ impl Shard {
                 let older = outcome.for_plain_hello().filter(|_| !session.is_extended);
                 ops::write_outcome(frame.items(), *sequence, older.as_ref().unwrap_or(outcome));
             }
-            (News::Answered, Phase::Live(session)) => session.reads.finish(),
+            (News::Answered, Phase::Live(session)) => {
+                if session.reads.finish() {
+                    session.requests.change_answered(now, &mut self.uplink);
+                }
+            }
         }
         true
     }

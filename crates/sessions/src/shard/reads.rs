@@ -15,12 +15,20 @@ pub(super) struct Reads {
     held_bytes: usize,
     /// Its part of `held_bytes`.
     under_way: Option<usize>,
+    /// Whether that one [holds up calls](Read::holds_up_calls).
+    is_awaited: bool,
 }
 
 struct Waiting {
     read: Read,
     bytes: usize,
     held: usize,
+}
+
+impl Read {
+    pub(super) fn holds_up_calls(&self) -> bool {
+        matches!(self, Read::Change(change) if !change.set.is_empty())
+    }
 }
 
 impl Reads {
@@ -47,11 +55,13 @@ impl Reads {
         }
         let Waiting { read, bytes, held } = self.waiting.pop_front()?;
         self.waiting_bytes -= bytes;
-        self.under_way = Some(held);
+        (self.under_way, self.is_awaited) = (Some(held), read.holds_up_calls());
         Some(read)
     }
 
-    pub fn finish(&mut self) {
+    /// Returns whether it held up calls.
+    pub fn finish(&mut self) -> bool {
         self.held_bytes -= self.under_way.take().unwrap_or(0);
+        std::mem::take(&mut self.is_awaited)
     }
 }

@@ -51,6 +51,8 @@ pub(super) struct Requests {
     /// How many of them have been passed on, and their bytes. The rest wait for the window.
     sent: usize,
     sent_bytes: usize,
+    /// For each unanswered change that adds queries, the first request that came after it.
+    after_changes: VecDeque<u64>,
     /// `None` for an administrator.
     window: Option<CallWindow>,
     /// When the oldest pending request was last sent, or became the oldest.
@@ -115,6 +117,7 @@ impl Requests {
             sizes: VecDeque::new(),
             sent: 0,
             sent_bytes: 0,
+            after_changes: VecDeque::new(),
             window,
             waiting_since: Moment(0),
             throttled: false,
@@ -133,6 +136,24 @@ impl Requests {
         self.sizes.is_empty()
     }
 
+    fn next_sequence(&self) -> u64 {
+        self.settled + self.sizes.len() as u64 + 1
+    }
+
+    /// Later requests wait for a change of queries, which would otherwise miss their events.
+    pub fn await_change(&mut self) {
+        self.after_changes.push_back(self.next_sequence());
+    }
+
+    /// For the oldest change that is awaited.
+    pub fn change_answered(&mut self, now: Moment, uplink: &mut Uplink) {
+        self.after_changes.pop_front();
+        if self.sent == 0 {
+            self.waiting_since = now;
+        }
+        self.send_from(self.sent_bytes, uplink);
+    }
+
     pub fn accept(
         &mut self,
         now: Moment,
@@ -145,7 +166,7 @@ impl Requests {
             acknowledged,
             action,
         } = request;
-        let expected = self.settled + self.sizes.len() as u64 + 1;
+        let expected = self.next_sequence();
         if sequence < expected {
             return Ok(Worth::Nothing);
         }
@@ -308,6 +329,7 @@ impl Requests {
     fn take_place(&mut self) -> bool {
         let count = |taken: u32| (u64::from(taken) < REQUESTS_IN_FLIGHT_MAX).then_some(taken + 1);
         let has_place = !self.throttled
+            && (self.after_changes.front()).is_none_or(|&first| self.first_held() < first)
             && (self.overdue.includes(self.first_held()) || self.limit.lets_pass(self.sent))
             && (self.window.as_ref().filter(|_| self.sent > 0))
                 .is_none_or(|window| window.fetch_update(Relaxed, Relaxed, count).is_ok());
@@ -354,6 +376,7 @@ impl Requests {
         self.send_from(self.sent_bytes, uplink);
         if self.is_idle() {
             self.pending.shrink_to(256);
+            self.after_changes.shrink_to(4);
         }
     }
 
