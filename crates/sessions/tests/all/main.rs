@@ -4,6 +4,7 @@
 mod armoury;
 mod bad_input;
 mod crowds;
+mod events;
 mod game;
 mod history;
 mod long_reads;

@@ -3,6 +3,7 @@ mod bounds;
 mod cache;
 mod costs;
 mod edits;
+mod events;
 mod explain;
 mod hidden;
 mod limits;
