@@ -41,3 +41,4 @@ of one hidden row of 60 kB were refused where those of a missing row were not. S
 A rule's `IN` subqueries are still turned into constants, so a query's cost shows which values they yield. And a commit
 charges a standing query for the hidden rows that it had to try. Both need rules to become joins that are evaluated once for
 a viewer, apart from its queries. [That came next](rules-apart.md).
+The prices and the drawn limit were [removed in the end](hidden-work-costs-time.md).

@@ -62,23 +62,6 @@ pub enum Test {
         comparison: Comparison,
         right: usize,
     },
-    /// Whether the rule lets through what the query asks for. It looks at no column.
-    Verdict(Verdict),
-}
-
-/// On a query's guess at what one branch of a rule opens. It is a filter's last test.
-#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
-pub struct Verdict {
-    pub holds: bool,
-    /// Whether the guess holds in the columns of the filter's key, whatever it does in the others.
-    pub has_key: bool,
-    /// Keeps different guesses apart, so that their number does not depend on which hold.
-    pub guess: u64,
-    /// The columns that the branch constrains, and those of them that the query does too.
-    pub ruled: ColumnMask,
-    pub guessed: ColumnMask,
-    /// How many of the filter's first tests are the branch's comparisons of two columns.
-    pub comparisons: u32,
 }
 
 impl Test {
@@ -96,7 +79,6 @@ impl Test {
                 comparison,
                 right,
             } => comparison.holds(&table.value(row, *left), &table.value(row, *right)),
-            Test::Verdict(verdict) => verdict.holds,
         }
     }
 
@@ -109,7 +91,7 @@ impl Test {
             + match self {
                 Test::Within { low, high, .. } => bound(low) + bound(high),
                 Test::NoneOf { values, .. } => values.iter().map(Scalar::bytes).sum(),
-                Test::Columns { .. } | Test::Verdict(_) => 0,
+                Test::Columns { .. } => 0,
             }
     }
 
@@ -117,7 +99,6 @@ impl Test {
         match *self {
             Test::Within { column, .. } | Test::NoneOf { column, .. } => 1 << column,
             Test::Columns { left, right, .. } => 1 << left | 1 << right,
-            Test::Verdict(_) => 0,
         }
     }
 }
@@ -175,19 +156,11 @@ impl Filter {
         self.tests.iter().all(|test| test.passes(table, row))
     }
 
-    #[inline]
-    pub fn verdict(&self) -> Option<&Verdict> {
-        match self.tests.last()? {
-            Test::Verdict(verdict) => Some(verdict),
-            _ => None,
-        }
-    }
-
     /// The time that matching `row` may take, in rows of a few bytes under one test.
     #[inline]
     pub fn work(&self, row: &[u8]) -> usize {
         const BYTES_PER_ROW: usize = 256;
-        let tests = self.tests.len() - usize::from(self.verdict().is_some());
+        let tests = self.tests.len();
         1 + tests / 3 + tests * row.len() / BYTES_PER_ROW
     }
 

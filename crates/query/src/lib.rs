@@ -25,11 +25,11 @@ mod scalar;
 mod summary;
 mod tree;
 
-pub use bind::{AnchorRows, Anchors, Bound, HiddenSearch, Meter, SELECTIONS_MAX};
+pub use bind::{AnchorRows, AnchorSelections, Anchors, Bound, HiddenSearch, Meter, SELECTIONS_MAX};
 pub use catalog::{Catalog, Path, Table, check_rules};
 pub use edit::EditStatement;
 pub use error::too_large;
-pub use filter::{Filter, Key, Link, LinkKind, Selection, Test, Verdict};
+pub use filter::{Filter, Key, Link, LinkKind, Selection, Test};
 pub use order::{Order, SortColumn};
 pub use panics::{claim_panic, contain_panic};
 pub use plan::Plan;

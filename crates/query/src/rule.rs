@@ -27,11 +27,6 @@ pub(crate) struct Shape {
     pub links: Vec<(TableId, bool)>,
     /// Whether rows decide how many keys and ranges it opens, rather than its text alone.
     pub is_looked_up: bool,
-    /// The columns that it constrains by itself, and those that it does through a link.
-    pub constrained: ColumnMask,
-    pub linked: ColumnMask,
-    /// The columns that its text alone fixes, so that there is nothing to guess.
-    pub stated: ColumnMask,
     /// Whether all that it opens can be said as one set of conditions, in which no key comes twice.
     pub is_one_permit: bool,
 }
@@ -110,24 +105,14 @@ impl Shape {
             if let Some((subquery, _)) = plan.as_link(catalog, (step.table, *column), condition) {
                 let (far, output) = plan.subqueries[subquery].partners.expect("a link");
                 shape.links.push(link(far, 1 << output));
-                shape.linked.0 |= 1 << column;
                 continue;
             }
-            shape.constrained.0 |= 1 << column;
             if condition.is_fixing() && !is_float(ty) {
                 shape.equal.0 |= 1 << column;
             } else {
                 shape.tests += 1;
             }
         }
-        let unstated = step.conditions.iter().filter(|(_, condition)| {
-            !matches!(
-                condition,
-                Condition::Compare(Comparison::Equal, Term::Constant(_) | Term::Viewer)
-                    | Condition::Null { negated: false }
-            )
-        });
-        shape.stated.0 = unstated.fold(shape.equal.0, |mask, (column, _)| mask & !(1 << column));
         for joined in &branch.links {
             let known = (joined.on.iter()).fold(joined.step.fixed().0, |m, on| m | 1 << on.1);
             shape.links.push(link(joined.step.table, known));

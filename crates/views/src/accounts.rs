@@ -227,6 +227,10 @@ impl Accounts {
         meters
     }
 
+    pub fn players_of(&self, meter: Meter) -> impl Iterator<Item = Identity> {
+        self.holders(meter).map(|(player, _)| player)
+    }
+
     /// How long a player who ran out has to wait.
     pub fn barred_for(&self, player: Identity, now: Timestamp) -> Option<Duration> {
         let reserve = self.reserves.get(&player).filter(|it| it.is_barred)?;

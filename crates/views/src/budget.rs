@@ -1,7 +1,7 @@
 //! Bounds on what one client can make a node read and hold, and what each kind of work counts for.
 
 use crate::accounts::BRIEF_WORK;
-use crate::read::{HiddenWork, PREPAID_ROWS_MAX};
+use crate::read::HiddenWork;
 use std::cell::Cell;
 use std::time::Duration;
 use worldkeep_protocol::QueryError;
@@ -12,6 +12,9 @@ use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 /// each. Counts need no clock, so the simulator and a node pace work alike.
 /// `cargo bench -p worldkeep-views -- weights` compares them with a clock.
 pub const TIME_PER_ROW: Duration = Duration::from_nanos(50);
+
+/// So little work is never worth stopping, or billing for exactly.
+pub(crate) const SHORT_WORK_MAX: usize = 1024;
 
 pub(crate) mod work {
     /// Finding where a scan starts.
@@ -96,15 +99,17 @@ impl Default for Limits {
 pub(crate) struct Budget {
     limit: usize,
     spent: Cell<usize>,
-    /// The work on rows that may be hidden, which has a limit of its own. `None` if the reader may
+    /// The work on rows that may be hidden, which is not charged. `None` if the reader may
     /// see every row, or if this budget is for that work.
     pub hidden: Option<HiddenWork>,
 }
 
 impl Budget {
+    /// For work that cannot be done in slices. It may search for about twice as much besides.
     #[inline]
     pub fn new(limit: usize) -> Budget {
-        Budget::with(limit, Some(HiddenWork::new(0)))
+        let at_once = limit.saturating_mul(2).saturating_add(SHORT_WORK_MAX);
+        Budget::with(limit, Some(HiddenWork::new(at_once)))
     }
 
     #[inline]
@@ -145,21 +150,32 @@ impl Budget {
             - hidden.map_or(0, HiddenWork::prepaid)
     }
 
-    /// What a request is charged, which tells nothing of any one hidden row.
+    /// What a request is charged, which hidden rows have no part in. One that was cut is charged
+    /// when it is done in slices.
+    #[inline]
     pub fn charge(&self) -> usize {
-        let hidden = self.hidden.as_ref().filter(|hidden| hidden.done() > 0);
-        let excess = hidden.map_or(0, |hidden| hidden.rough_excess(self.spent.get()));
         // Where exactly a refused read stopped depends on the order in which it met its rows.
-        let overshoot = self
-            .spent
-            .get()
-            .saturating_sub(self.limit.saturating_add(1));
-        self.spent.get() - overshoot % PREPAID_ROWS_MAX + excess
+        let overshoot = (self.spent.get()).saturating_sub(self.limit.saturating_add(1));
+        match self.is_cut() {
+            true => 0,
+            false => self.spent.get() - overshoot % SHORT_WORK_MAX,
+        }
     }
 
-    /// What it is charged without any of the work that was done apart.
-    pub fn open_charge(&self) -> usize {
+    /// The work beyond that. Its player pays for it by waiting.
+    #[inline]
+    pub fn uncharged(&self) -> usize {
+        self.spent().saturating_sub(self.charge())
+    }
+
+    /// What counts toward the limit.
+    pub fn open_spent(&self) -> usize {
         self.spent.get()
+    }
+
+    /// Goes back to an earlier [`Budget::open_spent`], and returns by how much.
+    pub fn refund_to(&self, spent: usize) -> usize {
+        self.spent.replace(spent) - spent
     }
 
     pub fn left(&self) -> usize {

@@ -8,7 +8,8 @@ use crate::once;
 use crate::read::Snapshot;
 use worldkeep_protocol::{Query, QueryError, QueryErrorKind, Rows, TableShape};
 use worldkeep_query::{
-    AnchorRows, Anchors, Filter, HiddenSearch, Meter, Order, Path, Plan, Selection, Table,
+    AnchorRows, AnchorSelections, Anchors, Filter, HiddenSearch, Meter, Order, Path, Plan,
+    Selection, Table,
 };
 use worldkeep_schema::{
     Codec, ColumnMask, Field, Identity, Principal, TableId, TableKind, Type, Value,
@@ -86,6 +87,10 @@ pub(crate) fn answer(
                 rows.count
             )
         }
+        Err(_) if budget.is_cut() => format!(
+            "takes the work of over {}, in slices, since its rows may be hidden",
+            budget.spent()
+        ),
         Err(error) => format!("refused: {}", error.reason),
     };
     snapshot.budget.spend(budget.spent());
@@ -341,7 +346,7 @@ impl<'a, 'b> Notes<'a, 'b> {
 impl<'a> Anchors<'a> for Notes<'a, '_> {
     fn read(
         &mut self,
-        selection: Selection,
+        selections: AnchorSelections,
         used: ColumnMask,
         meter: Meter,
     ) -> Result<AnchorRows<'a>, QueryError> {
@@ -350,8 +355,8 @@ impl<'a> Anchors<'a> for Notes<'a, '_> {
         } else {
             "follows"
         };
-        self.note_selection(what, &selection, None);
-        self.snapshot.read(selection, used, meter)
+        (selections.iter()).for_each(|selection| self.note_selection(what, selection, None));
+        self.snapshot.read(selections, used, meter)
     }
 
     fn charge(&mut self, steps: usize, meter: Meter) {

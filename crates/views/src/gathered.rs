@@ -146,6 +146,12 @@ impl Gathered {
         Some(keys.get(keys.ends.len() - 1))
     }
 
+    /// In the order of their keys.
+    pub fn values(&self) -> impl Iterator<Item = &[u8]> {
+        let strings = self.leaves.values().map(|leaf| &leaf.values);
+        strings.flat_map(|values| (0..values.ends.len()).map(|at| values.get(at)))
+    }
+
     /// The first `count` values, joined.
     pub fn into_bytes(self, mut count: usize) -> Vec<u8> {
         let mut joined = Vec::with_capacity(self.bytes);

@@ -6,18 +6,18 @@ use crate::encoder::Encoder;
 use crate::read::{Snapshot, Start, conceal_order};
 use hashbrown::HashSet;
 use worldkeep_protocol::{Query, QueryError, Rows};
-use worldkeep_query::{AnchorRows, Anchors, HiddenSearch, Meter, Plan, Selection};
+use worldkeep_query::{AnchorRows, AnchorSelections, Anchors, HiddenSearch, Meter, Plan};
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_schema::{ColumnMask, Identity};
 
 impl<'a> Anchors<'a> for Snapshot<'a, '_> {
     fn read(
         &mut self,
-        selection: Selection,
+        selections: AnchorSelections,
         _: ColumnMask,
         meter: Meter,
     ) -> Result<AnchorRows<'a>, QueryError> {
-        let rows = self.on(meter, |snapshot| snapshot.rows_of(&selection));
+        let rows = self.followed_rows(&selections, meter);
         self.budget.check().map(|()| rows)
     }
 
@@ -64,10 +64,8 @@ pub(crate) fn answer(
         let found = snapshot.on(Meter::Hidden, |apart| match order {
             Some(order) => apart.first_rows(bound.selections.iter(), order, Start::First, limit),
             None => {
-                let mut found =
-                    Vec::from_iter(bound.selections.iter().flat_map(|s| apart.rows_of(s)));
+                let mut found = apart.rows_of(&bound.selections).into_vec();
                 conceal_order(&mut found);
-                found.dedup();
                 found
             }
         });

@@ -22,6 +22,8 @@ pub(crate) struct Plans {
     by_text: [HashMap<Arc<str>, Arc<Prepared>>; 2],
     bytes_kept: usize,
     bytes_added: usize,
+    /// Of making all that were ever kept.
+    pub work: usize,
 }
 
 impl Prepared {
@@ -49,6 +51,7 @@ impl Plans {
             text: text.into(),
             text_id: TextId::of(text),
         });
+        self.work += work;
         self.bytes_added += prepared.bytes();
         if self.bytes_added > IDLE_BYTES_MAX.max(self.bytes_kept) {
             self.drop_idle();

@@ -111,11 +111,10 @@ pub(crate) fn replay(
     let (steps, changed) =
         deltas.record(|deltas| audience.change(start.spending(&binding), request, deltas));
     start.budget.spend_on(Meter::Hidden, binding.spent());
-    start.budget.prepay(0, binding.spent());
     fanout.run(&deltas, steps, |_, _| {});
     let commits = (start.world.offset().0 - start.offset.0) as usize;
     let tries = audience.rate(VIEWER).saturating_mul(commits);
-    start.budget.prepay(tries.min(start.budget.left() + 1), 0);
+    start.budget.prepay(tries.min(start.budget.left() + 1));
     // The history mixes hidden rows with all others, so only what the client gets is charged for.
     let missed = changed.ok().and_then(|(ops, _)| {
         start.on(Meter::Hidden, |apart| {
@@ -159,7 +158,7 @@ fn run(
             note_commits(start.at(offset), &audience, &mut pending);
         }
         if !ops.is_empty() {
-            charged.prepay(CHANGE_WORK, 0);
+            charged.prepay(CHANGE_WORK);
             missed.push((offset, tag.to_vec(), ops));
         }
     }

@@ -4,7 +4,6 @@ use crate::scalar::{integer_limits, is_float, present_type};
 use crate::{Comparison, Filter, Key, Path, Scalar, Table, Test};
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeSet;
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::RangeBounds;
 use worldkeep_schema::{ColumnMask, Type};
@@ -16,7 +15,7 @@ const ORDERED_CELLS_MAX: i128 = 121;
 
 type Values = SmallVec<[Scalar; 3]>;
 
-#[derive(Clone, Hash)]
+#[derive(Clone)]
 pub(super) struct Domain {
     /// If set, no other value is admitted. Sorted and distinct.
     listed: Option<Values>,
@@ -85,15 +84,6 @@ impl Domain {
         self.excluded.extend(other.excluded.iter().cloned());
         if let Some(listed) = &other.listed {
             self.keep_only(listed.clone());
-        }
-    }
-
-    /// Makes a range that has one value left, or none, search as a narrow range does.
-    fn shrink_to_point(&mut self, value: Option<&Scalar>) {
-        let ends = [&self.low, &self.high].into_iter().filter_map(bound_value);
-        let point = value.into_iter().chain(ends).find(|it| !it.is_null());
-        if let Some(point) = point.cloned() {
-            (self.low, self.high) = (Included(point.clone()), Included(point));
         }
     }
 
@@ -205,44 +195,6 @@ impl Domains<'_> {
             both.intersect(domain);
             both.settle(ty);
         }
-    }
-
-    /// Becomes `exact`, its intersection with `own`, but keeps in the `guessed` columns whatever only
-    /// the other side leaves out. Returns false if it has thereby kept more than keys tell.
-    pub fn meet_widely(&mut self, own: &Domains, exact: &Domains, guessed: ColumnMask) -> bool {
-        let mut may_hold = true;
-        for (column, narrow) in &exact.columns {
-            let is_key = !is_float(present_type(self.table.column_type(*column)));
-            let asked = own.columns.iter().find(|(other, _)| other == column);
-            let permitted = self.of(*column);
-            match asked.filter(|_| guessed.contains(*column)) {
-                Some((_, asked)) if is_key && asked.listed.is_some() => *permitted = asked.clone(),
-                Some(_) if is_key && permitted.listed.is_some() => {}
-                Some((_, asked))
-                    if let (None, None, Some(left)) =
-                        (&asked.listed, &permitted.listed, &narrow.listed) =>
-                {
-                    may_hold &= !left.is_empty();
-                    permitted.intersect(asked);
-                    permitted.shrink_to_point(left.first());
-                }
-                Some(_) if narrow.listed.as_ref().is_some_and(Values::is_empty) => may_hold = false,
-                _ => *permitted = narrow.clone(),
-            }
-        }
-        may_hold
-    }
-
-    /// Of those of `columns` that list no values.
-    pub fn hash_of_ranges(&self, columns: ColumnMask) -> u64 {
-        let mut hasher = DefaultHasher::new();
-        let chosen = self.columns.iter().filter(|it| columns.contains(it.0));
-        (chosen.filter(|it| it.1.listed.is_none())).for_each(|it| it.hash(&mut hasher));
-        hasher.finish()
-    }
-
-    pub fn constrained(&self) -> ColumnMask {
-        ColumnMask((self.columns.iter()).fold(0, |mask, (column, _)| mask | 1 << column))
     }
 
     pub fn of(&mut self, column: usize) -> &mut Domain {

@@ -2,7 +2,6 @@
 
 mod arguments;
 mod domain;
-mod guesses;
 mod permits;
 mod step;
 
@@ -36,6 +35,7 @@ const PRUNED_MAX: usize = 32;
 /// A cell and its neighbours.
 const SELECTIONS_EXPECTED: usize = 9;
 
+pub type AnchorSelections = SmallVec<[Selection; 1]>;
 pub type AnchorRows<'r> = SmallVec<[&'r [u8]; 2]>;
 
 /// What a piece of work may show, and so how it is charged.
@@ -43,7 +43,7 @@ pub type AnchorRows<'r> = SmallVec<[&'r [u8]; 2]>;
 pub enum Meter {
     /// It depends only on the query and on rows that the viewer may see.
     Open,
-    /// It depends on the query and on hidden rows. Its price was paid beforehand.
+    /// It depends on the query and on hidden rows, so it may cost only time.
     Hidden,
     /// It depends on a rule, the viewer and hidden rows, but not on the query.
     Rule,
@@ -51,11 +51,11 @@ pub enum Meter {
 
 /// Where a binding reads the rows that it follows, and pays for its work.
 pub trait Anchors<'r> {
-    /// The rows of `selection`. The binding stands until a row enters or leaves them, or one of
+    /// The rows that any of `selections` has, each once. The binding stands until a row enters or leaves them, or one of
     /// them changes in a column of `used`.
     fn read(
         &mut self,
-        selection: Selection,
+        selections: AnchorSelections,
         used: ColumnMask,
         meter: Meter,
     ) -> Result<AnchorRows<'r>>;
@@ -180,8 +180,6 @@ struct Binder<'a, 'b, 'r> {
     rows: SmallVec<[(usize, &'a Table, &'r [u8]); 4]>,
     followed: Option<DefaultHasher>,
     steps: usize,
-    /// The keys that were guessed at, and left no selection if the guess was wrong.
-    plain_guesses: usize,
     scratch: Vec<u8>,
 }
 
@@ -211,7 +209,6 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
             rows: SmallVec::new(),
             followed: plan.has_rules().then(DefaultHasher::new),
             steps: 0,
-            plain_guesses: 0,
             scratch: Vec::new(),
         }
     }
@@ -283,20 +280,15 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
         used: ColumnMask,
     ) -> Result<AnchorRows<'r>> {
         let table = conditions.domains.table;
-        let mut selections = SmallVec::<[Selection; 1]>::new();
+        let mut selections = AnchorSelections::new();
         let selected = self.select(conditions, Purpose::ANCHOR, |found| selections.push(found))?;
         let meter = if selected.is_hidden {
             Meter::Hidden
         } else {
             self.meter
         };
-        let mut rows = AnchorRows::new();
-        for selection in selections {
-            rows.extend(self.anchors.read(selection, used, meter)?);
-        }
+        let mut rows = self.anchors.read(selections, used, meter)?;
         if rows.len() > 1 {
-            rows.sort_unstable_by_key(|row| row.as_ptr());
-            rows.dedup_by_key(|row| row.as_ptr());
             let copied = |row: &&[u8]| table.values(row, used).map(<[u8]>::len).sum::<usize>();
             let steps = rows
                 .iter()
@@ -307,7 +299,7 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
                 meter => self.anchors.charge(steps, meter),
             }
             rows.sort_by_cached_key(|row| (table.key_of(row, used), *row));
-            // In how many ways a rule shows a row is not to be charged for.
+            // At an earlier offset, a row may be found both in the table and in the history.
             rows.dedup();
         }
         self.anchors

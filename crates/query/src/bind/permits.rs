@@ -5,12 +5,11 @@
 //! the rule does not yield leaves none. So the step pays, and is held to its limits, for the most
 //! that it could come to if every guess held. Making the real ones is not metered, and cannot fail.
 
-use super::guesses::select_with_verdicts;
 use super::step::{Conditions, Purpose, Selected};
 use super::{Binder, Meter, SELECTIONS_MAX, too_many_selections};
 use crate::error::Result;
 use crate::rule::{Rule, Shape};
-use crate::{Filter, Path, Scalar, Selection};
+use crate::{Filter, Scalar, Selection};
 use smallvec::SmallVec;
 use std::rc::Rc;
 use worldkeep_schema::{ColumnMask, TableId};
@@ -19,8 +18,6 @@ use worldkeep_schema::{ColumnMask, TableId};
 const FREE_PERMITS: usize = 4;
 /// A permit that excludes many values counts once for each this many bytes.
 const BYTES_PER_PERMIT: usize = 1024;
-/// A query may guess at this many keys without verdicts, where a guess saves only one look-up.
-const PLAIN_GUESSES_MAX: usize = 8;
 /// Copying this many values takes about as long as a step of binding does.
 const COPIES_PER_STEP: usize = 4;
 
@@ -29,9 +26,6 @@ static NO_RULE: Shape = Shape {
     tests: 0,
     links: Vec::new(),
     is_looked_up: false,
-    constrained: ColumnMask(0),
-    linked: ColumnMask(0),
-    stated: ColumnMask(0),
     is_one_permit: true,
 };
 
@@ -46,15 +40,11 @@ pub struct HiddenSearch<'s> {
     pub tests: usize,
     /// Each link's table, and whether a row has one partner there at most.
     pub links: &'s [(TableId, bool)],
-    /// How many of those are the rule's, which a hidden row does not get past.
+    /// How many of those, at the front, are the rule's.
     pub rule_links: usize,
     pub is_sorted: bool,
     /// How many selections each filter counts as.
     pub copies: usize,
-    /// The real number is up to this many times that.
-    pub spare: usize,
-    /// How many the query itself makes of each filter, within one permit.
-    pub own_copies: usize,
     /// The memory that each counts as.
     pub bytes: usize,
 }
@@ -119,7 +109,7 @@ impl<'a> Binder<'a, '_, '_> {
         };
         let (all_permits, mut all) = (self.permits(rule, purpose)?, Selected::default());
         let listed = own.domains.listed();
-        for (branch, (shape, permits)) in rule.shapes.iter().zip(all_permits.iter()).enumerate() {
+        for (shape, permits) in rule.shapes.iter().zip(all_permits.iter()) {
             // Each side lists its own windows, so that together they make no more than was counted.
             let mut permits = permits.clone();
             // Listed values stay as they are, so most steps need no copy for each branch.
@@ -135,10 +125,7 @@ impl<'a> Binder<'a, '_, '_> {
             permits
                 .iter_mut()
                 .for_each(|permit| permit.domains.settle(listed));
-            let (opened, guessed) = (
-                Opened::new(shape, &permits),
-                self.guessed(own, shape, purpose),
-            );
+            let opened = Opened::new(shape, &permits);
             let selected = self.price(own, (shape, opened), purpose)?;
             let mut made = 0;
             let give = &mut |selection: Selection| {
@@ -150,23 +137,10 @@ impl<'a> Binder<'a, '_, '_> {
                 give(selection);
             };
             permits.retain(|_| selected.most > 0);
-            if guessed.is_empty() {
-                for both in &mut permits {
-                    both.domains.intersect(&own.domains);
-                    both.add_tests_and_joins(own);
-                    both.multiply(&mut self.scratch, &mut *give);
-                }
-            } else {
-                let ruled = ColumnMask(match purpose {
-                    Purpose::Rows { .. } => shape.constrained.0,
-                    Purpose::Partners => shape.constrained.0 | shape.linked.0,
-                });
-                select_with_verdicts(
-                    (own, guessed, ruled),
-                    (permits, branch),
-                    &mut self.scratch,
-                    give,
-                );
+            for both in &mut permits {
+                both.domains.intersect(&own.domains);
+                both.add_tests_and_joins(own);
+                both.multiply(&mut self.scratch, &mut *give);
             }
             debug_assert!(made <= selected.most, "more selections than were paid for");
             all = match purpose {
@@ -181,43 +155,6 @@ impl<'a> Binder<'a, '_, '_> {
             equal: ColumnMask(listed.0 | rule.fixed().0),
             ..all
         })
-    }
-
-    /// The columns in which a settled step guesses at what a branch of its rule opens. None if a
-    /// wrong guess may simply leave no selection, which keeps `owner = :me` a plain key.
-    fn guessed(&mut self, own: &Conditions, shape: &Shape, purpose: Purpose) -> ColumnMask {
-        let (table, asked, listed) = (
-            own.domains.table,
-            own.domains.constrained(),
-            own.domains.listed(),
-        );
-        // The far side of a link has the values of a rule's links in their place.
-        let Purpose::Rows { is_sorted, .. } = purpose else {
-            let opened = shape.constrained.0 | shape.linked.0;
-            return ColumnMask(if shape.is_looked_up {
-                asked.0 & opened
-            } else {
-                0
-            });
-        };
-        let guessed = ColumnMask(asked.0 & shape.constrained.0 & !shape.stated.0);
-        if !shape.is_looked_up || guessed.is_empty() || table.holds_events() {
-            return ColumnMask(0);
-        }
-        // A search that meets only rows which the branch shows costs nothing unless it finds some.
-        let is_own_path = |path: &Path| {
-            let known = &path.columns[..path.known_prefix(listed)];
-            shape.equal.0 & !ColumnMask::of(known).0 == 0
-                && (asked == ColumnMask::of(known) || !path.ordered && !is_sorted)
-        };
-        if shape.tests + shape.links.len() == 0 && table.paths().iter().any(is_own_path) {
-            let keys = (own.domains.measure(&own.tests).0).saturating_mul(own.partner_choices());
-            self.plain_guesses = self.plain_guesses.saturating_add(keys);
-            if self.plain_guesses <= PLAIN_GUESSES_MAX {
-                return ColumnMask(0);
-            }
-        }
-        guessed
     }
 
     /// Holds a settled step to its limits and pays for it, under one branch of its rule.
@@ -278,8 +215,6 @@ impl<'a> Binder<'a, '_, '_> {
                 rule_links: shape.links.len(),
                 is_sorted,
                 copies: copies.div_ceil(selected.spare),
-                spare: selected.spare,
-                own_copies: own.partner_choices(),
                 bytes: selected.bytes,
             })?;
         }

@@ -100,7 +100,7 @@ impl Committed {
             loaded: None,
             serving: false,
             players: Players::new(views_config.paced),
-            long_reads: LongReads::new(),
+            long_reads: LongReads::default(),
             behind: BTreeMap::new(),
             spent_on_evicted: Duration::ZERO,
             retries: Retries::default(),
@@ -218,7 +218,7 @@ impl Committed {
         if self.is_backlogged() {
             return Some(now + BACKLOG_RECHECK);
         }
-        let slice_at = (!self.long_reads.is_empty()).then_some(now);
+        let slice_at = self.next_slice_at(now);
         let work_at = [slice_at, self.players.next_due(), self.retries.next_due()];
         let work_at = work_at.into_iter().flatten().map(|due| due.max(now));
         resend_at.into_iter().chain(work_at).min()

@@ -168,6 +168,12 @@ impl Players {
         self.player(principal).may_be_long(now)
     }
 
+    /// When the player's account is next clear.
+    pub fn clear_at(&self, principal: Principal) -> Moment {
+        let player = &self.players[&key(principal)];
+        player.brief_at().max(player.long_at())
+    }
+
     /// A [`Players::charge`] must follow.
     pub fn set_reading(&mut self, principal: Principal, is_reading: bool) {
         self.player(principal).is_reading = is_reading;

@@ -8,7 +8,7 @@ use crate::messages::{Greeting, Read};
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_protocol::{QueryChange, QueryId};
-use worldkeep_schema::Principal;
+use worldkeep_schema::{Moment, Principal};
 use worldkeep_views::{TIME_PER_ROW, Turn, Viewer};
 
 /// On top of the rows that it reads.
@@ -26,7 +26,12 @@ pub(super) enum Work {
 }
 
 /// The work whose rows are being read in slices. A player has one such at most.
-pub(super) type LongReads = VecDeque<(Viewer, Work)>;
+#[derive(Default)]
+pub(super) struct LongReads {
+    /// Indexed by whether they are [slow](worldkeep_views::Views::is_slow). Those go at the pace of
+    /// their players' accounts, so they have a line of their own.
+    lines: [VecDeque<(Viewer, Work)>; 2],
+}
 
 impl Committed {
     pub(super) fn work_one_turn(&mut self) {
@@ -37,16 +42,45 @@ impl Committed {
         {
             spent += self.start_work(viewer, work);
         }
-        let Some((viewer, work)) = self.long_reads.pop_front() else {
-            return;
-        };
-        let loaded = self.loaded.as_mut().expect("members need a world");
-        if loaded.views.read_slice(&loaded.world, viewer) {
-            self.players.set_reading(self.principal_of(viewer), false);
+        if let Some((viewer, work)) = self.long_reads.lines[0].pop_front() {
+            self.read_slice(viewer, work, false);
+        }
+        let due = self.slow_slices_at().position(|at| at <= self.now);
+        if let Some((viewer, work)) = due.and_then(|at| self.long_reads.lines[1].remove(at)) {
+            self.read_slice(viewer, work, true);
+        }
+    }
+
+    pub(super) fn next_slice_at(&self, now: Moment) -> Option<Moment> {
+        let at_once = self.long_reads.lines[0].front().map(|_| now);
+        at_once.or_else(|| self.slow_slices_at().min())
+    }
+
+    fn slow_slices_at(&self) -> impl Iterator<Item = Moment> {
+        let started = self.long_reads.lines[1].iter().take(READING_AT_ONCE_MAX);
+        started.map(|(viewer, _)| self.players.clear_at(self.principal_of(*viewer)))
+    }
+
+    fn read_slice(&mut self, viewer: Viewer, work: Work, was_slow: bool) {
+        let mut is_ready = false;
+        self.on_account_of(viewer, |this, principal| {
+            let loaded = this.loaded.as_mut().expect("members need a world");
+            is_ready = loaded.views.read_slice(&loaded.world, viewer);
+            this.players.set_reading(principal, !is_ready);
+        });
+        if is_ready {
             self.do_work(viewer, work);
-        } else {
-            let place = self.long_reads.len().min(READING_AT_ONCE_MAX - 1);
-            self.long_reads.insert(place, (viewer, work));
+            return;
+        }
+        let is_slow = self.views().is_slow(viewer);
+        let line = &mut self.long_reads.lines[usize::from(is_slow)];
+        let place = match is_slow == was_slow {
+            true => line.len().min(READING_AT_ONCE_MAX - 1),
+            false => line.len(),
+        };
+        line.insert(place, (viewer, work));
+        if place >= READING_AT_ONCE_MAX {
+            self.views().rest(viewer);
         }
     }
 
@@ -99,7 +133,7 @@ impl Committed {
             }
             if this.views().is_reading(viewer) {
                 this.players.set_reading(principal, true);
-                this.long_reads.push_back((viewer, work));
+                this.long_reads.lines[0].push_back((viewer, work));
             } else {
                 this.players.put_aside(principal, viewer, work);
             }
@@ -108,15 +142,15 @@ impl Committed {
 
     /// Returns the work that it was for.
     pub(super) fn stop_reading(&mut self, viewer: Viewer) -> Option<Work> {
-        let place = self
-            .long_reads
-            .iter()
-            .position(|(other, _)| *other == viewer)?;
+        let (_, work) =
+            self.long_reads.lines.iter_mut().find_map(|line| {
+                line.remove(line.iter().position(|(other, _)| *other == viewer)?)
+            })?;
         self.on_account_of(viewer, |this, principal| {
             this.views().stop_reading(viewer);
             this.players.set_reading(principal, false);
         });
-        self.long_reads.remove(place).map(|(_, work)| work)
+        Some(work)
     }
 
     fn on_account_of(
@@ -127,7 +161,11 @@ impl Committed {
         let principal = self.principal_of(viewer);
         let counts = |this: &mut Self| {
             let views = this.views();
-            [views.work(), views.charged(), views.charged_for_slices()]
+            [
+                views.work(),
+                views.charged() + views.uncharged(),
+                views.sliced(),
+            ]
         };
         let before = counts(self);
         work(self, principal);
@@ -137,7 +175,7 @@ impl Committed {
         let cost = COST_PER_REQUEST + charged;
         self.players
             .charge(self.now, principal, cost, cost - sliced);
-        COST_PER_REQUEST + done - sliced
+        COST_PER_REQUEST + done.saturating_sub(sliced)
     }
 
     pub(super) fn principal_of(&self, viewer: Viewer) -> Principal {

@@ -3,6 +3,7 @@
 use crate::game::Fill;
 use crate::players::rig_with_notes;
 use crate::rig::{NOTES, Peer, Rig, hello};
+use worldkeep_logic::native_module;
 use worldkeep_protocol::*;
 use worldkeep_schema::{Codec, Outcome};
 use worldkeep_sessions::{Config, ViewsConfig};
@@ -133,4 +134,69 @@ fn a_follower_that_was_left_behind_is_told_which_transactions_are_its_own() {
         rig.run_ms(10);
         assert_eq!(rig.heard(caller).close_reason(), None);
     }
+}
+
+pub mod casino {
+    use worldkeep_module::prelude::*;
+
+    #[table(rule = "shown > 0")]
+    pub struct Card {
+        #[key]
+        pub id: u32,
+        pub shown: u32,
+    }
+
+    #[call]
+    pub fn deal(cx: &Context) {
+        (0..5000).for_each(|id| cx.insert(&Card { id, shown: 0 }));
+    }
+
+    module! { tables: [Card], calls: [Deal] }
+}
+
+/// Passes every card so many times.
+fn ask(rig: &mut Rig, player: u32, passes: u32) -> Peer {
+    let ors = Vec::from_iter((0..passes).map(|n| format!("id <> {n}"))).join(" OR ");
+    let query = Query::new(format!("SELECT * FROM card WHERE {ors}"));
+    let peer = rig.join(hello(player, &[]));
+    rig.send(peer, &ClientMessage::Query { ticket: 1, query });
+    peer
+}
+
+fn is_answered(rig: &Rig, peer: Peer) -> bool {
+    (rig.heard(peer).messages.iter()).any(|message| match message {
+        ServerMessage::Rows { rows, .. } => rows.as_ref().unwrap().count == 0,
+        _ => false,
+    })
+}
+
+#[test]
+fn slow_reads_end_at_their_players_pace_and_keep_no_other_read_waiting() {
+    let views = ViewsConfig {
+        request_work_max: 20_000,
+        ..ViewsConfig::default()
+    };
+    let mut rig = Rig::with_views(Config::default(), views);
+    let admin = rig.join(hello(0, &[]));
+    let publish = Publish {
+        module: native_module(&casino::MODULE).to_vec(),
+        allow_data_loss: true,
+        dry_run: false,
+    };
+    rig.request(admin, Action::Publish(publish));
+    rig.run_ms(10);
+    let call = rig.world().schema().call_named("deal").unwrap().id;
+    let arguments = Vec::new();
+    rig.request(admin, Action::Call { call, arguments });
+    rig.run_ms(10);
+    assert_eq!(rig.rows("card"), 5000);
+    // Each takes 100 ms, which is its player's share of 2 s.
+    let slow = Vec::from_iter((1..=6).map(|player| ask(&mut rig, player, 400)));
+    rig.run_ms(500);
+    let other = ask(&mut rig, 7, 10);
+    rig.run_ms(100);
+    assert!(is_answered(&rig, other));
+    assert!(!slow.iter().any(|&peer| is_answered(&rig, peer)));
+    rig.run_ms(6000);
+    assert!(slow.iter().all(|&peer| is_answered(&rig, peer)));
 }

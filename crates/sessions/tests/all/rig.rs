@@ -322,6 +322,7 @@ impl Rig {
                 Effect::Compile(module) => {
                     let logic = NativeCompiler::new()
                         .with(&game::MODULE)
+                        .with(&crate::long_reads::casino::MODULE)
                         .with(&armoury::first::MODULE)
                         .with(&armoury::shouting::MODULE)
                         .with(&armoury::reordered::MODULE)

@@ -6,7 +6,6 @@ use super::routing::{Hit, Router, merge};
 use super::shift::{HiddenTables, Shift};
 use super::subscription::distinct;
 use super::{Audience, TopicIds, Watcher, WatcherId, held};
-use crate::accounts::time_of;
 use crate::budget::{Budget, work};
 use crate::deltas::{Sides, Span, Step, TopicId};
 use crate::meter::Meter;
@@ -84,6 +83,9 @@ impl Audience {
                 deltas,
             );
         }
+        if !router.hidden_readings.get_mut().is_empty() {
+            self.delay_holders(router.hidden_readings.take(), deltas);
+        }
         let oversized = matched.may_be_oversized(&self.limits).then(|| {
             let moved = shifts.iter().map(|(id, _)| *id);
             self.evict_oversized((after.catalog, &matched), moved, deltas)
@@ -97,7 +99,9 @@ impl Audience {
         }
         if !self.started_reads.is_empty() {
             let shifted = shifts.iter().map(|(id, _)| *id);
-            self.fold_into_reads((after, &matched), changes, shifted);
+            for late in self.fold_into_reads((after, &matched), changes, shifted) {
+                self.evict(late, Eviction::Postponed, deltas);
+            }
         }
         if let Some(topics) = oversized {
             matched.hits.retain(|hit| !topics.contains(&hit.topic));
@@ -111,14 +115,30 @@ impl Audience {
         self.topics.sweep();
     }
 
-    /// Evicts the watcher if its player is overdrawn, or once this commit's moves have taken the
+    /// Leaves behind the views of those whom long searches among hidden rows make late.
+    #[cold]
+    fn delay_holders(&mut self, readings: Vec<(Meter, usize)>, deltas: &mut Deltas) {
+        let late = self.delays.share(&self.accounts, readings);
+        if late.is_empty() {
+            return;
+        }
+        let is_late = |payer| late.binary_search(&payer).is_ok();
+        for id in self.watchers_with(|it| it.payer().is_some_and(is_late)) {
+            self.evict(id, Eviction::Postponed, deltas);
+        }
+    }
+
+    /// Evicts the watcher if its player is overdrawn or late, or once this commit's moves have taken the
     /// work up to `until`.
     #[inline]
     fn has_time_for(&mut self, id: WatcherId, until: usize, deltas: &mut Deltas) -> bool {
         let watcher = &self.watchers[SlotId(id)];
         if self.is_overdrawn(watcher) && !watcher.evicted {
             self.evict(id, Eviction::Overdrawn, deltas);
-        } else if self.commit_work() > until && !watcher.evicted && !is_shadow(watcher.viewer) {
+        } else if !watcher.evicted
+            && (self.commit_work() > until && !is_shadow(watcher.viewer)
+                || (watcher.payer()).is_some_and(|it| self.delays.is_late(it, self.accounts.now())))
+        {
             self.evict(id, Eviction::Postponed, deltas);
         }
         !self.watchers[SlotId(id)].evicted
@@ -187,7 +207,7 @@ impl Audience {
         for subscription in &mut watcher.subscriptions {
             let is_disturbed = |&topic: &TopicId| anchors.binary_search(&(id, topic)).is_ok();
             let is_disturbed = subscription.topics.iter().any(is_disturbed) && bound.is_ok();
-            hidden.add(subscription, is_disturbed);
+            hidden.add(subscription);
             if !is_disturbed {
                 continue;
             }
@@ -201,15 +221,14 @@ impl Audience {
             bound = subscription
                 .bind(after, &mut self.topics, (watcher.principal.identity, &old))
                 .map(drop);
-            hidden.add(subscription, true);
             self.work += budget.spent();
-            let now = self.accounts.now();
+            let mut unbilled = budget.spent();
             if before.is_none() || before != subscription.fingerprint() || bound.is_err() {
                 billed += budget.charge();
                 bound = bound.and(Budget::check_work(billed, self.limits.commit_work_max));
-            } else if !(watcher.hidden_bindings).try_spend(now, time_of(budget.spent())) {
-                payer.inspect(|&payer| self.accounts.charge(payer, budget.spent()));
+                unbilled = budget.uncharged();
             }
+            payer.inspect(|&it| _ = self.delays.spend(it, self.accounts.now(), unbilled));
         }
         self.bindings += 1;
         let new = held(&watcher.subscriptions);
@@ -354,7 +373,11 @@ impl Audience {
             let copying = (deltas.ops.len() - start) / work::BYTES_PER_ROW;
             self.work += budget.spent();
             self.tried += copying;
-            payer.inspect(|&payer| self.accounts.charge(payer, budget.charge() + copying));
+            if let Some(payer) = payer {
+                self.accounts.charge(payer, budget.charge() + copying);
+                self.delays
+                    .spend(payer, self.accounts.now(), budget.uncharged());
+            }
             self.accounts.find_overdrawn();
             let bytes = deltas.ops.len() - start;
             let checked =

@@ -2,12 +2,15 @@
 
 mod blame;
 mod commit;
+mod delays;
 mod joining;
 mod long_read;
 mod matching;
 mod overlaps;
 mod oversized;
+mod progress;
 mod routing;
+mod scouts;
 mod shift;
 mod subscription;
 mod tries;
@@ -15,7 +18,7 @@ mod tries;
 pub(crate) use long_read::ReadRows;
 pub(crate) use subscription::{Subscription, blame};
 
-use crate::accounts::{Accounts, TIME_SHARE, time_of};
+use crate::accounts::Accounts;
 use crate::alterations::{Alterations, Effect};
 use crate::budget::work;
 use crate::crowds::{Source, TextId};
@@ -24,6 +27,7 @@ use crate::plans::Prepared;
 use crate::read::Snapshot;
 use crate::topics::{Role, Topics};
 use crate::{Deltas, Eviction, Limits, Viewer};
+use delays::Delays;
 use hashbrown::hash_map::Entry;
 use hashbrown::{HashMap, HashSet};
 use long_read::{LongRead, is_shadow};
@@ -36,14 +40,10 @@ use std::sync::Arc;
 use subscription::distinct;
 use tries::rate_of;
 use worldkeep_protocol::{QUERIES_BYTES_MAX, Query, QueryError, QueryErrorKind, QueryId};
-use worldkeep_query::{Catalog, Order, too_large};
+use worldkeep_query::{Catalog, Meter, Order, too_large};
 use worldkeep_schema::limits::{QUERIES_MAX, SNAPSHOT_BYTES_MAX};
-use worldkeep_schema::{Allowance, Codec, ColumnMask, Identity, Principal, TableId};
+use worldkeep_schema::{Codec, ColumnMask, Identity, Principal, TableId};
 use worldkeep_store::{Slab, SlotId};
-
-/// How many requests' worth of binding hidden rows may cause for one viewer, ahead of its share,
-/// before it is billed after all. Only a costly query whose permissions keep changing gets there.
-const UNBILLED_REQUESTS_MAX: usize = 8;
 
 pub(crate) struct Audience {
     pub topics: Topics,
@@ -53,6 +53,7 @@ pub(crate) struct Audience {
     pub work: usize,
     pub tried: usize,
     pub bindings: usize,
+    delays: Delays,
     limits: Limits,
     watchers: Slab<Watcher>,
     by_viewer: HashMap<Viewer, WatcherId>,
@@ -82,14 +83,17 @@ struct Watcher {
     suspended: Box<[(QueryId, Box<[u8]>)]>,
     /// It holds no topics, and its cache is stale.
     evicted: bool,
-    /// For the bindings that hidden rows cause.
-    hidden_bindings: Allowance,
 }
 
 impl Watcher {
     #[inline]
     fn payer(&self) -> Option<Identity> {
         self.is_paced.then_some(self.principal.identity)
+    }
+
+    /// Whether any of its queries reads a table with a rule.
+    fn is_guarded(&self) -> bool {
+        (self.subscriptions.iter()).any(|it| it.fingerprint().is_some())
     }
 
     /// Visits nothing unless it has a payer.
@@ -158,6 +162,7 @@ impl Audience {
             topics: Topics::new(&limits),
             evicted: Vec::new(),
             accounts: Accounts::new(&limits),
+            delays: Delays::new(&limits),
             work: 0,
             tried: 0,
             bindings: 0,
@@ -239,7 +244,7 @@ impl Audience {
                 // request may. The rest then stay uncounted, which is no reason to refuse them.
                 Rows::Count => {
                     let counted = shift.count_rows(snapshot, &mut self.topics);
-                    self.check_size(change.watcher.principal, &shift.new[..counted], 0)?;
+                    self.check_size(change.watcher.principal, &counted, 0)?;
                 }
                 _ => {
                     shift.write_moved_rows(snapshot, &mut self.topics, &[], out);
@@ -264,25 +269,13 @@ impl Audience {
         request: Request,
     ) -> Result<PlannedChange, QueryError> {
         let known = self.watcher(request.viewer);
-        let unbilled = time_of(
-            self.limits
-                .request_work_max
-                .saturating_mul(UNBILLED_REQUESTS_MAX),
-        );
-        let hidden_bindings = known.map_or(Allowance::new(unbilled, TIME_SHARE), |it| {
-            it.hidden_bindings
-        });
         let current = known.filter(|_| request.rows == Rows::Send);
         let old = current.map_or(TopicIds::new(), |watcher| held(&watcher.subscriptions));
         let (kept, mut subscriptions) = merge(current, &request)?;
         let mut limit = None;
         let (mut hidden, mut old_count) = (HiddenTables::default(), 0);
-        for (n, earlier) in current.iter().flat_map(|w| &w.subscriptions).enumerate() {
-            let mut staying = subscriptions[..kept.min(n + 1)].iter().rev();
-            hidden.add(
-                earlier,
-                earlier.fingerprint().is_some() && !staying.any(|s| s.id == earlier.id),
-            );
+        for earlier in current.iter().flat_map(|w| &w.subscriptions) {
+            hidden.add(earlier);
             old_count += earlier.topic_count();
         }
         let is_named = |id| request.drop.contains(id) || request.set.iter().any(|s| s.id == *id);
@@ -306,12 +299,14 @@ impl Audience {
         for next in kept..subscriptions.len() {
             let viewer = (request.principal.identity, &old[..]);
             limit = subscriptions[next].bind(snapshot, &mut self.topics, viewer)?;
-            hidden.add(&subscriptions[next], false);
+            hidden.add(&subscriptions[next]);
             self.check_bytes(held_bytes(&subscriptions[..=next]) + suspended_bytes)?;
         }
         let new = held(&subscriptions);
         let new_count = self.count_topics(&subscriptions)?;
-        (snapshot.budget).spend((old_count + new_count) * work::HELD_TOPIC + subscriptions.len());
+        let holding = (old_count + new_count) * work::HELD_TOPIC + subscriptions.len();
+        let meter = (request.set.first()).map_or(Meter::Open, Subscription::holding_meter);
+        snapshot.budget.spend_on(meter, holding);
         let shift = Shift {
             old: self.staying(&old, &shapes),
             new: self.watched(&new).collect(),
@@ -319,14 +314,8 @@ impl Audience {
             shuffle: self.next_shuffle(snapshot),
         };
         let watcher = Watcher {
-            viewer: request.viewer,
-            principal: request.principal,
-            is_paced: self.limits.paced && !request.principal.admin,
-            rate: 0,
-            subscriptions: subscriptions.into(),
             suspended,
-            evicted: false,
-            hidden_bindings,
+            ..self.new_watcher(&request, subscriptions)
         };
         Ok(PlannedChange {
             watcher,
@@ -334,6 +323,18 @@ impl Audience {
             shapes,
             limit,
         })
+    }
+
+    fn new_watcher(&self, request: &Request, subscriptions: Vec<Subscription>) -> Watcher {
+        Watcher {
+            viewer: request.viewer,
+            principal: request.principal,
+            is_paced: self.limits.paced && !request.principal.admin,
+            rate: 0,
+            subscriptions: subscriptions.into(),
+            suspended: Box::default(),
+            evicted: false,
+        }
     }
 
     /// Those of `held` whose rows a client keeps. It drops a table that changes its shape by itself.
@@ -457,7 +458,11 @@ impl Audience {
             for &topic in &removed {
                 (self.topics).for_each_meter(topic, |meter| accounts.release(meter, payer));
             }
-            let rate = rate_of(&watcher.subscriptions, &self.topics) as u32;
+            // Hidden rows may decide for how long such a shadow lasts, so it costs time instead.
+            let rate = match is_shadow(watcher.viewer) && watcher.is_guarded() {
+                true => 0,
+                false => rate_of(&watcher.subscriptions, &self.topics) as u32,
+            };
             accounts.change_rate(payer, std::mem::replace(&mut watcher.rate, rate), rate);
         }
         let viewer = watcher.viewer;
@@ -500,8 +505,10 @@ impl Audience {
         op_bytes: usize,
     ) -> Result<(), QueryError> {
         at_most(op_bytes, SNAPSHOT_BYTES_MAX, "bytes at once")?;
+        // A sum over a rule's branches would show in how many ways a row is visible.
         let counts = watched
             .iter()
+            .filter(|&&topic| principal.admin || !self.topics.group_of(topic).is_guarded)
             .filter_map(|&topic| self.topics[topic].row_count);
         let rows_max = match principal.admin {
             true => self.limits.rows_max,

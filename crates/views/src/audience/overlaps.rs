@@ -61,21 +61,25 @@ impl Overlaps {
     }
 
     /// Whether `row`, which was found in `own_group`, is in another topic that is `wanted`.
+    /// A selection with links has no row unless it `may_try`, which is told the work so far.
     pub fn any(
         &self,
         snapshot: Snapshot,
         topics: &Topics,
         (table, row, own_group): (&Table, &[u8], GroupId),
-        wanted: impl Fn(TopicId) -> bool,
+        (wanted, may_try): (impl Fn(TopicId) -> bool, impl Fn(TopicId, usize) -> bool),
     ) -> bool {
+        let selects = |snapshot: Snapshot, topic: TopicId| {
+            let selection = topics[topic].selection();
+            (selection.links.is_empty() || may_try(topic, snapshot.budget.spent()))
+                && snapshot.selects(selection, row)
+        };
         let has_row = |snapshot: Snapshot, topic: TopicId| match &topics[topic].subject {
-            Subject::Selection(selection) => snapshot.selects(selection, row),
+            Subject::Selection(_) => selects(snapshot, topic),
             Subject::Ranking(ranking) => {
                 let (contest, boundary) = (&ranking.contest, &ranking.standing.boundary);
                 boundary.admits((table, &contest.order), row, &mut Vec::new())
-                    && topics
-                        .feeds(contest)
-                        .any(|feed| snapshot.selects(feed, row))
+                    && contest.feeds.iter().any(|&feed| selects(snapshot, feed))
             }
         };
         snapshot
@@ -107,7 +111,7 @@ impl Overlaps {
             found
         });
         let price = if found { 0 } else { tried / 2 };
-        snapshot.budget.prepay(price, 2 * price);
+        snapshot.budget.prepay(price);
         found
     }
 }

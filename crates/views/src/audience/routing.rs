@@ -1,14 +1,14 @@
 //! Finds the topics of one group that have a row, and counts that work on their meters.
 //!
-//! Work on a group that reads a table with a rule goes on no meter unless it is long, since the row
-//! may be hidden.
+//! Work on a group that reads a table with a rule is not billed, since the row may be hidden. A long
+//! search there [delays](super::delays) those for whom it is made.
 
 use super::matching::LINK_WORK_PER_ROW;
 use crate::Limits;
-use crate::budget::{Budget, work};
+use crate::budget::{Budget, SHORT_WORK_MAX, work};
 use crate::deltas::{Sides, TopicId};
 use crate::meter::Meter;
-use crate::read::{PREPAID_ROWS_MAX, Snapshot};
+use crate::read::Snapshot;
 use crate::topics::{Fit, GroupId, Topics};
 use foldhash::fast::FixedState;
 use hashbrown::HashSet;
@@ -40,6 +40,8 @@ pub(super) struct Router<'a, 'b> {
     long_work_left: Cell<usize>,
     /// For the accounts to take.
     pub readings: RefCell<SmallVec<[(Meter, usize); 4]>>,
+    /// The same for long searches that may have met hidden rows.
+    pub hidden_readings: RefCell<Vec<(Meter, usize)>>,
     /// Too much had to be read to keep the topics with these meters exact.
     pub broken: RefCell<SmallVec<[Meter; 1]>>,
     /// Of searches, and of all else.
@@ -57,6 +59,7 @@ impl<'a, 'b> Router<'a, 'b> {
             search_work_max: limits.commit_work_max,
             long_work_left: Cell::new(limits.commit_work_max.saturating_mul(LONG_SEARCHES_MAX)),
             readings: RefCell::default(),
+            hidden_readings: RefCell::default(),
             broken: RefCell::default(),
             searched: Cell::new(0),
             tried: Cell::new(0),
@@ -204,7 +207,7 @@ impl<'a, 'b> Router<'a, 'b> {
     }
 
     pub fn sure_work(&self, rows: usize) -> usize {
-        PREPAID_ROWS_MAX.min(self.search_work_max) + rows * LINK_WORK_PER_ROW
+        SHORT_WORK_MAX.min(self.search_work_max) + rows * LINK_WORK_PER_ROW
     }
 
     /// Takes from what is left for long work, and returns whether there was enough.
@@ -222,10 +225,12 @@ impl<'a, 'b> Router<'a, 'b> {
     /// player from holding the thread for free.
     pub fn count_search(&self, (meter, is_guarded): (Meter, bool), work: usize) {
         let is_free = is_guarded || self.work() < self.unmetered_until;
-        let work = work.saturating_sub(usize::from(is_free) * PREPAID_ROWS_MAX);
-        self.readings
-            .borrow_mut()
-            .extend((work > 0).then_some((meter, work)));
+        let work = work.saturating_sub(usize::from(is_free) * SHORT_WORK_MAX);
+        match is_guarded {
+            _ if work == 0 => {}
+            true => self.hidden_readings.borrow_mut().push((meter, work)),
+            false => self.readings.borrow_mut().push((meter, work)),
+        }
     }
 
     #[inline]

@@ -27,24 +27,18 @@ pub(super) struct Shift {
 #[derive(Default)]
 pub(super) struct HiddenTables {
     tables: SmallVec<[TableId; 8]>,
-    /// The work that the queries' prices have paid for.
-    covered: usize,
 }
 
 impl HiddenTables {
-    /// `is_read` is whether the query's rows may be read, without being paid for again.
     #[inline]
-    pub fn add(&mut self, subscription: &Subscription, is_read: bool) {
-        if let Some((table, covered)) = subscription.hidden_reading() {
-            self.covered += if is_read { covered } else { 0 };
-            if !self.tables.contains(&table) {
-                self.tables.push(table);
-            }
+    pub fn add(&mut self, subscription: &Subscription) {
+        let plan = &subscription.prepared.plan;
+        if subscription.fingerprint().is_some()
+            && plan.hides_rows()
+            && !self.tables.contains(&plan.table())
+        {
+            self.tables.push(plan.table());
         }
-    }
-
-    pub fn covered(&self) -> usize {
-        self.covered
     }
 
     #[inline]
@@ -75,7 +69,6 @@ impl Shift {
         (out, room): (&mut Vec<u8>, usize),
     ) {
         let bytes_max = out.len() + room;
-        snapshot.budget.prepay(0, self.hidden.covered);
         let mut known: SmallVec<[(TableId, Overlaps); 4]> = SmallVec::new();
         let removed = lacking(&self.old, &self.new).map(|topic| (topic, false));
         let added = lacking(&self.new, &self.old).map(|topic| (topic, true));
@@ -172,7 +165,13 @@ impl Shift {
                 .binary_search_by(|(_, other)| (*other).cmp(row))
                 .is_ok();
             // A touched row is tried too, since another player's topic may have had it touched.
-            if (alone || !overlaps.any(snapshot, topics, (table, row, own_group), reports))
+            if (alone
+                || !overlaps.any(
+                    snapshot,
+                    topics,
+                    (table, row, own_group),
+                    (reports, |_, _| true),
+                ))
                 && !is_touched
             {
                 write(row, added, out);
@@ -214,10 +213,13 @@ impl Shift {
         written
     }
 
-    /// Counts the rows of the new topics. Returns for how many of them the budget was enough.
-    pub fn count_rows(&self, snapshot: Snapshot, topics: &mut Topics) -> usize {
-        let count_one = |&&topic: &&TopicId| {
-            let meter = self.hidden.meter(topics.group_of(topic).form.table);
+    /// Counts the rows of the new topics. Returns those for which the budget was enough.
+    pub fn count_rows(&self, snapshot: Snapshot, topics: &mut Topics) -> TopicIds {
+        let meter_of = |topic| self.hidden.meter(topics.group_of(topic).form.table);
+        let mut all = Vec::from_iter(self.new.iter().map(|&topic| (topic, meter_of(topic))));
+        // Hidden rows must not decide how many of the others are counted.
+        all.sort_by_key(|(_, meter)| *meter != Meter::Open);
+        let count_one = |&(topic, meter): &(TopicId, Meter)| {
             let mut count = 0;
             snapshot.on(meter, |snapshot| {
                 match (&topics[topic].subject, topics[topic].row_count) {
@@ -241,7 +243,10 @@ impl Shift {
             }
             is_counted
         };
-        self.new.iter().take_while(count_one).count()
+        all.into_iter()
+            .take_while(count_one)
+            .map(|(topic, _)| topic)
+            .collect()
     }
 }
 

@@ -5,15 +5,18 @@ use super::tries::Tries;
 use crate::budget::work;
 use crate::deltas::TopicId;
 use crate::plans::Prepared;
-use crate::read::Snapshot;
+use crate::read::{Search, Snapshot};
 use crate::topics::{Contest, Role, Topics};
 use foldhash::quality::FixedState;
 use hashbrown::HashSet;
 use smallvec::{Array, SmallVec};
+use std::cell::{LazyCell, RefCell};
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use worldkeep_protocol::{Query, QueryError, QueryId};
-use worldkeep_query::{AnchorRows, Anchors, Bound, Filter, HiddenSearch, Meter, Order, Selection};
+use worldkeep_query::{
+    AnchorRows, AnchorSelections, Anchors, Bound, Filter, HiddenSearch, Meter, Order, Selection,
+};
 use worldkeep_schema::{Codec, ColumnMask, DecodeError, Identity, Reader, TableId, Value};
 
 /// The places of this many topics are fetched side by side, before any is looked up.
@@ -41,8 +44,6 @@ pub(crate) struct Subscription {
 struct Guarded {
     topic_count: usize,
     tries: SmallVec<[Tries; 2]>,
-    /// The work of reading its rows, which has been paid for.
-    covered: usize,
     /// As in [`Bound::fingerprint`].
     fingerprint: u64,
 }
@@ -123,11 +124,21 @@ impl Subscription {
         self.guarded.as_ref().map_or(&[], |guarded| &guarded.tries)
     }
 
-    /// Its table, if finding its rows may meet hidden ones, and the work that its price covered.
-    #[inline]
-    pub fn hidden_reading(&self) -> Option<(TableId, usize)> {
-        let (guarded, plan) = (self.guarded.as_ref()?, &self.prepared.plan);
-        plan.hides_rows().then(|| (plan.table(), guarded.covered))
+    /// For the work of keeping it. Hidden rows may decide whether a one-off query has to be kept.
+    pub fn holding_meter(&self) -> Meter {
+        match self.is_one_off && self.prepared.plan.has_rules() {
+            true => Meter::Hidden,
+            false => Meter::Open,
+        }
+    }
+
+    /// One that only holds `topics`, which count toward no limit.
+    pub fn holding(&self, topics: TopicIds) -> Subscription {
+        Subscription {
+            topics: distinct(topics)[..].into(),
+            guarded: Some(Box::default()),
+            ..self.clone()
+        }
     }
 
     /// It then costs nothing.
@@ -152,14 +163,12 @@ impl Subscription {
             forms: (0, None),
             guarded: Guarded::default(),
         };
-        let covered_before = snapshot.budget.covered();
         let bound = self.find_topics(&mut follower, viewer);
         let limit = bound.map_err(|error| blame(self.id, error))?;
         self.topic_bytes = follower.bytes.try_into().unwrap_or(u32::MAX);
         self.forms_max = follower.forms.0.try_into().unwrap_or(u16::MAX);
         self.topics = distinct(follower.found)[..].into();
         if self.prepared.plan.has_rules() {
-            follower.guarded.covered = snapshot.budget.covered() - covered_before;
             **self.guarded.get_or_insert_default() = follower.guarded;
         }
         Ok(limit)
@@ -171,7 +180,8 @@ impl Subscription {
         viewer: Identity,
     ) -> Result<Option<(usize, Order)>, QueryError> {
         let (plan, snapshot) = (&self.prepared.plan, follower.snapshot);
-        (snapshot.budget).spend(self.parameters.len() / DECODED_BYTES_PER_STEP);
+        let decoding = self.parameters.len() / DECODED_BYTES_PER_STEP;
+        snapshot.budget.spend_on(self.holding_meter(), decoding);
         let Bound {
             selections,
             mut limit,
@@ -183,31 +193,28 @@ impl Subscription {
         } else {
             Meter::Open
         };
-        snapshot.on(meter, |snapshot| {
-            match limit.take_if(|_| !self.is_one_off) {
-                None => follower.add_all((snapshot, meter), Role::Rows(plan.columns()), selections),
-                Some((0, _)) => {}
-                Some((limit, order)) => {
-                    let first = follower.found.len();
-                    follower.add_all((snapshot, meter), Role::Feed, selections);
-                    let (mut seen, found) = (HashSet::new(), follower.found[first..].iter());
-                    let contest = Contest {
-                        table: plan.table(),
-                        feeds: found.copied().filter(|&feed| seen.insert(feed)).collect(),
-                        order,
-                        limit,
-                    };
-                    if !snapshot.budget.is_exhausted() {
-                        let ranking = (follower.topics).ranking(
-                            snapshot,
-                            (plan.columns(), contest),
-                            follower.held,
-                        );
-                        follower.found.extend(ranking);
-                    }
-                }
+        let first = follower.found.len();
+        let add_all = |role| {
+            snapshot.paid_on(meter, |snapshot| {
+                follower.add_all((snapshot, meter), role, selections)
+            });
+        };
+        match limit.take_if(|_| !self.is_one_off) {
+            None => add_all(Role::Rows(plan.columns())),
+            Some((0, _)) => {}
+            Some((limit, order)) => {
+                add_all(Role::Feed);
+                let (mut seen, found) = (HashSet::new(), follower.found[first..].iter());
+                let contest = Contest {
+                    table: plan.table(),
+                    feeds: found.copied().filter(|&feed| seen.insert(feed)).collect(),
+                    order,
+                    limit,
+                };
+                snapshot.budget.check()?;
+                follower.add_ranking(meter, plan.columns(), contest);
             }
-        });
+        }
         snapshot.budget.check().map(|()| limit)
     }
 }
@@ -242,6 +249,26 @@ impl Follower<'_, '_, '_> {
         }
     }
 
+    fn add_ranking(&mut self, meter: Meter, columns: ColumnMask, contest: Contest) {
+        if meter != Meter::Open
+            && let Some(known) = self.topics.known_ranking(columns, &contest)
+        {
+            return self.found.push(known);
+        }
+        let topics = RefCell::new(&mut *self.topics);
+        let search = || Search {
+            selections: topics.borrow().feeds(&contest).cloned().collect(),
+            first: Some((
+                contest.order.clone(),
+                contest.limit + Contest::SPARE_ROWS_MAX,
+            )),
+        };
+        let ranking = self.snapshot.search(meter, search, |snapshot, found| {
+            (topics.borrow_mut()).ranking(snapshot, (columns, contest.clone()), (self.held, found))
+        });
+        self.found.extend(ranking.flatten());
+    }
+
     /// Follows the partners that a selection's rows may have, or those of its one row.
     fn add_partners(&mut self, on: (Snapshot, Meter), selection: &Selection, is_one: bool) {
         let (snapshot, filter) = (on.0, &selection.filter);
@@ -271,29 +298,36 @@ impl Follower<'_, '_, '_> {
 impl<'a> Anchors<'a> for Follower<'a, '_, '_> {
     fn read(
         &mut self,
-        mut selection: Selection,
-        mut used: ColumnMask,
+        selections: AnchorSelections,
+        used: ColumnMask,
         meter: Meter,
     ) -> Result<AnchorRows<'a>, QueryError> {
-        let rows = self.snapshot.on(meter, |snapshot| {
-            let rows = snapshot.rows_of(&selection);
-            if !selection.links.is_empty() {
-                // Following a row that a rule's link hides would show when it passes the filter.
-                let may_be_hidden = meter == Meter::Hidden
-                    && rows.is_empty()
-                    && selection.links.iter().any(|link| link.kind.of_rule);
-                let table = snapshot.catalog.table(selection.filter.table);
-                let is_one = table.is_identified_by(selection.filter.equal) && !may_be_hidden;
-                self.add_partners((snapshot, meter), &selection, is_one);
-                (selection.links.iter()).for_each(|link| used.0 |= link.columns().0.0);
-                // Its partners change with the row, even while it has none.
-                if is_one {
-                    selection.links = Box::default();
+        let rows = self.snapshot.followed_rows(&selections, meter);
+        let visible = LazyCell::new(|| HashSet::<&[u8]>::from_iter(rows.iter().copied()));
+        self.snapshot.paid_on(meter, |snapshot| {
+            for mut selection in selections {
+                let mut used = used;
+                if !selection.links.is_empty() {
+                    let (filter, links) = (&selection.filter, &selection.links);
+                    let table = snapshot.catalog.table(filter.table);
+                    // Following a row that a rule's link hides would show when it passes the filter.
+                    let may_be_hidden = || {
+                        meter == Meter::Hidden
+                            && links.iter().any(|link| link.kind.of_rule)
+                            && !snapshot.scan(filter).any(|row| visible.contains(row))
+                    };
+                    let is_one = table.is_identified_by(filter.equal) && !may_be_hidden();
+                    self.add_partners((snapshot, meter), &selection, is_one);
+                    links.iter().for_each(|link| used.0 |= link.columns().0.0);
+                    // Its partners change with the row, even while it has none.
+                    if is_one {
+                        selection.links = Box::default();
+                    }
                 }
+                self.add((snapshot, meter), anchor(used, meter), selection);
             }
-            self.add((snapshot, meter), anchor(used, meter), selection);
-            rows
         });
+        drop(visible);
         self.snapshot.budget.check().map(|()| rows)
     }
 

@@ -9,7 +9,7 @@ use crate::topics::Topics;
 use hashbrown::{HashMap, HashSet};
 use worldkeep_schema::TableId;
 
-const FREE_TRIES: usize = 64;
+pub(super) const FREE_TRIES: usize = 64;
 
 /// The selections under one key of one form, which a row with that key is tried against.
 #[derive(Clone, Copy)]

@@ -5,7 +5,6 @@
 //! they are read from the last to the first.
 
 use super::Snapshot;
-use super::guesses::searched_filter;
 use super::path::{self, KeyRange};
 use crate::budget::work;
 use std::ops::Bound::{Excluded, Included};
@@ -55,7 +54,13 @@ impl Cursor {
         let stored = snapshot.stored(table);
         let rest = match path::narrowest(stored, table, &filter) {
             _ if table.holds_events() => Rest::Nothing,
-            _ if path::by_rule_index(stored, table, &filter).is_some() => Rest::Few,
+            _ if let Some((index, key)) = path::by_rule_index(stored, table, &filter) => {
+                Rest::Group {
+                    index,
+                    key: key.to_vec(),
+                    count: usize::MAX,
+                }
+            }
             None => Rest::SlotsBelow(stored.slot_count()),
             Some(path) if path.ordered => {
                 Rest::range(KeyRange::new(table, path, &filter), path, false)
@@ -78,12 +83,9 @@ impl Cursor {
         (order, count): (&Order, usize),
     ) -> Option<(Cursor, Vec<u16>)> {
         let walk = snapshot.best_walk(selection, order, count)?;
-        let filter = searched_filter(selection).into_owned();
+        let filter = selection.filter.clone();
         let range = KeyRange::new(snapshot.catalog.table(filter.table), walk.path, &filter);
-        let rest = match snapshot.skips_path(&selection.filter, &selection.links, walk.path) {
-            true => Rest::Nothing,
-            false => Rest::range(range, walk.path, walk.descending),
-        };
+        let rest = Rest::range(range, walk.path, walk.descending);
         Some((Cursor { filter, rest }, walk.columns))
     }
 

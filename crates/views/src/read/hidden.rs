@@ -1,89 +1,70 @@
 //! Keeps rows that may be hidden out of what a reader is charged, and out of its refusals.
 //!
-//! A search that may pass over such rows is paid for beforehand, at a price that depends only on
-//! the query and on its tables' rough sizes. It then runs apart, and only the rows that it returns
-//! are charged. On a small table the price covers all that the search can cost. On a large one the
-//! rest must be bounded too, so it has a limit of its own, which is drawn at random: no query can
-//! then be padded until one row tips it over.
+//! A search that may pass over such rows runs apart, and only the rows that it returns are charged.
+//! Its own work costs nothing but time. So much of it can be done at once, and then the request is
+//! *cut*: it has no result, and must be done in slices, where that work has no limit.
 
-use super::{Snapshot, path};
+use super::Snapshot;
 use crate::budget::{Budget, work};
-use foldhash::fast::FixedState;
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use std::cell::{Cell, RefCell};
 use worldkeep_protocol::QueryError;
-use worldkeep_query::{Filter, HiddenSearch, Key, Meter, Path};
-use worldkeep_schema::{ColumnMask, TableId};
+use worldkeep_query::{AnchorRows, HiddenSearch, Key, Meter, Order, Selection, too_large};
 
-/// A price covers this many rows at most. As much work is never charged for at all.
-pub(crate) const PREPAID_ROWS_MAX: usize = 1024;
-/// Prices stand for more work than they are, but never let a reader pass this many times its limit.
-const COVERED_LIMITS_MAX: usize = 4;
-/// Smaller tables all count as this large.
-const ROUGH_ROWS_MIN: usize = 16;
+/// More work than can be done, with room to add to it.
+const UNLIMITED: usize = usize::MAX >> 16;
 /// Of each selection. It covers making its topic, which mostly exists already.
 const SELECTION_PRICE: usize = work::LOOKUP + 4;
-const SELECTION_COVER: usize = 2 * work::TOPIC;
-/// Of binding a rule, unless that takes more than [`PREPAID_ROWS_MAX`].
+/// Of binding a rule, unless that handles more values than the second.
 const RULE_PRICE: usize = 64;
-/// A request may try one row this many times at the usual price. Each further try pays as if for
-/// [`REPEAT_ROWS`] rows, so that no row can be made a telling part of the limit.
-const FREE_REPEATS: usize = 64;
-const REPEAT_ROWS: usize = 256;
+const PLAIN_RULE_STEPS_MAX: usize = 1024;
+/// One row's joins are tried at once. The partners that they could pass may come to this many
+/// rows, or to so many times the largest of their tables.
+const PARTNERS_MAX: usize = 1 << 22;
+const PARTNER_TABLES_MAX: usize = 4;
+const SORTED_IN_PLACE_MAX: usize = 1024;
+
+/// Rows that a binding needs: all that any of the selections has, or the first so many.
+#[derive(Clone, Eq, Hash, PartialEq)]
+pub(crate) struct Search {
+    pub selections: Vec<Selection>,
+    pub first: Option<(Order, usize)>,
+}
+
+/// The primary keys of the rows that searches have at the latest offset, in their order.
+pub(crate) type Found = HashMap<Search, Vec<Key>>;
 
 /// One budget's work on rows that may be hidden.
 #[derive(Default)]
 pub(crate) struct HiddenWork {
-    /// Makes the limit differ between two requests at one offset.
-    salt: u64,
-    /// The world's, once there is enough work for a draw to matter.
-    checksum: Cell<u64>,
+    /// How much more searching can be done at once.
+    left: Cell<usize>,
+    done: Cell<usize>,
+    /// What was spent openly without being work.
     prepaid: Cell<usize>,
     /// What was charged for work that other viewers' topics saved.
     saved: Cell<usize>,
-    /// The work that the prices stand for.
-    covered: Cell<usize>,
-    done: Cell<usize>,
-    /// On the rule that is being bound.
+    /// The steps of the rule that is being bound.
     rule: Cell<usize>,
-    /// Searches under different keys of an index meet different rows, so one payment covers them
-    /// all. Each further search under the same key needs another.
-    indexes: RefCell<HashMap<(TableId, Option<usize>), Searches, FixedState>>,
+    is_cut: Cell<bool>,
+    /// Set while a long read is bound, whose searches can be done in slices beforehand.
+    scouting: RefCell<Option<Box<Scouting>>>,
 }
 
 #[derive(Default)]
-struct Searches {
-    /// How many there are under each key, with the copies that a rule makes and without.
-    by_key: HashMap<Key, (usize, usize)>,
-    /// The most under any one key.
-    repeats: usize,
-    /// The highest of any of them.
-    price: usize,
-    /// The same without the copies that a rule makes, of which a row passes one at most.
-    most_tries: usize,
-    try_price: usize,
-}
-
-impl Searches {
-    fn paid(&self) -> usize {
-        self.repeats * self.price + self.most_tries.saturating_sub(FREE_REPEATS) * self.try_price
-    }
-}
-
-/// Within a factor of two of `work`.
-fn rough(work: usize) -> usize {
-    work.next_power_of_two() * 3 / 4
-}
-
-fn work_per_row(tests: usize, links: usize) -> usize {
-    1 + tests / 3 + links * (work::LOOKUP + 1)
+pub(crate) struct Scouting {
+    found: Found,
+    /// Those of `found` that the binding took.
+    pub used: Vec<Search>,
+    /// Those that it went on without. Unless there are none, its outcome is void.
+    pub wanted: Vec<Search>,
 }
 
 impl HiddenWork {
     #[inline]
-    pub fn new(salt: u64) -> HiddenWork {
+    pub fn new(at_once: usize) -> HiddenWork {
         HiddenWork {
-            salt,
+            left: Cell::new(at_once.min(UNLIMITED)),
             ..HiddenWork::default()
         }
     }
@@ -97,58 +78,13 @@ impl HiddenWork {
     pub fn done(&self) -> usize {
         self.done.get()
     }
-
-    #[inline]
-    pub fn covered(&self) -> usize {
-        self.covered.get()
-    }
-
-    /// What the prices did not cover. `charged` includes the rows that were found, and so covers
-    /// finding them.
-    #[inline]
-    pub fn rough_excess(&self, charged: usize) -> usize {
-        let covered = PREPAID_ROWS_MAX + self.covered() + 2 * (charged - self.prepaid());
-        let Some(excess) = self.done().checked_sub(covered).filter(|&work| work > 0) else {
-            return 0;
-        };
-        // A query can be padded up to any fixed point at which the rounding turns, so that is drawn.
-        let below = 1 << excess.ilog2();
-        let is_up = self.draws().fork().usize(..below) < excess - below;
-        below << usize::from(is_up)
-    }
-
-    /// No player knows the checksum, and a simulation can repeat it.
-    fn draws(&self) -> fastrand::Rng {
-        fastrand::Rng::with_seed(self.checksum.get() ^ self.salt)
-    }
-
-    /// Notes the searches of one filter, and returns what is owed for them.
-    fn owed(
-        &self,
-        (index, key): ((TableId, Option<usize>), Key),
-        search: &HiddenSearch,
-        price: usize,
-    ) -> usize {
-        let mut indexes = self.indexes.borrow_mut();
-        let searches = indexes.entry(index).or_default();
-        let paid = searches.paid();
-        let (count, tries) = searches.by_key.entry(key).or_default();
-        (*count, *tries) = (*count + search.copies, *tries + search.own_copies);
-        searches.repeats = searches.repeats.max(*count);
-        searches.most_tries = searches.most_tries.max(*tries);
-        searches.price = searches.price.max(price);
-        let try_price = REPEAT_ROWS * work_per_row(search.tests, search.rule_links);
-        searches.try_price = searches.try_price.max(try_price.saturating_sub(price));
-        searches.paid() - paid
-    }
 }
 
 impl Budget {
-    /// Pays `price` for `covered` work that will be done apart.
-    pub fn prepay(&self, price: usize, covered: usize) {
+    /// Pays openly for work that is done apart.
+    pub fn prepay(&self, price: usize) {
         if let Some(hidden) = &self.hidden {
-            hidden.prepaid.set(hidden.prepaid() + price);
-            hidden.covered.set(hidden.covered() + covered);
+            hidden.prepaid.update(|prepaid| prepaid + price);
             self.spend(price);
         }
     }
@@ -156,7 +92,7 @@ impl Budget {
     /// Charges for work that another viewer's topic saved. Hidden rows may decide what others watch.
     #[inline]
     pub fn charge_as_unshared(&self, work: usize) {
-        (self.hidden.iter()).for_each(|hidden| hidden.saved.set(hidden.saved.get() + work));
+        (self.hidden.iter()).for_each(|hidden| hidden.saved.update(|saved| saved + work));
         self.spend(work);
     }
 
@@ -165,146 +101,176 @@ impl Budget {
         self.hidden.as_ref().map_or(0, |hidden| hidden.saved.get())
     }
 
-    /// The work that has been paid for so far.
     #[inline]
-    pub fn covered(&self) -> usize {
-        self.hidden.as_ref().map_or(0, HiddenWork::covered)
+    pub fn hidden_work(&self) -> usize {
+        self.hidden.as_ref().map_or(0, HiddenWork::done)
+    }
+
+    /// Whether it was exhausted by searching, rather than by what it is charged for.
+    #[inline]
+    pub fn is_cut(&self) -> bool {
+        self.hidden.as_ref().is_some_and(|it| it.is_cut.get())
     }
 
     #[inline]
     pub fn spend_on(&self, meter: Meter, work: usize) {
         match (meter, &self.hidden) {
             (Meter::Open, _) | (_, None) => drop(self.spend(work)),
-            (Meter::Hidden, Some(hidden)) => hidden.done.set(hidden.done() + work),
-            (Meter::Rule, Some(hidden)) => hidden.rule.set(hidden.rule.get() + work),
+            (Meter::Hidden, Some(hidden)) => hidden.done.update(|done| done + work),
+            (Meter::Rule, Some(hidden)) => hidden.rule.update(|rule| rule + work),
         }
     }
 
-    /// Charges for binding one rule. No query can add to that work, so none can measure it finely.
+    /// Charges for the values that one rule yields, to within a factor of two. No query adds to them.
     pub fn close_rule(&self) -> Result<(), QueryError> {
         if let Some(hidden) = &self.hidden {
-            let work = hidden.rule.take();
-            hidden.done.set(hidden.done() + work);
-            self.prepay(
-                if work > PREPAID_ROWS_MAX {
-                    rough(work)
-                } else {
-                    RULE_PRICE
-                },
-                work,
-            );
+            let steps = hidden.rule.take();
+            self.spend_on(Meter::Hidden, steps);
+            self.prepay(match steps > PLAIN_RULE_STEPS_MAX {
+                true => steps.next_power_of_two() * 3 / 4,
+                false => RULE_PRICE,
+            });
         }
         self.check()
+    }
+
+    /// Runs the binding of a long read, which may search for `at_once` besides what was `found`.
+    /// If it wants any more searches, none of it is charged.
+    pub fn scouting<T>(
+        &self,
+        (found, at_once): (Found, usize),
+        bind: impl FnOnce() -> T,
+    ) -> (T, Scouting) {
+        let Some(hidden) = &self.hidden else {
+            return (bind(), Scouting::default());
+        };
+        let before = (self.open_spent(), hidden.prepaid(), hidden.saved.get());
+        hidden.left.set(at_once);
+        hidden.scouting.replace(Some(Box::new(Scouting {
+            found,
+            ..Scouting::default()
+        })));
+        let bound = bind();
+        let scouting = *hidden.scouting.take().expect("just set");
+        hidden.left.set(UNLIMITED);
+        if !scouting.wanted.is_empty() {
+            self.spend_on(Meter::Hidden, self.refund_to(before.0));
+            hidden.prepaid.set(before.1);
+            hidden.saved.set(before.2);
+        }
+        (bound, scouting)
     }
 }
 
 impl<'a> Snapshot<'a, '_> {
-    /// Runs `read` with its work on `meter`. If that runs out, this budget is exhausted too.
+    /// Runs `read` with its work on `meter`. If that is too much at once, this budget is cut.
     #[inline]
     pub fn on<T>(self, meter: Meter, read: impl FnOnce(Snapshot<'a, '_>) -> T) -> T {
-        let Some(hidden) = self.budget.hidden.as_ref().filter(|_| meter != Meter::Open) else {
-            return read(self);
-        };
-        let limit = self.budget.limit();
-        let covered = hidden
-            .covered()
-            .min(limit.saturating_mul(COVERED_LIMITS_MAX));
-        let surely_allowed = (PREPAID_ROWS_MAX + covered).saturating_add(limit);
-        let most = surely_allowed.saturating_add(limit);
-        let left = most.saturating_sub(hidden.done() + hidden.rule.get());
-        let apart = Budget::with(if self.budget.is_exhausted() { 0 } else { left }, None);
-        let result = read(self.spending(&apart));
-        self.budget.spend_on(meter, apart.spent());
-        if hidden.done() > PREPAID_ROWS_MAX && hidden.checksum.get() == 0 {
-            hidden.checksum.set(self.world.checksum());
-        }
-        let drawn = || hidden.draws().usize(..=limit);
-        let beyond = hidden.done().saturating_sub(surely_allowed);
-        if apart.is_exhausted() && !self.budget.is_exhausted() || beyond > 0 && beyond > drawn() {
-            self.budget.exhaust();
+        let (result, is_whole) = self.try_on(meter, read);
+        if !is_whole {
+            self.cut();
         }
         result
     }
 
-    /// Pays for making the selections of `search`, and for reading them.
-    pub fn prepay(self, search: &HiddenSearch) -> Result<(), QueryError> {
-        let Some(hidden) = &self.budget.hidden else {
-            return Ok(());
-        };
-        let count = search.filters.len() * search.copies;
-        let links = search.links.len() * work::LOOKUP;
-        (self.budget).prepay(
-            count * (SELECTION_PRICE + links),
-            count * (SELECTION_COVER + links) * search.spare,
-        );
-        let table = self.catalog.table(search.filters[0].table);
-        // Only its form is used, to tell which indexes the real searches may take.
-        let form = Filter {
-            equal: ColumnMask(search.filters[0].equal.0 | search.rule_columns.0),
-            ..search.filters[0].clone()
-        };
-        let Some(price) = self.price_of_passing(search, &form) else {
-            return self.budget.check();
-        };
-        let keys_in = |path: Option<&Path>| {
-            let known = path.map_or(&[][..], |p| &p.columns[..p.known_prefix(form.equal)]);
-            let key = |filter: &Filter| {
-                let values = known
-                    .iter()
-                    .filter_map(|&c| filter.value_of(table, c.into()));
-                Key::from_iter(values.flatten().copied())
-            };
-            (
-                path.and_then(|path| path.index),
-                Vec::from_iter(search.filters.iter().map(key)),
-            )
-        };
-        let bounds = path::bounds(table, &form).into_iter().map(keys_in);
-        let most_keys = bounds.max_by_key(|(_, keys)| HashSet::<_>::from_iter(keys).len());
-        let (index, keys) = most_keys.expect("some way to search");
-        let owing = |key| hidden.owed(((form.table, index), key), search, price);
-        let owed: usize = keys.into_iter().map(owing).sum();
-        // Some of the searches may take a range, or sort what they find.
-        let passes = match search.is_sorted {
-            true => 1 + work::SORTED_ROW + 2,
-            false => search
-                .filters
-                .len()
-                .min(1 + PREPAID_ROWS_MAX / path::FEW_ROWS),
-        };
-        self.budget.prepay(owed, owed * passes * search.spare);
-        self.budget.check()
-    }
-
-    /// Of the rows that one search may meet and not return. `None` if it meets none.
-    fn price_of_passing(self, search: &HiddenSearch, form: &Filter) -> Option<usize> {
-        let table = self.catalog.table(form.table);
-        let is_one = table.is_identified_by(form.equal);
-        let is_plain = search.tests == 0 && search.links.is_empty();
-        if table.holds_events()
-            || is_plain && (is_one || !search.is_sorted) && path::is_keyed(table, form)
-        {
-            return None;
+    /// The same for work whose amount a price bounds, and which is never cut.
+    #[inline]
+    pub fn paid_on<T>(self, meter: Meter, work: impl FnOnce(Snapshot<'a, '_>) -> T) -> T {
+        if meter == Meter::Open || self.budget.hidden.is_none() {
+            return work(self);
         }
-        let least = work_per_row(search.tests, search.links.len());
-        // Testing a row costs by its width, which no rough size bounds. Looking up its partners does not.
-        let width = match search.tests {
-            0 => 0,
-            tests => PREPAID_ROWS_MAX * work_per_row(tests, 0),
-        };
-        let crowded = search.links.iter().filter(|(_, is_unique)| !is_unique);
-        let partners: usize = crowded.map(|&(far, _)| self.rough_rows(far)).sum();
-        let rows = if is_one {
-            1
-        } else {
-            self.rough_rows(form.table)
-        };
-        Some((rows * (least + partners) + width).min(PREPAID_ROWS_MAX * least))
+        let apart = Budget::with(UNLIMITED, None);
+        let result = work(self.spending(&apart));
+        self.budget.spend_on(Meter::Hidden, apart.spent());
+        result
     }
 
-    pub fn rough_rows(self, table: TableId) -> usize {
-        let stored = self.stored(self.catalog.table(table));
-        stored.len().next_power_of_two().max(ROUGH_ROWS_MIN)
+    /// Runs `read`, for which the rows of `search` suffice. It is given them if they were found in
+    /// slices. `None` if it was too long, and is to be done so or has cut this budget.
+    #[inline]
+    pub fn search<T>(
+        self,
+        meter: Meter,
+        search: impl Fn() -> Search,
+        read: impl FnOnce(Snapshot<'a, '_>, Option<&[&'a [u8]]>) -> T,
+    ) -> Option<T> {
+        let hidden = self.budget.hidden.as_ref().filter(|_| meter != Meter::Open);
+        let mut scouting = hidden.map(|hidden| hidden.scouting.borrow_mut());
+        let mut scouting = scouting.as_mut().and_then(|it| it.as_deref_mut());
+        if let Some(scouting) = scouting.as_mut().filter(|it| !it.found.is_empty())
+            && let Some((search, keys)) = scouting.found.get_key_value(&search())
+        {
+            let stored = || self.stored(self.catalog.table(search.selections[0].filter.table));
+            let row = |key: &Key| {
+                stored()
+                    .get(key)
+                    .expect("commits keep what was found exact")
+            };
+            let rows = Vec::from_iter(keys.iter().map(row));
+            scouting.used.push(search.clone());
+            self.budget.spend_on(Meter::Hidden, rows.len());
+            return Some(self.paid_on(meter, |apart| read(apart, Some(&rows))));
+        }
+        let (result, is_whole) = self.try_on(meter, |apart| read(apart, None));
+        match (is_whole, scouting) {
+            (true, _) => {}
+            (false, Some(scouting)) => scouting.wanted.push(search()),
+            (false, None) => self.cut(),
+        }
+        is_whole.then_some(result)
+    }
+
+    /// The rows that a binding follows. They are left out if the search was too long.
+    #[inline]
+    pub fn followed_rows(self, selections: &[Selection], meter: Meter) -> AnchorRows<'a> {
+        let search = || Search {
+            selections: selections.to_vec(),
+            first: None,
+        };
+        let rows = self.search(meter, search, |apart, found| {
+            found.map_or_else(|| apart.rows_of(selections), AnchorRows::from_slice)
+        });
+        rows.unwrap_or_default()
+    }
+
+    /// Also returns false if `read` was stopped for its hidden work.
+    #[inline]
+    fn try_on<T>(self, meter: Meter, read: impl FnOnce(Snapshot<'a, '_>) -> T) -> (T, bool) {
+        let Some(hidden) = self.budget.hidden.as_ref().filter(|_| meter != Meter::Open) else {
+            return (read(self), true);
+        };
+        let is_over = self.budget.is_exhausted();
+        let apart = Budget::with(if is_over { 0 } else { hidden.left.get() }, None);
+        let result = read(self.spending(&apart));
+        hidden
+            .left
+            .update(|left| left.saturating_sub(apart.spent()));
+        self.budget.spend_on(Meter::Hidden, apart.spent());
+        (result, is_over || !apart.is_exhausted())
+    }
+
+    fn cut(self) {
+        if let Some(hidden) = &self.budget.hidden {
+            hidden.is_cut.set(true);
+            self.budget.prepay(self.budget.left() + 1);
+        }
+    }
+
+    /// Pays for making the selections of `search`, and refuses it if no slice could bound it.
+    pub fn prepay(self, search: &HiddenSearch) -> Result<(), QueryError> {
+        let count = search.filters.len() * search.copies;
+        (self.budget).prepay(count * (SELECTION_PRICE + search.links.len() * work::LOOKUP));
+        let crowded = search.links[search.rule_links..].iter().filter(|it| !it.1);
+        let sizes = crowded
+            .map(|&(far, _)| (self.stored(self.catalog.table(far)).len()).next_power_of_two());
+        let largest = sizes.clone().max().unwrap_or(0);
+        if sizes.sum::<usize>() > PARTNERS_MAX.max(PARTNER_TABLES_MAX * largest) {
+            return Err(too_large(format!(
+                "the query joins more than {PARTNER_TABLES_MAX} times to very large tables, \
+                 other than by a unique key"
+            )));
+        }
+        self.budget.check()
     }
 }
 
@@ -317,7 +283,7 @@ pub(crate) fn conceal_order(rows: &mut [&[u8]]) {
         row.first_chunk()
             .map_or(0, |bytes| u64::from_be_bytes(*bytes))
     };
-    match rows.len() <= PREPAID_ROWS_MAX {
+    match rows.len() <= SORTED_IN_PLACE_MAX {
         true => rows.sort_unstable(),
         // Most comparisons then need not wait for a row.
         false => rows.sort_by_cached_key(|row| (row.len() >= 8, leading(row), *row)),

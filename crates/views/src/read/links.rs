@@ -1,9 +1,9 @@
 //! Tries a selection's links on its rows.
 //!
 //! Rows with the same values have the same partners, so a search that had to pass over any is not
-//! repeated. One hidden partner would otherwise be counted once for every row that joins it.
+//! repeated.
 
-use super::{Snapshot, guesses};
+use super::Snapshot;
 use crate::budget::work;
 use std::collections::BTreeMap;
 use worldkeep_query::{Filter, Key, Link, Selection};
@@ -30,13 +30,6 @@ impl<'a, 'b, 's> Links<'a, 'b, 's> {
 
     #[inline]
     pub fn hold_for(&mut self, row: &[u8]) -> bool {
-        if guesses::is_wrong(self.selection) {
-            // It goes as far as a row that a right guess finds hidden.
-            let links = self.selection.links.iter().enumerate();
-            let mut of_rule = links.filter(|(_, link)| link.kind.of_rule);
-            of_rule.all(|(at, link)| self.has_partner((at, link), row) != link.kind.negated);
-            return false;
-        }
         self.first_failed(row).is_none()
     }
 
@@ -58,7 +51,7 @@ impl<'a, 'b, 's> Links<'a, 'b, 's> {
         {
             return budget.spend(least_work(is_found)) && is_found;
         }
-        let before = budget.open_charge();
+        let before = budget.spent();
         let finds = |joined: Filter| {
             snapshot
                 .scan_both(&joined, Some(&link.filter))
@@ -66,7 +59,7 @@ impl<'a, 'b, 's> Links<'a, 'b, 's> {
                 .is_some()
         };
         let is_found = link.partners_of((table, row), far).is_some_and(finds);
-        if budget.open_charge() - before > least_work(is_found) {
+        if budget.spent() - before > least_work(is_found) {
             let values = Some(values()).filter(|(_, key)| key.len() <= KEPT_KEY_BYTES_MAX);
             self.known.extend(values.map(|values| (values, is_found)));
         }

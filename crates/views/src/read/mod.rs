@@ -1,14 +1,13 @@
 //! Reads the rows of a selection, at the latest offset or at any that the history reaches.
 
 mod cursor;
-mod guesses;
 mod hidden;
 mod links;
 mod ordered;
 mod pass;
 mod path;
 
-pub(crate) use hidden::{HiddenWork, PREPAID_ROWS_MAX, conceal_order};
+pub(crate) use hidden::{Found, HiddenWork, Scouting, Search, conceal_order};
 pub(crate) use ordered::{Place, Start};
 pub(crate) use pass::Pass;
 
@@ -20,7 +19,7 @@ use path::Stored;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use worldkeep_query::{AnchorRows, Catalog, Filter, Link, Selection, Table};
-use worldkeep_schema::Offset;
+use worldkeep_schema::{ColumnMask, Offset};
 use worldkeep_state::World;
 
 /// The world at one offset. What it reads is incomplete once the budget is exhausted.
@@ -70,12 +69,19 @@ impl<'a, 'b> Snapshot<'a, 'b> {
         self.scan_both(filter, None)
     }
 
-    pub fn rows_of(self, selection: &Selection) -> AnchorRows<'a> {
+    /// The rows that any of `selections` has, each once, in no useful order.
+    pub fn rows_of(self, selections: &[Selection]) -> AnchorRows<'a> {
         let mut rows = AnchorRows::new();
-        self.for_each(selection, |row| {
-            rows.push(row);
-            true
-        });
+        for selection in selections {
+            self.for_each(selection, |row| {
+                rows.push(row);
+                true
+            });
+        }
+        if selections.len() > 1 {
+            rows.sort_unstable_by_key(|row| row.as_ptr());
+            rows.dedup_by_key(|row| row.as_ptr());
+        }
         rows
     }
 
@@ -102,7 +108,9 @@ impl<'a, 'b> Snapshot<'a, 'b> {
         let table = self.catalog.table(filter.table);
         let stored = self.stored(table);
         let opened = match path::by_rule_index(stored, table, filter) {
-            Some(rows) if !path::is_keyed(table, filter) => (Stored::Scattered(rows, 0), false),
+            Some((index, key)) if !path::is_keyed(table, filter) => {
+                (Stored::Scattered(stored.lookup(index, &key), 0), false)
+            }
             _ => path::open(stored, table, filter),
         };
         self.scan_stored((filter, also), opened)
@@ -142,12 +150,8 @@ impl<'a, 'b> Snapshot<'a, 'b> {
     #[inline]
     pub fn for_each(self, selection: &Selection, mut visit: impl FnMut(&'a [u8]) -> bool) {
         let mut links = Links::new(self, selection);
-        let link = self.best_link(selection);
-        if self.skips_search(selection, link) {
-            return;
-        }
-        let filter = &*guesses::searched_filter(selection);
-        let Some(link) = link else {
+        let filter = &selection.filter;
+        let Some(link) = self.best_link(selection) else {
             let linked = |row: &&[u8]| links.hold_for(row);
             self.scan(filter).filter(linked).all(visit);
             return;
@@ -176,6 +180,17 @@ impl<'a, 'b> Snapshot<'a, 'b> {
             && !self.catalog.table(filter.table).holds_events()
             && filter.tests.is_empty()
             && path::is_keyed(self.catalog.table(filter.table), filter)
+    }
+
+    /// Whether trying one row against `selection` may pass over many partners.
+    pub fn has_crowded_link(self, selection: &Selection) -> bool {
+        selection.links.iter().any(|link| {
+            let known = ColumnMask(link.columns().1.0 | link.filter.equal.0);
+            !self
+                .catalog
+                .table(link.filter.table)
+                .is_identified_by(known)
+        })
     }
 
     /// Whether `selection` has `row`, which need not be stored.

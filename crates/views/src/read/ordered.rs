@@ -4,7 +4,6 @@
 //! agrees on only the leading columns serves too, with ties read whole. Else all rows are sorted.
 
 use super::Snapshot;
-use super::guesses::searched_filter;
 use super::links::Links;
 use super::path::{self, KeyRange, Stored};
 use crate::budget::work;
@@ -242,10 +241,7 @@ impl<'a> Snapshot<'a, '_> {
         (start_row, count): (Option<&[u8]>, usize),
         mut offer: impl FnMut(&'a [u8]) -> bool,
     ) {
-        if self.skips_path(&selection.filter, &selection.links, walk.path) {
-            return;
-        }
-        let filter = &*searched_filter(selection);
+        let filter = &selection.filter;
         let table = self.catalog.table(filter.table);
         let stored = walk.open(self.stored(table), (table, filter), start_row);
         let mut scan = self.scan_stored((filter, None), (stored, false));

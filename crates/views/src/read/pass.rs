@@ -4,7 +4,6 @@
 
 use super::Snapshot;
 use super::cursor::Cursor;
-use super::guesses::searched_filter;
 use super::links::Links;
 use super::ordered::ties;
 use crate::budget::work;
@@ -56,11 +55,7 @@ impl Pass {
             });
             return pass;
         }
-        let link = snapshot.best_link(selection);
-        if snapshot.skips_search(selection, link) {
-            return pass;
-        }
-        if let Some(link) = link {
+        if let Some(link) = snapshot.best_link(selection) {
             pass.partners = Some(Partners {
                 link: link.clone(),
                 cursor: Cursor::new(snapshot, link.filter.clone()),
@@ -68,12 +63,23 @@ impl Pass {
                 seen: HashSet::new(),
             });
         } else {
-            (pass.cursors).push(Cursor::new(
-                snapshot,
-                searched_filter(selection).into_owned(),
-            ));
+            (pass.cursors).push(Cursor::new(snapshot, selection.filter.clone()));
         }
         pass
+    }
+
+    /// The same, but it stops early only once it is [told to](Pass::stop_after).
+    pub fn uncounted(snapshot: Snapshot, selection: &Selection, first: (&Order, usize)) -> Pass {
+        let mut pass = Pass::new(snapshot, selection, Some(first));
+        pass.walk.iter_mut().for_each(|walk| walk.left = usize::MAX);
+        pass
+    }
+
+    /// Lets it leave out the rows that come after `row`, which it has met.
+    pub fn stop_after(&mut self, row: &[u8]) {
+        if let Some(walk) = &mut self.walk {
+            walk.last.get_or_insert_with(|| row.to_vec());
+        }
     }
 
     /// The row after which it stopped early. It has met all that come before that one.
@@ -122,8 +128,7 @@ impl Pass {
         cursor.read(snapshot, count, rows);
         let table = snapshot.catalog.table(selection.filter.table);
         if self.partners.is_some() {
-            let filter = searched_filter(selection);
-            rows.retain(|row| filter.matches(table, row));
+            rows.retain(|row| selection.filter.matches(table, row));
         }
         let mut links = Links::new(snapshot, selection);
         rows.retain(|row| links.hold_for(row));

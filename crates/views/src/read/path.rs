@@ -9,7 +9,7 @@ use worldkeep_schema::{ColumnMask, Reader};
 use worldkeep_state::{Rows, Table as StoredTable};
 
 /// A hash index with this few rows under the key beats a range of unknown size.
-pub(super) const FEW_ROWS: usize = 256;
+const FEW_ROWS: usize = 256;
 /// A range is counted this far, to choose the side of a link to start from.
 const COUNTED_ROWS_MAX: usize = 256;
 pub(super) const READ_AHEAD_ROWS: usize = 64;
@@ -176,22 +176,6 @@ fn rivals<'t>(
     })
 }
 
-/// Any one of these bounds what [`open`] yields for `filter`. `None` is the whole table.
-///
-/// A range is taken over a hash index only where that has [`FEW_ROWS`] under the key, which few keys
-/// of a small table can. So beside a range, the hash index bounds all its keys' searches together.
-pub(super) fn bounds<'t>(table: &'t Table, filter: &Filter) -> SmallVec<[Option<&'t Path>; 2]> {
-    let (merit, path) = best(table, filter);
-    let others = path
-        .into_iter()
-        .flat_map(|path| rivals(table, filter, (merit, path)));
-    let mut bounds = SmallVec::from_iter(others.map(Some));
-    if bounds.is_empty() || path.is_some_and(|path| !path.ordered) {
-        bounds.push(path);
-    }
-    bounds
-}
-
 /// Whether a search for `filter` meets only rows with its key.
 #[inline]
 pub(super) fn is_keyed(table: &Table, filter: &Filter) -> bool {
@@ -268,19 +252,19 @@ pub(super) fn open<'a>(
     }
 }
 
-/// Some rows among which are all of `filter`'s, if an index that a rule needs narrows it.
+/// The index that a rule needs, if one narrows `filter`, and the key under which all its rows are.
 #[inline]
-pub(super) fn by_rule_index<'a>(
-    stored: &'a StoredTable,
+pub(super) fn by_rule_index(
+    stored: &StoredTable,
     table: &Table,
     filter: &Filter,
-) -> Option<Rows<'a>> {
+) -> Option<(usize, SmallVec<[u8; 32]>)> {
     let is_known = |&column: &u16| filter.equal.contains(column.into());
     let usable = (stored.extra_indexes()).filter(|(_, index)| index.columns.iter().all(is_known));
     let (position, index) = usable.max_by_key(|(_, index)| index.columns.len())?;
     let values = (index.columns.iter()).filter_map(|&it| filter.value_of(table, it.into()));
     let key = SmallVec::<[u8; 32]>::from_iter(values.flatten().copied());
-    (!table.is_identified_by(filter.equal)).then(|| stored.lookup(position, &key))
+    (!table.is_identified_by(filter.equal)).then_some((position, key))
 }
 
 /// The hash index that has exactly `filter`'s key, and that key.

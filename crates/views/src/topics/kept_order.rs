@@ -1,17 +1,17 @@
 //! The first rows of a ranking that no index has in order, and some more to take their places.
 
-use crate::read::{Snapshot, Start};
+use crate::read::Snapshot;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
-use worldkeep_query::{Filter, Key, Order, Selection, Table};
+use worldkeep_query::{Filter, Key, Order, Table};
 use worldkeep_schema::ColumnMask;
 
 /// A row with a longer key makes the order too large to keep.
 const KEY_BYTES_MAX: usize = 128;
 /// One spare row is kept for this many candidates, so each departure pays for reading as many.
 const CANDIDATES_PER_SPARE_ROW: usize = 256;
-const SPARE_ROWS_BOUNDS: (usize, usize) = (64, 2048);
+pub(super) const SPARE_ROWS_BOUNDS: (usize, usize) = (64, 2048);
 
 type SortKey = SmallVec<[u8; 24]>;
 
@@ -34,14 +34,12 @@ impl KeptOrder {
         limit + (candidates / CANDIDATES_PER_SPARE_ROW).clamp(least, most)
     }
 
-    /// Also returns the rows that it read, which are the first `capacity`.
-    pub fn read<'a, 's>(
-        snapshot: Snapshot<'a, '_>,
+    /// Of the first `capacity` rows. `None` if their keys are too long.
+    pub fn of(
         (table, order): (&Table, &Order),
-        feeds: impl Iterator<Item = &'s Selection>,
+        rows: &[&[u8]],
         capacity: usize,
-    ) -> (Option<KeptOrder>, Vec<&'a [u8]>) {
-        let rows = snapshot.first_rows(feeds, order, Start::First, capacity);
+    ) -> Option<KeptOrder> {
         let mut kept = KeptOrder {
             keys: BTreeMap::new(),
             horizon: None,
@@ -49,7 +47,7 @@ impl KeptOrder {
         };
         let fits = rows.iter().all(|row| kept.insert((table, order), row));
         kept.horizon = (rows.get(capacity - 1)).map(|last| order.sort_key(table, last).into());
-        (fits.then_some(kept), rows)
+        fits.then_some(kept)
     }
 
     pub fn capacity(&self) -> usize {

@@ -173,6 +173,7 @@ impl Topics {
             contest,
             feeds: &SmallVec::<[_; 4]>::from_iter(self.feeds(contest)),
             room: self.ordered_room,
+            found: None,
         })
     }
 
@@ -240,24 +241,31 @@ impl Topics {
         topic
     }
 
+    pub fn known_ranking(&self, columns: ColumnMask, contest: &Contest) -> Option<TopicId> {
+        let role = Role::Rows(columns);
+        let same =
+            |subject: &Subject| matches!(subject, Subject::Ranking(r) if r.contest == *contest);
+        self.find(self.hash(role, contest), role, same)
+    }
+
     /// `None` if the snapshot's budget runs out. Unless it is among `held`, which is sorted, it
     /// costs the same whether or not it exists.
-    pub fn ranking(
+    pub fn ranking<'a>(
         &mut self,
-        snapshot: Snapshot,
+        snapshot: Snapshot<'a, '_>,
         (columns, contest): (ColumnMask, Contest),
-        held: &[TopicId],
+        (held, found): (&[TopicId], Option<&[&'a [u8]]>),
     ) -> Option<TopicId> {
         let role = Role::Rows(columns);
-        let hash = self.hash(role, &contest);
-        let same =
-            |subject: &Subject| matches!(subject, Subject::Ranking(r) if r.contest == contest);
-        let known = self.find(hash, role, same);
+        let (hash, known) = (
+            self.hash(role, &contest),
+            self.known_ranking(columns, &contest),
+        );
         if known.is_some_and(|known| held.binary_search(&known).is_ok()) {
             return known;
         }
         let opened = self.with_field(snapshot, &contest, |field| {
-            field.pay_to_open(known.is_none())
+            Field { found, ..*field }.pay_to_open(known.is_none())
         });
         if known.is_some() {
             snapshot.budget.charge_as_unshared(work::TOPIC);

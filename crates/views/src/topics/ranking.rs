@@ -5,7 +5,7 @@
 //! cost depends on neither the table's size nor the limit. It steps along an index if there is one
 //! in that order, and else along an order that the ranking keeps for itself.
 
-use super::kept_order::KeptOrder;
+use super::kept_order::{KeptOrder, SPARE_ROWS_BOUNDS};
 use crate::budget::{Budget, work};
 use crate::deltas::TopicId;
 use crate::read::{Place, Snapshot, Start};
@@ -59,6 +59,13 @@ pub(crate) struct Field<'a, 'b, 't> {
     pub feeds: &'t [&'t Selection],
     /// How many rows it may keep in order.
     pub room: usize,
+    /// Its first rows, if they were found in slices so that it can be opened.
+    pub found: Option<&'t [&'a [u8]]>,
+}
+
+impl Contest {
+    /// Opening one takes at most this many of its first rows beyond its limit.
+    pub const SPARE_ROWS_MAX: usize = SPARE_ROWS_BOUNDS.1;
 }
 
 impl Boundary {
@@ -78,7 +85,10 @@ impl<'a> Field<'a, '_, '_> {
     }
 
     fn first_rows(&self, order: &Order, start: Start, count: usize) -> Vec<&'a [u8]> {
-        (self.snapshot).first_rows(self.feeds.iter().copied(), order, start, count)
+        match (self.found, start) {
+            (Some(rows), Start::First) => rows[..count.min(rows.len())].to_vec(),
+            _ => (self.snapshot).first_rows(self.feeds.iter().copied(), order, start, count),
+        }
     }
 
     fn boundary_at(&self, last: Option<&[u8]>) -> Boundary {
@@ -87,6 +97,9 @@ impl<'a> Field<'a, '_, '_> {
 
     /// Charges what opening the ranking costs, and opens it if that `is_needed` or has no price.
     pub fn pay_to_open(&self, is_needed: bool) -> Option<(Standing, usize)> {
+        if self.found.is_some() {
+            return Some(Standing::open(self));
+        }
         let (budget, contest) = (self.snapshot.budget, self.contest);
         let prices = (self.feeds.iter()).map(|feed| {
             self.snapshot
@@ -207,9 +220,8 @@ impl Standing {
                 self.is_quick = left - field.snapshot.budget.left() < count * QUICK_WORK_PER_ROW;
                 return rows;
             };
-            let (feeds, rows);
-            feeds = field.feeds.iter().copied();
-            (self.kept, rows) = KeptOrder::read(field.snapshot, (table, order), feeds, capacity);
+            let rows = field.first_rows(order, Start::First, capacity);
+            self.kept = KeptOrder::of((table, order), &rows, capacity);
             rows.into_iter().skip(row_count).take(count).collect()
         });
         let last = crossed.last().copied().filter(|_| crossed.len() == count);

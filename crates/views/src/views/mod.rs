@@ -40,10 +40,9 @@ pub struct Views {
     trials: HashMap<Viewer, Trial>,
     listeners: Listeners,
     work: usize,
-    /// What long reads were charged for their slices.
-    sliced: usize,
-    /// Of replays, which pass hidden rows. Only the budget of all resumes bounds it.
+    /// See [`Views::uncharged`] and [`Views::sliced`].
     uncharged: usize,
+    sliced: usize,
     /// Charged, but not done, because topics were shared.
     saved: usize,
 }
@@ -312,6 +311,10 @@ impl Views {
             let snapshot = views.past.latest(world, budget);
             let (steps, changed) =
                 deltas.record(|deltas| views.audience.change(snapshot, request, deltas));
+            // A snapshot can do its searches in slices.
+            if changed.is_err() && budget.is_cut() {
+                return Ok(None);
+            }
             let shapes = views.describe(&changed?.1);
             views.forget_events(viewer);
             Ok(Some(Resumed {
@@ -402,11 +405,16 @@ impl Views {
 
     /// The same as requests' players are charged it, which shows nothing of hidden rows.
     pub fn charged(&self) -> usize {
-        self.work + self.sliced + self.audience.work
+        self.work + self.audience.work
     }
 
-    /// The part of that which was read in slices, and so kept nobody waiting.
-    pub fn charged_for_slices(&self) -> usize {
+    /// What requests took beyond that. Hidden rows have a say in it, so it may only make their players wait.
+    pub fn uncharged(&self) -> usize {
+        self.uncharged
+    }
+
+    /// The part of those two which was read in short slices, and so kept nobody waiting.
+    pub fn sliced(&self) -> usize {
         self.sliced
     }
 
@@ -478,8 +486,8 @@ impl Views {
         let mut attempt = |budget: &Budget| {
             let start = self.past.latest(world, budget).at(from);
             let missed = resume::replay(start, self.limits, principal, (set.to_vec(), rows));
-            self.work += budget.open_charge();
-            self.uncharged += budget.spent().saturating_sub(budget.open_charge());
+            self.work += budget.charge();
+            self.uncharged += budget.uncharged();
             missed
         };
         match may_be_in_storm {

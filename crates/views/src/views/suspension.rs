@@ -111,11 +111,13 @@ impl Views {
         all: Wanted,
         deltas: &mut Deltas,
     ) -> Option<Subscribed> {
-        let charged_before = self.charged();
+        let work_before = self.charged() + self.uncharged;
         let work_max = ROUNDS * self.work_max(all.principal);
         let crowded = || too_large("the client's queries do not all fit in one snapshot");
         loop {
-            if self.turn.is_some() && self.charged() - charged_before > self.limits.brief_work {
+            if self.turn.is_some()
+                && self.charged() + self.uncharged - work_before > self.limits.brief_work
+            {
                 self.cut_short = true;
                 return None;
             }

@@ -17,6 +17,8 @@ use worldkeep_state::World;
 
 /// An administrator's request may take this many times what a player's may.
 pub(super) const ADMIN_WORK_FACTOR: usize = 10;
+/// A read is slow once it has done this many requests' worth of work that is not charged.
+const SLOW_REQUESTS_MIN: usize = 5;
 /// A slice is this small a part of what is brief.
 const SLICES_PER_BRIEF_WORK: usize = 4;
 
@@ -101,7 +103,31 @@ impl Views {
             return true;
         };
         let work = self.limits.brief_work.div_ceil(SLICES_PER_BRIEF_WORK);
-        (self.audience).read_slice(self.past.latest(world, budget), viewer, work)
+        let (hidden_before, spent_before) = (budget.hidden_work(), budget.spent());
+        let is_ready = (self.audience).read_slice(self.past.latest(world, budget), viewer, work);
+        // What it is charged comes at its end, so a slice that was long counts here in full.
+        let (hidden, spent) = (
+            budget.hidden_work() - hidden_before,
+            budget.spent() - spent_before,
+        );
+        match budget.hidden_work() > hidden_before && spent > self.limits.brief_work {
+            true => self.uncharged += spent,
+            false => {
+                (self.uncharged, self.sliced) = (self.uncharged + hidden, self.sliced + hidden)
+            }
+        }
+        is_ready
+    }
+
+    /// Whether a read has passed so many hidden rows that it must not keep the others waiting.
+    pub fn is_slow(&self, viewer: Viewer) -> bool {
+        let most = (self.limits.request_work_max).saturating_mul(SLOW_REQUESTS_MIN);
+        (self.unfinished.get(&viewer)).is_some_and(|it| it.budget.hidden_work() > most)
+    }
+
+    /// Lets a read that has to wait hold no rows meanwhile.
+    pub fn rest(&mut self, viewer: Viewer) {
+        self.audience.rest_read(viewer);
     }
 
     /// Gives up the viewer's request, if it is reading. What that took is charged.
@@ -139,7 +165,10 @@ impl Views {
                 bytes: rows,
                 count,
                 shapes,
-            } = finished?;
+            } = finished.map_err(|error| QueryError {
+                query: None,
+                ..error
+            })?;
             return Ok(protocol::Rows {
                 offset: world.offset(),
                 shape: self.describe(&shapes).remove(0),
@@ -236,24 +265,25 @@ impl Views {
 
     fn budget(&self, principal: Principal, requests: usize, is_brief: bool) -> Budget {
         let limit = self.work_max(principal).saturating_mul(requests);
-        let hidden = (!principal.admin).then(|| HiddenWork::new(self.work as u64));
-        Budget::with(
-            limit.min(if is_brief {
-                self.limits.brief_work
-            } else {
-                limit
-            }),
-            hidden,
-        )
+        let limit = limit.min(if is_brief {
+            self.limits.brief_work
+        } else {
+            limit
+        });
+        let at_once = self.turn.map_or(usize::MAX, |_| limit);
+        Budget::with(limit, (!principal.admin).then(|| HiddenWork::new(at_once)))
     }
 
     fn charge(&mut self, budget: &Budget) {
         self.work += budget.charge();
+        self.uncharged += budget.uncharged();
         self.saved += budget.saved().min(budget.charge());
     }
 
     fn charge_slices(&mut self, Unfinished { budget, charged }: &Unfinished) {
-        self.sliced += budget.charge().saturating_sub(*charged);
+        let work = budget.charge().saturating_sub(*charged);
+        self.work += work;
+        self.sliced += work;
     }
 
     /// Gives the turn back if the request was too long for it.
@@ -264,9 +294,18 @@ impl Views {
         run: impl FnOnce(&mut Self, &Budget) -> T,
     ) -> Result<T, Turn> {
         let budget = self.budget(principal, requests, self.turn.is_some());
+        let planned_before = self.plans.work;
         let result = run(self, &budget);
-        self.charge(&budget);
         let turn = self.turn.filter(|_| budget.is_exhausted());
+        match turn {
+            // Hidden rows may have decided that this attempt was in vain, but for its plans.
+            Some(_) => {
+                let planning = self.plans.work - planned_before;
+                self.work += planning;
+                self.uncharged += budget.spent().max(budget.charge()).saturating_sub(planning);
+            }
+            None => self.charge(&budget),
+        }
         self.cut_short = turn.is_some();
         turn.map_or(Ok(result), Err)
     }

@@ -53,7 +53,7 @@ fn a_guess_at_a_hidden_value_changes_no_refusal_and_no_charge() {
             let mut seen = |guess: u32| {
                 let query = Query::new(text).bind("guess", guess).bind("some", list(70));
                 let mut answer = None;
-                let work = stage.work(|stage| answer = Some(stage.ask(1, query)));
+                let work = charged(&mut stage, |stage| answer = Some(stage.ask(1, query)));
                 (answer, work)
             };
             seen(200); // The first also pays for the plan.
@@ -92,21 +92,30 @@ fn a_rule_that_overflows_hides_the_row_and_refuses_nothing() {
 }
 
 #[test]
-fn on_a_large_table_work_is_bounded_by_a_limit_that_cannot_be_aimed_at() {
+fn a_search_of_very_many_hidden_rows_is_answered_in_short_slices() {
     let card = numbers("card", "id pile shown").ordered("pile");
-    let mut stage = Stage::new(schema([card.rule("shown > 0")]));
-    stage.fill("card", 20_000, |n| row![n, n, 0]);
-    let mut refusals = |repeats: u32| {
-        let piles = (0..repeats).map(|n| format!("pile > {n} AND id <> {n}"));
-        let text = format!(
-            "SELECT * FROM card WHERE {}",
-            Vec::from_iter(piles).join(" OR ")
-        );
-        (0..20).filter(|_| stage.ask(1, &*text).is_err()).count()
-    };
-    assert_eq!(refusals(5), 0);
-    assert!((1..20).contains(&refusals(16)));
-    assert_eq!(refusals(30), 20);
+    let mut stage = Stage::new(schema([card.rule("shown > 0"), numbers("tree", "id")]));
+    stage.fill("card", 20_000, |n| row![n, n, u32::from(n == 19_000)]);
+    stage.put("tree", row![19_001]);
+    let piles = (0..60).map(|n| format!("pile > {n} AND id <> {n}"));
+    let rows = format!("FROM card WHERE {}", Vec::from_iter(piles).join(" OR "));
+    for text in [
+        format!("SELECT * {rows}"),
+        format!("SELECT * {rows} ORDER BY pile LIMIT 5"),
+        format!("SELECT * FROM tree WHERE id IN (SELECT id + 1 {rows})"),
+    ] {
+        let (mut last, mut slices) = (stage.views.work(), 0);
+        let mut is_short = |stage: &mut Stage| {
+            let work = stage.views.work() - std::mem::replace(&mut last, stage.views.work());
+            assert!(work < 3 * Limits::default().brief_work, "{work}: {text}");
+            slices += 1;
+        };
+        let asked = stage.in_slices(1, |stage| stage.ask(1, &*text), &mut is_short);
+        assert_eq!(asked.unwrap().len(), 1);
+        (stage.in_slices(1, |stage| stage.set(1, 0, &*text), &mut is_short)).unwrap();
+        assert_eq!(stage.disconnect(1).rows().len(), 1);
+        assert!(slices > 100, "{slices}");
+    }
 }
 
 #[test]
@@ -143,7 +152,7 @@ fn a_guess_at_who_is_banned_or_has_blocked_the_viewer_changes_no_refusal_and_no_
                     .bind("some", list(count));
                 drop(stage.ask(2, query.clone())); // The first pays for the plan.
                 let mut answer = None;
-                let work = stage.work(|stage| answer = Some(stage.ask(1, query)));
+                let work = charged(&mut stage, |stage| answer = Some(stage.ask(1, query)));
                 (answer, work)
             });
             assert_eq!(banned, other, "{rule}");
@@ -197,32 +206,38 @@ fn a_hidden_row_that_keeps_changing_does_not_decide_who_is_overdrawn() {
     assert_eq!(evicted_at(500, 5), evicted_at(500, 9000));
 }
 
-/// Each parameter that a query does not use adds one to its charge.
-fn padded(query: Query, padding: usize) -> Query {
-    (0..padding).fold(query, |query, n| query.bind(format!("u{n}"), 0u32))
+fn charged(stage: &mut Stage, act: impl FnOnce(&mut Stage)) -> usize {
+    let before = stage.views.charged();
+    act(stage);
+    stage.views.charged() - before
 }
 
 fn charge_of(stage: &mut Stage, query: &Query) -> usize {
-    stage.work(|stage| drop(stage.ask(1, query.clone())))
+    charged(stage, |stage| drop(stage.ask(1, query.clone())))
+}
+
+/// The guesses must get the same answer and charge, as a node would give them.
+fn assert_alike(stage: &mut Stage, text: &str, guesses: [u32; 2]) {
+    let [_, first, second] = [guesses[0], guesses[0], guesses[1]].map(|guess| {
+        // The first also pays for the plan.
+        let query = Query::new(text).bind("guess", guess).bind("some", list(20));
+        let mut answer = None;
+        let ask = |stage: &mut Stage| stage.ask(1, query.clone());
+        let charge = charged(stage, |stage| {
+            answer = Some(stage.in_slices(1, ask, |_| {}))
+        });
+        (answer.unwrap().unwrap(), charge)
+    });
+    assert_eq!(first, second, "{text}");
 }
 
 #[test]
-fn a_rough_charge_cannot_be_padded_until_one_hidden_row_tips_it() {
+fn a_charge_does_not_show_how_many_hidden_rows_lie_in_a_range() {
     let card = numbers("card", "id pin shown").ordered("pin");
     let mut stage = Stage::new(schema([card.rule("shown > 0")]));
-    stage.fill("card", 8000, |n| row![n, n, 0]);
-    let below = |pin: u32| Query::new("SELECT * FROM card WHERE pin < :pin").bind("pin", pin);
-    let mut charges = |pin, padding| {
-        let query = padded(below(pin), padding);
-        let mut charges = Vec::from_iter((0..30).map(|_| charge_of(&mut stage, &query)));
-        charges.sort_unstable();
-        charges
-    };
-    charges(0, 0); // The first also pays for the plan.
-    for padding in 0..200 {
-        let [fewer, more] = [6400, 6402].map(|pin| charges(pin, padding));
-        let (most, least) = (fewer[fewer.len() - 1], more[0]);
-        assert!(least < most + 100, "{padding}: {most}, then {least}");
+    stage.fill("card", 80_000, |n| row![n, n, 0]);
+    for guesses in [[6400, 6402], [1, 80_000]] {
+        assert_alike(&mut stage, "SELECT * FROM card WHERE pin < :guess", guesses);
     }
 }
 
@@ -360,32 +375,24 @@ fn a_guess_at_what_a_rule_opens_in_a_joined_table_changes_no_charge() {
     assert_eq!(right, wrong);
 }
 
-/// Only a search's real work can take it past the drawn limit, so no one row may be much of that.
-fn assert_weighs_little(stage: &mut Stage, text: &str) {
-    let guesses = [4711u32, 9000].map(|guess| Query::new(text).bind("guess", guess));
-    let [fitting, other] =
-        guesses.map(|query| stage.real_work(1, query.bind("some", list(20))).unwrap());
-    assert!(fitting.abs_diff(other) <= 400, "{fitting} against {other}");
-}
-
 #[test]
-fn a_hidden_row_with_many_partners_weighs_no_more_than_another() {
+fn a_hidden_row_with_many_partners_costs_no_more_than_another() {
     let [mut stage, _] = chats();
     stage.fill("member", 5000, |n| row![n, 7, identity(2)]);
     stage.put("message", row![1, 7, 4711]);
     let text = "SELECT * FROM message WHERE pin >= :guess AND id IN (SELECT id FROM tree WHERE height IN (:some))";
-    assert_weighs_little(&mut stage, text);
+    assert_alike(&mut stage, text, [4711, 9000]);
 }
 
 #[test]
-fn a_hidden_partner_of_many_rows_weighs_no_more_than_another() {
+fn a_hidden_partner_of_many_rows_costs_no_more_than_another() {
     let spy = numbers("spy", "id wood pin shown").ordered("wood pin");
     let tree = numbers("tree", "id wood").hashed("wood");
     let mut stage = Stage::new(schema([spy.rule("shown > 0"), tree]));
     stage.fill("tree", 20_000, |n| row![n, 7]);
     stage.put("spy", row![1, 7, 4711, 0]);
     let text = "SELECT * FROM tree WHERE wood NOT IN (SELECT wood FROM spy WHERE pin = :guess)";
-    assert_weighs_little(&mut stage, text);
+    assert_alike(&mut stage, text, [4711, 9000]);
 }
 
 fn wide_letter(rule: &str) -> Stage {
@@ -404,21 +411,27 @@ fn wide_letter(rule: &str) -> Stage {
 const LETTERS: &str = "SELECT * FROM letter WHERE pin >= :guess AND id IN (SELECT id FROM tree WHERE height IN (:some))";
 
 #[test]
-fn a_wide_row_that_is_hidden_by_its_key_weighs_no_more_than_another() {
+fn a_wide_row_that_is_hidden_by_its_key_costs_no_more_than_another() {
     let mut stage = wide_letter("shown = 1");
     stage.fill("tree", 300, |n| row![n, n]);
-    assert_weighs_little(&mut stage, LETTERS);
+    assert_alike(&mut stage, LETTERS, [4711, 9000]);
 }
 
 #[test]
-fn one_hidden_row_cannot_be_tried_thousands_of_times() {
+fn one_hidden_row_costs_nothing_if_it_is_tried_thousands_of_times() {
     let spy = numbers("spy", "id").rule("id NOT IN (SELECT id FROM cloak)");
     let cloak = numbers("cloak", "id").private();
     let mut stage = Stage::new(schema([cloak, spy, numbers("tree", "id height")]));
-    let text =
-        "SELECT * FROM spy WHERE id = 1 AND id IN (SELECT id FROM tree WHERE height IN (:some))";
-    let mut ask = |count| stage.ask(1, Query::new(text).bind("some", list(count)));
-    assert!(ask(200).is_ok() && ask(2000).is_err());
+    stage.put("spy", row![1]);
+    stage.put("cloak", row![1]);
+    let text = "SELECT * FROM spy WHERE id = :guess AND id IN (SELECT id FROM tree WHERE height IN (:some))";
+    let [_, found, missing] = [1u32, 1, 2].map(|guess| {
+        let query = Query::new(text)
+            .bind("guess", guess)
+            .bind("some", list(2000));
+        (charge_of(&mut stage, &query), stage.ask(1, query).unwrap())
+    });
+    assert_eq!(found, missing);
 }
 
 #[test]
@@ -446,18 +459,14 @@ fn a_guess_at_what_a_rule_opens_decides_no_refusal_on_a_large_table() {
     assert_eq!(right, wrong);
 }
 
-/// A known bug: see journal/bugs/hidden-row-read-through-refusals.md.
 #[test]
-#[should_panic(expected = "against")]
-fn a_wide_row_that_is_hidden_by_a_range_weighs_no_more_than_another() {
+fn a_wide_row_that_is_hidden_by_a_range_costs_no_more_than_another() {
     let mut stage = wide_letter("shown > 0");
     stage.fill("tree", 300, |n| row![n, n]);
-    assert_weighs_little(&mut stage, LETTERS);
+    assert_alike(&mut stage, LETTERS, [4711, 9000]);
 }
 
-/// A known bug: see journal/bugs/hidden-row-read-through-refusals.md.
 #[test]
-#[should_panic(expected = "counted twice")]
 fn the_limit_on_rows_does_not_show_in_how_many_ways_a_row_is_visible() {
     let is_refused = [7, 8].map(|treasure| {
         let hole = numbers("hole", "id digger cell")
@@ -522,17 +531,106 @@ fn hunt(site: u32) -> Stage {
 }
 
 #[test]
-fn a_wrong_guess_meets_the_rules_join_as_a_right_one_does() {
+fn a_guess_at_a_key_whose_rows_a_rules_join_hides_shows_nothing() {
+    let ors = Vec::from_iter((0..24).map(|n| format!("kind <> {n}"))).join(" OR ");
     for rest in ["", "ORDER BY kind LIMIT 5"] {
-        let work = |stage: &mut Stage, guess: &str| {
-            let text = format!("SELECT * FROM relic WHERE {guess} {rest}");
-            stage.real_work(1, Query::new(text)).unwrap()
-        };
-        let [right, wrong] = ["site >= 4000", "site >= 5000"].map(|it| work(&mut hunt(4711), it));
-        assert_eq!(right, wrong);
-        let [right, wrong] = [4711, 5].map(|site| work(&mut hunt(site), "site = 4711"));
-        assert_eq!(right, wrong);
+        let text = |guess| format!("SELECT * FROM relic WHERE site {guess} AND ({ors}) {rest}");
+        assert_alike(&mut hunt(4711), &text(">= :guess"), [4000, 5000]);
+        assert_alike(&mut hunt(4711), &text("= :guess"), [4711, 5]);
     }
+}
+
+#[test]
+fn a_guess_at_one_row_under_a_closed_key_shows_nothing() {
+    let offer = (numbers("offer", "id market price kind").ordered("market price"))
+        .rule("market IN (SELECT market FROM member WHERE id = 1) AND price > 0");
+    let mut stage = Stage::new(schema([numbers("member", "id market").private(), offer]));
+    stage.put("member", row![1, 1]);
+    stage.fill("offer", 100_000, |n| {
+        row![n, 7, if n == 0 { 4711 } else { 9999 }, 0]
+    });
+    let ors = Vec::from_iter((1..25).map(|n| format!("kind <> {n}"))).join(" OR ");
+    let text = format!(
+        "SELECT * FROM offer WHERE market = 7 AND price >= :guess AND price <> 9999 AND ({ors})"
+    );
+    assert_alike(&mut stage, &text, [4000, 5000]);
+}
+
+#[test]
+fn a_subquery_on_small_tables_with_a_rule_is_answered() {
+    let rule =
+        "c IN (SELECT c FROM member WHERE who = :viewer) AND id NOT IN (SELECT id FROM buried)";
+    let member = table("member", &[("c", Type::U32), ("who", Type::Identity)]).hashed("who");
+    let [ta, tb] = ["ta", "tb"].map(|name| numbers(name, "id c a k").hashed("c").rule(rule));
+    let buried = numbers("buried", "id").private();
+    let mut stage = Stage::new(schema([member.private(), buried, ta, tb]));
+    stage.fill("member", 3, |n| row![n, identity(1)]);
+    stage.fill("buried", 20, |n| row![n * 7]);
+    for name in ["ta", "tb"] {
+        stage.fill(name, 200, |n| row![n, n % 5, n % 11, n % 3]);
+    }
+    for far in ["ta", "tb"] {
+        let subquery = format!("IN (SELECT c FROM {far} WHERE c = 1 OR a > k)");
+        for near in [
+            format!("k {subquery}"),
+            format!("c {subquery} AND id {subquery}"),
+        ] {
+            let text = format!("SELECT * FROM ta WHERE {near}");
+            assert!(!stage.ask(1, &*text).unwrap().is_empty());
+            stage.set(1, 0, &*text).unwrap();
+        }
+    }
+}
+
+#[test]
+fn hidden_work_in_commits_leaves_a_view_behind_and_is_never_billed() {
+    let spy = numbers("spy", "id wood pin shown").hashed("wood");
+    let tree = numbers("tree", "id wood age").hashed("wood");
+    for text in [
+        "SELECT * FROM tree WHERE wood IN (SELECT wood FROM spy WHERE pin > 0)",
+        "SELECT s.* FROM spy s JOIN tree t ON s.pin > t.age WHERE t.id = 1",
+    ] {
+        let [few, many] = [8, 7].map(|wood| {
+            let spy = Table(spy.0.clone()).rule("shown > 0");
+            let mut stage = Stage::new(schema([spy, Table(tree.0.clone())]));
+            stage.fill("spy", 30_000, |n| row![n, wood, 0, 0]);
+            stage.put("tree", row![1, 7, 0]);
+            stage.set(1, 0, text).unwrap();
+            for age in 1..200 {
+                stage.put("tree", row![1, 7, age]);
+                if !stage.evicted.is_empty() {
+                    break;
+                }
+            }
+            assert!(stage.views.barred_for(&stage.world, principal(1)).is_none());
+            stage.evicted
+        });
+        assert!(
+            few.iter().all(|(_, why)| *why == Eviction::Postponed),
+            "{few:?}"
+        );
+        assert_eq!(many, [(1, Eviction::Postponed)], "{text}");
+    }
+}
+
+#[test]
+fn a_query_that_one_row_could_hold_up_for_long_is_refused_by_its_text() {
+    let spy = numbers("spy", "id wood shown").hashed("wood");
+    let mut stage = Stage::new(schema([
+        spy.rule("shown > 0"),
+        numbers("tree", "id wood").hashed("wood"),
+    ]));
+    stage.fill("spy", 70_000, |n| row![n, n, 0]);
+    let link =
+        " AND wood NOT IN (SELECT wood FROM spy WHERE id <> 1 OR id <> 2 OR id <> 3 OR id <> 4)";
+    let mut ask = |times| {
+        stage.ask(
+            1,
+            &*format!("SELECT * FROM tree WHERE id = 1{}", link.repeat(times)),
+        )
+    };
+    assert!(ask(8).is_ok());
+    assert!(ask(9).unwrap_err().reason.contains("very large tables"));
 }
 
 #[test]

@@ -69,7 +69,7 @@ fn a_query_that_has_outgrown_the_limit_is_found_and_left_out_in_slices() {
     stage.fill("flag", 410_000, |n| row![n]);
     let longest = std::cell::Cell::new(0);
     let resnapshot = |stage: &mut Stage| {
-        let held = |stage: &Stage| stage.views.work() - stage.views.charged_for_slices();
+        let held = |stage: &Stage| stage.views.work() - stage.views.sliced();
         let (before, left_out) = (held(stage), stage.resnapshot_what_fits(1));
         longest.set(longest.get().max(held(stage) - before));
         left_out

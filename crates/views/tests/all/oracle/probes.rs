@@ -6,14 +6,16 @@ use super::two_worlds::{PLAYER, ask_and_subscribe};
 use super::{Tally, seeds};
 use crate::row;
 use crate::stage::{Stage, identity};
-use crate::tables::{schema, table};
+use crate::tables::{numbers, schema, table};
 use fastrand::Rng;
 use std::ops::Range;
 use worldkeep_protocol::Query;
 use worldkeep_schema::{Schema, Type, Value};
+use worldkeep_views::Limits;
 
 /// The values of private and hidden rows, which the rows that both worlds have lack.
 const SECRETS: Range<u32> = 10..16;
+const LOPSIDED_ROWS: u32 = 12_000;
 const GUARDED: [&str; 2] = ["hole", "card"];
 const RULES: [&str; 10] = [
     "who = :viewer OR id < 2",
@@ -39,7 +41,8 @@ const CONDITIONS: [&str; 9] = [
     "text <> :long",
 ];
 
-fn random_schema(rng: &mut Rng) -> Schema {
+/// `more` is added to each rule.
+fn random_schema(rng: &mut Rng, more: &str) -> Schema {
     let columns = [
         ("id", Type::U32),
         ("cell", Type::U32),
@@ -47,7 +50,7 @@ fn random_schema(rng: &mut Rng) -> Schema {
         ("who", Type::Identity),
         ("text", Type::String),
     ];
-    schema(["secret", "sign", GUARDED[0], GUARDED[1]].map(|name| {
+    let [secret, sign, hole, card] = ["secret", "sign", GUARDED[0], GUARDED[1]].map(|name| {
         let indexed = ["cell", "pin", "who", "cell pin"].into_iter();
         let table = indexed.fold(table(name, &columns), |table, columns| match rng.u8(..4) {
             0 => table.hashed(columns),
@@ -57,9 +60,13 @@ fn random_schema(rng: &mut Rng) -> Schema {
         match name {
             "secret" => table.private(),
             "sign" => table,
-            _ => table.rule(&rng.choice(RULES).unwrap().replace("{t}", name)),
+            _ => table.rule(&format!(
+                "({}){more}",
+                rng.choice(RULES).unwrap().replace("{t}", name)
+            )),
         }
-    }))
+    });
+    schema([secret, sign, hole, card, numbers("buried", "id").private()])
 }
 
 fn random_world(rng: &mut Rng, schema: &Schema) -> Stage {
@@ -119,7 +126,7 @@ fn no_guess_shows_through_repeated_subqueries_or_long_parameters() {
     let mut tally = Tally::new();
     for seed in seeds(60) {
         let rng = &mut Rng::with_seed(seed);
-        let schema = random_schema(rng);
+        let schema = random_schema(rng, "");
         let mut worlds = [(); 2].map(|()| random_world(rng, &schema));
         for _ in 0..30 {
             let query = probe(rng);
@@ -142,36 +149,79 @@ fn no_guess_shows_through_repeated_subqueries_or_long_parameters() {
     );
 }
 
-/// The work of a search counts toward a limit, so it must not hang on whether a guess held.
+/// Both have the same few visible rows. Their many hidden ones lie under other keys, and their
+/// rules look up other values.
+fn lopsided_world(schema: &Schema, secret: u32, crowded: u32) -> Stage {
+    let mut stage = Stage::new(schema.clone());
+    stage.put("secret", row![1, secret, secret, identity(PLAYER), ""]);
+    stage.fill("sign", 8, |n| row![n, n + 8, n, identity(n), ""]);
+    for name in GUARDED {
+        stage.fill(name, LOPSIDED_ROWS, |n| match n {
+            ..4 => row![n, n, n, identity(n), ""],
+            _ => row![n, crowded, crowded + n % 2, identity(2), ""],
+        });
+    }
+    stage.fill("buried", LOPSIDED_ROWS - 4, |n| row![n + 4]);
+    stage
+}
+
+/// Passes over what it guesses at many times: as the rows that it returns, orders or follows.
+fn costly_probe(rng: &mut Rng) -> Query {
+    let mut query = probe(rng);
+    let ors = (0..rng.choice([1, 8, 24]).unwrap()).map(|n| format!("id <> {n}"));
+    let (table, guess) = (rng.choice(GUARDED).unwrap(), conditions(rng));
+    let rows = format!(
+        "FROM {table} WHERE {guess} AND ({})",
+        Vec::from_iter(ors).join(" OR ")
+    );
+    query.text = match rng.u8(..5) {
+        0 => query.text,
+        1 => format!("SELECT * {rows}"),
+        2 => format!("SELECT * {rows} ORDER BY pin DESC LIMIT 2"),
+        3 => format!("SELECT * FROM sign WHERE id IN (SELECT id + 1 {rows})"),
+        _ => format!("SELECT * FROM sign WHERE cell NOT IN (SELECT cell {rows})"),
+    };
+    query
+}
+
 #[test]
-fn a_private_value_decides_no_work_on_large_tables() {
-    let mut compared = 0;
-    for seed in seeds(60) {
+fn very_many_hidden_rows_change_no_answer_refusal_or_charge() {
+    let mut tally = Tally::new();
+    for seed in seeds(12) {
         let rng = &mut Rng::with_seed(seed);
-        let schema = random_schema(rng);
-        let mut worlds = [SECRETS.start, SECRETS.end - 1].map(|secret| {
-            let mut stage = Stage::new(schema.clone());
-            stage.put("secret", row![1, secret, secret, identity(PLAYER), ""]);
-            for name in ["sign", GUARDED[0], GUARDED[1]] {
-                stage.fill(name, 2000, |n| row![n, n % 7, n % 5, identity(2), ""]);
-            }
-            stage
+        let schema = random_schema(rng, " AND id NOT IN (SELECT id FROM buried)");
+        let mut worlds = [(); 2].map(|()| {
+            let crowded = rng.u32(SECRETS);
+            lopsided_world(
+                &schema,
+                rng.choice([crowded, SECRETS.end - 1]).unwrap(),
+                crowded,
+            )
         });
         for _ in 0..20 {
-            let query = probe(rng);
-            if let [Some(work), Some(other)] = worlds
-                .each_mut()
-                .map(|it| it.real_work(PLAYER, query.clone()))
-            {
-                let guess = &query.parameters[0];
+            let query = costly_probe(rng);
+            let [(seen, work), (other, other_work)] = worlds.each_mut().map(|stage| {
+                let mut seen = None;
+                let work = stage.work(|stage| seen = Some(ask_and_subscribe(stage, &query)));
+                (seen.unwrap(), work)
+            });
+            let context = format!(
+                "seed {seed}: {} {:?}\n{schema:?}",
+                query.text, query.parameters[0]
+            );
+            for (seen, other) in seen.iter().zip(&other) {
+                assert_eq!(seen.0, other.0, "{context}");
+                // A brief read of a public table is charged as slices are if what it follows was long.
+                let may_differ = query.text.starts_with("SELECT * FROM sign")
+                    && seen.1.min(other.1) <= Limits::default().brief_work;
                 assert!(
-                    work.abs_diff(other) <= 100,
-                    "seed {seed}: {work}, {other}: {} {guess:?}\n{schema:?}",
-                    query.text
+                    seen.1 == other.1 || may_differ,
+                    "{seen:?} against {other:?}, {context}"
                 );
-                compared += 1;
             }
+            let is_lopsided = work.abs_diff(other_work) > 2 * Limits::default().request_work_max;
+            *tally.entry("lopsided").or_default() += usize::from(is_lopsided && seen[1].0.is_ok());
         }
     }
-    assert!(compared > 10 * seeds(60).count(), "{compared}");
+    assert!(tally["lopsided"] > seeds(12).count() / 2, "{tally:?}");
 }

@@ -187,13 +187,9 @@ fn write_both(worlds: &mut [World; 2], write: Write) {
 fn play(seed: u64, tally: &mut Tally) {
     let mut rng = Rng::with_seed(seed);
     let schema = schema(&mut rng);
-    // A replay that reaches its limit, which is drawn, may do so in either world alone.
-    let mut limits = Limits {
-        resume_work_max: 10_000_000,
-        ..Limits::default()
-    };
+    let mut limits = Limits::default();
     if rng.bool() {
-        limits.request_work_max = rng.usize(1000..20_000);
+        limits.request_work_max = rng.usize(200..2000);
         limits.topics_max = rng.usize(4..40);
     }
     let stored = Vec::from_iter(schema.tables.iter().filter(|t| t.kind == TableKind::Rows));

@@ -77,15 +77,24 @@ fn world(schema: &Schema, limits: Limits, shared: u64, own: u64) -> (Stage, usiz
     (stage, count)
 }
 
+/// Makes a request as a node does, in slices if it is long.
+pub fn see(
+    stage: &mut Stage,
+    request: impl Fn(&mut Stage) -> Result<Vec<String>, QueryError>,
+) -> Seen {
+    let before = stage.views.charged();
+    let result = stage.in_slices(PLAYER, request, |_| {});
+    (result, stage.views.charged() - before)
+}
+
 pub fn ask_and_subscribe(stage: &mut Stage, query: &Query) -> [Seen; 2] {
-    let (mut asked, mut subscribed) = (Ok(Vec::new()), Ok(Vec::new()));
-    let asking = stage.work(|stage| asked = stage.ask(PLAYER, query.clone()));
-    let subscribing = stage.work(|stage| {
-        let rows = |stage: &Stage| stage.caches[&PLAYER].rows().into_iter();
-        subscribed = (stage.set(PLAYER, 0, query.clone()))
-            .map(|()| rows(stage).map(|row| format!("{row:?}")).collect());
+    let asked = see(stage, |stage| stage.ask(PLAYER, query.clone()));
+    let subscribed = see(stage, |stage| {
+        stage.set(PLAYER, 0, query.clone())?;
+        let rows = stage.caches[&PLAYER].rows().into_iter();
+        Ok(rows.map(|row| format!("{row:?}")).collect())
     });
-    [(asked, asking), (subscribed, subscribing)]
+    [asked, subscribed]
 }
 
 #[test]
