@@ -21,7 +21,7 @@ use super::store::Ban;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::incarnation::{Incarnation, Stamp};
-use crate::wire::{Claim, Message};
+use crate::wire::{Answer, Claim, Message};
 use crate::{Fatal, VoterId};
 
 /// This run's claim to its own seat, and its part in the claims of others.
@@ -38,6 +38,8 @@ pub(super) struct Claims {
     unconfirmed: BTreeSet<VoterId>,
     /// When a voter last showed that it hears another process in this one's seat.
     rival_heard_at: Option<Moment>,
+    /// The voters that have answered since step 1 began, and whether their commits contradict this disk's.
+    contradicts: BTreeMap<VoterId, bool>,
     banned_at: Option<Moment>,
 }
 
@@ -66,6 +68,7 @@ impl Claims {
             heirs: BTreeMap::new(),
             unconfirmed: BTreeSet::new(),
             rival_heard_at: None,
+            contradicts: BTreeMap::new(),
             banned_at: None,
         }
     }
@@ -91,6 +94,7 @@ impl Voter {
             if had_claimed && !self.store.incarnations().include(cx.boot) {
                 tracing::warn!("another process has claimed this voter's seat");
                 self.claims.step = Step::first(cx);
+                self.claims.contradicts.clear();
                 self.recover_again(cx);
             } else if self.phase.consensus().is_none() {
                 // An answer may have come from the run that is now shut out.
@@ -162,13 +166,40 @@ impl Voter {
                 free.extend(out);
             }
             (Claim::Taken { nonce }, Step::Asking { nonce: asked, .. }) if nonce == *asked => {
-                self.ban(cx, Ban::Twin);
+                self.give_up_seat(cx, from);
             }
             (Claim::Confirm, _) if is_from_holder => drop(claims.unconfirmed.insert(from)),
             (Claim::Confirmed, Step::Claimed) if is_from_holder && is_for_this_run => {
                 claims.step = Step::Held;
             }
             _ => {}
+        }
+    }
+
+    pub(super) fn compare_commits(&mut self, from: VoterId, answer: &Answer) {
+        let commits = answer.outline.up_to(answer.committed.0);
+        let mut commits = commits.positions().chain([answer.committed.0]);
+        let contradicts = commits.any(|theirs| self.store.is_contradicted_by(theirs));
+        self.claims.contradicts.insert(from, contradicts);
+    }
+
+    /// If the seat has passed on since this disk was written, and another disk was lost meanwhile,
+    /// this one may hold the only copy of a commit. Its operator must then not be told to empty it.
+    fn give_up_seat(&mut self, cx: &mut Context, witness: VoterId) {
+        let has_passed_on =
+            self.claims.predecessor != self.store.incarnations().of(self.store.id());
+        let committed = self.store.committed().index;
+        match self.claims.contradicts.get(&witness) {
+            Some(true) => {
+                tracing::error!(
+                    committed,
+                    "another process has this voter's seat, but this disk holds commits that {witness} lacks"
+                );
+                self.ban(cx, Ban::OtherHistory);
+            }
+            // The question will be repeated.
+            None if has_passed_on && committed > 0 => {}
+            _ => self.ban(cx, Ban::Twin),
         }
     }
 

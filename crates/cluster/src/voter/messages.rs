@@ -81,6 +81,7 @@ impl Voter {
         if let Message::Answer(answer) = &message {
             let is_from_holder = stamp.is_from_holder(from, self.store.incarnations());
             self.note_report(from, answer, is_from_holder);
+            self.compare_commits(from, answer);
         }
         // These count before the seats are claimed, which a voter that is gone can hold up.
         match message {

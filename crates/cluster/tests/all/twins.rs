@@ -182,3 +182,37 @@ fn a_clone_does_not_displace_a_working_voter_that_is_far_away() {
         cluster.settle();
     }
 }
+
+/// The holder's last commit is on one other disk, which goes back just as the twin takes the seat.
+#[test]
+fn a_displaced_holder_with_commits_that_the_others_lack_is_not_told_to_empty_its_disk() {
+    for restarts in [false, true] {
+        let mut cluster = Cluster::new(10, tiny(), 0);
+        let [holder, forgetful, behind] = cluster.roles();
+        cluster.run(ms(500));
+        let (old, referee) = (
+            cluster.machine(forgetful).disk.copy(),
+            cluster.referee.clone(),
+        );
+        cluster.isolate(behind);
+        cluster.round_trip(holder);
+        cluster.run(ms(500));
+        cluster.network.cuts.clear();
+        cluster.isolate(holder);
+        cluster.cut_power(forgetful);
+        (cluster.machine(forgetful).disk, cluster.referee) = (old, referee);
+        cluster.start(forgetful);
+        let twin = start_twin(&mut cluster, holder, MemoryDisk::default());
+        cluster.round_trip(twin);
+
+        cluster.machine(holder).may_stop = true;
+        if restarts {
+            cluster.kill(holder);
+            cluster.start(holder);
+        }
+        cluster.network.cuts.clear();
+        cluster.run(ms(3_000));
+        let fatal = &cluster.machine(holder).fatal;
+        assert_eq!(*fatal, Some(Fatal::DiskOfOtherHistory));
+    }
+}
