@@ -60,15 +60,15 @@ Each clause was also taken out under the scenarios of `cluster`:
 | The partner's word before the third is let back | 1 |
 | That this word echoes the last step | 1 |
 | Waiting for the third when terms or losses are in doubt | 1 |
-| That the partner is in the primary's term | none |
+| That the partner is in the primary's term | 1 |
 
-The fifth and the seventh here passed every scenario at first, and theirs were written because of that. The last has none. It needs a
-primary that stays unaware of a later term through 30 s of its partner's answers.
+The fifth and the seventh here passed every scenario at first, and theirs were written because of that. No scenario meets the last, which needs a
+primary that stays unaware of a later term through 30 s of its partner's answers. It got a unit test later.
 
 The changed timing also made one of the earlier random runs fail, with no voter out. A new primary had committed its term's first
 entry with the voter that a roster in its log was replacing. Its disk was then lost, the loss was accepted, and the edges that had
 that entry stopped. No record was lost. A later primary now sends that voter no entries, and that voter does not stand. The roster's
-own entry can still commit on the primary and the voter that leaves.
+own entry could still commit on the primary and the voter that leaves, until [a later mend](bugs/primary-lost-in-a-replacement.md).
 
 ## Two stops in 100,000 simulator seeds and more
 

@@ -38,8 +38,8 @@ written can hold a failed write.
 
 ## Known, and left
 
-- raft-rs fixed, after 0.7.0, a late rejection that sets `next_idx` below `matched` (its commit 2fbeee5). By reading, it
-  costs us a few heartbeats, and needs messages out of order.
+- raft-rs fixed, after 0.7.0, a late rejection that sets `next_idx` below `matched` (its commit 2fbeee5). It needs messages
+  out of order, and [costs only time](what-voters-cannot-tell.md#two-that-were-no-loss).
 - A node closes with status 1000 whatever the cause, which travels in the message before. The Rust client resets the
   connection without a close frame, and draws its masks from a fast generator.
 - A token may name other audiences beside ours, as an access token does, and `azp` is not checked.

@@ -16,3 +16,4 @@ claim, and spreads as claims do. It also covers a disk whose metadata was lost, 
 **Cost.** One more write at that start. No format changes.
 
 **Test.** `the_first_run_after_an_upgrade_from_format_1_does_not_pass_for_a_newcomers`, which failed before.
+On real processes, with a world founded by 0.1.0, the status advised the removal before this change and not after it, and the world went on once all had started.

@@ -146,14 +146,32 @@ impl Absence {
 
     /// Whether this voter is the primary, and both have synced all that the third could have helped
     /// to commit. A partner in a later term may have committed more with it.
-    fn is_level(&mut self, store: &Store, consensus: &Consensus, partner: Seat, term: u64) -> bool {
-        let Some(primary) = consensus.primary().filter(|primary| primary.term == term) else {
+    fn is_level(&mut self, lead: Option<Lead>, partners_term: u64) -> bool {
+        let Some(lead) = lead.filter(|lead| lead.term == partners_term) else {
             return false;
         };
-        self.level.take_if(|(term, _)| *term != primary.term);
-        let (_, end) = *self.level.get_or_insert((term, store.log.end().index));
+        self.level.take_if(|(term, _)| *term != lead.term);
+        let (_, end) = *self.level.get_or_insert((lead.term, lead.end));
+        lead.on_both >= end
+    }
+}
+
+/// What a primary knows of its log and its partner's.
+struct Lead {
+    term: u64,
+    end: u64,
+    /// Up to here the log is committed, and the partner has synced it.
+    on_both: u64,
+}
+
+impl Lead {
+    fn of(consensus: &Consensus, store: &Store, partner: Seat) -> Option<Self> {
         let library = consensus.library();
-        library.commit().min(library.matched(partner)) >= end
+        Some(Self {
+            term: consensus.primary()?.term,
+            end: store.log.end().index,
+            on_both: library.commit().min(library.matched(partner)),
+        })
     }
 }
 
@@ -248,7 +266,7 @@ impl Voter {
             }
             (Standing::Leaving, Some(Standing::Out), _) => Standing::Out,
             (Standing::Leaving, Some(Standing::Leaving), Some(word))
-                if absence.is_level(&self.store, consensus, partner, word.term) =>
+                if absence.is_level(Lead::of(consensus, &self.store, partner), word.term) =>
             {
                 Standing::Out
             }
@@ -291,5 +309,18 @@ impl Voter {
             };
             cx.send(partner_id, Message::View(view));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_primary_is_not_level_with_a_partner_that_has_reached_a_later_term() {
+        let (term, end, on_both) = (3, 10, 10);
+        let is_level =
+            |theirs| Absence::default().is_level(Some(Lead { term, end, on_both }), theirs);
+        assert!(is_level(term) && !is_level(term + 1));
     }
 }

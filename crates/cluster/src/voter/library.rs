@@ -273,3 +273,46 @@ impl raft::Storage for Log {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use worldkeep_log::Recovered;
+
+    use super::*;
+    use crate::wire::Place;
+    use crate::{Config, Tuning, VoterId};
+
+    /// raft-rs 0.7.0 then sends entries again that the standby has acknowledged.
+    #[test]
+    fn a_late_rejection_takes_back_no_commit_and_costs_one_answer() {
+        let cx = &mut Context::new(&Config {
+            boot: 1,
+            voters: Vec::new(),
+            tuning: Tuning::default(),
+        });
+        let store = &mut Store::open(cx, VoterId(1), &Recovered::default()).unwrap();
+        let mut library = Library::new(cx, store, Seat(0), 0);
+        library.call(cx, store, |raft| {
+            raft.become_candidate();
+            raft.become_leader();
+        });
+        (0..19).for_each(|_| library.append(cx, store, 0, Bytes::new()));
+        store.flush(cx);
+        store.synced(cx, u64::MAX);
+        library.note_synced(cx, store);
+
+        let (standby, term) = (Seat(1), store.term());
+        let mut hear = |message| {
+            library.receive(cx, store, standby, (term, &message, Vec::new()), true);
+            (library.commit(), library.next_index(standby))
+        };
+        let rejected = |index, held| Raft::Rejected {
+            index,
+            hint: Place(Position { term, index: held }),
+        };
+        hear(Raft::Appended { index: 10 });
+        assert_eq!(hear(rejected(15, 10)), (10, 11));
+        assert_eq!(hear(rejected(10, 5)), (10, 6));
+        assert_eq!(hear(Raft::Appended { index: 20 }), (20, 21));
+    }
+}

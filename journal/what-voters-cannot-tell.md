@@ -1,0 +1,36 @@
+# What the voters cannot tell
+
+Several losses had been excused because "no node can tell", and then turned out to happen where one could. So a model went through the other excuses again. Each
+argument below names two stories that look the same to every voter that can act. They are arguments, and only the named tests were run.
+
+## Two healthy voters stand still
+
+**One is down, and another restarts before the first is out.** A runs, B has restarted, and C is silent. In one story B has its own disk. In the other, A was cut off for a moment,
+B and C elected a primary and confirmed a call, C died, and B came back with yesterday's disk. A has heard the same in both, and B's disk is a valid one in both. Going on would lose
+that call with only one disk lost. A lease would not help, since B may have run on for any time after A last heard it. A mark of a clean stop would be on the old disk too. Only a store that
+cannot go back could tell the stories apart, and the product assumes none.
+
+**One is out, and one of the pair is lost.** A runs, C is back, and B is silent. B's disk says that C is out, so B may restart on A's word alone. If A and C committed without B, and A's
+disk then went back to the time of the pair, A and B would go on without that commit, again with one disk lost. So B must first record that it needs C, and B is not there.
+`a_voter_that_is_out_commits_nothing_with_one_of_the_pair_alone` holds this. Never putting a voter out would trade this wait for the first one, without its end after 30 s.
+
+Both stay. `remove-voter` is the operator's word for which story is true. The manual had said that two healthy voters are enough, and now says when they are.
+
+## Losses
+
+| Case | Verdict |
+| --- | --- |
+| A twin starts while the holder is unheard | The others cannot tell a silent holder from a dead one. But the holder can tell afterwards, and [now does](bugs/displaced-holder-is-told-to-empty-its-disk.md). |
+| All disks go back | Every voter is in a state that it once had after a power cut. Edges, backups and clients can tell, and stop or start afresh. The voters cannot wait for their word, since none of them need exist. |
+| `remove-voter` or `accept-loss` gives up calls | Both need `--accept-risk`. What a node can get wrong is the advice, and one such case is [mended](bugs/upgraded-voter-passes-for-a-newcomer.md). |
+| A very old disk and configuration join two replaced machines | Those three disks and their configurations are a whole cluster of an earlier day, so this is all disks going back. A successor that reaches any of them passes on the roster. |
+| 0.1.0 lost a last segment, or ended a backup early | The files are those of a shorter log, byte for byte. One such disk is mended by the restart rule, as any old one is. |
+| The old cluster still runs after a restore | The new voters know no address of the old ones, and a restore beside a running world is how a backup is tried out. The worlds have different ids, neither loses a call of its own, and an SDK that changes between them is told. |
+
+## Two that were no loss
+
+**A late rejection in raft-rs 0.7.0** moves the next entry to send below what the standby has acknowledged. `a_late_rejection_takes_back_no_commit_and_costs_one_answer` reproduces it: the commit index
+stays, and the standby's next acknowledgement ends it. No promise breaks, so the library is left as it is.
+
+**A roster on the primary and the leaver alone** was ended by [the mend of replacements](bugs/primary-lost-in-a-replacement.md), and `a_roster_does_not_commit_on_the_voter_that_leaves` holds that. The leaver
+counts only after `remove-voter`, whose operator has accepted one copy.
