@@ -25,7 +25,8 @@ So the check runs `disconnect` and then `connect` in one transaction, on a new i
 
 HTTP keeps sessions open between requests, so a check at opening let a banned player go on for ever. A check for each
 request costs a commit, and would cap an identity at the 200 logins a second. Trusting a session for a second lets a call
-through right after a ban. Checking a player's first 8 requests in each second is exact for people, and bounded for programs.
+through right after a ban. Checking a player's first 8 requests in each second was exact for people alone, so
+[now every request is checked](bugs/banned-player-calls-on-trust.md).
 
 Twelve tests also turned out to play as the banned player 13, through this very hole.
 

@@ -1,25 +1,34 @@
 //! The time by which tokens are judged and dated.
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
 
 use worldkeep_schema::Timestamp;
 
+type Source = Box<dyn Fn() -> RangeInclusive<Timestamp> + Send>;
+
 /// The machine's wall clock, until it is [set](TokenClock::set). Its clones share their time.
 #[derive(Clone, Default)]
-pub struct TokenClock(Arc<Mutex<Option<(Instant, Timestamp)>>>);
+pub struct TokenClock(Arc<Mutex<Option<Source>>>);
 
 impl TokenClock {
-    /// It goes on from `time` by the monotonic clock, so a jump of the wall clock does not move it.
-    pub fn set(&self, time: Timestamp) {
-        *self.0.lock().expect("a panic ends the process") = Some((Instant::now(), time));
+    /// `source` gives the earliest and the latest that the time can be.
+    pub fn set(&self, source: impl Fn() -> RangeInclusive<Timestamp> + Send + 'static) {
+        *self.0.lock().expect("a panic ends the process") = Some(Box::new(source));
     }
 
-    /// Since 1970, as tokens count.
-    pub(crate) fn seconds(&self) -> u64 {
-        let setting = *self.0.lock().expect("a panic ends the process");
-        setting.map_or_else(jsonwebtoken::get_current_timestamp, |(at, time)| {
-            (time + at.elapsed()).since(Timestamp(0)).as_secs()
-        })
+    /// The earliest and the latest, in seconds since 1970, as tokens count.
+    pub(crate) fn range(&self) -> [u64; 2] {
+        match &*self.0.lock().expect("a panic ends the process") {
+            Some(source) => {
+                <[_; 2]>::from(source().into_inner()).map(|time| time.since(Timestamp(0)).as_secs())
+            }
+            None => [jsonwebtoken::get_current_timestamp(); 2],
+        }
+    }
+
+    /// A token that is dated from this is good whichever time is right.
+    pub(crate) fn latest(&self) -> u64 {
+        self.range()[1]
     }
 }

@@ -6,7 +6,7 @@
 use std::error::Error;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, RwLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -21,9 +21,15 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 const DOCUMENT_BYTES_MAX: u64 = 1 << 20;
 
 pub(crate) struct Provider {
-    config: Oidc,
-    keys: Arc<RwLock<KeySet>>,
+    pub config: Oidc,
+    keys: Arc<RwLock<Fetched>>,
     fetch_now: SyncSender<()>,
+}
+
+#[derive(Default)]
+struct Fetched {
+    set: KeySet,
+    asked_at: Option<Instant>,
 }
 
 impl Provider {
@@ -42,17 +48,15 @@ impl Provider {
         provider
     }
 
-    pub fn issuer(&self) -> &str {
-        &self.config.issuer
-    }
-
-    pub fn audience(&self) -> &str {
-        &self.config.audience
+    /// How long ago the provider listed them. `None` until it has.
+    pub fn age_of_keys(&self) -> Option<Duration> {
+        let keys = self.keys.read().expect("a panic ends the process");
+        keys.asked_at.map(|at| at.elapsed())
     }
 
     pub fn check(&self, token: &str) -> Result<(), TokenError> {
         let keys = self.keys.read().expect("a panic ends the process");
-        let verdict = keys.check(token, &self.config.audience);
+        let verdict = keys.set.check(token, &self.config.audience);
         // A wrong signature may come from a new key under an old name.
         if let Err(TokenError::UnknownKey | TokenError::BadSignature) = verdict {
             _ = self.fetch_now.try_send(());
@@ -61,11 +65,12 @@ impl Provider {
     }
 }
 
-fn keep_fresh(config: &Oidc, keys: &RwLock<KeySet>, requests: &Receiver<()>) {
+fn keep_fresh(config: &Oidc, keys: &RwLock<Fetched>, requests: &Receiver<()>) {
     loop {
+        let asked_at = Some(Instant::now());
         let wait = match fetch_keys(config) {
-            Ok(fetched) => {
-                if fetched.len() == 0 {
+            Ok(set) => {
+                if set.len() == 0 {
                     tracing::warn!(
                         issuer = config.issuer,
                         "no key is for RS256, ES256 or EdDSA"
@@ -73,10 +78,10 @@ fn keep_fresh(config: &Oidc, keys: &RwLock<KeySet>, requests: &Receiver<()>) {
                 }
                 tracing::debug!(
                     issuer = config.issuer,
-                    keys = fetched.len(),
+                    keys = set.len(),
                     "fetched signing keys"
                 );
-                *keys.write().expect("a panic ends the process") = fetched;
+                *keys.write().expect("a panic ends the process") = Fetched { set, asked_at };
                 REFRESH_EVERY
             }
             Err(error) => {

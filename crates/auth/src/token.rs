@@ -95,7 +95,7 @@ impl Signer {
     }
 
     fn expiry_after(&self, lifetime: Duration) -> u64 {
-        self.clock.seconds().saturating_add(lifetime.as_secs())
+        self.clock.latest().saturating_add(lifetime.as_secs())
     }
 
     /// A token for `subject` that expires after `lifetime`.
@@ -143,7 +143,7 @@ pub fn admin_identity(subject: &str) -> Identity {
 /// A subject for a guest who is admitted now.
 pub fn guest_subject(clock: &TokenClock) -> String {
     let random = u128::from_le_bytes(crate::random_bytes());
-    format!("{}-{random:032x}", clock.seconds())
+    format!("{}-{random:032x}", clock.latest())
 }
 
 /// The first 16 bytes of SHA-256 over the issuer, a zero byte and the subject. A guest's also

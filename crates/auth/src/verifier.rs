@@ -16,6 +16,8 @@ use crate::{TokenClock, WorldKeys, crypto};
 
 /// How far the issuer's clock may differ from ours.
 const CLOCK_SKEW_SECONDS: f64 = 30.0;
+/// How long a provider may sign with a new key before its list shows that key.
+const KEY_LISTED_WITHIN_SECONDS: f64 = 120.0;
 
 /// Why a token was refused.
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
@@ -32,15 +34,21 @@ pub enum TokenError {
     BadAlgorithm,
     #[error("the token is meant for another audience")]
     WrongAudience,
+    #[error("the token is also meant for an audience that `other_audiences` does not list")]
+    OtherAudience,
     #[error("the token has expired")]
     Expired,
     #[error("the token is not valid yet")]
     NotYetValid,
     #[error("the token is limited to metrics or to reading, over HTTP")]
     Limited,
-    /// The only error that a retry may cure.
+    #[error("the token's issuer no longer lists the key that signed it")]
+    RetiredKey,
+    /// A retry may cure this error and the next, and no other.
     #[error("the token's signing key is not known; the issuer's keys are being fetched")]
     UnknownKey,
+    #[error("the two clocks that this node can read disagree on whether the token is valid now")]
+    ClocksDisagree,
 }
 
 impl From<jsonwebtoken::errors::Error> for TokenError {
@@ -70,6 +78,11 @@ struct Claims {
     /// One name, or a list.
     #[serde(default)]
     aud: Value,
+    /// The application to which it was issued.
+    #[serde(default)]
+    azp: Value,
+    #[serde(default)]
+    iat: Value,
 }
 
 /// The library would check these by the machine's wall clock.
@@ -129,7 +142,8 @@ impl Verifier {
     /// Who holds `token`. The caller must enforce the scope.
     pub fn holder(&self, token: &str) -> Result<Holder, TokenError> {
         // The unchecked issuer only chooses the key, and the signature then vouches for it.
-        let Claims { iss, sub, aud } = jsonwebtoken::dangerous::insecure_decode_claims(token)?;
+        let claims: Claims = jsonwebtoken::dangerous::insecure_decode_claims(token)?;
+        let Claims { iss, sub, .. } = &claims;
         let scope = match iss.as_str() {
             METRICS_ISSUER => Scope::Metrics,
             READER_ISSUER => Scope::Read,
@@ -141,53 +155,75 @@ impl Verifier {
             GUEST_ISSUER if !self.guests => Err(TokenError::NoGuests),
             PLAYER_ISSUER | GUEST_ISSUER => check(token, &self.player_key, &self.own_rules),
             _ if admin => check(token, &self.admin_key, &self.own_rules),
-            issuer => self.check_foreign(issuer, &aud, token),
+            _ => self.check_foreign(&claims, token),
         }?;
         self.check_lifetime(token)?;
         if sub.is_empty() {
             return Err(TokenError::Malformed);
         }
-        let identity = identity_of(&iss, &sub);
+        let identity = identity_of(iss, sub);
         Ok(Holder {
             principal: Principal { identity, admin },
             scope,
-            subject: sub,
+            subject: claims.sub,
         })
     }
 
     fn check_lifetime(&self, token: &str) -> Result<(), TokenError> {
         let Lifetime { exp, nbf } = jsonwebtoken::dangerous::insecure_decode_claims(token)?;
-        match self.clock.seconds() as f64 {
+        let verdicts = self.clock.range().map(|now| match now as f64 {
             now if exp < now - CLOCK_SKEW_SECONDS => Err(TokenError::Expired),
             now if nbf > Some(now + CLOCK_SKEW_SECONDS) => Err(TokenError::NotYetValid),
             _ => Ok(()),
+        });
+        match verdicts {
+            [earliest, latest] if earliest == latest => latest,
+            _ => Err(TokenError::ClocksDisagree),
         }
     }
 
     /// One issuer may be listed once for each of several audiences, each with keys of its own.
-    fn check_foreign(&self, issuer: &str, claimed: &Value, token: &str) -> Result<(), TokenError> {
-        let audiences = claimed
-            .as_array()
-            .map_or(std::slice::from_ref(claimed), Vec::as_slice);
-        let mut providers = (self.providers.iter())
-            .filter(|provider| provider.issuer() == issuer)
-            .peekable();
-        providers.peek().ok_or(TokenError::UnknownIssuer)?;
-        if claimed.is_null() {
+    fn check_foreign(&self, claims: &Claims, token: &str) -> Result<(), TokenError> {
+        let audiences =
+            (claims.aud.as_array()).map_or(std::slice::from_ref(&claims.aud), Vec::as_slice);
+        let of_issuer = || (self.providers.iter()).filter(|it| it.config.issuer == claims.iss);
+        of_issuer().next().ok_or(TokenError::UnknownIssuer)?;
+        if claims.aud.is_null() {
             return Err(TokenError::Malformed);
         }
+        let is_ours = |name: &Value| of_issuer().any(|it| *name == it.config.audience);
         let mut refusal = TokenError::WrongAudience;
         for provider in
-            providers.filter(|provider| audiences.iter().any(|name| name == provider.audience()))
+            of_issuer().filter(|it| audiences.iter().any(|name| *name == it.config.audience))
         {
+            let others = &provider.config.other_audiences;
+            let is_trusted = |name| is_ours(name) || others.iter().any(|other| name == other);
             match provider.check(token) {
-                Ok(()) => return Ok(()),
+                Ok(()) if is_ours(&claims.azp) || audiences.iter().all(is_trusted) => return Ok(()),
+                Ok(()) => refusal = TokenError::OtherAudience,
                 // Keys that do not know the token have less to say about it than those that do.
                 Err(TokenError::UnknownKey) if refusal != TokenError::WrongAudience => {}
+                Err(TokenError::UnknownKey) => refusal = self.without_key(provider, claims, token),
                 Err(error) => refusal = error,
             }
         }
         Err(refusal)
+    }
+
+    /// A client waits for an unknown key, so it must be told when no fetch will bring that key.
+    fn without_key(&self, provider: &Provider, claims: &Claims, token: &str) -> TokenError {
+        if self.check_lifetime(token) == Err(TokenError::Expired) {
+            return TokenError::Expired;
+        }
+        let [now, _] = self.clock.range();
+        match claims.iat.as_f64().zip(provider.age_of_keys()) {
+            Some((issued, age))
+                if issued + KEY_LISTED_WITHIN_SECONDS < now as f64 - age.as_secs_f64() =>
+            {
+                TokenError::RetiredKey
+            }
+            _ => TokenError::UnknownKey,
+        }
     }
 }
 

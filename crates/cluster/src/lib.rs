@@ -102,7 +102,7 @@ impl Replica {
 
     /// The time on which the voters' wall clocks agree, once this node has read one. Unlike world
     /// time, it goes back when they do.
-    pub fn agreed_time(&self) -> Option<Clock> {
+    pub fn agreed_time(&self) -> Option<TimeBounds> {
         match &self.node {
             Node::Voter(voter) => voter.clocks().agreed(),
             Node::Edge(edge) => edge.clocks().agreed(),

@@ -169,6 +169,9 @@ pub struct SignIn {
 pub struct Oidc {
     pub issuer: String,
     pub audience: String,
+    /// What a token may name beside `audience`, unless it was issued to the game itself.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_audiences: Vec<String>,
     /// Where the provider's keys are. By default, found through the issuer's discovery document.
     pub jwks_url: Option<String>,
 }

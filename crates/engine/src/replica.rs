@@ -2,7 +2,7 @@
 
 use crate::copies::Copies;
 use crate::{Link, Mail, Part, Post, ToCommitted, ToReplica, ToShard, ToWriter};
-use worldkeep_cluster::{Effect, Event, Mark, Peer, Replica, Status};
+use worldkeep_cluster::{Effect, Event, Mark, Peer, Replica, Status, TimeBounds};
 use worldkeep_schema::{Clock, Moment};
 
 pub struct ReplicaPart {
@@ -39,7 +39,7 @@ impl ReplicaPart {
     }
 
     /// As [`Replica::agreed_time`].
-    pub fn agreed_time(&self) -> Option<Clock> {
+    pub fn agreed_time(&self) -> Option<TimeBounds> {
         self.replica.agreed_time()
     }
 

@@ -85,7 +85,9 @@ impl Doorkeeper {
 
 fn close_reason(error: TokenError) -> CloseReason {
     match error {
-        TokenError::UnknownKey => CloseReason::Unavailable(error.to_string()),
+        TokenError::UnknownKey | TokenError::ClocksDisagree => {
+            CloseReason::Unavailable(error.to_string())
+        }
         TokenError::Limited => CloseReason::Denied(error.to_string()),
         _ => CloseReason::Unauthenticated(error.to_string()),
     }
@@ -125,13 +127,17 @@ mod tests {
         assert!(doorkeeper.verify(&token).is_ok());
 
         // This machine's clock turns out to be two years behind.
-        let agreed = SystemTime::now() + 2 * GUEST_TOKEN_LIFETIME;
-        doorkeeper.clock().set(agreed.into());
+        let own = Timestamp::from(SystemTime::now());
+        let agreed = own + 2 * GUEST_TOKEN_LIFETIME;
+        let in_doubt = CloseReason::Unavailable(TokenError::ClocksDisagree.to_string());
         let expired = CloseReason::Unauthenticated(TokenError::Expired.to_string());
-        assert_eq!(doorkeeper.verify(&token), Err(expired));
-        let guest = doorkeeper.admit_guest().unwrap().new_token.unwrap();
-        for fresh in [guest, doorkeeper.probe_token()] {
-            assert!(doorkeeper.verify(&fresh).is_ok());
+        for (earliest, refusal) in [(own, in_doubt), (agreed, expired)] {
+            doorkeeper.clock().set(move || earliest..=agreed);
+            assert_eq!(doorkeeper.verify(&token), Err(refusal));
+            let guest = doorkeeper.admit_guest().unwrap().new_token.unwrap();
+            for fresh in [guest, doorkeeper.probe_token()] {
+                assert!(doorkeeper.verify(&fresh).is_ok());
+            }
         }
     }
 }

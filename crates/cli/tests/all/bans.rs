@@ -78,6 +78,32 @@ fn a_banned_player_gets_in_nowhere_and_can_be_thrown_out() {
 }
 
 #[test]
+fn a_ban_stops_a_busy_callers_very_next_request() {
+    let world = club();
+    let (admin, web) = (world.cluster.admin(0), world.player(2, "ann"));
+    let who = json!([player_identity("ann").to_string()]);
+    let call = || web.call("arrivals", json!([]));
+    let read = || web.query("SELECT * FROM inside", json!({}));
+    for request in [&call as &dyn Fn() -> _, &read].repeat(3) {
+        (0..20).for_each(|_| drop(request().unwrap()));
+        admin.call("ban", who.clone()).unwrap();
+        assert_eq!(refusal(request()).0, 403);
+        admin.call("pardon", who.clone()).unwrap();
+    }
+}
+
+#[test]
+fn the_checks_of_a_players_requests_do_not_count_as_logins() {
+    let world = club();
+    let web = world.player(0, "ann");
+    std::thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| (0..300).for_each(|_| drop(web.call("arrivals", json!([])).unwrap())));
+        }
+    });
+}
+
+#[test]
 fn a_reader_who_is_turned_away_comes_back_to_the_same_stream() {
     let world = club();
     let (admin, web) = (world.cluster.admin(0), world.player(0, "ann"));

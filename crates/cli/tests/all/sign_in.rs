@@ -90,6 +90,7 @@ fn a_providers_tokens_are_checked_and_its_keys_rotate() {
     let provider = Oidc {
         issuer: issuer.clone(),
         audience: "game".into(),
+        other_audiences: vec!["shop".into()],
         jwks_url: None,
     };
     let world = World::start(
@@ -120,6 +121,7 @@ fn a_providers_tokens_are_checked_and_its_keys_rotate() {
         ring::hmac::Key::new(ring::hmac::HMAC_SHA256, old.pair.public_key().as_ref());
     let bad = [
         (with("aud", json!("shop")), "another audience"),
+        (with("aud", json!(["game", "casino"])), "other_audiences"),
         (with("aud", Value::Null), "well-formed"),
         (with("iss", json!("https://elsewhere.example")), "issuer"),
         (with("iss", json!("worldkeep:admin")), "algorithm"),
@@ -150,6 +152,17 @@ fn a_providers_tokens_are_checked_and_its_keys_rotate() {
         assert!(error.contains(reason), "expected `{reason}`, got: {error}");
     }
 
+    let issued_to = |application: &str, audience: Value| {
+        let claims = json!({ "iss": issuer, "aud": audience, "azp": application, "sub": "bo", "exp": now + 600 });
+        (world.stranger(0).with_token(&old.sign(&claims))).get::<Value>("/v1/schema")
+    };
+    issued_to("game", json!(["game", "casino"])).unwrap();
+    issued_to("game for phones", json!("game")).unwrap();
+    assert_eq!(
+        refusal(issued_to("casino", json!(["game", "casino"]))).0,
+        401
+    );
+
     // The client retries by itself while the node fetches the new key.
     *published.lock().unwrap() = json!([new.published()]);
     assert_eq!(
@@ -160,10 +173,10 @@ fn a_providers_tokens_are_checked_and_its_keys_rotate() {
             .identity(),
         expected
     );
-    assert!(
-        buy(&old.sign(&good)).is_err(),
-        "a withdrawn key is forgotten"
-    );
+    // A withdrawn key is forgotten. Only the holder of a recent token has a reason to wait for it.
+    assert_eq!(refusal(buy(&with("iat", json!(now + 300)))).0, 503);
+    assert_eq!(refusal(buy(&with("iat", json!(now - 300)))).0, 401);
+    assert_eq!(refusal(buy(&with("exp", json!(now - 600)))).0, 401);
 
     // The provider breaks, and a token with an unknown key makes the node find that out.
     *published.lock().unwrap() = json!("out of order");
@@ -184,6 +197,7 @@ fn one_issuer_may_have_other_keys_for_each_audience() {
         Oidc {
             issuer: issuer.into(),
             audience: key.id.into(),
+            other_audiences: Vec::new(),
             jwks_url: Some(start_provider(published) + "/keys"),
         }
     });

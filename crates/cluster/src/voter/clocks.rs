@@ -27,7 +27,7 @@ pub(crate) struct Clocks {
     has_news: bool,
     has_told_bounds: bool,
     is_wrong: bool,
-    agreed: Option<Clock>,
+    agreed: Option<TimeBounds>,
 }
 
 /// A peer's clock showed `wall` at some time between the two moments.
@@ -55,7 +55,7 @@ impl Clocks {
         self.has_told_bounds
     }
 
-    pub fn agreed(&self) -> Option<Clock> {
+    pub fn agreed(&self) -> Option<TimeBounds> {
         self.agreed
     }
 
@@ -102,15 +102,22 @@ impl Clocks {
     }
 
     /// Moves the agreed time no further than the bounds require. So when only two clocks are left,
-    /// and they differ, it stays with the one that a third had agreed with.
+    /// and they differ, it stays with the one that a third had agreed with, or spans both if none had.
     pub fn agree(&mut self, clock: Clock) -> Option<TimeBounds> {
         let now = clock.now;
         (self.readings).retain(|_, reading| reading.lasts(now));
         let bounds = self.bounds(clock)?;
-        let last = self.agreed.unwrap_or(clock);
-        let wall = last.wall + now.since(last.now);
-        let wall = wall.min(bounds.latest).max(bounds.earliest);
-        self.agreed = Some(Clock { now, wall });
+        let last = self.agreed.unwrap_or(bounds);
+        let [earliest, latest] = [last.earliest, last.latest].map(|end| {
+            (end + now.since(last.at))
+                .min(bounds.latest)
+                .max(bounds.earliest)
+        });
+        self.agreed = Some(TimeBounds {
+            at: now,
+            earliest,
+            latest,
+        });
         Some(bounds)
     }
 

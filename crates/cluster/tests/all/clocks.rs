@@ -63,10 +63,31 @@ fn distance_does_not_hold_time_back() {
     );
 }
 
-/// How far a node's agreed time is from true time, in seconds.
-fn agreed_error(cluster: &mut Cluster, node: Name) -> i64 {
+/// How far the two ends of a node's agreed time are from true time, in seconds.
+fn agreed_errors(cluster: &mut Cluster, node: Name) -> [i64; 2] {
     let time = cluster.process(node).replica.agreed_time().unwrap();
-    (time.wall.0 - time.now.0 as i64) / 1_000_000
+    [time.earliest, time.latest].map(|end| (end.0 - time.at.0 as i64) / 1_000_000)
+}
+
+#[test]
+fn a_voter_that_starts_beside_one_other_takes_neither_clock_for_the_time() {
+    for skew in [YEAR, -YEAR] {
+        let mut cluster = Cluster::new(4, tiny(), 0);
+        cluster.run(ms(2_000));
+        cluster.kill(3);
+        // Until the third is out, no other can start.
+        cluster.run(ms(40_000));
+        cluster.kill(2);
+        cluster.machine(2).wall_skew_micros = skew;
+        cluster.start(2);
+        cluster.run(ms(3_000));
+        assert_eq!(agreed_errors(&mut cluster, 1), [0, 0]);
+        let [earliest, latest] = agreed_errors(&mut cluster, 2);
+        assert!(earliest <= 0 && latest >= 0, "{earliest} to {latest}");
+        cluster.start(3);
+        cluster.run(ms(3_000));
+        assert_eq!(agreed_errors(&mut cluster, 2), [0, 0]);
+    }
 }
 
 #[test]
@@ -79,7 +100,7 @@ fn one_wrong_clock_moves_no_nodes_agreed_time() {
             for _ in 0..400 {
                 cluster.run(ms(10));
                 for node in cluster.up() {
-                    assert!(!cluster.is_serving(node) || agreed_error(cluster, node) == 0);
+                    assert!(!cluster.is_serving(node) || agreed_errors(cluster, node) == [0, 0]);
                 }
             }
             assert!(cluster.is_serving(wrong));
@@ -101,7 +122,9 @@ fn the_agreed_time_goes_back_when_the_voters_clocks_do() {
         (1..=3).for_each(|voter| cluster.machine(voter).wall_skew_micros = skew);
         cluster.run(ms(5_000));
         for node in cluster.up() {
-            assert!((agreed_error(&mut cluster, node) - skew / 1_000_000).abs() <= 1);
+            for error in agreed_errors(&mut cluster, node) {
+                assert!((error - skew / 1_000_000).abs() <= 1);
+            }
         }
     }
 }

@@ -1,14 +1,15 @@
-//! Keeps sessions open between HTTP requests, since opening one costs a commit.
+//! Keeps sessions open between HTTP requests. An administrator's next request then needs no commit
+//! to open one, and a player's takes over the same stream.
 //!
 //! A stream stays in the world for an hour after its session. So those that have served only reads
 //! are remembered, and a reader who comes back, or hangs up, does not leave one behind each time.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
-use worldkeep_schema::{Identity, Principal, StreamId};
+use worldkeep_schema::{Identity, StreamId};
 use worldkeep_state::{Input, is_early_stream};
 
 use super::HttpError;
@@ -24,10 +25,6 @@ const IDLE_SESSIONS_MAX: usize = 4096;
 const SPARE_TIME_MAX: Duration = Duration::from_secs(50 * 60);
 const SPARE_STREAMS_MAX: usize = 1 << 18;
 const SWEEP_PERIOD: Duration = Duration::from_secs(5);
-/// Only opening a session runs the connect hook, which may have banned its player since. So this
-/// many of a player's requests in each period open theirs again, and the rest are taken on trust.
-const CHECKS_PER_PERIOD: u32 = 8;
-const CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// A session is only ever reused for the same identity and rights. The stream is set if the caller
 /// numbers its requests, and then serves no request without an ID.
@@ -68,8 +65,6 @@ struct Idle {
     sessions: BTreeMap<u64, (Key, Session, Instant)>,
     numbers: BTreeSet<(Key, u64)>,
     last_number: u64,
-    /// When each player's period began, and the checks that it has passed since.
-    checks: HashMap<Identity, (Instant, u32)>,
 }
 
 impl Idle {
@@ -101,9 +96,9 @@ impl Pool {
             .find_map(|mut session| {
                 (session.catch_up() && !self.node.is_draining()).then_some(session)
             });
-        let Principal { identity, admin } = caller.principal;
-        let opened = match idle {
-            Some(session) if admin || self.is_trusted(identity) => return Ok(session),
+        match idle {
+            Some(session) if caller.principal.admin => Ok(session),
+            // Only opening a session runs the connect hook, which may have banned its player since.
             Some(ref mut session) => {
                 session.if_unused = None;
                 let is_unused = session.next_sequence == 1;
@@ -117,12 +112,7 @@ impl Pool {
                 }
                 opened => opened,
             },
-        };
-        match &opened {
-            Ok(_) => self.count_check(identity),
-            Err(_) => drop(self.idle().checks.remove(&identity)),
         }
-        opened
     }
 
     /// It goes on if the caller leaves, since only its end tells which stream the world has issued.
@@ -179,22 +169,6 @@ impl Pool {
         }
     }
 
-    fn is_trusted(&self, player: Identity) -> bool {
-        let checks = self.idle().checks.get(&player).copied();
-        checks.is_some_and(|(since, passed)| {
-            passed >= CHECKS_PER_PERIOD && since.elapsed() < CHECK_PERIOD
-        })
-    }
-
-    fn count_check(&self, player: Identity) {
-        let mut idle = self.idle();
-        let checks = idle.checks.entry(player).or_insert((Instant::now(), 0));
-        if checks.0.elapsed() >= CHECK_PERIOD {
-            *checks = (Instant::now(), 0);
-        }
-        checks.1 += 1;
-    }
-
     /// Only for a session with nothing under way. In a full pool it takes the place of the one
     /// that has been idle longest, so that a crowd of visitors cannot keep a busy caller out.
     pub fn put(&self, caller: &Caller, stream: Option<StreamId>, session: Session) {
@@ -219,7 +193,6 @@ impl Pool {
                 session.catch_up() && since.elapsed() < IDLE_TIME_MAX
             });
             (idle.numbers).retain(|(_, number)| idle.sessions.contains_key(number));
-            (idle.checks).retain(|_, (since, _)| since.elapsed() < CHECK_PERIOD);
         }
     }
 

@@ -36,7 +36,10 @@ pub(crate) fn spawn(
             let wake = part.poll(clock::read(), &mut post);
             if let Some(time) = part.agreed_time().filter(|&time| agreed != Some(time)) {
                 agreed = Some(time);
-                token_clock.set(time.wall + clock::now().since(time.now));
+                token_clock.set(move || {
+                    let passed = clock::now().since(time.at);
+                    time.earliest + passed..=time.latest + passed
+                });
             }
             courier.deliver(&mut post, Some(&mut links));
             let links_wait = links.flush(Instant::now());

@@ -253,7 +253,7 @@ impl Committed {
         if (greeting.hello.resume.as_ref()).is_some_and(|resume| resume.world != loaded.id) {
             return Err(CloseReason::OtherWorld);
         }
-        if !self.players.admit(self.now, greeting.principal) {
+        if !self.players.admit(self.now, greeting) {
             return Err(CloseReason::OverLimit(format!(
                 "a player may connect to a node {LOGINS_AT_ONCE} times at once, \
                  then {LOGINS_PER_SECOND} times a second"

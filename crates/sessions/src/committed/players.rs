@@ -7,7 +7,7 @@
 
 use super::members::Member;
 use super::turns::Work;
-use crate::messages::CallWindow;
+use crate::messages::{CallWindow, Greeting};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use worldkeep_schema::{Allowance, Identity, Moment, Principal};
@@ -114,9 +114,13 @@ impl Players {
     }
 
     /// Counts a new connection, unless the player has made too many of late.
-    pub fn admit(&mut self, now: Moment, principal: Principal) -> bool {
+    pub fn admit(&mut self, now: Moment, greeting: &Greeting) -> bool {
+        let (principal, hello) = (greeting.principal, &greeting.hello);
+        // Each HTTP request takes its stream over, to pass the connect hook. That costs what a call does.
+        let is_check = hello.resume.is_some() && !hello.presence && hello.queries.is_empty();
+        let is_paced = self.paced && !principal.admin && !is_check;
         let player = self.players.entry(key(principal)).or_default();
-        if self.paced && !principal.admin && !player.account.logins.try_spend(now, LOGIN_SPACING) {
+        if is_paced && !player.account.logins.try_spend(now, LOGIN_SPACING) {
             return false;
         }
         player.connections += 1;
