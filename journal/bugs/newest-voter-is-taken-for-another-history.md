@@ -31,3 +31,4 @@ the disk that was put back last. That advice is right whichever story is true.
 
 **Tests.** `an_entry_that_a_voter_copied_while_it_was_out_does_not_pass_for_a_commit` takes the steps above, and
 `an_entry_that_two_hold_but_never_committed_bans_nobody` has the disks of seed 640 in small. Both failed before. Two more in `fork.rs` hold what is left of the rule.
+With only this change applied to commit 6cc210a, seed 640 passes too.
