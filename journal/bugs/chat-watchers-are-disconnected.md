@@ -14,7 +14,7 @@ eight had the very same text. And running out closed all of a player's connectio
   hidden row: the search for partners that a form of join shares, or any meter of a query without parameters or rules. The node's allowance for
   all of those is 200 ms, and then half of the time. Past it they are billed as before. One player alone gets nothing from it.
 - A player who runs out keeps its connections. The queries that ran up the bill are suspended until its reserve is full, and the others go on,
-  with their events. Clients of 0.1.0 cannot be told of a suspension, and are still closed.
+  with their events. It may still reconnect and subscribe meanwhile, until it runs out again after doing so. Clients of 0.1.0 cannot be told of a suspension, and are still closed.
 
 **Options that were only reasoned about.**
 
@@ -28,4 +28,4 @@ player can tell that another has a costly form of join, or a costly query withou
 
 **Tests.** `an_administrator_or_a_topic_that_players_share_is_not_ended` is back as it was. Its inverse stays for a query with a parameter. New:
 `a_few_stay_in_a_busy_chat_however_they_give_their_numbers`, `only_the_query_that_overdraws_a_player_is_blamed` and
-`a_player_who_runs_out_loses_only_its_costly_query_and_only_for_a_while`.
+`a_player_who_runs_out_loses_only_its_costly_query_and_only_for_a_while`, with the test after it.

@@ -105,6 +105,14 @@ struct Reserve {
     allowance: Allowance,
     /// Until it is full again.
     is_barred: bool,
+    second_chance: SecondChance,
+}
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum SecondChance {
+    Unused,
+    Taken,
+    Lost,
 }
 
 fn moment(time: Timestamp) -> Moment {
@@ -235,6 +243,13 @@ impl Accounts {
     pub fn barred_for(&self, player: Identity, now: Timestamp) -> Option<Duration> {
         let reserve = self.reserves.get(&player).filter(|it| it.is_barred)?;
         Some(reserve.allowance.full_at().since(moment(now))).filter(|wait| !wait.is_zero())
+    }
+
+    /// See [`Views::give_second_chance`](crate::Views::give_second_chance).
+    pub fn give_second_chance(&mut self, player: Identity) -> bool {
+        let reserve = self.reserves.get_mut(&player);
+        let reserve = reserve.filter(|it| it.second_chance != SecondChance::Lost);
+        (reserve.map(|it| it.second_chance = SecondChance::Taken)).is_some()
     }
 
     /// What a player has used in this period.
@@ -407,10 +422,14 @@ impl Accounts {
         let reserve = self.reserves.entry(player).or_insert(Reserve {
             allowance: Allowance::new(time_of(self.reserve), LONG_HOLD_SHARE),
             is_barred: false,
+            second_chance: SecondChance::Unused,
         });
         reserve.allowance.spend(self.now, time_of(work));
         if is_overdrawn {
             reserve.is_barred = true;
+            if reserve.second_chance == SecondChance::Taken {
+                reserve.second_chance = SecondChance::Lost;
+            }
             self.overdrawn.insert(player, self.bill_of(player, used));
         }
     }

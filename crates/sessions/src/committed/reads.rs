@@ -5,6 +5,7 @@ use super::turns::Work;
 use super::{Committed, Loaded};
 use crate::messages::{News, Notice, Read, Release};
 use bytes::Bytes;
+use std::time::Duration;
 use worldkeep_protocol::{
     Block, Found, Origin, QueryChange, QueryError, QueryErrorKind, ServerMessage, ops,
 };
@@ -17,13 +18,20 @@ impl Committed {
         &mut self.loaded.as_mut().expect("members need a world").views
     }
 
+    /// Until the reserve of a player who ran out is full again.
+    pub(super) fn barred_for(&self, principal: Principal) -> Option<Duration> {
+        let Loaded { world, views, .. } = self.loaded.as_ref().expect("members need a world");
+        (views.barred_for(world, principal))?.checked_sub(self.idle_for(world))
+    }
+
     /// Checks that a connection may add queries. The error is a limit on its player.
     pub(super) fn check_may_watch(&mut self, viewer: Viewer) -> Result<(), String> {
-        let Loaded { world, views, .. } = self.loaded.as_ref().expect("members need a world");
-        let still_for = self.idle_for(world);
+        let barred_for = self.barred_for(self.principal_of(viewer));
+        let Loaded { views, .. } = self.loaded.as_mut().expect("members need a world");
         let member = self.members.get(viewer).expect("work ends with its member");
-        let barred_for = views.barred_for(world, member.principal);
-        if let Some(wait) = barred_for.and_then(|wait| wait.checked_sub(still_for)) {
+        if let Some(wait) = barred_for
+            && !(member.may_suspend && views.give_second_chance(member.principal))
+        {
             let (cause, seconds) = (Eviction::Overdrawn, wait.as_secs() + 1);
             return Err(format!("{cause}, or try again in {seconds} s"));
         }

@@ -106,6 +106,11 @@ impl Committed {
         let Some(query) = self.views().suspended_query(viewer, id) else {
             return Some(());
         };
+        if let Some(wait) = self.barred_for(principal) {
+            self.retries
+                .schedule(self.now + wait.max(PAUSE_MIN), viewer, id);
+            return Some(());
+        }
         let (drop, set) = (Vec::new(), vec![query]);
         let work_before = self.views().work();
         let result = self.subscribe(viewer, principal, &QueryChange { drop, set });

@@ -82,3 +82,18 @@ fn a_player_who_runs_out_loses_only_its_costly_query_and_only_for_a_while() {
     let restored = ServerMessage::QueryRestored(QueryId(1));
     assert!(rig.heard(player).messages.contains(&restored));
 }
+
+#[test]
+fn a_player_who_ran_out_is_turned_away_only_once_its_new_queries_are_costly_too() {
+    let mut rig = rig_with_notes(10_000);
+    let author = rig.join(hello(0, &[]));
+    let is_let_in = [1, 2].map(|limit| {
+        let top = format!("SELECT * FROM note ORDER BY text DESC LIMIT {limit}");
+        let costly = join(&mut rig, &[&top]);
+        (0..50).for_each(|n| rig.write(author, n % 4, 1));
+        assert_eq!(rig.heard(costly).close_reason(), None);
+        let cheap = join(&mut rig, &["SELECT * FROM note WHERE id = 5"]);
+        rig.heard(cheap).close_reason().is_none()
+    });
+    assert_eq!(is_let_in, [true, false]);
+}

@@ -384,6 +384,12 @@ impl Views {
         barred_for.filter(|_| !principal.admin)
     }
 
+    /// Whether a barred player may add queries all the same, since most cost nothing. It may until
+    /// it runs out again after having done so.
+    pub fn give_second_chance(&mut self, principal: Principal) -> bool {
+        (self.audience.accounts).give_second_chance(principal.identity)
+    }
+
     /// Which queries of an evicted viewer have overdrawn its player since this was last asked. A
     /// snapshot that is under way must then begin again without them.
     pub fn take_costly(&mut self, viewer: Viewer) -> Vec<QueryId> {
