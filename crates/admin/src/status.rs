@@ -52,6 +52,8 @@ pub struct Status {
     /// About what the world takes of a voter's memory, and the most that the voters allow.
     pub world_bytes: u64,
     pub world_bytes_max: u64,
+    /// The largest world, by the same measure, that can be restored onto this voter.
+    pub restore_bytes_max: Option<u64>,
     /// Up to ten, the largest first.
     pub largest_tables: Vec<TableSize>,
     /// Calls, firings and logins that this voter's writer refused for want of memory.

@@ -26,6 +26,8 @@ pub struct Restored {
     /// When the last restored record ran.
     pub time: Timestamp,
     pub rows: usize,
+    /// About what the world takes of a voter's memory.
+    pub memory_bytes: usize,
     /// The image carries this too, and every node that loads it checks it.
     pub checksum: u64,
     /// Those that lie before the restored point.
@@ -72,6 +74,7 @@ pub fn restore(backup: impl Read, point: Point) -> Result<Restored, BackupError>
     );
     let world = reader.world_mut();
     let (offset, rows, checksum) = (world.offset(), world.row_count(), world.checksum());
+    let memory_bytes = world.memory_bytes();
     // Two images that are open through the same changes have the same chunks.
     let (measured, id) = (world.begin_image(), world.begin_image());
     reader.keep_world_of(id);
@@ -85,6 +88,7 @@ pub fn restore(backup: impl Read, point: Point) -> Result<Restored, BackupError>
         offset,
         time,
         rows,
+        memory_bytes,
         checksum,
         gaps,
         ended_early,

@@ -8,6 +8,7 @@ macro_rules! show {
 }
 
 mod accept_loss;
+mod allocator;
 mod backup;
 mod call;
 mod consent;
@@ -34,9 +35,8 @@ use clap::{Parser, Subcommand};
 
 use target::Target;
 
-/// Batches are allocated on one thread and freed on another, which the system allocator handles badly.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// A database that is also the game server.
 #[derive(Parser)]
@@ -111,10 +111,16 @@ enum Command {
     RemoveVoter(operate::RemoveVoter),
     /// Go on from the best log that is left, after two voters have lost data
     AcceptLoss(accept_loss::AcceptLoss),
+    #[command(hide = true, name = worldkeep_node::COMPILE_COMMAND)]
+    CompileForNode { bytes_max: u64 },
 }
 
 fn main() -> ExitCode {
     let result = match Cli::parse().command {
+        Command::CompileForNode { bytes_max } => {
+            allocator::stop_when_exhausted("out of memory".to_owned());
+            return worldkeep_node::compile_for_node(bytes_max);
+        }
         Command::New(command) => command.run(),
         Command::Dev(command) => command.run(),
         Command::Generate(command) => command.run(),

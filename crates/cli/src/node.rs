@@ -16,6 +16,8 @@ use worldkeep_node::Exit;
 use crate::log_output::LOG_OUTPUT;
 use crate::terminal::error_line;
 
+const OUT_OF_MEMORY: &str = "stopping: this node has run out of memory; give it more, or raise its limits on data and addresses";
+
 #[derive(Args)]
 pub struct Node {
     /// The node's TOML file
@@ -39,6 +41,12 @@ impl Node {
         }
         start_logging(&config.log)?;
         let format = config.log.format;
+        crate::allocator::stop_when_exhausted(match format {
+            LogFormat::Json => {
+                serde_json::json!({ "level": "ERROR", "message": OUT_OF_MEMORY }).to_string()
+            }
+            LogFormat::Text => format!("ERROR {OUT_OF_MEMORY}"),
+        });
         let Err(error) = self.serve(config) else {
             return Ok(());
         };

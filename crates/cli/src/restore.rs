@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use serde_json::json;
-use worldkeep_admin::{ApiError, FleetError, Founding};
+use worldkeep_admin::{ApiError, Fleet, FleetError, Founding};
 use worldkeep_backup::{Image, Point, Recorder, Restored, utc};
 use worldkeep_schema::{Offset, Timestamp, write_bytes, write_varint};
 
@@ -66,6 +66,7 @@ impl Restore {
         if is_cut_short {
             progress(&format!("warning: {CUT_SHORT}"));
         }
+        check_room(&fleet, restored.memory_bytes as u64)?;
         let founding = Founding {
             image_bytes: restored.image.lengths().iter().map(framed_length).sum(),
             image: Box::new(Framed {
@@ -122,6 +123,23 @@ impl Restore {
         }
         Ok(())
     }
+}
+
+/// The voter that takes the image knows only its own memory.
+fn check_room(fleet: &Fleet, world_bytes: u64) -> Result<()> {
+    for status in fleet.statuses().into_iter().flatten() {
+        if let Some((id, room)) = status.id.zip(status.restore_bytes_max)
+            && world_bytes > room
+        {
+            bail!(
+                "nothing was restored: the world takes {} MiB of a voter's memory, and voter {id} \
+                 has room for {} MiB; give the voters more memory",
+                world_bytes.div_ceil(1 << 20),
+                room >> 20
+            );
+        }
+    }
+    Ok(())
 }
 
 /// An image's chunks, each behind its length.

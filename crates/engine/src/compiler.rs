@@ -6,6 +6,12 @@ use worldkeep_logic::Compiler;
 use worldkeep_schema::{Clock, Moment};
 use worldkeep_state::Module;
 
+#[derive(Debug)]
+pub struct Compilation {
+    pub(crate) module: Module,
+    pub(crate) is_in_force: bool,
+}
+
 pub struct CompilerPart {
     compiler: Arc<dyn Compiler>,
 }
@@ -17,13 +23,15 @@ impl CompilerPart {
 }
 
 impl Part for CompilerPart {
-    type Message = Module;
+    type Message = Compilation;
 
-    fn handle(&mut self, _: Clock, module: Module, post: &mut Post) {
-        let logic = self
-            .compiler
-            .compile(module.bytes())
-            .map_err(|error| error.to_string());
+    fn handle(&mut self, _: Clock, job: Compilation, post: &mut Post) {
+        let module = job.module;
+        let logic = match job.is_in_force {
+            true => self.compiler.compile_in_force(module.bytes()),
+            false => self.compiler.compile(module.bytes()),
+        };
+        let logic = logic.map_err(|error| error.to_string());
         post.push(Mail::Writer(ToWriter::Compiled { module, logic }));
     }
 

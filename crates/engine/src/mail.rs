@@ -1,5 +1,6 @@
 //! What the parts of a node send each other, and what they ask of the process around them.
 
+use crate::compiler::Compilation;
 use bytes::Bytes;
 use std::sync::Arc;
 use worldkeep_cluster::{
@@ -18,7 +19,7 @@ pub enum Mail {
     /// For the log part or the background part, as [`Job::lane`] says.
     Disk(Job),
     Writer(ToWriter),
-    Compiler(Module),
+    Compiler(Compilation),
     Committed(ToCommitted),
     Shard(u16, ToShard),
     Link(Link),

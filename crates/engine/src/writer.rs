@@ -1,5 +1,6 @@
 //! The writer as a part.
 
+use crate::compiler::Compilation;
 use crate::restore::Restorer;
 use crate::world_clock::WorldClock;
 use crate::{Config, Mail, Part, Post, ToReplica, ToWriter};
@@ -121,7 +122,13 @@ impl Part for WriterPart {
         while let Some(effect) = self.writer.next_effect() {
             post.push(match effect {
                 Effect::Propose { term, batch } => Event::Propose { term, batch }.into(),
-                Effect::Compile(module) => Mail::Compiler(module),
+                Effect::Compile(module) => {
+                    let in_force = self.writer.world().module().map(|it| it.digest());
+                    Mail::Compiler(Compilation {
+                        is_in_force: in_force == Some(module.digest()),
+                        module,
+                    })
+                }
                 Effect::Log(line) => Mail::ModuleLog(line),
             });
         }

@@ -17,6 +17,8 @@ pub(crate) enum Fault {
     Panic(String),
     #[error("{0}")]
     Other(String),
+    #[error("the node has no memory left for the module: {0}")]
+    Host(String),
 }
 
 impl Fault {
@@ -25,6 +27,7 @@ impl Fault {
         match self {
             Fault::Panic(text) if !admin => text.split(": ").next().unwrap_or_default().into(),
             Fault::Panic(text) | Fault::Other(text) => text,
+            Fault::Host(_) => self.to_string(),
         }
     }
 }

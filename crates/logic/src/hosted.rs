@@ -49,6 +49,7 @@ pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileE
     let description = reply
         .map_err(|fault| fault.to_string())
         .and_then(read_description);
+    runtime.reset();
     Ok(Box::new(Hosted {
         description: description.map_err(CompileError)?,
         runtime,
@@ -101,6 +102,11 @@ impl<R: Runtime> Logic for Hosted<R> {
     }
 
     fn retire(&mut self) {
+        self.runtime.retire();
+    }
+
+    fn release(&mut self) {
+        self.runtime.reset();
         self.runtime.retire();
     }
 
@@ -157,7 +163,10 @@ impl<R: Runtime> Logic for Hosted<R> {
             self.log.write_failure(&fault.to_string());
             // Only administrators can read why a timer failed.
             let is_trusted = context.admin || context.timer.is_some();
-            Err(Failure::Failed(fault.told_to(is_trusted)))
+            Err(match fault {
+                Fault::Host(_) => Failure::Host(fault.to_string()),
+                _ => Failure::Failed(fault.told_to(is_trusted)),
+            })
         });
         self.log.end_entry(|| name_of(&self.description, entry));
         result

@@ -28,6 +28,11 @@ use worldkeep_state::Transaction;
 /// Turns a published module into logic. This can take seconds, so it has a thread of its own.
 pub trait Compiler: Send + Sync {
     fn compile(&self, module: &[u8]) -> Result<Box<dyn Logic>, CompileError>;
+
+    /// For a module that a world has accepted, to which the limits on new ones do not apply.
+    fn compile_in_force(&self, module: &[u8]) -> Result<Box<dyn Logic>, CompileError> {
+        self.compile(module)
+    }
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
@@ -53,6 +58,9 @@ pub trait Logic: Send {
     fn retire(&mut self) {
         self.reset();
     }
+
+    /// Gives up every instance, since the module is not to run for now.
+    fn release(&mut self) {}
 
     /// Has entries run on the retired instance until this is called with `false`. If there is none,
     /// it returns `false` and changes nothing.
@@ -107,6 +115,8 @@ pub enum Failure {
     Rejected,
     /// It panicked or passed a limit. The text is safe to show to the caller.
     Failed(String),
+    /// The machine denied it memory that its limits allow. That is no verdict of the game's.
+    Host(String),
 }
 
 impl Failure {

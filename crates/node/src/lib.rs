@@ -15,6 +15,7 @@
 
 mod admission;
 mod clock;
+mod compiler;
 mod follow;
 mod http;
 mod memory;
@@ -30,9 +31,10 @@ mod watchdog;
 use std::io;
 use std::net::SocketAddr;
 
+pub use compiler::{COMPILE_COMMAND, compile_for_node};
 pub use follow::{Followed, Follower, follow};
 pub use node::Exit;
-pub use process::{program_path, resident_bytes};
+pub use process::{least_memory_limit, program_path, resident_bytes};
 pub use start::{check_files, run};
 
 /// Says why the process that a restart would start cannot run. It may block.
@@ -59,6 +61,10 @@ pub enum NodeError {
         queue: u32,
         cause: io::Error,
     },
+    #[error(
+        "this process's limit on {0} is too low for a voter with {1} session threads; raise it to at least {2} MiB, or lower `clients.threads`"
+    )]
+    MemoryLimit(&'static str, usize, u64),
     #[error("key `data`: {0}")]
     Disk(worldkeep_log::Error),
     #[error(transparent)]

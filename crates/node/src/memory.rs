@@ -1,6 +1,6 @@
-//! How large a world this voter can hold, and what it tells the cluster and its operator of that.
+//! How much memory this node has, and what it tells the cluster and its operator of that.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
@@ -8,19 +8,31 @@ use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::time::sleep;
 use worldkeep_admin::TableSize;
 use worldkeep_cluster::Role;
+use worldkeep_logic::WasmCompiler;
 use worldkeep_state::{Input, World, drafted_table, memory_of};
 
 use crate::node::Node;
 use crate::threads::visit;
+use crate::{NodeError, process};
 
 const MIB: u64 = 1 << 20;
 /// For the program, the module, and the buffers of the log, the links and the clients. A large
 /// machine leaves more, since the allocator's waste grows with the world.
 const OTHER_USES_BYTES: u64 = 512 * MIB;
-/// Each instance of a module reserves over 4 GiB of addresses, and there can be three.
-const SANDBOX_ADDRESS_BYTES: u64 = 13 << 30;
+const USABLE_BYTES_MIN: u64 = 64 * MIB;
+const OTHER_THREADS: u64 = 10;
+/// A limit on data counts a thread's whole stack, and the allocator's pages that it has only begun.
+const THREAD_DATA_BYTES: u64 = WasmCompiler::THREAD_STACK_BYTES as u64 + 3 * MIB;
+/// The C library reserves a heap for each thread.
+const THREAD_ADDRESS_BYTES: u64 = 64 * MIB;
+/// For the program, the heaps of small threads, and the instances of modules.
+const OTHER_ADDRESS_BYTES: u64 = 1024 * MIB;
+const GROWTH_BYTES_PER_MILLISECOND_MAX: u64 = 4 * MIB;
 const CHECK_PERIOD: Duration = Duration::from_millis(200);
 const TABLES_SHOWN_MAX: usize = 10;
+
+/// Set at a voter's start. It is the process's, as the limits are.
+pub(crate) static BUDGET: OnceLock<Budget> = OnceLock::new();
 
 /// The machine's memory, or the cgroup's limit if that is less.
 fn machine_bytes() -> Option<u64> {
@@ -34,18 +46,112 @@ fn machine_bytes() -> Option<u64> {
     Some(bytes).filter(|&bytes| bytes > 0)
 }
 
-fn usable_bytes() -> u64 {
-    let addresses = getrlimit(Resource::As).current;
-    let limits = [
-        machine_bytes(),
-        getrlimit(Resource::Data).current,
-        addresses.map(|limit| limit.saturating_sub(SANDBOX_ADDRESS_BYTES).max(limit / 16)),
-    ];
-    limits.into_iter().flatten().min().unwrap_or(u64::MAX)
+/// What the machine has beyond what this process holds.
+pub(crate) fn unused_bytes() -> u64 {
+    machine_bytes().map_or(u64::MAX / 2, |all| {
+        all.saturating_sub(process::resident_bytes())
+    })
 }
 
-fn world_bytes_max(usable_bytes: u64) -> u64 {
-    usable_bytes - OTHER_USES_BYTES.clamp(usable_bytes / 8, usable_bytes / 2)
+/// The memory that a voter may use, and how it is shared out.
+#[derive(Clone, Copy)]
+pub(crate) struct Budget {
+    usable_bytes: u64,
+}
+
+impl Budget {
+    pub fn new(setting_mib: Option<u64>, session_threads: usize) -> Result<Self, NodeError> {
+        if let Some(mib) = setting_mib {
+            return Ok(Budget {
+                usable_bytes: mib.saturating_mul(MIB),
+            });
+        }
+        // Each session thread has a second one for its tunnels.
+        let threads = 2 * session_threads as u64 + OTHER_THREADS;
+        let data = threads * THREAD_DATA_BYTES;
+        let addresses = data + threads * THREAD_ADDRESS_BYTES + OTHER_ADDRESS_BYTES;
+        let mut usable_bytes = machine_bytes().unwrap_or(u64::MAX);
+        for (name, resource, overhead) in [
+            ("data (ulimit -d)", Resource::Data, data),
+            ("addresses (ulimit -v)", Resource::As, addresses),
+        ] {
+            let Some(limit) = getrlimit(resource).current else {
+                continue;
+            };
+            let needed = overhead + USABLE_BYTES_MIN;
+            if limit < needed {
+                return Err(NodeError::MemoryLimit(name, session_threads, needed / MIB));
+            }
+            usable_bytes = usable_bytes.min(limit - overhead);
+        }
+        Ok(Budget { usable_bytes })
+    }
+
+    fn kept_back_bytes(self) -> u64 {
+        OTHER_USES_BYTES.clamp(self.usable_bytes / 8, self.usable_bytes / 2)
+    }
+
+    fn world_bytes_max(self) -> u64 {
+        self.usable_bytes - self.kept_back_bytes()
+    }
+
+    /// Logouts and outcomes can each take a world 1/16 past its limit, and its backup must fit the
+    /// voters that held it.
+    pub fn restore_bytes_max(self) -> u64 {
+        self.world_bytes_max()
+            .saturating_add(self.world_bytes_max() / 8)
+    }
+
+    /// For a new module. It must still compile when the world has grown to its limit.
+    pub fn compiler_bytes_max(self) -> u64 {
+        self.kept_back_bytes().clamp(256 * MIB, 2048 * MIB)
+    }
+}
+
+/// Warns when the process nears any limit on its memory. Ends it just short of the machine's or
+/// the cgroup's, where the kernel would end it without a word. At the others an allocation fails.
+pub(crate) fn keep_watching_use() -> ! {
+    let (mut machine, mut has_warned) = (machine_bytes(), false);
+    loop {
+        let used = process::memory_use();
+        let held = used.held();
+        if machine.is_some_and(|machine| is_exhausted(held, machine)) {
+            // A cgroup's limit can be raised while the node runs.
+            machine = machine_bytes();
+            if let Some(machine) = machine.filter(|&machine| is_exhausted(held, machine)) {
+                process::fail(&format!(
+                    "this node has run out of memory, with {} of {} MiB in use; give it more",
+                    held / MIB,
+                    machine / MIB
+                ));
+            }
+        }
+        let limits = [
+            (held, machine),
+            (used.data, getrlimit(Resource::Data).current),
+            (used.addresses, getrlimit(Resource::As).current),
+        ];
+        let limits = limits
+            .into_iter()
+            .filter_map(|(used, limit)| Some((used, limit?)));
+        let tightest = limits.min_by_key(|&(used, limit)| limit.saturating_sub(used));
+        let (used, limit) = tightest.unwrap_or((0, u64::MAX));
+        let is_near = used > limit - limit / if has_warned { 3 } else { 4 };
+        if is_near && !has_warned {
+            tracing::warn!(
+                used_mib = used / MIB,
+                limit_mib = limit / MIB,
+                "this node nears the end of its memory, where it would stop"
+            );
+        }
+        has_warned = is_near;
+        let room_millis = limit.saturating_sub(used) / GROWTH_BYTES_PER_MILLISECOND_MAX;
+        std::thread::sleep(Duration::from_millis(room_millis.clamp(10, 1000)));
+    }
+}
+
+fn is_exhausted(held_bytes: u64, machine_bytes: u64) -> bool {
+    held_bytes > machine_bytes - (machine_bytes / 32).min(256 * MIB)
 }
 
 /// The largest first.
@@ -65,12 +171,12 @@ pub(crate) fn largest_tables(world: &World) -> Vec<TableSize> {
 impl Node {
     /// Has the world record this voter's limit, and forget those of voters that were replaced.
     pub async fn keep_memory_limit_known(self: Arc<Self>) {
-        let Some(voter) = self.config.id else { return };
-        let setting = self.config.memory_mib.map(|mib| mib.saturating_mul(MIB));
-        let usable = setting.unwrap_or_else(usable_bytes);
-        let size_bytes_max = world_bytes_max(usable);
+        let Some((voter, budget)) = self.config.id.zip(BUDGET.get()) else {
+            return;
+        };
+        let size_bytes_max = budget.world_bytes_max();
         tracing::info!(
-            memory_mib = usable / MIB,
+            memory_mib = budget.usable_bytes / MIB,
             world_mib_max = size_bytes_max / MIB,
             "found this voter's memory"
         );

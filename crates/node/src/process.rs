@@ -113,15 +113,48 @@ pub(crate) fn cpu_time() -> Duration {
         .unwrap_or_default()
 }
 
+/// In bytes. All are zero where there is no `/proc`.
+pub(crate) struct MemoryUse {
+    pub addresses: u64,
+    resident: u64,
+    /// The part of that which is files, and so can be dropped.
+    files: u64,
+    pub data: u64,
+}
+
+impl MemoryUse {
+    pub fn held(&self) -> u64 {
+        self.resident.saturating_sub(self.files)
+    }
+}
+
+pub(crate) fn memory_use() -> MemoryUse {
+    memory_use_of(Path::new("/proc/self"))
+}
+
+pub(crate) fn memory_use_of(directory: &Path) -> MemoryUse {
+    let sizes = std::fs::read_to_string(directory.join("statm")).unwrap_or_default();
+    let bytes = |field| {
+        let pages = sizes.split(' ').nth(field).and_then(|it| it.parse().ok());
+        pages.unwrap_or(0u64) * rustix::param::page_size() as u64
+    };
+    MemoryUse {
+        addresses: bytes(0),
+        resident: bytes(1),
+        files: bytes(2),
+        data: bytes(5),
+    }
+}
+
 /// Zero where there is no `/proc`.
 pub fn resident_bytes() -> u64 {
-    let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
-    let pages: u64 = sizes
-        .split(' ')
-        .nth(1)
-        .and_then(|pages| pages.parse().ok())
-        .unwrap_or(0);
-    pages * rustix::param::page_size() as u64
+    memory_use().resident
+}
+
+/// The lower of this process's limits on data and on addresses, if it has one.
+pub fn least_memory_limit() -> Option<u64> {
+    let limits = [Resource::Data, Resource::As].map(|it| rustix::process::getrlimit(it).current);
+    limits.into_iter().flatten().min()
 }
 
 /// How much CPU time the process or thread with this directory in `/proc` has had.

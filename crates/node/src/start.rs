@@ -11,10 +11,11 @@ use worldkeep_cluster::{Member, VoterId};
 use worldkeep_config::{NodeConfig, NodeKind, Peers};
 use worldkeep_engine::{Authenticator, Parts, VoterParts};
 use worldkeep_log::RealDisk;
-use worldkeep_logic::WasmCompiler;
 use worldkeep_net::{LinkSettings, Mailbox, XdpSender};
 
 use crate::admission::{Admission, SPARE_CONNECTIONS};
+use crate::compiler::ConfinedCompiler;
+use crate::memory::{self, BUDGET, Budget};
 use crate::node::{Exit, Node};
 use crate::process::{self, Priority};
 use crate::sign_in::Doorkeeper;
@@ -31,6 +32,8 @@ const HTTP_THREADS_MAX: usize = 4;
 /// Runs a node until it is told to stop or to restart. Its threads end only with the process.
 pub fn run(config: NodeConfig, check_successor: SuccessorCheck) -> Result<Exit, NodeError> {
     process::end_on_any_panic();
+    let watch = std::thread::Builder::new().name("memory-use".to_owned());
+    watch.spawn(|| memory::keep_watching_use())?;
     let (keys, tls) = credentials(&config)?;
     let listener = listen("clients.listen", config.clients.listen)?;
     let admission = admission(&config);
@@ -71,6 +74,9 @@ pub fn run(config: NodeConfig, check_successor: SuccessorCheck) -> Result<Exit, 
 /// Checks the keys, the certificate and the data directory that a node's file names.
 pub fn check_files(config: &NodeConfig) -> Result<(), NodeError> {
     credentials(config)?;
+    if config.role == NodeKind::Voter {
+        Budget::new(config.memory_mib, session_threads(config))?;
+    }
     Ok(config.data.as_deref().map_or(Ok(()), RealDisk::check)?)
 }
 
@@ -202,9 +208,11 @@ fn start_engine(
         .transpose()?;
     let (parts, voter) = match (config.id, &config.data) {
         (Some(id), Some(data)) => {
+            let budget = Budget::new(config.memory_mib, session_threads(config))?;
+            let budget = BUDGET.get_or_init(|| budget);
             let storage =
                 worldkeep_engine::open_storage(RealDisk::open(data)?, Default::default())?;
-            let compiler = Arc::new(WasmCompiler::new()?);
+            let compiler = Arc::new(ConfinedCompiler::new(budget.compiler_bytes_max())?);
             let (parts, voter) =
                 Parts::voter(VoterId(id), &engine, storage, compiler, &doorkeeper)?;
             (parts, Some(voter))

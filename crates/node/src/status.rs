@@ -81,6 +81,7 @@ impl Node {
             links_on_datagrams: router.links_on_datagrams.load(Relaxed),
             connections_refused: self.admission.refused(),
             cpu_seconds: process::cpu_time().as_secs_f64(),
+            restore_bytes_max: crate::memory::BUDGET.get().map(|it| it.restore_bytes_max()),
             rss_bytes: process::resident_bytes(),
             ..of_replica(replica.await)
         };

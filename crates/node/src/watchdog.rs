@@ -40,6 +40,8 @@ struct Excuses {
     migrating: Duration,
     migration_patience: Duration,
     compiling: Duration,
+    /// The writer's count at the last check in this term.
+    host_failures: Option<u64>,
 }
 
 impl Excuses {
@@ -48,6 +50,7 @@ impl Excuses {
             migrating: Duration::ZERO,
             migration_patience: MIGRATION_PATIENCE_FIRST,
             compiling: Duration::ZERO,
+            host_failures: None,
         }
     }
 
@@ -72,7 +75,9 @@ impl Excuses {
             Writer::Answers(stats) if stats.logic_failed && !is_publishing => {
                 Some("this voter cannot compile the world's module")
             }
-            Writer::Answers(_) => None,
+            Writer::Answers(stats) => (self.host_failures.replace(stats.host_failures))
+                .is_some_and(|before| before < stats.host_failures)
+                .then_some("this voter has no memory left for the module"),
         }
     }
 }
@@ -83,7 +88,7 @@ impl Node {
         loop {
             sleep(CHECK_PERIOD).await;
             if self.replica_status().await.role != Role::Primary {
-                (excuses.migrating, excuses.compiling) = Default::default();
+                (excuses.migrating, excuses.compiling, excuses.host_failures) = Default::default();
             } else if let Some(trouble) = self.trouble(&mut excuses).await {
                 tracing::error!("handing over, because {trouble}");
                 match self.router.command(Command::HandOver { to: None }).await {

@@ -261,6 +261,11 @@ impl ImageLoader {
         Ok(reader.finish()?)
     }
 
+    /// As [`World::memory_bytes`], of what has been loaded.
+    pub fn memory_bytes(&self) -> usize {
+        self.world.as_ref().map_or(0, World::memory_bytes)
+    }
+
     /// Whether the last chunk has come, and the checksum has matched.
     pub fn is_complete(&self) -> bool {
         self.complete

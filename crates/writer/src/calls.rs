@@ -240,6 +240,7 @@ impl Writer {
                 self.stats.rejected += 1;
                 Outcome::Rejected(self.reply.clone())
             }
+            Err(Failure::Host(_)) => unreachable!("it was not admitted"),
             Err(Failure::Failed(problem)) => {
                 self.stats.failed += 1;
                 Outcome::Failed(shortened(problem))

@@ -43,6 +43,7 @@ pub(crate) struct Memory {
     /// How many streams there would be if they took all the room that they may.
     streams_that_fit: Option<usize>,
     refusals: u64,
+    pub(crate) host_failures: u64,
     /// The latest of those, while the world is still short of room.
     last_refusal: Option<Refusal>,
     /// For each job, the last pass that started though there were too many runs.
@@ -108,10 +109,18 @@ impl Memory {
             Ok(()) => self.admit(transaction).map(|()| reply.len())?,
             Err(Failure::Rejected) => reply.len(),
             Err(Failure::Failed(problem)) => problem.len(),
+            Err(Failure::Host(_)) => return Err(self.refuse_for_host()),
         };
         sender.map_or(Ok(()), |sender| {
             self.admit_reply(transaction.world(), sender, reply_bytes)
         })
+    }
+
+    /// For an entry that the machine denied memory. It may pass later, or on another voter.
+    #[cold]
+    pub(crate) fn refuse_for_host(&mut self) -> Refusal {
+        self.host_failures += 1;
+        Refusal::Overloaded
     }
 
     #[cold]

@@ -21,6 +21,8 @@ pub(crate) struct Modules {
     entries: Vec<([u8; 16], Compiled)>,
     /// The position of the world's module.
     active: Option<usize>,
+    /// The last module that was asked for while it was the world's.
+    tried_in_force: Option<[u8; 16]>,
     /// The schema that the active module is known to be bound to.
     bound: Option<Arc<Schema>>,
     /// For the driver to compile.
@@ -46,6 +48,11 @@ impl Modules {
                 Some(position) => self.entries.remove(position),
                 None => {
                     self.requests.push_back(module.clone());
+                    if world.module().map(Module::digest) == Some(module.digest()) {
+                        self.tried_in_force = Some(module.digest());
+                    } else {
+                        self.tried_in_force.take_if(|it| *it == module.digest());
+                    }
                     (module.digest(), Compiled::Pending)
                 }
             };
@@ -53,6 +60,19 @@ impl Modules {
         }
         self.entries
             .drain(..self.entries.len().saturating_sub(KEPT_MAX));
+        for (digest, compiled) in &mut self.entries {
+            if let (false, Compiled::Ready(logic)) = (is_wanted(*digest), compiled) {
+                logic.release();
+            }
+        }
+        // It may have passed this voter's limits on new modules, and not those of the primary.
+        if let Some(module) = world.module()
+            && self.tried_in_force != Some(module.digest())
+            && matches!(self.get(module.digest()), Some(Compiled::Failed(_)))
+        {
+            self.tried_in_force = Some(module.digest());
+            self.retry(module);
+        }
         self.active = world
             .module()
             .and_then(|module| self.position(module.digest()));

@@ -138,7 +138,7 @@ impl Writer {
         }
         let next = match failure {
             Failure::Rejected => run.timer.next_tick(run.started),
-            Failure::Failed(_) => run.timer.tick_after(now + FAILURE_PAUSE),
+            Failure::Failed(_) | Failure::Host(_) => run.timer.tick_after(now + FAILURE_PAUSE),
         };
         let (id, dropped) = self.record_timers(call, |change| change.fail_run(run, next));
         let mut text = format!("the failure is kept in $failures with the id {id}");

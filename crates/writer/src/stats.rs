@@ -16,6 +16,8 @@ pub struct Stats {
     pub hooks_run: u64,
     /// Groups of inputs that were malformed or found a queue full.
     pub inputs_dropped: u64,
+    /// Calls, timers and hooks that the machine denied memory.
+    pub host_failures: u64,
     pub busy: Duration,
     pub queued_bytes: usize,
     pub ahead_bytes: usize,
@@ -56,6 +58,7 @@ impl Writer {
             ahead_bytes: self.ledger.ahead_bytes(),
             logic_failed: matches!(self.modules.active(), Some(Compiled::Failed(_))),
             logic_pending: matches!(self.modules.active(), Some(Compiled::Pending)),
+            host_failures: self.memory.host_failures,
             ..self.stats
         }
     }

@@ -120,8 +120,8 @@ impl Writer {
         let error = self.report_timer_error(timer.call, &failure);
         let next = match failure {
             Failure::Rejected => next,
-            Failure::Failed(_) if timer.repeat.is_some() => timer.tick_after(now + FAILURE_PAUSE),
-            Failure::Failed(_) => return self.retry_or_keep(Run::new(timer, now), &failure, error),
+            _ if timer.repeat.is_some() => timer.tick_after(now + FAILURE_PAUSE),
+            _ => return self.retry_or_keep(Run::new(timer, now), &failure, error),
         };
         self.record_timers(timer.call, |change| change.move_timer(&mut timer, next));
     }
@@ -190,7 +190,10 @@ impl Writer {
                 &mut transaction,
                 &mut self.reply,
             )
-            .map_err(Undone::Failure)?;
+            .map_err(|failure| match failure {
+                Failure::Host(_) => Undone::Refused(self.memory.refuse_for_host()),
+                failure => Undone::Failure(failure),
+            })?;
         if let Err(refusal) = self.memory.admit(&transaction) {
             (self.memory.trials).take_back(entry, transaction, logic, now);
             return Err(Undone::Refused(refusal));

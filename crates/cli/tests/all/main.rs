@@ -10,6 +10,7 @@ mod damage;
 mod datagrams;
 mod edits;
 mod guild;
+mod host_limits;
 mod http;
 mod imports;
 mod limited_tokens;

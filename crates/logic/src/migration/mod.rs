@@ -137,6 +137,7 @@ impl Plan {
             let ran = logic.invoke(Entry::Hook(hook), context, &[], transaction, &mut reply);
             ran.map_err(|failure| match failure {
                 Failure::Failed(text) => format!("the {name} hook failed: {text}"),
+                Failure::Host(text) => format!("the {name} hook could not run: {text}"),
                 Failure::Rejected => {
                     let error = String::from_bytes(&reply).expect("a hook's error was checked");
                     format!("the {name} hook said no: {error}")

@@ -82,6 +82,14 @@ impl ResourceLimiter for Meter {
         Ok(true)
     }
 
+    /// The module would take a denial by the machine for its own limit, and abort.
+    fn memory_grow_failed(&mut self, error: wasmtime::Error) -> wasmtime::Result<()> {
+        match super::is_of_host(&error) {
+            true => Err(error),
+            false => Ok(()),
+        }
+    }
+
     fn table_growing(
         &mut self,
         _: usize,

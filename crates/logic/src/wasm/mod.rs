@@ -13,6 +13,7 @@ use crate::limits::{self, Limits};
 use crate::{CompileError, Compiler, Logic};
 use imports::Guest;
 use meter::Meter;
+use rustix::process::{Resource, getrlimit};
 use ticker::Ticker;
 use wasmtime::{Config, Engine, InstancePre, Linker, Memory, Module, Store, Trap, TypedFunc};
 use worldkeep_module::abi::names;
@@ -22,6 +23,9 @@ const INPUT_BYTES_FIRST: usize = 4 << 10;
 /// For the machine's frames. Locals that have an address are on a second stack, in the module's
 /// memory. Each has at least the 2 MiB of a Rust test, so that what passes there runs here.
 const FRAMES_BYTES_MAX: usize = 4 << 20;
+/// Under a limit on addresses, a memory that outgrows a call's limit moves, and gets this much more.
+const GROWTH_BYTES: u64 = 128 << 20;
+const GUARD_BYTES: u64 = 64 << 10;
 
 /// Compiles modules to machine code.
 pub struct WasmCompiler {
@@ -52,22 +56,36 @@ impl WasmCompiler {
             .table_lazy_init(false)
             .wasm_multi_memory(false)
             .wasm_memory64(false);
+        // An instance would reserve over 4 GiB of addresses, which spares the code its bounds checks.
+        if getrlimit(Resource::As).current.is_some() {
+            config
+                .memory_reservation(limits::CALL.memory_bytes as u64)
+                .memory_reservation_for_growth(GROWTH_BYTES)
+                .memory_guard_size(GUARD_BYTES);
+        }
         let engine = Engine::new(&config)?;
         Ok(WasmCompiler {
             linker: imports::linker(&engine)?,
             ticker: Ticker::start(engine)?,
         })
     }
-}
 
-impl Compiler for WasmCompiler {
-    fn compile(&self, bytes: &[u8]) -> Result<Box<dyn Logic>, CompileError> {
-        let refuse = |why: &str, error: wasmtime::Error| CompileError(format!("{why}: {error:#}"));
-        if !bytes.starts_with(b"\0asm") {
+    /// The costly part of compiling, whose time and memory have no bound.
+    pub fn machine_code(&self, module: &[u8]) -> Result<Vec<u8>, CompileError> {
+        if !module.starts_with(b"\0asm") {
             return Err(CompileError("it is not a WebAssembly file".into()));
         }
-        let module = Module::from_binary(self.linker.engine(), bytes)
-            .map_err(|error| refuse("it is not valid WebAssembly", error))?;
+        (self.linker.engine().precompile_module(module))
+            .map_err(|error| refuse("it is not valid WebAssembly", error))
+    }
+
+    /// # Safety
+    ///
+    /// `machine_code` must be all that [`WasmCompiler::machine_code`] returned, in this program.
+    pub unsafe fn load(&self, machine_code: &[u8]) -> Result<Box<dyn Logic>, CompileError> {
+        // SAFETY: the caller vouches for the code.
+        let module = unsafe { Module::deserialize(self.linker.engine(), machine_code) }
+            .map_err(|error| refuse("this node could not load its machine code", error))?;
         if module.get_export(names::ENTER).is_none() {
             return Err(CompileError(format!(
                 "it does not export `{}`: its crate has no `module!`, or was built with another \
@@ -85,6 +103,18 @@ impl Compiler for WasmCompiler {
             retired: None,
         })
     }
+}
+
+impl Compiler for WasmCompiler {
+    fn compile(&self, module: &[u8]) -> Result<Box<dyn Logic>, CompileError> {
+        let machine_code = self.machine_code(module)?;
+        // SAFETY: it has just been made.
+        unsafe { self.load(&machine_code) }
+    }
+}
+
+fn refuse(why: &str, error: wasmtime::Error) -> CompileError {
+    CompileError(format!("{why}: {error:#}"))
 }
 
 struct Wasm {
@@ -137,7 +167,10 @@ impl Wasm {
         let limits = bridge.limits;
         let instance = match &mut self.instance {
             Some(instance) if instance.store.data().meter.is_within(limits) => instance,
-            unusable => unusable.insert(Instance::new(&self.linked, &self.ticker)?),
+            unusable => {
+                *unusable = None;
+                unusable.insert(Instance::new(&self.linked, &self.ticker)?)
+            }
         };
         instance.store.data_mut().begin(bridge);
         let reply = instance.run(input);
@@ -199,6 +232,9 @@ fn fault_from(error: wasmtime::Error) -> Fault {
     if let Some(fault) = error.downcast_ref::<Fault>() {
         return fault.clone();
     }
+    if is_of_host(&error) {
+        return Fault::Host(format!("{error:#}"));
+    }
     Fault::Other(match error.downcast_ref::<Trap>() {
         Some(Trap::StackOverflow) => "the module overflowed its stack".into(),
         // The stack of locals lies first in memory and grows down, so it ends at such an access.
@@ -209,4 +245,11 @@ fn fault_from(error: wasmtime::Error) -> Fault {
         Some(Trap::UnreachableCodeReached) => "the module aborted".into(),
         _ => format!("the module stopped: {error:#}"),
     })
+}
+
+/// A module can make no system call, so one that failed was the host's.
+fn is_of_host(error: &wasmtime::Error) -> bool {
+    error.is::<rustix::io::Errno>()
+        || error.is::<std::io::Error>()
+        || error.is::<wasmtime::OutOfMemory>()
 }

@@ -141,7 +141,7 @@ impl Rig {
         match self.invoke(Entry::Call(self.call_id(C::NAME)), &call.to_bytes()) {
             (Ok(()), value) => Ok(Ok(Codec::from_bytes(&value).unwrap())),
             (Err(Failure::Rejected), error) => Ok(Err(Codec::from_bytes(&error).unwrap())),
-            (Err(Failure::Failed(text)), _) => Err(text),
+            (Err(Failure::Failed(text) | Failure::Host(text)), _) => Err(text),
         }
     }
 

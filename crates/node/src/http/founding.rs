@@ -16,6 +16,7 @@ use worldkeep_state::{ImageError, ImageLoader, Input};
 use super::error::{Answer, Json};
 use super::extract::{Admin, Empty, JsonBody, Options, next_part};
 use super::{HttpError, Shared};
+use crate::memory::BUDGET;
 
 const PARTS_AHEAD: usize = 16;
 const FOUNDING_CHECK_PERIOD: Duration = Duration::from_millis(10);
@@ -79,15 +80,34 @@ async fn read_image(mut body: Body, held: Option<bool>) -> Result<Vec<Bytes>, Ht
         _ = sender.send(part).await;
     }
     drop(sender);
-    let loaded = loading.await.expect("a panic ends the process");
-    loaded.map_err(|error| {
+    loading.await.expect("a panic ends the process")
+}
+
+impl From<ImageError> for HttpError {
+    fn from(error: ImageError) -> Self {
         let message = format!("the image does not load: {error}");
         HttpError::new(StatusCode::BAD_REQUEST, "bad_image", message)
-    })
+    }
+}
+
+fn check_room(loader: &ImageLoader) -> Result<(), HttpError> {
+    let room = BUDGET.get().map_or(u64::MAX, |it| it.restore_bytes_max());
+    if loader.memory_bytes() as u64 > room {
+        let message = format!(
+            "the world takes more than the {} MiB that this voter has room for; give the voters more memory",
+            room >> 20
+        );
+        return Err(HttpError::new(
+            StatusCode::PAYLOAD_TOO_LARGE,
+            "too_large",
+            message,
+        ));
+    }
+    Ok(())
 }
 
 /// An image that does not load would stop all three voters at every start.
-fn checked_image(parts: impl Iterator<Item = Bytes>, held: bool) -> Result<Vec<Bytes>, ImageError> {
+fn checked_image(parts: impl Iterator<Item = Bytes>, held: bool) -> Result<Vec<Bytes>, HttpError> {
     let (mut loader, mut unread, mut is_empty) = (ImageLoader::new(), Vec::new(), true);
     for part in parts {
         is_empty &= part.is_empty();
@@ -98,11 +118,12 @@ fn checked_image(parts: impl Iterator<Item = Bytes>, held: bool) -> Result<Vec<B
             loaded = unread.len() - reader.rest().len();
         }
         unread.drain(..loaded);
+        check_room(&loader)?;
     }
     let mut world = match (is_empty, unread.is_empty()) {
         (true, _) => ImageLoader::load(worldkeep_engine::empty_image())?,
         (false, true) => loader.finish()?,
-        (false, false) => return Err(ImageError::Incomplete),
+        (false, false) => return Err(ImageError::Incomplete.into()),
     };
     if held {
         world.hold();

@@ -146,8 +146,8 @@ impl Writer {
             Err(failure) => failure,
         };
         drop(transaction);
-        match hook {
-            Hook::Connect => self.deny(&session, failure),
+        match (hook, &failure) {
+            (Hook::Connect, _) | (_, Failure::Host(_)) => self.deny(&session, failure),
             _ => {
                 self.report_disconnect_error(&failure);
                 self.ledger.record(&Cause::Session(session));
@@ -167,8 +167,13 @@ impl Writer {
         if is_online {
             transaction.assume_online(session.owner, false);
             let entry = Entry::Hook(Hook::Disconnect);
-            if (logic.invoke(entry, &context, &[], &mut transaction, &mut self.reply)).is_err() {
+            let left = logic.invoke(entry, &context, &[], &mut transaction, &mut self.reply);
+            if let Err(failure) = left {
                 drop(transaction);
+                if let Failure::Host(_) = failure {
+                    logic.set_apart(false);
+                    return self.deny(&session, failure);
+                }
                 transaction = self.ledger.begin().0;
             }
         }
@@ -195,6 +200,11 @@ impl Writer {
                 String::from_bytes(&self.reply).expect("a hook's error was checked")
             }
             Failure::Failed(problem) => problem,
+            // A client takes a denial for final, and the game has said nothing.
+            Failure::Host(problem) => {
+                self.memory.refuse_for_host();
+                return self.put_off_hook(*session, &problem);
+            }
         };
         let reason = CloseReason::Denied(shortened(reason));
         self.ledger

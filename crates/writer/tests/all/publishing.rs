@@ -249,3 +249,44 @@ fn consent_covers_only_what_it_names() {
     }
     assert_eq!(rig.notes(), ["precious"]);
 }
+
+#[test]
+fn what_the_machine_denies_memory_is_refused_for_now_or_runs_later() {
+    let (mut rig, mut admin) = Rig::new();
+    let player = rig.open(1, true);
+    let remind = rig.call("remind", ("t".to_owned(), millis(100), None::<u64>, false));
+    rig.ask(&mut admin, remind);
+    crate::statics::HOST_FAILS.set(true);
+    let outcome = rig.ask(&mut admin, rig.say("lost"));
+    assert_eq!(outcome, Outcome::Refused(Refusal::Overloaded));
+    for (identity, presence) in [(2, true), (2, false), (1, false)] {
+        let open = rig.open_input(identity, presence, None);
+        assert!(rig.try_open(&open).unwrap_err().is_temporary());
+    }
+    rig.send_and_settle(&player.detach(true));
+    rig.run_seconds(15);
+    assert_eq!(rig.notes(), ["hello 1 true"]);
+    crate::statics::HOST_FAILS.set(false);
+    rig.run_seconds(15);
+    let mut notes = rig.notes();
+    notes.sort();
+    assert!(
+        matches!(&notes[..], [bye, _hello, tick] if bye == "bye 1 false" && tick.starts_with("t ")),
+        "{notes:?}"
+    );
+}
+
+#[test]
+fn a_module_that_failed_on_a_standby_while_it_was_new_is_compiled_again_once_in_force() {
+    let (mut rig, mut admin) = Rig::new();
+    rig.compiler_runs = false;
+    let request = admin.request(Action::Publish(publish(&second::MODULE)));
+    rig.send_and_settle(&request.1);
+    let staged = rig.committed.staged_module().unwrap().digest();
+    rig.standby.compiled(staged, Err("too costly".into()));
+    rig.compiler_runs = true;
+    rig.run_seconds(1);
+    assert_eq!(rig.committed.module().unwrap().digest(), staged);
+    let stats = rig.standby.stats();
+    assert!(!stats.logic_failed && !stats.logic_pending);
+}

@@ -12,6 +12,8 @@ thread_local! {
     pub static ENTRIES: Cell<u32> = const { Cell::new(0) };
     /// How many instances were retired. They are kept for trials only once this is set.
     pub static RETIRED: Cell<Option<u32>> = const { Cell::new(None) };
+    /// Whether the machine has no memory for any entry.
+    pub static HOST_FAILS: Cell<bool> = const { Cell::new(false) };
     static ENTRIES_OF_OTHER: Cell<u32> = const { Cell::new(0) };
 }
 
@@ -44,6 +46,9 @@ impl Logic for Counting {
         transaction: &mut Transaction<'_>,
         reply: &mut Vec<u8>,
     ) -> Result<(), Failure> {
+        if HOST_FAILS.get() {
+            return Err(Failure::Host("no memory".into()));
+        }
         ENTRIES.set(ENTRIES.get() + 1);
         self.0.invoke(entry, context, arguments, transaction, reply)
     }

@@ -1,0 +1,85 @@
+//! The program's allocator, which lets a node that runs out of memory say so.
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::sync::OnceLock;
+
+use mimalloc::MiMalloc;
+use mimalloc::sys::mi_option_arena_reserve;
+
+const RESERVE_KIB_MIN: u64 = 32 << 10;
+const REPORT_SECONDS_MAX: u32 = 3;
+
+static LAST_WORDS: OnceLock<String> = OnceLock::new();
+
+/// Batches are allocated on one thread and freed on another, which the system allocator handles badly.
+pub struct Allocator;
+
+/// From now on a failed allocation writes this line and exits with 1, where it would have aborted.
+pub fn stop_when_exhausted(line: String) {
+    _ = LAST_WORDS.set(line + "\n");
+}
+
+/// Rust's runtime makes the first allocation before `main`.
+#[used]
+#[cfg_attr(target_os = "linux", unsafe(link_section = ".init_array"))]
+static BEFORE_FIRST_ALLOCATION: extern "C" fn() = fit_to_limits;
+
+/// The allocator reserves 1 GiB at a time. A limit counts all of that, and may leave nothing for
+/// stacks and modules.
+extern "C" fn fit_to_limits() {
+    if let Some(limit) = worldkeep_node::least_memory_limit() {
+        let kib = (limit / 64 / 1024).max(RESERVE_KIB_MIN) as _;
+        mimalloc::option_set(
+            mi_option_arena_reserve,
+            mimalloc::option_get(mi_option_arena_reserve).min(kib),
+        );
+    }
+}
+
+#[inline]
+fn checked(block: *mut u8) -> *mut u8 {
+    if block.is_null() {
+        stop();
+    }
+    block
+}
+
+/// It must not allocate, nor wait for a lock or for a reader of the log.
+#[cold]
+fn stop() {
+    if let Some(line) = LAST_WORDS.get() {
+        // SAFETY: the pointer and the length are those of a live string.
+        unsafe {
+            libc::alarm(REPORT_SECONDS_MAX);
+            libc::write(libc::STDERR_FILENO, line.as_ptr().cast(), line.len());
+            libc::_exit(1)
+        }
+    }
+}
+
+// SAFETY: every call goes to mimalloc, and its result comes back unchanged.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the contract is the same.
+        checked(unsafe { MiMalloc.alloc(layout) })
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the contract is the same.
+        checked(unsafe { MiMalloc.alloc_zeroed(layout) })
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: the contract is the same.
+        checked(unsafe { MiMalloc.realloc(block, layout, size) })
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: the contract is the same.
+        unsafe { MiMalloc.dealloc(block, layout) }
+    }
+}

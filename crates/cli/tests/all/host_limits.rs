@@ -1,0 +1,247 @@
+//! Modules and worlds that ask more of a machine than it has.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use serde_json::json;
+use tempfile::TempDir;
+use worldkeep_admin::{ApiError, LocalCluster, LocalOptions};
+use worldkeep_schema::{Reader, write_bytes, write_varint};
+
+use crate::memory::hide_secrets;
+use crate::world::{PROGRAM, SHOP, World, eventually, fails, options, program, refusal, succeeds};
+
+/// Nodes that start after this shell command.
+fn after(command: &str) -> (TempDir, LocalOptions) {
+    let directory = tempfile::tempdir().unwrap();
+    let script = directory.path().join("limited");
+    fs::write(
+        &script,
+        format!("#!/bin/sh\n{command}\nexec '{PROGRAM}' \"$@\"\n"),
+    )
+    .unwrap();
+    fs::set_permissions(&script, fs::Permissions::from_mode(0o755)).unwrap();
+    (directory, LocalOptions::new(script).threads(2))
+}
+
+fn leb(number: u64) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    write_varint(&mut bytes, number);
+    bytes
+}
+
+/// Adds a function with this many variables, which live through as many branches.
+fn with_function(module: &[u8], count: u64) -> Vec<u8> {
+    let mut body = [&[1][..], &leb(count), &[0x7f]].concat();
+    (1..=count).for_each(|local| body.extend([&[0x20, 0, 0x21][..], &leb(local)].concat()));
+    body.extend([0x02, 0x40, 0x20, 0, 0x0d, 0, 0x0b].repeat(count as usize));
+    body.extend([0x20, 0]);
+    (1..=count).for_each(|local| body.extend([&[0x20][..], &leb(local), &[0x6a]].concat()));
+    body.push(0x0b);
+    let (mut result, mut sections) = (module[..8].to_vec(), Reader::new(&module[8..]));
+    let mut own_type = 0;
+    while let Ok(kind) = sections.byte() {
+        let mut content = sections.bytes().unwrap().to_vec();
+        if let 1 | 3 | 10 = kind {
+            let mut items = Reader::new(&content);
+            let length = items.varint().unwrap();
+            content = [&leb(length + 1), items.rest()].concat();
+            match kind {
+                1 => {
+                    own_type = length;
+                    content.extend([0x60, 1, 0x7f, 1, 0x7f]);
+                }
+                3 => content.extend(leb(own_type)),
+                _ => write_bytes(&mut content, &body),
+            }
+        }
+        result.push(kind);
+        write_bytes(&mut result, &content);
+    }
+    result
+}
+
+fn publish(world: &World, module: &[u8]) -> String {
+    format!(
+        "{:?}",
+        world.cluster.admin(0).publish(module, Default::default())
+    )
+}
+
+fn club() -> Vec<u8> {
+    let club = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/club");
+    worldkeep_devtools::build_module(club).unwrap()
+}
+
+fn buy(world: &World) {
+    let bought = world.player(0, "ann").call("buy", json!(["north"]));
+    assert_eq!(bought.unwrap()["outcome"], "committed");
+}
+
+/// Returns the first answer that is not a commit, unless `goes_on` ends the growth.
+fn grow(world: &mut World, mut goes_on: impl FnMut(&mut World) -> bool) -> Option<String> {
+    for batch in 0..4000 {
+        let arguments = json!([4 * batch, 4, "x".repeat(60_000)]);
+        let answer = world.cluster.admin(0).call("hide", arguments).unwrap();
+        if answer["code"].is_string() || !goes_on(world) {
+            return answer["code"].as_str().map(str::to_owned);
+        }
+    }
+    panic!("the world grew without end");
+}
+
+#[test]
+fn a_module_that_is_too_costly_to_compile_is_refused_unless_the_world_has_it() {
+    let costly = with_function(&SHOP, 2000);
+    let mut world = World::start(options().configure(|_, it| it.memory_mib = Some(16 << 10)));
+    assert!(publish(&world, &costly).starts_with("Ok"));
+    for node in 0..3 {
+        world.cluster.config_mut(node).memory_mib = Some(512);
+        world.cluster.restart(node).unwrap();
+    }
+    world.cluster.wait_until_agreed().unwrap();
+    eventually("a commit", || {
+        let bought = world.player(0, "ann").call("buy", json!(["north"])).ok()?;
+        (bought["outcome"] == "committed").then_some(())
+    });
+    let refused = publish(&world, &with_function(&SHOP, 2001));
+    assert!(
+        refused.contains("more than the 256 MiB of memory"),
+        "{refused}"
+    );
+    world.cluster.check_running().unwrap();
+    buy(&world);
+}
+
+#[test]
+fn an_edge_that_cannot_hold_the_world_warns_and_stops_with_the_reason() {
+    let (_script, options) = after(r#"grep -qs -- '^data =' "$@" || ulimit -d 307200"#);
+    let mut world = World::start(options.edges(1));
+    let mut ended = None;
+    grow(&mut world, |world| {
+        ended = world.cluster.check_running().err();
+        ended.is_none()
+    });
+    let ended = ended.unwrap().to_string();
+    assert!(ended.contains("exit status: 1"), "{ended}");
+    let log = fs::read_to_string(world.cluster.node_directory(3).join("node.log")).unwrap();
+    assert!(
+        log.contains("nears the end of its memory") && log.contains("run out of memory"),
+        "{log}"
+    );
+}
+
+#[test]
+fn voters_with_many_threads_refuse_growth_within_their_limit_on_data() {
+    let (_script, options) = after("ulimit -d 614400");
+    let mut world = World::start(options.threads(16));
+    eventually("the limit", || {
+        (world.cluster.admin(0).status().ok()?.world_bytes_max > 0).then_some(())
+    });
+    assert_eq!(grow(&mut world, |_| true).unwrap(), "memory_full");
+    let limit = world.cluster.admin(0).status().unwrap().world_bytes_max;
+    assert!(limit < 150 << 20, "the stacks alone take 300 MiB: {limit}");
+    world.cluster.check_running().unwrap();
+}
+
+#[test]
+fn the_allocators_reserve_leaves_room_for_the_stacks() {
+    let (_script, options) = after("ulimit -d 1126400");
+    buy(&World::start(options.threads(16)));
+}
+
+#[test]
+fn players_get_in_after_many_releases_under_a_limit_on_addresses() {
+    let (_script, options) = after("ulimit -v 4194304");
+    let (world, club) = (World::without_module(options), club());
+    for release in 1..7 {
+        let published = publish(&world, &with_function(&club, release));
+        assert!(published.starts_with("Ok"), "{published}");
+        let answer = world
+            .player(0, &release.to_string())
+            .call("resign", json!([1]));
+        assert_eq!(answer.unwrap()["outcome"], "committed");
+    }
+}
+
+/// Limits a running node to what it has by this line of its status, and `bytes` more.
+#[cfg(target_os = "linux")]
+fn leave_room(world: &World, node: usize, line: &str, bytes: u64) {
+    let pid = world.cluster.pid(node).unwrap();
+    let sizes = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let size = sizes.lines().find_map(|it| it.strip_prefix(line)).unwrap();
+    let kib: u64 = size.trim_end_matches("kB").trim().parse().unwrap();
+    let (rlim_cur, rlim_max) = ((kib << 10) + bytes, (kib << 10) + bytes);
+    let limit = libc::rlimit { rlim_cur, rlim_max };
+    let resource = match line {
+        "VmSize:" => libc::RLIMIT_AS,
+        _ => libc::RLIMIT_DATA,
+    };
+    // SAFETY: it only reads `limit`.
+    let set = unsafe { libc::prlimit(pid as _, resource, &limit, std::ptr::null_mut()) };
+    assert_eq!(set, 0);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_call_whose_memory_the_machine_will_not_grow_is_refused_for_now() {
+    let mut world = World::without_module(options());
+    assert!(publish(&world, &club()).starts_with("Ok"));
+    world.cluster.wait_until_agreed().unwrap();
+    (0..3).for_each(|node| leave_room(&world, node, "VmData:", 32 << 20));
+    let answer = world.cluster.admin(0).call("resign", json!([50 << 20]));
+    assert_eq!(answer.unwrap()["code"], "overloaded");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_voter_that_is_denied_memory_for_the_module_gives_no_verdict_and_hands_over() {
+    let mut world = World::without_module(options());
+    assert!(publish(&world, &club()).starts_with("Ok"));
+    let primary = world.cluster.primary().unwrap();
+    // Enough for anything but another instance of the module.
+    leave_room(&world, primary, "VmSize:", 3 << 30);
+    eventually("a commit", || {
+        match world.player(primary, "ann").call("resign", json!([1])) {
+            Ok(answer) => {
+                assert_eq!(answer["outcome"], "committed");
+                Some(())
+            }
+            refused => {
+                assert_eq!(refusal(refused).0, 503);
+                None
+            }
+        }
+    });
+    assert_ne!(world.cluster.primary().unwrap(), primary);
+    world.cluster.check_running().unwrap();
+}
+
+#[test]
+fn a_restore_onto_a_voter_that_is_too_small_is_refused() {
+    let (world, directory) = (World::start(options()), tempfile::tempdir().unwrap());
+    hide_secrets(&world, 64);
+    let file = directory.path().join("world.backup");
+    let config = world.cluster.node_directory(0).join("node.toml");
+    succeeds(program(&["backup", "--config"]).args([&config, &file]));
+    let last_is_small = options().configure(|node, it| it.memory_mib = Some(256 >> node));
+    let mut cluster = LocalCluster::start(last_is_small.unfounded()).unwrap();
+    let urls = Vec::from_iter((0..3).map(|node| cluster.admin(node).url().to_owned()));
+    let mut restore = program(&["restore", file.to_str().unwrap()]);
+    restore
+        .env("WORLDKEEP_KEYS", cluster.keys())
+        .env("WORLDKEEP_NODES", urls.join(","));
+    fails(&mut restore, "voter 3 has room for 36 MiB");
+
+    let backup = std::io::BufReader::new(fs::File::open(file).unwrap());
+    let restored = worldkeep_backup::restore(backup, worldkeep_backup::Point::End).unwrap();
+    let mut image = Vec::new();
+    restored
+        .image
+        .for_each(|chunk| write_bytes(&mut image, &chunk));
+    let founded: Result<_, ApiError> = cluster.admin(2).post_bytes("/v1/admin/found", &image);
+    assert_eq!(refusal(founded), (413, "too_large".to_owned()));
+    cluster.check_running().unwrap();
+    assert_eq!(cluster.admin(2).status().unwrap().world, None);
+}

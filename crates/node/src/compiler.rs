@@ -1,0 +1,231 @@
+//! Compiles each module in a process of its own, since a small one can take any time and memory.
+
+use std::io::{self, Read, Write};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, ChildStdin, ChildStdout, Command, ExitCode, Stdio};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use worldkeep_logic::{CompileError, Compiler, Logic, WasmCompiler};
+
+use crate::{memory, process};
+
+/// The program must answer this, and a number of bytes, with [`compile_for_node`].
+pub const COMPILE_COMMAND: &str = "compile-for-node";
+/// The exit status with which the output is why the module is refused.
+const REFUSED: u8 = 3;
+/// The program's exit status when an allocation has failed.
+const OUT_OF_MEMORY: i32 = 1;
+
+const NEW_TIME_MAX: Duration = Duration::from_secs(300);
+/// Earlier releases accepted modules without any limit.
+const IN_FORCE_TIME_MAX: Duration = Duration::from_secs(3600);
+/// No call runs without the module, and the machine's trouble may pass.
+const IN_FORCE_TRIES: u32 = 3;
+const TRY_PAUSE: Duration = Duration::from_secs(1);
+/// The kernel's limit on data backs up the checks. It also counts room that is never written.
+const DATA_PER_HELD_BYTE: u64 = 3;
+const CHECK_PERIOD: Duration = Duration::from_millis(10);
+/// Checks are counted, and not seconds, so that a pause of the whole machine fails nothing.
+const IDLE_CHECKS_MAX: u32 = 3000;
+
+pub(crate) struct ConfinedCompiler {
+    wasm: WasmCompiler,
+    new_bytes_max: u64,
+}
+
+impl ConfinedCompiler {
+    pub fn new(new_bytes_max: u64) -> Result<Self, CompileError> {
+        let wasm = WasmCompiler::new()?;
+        Ok(Self {
+            wasm,
+            new_bytes_max,
+        })
+    }
+
+    fn compile_within(
+        &self,
+        module: &[u8],
+        bytes_max: u64,
+        time_max: Duration,
+    ) -> Result<Box<dyn Logic>, CompileError> {
+        let machine_code = run_compiler(module, bytes_max, time_max).map_err(|error| {
+            CompileError(format!("this voter could not run its compiler: {error}"))
+        })??;
+        // SAFETY: this very program has written it, and then ended with success.
+        unsafe { self.wasm.load(&machine_code) }
+    }
+}
+
+impl Compiler for ConfinedCompiler {
+    fn compile(&self, module: &[u8]) -> Result<Box<dyn Logic>, CompileError> {
+        self.compile_within(module, self.new_bytes_max, NEW_TIME_MAX)
+    }
+
+    fn compile_in_force(&self, module: &[u8]) -> Result<Box<dyn Logic>, CompileError> {
+        let mut tries = 1;
+        loop {
+            let bytes_max = memory::unused_bytes().max(self.new_bytes_max);
+            let compiled = self.compile_within(module, bytes_max, IN_FORCE_TIME_MAX);
+            if let Err(error) = &compiled {
+                tracing::error!(tries, "cannot compile the world's module: {error}");
+            }
+            if compiled.is_ok() || tries == IN_FORCE_TRIES {
+                return compiled;
+            }
+            tries += 1;
+            std::thread::sleep(TRY_PAUSE);
+        }
+    }
+}
+
+fn run_compiler(
+    module: &[u8],
+    bytes_max: u64,
+    time_max: Duration,
+) -> io::Result<Result<Vec<u8>, CompileError>> {
+    // An upgrade replaces the program's file while the node runs.
+    let program = match cfg!(target_os = "linux") {
+        true => PathBuf::from("/proc/self/exe"),
+        false => std::env::current_exe()?,
+    };
+    let mut child = Command::new(program)
+        .arg0("worldkeep")
+        .args([
+            COMPILE_COMMAND,
+            &bytes_max.saturating_mul(DATA_PER_HELD_BYTE).to_string(),
+        ])
+        // The allocator's first reserve would otherwise be larger than the limit.
+        .env("MIMALLOC_ARENA_RESERVE", "32MiB")
+        // Ctrl-C is for the node, which goes on for a while.
+        .process_group(0)
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::null())
+        .spawn()?;
+    let pipes = child.stdin.take().zip(child.stdout.take());
+    let output = std::thread::scope(|scope| {
+        let (send, output) = mpsc::channel();
+        let talking = std::thread::Builder::new().spawn_scoped(scope, move || {
+            _ = send.send(exchange(module, pipes.expect("both are piped")));
+        });
+        let output = talking.and_then(|_| await_output(&child, &output, bytes_max, time_max));
+        if !matches!(output, Ok(Ending::Output(_))) {
+            _ = child.kill();
+        }
+        output
+    });
+    let status = child.wait()?;
+    let too_costly = |what: String| {
+        Err(CompileError(format!(
+            "compiling it takes more than the {what} that this voter allows; make it or its largest functions smaller"
+        )))
+    };
+    Ok(match (output?, status.code()) {
+        (Ending::OutOfTime, _) => too_costly(format!("{time_max:?}")),
+        (Ending::Output(output), Some(0)) => Ok(output),
+        (Ending::Output(output), Some(code)) if code == i32::from(REFUSED) => {
+            Err(CompileError(String::from_utf8_lossy(&output).into_owned()))
+        }
+        (Ending::OutOfMemory, _) | (_, Some(OUT_OF_MEMORY)) => {
+            too_costly(format!("{} MiB of memory", bytes_max >> 20))
+        }
+        _ => return Err(io::Error::other(format!("it ended with {status}"))),
+    })
+}
+
+fn exchange(
+    module: &[u8],
+    (mut input, mut output): (ChildStdin, ChildStdout),
+) -> io::Result<Vec<u8>> {
+    // If the compiler has ended, its status says why.
+    _ = input.write_all(module);
+    drop(input);
+    let mut bytes = Vec::new();
+    output.read_to_end(&mut bytes).map(|_| bytes)
+}
+
+enum Ending {
+    Output(Vec<u8>),
+    OutOfTime,
+    OutOfMemory,
+}
+
+fn await_output(
+    child: &Child,
+    output: &Receiver<io::Result<Vec<u8>>>,
+    bytes_max: u64,
+    time_max: Duration,
+) -> io::Result<Ending> {
+    let directory = PathBuf::from(format!("/proc/{}", child.id()));
+    let (mut used, mut idle_checks) = (Duration::ZERO, 0);
+    while used < time_max {
+        match output.recv_timeout(CHECK_PERIOD) {
+            Err(RecvTimeoutError::Timeout) => {}
+            sent => return sent.map_err(io::Error::other)?.map(Ending::Output),
+        }
+        if process::memory_use_of(&directory).held() > bytes_max {
+            return Ok(Ending::OutOfMemory);
+        }
+        let now = process::cpu_time_of(&directory).unwrap_or(used + CHECK_PERIOD);
+        idle_checks = if now == used { idle_checks + 1 } else { 0 };
+        if idle_checks == IDLE_CHECKS_MAX {
+            return Err(io::Error::other("it stood still"));
+        }
+        used = now;
+    }
+    Ok(Ending::OutOfTime)
+}
+
+/// The compiler's own process: a module comes on standard input, and its machine code goes out.
+pub fn compile_for_node(bytes_max: u64) -> ExitCode {
+    const BROKEN: u8 = 2;
+    ExitCode::from(
+        confine(bytes_max)
+            .and_then(|()| compile_input())
+            .unwrap_or(BROKEN),
+    )
+}
+
+fn confine(bytes_max: u64) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+        // If the machine runs short all the same, the kernel is to end this process first.
+        _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+    }
+    let limit = getrlimit(Resource::Data);
+    let current = Some(bytes_max.min(limit.current.unwrap_or(u64::MAX)));
+    Ok(setrlimit(Resource::Data, Rlimit { current, ..limit })?)
+}
+
+fn compile_input() -> io::Result<u8> {
+    let mut module = Vec::new();
+    io::stdin().read_to_end(&mut module)?;
+    let (output, status) = match WasmCompiler::new().and_then(|it| it.machine_code(&module)) {
+        Ok(machine_code) => (machine_code, 0),
+        Err(error) => (error.0.into_bytes(), REFUSED),
+    };
+    io::stdout().write_all(&output)?;
+    io::stdout().flush().map(|()| status)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_compiler_that_never_ends_is_given_up() {
+        let mut child = Command::new("sh")
+            .args(["-c", "while :; do :; done"])
+            .spawn()
+            .unwrap();
+        let (_send, output) = mpsc::channel();
+        let output = await_output(&child, &output, u64::MAX, Duration::from_millis(100));
+        child.kill().unwrap();
+        child.wait().unwrap();
+        assert!(matches!(output, Ok(Ending::OutOfTime)));
+    }
+}
