@@ -13,5 +13,7 @@ figure was chosen to be well above a far edge's round trip, and was not tuned. A
 proof that is newer than itself. If the offset is still not there, the world does not have it, and that is an error at once
 rather than a wait.
 
+Only reads with a `min_offset` [still use an older proof](bugs/http-read-misses-a-confirmed-call.md).
+
 The SDKs need no such field. Their outcomes and their one-off queries come from one node's committed state, and a Welcome on
 another node is itself a commit.

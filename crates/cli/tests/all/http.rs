@@ -48,6 +48,25 @@ fn a_request_id_runs_once_on_any_node_and_across_a_failover() {
 }
 
 #[test]
+fn a_read_shows_a_call_that_another_node_has_just_confirmed() {
+    let mut world = World::start(options().edges(1));
+    let (shop, edge) = (world.player(0, "shop"), world.cluster.admin(3));
+    let id = open_stream(&shop);
+    let sales = || edge.query("SELECT * FROM till", json!({})).unwrap()["rows"][0]["sales"].clone();
+    for count in 1..=40 {
+        // The edge wakes to find both the commit and the query.
+        world.cluster.pause(3);
+        buy(&shop, &id(count));
+        std::thread::scope(|scope| {
+            let read = scope.spawn(sales);
+            std::thread::sleep(std::time::Duration::from_millis(5));
+            world.cluster.resume(3);
+            assert_eq!(read.join().unwrap(), count);
+        });
+    }
+}
+
+#[test]
 fn a_stream_alternates_between_nodes_without_a_failed_call() {
     let world = World::start(options().edges(1));
     let nodes: Vec<_> = (0..4).map(|node| world.player(node, "shop")).collect();

@@ -15,7 +15,8 @@ use super::session::{PATIENCE, Session};
 use crate::clock;
 use crate::node::Node;
 
-/// A read shows every commit that is older than this. Reads cost one record in each such time.
+/// A read that names the offset which it needs also shows every commit that is older than this.
+/// Such reads cost one record in each such time.
 pub(super) const READ_AGE_MAX: Duration = Duration::from_millis(250);
 
 #[derive(Default)]

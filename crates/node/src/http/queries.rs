@@ -41,7 +41,11 @@ pub(super) async fn query(
     let summary = contain_panic(|| Summary::parse(&body.query).transpose())?;
     let query = bind(body.query, body.parameters)?;
     let asked = (&query, summary.as_ref());
-    let mut rows = read(&gateway, &caller, asked, READ_AGE_MAX).await?;
+    let age = match body.min_offset {
+        0 => Duration::ZERO,
+        _ => READ_AGE_MAX,
+    };
+    let mut rows = read(&gateway, &caller, asked, age).await?;
     // A refusal has no offset, and may be due to older rows or an older schema.
     if rows.as_ref().map_or(0, |rows| rows.offset.0) < body.min_offset {
         rows = read(&gateway, &caller, asked, Duration::ZERO).await?;
@@ -201,7 +205,10 @@ pub(super) async fn schema(
     Options(options): Options<SchemaOptions>,
     _: JsonBody<Empty>,
 ) -> Result<Response, HttpError> {
-    gateway.freshness.wait(&gateway.node, READ_AGE_MAX).await?;
+    gateway
+        .freshness
+        .wait(&gateway.node, Duration::ZERO)
+        .await?;
     let mut session = gateway.pool.take(&caller, None).await?;
     session.refresh_schema().await?;
     let response = match options.binary {
