@@ -32,6 +32,13 @@ const EVICTIONS_MAX = 2;
  * client with that save has run a call on it.
  */
 const SAVE_AGE_MAX_MS = 30 * 60_000;
+/**
+ * An outcome that is not this client's may be a twin's, which will soon come for it. So it is left
+ * unacknowledged until it and the later ones come to this many bytes, each counting for some more than
+ * its result. That keeps well clear of the window, and of the world's limit on kept outcomes.
+ */
+const SPARED_BYTES_MAX = 32 << 10;
+const SPARED_BYTES_EACH = 256;
 const TEMPORARY: readonly wire.Refusal["tag"][] = [
   "Overloaded",
   "OverBudget",
@@ -194,6 +201,8 @@ export class Calls {
    * for it once they shut the window.
    */
   private forgettable = 0;
+  /** The first outcome that is left for a twin, and the bytes from there on. */
+  private spared: { readonly first: number; bytes: number } | null = null;
   /** Known once a node has welcomed this process on the stream. */
   private nextSequence: number | null = null;
   /** How many of `pending` need no sending on this connection. */
@@ -253,8 +262,24 @@ export class Calls {
   }
 
   acknowledge(): void {
-    this.acknowledged = Math.max(this.acknowledged, this.lastBeforeUnseen());
+    this.acknowledgeUpTo(this.lastBeforeUnseen());
     this.forgettable = this.lastBeforeUnseen((call) => call.mustBeTaken);
+  }
+
+  private acknowledgeUpTo(sequence: number): void {
+    const last = this.spared ? Math.min(sequence, this.spared.first - 1) : sequence;
+    this.acknowledged = Math.max(this.acknowledged, last);
+  }
+
+  /** Goes before a new outcome is settled. */
+  private spare(sequence: number, outcome: wire.WireOutcome): void {
+    const call = this.pending[0];
+    if (call?.sequence !== sequence || call.idTaken) this.spared ??= { first: sequence, bytes: 0 };
+    if (!this.spared) return;
+    this.spared.bytes += SPARED_BYTES_EACH;
+    if (outcome.tag === "Committed") this.spared.bytes += outcome.value.value.length;
+    else if (outcome.tag !== "Refused") this.spared.bytes += outcome.value.length;
+    if (this.spared.bytes > SPARED_BYTES_MAX) this.spared = null;
   }
 
   private lastBeforeUnseen(counts = (_: Pending) => true): number {
@@ -546,7 +571,8 @@ export class Calls {
     this.expected++;
     const isRepeat = sequence <= this.settled;
     this.settled = Math.max(this.settled, sequence);
-    if (!this.manualAcknowledge) this.acknowledged = this.settled;
+    if (!isRepeat) this.spare(sequence, outcome);
+    if (!this.manualAcknowledge) this.acknowledgeUpTo(this.settled);
     const call = this.pending[0];
     if (call?.sequence !== sequence) {
       const isNext = sequence === Math.max(this.forgettable, this.acknowledged) + 1;
@@ -569,7 +595,7 @@ export class Calls {
       call.reportUnknown();
       call.sequence = null;
     }
-    this.stream = this.nextSequence = null;
+    this.stream = this.nextSequence = this.spared = null;
     this.sent = this.settled = this.acknowledged = this.forgettable = this.evictions = 0;
   }
 

@@ -17,6 +17,12 @@ namespace Worldkeep
     {
         /// <summary>One eviction may be by a late copy of this client's own Hello. Two mean another client.</summary>
         private const int EvictionsMax = 2;
+        /// <summary>
+        /// An outcome that is not this client's may be a twin's, which will soon come for it. So it is left unacknowledged until it
+        /// and the later ones come to this many bytes, each counting for some more than its result. That keeps well clear of the
+        /// window, and of the world's limit on kept outcomes.
+        /// </summary>
+        private const int SparedBytesMax = 32 << 10, SparedBytesEach = 256;
         private static readonly byte[] SaveSignature = Reader.Utf8.GetBytes("worldkeep save 2");
 
         public Catalog Catalog;
@@ -36,6 +42,8 @@ namespace Worldkeep
         /// window.
         /// </summary>
         private ulong forgettable;
+        /// <summary>The first outcome that is left for a twin, or 0, and the bytes from there on.</summary>
+        private (ulong First, int Bytes) spared;
         private Identity world;
         /// <summary>0 for none.</summary>
         private ulong stream;
@@ -111,8 +119,20 @@ namespace Worldkeep
         public void Acknowledge()
         {
             DropTaken();
-            Acknowledged = Math.Max(Acknowledged, LastBeforeUnseen(_ => true));
+            AcknowledgeUpTo(LastBeforeUnseen(_ => true));
             forgettable = LastBeforeUnseen(request => request.MustBeTaken);
+        }
+
+        private void AcknowledgeUpTo(ulong sequence) =>
+            Acknowledged = Math.Max(Acknowledged, spared.First == 0 ? sequence : Math.Min(sequence, spared.First - 1));
+
+        /// <summary>Goes before a new outcome is settled.</summary>
+        private void Spare(ulong sequence, WireOutcome outcome)
+        {
+            if (spared.First == 0 && (Oldest?.Id.Sequence != sequence || Oldest.IsIdTaken)) spared = (sequence, 0);
+            if (spared.First == 0) return;
+            spared.Bytes += SparedBytesEach + (outcome.Result?.Length ?? outcome.Message.Length);
+            if (spared.Bytes > SparedBytesMax) spared = default;
         }
 
         private void DropTaken() => unseen.RemoveAll(request => request.IsTaken);
@@ -313,7 +333,8 @@ namespace Worldkeep
             CheckTurn(sequence);
             bool isRepeat = sequence <= Settled;
             (Expected, Settled) = (sequence + 1, Math.Max(Settled, sequence));
-            if (!manualAcknowledge) Acknowledged = Settled;
+            if (!isRepeat) Spare(sequence, outcome);
+            if (!manualAcknowledge) AcknowledgeUpTo(Settled);
             if (Oldest?.Id.Sequence != sequence)
             {
                 if (!isRepeat && sequence == Math.Max(forgettable, Acknowledged) + 1) forgettable = sequence;
@@ -335,6 +356,7 @@ namespace Worldkeep
                 request.ReportUnknown();
                 request.Id = default;
             }
+            spared = default;
             (world, stream, nextSequence, sent, Settled, Acknowledged, forgettable, Evictions) = (default, 0, 0, 0, 0, 0, 0, 0);
         }
 
