@@ -17,4 +17,8 @@ A ranking with no feeds had a scout with no table, and panicked.
 
 **Tests.** `very_many_hidden_rows_change_no_answer_refusal_or_charge` compares two worlds at the real limits, in slices as a node reads. Each has 12,000 hidden rows under one key of its own, and the
 queries pass them up to 24 times, with repeated subqueries and long parameters. `hidden.rs` has this script's case, the refused subquery, the length of slices and the work in commits.
-Its two tests that were expected to fail now pass. The test of two histories gives replays their real limit again.
+Nine of these fail on the code before. Its two tests that were expected to fail now pass, though the one of a wide row now compares charges and not real work, which no longer decides anything.
+
+The test of two histories gives replays their real limit again. Seed 455 then gets a snapshot in one world alone, so it lets that pass where a replay really ran past its limit, in one seed of a hundred at most. That channel
+has its own test, which is expected to fail. The test's limit on a request had to be lowered tenfold, since too few queries were refused without the prices. Seeds 598 and 952 then showed that
+the new amounts of hidden work were tied to that limit for no reason. They now go by the limits for a move and for what is brief.

@@ -10,8 +10,8 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use worldkeep_schema::{Allowance, Identity, Moment};
 
-/// How many requests' worth of work a player may be ahead of its share.
-const REQUESTS_AHEAD_MAX: usize = 8;
+/// By how many of the longest moves a player may be ahead of its share.
+const MOVES_AHEAD_MAX: usize = 32;
 /// So many allowances are kept before those that are full are looked for.
 const UNSWEPT_MIN: usize = 64;
 
@@ -26,7 +26,7 @@ pub(super) struct Delays {
 
 impl Delays {
     pub fn new(limits: &Limits) -> Delays {
-        let ahead = limits.request_work_max.saturating_mul(REQUESTS_AHEAD_MAX);
+        let ahead = limits.commit_work_max.saturating_mul(MOVES_AHEAD_MAX);
         Delays {
             full: Allowance::new(time_of(ahead), TIME_SHARE),
             allowances: HashMap::default(),

@@ -270,7 +270,9 @@ impl Views {
         } else {
             limit
         });
-        let at_once = self.turn.map_or(usize::MAX, |_| limit);
+        let at_once = self
+            .turn
+            .map_or(usize::MAX, |_| limit.max(self.limits.brief_work));
         Budget::with(limit, (!principal.admin).then(|| HiddenWork::new(at_once)))
     }
 

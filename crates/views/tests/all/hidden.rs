@@ -658,3 +658,20 @@ fn a_join_of_two_small_tables_with_rules_is_answered() {
         assert!(!stage.ask(1, text).unwrap().is_empty());
     }
 }
+
+/// A known bug: see journal/hidden-work-costs-time.md.
+#[test]
+#[should_panic(expected = "a snapshot for one guess")]
+fn a_hidden_row_that_was_written_very_often_does_not_decide_whether_a_client_resumes() {
+    let spy = numbers("spy", "id pin step").rule("id NOT IN (SELECT id FROM cloak)");
+    let mut stage = Stage::new(schema([numbers("cloak", "id").private(), spy]));
+    stage.put("cloak", row![1]);
+    let from = stage.world.offset();
+    (0..10_000).for_each(|step| stage.put("spy", row![1, 4711, step]));
+    let [right, wrong] = [(1, 4000u32), (2, 5000)].map(|(client, guess)| {
+        let query = Query::new("SELECT * FROM spy WHERE pin >= :guess").bind("guess", guess);
+        let resumed = stage.resume(client, &[(QueryId(0), query)], from);
+        resumed.unwrap().is_some()
+    });
+    assert_eq!(right, wrong, "a snapshot for one guess");
+}
