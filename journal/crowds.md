@@ -10,6 +10,8 @@ has a part in that count. Only about one query's meters are divided under one te
 
 On three real voters, 600 watchers of such a join were disconnected 2,125 times in 8 s before, and not once after.
 
+That left out [groups of under eight](bugs/chat-watchers-are-disconnected.md), which were mended later.
+
 These were only reasoned about:
 
 - Dividing among a topic's holders, or freeing it above some number of them. A player with that many guests can tell that one more is there.
