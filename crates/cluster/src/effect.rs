@@ -29,6 +29,9 @@ pub enum Event {
     /// A peer's [`Effect::Send`], from either lane.
     Message {
         from: Peer,
+        /// Whether an [`Effect::Dial`] has reached the process that sent it. Any other has only
+        /// shown that it has the keys, which a replaced machine or an earlier world's has too.
+        is_dialled: bool,
         message: Bytes,
     },
     /// Part of a message has come on the bulk lane, and the rest has not. On a narrow link this is

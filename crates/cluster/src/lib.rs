@@ -138,10 +138,17 @@ impl Replica {
         self.set_time(now);
         match (event, &mut self.node) {
             _ if self.cx.is_stopped() => {}
-            (Event::Message { from, message }, _) => {
+            (
+                Event::Message {
+                    from,
+                    is_dialled,
+                    message,
+                },
+                _,
+            ) => {
                 self.cx.counters.messages_received += 1;
                 self.cx.counters.bytes_received += message.len() as u64;
-                if let Err(error) = self.receive(from, &message) {
+                if let Err(error) = self.receive(from, is_dialled, &message) {
                     self.refuse(from, &error);
                 }
             }
@@ -151,7 +158,12 @@ impl Replica {
         }
     }
 
-    fn receive(&mut self, from: Peer, message: &Bytes) -> Result<(), DecodeError> {
+    fn receive(
+        &mut self,
+        from: Peer,
+        is_dialled: bool,
+        message: &Bytes,
+    ) -> Result<(), DecodeError> {
         let received = wire::decode(message)?;
         let is_foreign = self
             .cx
@@ -166,7 +178,7 @@ impl Replica {
                 voter.heard_other_world(&mut self.cx, from, &received)
             }
             Node::Edge(edge) if is_foreign => edge.heard_other_world(&mut self.cx, from),
-            Node::Voter(voter) => return voter.receive(&mut self.cx, from, received),
+            Node::Voter(voter) => return voter.receive(&mut self.cx, from, is_dialled, received),
             Node::Edge(edge) => return edge.receive(&mut self.cx, from, received),
         }
         self.refuse(from, &"it belongs to another world");

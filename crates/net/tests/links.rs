@@ -26,6 +26,7 @@ struct End {
     connections_made: usize,
     parts: usize,
     messages: Vec<Vec<u8>>,
+    from_dialled: Vec<Vec<u8>>,
 }
 
 fn pair(encryption: Encryption) -> [End; 2] {
@@ -65,6 +66,7 @@ fn ends<const N: usize>(names: [Peer; N], encryption: Encryption) -> [End; N] {
             connections_made: 0,
             parts: 0,
             messages: Vec::new(),
+            from_dialled: Vec::new(),
         }
     })
 }
@@ -90,7 +92,15 @@ impl End {
             match event {
                 Event::LinkUp(_) => self.is_up = true,
                 Event::LinkDown(_) => (self.is_up, self.downs) = (false, self.downs + 1),
-                Event::Message { message, .. } => self.messages.push(message.into()),
+                Event::Message {
+                    message,
+                    is_dialled,
+                    ..
+                } => {
+                    self.from_dialled
+                        .extend(is_dialled.then(|| message.to_vec()));
+                    self.messages.push(message.into());
+                }
                 Event::Arriving(_) => self.parts += 1,
                 other => panic!("{other:?}"),
             }
@@ -127,6 +137,24 @@ fn bulk_arrives_in_order_and_control_overtakes_it() {
         assert!(ends[1].messages[0] == b"alive" && ends[1].messages[1..] == sent);
         assert!(ends[1].parts > 0, "a long message shows before it is whole");
     }
+}
+
+#[test]
+fn a_message_says_whether_its_sender_is_the_process_that_was_dialled() {
+    let mut ends = ends([ONE, TWO, TWO], Encryption::Off);
+    let addresses = ends.each_ref().map(|end| end.address.to_string());
+    (ends[1..].iter_mut()).for_each(|end| end.links.dial(ONE, addresses[0].clone()));
+    run_until(&mut ends, |ends| ends[0].connections_made >= 4);
+    ends[0].links.dial(TWO, addresses[1].clone());
+    run_until(&mut ends, |ends| {
+        ends[0].connections_made >= 6 && ends.iter().all(|end| end.is_up)
+    });
+    for lane in [Lane::Control, Lane::Bulk] {
+        ends[1].links.send(ONE, lane, b"listed");
+        ends[2].links.send(ONE, lane, b"stranger");
+    }
+    run_until(&mut ends, |ends| ends[0].messages.len() == 4);
+    assert_eq!(ends[0].from_dialled, [b"listed"; 2]);
 }
 
 /// Passes bytes on, until `generation` moves past the one in which their connection began.

@@ -18,12 +18,15 @@ impl Voter {
         &mut self,
         cx: &mut Context,
         from: Peer,
+        is_dialled: bool,
         received: Received,
     ) -> Result<(), DecodeError> {
         match from {
             _ if self.store.ban().is_some() => {}
             Peer::Voter(voter) if voter != self.store.id() => {
-                return self.hear_voter(cx, voter, received);
+                if !self.screen_while_empty(cx, voter, is_dialled, received.world) {
+                    return self.hear_voter(cx, voter, received);
+                }
             }
             Peer::Voter(_) => cx.counters.messages_refused += 1,
             Peer::Edge(edge) => self.hear_edge(cx, edge, received),

@@ -15,6 +15,7 @@ mod edges;
 mod election;
 mod fork;
 mod founding;
+mod joining;
 mod landmarks;
 mod library;
 mod loss;
@@ -97,6 +98,7 @@ pub(crate) struct Voter {
     commit_times: CommitTimes,
     placement: Placement,
     denials: other_history::Denials,
+    joining: joining::Joining,
     started_at: Moment,
     heard_at: BTreeMap<VoterId, Moment>,
     reports: BTreeMap<VoterId, advice::Report>,
@@ -148,9 +150,7 @@ impl Voter {
         let loader = checkpoints
             .manifest(cx)
             .map(|manifest| Loader::begin(cx, &mut release, manifest));
-        let mut contacts = Contacts::new(&config.voters);
-        contacts.update(cx, store.roster(), |other| other < id);
-        Ok(Self {
+        let mut voter = Self {
             claims: Claims::new(cx, store.incarnations().of(id)),
             phase: Phase::Recovering(Box::new(Recovery::new(cx, &store))),
             has_seen_no_world: false,
@@ -169,12 +169,13 @@ impl Voter {
             in_touch_at: cx.clock().now,
             disk_full: false,
             next_space_check: cx.now,
-            contacts,
+            contacts: Contacts::new(&config.voters),
             absences: Default::default(),
             clocks: Clocks::default(),
             commit_times: CommitTimes::default(),
             placement: Placement::default(),
             denials: BTreeMap::new(),
+            joining: Default::default(),
             started_at: cx.now,
             heard_at: BTreeMap::new(),
             reports: BTreeMap::new(),
@@ -183,7 +184,9 @@ impl Voter {
             queries: BTreeMap::new(),
             copy_requests: BTreeMap::new(),
             pending: None,
-        })
+        };
+        voter.keep_links(cx);
+        Ok(voter)
     }
 
     pub fn clocks(&self) -> &Clocks {
@@ -249,14 +252,16 @@ impl Voter {
     }
 
     /// Of two voters, the higher dials. But nobody dials one that was replaced, so a voter that
-    /// cannot serve also dials those that it does not hear, and may learn from them why.
+    /// cannot serve also dials those that it does not hear, and may learn from them why. One that
+    /// is [joining] dials both.
     fn keep_links(&mut self, cx: &mut Context) {
         let (id, now, patience) = (self.store.id(), cx.now, cx.tuning.patience());
         let is_missed = |other| {
             let heard_at = self.heard_at.get(&other).unwrap_or(&self.started_at);
             !self.release.is_serving() && now.since(*heard_at) >= patience
         };
-        let dials = |other| other < id || (other > id && is_missed(other));
+        let is_empty = self.store.lineage().is_none();
+        let dials = |other| other < id || (other > id && (is_empty || is_missed(other)));
         self.contacts.update(cx, self.store.roster(), dials);
     }
 
@@ -427,7 +432,8 @@ impl Voter {
             waiting_for: match (self.checkpoints.download(), &self.phase) {
                 (Some(download), _) if !self.release.is_serving() => Some(download.describe()),
                 (_, Phase::Recovering(recovery)) => self
-                    .claim_awaits(cx)
+                    .joining_awaits(cx)
+                    .or_else(|| self.claim_awaits(cx))
                     .or_else(|| Some(recovery.waiting_for(cx, self))),
                 _ => (self.release.waiting_for(cx))
                     .map(|reason| self.world_awaits(cx).unwrap_or(reason)),

@@ -162,7 +162,11 @@ fn equally_slow_disks_replace_a_primary_that_dies_or_hangs() {
     for (seed, latency) in (0..).zip([2_100, 4_500, 10_000].repeat(4)) {
         let mut cluster = Cluster::new(seed, tiny(), 0);
         slow_down(&mut cluster, latency);
-        commit_within(&mut cluster, 1, 20 * latency);
+        // The role may move once as the disks slow down, and the call may commit during that move.
+        let input = cluster.submit(1, 10);
+        cluster.run_until(ms(20 * latency), "a commit and a primary", |cluster| {
+            !cluster.process(1).unconfirmed.contains_key(&input) && cluster.leader().is_some()
+        });
         let [primary, standby, _] = cluster.roles();
         match seed % 2 {
             0 => cluster.cut_power(primary),

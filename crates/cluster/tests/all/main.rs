@@ -10,6 +10,7 @@ mod disks;
 mod edges;
 mod faults;
 mod harness;
+mod joining;
 mod links;
 mod losses;
 mod measurements;

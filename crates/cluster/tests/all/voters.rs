@@ -2,7 +2,7 @@
 
 use worldkeep_cluster::{Event, Tuning, VoterId};
 
-use crate::harness::{Cluster, ms, tiny};
+use crate::harness::{Cluster, echo, ms, tiny};
 use crate::restarts::make_candidate;
 
 #[test]
@@ -254,8 +254,8 @@ fn truncated_and_replayed_messages_do_no_harm() {
     for (from, to, message) in sent {
         // Links deliver whole messages, so only cuts inside the header are of interest.
         let cut = message.slice(..cluster.rng.usize(..message.len().min(18)));
-        cluster.inject(to, Event::Message { from, message: cut });
-        cluster.inject(to, Event::Message { from, message });
+        cluster.inject(to, echo(from, cut));
+        cluster.inject(to, echo(from, message));
         cluster.run(ms(1));
     }
     cluster.settle();

@@ -32,6 +32,8 @@ pub(super) struct Connection {
     pub lane: Lane,
     pub wire: Wire,
     pub wants_read: bool,
+    /// Whether this node has dialled the process at the other end, by this connection or another.
+    pub is_to_dialled: bool,
     redial: Option<oneshot::Sender<()>>,
     pub path: LinkPath<SocketAddr>,
     /// Among the [`UdpSockets`], if `path` may use datagrams.
@@ -79,6 +81,7 @@ impl Connection {
             lane,
             wire,
             wants_read: true,
+            is_to_dialled: redial.is_some(),
             redial,
             path,
             udp_socket,
@@ -189,10 +192,15 @@ impl Connection {
         feed: impl FnOnce(&mut LinkPath<SocketAddr>, Moment, &mut dyn FnMut(&[u8])),
     ) -> io::Result<()> {
         let (from, time, mut split) = (self.peer, self.path_time(now), None);
+        let is_dialled = self.is_to_dialled;
         feed(&mut self.path, time, &mut |bytes| {
             if !matches!(split, Some(Err(_))) {
                 split = Some(split_messages(&mut self.partial, bytes, |message| {
-                    events.push(Event::Message { from, message })
+                    events.push(Event::Message {
+                        from,
+                        is_dialled,
+                        message,
+                    })
                 }));
             }
         });

@@ -74,6 +74,12 @@ impl Link {
     fn is_up(&self) -> bool {
         self.routes.iter().all(|route| route.preferred().is_some())
     }
+
+    fn keys(&self) -> impl Iterator<Item = usize> {
+        (self.routes.iter())
+            .flat_map(|route| [route.dialled, route.accepted])
+            .flatten()
+    }
 }
 
 /// Two nodes may dial each other. Both connections are then read, and the dialled one is written.
@@ -195,6 +201,12 @@ impl Links {
         *links[place].routes[lane].place_of(&connection) = Some(key);
         self.paths.extend(connection.path.id().map(|id| (id, key)));
         self.connections.insert(connection);
+        if links[place]
+            .keys()
+            .any(|key| self.connections[key].is_to_dialled)
+        {
+            (links[place].keys()).for_each(|key| self.connections[key].is_to_dialled = true);
+        }
         if !was_up && links[place].is_up() {
             tracing::info!(%peer, "link up");
             self.events.push(Event::LinkUp(peer));
@@ -307,7 +319,7 @@ impl Links {
         let was_oldest = links.iter().position(Link::is_up) == Some(place);
         *links[place].routes[connection.lane as usize].place_of(&connection) = None;
         let went_down = was_oldest && !links[place].is_up();
-        links.retain(|link| link.routes.iter().any(|route| route.preferred().is_some()));
+        links.retain(|link| link.keys().next().is_some());
         if links.is_empty() {
             self.links.remove(&peer);
         }

@@ -45,6 +45,7 @@ pub(crate) enum MachineEvent {
     Message {
         from: Peer,
         to: Peer,
+        is_dialled: bool,
         message: Bytes,
     },
     LinkLost {
@@ -142,7 +143,20 @@ impl Simulation {
             MachineEvent::Arriving(peer) => {
                 self.post_to(machine, worldkeep_cluster::Event::Arriving(peer))
             }
-            MachineEvent::Message { from, to, message } => self.deliver(machine, from, to, message),
+            MachineEvent::Message {
+                from,
+                to,
+                is_dialled,
+                message,
+            } => self.deliver(
+                machine,
+                to,
+                worldkeep_cluster::Event::Message {
+                    from,
+                    is_dialled,
+                    message,
+                },
+            ),
             MachineEvent::LinkLost { boot, peer } if self.boot(machine) == Some(boot) => {
                 self.link_lost(machine, peer)
             }

@@ -149,6 +149,8 @@ impl Simulation {
         lane: Lane,
         message: Bytes,
     ) {
+        let receiver = self.machines[target].process.as_ref();
+        let is_dialled = receiver.is_some_and(|it| it.dials.get(&from) == Some(&machine));
         if let (Peer::Voter(_), Peer::Voter(_)) = (from, to) {
             let past = self.network.past.entry(target).or_default();
             if past.len() == ECHOES_MAX {
@@ -201,6 +203,7 @@ impl Simulation {
                 MachineEvent::Message {
                     from,
                     to,
+                    is_dialled,
                     message: message.clone(),
                 },
             )
@@ -223,15 +226,20 @@ impl Simulation {
             return;
         };
         for (from, message) in self.network.past.get(&machine).cloned().unwrap_or_default() {
-            let event = MachineEvent::Message { from, to, message };
+            let event = MachineEvent::Message {
+                from,
+                to,
+                is_dialled: true,
+                message,
+            };
             self.agenda
                 .within(millis(100), Event::Machine(machine, event));
         }
     }
 
-    pub(super) fn deliver(&mut self, machine: usize, from: Peer, to: Peer, message: Bytes) {
+    pub(super) fn deliver(&mut self, machine: usize, to: Peer, message: ReplicaEvent) {
         if self.peer(machine) == Some(to) {
-            self.post_to(machine, ReplicaEvent::Message { from, message });
+            self.post_to(machine, message);
         }
     }
 

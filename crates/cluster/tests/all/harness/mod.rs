@@ -37,10 +37,19 @@ pub fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
-pub fn member(id: Name) -> Member {
+pub fn member(name: Name) -> Member {
     Member {
-        id: VoterId(id),
-        address: format!("voter-{id}"),
+        id: VoterId(name % TWIN),
+        address: format!("voter-{name}"),
+    }
+}
+
+/// A message that comes late or twice, from a process that its receiver has dialled.
+pub fn echo(from: Peer, message: Bytes) -> Event {
+    Event::Message {
+        from,
+        is_dialled: true,
+        message,
     }
 }
 
@@ -254,7 +263,7 @@ impl Cluster {
         self.machine(name).process = Some(process);
         self.advance(name);
         for other in self.up() {
-            if self.process(other).dials.contains(&id) {
+            if self.process(other).dials.contains_key(&id) {
                 self.hint_link(other, id, Event::LinkUp);
             }
         }
@@ -266,7 +275,8 @@ impl Cluster {
             let both = self.running(name).zip(self.running(*other));
             both.is_some_and(|(here, there)| {
                 there.replica.id() == peer
-                    && (here.dials.contains(&peer) || there.dials.contains(&here.replica.id()))
+                    && (here.dials.contains_key(&peer)
+                        || there.dials.contains_key(&here.replica.id()))
             })
         };
         let candidates = match peer {
@@ -300,12 +310,20 @@ impl Cluster {
         }
         // A message on its way may reach a later run of a voter.
         let boot = (other >= FIRST_EDGE).then_some(self.process(other).boot);
+        let is_dialled = self.process(other).dials.get(&from) == Some(&member(name).address);
         let path = (name, other, lane);
         let delivery = (self.network).deliver(&mut self.rng, self.now, path, message.len());
         let parts = (delivery.parts.into_iter()).map(|at| (at, Event::Arriving(from)));
         let copies = delivery.copies.into_iter().map(|at| {
             let message = message.clone();
-            (at, Event::Message { from, message })
+            (
+                at,
+                Event::Message {
+                    from,
+                    is_dialled,
+                    message,
+                },
+            )
         });
         for (at, event) in parts.chain(copies) {
             self.serial += 1;
@@ -343,7 +361,7 @@ impl Cluster {
     /// Delivers again those of the messages that were for `name`.
     pub fn replay(&mut self, sent: &[Sent], name: Name) {
         for (from, _, message) in sent.iter().filter(|(_, to, _)| *to == name).cloned() {
-            self.inject(name, Event::Message { from, message });
+            self.inject(name, echo(from, message));
         }
     }
 

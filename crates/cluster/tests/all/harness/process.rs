@@ -1,6 +1,6 @@
 //! One run of one node: its replica, its disk's workers and its app.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use worldkeep_cluster::{Effect, Event, Peer, Replica, Role, TimeBounds, Uptake};
@@ -18,7 +18,7 @@ pub struct Process {
     pub replica: Replica,
     pub app: App,
     pub workers: Option<(Log<MemoryDisk>, Background<MemoryDisk>)>,
-    pub dials: BTreeSet<Peer>,
+    pub dials: BTreeMap<Peer, String>,
     /// Inputs that have not come back as records, with when each was first and last sent.
     pub unconfirmed: BTreeMap<u64, (Input, Moment, Moment)>,
     /// Bytes released, and how many of those lay before the last mark that was sent back.
@@ -49,7 +49,7 @@ impl Process {
             replica,
             app: App::default(),
             workers,
-            dials: BTreeSet::new(),
+            dials: BTreeMap::new(),
             unconfirmed: BTreeMap::new(),
             released_bytes: 0,
             applied_bytes: 0,
@@ -134,8 +134,8 @@ impl Cluster {
         let app = &mut process.app;
         match effect {
             Effect::Send { to, lane, message } => self.send(name, to, lane, message),
-            Effect::Dial { peer, .. } => {
-                process.dials.insert(peer);
+            Effect::Dial { peer, address } => {
+                process.dials.insert(peer, address);
                 self.hint_link(name, peer, Event::LinkUp);
             }
             Effect::HangUp(peer) => drop(process.dials.remove(&peer)),

@@ -1,0 +1,85 @@
+//! Whose world a voter with an empty disk takes.
+//!
+//! A replaced machine, or one from before a restore, has the keys and a voter's number, and dials
+//! like any other. Only the configuration tells an empty voter who is meant. So it dials both others,
+//! hears no process but those that it has reached, and takes a world only if they do not hold two.
+
+use std::collections::BTreeMap;
+
+use worldkeep_schema::{Moment, WorldId};
+
+use super::Voter;
+use crate::VoterId;
+use crate::context::Context;
+
+/// What a voter has heard before it had a world.
+#[derive(Default)]
+pub(super) struct Joining {
+    /// What each process that was dialled last said that it holds.
+    worlds: BTreeMap<VoterId, Option<WorldId>>,
+    /// The last other one that spoke.
+    stranger: Option<(VoterId, Moment)>,
+}
+
+impl Voter {
+    /// Returns whether nothing is to be learned from this message.
+    pub(super) fn screen_while_empty(
+        &mut self,
+        cx: &mut Context,
+        from: VoterId,
+        is_dialled: bool,
+        world: Option<WorldId>,
+    ) -> bool {
+        if self.store.lineage().is_some() {
+            return false;
+        }
+        if !is_dialled {
+            self.joining.stranger = Some((from, cx.now));
+            return true;
+        }
+        self.joining.worlds.insert(from, world);
+        self.heard_at.insert(from, cx.now);
+        world.is_some() && !self.may_take_world(cx)
+    }
+
+    fn listed_others(&self) -> impl Iterator<Item = VoterId> {
+        let listed = self.contacts.configured().iter().map(|member| member.id);
+        listed.filter(|id| *id != self.store.id())
+    }
+
+    fn hears_two_worlds(&self, cx: &Context) -> bool {
+        let heard = (self.joining.worlds.iter()).filter(|(id, _)| !self.is_silent(cx, **id));
+        let mut worlds = heard.filter_map(|(_, world)| *world);
+        (worlds.next()).is_some_and(|first| worlds.any(|other| other != first))
+    }
+
+    /// One of the other two may be gone, so the wait for its word ends.
+    fn may_take_world(&self, cx: &Context) -> bool {
+        let has_spoken = |id| self.joining.worlds.contains_key(&id);
+        let has_waited = !cx.is_recent(Some(self.started_at), cx.tuning.patience());
+        !self.hears_two_worlds(cx) && (has_waited || self.listed_others().all(has_spoken))
+    }
+
+    pub(super) fn joining_awaits(&self, cx: &Context) -> Option<String> {
+        if self.store.lineage().is_some() {
+            return None;
+        }
+        let names = |voters: &mut dyn Iterator<Item = VoterId>| {
+            Vec::from_iter(voters.map(|id| id.to_string())).join(" and ")
+        };
+        if self.hears_two_worlds(cx) {
+            let both = names(&mut self.listed_others());
+            return Some(format!(
+                "an operator: {both} hold different worlds, so stop the one whose world is not wanted"
+            ));
+        }
+        let (stranger, heard_at) = self.joining.stranger?;
+        let silent = names(&mut self.listed_others().filter(|id| self.is_silent(cx, *id)));
+        (!silent.is_empty() && cx.is_recent(Some(heard_at), 2 * cx.tuning.patience())).then(|| {
+            format!(
+                "an answer from {silent}, as listed in its `peers.voters`; a process that runs as \
+                 {stranger} has called, but an empty voter trusts only those that it reaches there"
+            )
+        })
+    }
+}
