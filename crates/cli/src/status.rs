@@ -174,6 +174,8 @@ struct NodeLog {
     node: Api,
     /// The time of the last line from it.
     after: i64,
+    /// The first reading is of the latest lines, however many came before them.
+    was_asked: bool,
     /// Why the last attempt to read it failed.
     failure: Option<ApiError>,
 }
@@ -183,6 +185,7 @@ impl LogTail {
         let nodes = fleet.nodes.iter().map(|node| NodeLog {
             node: node.with_timeout(LOGS_TIMEOUT),
             after: 0,
+            was_asked: false,
             failure: None,
         });
         Self {
@@ -216,12 +219,13 @@ impl LogTail {
 impl NodeLog {
     fn read(&mut self) -> Vec<ModuleLine> {
         let url = self.node.url();
+        let was_asked = std::mem::replace(&mut self.was_asked, true);
         match (self.node).get::<Vec<ModuleLine>>(&format!("/v1/admin/logs?after={}", self.after)) {
             Ok(lines) => {
                 if self.failure.take().is_some() {
                     progress(&format!("{url} answers again"));
                 }
-                if self.after > 0 && lines.len() == ModuleLine::KEPT_MAX {
+                if was_asked && lines.len() == ModuleLine::KEPT_MAX {
                     progress(&format!(
                         "warning: {url} logs faster than it is read, so lines may be missing"
                     ));

@@ -17,7 +17,7 @@ pub struct Edit {
     pub highest_id: u64,
     /// The administrator's name.
     pub by: String,
-    /// Undoes it all; the outcome is then `Refusal::DryRun`, with the highest id of a new row in digits.
+    /// Undoes it all; the outcome is then `Refusal::DryRun`, with an [`EditEffect`] as text.
     pub dry_run: bool,
 }
 
@@ -104,5 +104,54 @@ impl Edit {
             Ok(Value::Unsigned(id)) if id < greatest - greatest / 256 => Some(id),
             _ => None,
         }
+    }
+}
+
+/// What a dry run has found that an edit would do.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct EditEffect {
+    /// 0 if no row is new.
+    pub highest_new_id: u64,
+    pub added_rows: i64,
+    /// Of the rows as they are encoded.
+    pub added_bytes: i64,
+    /// How much more of a voter's memory the table could take, before the edit.
+    pub room_bytes: i64,
+}
+
+impl EditEffect {
+    pub fn parse(text: &str) -> Option<Self> {
+        let mut numbers = text.split(' ');
+        Some(EditEffect {
+            highest_new_id: numbers.next()?.parse().ok()?,
+            added_rows: numbers.next()?.parse().ok()?,
+            added_bytes: numbers.next()?.parse().ok()?,
+            room_bytes: numbers.next()?.parse().ok()?,
+        })
+    }
+
+    /// The effect of both edits, which change no row in common.
+    pub fn and(self, later: Self) -> Self {
+        EditEffect {
+            highest_new_id: self.highest_new_id.max(later.highest_new_id),
+            added_rows: self.added_rows + later.added_rows,
+            added_bytes: self.added_bytes + later.added_bytes,
+            room_bytes: later.room_bytes,
+        }
+    }
+}
+
+impl std::fmt::Display for EditEffect {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let EditEffect {
+            highest_new_id,
+            added_rows,
+            added_bytes,
+            room_bytes,
+        } = self;
+        write!(
+            f,
+            "{highest_new_id} {added_rows} {added_bytes} {room_bytes}"
+        )
     }
 }

@@ -17,7 +17,7 @@ pub mod splice;
 pub use client::{
     Action, ClientMessage, Hello, HelloExtension, Publish, Request, Resume, TimerCommand,
 };
-pub use edit::{Edit, EditError, RowEdit};
+pub use edit::{Edit, EditEffect, EditError, RowEdit};
 pub use history::HistoryMark;
 pub use parts::Parts;
 pub use query::{Query, QueryChange, QueryError, QueryErrorKind, QueryId, Rows, TableShape};

@@ -32,6 +32,16 @@ pub fn memory_of(table: &Table) -> usize {
     on_a_voter(table.size_bytes(), table.row_bytes())
 }
 
+/// The part of that which goes by the number of its rows, and not by their bytes.
+pub fn overhead_of(table: &Table) -> usize {
+    on_a_voter(table.size_bytes().saturating_sub(table.row_bytes()), 0)
+}
+
+/// The other part, for rows that are longer or shorter by so many bytes.
+pub fn memory_of_rows(bytes: i64) -> i64 {
+    bytes * on_a_voter(1, 1) as i64
+}
+
 /// What indexes of this size in one copy of the world take of a voter's memory.
 pub fn memory_of_indexes(index_bytes: usize) -> usize {
     on_a_voter(index_bytes, 0)
@@ -157,6 +167,16 @@ impl World {
             let left_until = |size: usize| size.saturating_sub(self.memory_bytes());
             let of_reserve = left_until(limit.full).min(limit.large);
             (left_until(limit.nearly_full).max(of_reserve)).max(limit.full / PUBLISH_SHARE_MIN)
+        })
+    }
+
+    /// How much more memory a table may take before it is refused new rows.
+    pub fn room_for_table(&self, table: &Table) -> usize {
+        self.memory_limit().map_or(isize::MAX as usize, |limit| {
+            let left_until = |size: usize| size.saturating_sub(self.memory_bytes());
+            let of_reserve =
+                left_until(limit.full).min(limit.large.saturating_sub(memory_of(table)));
+            left_until(limit.nearly_full).max(of_reserve)
         })
     }
 

@@ -3,9 +3,9 @@
 
 use crate::Writer;
 use crate::calls::{Sender, Ticket, check_size, request_cause};
-use worldkeep_protocol::{Edit, EditError, Query, RowEdit, TableShape};
+use worldkeep_protocol::{Edit, EditEffect, EditError, Query, RowEdit, TableShape};
 use worldkeep_schema::{Codec, Outcome, Refusal, RowLayout, TableId, TableKind};
-use worldkeep_state::{Transaction, TransactionError};
+use worldkeep_state::{Transaction, TransactionError, World};
 use worldkeep_views::Views;
 
 type Problem = Box<dyn std::error::Error>;
@@ -68,15 +68,27 @@ impl Writer {
         value: Vec<u8>,
     ) -> Result<(), Outcome> {
         self.admit_edit(sender, edit).map_err(Outcome::Refused)?;
+        let size = |world: &World| {
+            let table = world.table(edit.shape.table);
+            table.map_or([0; 3], |it| {
+                [it.len(), it.row_bytes(), world.room_for_table(it)].map(|n| n as i64)
+            })
+        };
+        let [rows_before, bytes_before, room_bytes] = size(self.world());
         let (mut transaction, batch) = self.ledger.begin();
         self.memory.watch(&mut transaction);
         let highest_new_id =
             apply(&mut transaction, edit).map_err(|error| Outcome::Rejected(error.to_bytes()))?;
         self.memory.admit(&transaction).map_err(Outcome::Refused)?;
         if edit.dry_run {
-            return Err(Outcome::Refused(Refusal::DryRun(
-                highest_new_id.to_string(),
-            )));
+            let [rows, bytes, _] = size(transaction.world());
+            let effect = EditEffect {
+                highest_new_id,
+                added_rows: rows - rows_before,
+                added_bytes: bytes - bytes_before,
+                room_bytes,
+            };
+            return Err(Outcome::Refused(Refusal::DryRun(effect.to_string())));
         }
         let offset = transaction.offset();
         let outcome = Outcome::Committed { offset, value };
@@ -185,7 +197,9 @@ fn prepare(
         }
         (RowEdit::Update { new, .. }, Some(current)) => (current, Some(new)),
         (RowEdit::Delete(_), Some(current)) => (current, None),
-        (RowEdit::Ensure(_), Some(current)) if current == row => return Ok(None),
+        (RowEdit::Ensure(_), Some(current)) if reads_the_same(layout, current, row) => {
+            return Ok(None);
+        }
         (RowEdit::Insert(_) | RowEdit::Ensure(_), Some(_)) => {
             let table = transaction.table(id)?.def().name.clone();
             return Err(TransactionError::DuplicateKey { table }.into());
@@ -209,4 +223,13 @@ fn prepare(
     let merged =
         columns.flat_map(|(column, (new, kept))| if is_compared(column) { new } else { kept });
     Ok(Some((merged.copied().collect(), false)))
+}
+
+/// An export tells values apart by their JSON, which has one NaN for all.
+fn reads_the_same(layout: &RowLayout, left: &[u8], right: &[u8]) -> bool {
+    let mut columns = layout.split(left).zip(layout.split(right)).enumerate();
+    columns.all(|(column, (left, right))| {
+        let text = |value| layout.column_type(column).json_of(value).to_string();
+        left == right || text(left) == text(right)
+    })
 }

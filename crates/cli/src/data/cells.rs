@@ -1,62 +1,131 @@
 //! Values as the cells of a spreadsheet.
 //!
 //! A spreadsheet runs a cell that looks like a formula, and rewrites one that looks like a number or
-//! a date. So text that could be mistaken gets an apostrophe in front, which reading takes off again.
+//! a date. So a value that could be mistaken gets an apostrophe in front, which reading takes off again.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
+use clap::ValueEnum;
 use serde_json::Value as Json;
 use worldkeep_schema::{Type, Value};
 
-/// A spreadsheet rounds a longer number.
-const DIGITS_MAX: usize = 15;
-const MONTHS: [&str; 12] = [
-    "jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec",
-];
+use super::guard;
 
-fn needs_guard(text: &str) -> bool {
-    let is_month = |start: &str| MONTHS.iter().any(|month| month.eq_ignore_ascii_case(start));
-    !text.starts_with(char::is_alphabetic)
-        || ["true", "false"]
-            .iter()
-            .any(|word| word.eq_ignore_ascii_case(text.trim_end()))
-        || text.get(..3).is_some_and(is_month) && text.contains(|c: char| c.is_ascii_digit())
+/// The last heading of an export that has guarded a text. Unlike a byte order mark, it outlasts a spreadsheet.
+pub const GUARD_HEADING: &str = "(an apostrophe guards text)";
+/// Excel saves a longer number as it shows it, with an exponent.
+const DIGITS_MAX: usize = 11;
+/// With more, a spreadsheet that has a decimal comma takes the point for a mark of thousands.
+const DECIMALS_MAX: usize = 2;
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub enum Origin {
+    /// An apostrophe in front of a text is a guard, and an empty cell is None
+    Export,
+    /// Every text stands as it is, and "" is an empty one
+    Elsewhere,
 }
 
-/// An empty cell is `None`, and a row of them is skipped. So in an option or a key, empty text is guarded too.
+/// How a file writes its values.
+#[derive(Clone, Copy, Default)]
+pub struct Style {
+    pub origin: Option<Origin>,
+    pub has_decimal_comma: bool,
+    pub has_quoted_headings: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Cell<'a> {
+    pub text: &'a str,
+    pub is_quoted: bool,
+}
+
+pub fn holds_text(ty: &Type) -> bool {
+    *ty == Type::String || matches!(ty, Type::Option(inner) if **inner == Type::String)
+}
+
+/// An empty cell is `None`, and a row of them is skipped. So empty text is guarded in an option or a key,
+/// and `None` in a key.
 pub fn write(value: Json, ty: &Type, is_key: bool) -> String {
     match value {
+        Json::Null if is_key => guard::escaped(&value),
         Json::Null => String::new(),
         Json::String(text) if text.is_empty() && !is_key && !matches!(ty, Type::Option(_)) => text,
-        Json::String(text) if needs_guard(&text) => format!("'{text}"),
-        Json::String(text) => text,
-        Json::Number(number) if number.as_i64().is_some_and(is_long) => format!("'{number}"),
-        other => other.to_string(),
+        Json::String(text) => guard::guarded(text),
+        Json::Number(number) => {
+            let digits = match number
+                .as_f64()
+                .filter(|_| ty.contains(&|it| *it == Type::F32))
+            {
+                Some(float) => format!("{:?}", float as f32),
+                None => number.to_string(),
+            };
+            let decimals = digits.split_once('.').map_or(0, |(_, rest)| rest.len());
+            let is_safe = digits.matches(char::is_numeric).count() <= DIGITS_MAX
+                && decimals <= DECIMALS_MAX
+                && !digits.contains('e')
+                && digits != "-0.0";
+            if is_safe {
+                digits
+            } else {
+                format!("'{digits}")
+            }
+        }
+        other => guard::json_cell(&other),
     }
 }
 
-fn is_long(number: i64) -> bool {
-    number.unsigned_abs() >= 10_u64.pow(DIGITS_MAX as u32)
+pub fn read(cell: Cell<'_>, ty: &Type, style: Style) -> Result<Value> {
+    let json = match holds_text(ty) {
+        true => text_of(cell, *ty != Type::String, style)?,
+        false => json_of(cell.text, ty, style)?,
+    };
+    Ok(Value::from_json(&json, ty)?)
 }
 
-pub fn read(cell: &str, ty: &Type, has_decimal_comma: bool) -> Result<Value> {
-    let text = (cell.strip_prefix('\'').filter(|rest| needs_guard(rest))).unwrap_or(cell);
-    let (plain, parsed) = (text.trim(), || worldkeep_admin::read_json(text.as_bytes()));
-    let json = match ty {
-        Type::Option(inner)
-            if cell.is_empty() || **inner != Type::String && cell.trim().is_empty() =>
-        {
-            Json::Null
+fn text_of(cell: Cell<'_>, is_optional: bool, style: Style) -> Result<Json> {
+    const ASK: &str = "say which with --origin export or --origin elsewhere";
+    if cell.text.is_empty() && is_optional {
+        return Ok(match style.origin {
+            _ if !cell.is_quoted => Json::Null,
+            Some(Origin::Export) => Json::Null,
+            None if style.has_quoted_headings => {
+                bail!(
+                    "in a file that quotes all its cells, \"\" may be None or an empty text; {ASK}"
+                )
+            }
+            _ => "".into(),
+        });
+    }
+    match (guard::unguarded(cell.text), style.origin) {
+        (Some(value), Some(Origin::Export)) => Ok(value),
+        (Some(_), None) => {
+            bail!("its apostrophe may be an export's guard or a part of the text; {ASK}")
         }
-        Type::Option(inner) if !matches!(**inner, Type::Option(_)) => {
-            return Ok(Some(read(cell, inner, has_decimal_comma)?).into());
-        }
-        Type::String => text.into(),
-        Type::Bool => match &*plain.to_ascii_lowercase() {
-            "true" | "1" => true.into(),
-            "false" | "0" => false.into(),
-            _ => plain.into(),
+        _ => Ok(cell.text.into()),
+    }
+}
+
+fn json_of(cell: &str, ty: &Type, style: Style) -> Result<Json> {
+    let guarded = guard::unguarded(cell);
+    let plain = match &guarded {
+        Some(Json::String(text)) => text.trim(),
+        Some(other) => return Ok(other.clone()),
+        None => cell.trim(),
+    };
+    Ok(match ty {
+        Type::Option(_) if cell.trim().is_empty() => Json::Null,
+        Type::Option(inner) if !matches!(**inner, Type::Option(_)) => json_of(cell, inner, style)?,
+        Type::Bool => match plain {
+            "1" | "0" => (plain == "1").into(),
+            _ => guard::truth_of(plain).map_or_else(|| plain.into(), Json::from),
         },
-        Type::F32 | Type::F64 if has_decimal_comma => plain.replace(',', ".").into(),
+        Type::F32 | Type::F64 if style.has_decimal_comma => {
+            ensure!(
+                guarded.is_some() || !may_count_thousands(plain),
+                "in a file with semicolons, the point in {plain} may mark thousands; leave it out, or write a comma for it"
+            );
+            plain.replace(',', ".").into()
+        }
         Type::Enum(variants) if !plain.starts_with('{') => {
             let names = variants.fields.iter().map(|variant| &variant.name);
             let found = super::position_named(names, plain);
@@ -65,29 +134,165 @@ pub fn read(cell: &str, ty: &Type, has_decimal_comma: bool) -> Result<Value> {
                 .into()
         }
         Type::Option(_) | Type::List(_) | Type::Struct(_) | Type::Enum(_) => {
-            parsed().with_context(|| format!("expected {ty} as JSON"))?
+            worldkeep_admin::read_json(plain.as_bytes())
+                .with_context(|| format!("expected {ty} as JSON"))?
         }
         _ => plain.into(),
-    };
-    Ok(Value::from_json(&json, ty)?)
+    })
 }
 
-#[test]
-fn any_text_comes_back_and_none_is_taken_for_more() {
-    let optional = Type::Option(Box::new(Type::String));
-    let risky = [
-        "", " ", "=1+1", "+1", "-x", "@a", "\t=a", "007", "1e5", "TRUE", "Sept2", "'", "'tis",
-        "''=a",
-    ];
-    for text in risky.into_iter().chain(["Ann", "é,\"\n", "null"]) {
-        let cell = write(text.into(), &optional, false);
-        assert_eq!(cell != text, risky.contains(&text), "{text}");
-        assert_eq!(read(&cell, &optional, true).unwrap(), Some(text).into());
+fn may_count_thousands(number: &str) -> bool {
+    let parts = number.trim_start_matches(['-', '+']).split_once('.');
+    parts.is_some_and(|(whole, rest)| {
+        (1..=3).contains(&whole.len())
+            && !whole.starts_with('0')
+            && rest.len() == 3
+            && rest.bytes().all(|it| it.is_ascii_digit())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GERMAN_EXPORT: Style = Style {
+        origin: Some(Origin::Export),
+        has_decimal_comma: true,
+        has_quoted_headings: false,
+    };
+
+    fn optional(ty: Type) -> Type {
+        Type::Option(Box::new(ty))
     }
-    assert_eq!(read("'tis", &Type::String, false).unwrap(), "'tis".into());
-    for number in [0, 999_999_999_999_999, 1 << 50, u64::MAX] {
-        let cell = write(Value::from(number).to_json(&Type::U64), &Type::U64, false);
-        assert_eq!(cell.starts_with('\''), number >= 1 << 50);
-        assert_eq!(read(&cell, &Type::U64, false).unwrap(), number.into());
+
+    fn bare(text: &str) -> Cell<'_> {
+        Cell {
+            text,
+            is_quoted: false,
+        }
+    }
+
+    /// The cell, once it has been seen to read back as `value`.
+    fn cell_of(value: impl Into<Value>, ty: &Type, is_key: bool) -> String {
+        let (value, mut bytes) = (value.into(), [Vec::new(), Vec::new()]);
+        let cell = write(value.to_json(ty), ty, is_key);
+        value.write(ty, &mut bytes[0]).unwrap();
+        (read(bare(&cell), ty, GERMAN_EXPORT)
+            .unwrap()
+            .write(ty, &mut bytes[1]))
+        .unwrap();
+        assert_eq!(bytes[0], bytes[1], "{cell}");
+        cell
+    }
+
+    #[test]
+    fn any_text_comes_back_and_none_is_taken_for_more() {
+        let ty = optional(Type::String);
+        for text in [
+            "", " ", "=1+1", "+1", "-x", "@a", "007", "1e5", "TRUE", "Sept2", "'", "'tis", "''=a",
+            "Mai 5", "Wahr", "EUR 5", "Mo 1.2.", "März 24",
+        ] {
+            assert_eq!(cell_of(Some(text), &ty, false), format!("'{text}"));
+        }
+        for text in ["Ann", "é,\"\n", "null", "hero 7", "a; b"] {
+            assert_eq!(cell_of(Some(text), &ty, false), text);
+        }
+        for text in [
+            "\t=a",
+            "Ann;=6*7",
+            "a; \"@b",
+            "a\n=1",
+            "a\r\nb",
+            "a\0",
+            "json:\"a\"",
+        ] {
+            let cell = cell_of(Some(text), &ty, false);
+            assert!(
+                cell.starts_with("'json:") && !cell.contains([';', '\t', '\r', '\n', '\0']),
+                "{cell}"
+            );
+        }
+        let list = Type::List(Box::new(Type::String));
+        assert!(!cell_of(Value::List(vec!["a;=1".into()]), &list, false).contains(';'));
+    }
+
+    #[test]
+    fn only_numbers_that_every_spreadsheet_keeps_are_bare() {
+        for number in [0, 99_999_999_999, 1 << 40, u64::MAX] {
+            assert_eq!(
+                cell_of(number, &Type::U64, false).starts_with('\''),
+                number >= 1 << 40
+            );
+        }
+        for float in [0.25, -1.0, 1234567.5] {
+            assert!(!cell_of(Value::Float(float), &Type::F64, false).starts_with('\''));
+        }
+        for float in [
+            1.125,
+            1.2549e-7,
+            1e-7,
+            1.0 / 3.0,
+            1.2345678901234568e17,
+            -0.0,
+        ] {
+            assert!(cell_of(Value::Float(float), &Type::F64, false).starts_with('\''));
+        }
+        assert_eq!(
+            cell_of(Value::Float(0.1_f32.into()), &Type::F32, false),
+            "0.1"
+        );
+    }
+
+    #[test]
+    fn a_key_is_never_an_empty_cell() {
+        for ty in [optional(Type::U32), optional(Type::String)] {
+            assert_ne!(cell_of(Value::NONE, &ty, true), "");
+        }
+    }
+
+    #[test]
+    fn a_cell_that_can_be_read_in_two_ways_is_refused() {
+        let unknown = Style {
+            origin: None,
+            ..GERMAN_EXPORT
+        };
+        let text = |cell, style| read(cell, &optional(Type::String), style).ok();
+        assert!(read(bare("1.200"), &Type::F64, unknown).is_err());
+        assert_eq!(
+            read(bare("0.125"), &Type::F64, unknown).unwrap(),
+            Value::Float(0.125)
+        );
+        assert_eq!(
+            read(bare("WAHR"), &Type::Bool, unknown).unwrap(),
+            true.into()
+        );
+
+        let elsewhere = Style {
+            origin: Some(Origin::Elsewhere),
+            ..unknown
+        };
+        assert_eq!(text(bare("'80s kid"), unknown), None);
+        assert_eq!(
+            text(bare("'80s kid"), elsewhere),
+            Some(Some("'80s kid").into())
+        );
+        assert_eq!(text(bare("'tis"), unknown), Some(Some("'tis").into()));
+
+        let empty = Cell {
+            text: "",
+            is_quoted: true,
+        };
+        assert_eq!(text(empty, unknown), Some(Some("").into()));
+        assert_eq!(text(empty, GERMAN_EXPORT), Some(Value::NONE));
+        assert_eq!(
+            text(
+                empty,
+                Style {
+                    has_quoted_headings: true,
+                    ..unknown
+                }
+            ),
+            None
+        );
     }
 }

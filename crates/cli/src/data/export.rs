@@ -78,6 +78,7 @@ impl Export {
     fn write(&self, table: &TableDef, rows: &[&[u8]]) -> Result<()> {
         let mut out = BufWriter::new(io::stdout().lock());
         let mut meter = Progress::new("written", rows.len());
+        let (all_rows, layout) = (rows, table.layout());
         let rows = rows
             .iter()
             .enumerate()
@@ -91,23 +92,34 @@ impl Export {
         }
         // Without it, Excel takes the file to be in the machine's own code page.
         out.write_all("\u{feff}".as_bytes())?;
-        let mut out = csv::WriterBuilder::new().from_writer(out);
+        // This has it quote a cell with a semicolon, at which spreadsheets part cells too.
+        let mut out = (csv::WriterBuilder::new().comment(Some(b';'))).from_writer(out);
         let io_error = |error: csv::Error| match error.into_kind() {
             csv::ErrorKind::Io(error) => error,
             other => unreachable!("all rows are as long as the header: {other:?}"),
         };
-        (out.write_record(table.columns.iter().map(|column| &column.name))).map_err(io_error)?;
-        let layout = table.layout();
-        for row in rows {
-            let values = (0..).zip(&table.columns).zip(layout.split(row));
-            let cells = values.map(|((position, column), value)| {
-                cells::write(
-                    column.ty.json_of(value),
-                    &column.ty,
-                    table.key.contains(&position),
-                )
+        let cell = |position: usize, value: &[u8]| {
+            let ty = &table.columns[position].ty;
+            cells::write(
+                ty.json_of(value),
+                ty,
+                table.key.contains(&(position as u16)),
+            )
+        };
+        let guards_text = all_rows
+            .iter()
+            .flat_map(|row| layout.split(row).enumerate())
+            .any(|(position, value)| {
+                cells::holds_text(&table.columns[position].ty)
+                    && cell(position, value).starts_with('\'')
             });
-            out.write_record(cells).map_err(io_error)?;
+        let names = table.columns.iter().map(|column| column.name.as_str());
+        (out.write_record(names.chain(guards_text.then_some(cells::GUARD_HEADING))))
+            .map_err(io_error)?;
+        for row in rows {
+            let cells =
+                (layout.split(row).enumerate()).map(|(position, value)| cell(position, value));
+            (out.write_record(cells.chain(guards_text.then(String::new)))).map_err(io_error)?;
         }
         Ok(out.flush()?)
     }

@@ -3,9 +3,10 @@
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value as Json;
 use worldkeep_schema::{CallId, Field, Schema, TableDef, Type, Value};
-use worldkeep_state::{Cause, Undo, World};
+use worldkeep_state::{Cause, Undo, World, overhead_of};
 
-use super::{cells, position_named};
+use super::cells::{self, Cell, GUARD_HEADING, Origin, Style};
+use super::position_named;
 
 /// A row, with its number as a spreadsheet or an editor shows it.
 pub type Numbered = (usize, Vec<u8>);
@@ -23,14 +24,25 @@ pub fn row_sizes(bytes: &[u8]) -> Result<Vec<RowSize>> {
     }
     let mut sizes = Vec::new();
     read_records(text, |number, cells| {
-        sizes.push((number, cells.iter().map(|cell| cell.len() + 1).sum()));
+        sizes.push((number, cells.iter().map(|cell| cell.text.len() + 1).sum()));
         Ok(())
     })?;
     Ok(sizes.into_iter().skip(1).collect())
 }
 
+pub struct Rows {
+    pub numbered: Vec<Numbered>,
+    /// What a row takes of a voter's memory beyond its own bytes, with the table's indexes.
+    pub overhead_bytes: usize,
+}
+
 /// A file that `replaces` rows needs every column and field, since one that it lacks would be cleared unseen.
-pub fn read(bytes: &[u8], table: &TableDef, replaces: bool) -> Result<Vec<Numbered>> {
+pub fn read(
+    bytes: &[u8],
+    table: &TableDef,
+    replaces: bool,
+    origin: Option<Origin>,
+) -> Result<Rows> {
     let text = without_order_mark(bytes);
     let (mut rows, ty) = (Vec::new(), table.row_type());
     let mut scratch = scratch_world(table);
@@ -46,9 +58,13 @@ pub fn read(bytes: &[u8], table: &TableDef, replaces: bool) -> Result<Vec<Number
     };
     match is_json_lines(text) {
         true => read_json_lines(text, &ty, replaces, &mut take)?,
-        false => read_csv(text, table, replaces, &mut take)?,
+        false => read_csv(text, table, (replaces, origin), &mut take)?,
     }
-    Ok(rows)
+    let overhead = overhead_of(scratch.table(table.id).expect("its only table"));
+    Ok(Rows {
+        overhead_bytes: overhead / rows.len().max(1),
+        numbered: rows,
+    })
 }
 
 fn without_order_mark(bytes: &[u8]) -> &[u8] {
@@ -67,10 +83,8 @@ fn lines(text: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
 
 /// Holds the file's rows to the same rules as the real table does.
 fn scratch_world(table: &TableDef) -> World {
-    let mut table = table.clone();
-    table.indexes.retain(|index| index.unique);
     World::with_schema(Schema {
-        tables: vec![table],
+        tables: vec![table.clone()],
         calls: Vec::new(),
     })
 }
@@ -137,19 +151,25 @@ fn check_whole_cell(cell: &str, ty: &Type) -> Result<()> {
 fn read_csv(
     text: &[u8],
     table: &TableDef,
-    replaces: bool,
+    (replaces, origin): (bool, Option<Origin>),
     take: &mut impl FnMut(usize, Value) -> Result<()>,
 ) -> Result<()> {
-    let (has_decimal_comma, mut header) = (delimiter(text) == b';', None);
+    let (mut style, mut header) = (Style::default(), None);
     read_records(text, |number, cells| match &header {
         None => {
+            let is_export = cells.iter().any(|cell| cell.text == GUARD_HEADING);
+            style = Style {
+                origin: origin.or(is_export.then_some(Origin::Export)),
+                has_decimal_comma: delimiter(text) == b';',
+                has_quoted_headings: cells.iter().all(|cell| cell.is_quoted),
+            };
             let columns = read_header(cells, table, replaces);
             header = Some(columns.with_context(|| format!("row {number}"))?);
             Ok(())
         }
         Some(header) => take(
             number,
-            read_row(cells, header, table, (number, has_decimal_comma), replaces)?,
+            read_row(cells, header, table, (number, style), replaces)?,
         ),
     })?;
     header.map(drop).context("the file is empty")
@@ -166,7 +186,7 @@ fn delimiter(text: &[u8]) -> u8 {
 }
 
 /// Gives the cells of each row that is not empty, the header's too, with its number.
-fn read_records(text: &[u8], mut take: impl FnMut(usize, &[&str]) -> Result<()>) -> Result<()> {
+fn read_records(text: &[u8], mut take: impl FnMut(usize, &[Cell<'_>]) -> Result<()>) -> Result<()> {
     let mut builder = csv::ReaderBuilder::new();
     let mut reader = (builder
         .delimiter(delimiter(text))
@@ -180,42 +200,46 @@ fn read_records(text: &[u8], mut take: impl FnMut(usize, &[&str]) -> Result<()>)
             return Ok(());
         }
         number += 1 + empty_lines_at(text, start);
-        ensure!(
-            are_quotes_closed(&text[start..], &record),
-            "row {number}: a quote is not closed at the end of its cell"
-        );
-        let cells = (1..).zip(&record).map(|(column, cell)| {
-            let advice = || {
-                format!(
-                    "row {number}, column {column}: this is not UTF-8; save it as \"CSV UTF-8\""
-                )
-            };
-            str::from_utf8(cell).with_context(advice)
-        });
+        let quoted = which_are_quoted(&text[start..], &record).with_context(|| {
+            format!("row {number}: a quote is not closed at the end of its cell")
+        })?;
+        let cells = (1..)
+            .zip(&record)
+            .zip(quoted)
+            .map(|((column, cell), is_quoted)| {
+                let advice = || {
+                    format!(
+                        "row {number}, column {column}: this is not UTF-8; save it as \"CSV UTF-8\""
+                    )
+                };
+                let text = str::from_utf8(cell).with_context(advice)?;
+                Ok(Cell { text, is_quoted })
+            });
         let cells = cells.collect::<Result<Vec<_>>>()?;
-        if !cells.iter().all(|cell| cell.trim().is_empty()) {
+        if !cells.iter().all(|cell| cell.text.trim().is_empty()) {
             take(number, &cells)?;
         }
     }
 }
 
-/// The reader takes any later quote for the closing one, and so the rows between for one cell.
-fn are_quotes_closed(text: &[u8], record: &csv::ByteRecord) -> bool {
+/// `None` if a quote is left open. The reader takes any later quote for the closing one, and so the rows between for one cell.
+fn which_are_quoted(text: &[u8], record: &csv::ByteRecord) -> Option<Vec<bool>> {
     let mut start = text
         .iter()
         .take_while(|byte| b"\r\n".contains(byte))
         .count();
-    record.iter().all(|cell| {
+    let is_quoted = |cell: &[u8]| {
         let written = text.get(start..).unwrap_or_default();
         if !written.starts_with(b"\"") {
             start += cell.len() + 1;
-            return true;
+            return Some(false);
         }
         let inside = Vec::from_iter(cell.split(|&byte| byte == b'"')).join(&b"\"\""[..]);
         let quoted = [b"\"", &inside[..], b"\""].concat();
         start += quoted.len() + 1;
-        written.starts_with(&quoted)
-    })
+        written.starts_with(&quoted).then_some(true)
+    };
+    record.iter().map(is_quoted).collect()
 }
 
 /// The reader passes over them in silence, and leaves the end of a CRLF for the next record.
@@ -228,12 +252,12 @@ fn empty_lines_at(text: &[u8], start: usize) -> usize {
 }
 
 /// For each cell, the table's column, unless its heading is empty.
-fn read_header(cells: &[&str], table: &TableDef, replaces: bool) -> Result<Vec<Option<usize>>> {
+fn read_header(cells: &[Cell<'_>], table: &TableDef, replaces: bool) -> Result<Vec<Option<usize>>> {
     let mut header = Vec::new();
-    for name in cells.iter().map(|cell| cell.trim()) {
+    for name in cells.iter().map(|cell| cell.text.trim()) {
         let column = position_named(table.columns.iter().map(|column| &column.name), name);
         ensure!(
-            column.is_some() || name.is_empty(),
+            column.is_some() || ["", GUARD_HEADING].contains(&name),
             "`{}` has no column `{name}`",
             table.name
         );
@@ -252,10 +276,10 @@ fn read_header(cells: &[&str], table: &TableDef, replaces: bool) -> Result<Vec<O
 }
 
 fn read_row(
-    cells: &[&str],
+    cells: &[Cell<'_>],
     header: &[Option<usize>],
     table: &TableDef,
-    (number, has_decimal_comma): (usize, bool),
+    (number, style): (usize, Style),
     replaces: bool,
 ) -> Result<Value> {
     let mut values = vec![Value::NONE; table.columns.len()];
@@ -264,7 +288,7 @@ fn read_row(
             (cell, Some(position)) => {
                 let column = &table.columns[position];
                 let value = cell.context("the row ends before it").and_then(|cell| {
-                    let value = cells::read(cell, &column.ty, has_decimal_comma)?;
+                    let value = cells::read(*cell, &column.ty, style)?;
                     if replaces
                         && matches!(
                             value,
@@ -274,14 +298,14 @@ fn read_row(
                                 | Value::Enum(..)
                         )
                     {
-                        check_whole_cell(cell, &column.ty)?;
+                        check_whole_cell(cell.text, &column.ty)?;
                     }
                     Ok(value)
                 });
                 values[position] =
                     value.with_context(|| format!("row {number}, column `{}`", column.name))?;
             }
-            (Some(cell), None) if !cell.trim().is_empty() => {
+            (Some(cell), None) if !cell.text.trim().is_empty() => {
                 bail!(
                     "row {number}, column {}: it has a value but no heading",
                     place + 1
@@ -315,7 +339,18 @@ fn a_replacement_must_give_every_field() {
             key: Vec::new(),
             indexes: Vec::new(),
         };
-        let read = |cell, replaces| read_row(&[cell], &[Some(0)], &table, (1, false), replaces);
+        let read = |text, replaces| {
+            read_row(
+                &[Cell {
+                    text,
+                    is_quoted: false,
+                }],
+                &[Some(0)],
+                &table,
+                (1, Style::default()),
+                replaces,
+            )
+        };
         assert!(
             read(whole, true).is_ok() && read(lacking, false).is_ok(),
             "{whole}"

@@ -7,10 +7,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use clap::Args;
 use worldkeep_admin::ApiError;
-use worldkeep_protocol::{Edit, RowEdit, TableShape};
+use worldkeep_protocol::{Edit, EditEffect, RowEdit, TableShape};
 use worldkeep_schema::{Codec, RequestId, Schema};
+use worldkeep_state::memory_of_rows;
 
 use super::batches::{Cut, Resumption};
+use super::cells::Origin;
 use super::file::{self, Numbered, RowSize};
 use super::{Editor, Progress, table_of_rows};
 use crate::outcome;
@@ -30,6 +32,9 @@ pub struct Import {
     /// Replace a row that has the same key, instead of refusing the file
     #[arg(long)]
     replace: bool,
+    /// Where a CSV file comes from. Needed only if a cell could be read in two ways
+    #[arg(long, value_enum)]
+    origin: Option<Origin>,
     /// Go on with an import that stopped, from this row of the file
     #[arg(long, value_name = "ROW", default_value_t = 1)]
     from_row: usize,
@@ -50,8 +55,8 @@ struct Sender<'a> {
     /// The next batch has been sent, and may have been made.
     is_in_doubt: bool,
     cut: Cut,
-    /// Among the rows that the dry runs have found to be new.
-    highest_new_id: u64,
+    /// What the dry runs of all batches have found.
+    found: EditEffect,
 }
 
 impl Import {
@@ -73,7 +78,8 @@ impl Import {
             ),
             None => refusal(),
         };
-        let rows = file::read(&text, table, self.replace).with_context(refusal)?;
+        let file = file::read(&text, table, self.replace, self.origin).with_context(refusal)?;
+        let rows = file.numbered;
         let (sizes, cut) = (file::row_sizes(&text)?, Cut::of(&text));
         drop(text);
 
@@ -87,7 +93,7 @@ impl Import {
             id: None,
             is_in_doubt: false,
             cut,
-            highest_new_id: 0,
+            found: EditEffect::default(),
         };
         edit.dry_run = true;
         while let Err((_, error)) = self.send_all(&mut sender, &mut edit, rows, sizes) {
@@ -98,7 +104,9 @@ impl Import {
                 error.context(refusal())
             );
             sender.cut.rows_max /= 2;
+            sender.found = EditEffect::default();
         }
+        check_room(sender.found, file.overhead_bytes).with_context(refusal)?;
         if self.editor.dry_run {
             progress(&format!(
                 "nothing was changed, as asked; all {} rows would fit",
@@ -107,7 +115,7 @@ impl Import {
             return Ok(());
         }
         // The game must not give out an id that a later batch brings.
-        (edit.dry_run, edit.highest_id) = (false, sender.highest_new_id);
+        (edit.dry_run, edit.highest_id) = (false, sender.found.highest_new_id);
         if let Err((next, error)) = self.send_all(&mut sender, &mut edit, rows, sizes) {
             return Err(
                 match sender.resumption(next).filter(|_| sender.is_in_doubt) {
@@ -198,12 +206,10 @@ impl Sender<'_> {
         let node = self.nodes.first().with_timeout(REQUEST_PATIENCE);
         let error = match (node.change_with_bytes(&path, body, "offset"), self.id) {
             (Ok(answer), _) if is_dry => {
-                let highest = answer["highest_new_id"]
-                    .as_str()
-                    .and_then(|it| it.parse().ok());
-                let highest =
-                    highest.context("the nodes are of an earlier release; upgrade them first")?;
-                self.highest_new_id = self.highest_new_id.max(highest);
+                let effect = (answer["effect"].as_str()).and_then(EditEffect::parse);
+                self.found = self.found.and(
+                    effect.context("the nodes are of an earlier release; upgrade them first")?,
+                );
                 return Ok(Ok(()));
             }
             (Ok(_), _) => {
@@ -250,6 +256,19 @@ impl Sender<'_> {
             id.sequence += 1;
         }
     }
+}
+
+/// Each batch is tried alone and undone, so no dry run meets the limit that all of them would.
+fn check_room(found: EditEffect, overhead_bytes: usize) -> Result<()> {
+    let needed = memory_of_rows(found.added_bytes) + found.added_rows * overhead_bytes as i64;
+    let mebibytes = |bytes: i64| bytes as f64 / f64::from(1 << 20);
+    ensure!(
+        needed <= found.room_bytes,
+        "the rows need about {:.1} MiB of each voter's memory, and the table has room for {:.1} MiB",
+        mebibytes(needed),
+        mebibytes(found.room_bytes)
+    );
+    Ok(())
 }
 
 fn place(row: usize, id: Resumption) -> String {

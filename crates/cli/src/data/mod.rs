@@ -6,6 +6,7 @@ mod changes;
 mod edit;
 mod export;
 mod file;
+mod guard;
 mod import;
 mod replay;
 mod rollback;

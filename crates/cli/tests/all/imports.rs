@@ -36,8 +36,10 @@ fn a_spreadsheets_file_reads_like_a_clean_one_and_exports_come_back_the_same() {
         ;;;;;;;;;\r\nZoë;1; 7 ;0;-1;0;\"{\"\"Master\"\": 2}\";[];;\r\n";
     succeeds(&mut import(&world, "Member", &file(saved)));
     let clean = format!(
-        "\u{feff}{HEADER}1,Zoë,7,0,-1.0,false,\"{{\"\"Master\"\":2}}\",,[]\n\
-        2,'=1+1,5,'18446744073709551615,0.25,true,Novice,\"a;\"\"b\"\"\r\nc\",\"[1,3]\"\n"
+        "\u{feff}{},(an apostrophe guards text)\n1,Zoë,7,0,-1.0,false,\"{{\"\"Master\"\":2}}\",,[],\n\
+        2,'=1+1,5,'18446744073709551615,0.25,true,Novice,{},\"[1,3]\",\n",
+        HEADER.trim_end(),
+        r#""'json:""a\u003b\""b\""\r\nc""""#
     );
     assert_eq!(export(&world, &["member"]), clean);
     let lines = export(&world, &["member", "--format", "jsonl"]);
@@ -69,6 +71,40 @@ fn a_spreadsheets_file_reads_like_a_clean_one_and_exports_come_back_the_same() {
         world.player(0, "bo").call("join", json!(["Bo"])).unwrap()["value"],
         3
     );
+}
+
+#[test]
+fn a_file_from_another_database_keeps_its_text() {
+    let world = guild::start();
+    let foreign = file(format!(
+        "{HEADER}1,'80s kid,0,0,0,true,Novice,\"\",[]\n2,a; b,0,0,0,true,Novice,,[]\n"
+    ));
+    fails(
+        &mut import(&world, "member", &foreign),
+        "row 2, column `name`: its apostrophe",
+    );
+    succeeds(import(&world, "member", &foreign).args(["--origin", "elsewhere"]));
+    let rows = json_lines(&mut following(
+        &world,
+        &["export", "member", "--format", "jsonl"],
+    ));
+    assert_eq!(
+        [&rows[0]["name"], &rows[0]["motto"], &rows[1]["motto"]],
+        [&json!("'80s kid"), &json!(""), &json!(null)]
+    );
+    assert!(export(&world, &["member"]).contains(",\"a; b\","));
+}
+
+#[test]
+fn a_row_is_the_same_whichever_nan_it_has() {
+    let world = guild::start();
+    let rows = format!("{HEADER}1,Ann,0,0,-NaN,true,Novice,,[]\n");
+    succeeds(&mut import(&world, "member", &file(rows)));
+    succeeds(&mut import(
+        &world,
+        "member",
+        &file(export(&world, &["member"])),
+    ));
 }
 
 #[test]

@@ -21,6 +21,29 @@ fn wait_for_limit(world: &World, is_right: impl Fn(u64) -> bool) {
 }
 
 #[test]
+fn an_import_that_would_fill_the_world_is_refused_whole() {
+    let world = World::start(options().configure(|_, config| config.memory_mib = Some(64)));
+    wait_for_limit(&world, |limit| limit == 32 * MIB);
+    let import = |count: u64| {
+        let rows = (0..count).map(|id| format!("{id},{}\n", "x".repeat(10_000)));
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, format!("id,text\n{}", String::from_iter(rows))).unwrap();
+        let path = file.path().to_str().unwrap();
+        world.command(&["import", "secret", path]).output().unwrap()
+    };
+    let refusal = String::from_utf8(import(1100).stderr).unwrap();
+    assert!(
+        refusal.contains("nothing was imported") && refusal.contains("has room for"),
+        "{refusal}"
+    );
+    // Rows that are there already need no room.
+    for count in [600, 800] {
+        let output = import(count);
+        assert!(output.status.success(), "{output:?}");
+    }
+}
+
+#[test]
 fn a_full_world_refuses_growth_goes_on_and_restarts() {
     let smallest_last = options().configure(|node, config| config.memory_mib = Some(256 >> node));
     let mut world = World::start(smallest_last);

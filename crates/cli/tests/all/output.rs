@@ -94,6 +94,43 @@ fn following_the_log_names_a_node_that_has_gone() {
 }
 
 #[test]
+fn following_the_log_reports_a_gap_before_a_nodes_first_line() {
+    let mut world = World::start(options());
+    let mut follow = world.command(&["logs", "--follow"]);
+    let last = world.cluster.admin(2).url().to_owned();
+    world.cluster.kill(2);
+    let follow = follow.stdout(Stdio::null()).stderr(Stdio::piped());
+    let mut follow = EndOnDrop(follow.spawn().unwrap());
+    let mut warnings = BufReader::new(follow.0.stderr.take().unwrap()).lines();
+    // It asks the last node last.
+    assert!(warnings.any(|line| line.unwrap().contains(&last)));
+    let signal = |name: &str| {
+        let kill = std::process::Command::new("kill")
+            .args([name, &follow.0.id().to_string()])
+            .status();
+        assert!(kill.unwrap().success());
+    };
+    signal("-STOP");
+    let admin = &world.cluster.admin(0);
+    std::thread::scope(|scope| {
+        for buyer in 0..20 {
+            scope.spawn(move || {
+                for till in 0..110 {
+                    eventually("a sale", || {
+                        admin.call("buy", json!([format!("{buyer} {till}")])).ok()
+                    });
+                }
+            });
+        }
+    });
+    signal("-CONT");
+    let warned =
+        std::thread::spawn(move || warnings.any(|line| line.unwrap().contains("may be missing")));
+    eventually("the warning", || warned.is_finished().then_some(()));
+    assert!(warned.join().unwrap());
+}
+
+#[test]
 fn following_the_log_fails_when_its_token_expires() {
     let world = World::without_module(options());
     let signer = Signer::for_admins(&world.cluster.keys()).unwrap();

@@ -214,7 +214,7 @@ impl Request for Batch {
 
 fn describe_batch(id: RequestId, outcome: Outcome) -> Json {
     let answer = match &outcome {
-        Outcome::Refused(Refusal::DryRun(digits)) => json!({ "highest_new_id": digits }),
+        Outcome::Refused(Refusal::DryRun(effect)) => json!({ "effect": effect }),
         _ => json!({}),
     };
     describe(id, outcome, answer)
