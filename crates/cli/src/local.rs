@@ -22,6 +22,8 @@ pub struct Cluster {
     /// Publish this .wasm file or crate at the start
     #[arg(long, value_name = "PATH")]
     module: Option<PathBuf>,
+    // Sets `sign_in.guests`, so that players need no token; there is no gain to measure. Off by default,
+    // since guests escape the limits for each identity. Use it to try a game out. See journal/floods.md.
     /// Let anyone play as a guest
     #[arg(long)]
     guests: bool,

@@ -25,6 +25,8 @@ pub struct Node {
     /// Only check the file, and the keys, certificate and data directory that it names
     #[arg(long)]
     check: bool,
+    // Off by default, since a service's input is often closed from the start. Use it when a test or a tool
+    // starts the node. There is no gain to measure, and the journal has no entry for it.
     /// End at once when standard input closes, so that the node cannot outlive its parent
     #[arg(long)]
     until_stdin_closes: bool,

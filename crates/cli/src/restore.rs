@@ -30,6 +30,9 @@ pub struct Restore {
     /// Restore the world as it was at this time, such as 2027-01-05T14:30:00Z
     #[arg(long, conflicts_with = "offset")]
     time: Option<jiff::Timestamp>,
+    // Gives time to mend rows or logic before timers and players run; there is no gain to measure. Off by
+    // default, since the world then serves no player until `worldkeep open`. Use it if the game's own logic
+    // may be the fault. See journal/backup-ends.md.
     /// Start held, as a restore to a point before the backup's end always does
     #[arg(long, conflicts_with = "check")]
     hold: bool,

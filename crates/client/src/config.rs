@@ -23,6 +23,9 @@ pub struct Config {
     pub presence: bool,
     /// Carries on from what [`Client::save`](crate::Client::save) returned in an earlier process.
     pub saved: Option<Saved>,
+    // Off by default, since outcomes pile up on the server unless the program acknowledges them. Turn it on
+    // if a crash just after an outcome must not lose it, as for a purchase. The gain is safety, and was not
+    // measured. See journal/client-requests.md.
     /// Leaves outcomes on the server until [`Client::acknowledge`](crate::Client::acknowledge).
     pub manual_acknowledge: bool,
     /// Calls without an outcome, beyond which new ones are refused.

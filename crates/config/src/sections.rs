@@ -21,6 +21,10 @@ pub struct Clients {
     pub connections_per_address_max: usize,
     /// What the kernel may hold for each client and not have sent yet.
     pub send_buffer_bytes: usize,
+    // Off by default, since a node sets its own budget and no constant suits every machine. Set it if the
+    // network drops packets without queueing them, or clients have only WebSockets. In one run on a narrow
+    // network a cap cut p99 from 42.8 ms to 32.1; the node's own budget has since reached 34.0. See
+    // journal/frame-holding.md.
     /// How many frames a second the node aims to write at most. Frames are held longer to stay under it.
     pub frames_per_second_max: Option<u64>,
     /// No frame is held longer than this to stay under that budget.
@@ -31,6 +35,9 @@ pub struct Clients {
     pub private_key: Option<PathBuf>,
     /// The host names and addresses that clients dial, for a certificate issued by the world's authority.
     pub names: Vec<String>,
+    // Holds about 1.4 times the players of a UDP socket on the same link. Off by default: it needs
+    // CAP_NET_RAW and two Ethernet addresses, bypasses the firewall, and has run only on veth devices. Turn
+    // it on where sending uses up a Linux node's CPUs. See journal/datagram-cost.md.
     pub xdp: Option<Xdp>,
 }
 
@@ -102,6 +109,9 @@ impl Clients {
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Peers {
+    // Off by default on an edge, since it needs an address that other edges can reach; `init` writes one.
+    // Set it when edges outnumber what the voters feed. With 250 simulated edges, relaying cut the busiest
+    // standby's output from 411 MB a second to 20. See journal/edge-feed.md.
     /// Where other nodes reach this one. An edge that has it may feed other edges.
     pub listen: Option<SocketAddr>,
     /// For an edge that listens: the `host:port` at which other edges reach it, if not `listen`.
@@ -156,8 +166,14 @@ impl Encryption {
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SignIn {
+    // Lets people play without an account; there is no gain to measure. Off by default, since guests cost
+    // nothing to make, and so escape the limits for each identity. Turn it on for development, or for a game
+    // that accepts such floods. See journal/floods.md and journal/stream-limit.md.
     /// Whether anyone may ask for a guest's token.
     pub guests: bool,
+    // Lets players use a provider's accounts; there is no gain to measure. Empty by default, since only the
+    // operator knows whom to trust. Add one if the game has no login service to sign tokens. The journal has
+    // no entry on this choice.
     /// A written `oidc = []` would clash with the first `[[sign_in.oidc]]` that an operator adds.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub oidc: Vec<Oidc>,
@@ -180,6 +196,9 @@ pub struct Oidc {
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Admin {
+    // Spares a scraper its token; there is no gain to measure. Off by default, since anyone who reaches the
+    // clients' port could then read the metrics. Turn it on only where that port is private. The journal has
+    // no entry for it.
     pub public_metrics: bool,
 }
 

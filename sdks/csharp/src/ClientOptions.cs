@@ -28,12 +28,18 @@ namespace Worldkeep
         /// <summary>What <see cref="Client.Save"/> returned in an earlier process of the same identity.</summary>
         public byte[] Saved { get; set; }
 
+        // Off by default, since outcomes pile up on the server unless the program acknowledges them. Turn it
+        // on if a crash just after an outcome must not lose it, as for a purchase. The gain is safety, and
+        // was not measured. See journal/client-requests.md.
         /// <summary>If set, the world keeps outcomes until <see cref="Client.Acknowledge"/>.</summary>
         public bool ManualAcknowledge { get; set; }
 
         /// <summary>Whether the session counts as its player being online.</summary>
         public bool Presence { get; set; } = true;
 
+        // Off by default, since TCP stalls on loss: at 20 ms and 2% loss in bursts, Rust clients' p99 was 262
+        // ms against 49 (docs/performance.md). It saves a socket, so turn it on where UDP is not allowed;
+        // nothing was measured in C#. See journal/datagrams.md.
         /// <summary>Turns datagrams off.</summary>
         public bool WebSocketOnly { get; set; }
 

@@ -46,12 +46,17 @@ export interface ClientOptions {
   readonly preferredNode?: number | undefined;
   /** Carries on from what `save()` returned in an earlier process or page. */
   readonly saved?: string | null | undefined;
+  // Off by default, since outcomes pile up on the server unless the program acknowledges them. Turn
+  // it on if a crash just after an outcome must not lose it, as for a purchase. The gain is safety,
+  // and was not measured. See journal/client-requests.md.
   /** Leaves outcomes on the server until `acknowledge()`. */
   readonly manualAcknowledge?: boolean;
   /** Calls without an outcome, beyond which new ones throw. Default: 4,096. */
   readonly pendingCallsMax?: number;
   /** A node that says nothing for this long is given up. Default: 1,500. */
   readonly silenceMaxMs?: number;
+  // Off by default, since changes that are held back show later. Set it if bursts of changes make a
+  // page miss frames. Its gain was not measured, and the journal has no entry for it.
   /**
    * Applies whole transactions for at most this long in every 16 ms, listeners included, and holds
    * the rest back. A snapshot is one step, however large. Default: no limit.
@@ -59,6 +64,9 @@ export interface ClientOptions {
   readonly frameBudgetMs?: number;
   /** The longest wait between two attempts to connect. Default: 2,000. */
   readonly retryDelayMaxMs?: number;
+  // Off by default, since TCP stalls on loss: at 20 ms and 2% loss, a tab's calls had a p99 of 249
+  // to 259 ms against 42 to 49 (docs/performance.md). Turn it on to compare the two, or to rule out
+  // WebTransport in a fault. No gain was measured. See journal/browser-datagrams.md.
   /** Keeps a browser from using datagrams. Node, and a socket from `openSocket`, never do. */
   readonly websocketOnly?: boolean;
   /** Makes the WebSocket, for instance with a certificate authority of your own in Node. */

@@ -28,11 +28,18 @@ pub(super) const UDP_TOKEN: usize = 1 << (usize::BITS - 2);
 pub struct SocketOptions {
     /// The size of the kernel's receive buffer. By default the kernel tunes it.
     pub receive_buffer_bytes: Option<usize>,
+    // Imitates a bad link. Off by default, since it only slows a client; set it in tests. There is no gain to
+    // measure, and the journal has no entry for it.
     pub conditions: Conditions,
     /// For `wss://`. By default, [`Trust::system`].
     pub trust: Option<Trust>,
+    // Off by default, since TCP stalls on loss: at 20 ms and 2% loss in bursts, Rust clients' p99 was 262 ms
+    // against 49 (docs/performance.md). Turn it on where files or UDP ports run short; no gain in speed was
+    // measured. See journal/datagrams.md.
     /// Opens no UDP socket, so that a client takes one file and not two.
     pub websocket_only: bool,
+    // Off by default, since only such a test needs it. No gain in speed was measured, and the journal has no
+    // entry for it.
     /// Where datagrams to a node on this machine come from. One address has only about 28,000 UDP
     /// ports, so a larger load test spreads its clients over several in 127.0.0.0/8.
     pub loopback_source: Option<Ipv4Addr>,

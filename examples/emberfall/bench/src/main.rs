@@ -42,6 +42,9 @@ struct Options {
     /// Chooses another world and other calls.
     #[arg(long)]
     seed: Option<u64>,
+    // Shows a writer that slows down under a backlog, which the plain run missed; it gains no speed. Off by
+    // default, since the plain run gives the writer's own rate. Use it after a change to queueing or
+    // refusals. See journal/queued-writer.md.
     /// Times a writer that has a queue instead.
     #[arg(long)]
     queued: bool,

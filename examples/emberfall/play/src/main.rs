@@ -77,36 +77,52 @@ struct Common {
 struct Run {
     #[command(flatten)]
     common: Common,
+    // Off by default, since a run is meant to be scored. Use it to watch the game. There is no gain to
+    // measure, and the journal has no entry for it.
     /// Prints an address at which to join the bots from a browser. Nothing is scored or audited.
     #[arg(long, conflicts_with_all = ["faults", "blackout", "report", "tls"])]
     play: bool,
+    // Off by default, since the list depends on the machine. Use it to measure what some cores can hold. At
+    // the peak on 32 cores it gained nothing: see journal/datagram-cost.md.
     /// Keeps every server process on these CPUs, such as 0-7, and the bots off them.
     #[arg(long, value_name = "LIST")]
     server_cpus: Option<Cpus>,
     /// How the bots reach their nodes.
     #[arg(long, value_name = "NAME", default_value = "datagrams")]
     transport: Transport,
+    // Off by default, since it needs root and is slower: a send took 6.0 to 7.5 µs against 5.1 to 5.2 on
+    // loopback. Use it to compare a socket with AF_XDP on one link. See journal/datagram-cost.md.
     /// Joins bots and nodes by veth pairs instead of loopback, as xdp always does. It needs root.
     #[arg(long)]
     veth: bool,
+    // Off by default, since faults spoil the figures of latency, and gain no speed. Use it to audit failovers
+    // under load. It has no entry of its own; journal/figures-of-0.1.0.md has a run.
     /// Every 10 s, hits one node for 3 s.
     #[arg(long, value_name = "SEED")]
     faults: Option<u64>,
+    // Off by default, since it stops the world, and gains no speed. Use it to audit recovery from the disks.
+    // The journal has no entry for it.
     /// Kills every node at once, halfway through, and starts them again.
     #[arg(long, conflicts_with = "faults")]
     blackout: bool,
     /// By default, enough to hold all players, and with faults one more.
     #[arg(long, value_name = "N")]
     edges: Option<usize>,
+    // Spares the voters the players' work; that gain was not measured. Off by default, since it takes more
+    // processes on the one machine. Use it to imitate a large deployment. The journal has no entry for it.
     /// Connects players to edges only.
     #[arg(long)]
     edges_only: bool,
+    // Off by default, as on any node on loopback, and gains no speed. Use it for figures that stand for a
+    // deployment. It has no entry of its own; journal/figures-of-0.1.0.md has a run with it and runs without.
     /// Encrypts the players' links and the nodes' own.
     #[arg(long)]
     tls: bool,
     /// Session threads for each node.
     #[arg(long, value_name = "N")]
     node_threads: Option<NonZero<usize>>,
+    // Sets `clients.frames_per_second_max`, which says what a cap gains. Off by default, since no constant
+    // suits every machine. Use it to compare runs at one rate of frames. See journal/frame-holding.md.
     /// The packet budget of all nodes together. By default each node sets its own.
     #[arg(long, value_name = "N")]
     frames_per_second: Option<NonZero<u64>>,

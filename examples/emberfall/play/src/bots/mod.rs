@@ -40,10 +40,14 @@ const SPARE_FILES: u64 = 100;
 /// How the bots reach their nodes.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, clap::ValueEnum)]
 pub enum Transport {
+    // Not the default, since the SDKs use datagrams. It saves a file for each bot, and no gain in speed was
+    // measured. Choose it to compare the carriers. See journal/datagrams.md.
     Websocket,
     /// Datagrams beside the WebSocket, as the SDKs do.
     #[default]
     Datagrams,
+    // Holds about 1.4 times the players of a socket on the same link. Not the default, since it needs root
+    // and veth pairs. Choose it to find the most that some cores can hold. See journal/datagram-cost.md.
     /// The same datagrams, which the nodes send by AF_XDP.
     #[value(alias = "fastest")]
     Xdp,
@@ -79,6 +83,9 @@ pub struct WorkerOptions {
         default_value = "datagrams"
     )]
     transport: Transport,
+    // Off by default, since the wait for a poll counts as latency: at 60 a second and 2% loss, p99 was 50.7
+    // ms against 38.7 to 47.6 (docs/performance.md). It gains no speed; set it to see what a game would. It
+    // has no entry of its own, but journal/frame-holding.md tells of a mistake that it showed.
     /// Plays as a game loop does: each frame reads, then makes and sends the calls that fell due.
     #[arg(long, value_name = "N", env = "EMBERFALL_POLLS_PER_SECOND")]
     polls_per_second: Option<NonZero<u32>>,
