@@ -74,6 +74,10 @@ impl ApiError {
         }
     }
 
+    pub(crate) fn is_unauthenticated(&self) -> bool {
+        matches!(self, Self::Refused { status: 401, .. })
+    }
+
     /// Whether a later try, or another node, may do better.
     pub fn is_temporary(&self) -> bool {
         matches!(

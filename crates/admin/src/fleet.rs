@@ -1,5 +1,6 @@
 //! Operations that span several nodes, or take a while.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use serde::Deserialize;
@@ -28,6 +29,8 @@ pub enum FleetError {
     NoSuchNode(&'static str),
     #[error("{0} and {1} hold different worlds")]
     DifferentWorlds(String, String),
+    #[error("the world was founded, but {0} has been emptied since, and serves another world")]
+    Supplanted(String),
     #[error("voters of different releases cannot found a world together; upgrade voter {0} first")]
     MixedReleases(u32),
     #[error("nothing was restarted: {0}")]
@@ -45,7 +48,15 @@ pub enum FleetError {
 impl FleetError {
     /// Whether the operation may have taken effect, or still may.
     pub fn may_have_run(&self) -> bool {
-        matches!(self, Self::Unfinished(_) | Self::TimedOut(_))
+        matches!(
+            self,
+            Self::Unfinished(_) | Self::TimedOut(_) | Self::Supplanted(_)
+        )
+    }
+
+    /// Whether a node has refused the token.
+    pub fn is_unauthenticated(&self) -> bool {
+        matches!(self, Self::Api(error) | Self::Unfinished(error) if error.is_unauthenticated())
     }
 
     /// For the error of a request that changes something.
@@ -115,6 +126,13 @@ impl Fleet {
         self.best("a voter", |status| status.id.is_some())
     }
 
+    /// The same, but never the one with this number.
+    pub fn voter_other_than(&self, id: u32) -> Result<&Api, FleetError> {
+        self.best("a voter that stays", |status| {
+            status.id.is_some_and(|it| it != id)
+        })
+    }
+
     /// If no node answers, the error is the first node's.
     fn best(&self, what: &'static str, fits: impl Fn(&Status) -> bool) -> Result<&Api, FleetError> {
         let mut statuses = self.statuses();
@@ -151,15 +169,41 @@ impl Fleet {
 
     /// Restarts edges, standbys and then the primary, each only while all the others serve.
     pub fn restart_in_turn(&self, progress: Progress<'_>) -> Result<(), FleetError> {
-        let statuses = self.statuses();
+        self.restart_as(self.nodes.clone(), progress)
+    }
+
+    /// The same, while some nodes still run with the `admin.key` in the directory `old_keys`.
+    pub fn restart_from_keys(
+        &self,
+        old_keys: &Path,
+        progress: Progress<'_>,
+    ) -> Result<(), FleetError> {
+        let nodes = (self.nodes.iter().zip(self.statuses())).map(|(node, status)| {
+            match status.is_err_and(|error| error.is_unauthenticated()) {
+                true => node.as_admin(old_keys),
+                false => Ok(node.clone()),
+            }
+        });
+        self.restart_as(nodes.collect::<Result<_, _>>()?, progress)
+    }
+
+    /// `nodes` are this fleet's, each with the credential that it takes until it restarts.
+    fn restart_as(&self, nodes: Vec<Api>, progress: Progress<'_>) -> Result<(), FleetError> {
+        let mut running = Fleet { nodes };
+        let statuses = running.statuses();
         self.check_one_world(&statuses)?;
         let statuses = statuses.into_iter().collect::<Result<Vec<_>, _>>()?;
         self.check_restartable(&statuses)
             .map_err(FleetError::Unsafe)?;
+        let world = statuses.first().and_then(|status| status.world.clone());
         let mut waiting = Vec::from_iter(0..self.nodes.len());
         loop {
             // Nodes crash and roles move while this runs, so each turn goes by a fresh look at all.
-            let statuses = self.wait_until_steady(progress)?;
+            let statuses = running.wait_until_steady(progress)?;
+            if statuses.iter().any(|status| status.world != world) {
+                let reason = "another world has taken the place of this one";
+                return Err(FleetError::Interrupted(reason.to_owned()));
+            }
             let turn = |node: &usize| {
                 (
                     statuses[*node].id.is_some(),
@@ -172,7 +216,7 @@ impl Fleet {
             self.check_restartable(&statuses)
                 .map_err(FleetError::Interrupted)?;
             waiting.retain(|node| *node != next);
-            let (node, count) = (&self.nodes[next], self.nodes.len());
+            let (node, count) = (&running.nodes[next], self.nodes.len());
             let leaving: Restarting =
                 (node.post("/v1/admin/restart", &json!({}))).map_err(FleetError::of_change)?;
             progress(&format!(
@@ -180,9 +224,17 @@ impl Fleet {
                 node.url(),
                 count - waiting.len()
             ));
-            wait_for(node, progress, |status| {
+            let restarted = wait_for(node, progress, |status| {
                 (status.boot == leaving.boot).then(|| clients_left(status))
-            })?;
+            });
+            // Only a new run reads another key. The next look shows whether that is the right one.
+            if !restarted
+                .as_ref()
+                .is_err_and(FleetError::is_unauthenticated)
+            {
+                restarted?;
+            }
+            running.nodes[next] = self.nodes[next].clone();
         }
     }
 

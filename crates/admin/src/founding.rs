@@ -69,17 +69,20 @@ impl Fleet {
             let uploaded = receiver.upload::<Value>(path, &mut upload, total);
             answer.send(uploaded.and_then(|answer| receiver.check_proof(answer, "world")))
         });
-        let (mut is_founded, mut last_seen) = (false, None);
+        let (mut founded, mut last_seen) = (None, None);
         let (mut moved_at, mut reported_at) = (Instant::now(), Instant::now());
         loop {
             std::thread::sleep(POLL_PERIOD);
             if let Ok(answer) = answered.try_recv() {
-                answer.map_err(FleetError::of_change)?;
-                is_founded = true;
+                founded = Some(answer.map_err(FleetError::of_change)?["world"].take());
             }
-            if is_founded && let Some(status) = voter.status().ok().filter(|status| status.serving)
+            if let Some(world) = &founded
+                && let Some(status) = voter.status().ok().filter(|status| status.serving)
             {
-                return Ok(status);
+                return match status.world.as_deref() == world.as_str() {
+                    true => Ok(status),
+                    false => Err(FleetError::Supplanted(voter.url().to_owned())),
+                };
             }
             if reported_at.elapsed() < PROGRESS_PERIOD {
                 continue;
@@ -94,9 +97,9 @@ impl Fleet {
             if last_seen.replace(state.clone()).as_ref() != Some(&state) {
                 moved_at = reported_at;
             } else if moved_at.elapsed() > stall_max {
-                let founded = "; the world is founded, and will serve once that is over";
+                let remark = "; the world is founded, and will serve once that is over";
                 return Err(FleetError::TimedOut(
-                    state + if is_founded { founded } else { "" },
+                    state + if founded.is_some() { remark } else { "" },
                 ));
             }
         }
@@ -148,16 +151,22 @@ mod tests {
 
     /// A voter that hands each upload's connection to `receive`, and then says that it has founded.
     fn voter(receive: fn(&mut dyn Read)) -> Api {
+        voter_that_serves("00", receive)
+    }
+
+    fn voter_that_serves(served: &'static str, receive: fn(&mut dyn Read)) -> Api {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let api = Api::new(&listener.local_addr().unwrap().to_string(), None).unwrap();
         let serve = move |socket: TcpStream| {
             let mut request = BufReader::new(&socket);
             let lines = request.by_ref().lines().map_while(Result::ok);
             let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
-            if head[0].starts_with("POST") {
+            let is_upload = head[0].starts_with("POST");
+            if is_upload {
                 receive(&mut request);
             }
-            let status = r#"{"id": 1, "serving": true, "world": "00"}"#;
+            let world = if is_upload { "00" } else { served };
+            let status = serde_json::json!({ "id": 1, "serving": true, "world": world });
             _ = write!(
                 &socket,
                 "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{status}"
@@ -192,6 +201,13 @@ mod tests {
                 .unwrap()
                 .serving
         );
+    }
+
+    #[test]
+    fn a_world_that_was_founded_since_does_not_pass_for_this_one() {
+        let emptied = voter_that_serves("01", |body| body.read_exact(&mut [0; 100]).unwrap());
+        let error = found(emptied, STALL_MAX).unwrap_err();
+        assert!(error.to_string().contains("another world"), "{error}");
     }
 
     #[test]

@@ -132,6 +132,11 @@ pub struct Status {
 }
 
 impl Status {
+    /// Whether this is a voter, and another has been removed with no successor yet.
+    pub fn has_empty_seat(&self) -> bool {
+        self.id.is_some() && self.voters.len() == 2
+    }
+
     /// Whether the node runs a release from before voters asked each other about commands. Those
     /// have the same `version`.
     pub(crate) fn is_of_earlier_release(&self) -> bool {

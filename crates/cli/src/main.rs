@@ -104,7 +104,7 @@ enum Command {
     /// Make another voter the primary
     HandOver(operate::HandOver),
     /// Restart all nodes one by one, with no call failing
-    RollingRestart(Target),
+    RollingRestart(operate::RollingRestart),
     /// Give the seat of a voter that is gone for good to a new one
     ReplaceVoter(operate::ReplaceVoter),
     /// Let two voters go on without the third, at a risk
@@ -148,7 +148,7 @@ fn main() -> ExitCode {
         Command::Purge(target) => purge::purge(&target),
         Command::Drain(command) => command.run(),
         Command::HandOver(command) => command.run(),
-        Command::RollingRestart(target) => operate::rolling_restart(&target),
+        Command::RollingRestart(command) => command.run(),
         Command::ReplaceVoter(command) => command.run(),
         Command::AcceptLoss(command) => command.run(),
         Command::RemoveVoter(command) => command.run(),

@@ -1,8 +1,11 @@
 //! Commands that change which nodes do what.
 
+use std::path::PathBuf;
+
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::json;
+use worldkeep_admin::FleetError;
 
 use crate::outcome::{self, SEE_STATUS, show_done};
 use crate::target::Target;
@@ -16,13 +19,34 @@ pub fn found(target: &Target) -> Result<()> {
     ))
 }
 
-pub fn rolling_restart(target: &Target) -> Result<()> {
-    let fleet = target.fleet()?;
-    outcome::of_fleet(fleet.restart_in_turn(&mut progress))?;
-    let count = fleet.nodes.len();
-    show_done(format_args!(
-        "all {count} nodes were restarted and are serving"
-    ))
+#[derive(Args)]
+pub struct RollingRestart {
+    /// For a change of admin.key: a directory with the one that the nodes still run with
+    #[arg(long, value_name = "DIR")]
+    old_keys: Option<PathBuf>,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl RollingRestart {
+    pub fn run(self) -> Result<()> {
+        let fleet = self.target.fleet()?;
+        let result = match &self.old_keys {
+            Some(old_keys) => fleet.restart_from_keys(old_keys, &mut progress),
+            None => fleet.restart_in_turn(&mut progress),
+        };
+        if result.as_ref().is_err_and(FleetError::is_unauthenticated) {
+            progress(
+                "a node refuses the token; to change admin.key, put the new one on every node \
+                 and in --keys, and give the old one's directory as --old-keys",
+            );
+        }
+        outcome::of_fleet(result)?;
+        let count = fleet.nodes.len();
+        show_done(format_args!(
+            "all {count} nodes were restarted and are serving"
+        ))
+    }
 }
 
 #[derive(Args)]
@@ -127,7 +151,7 @@ impl RemoveVoter {
         );
         let (fleet, body) = (self.target.fleet()?, json!({ "id": id }));
         let answer = fleet
-            .voter()?
+            .voter_other_than(id)?
             .change("/v1/admin/remove-voter", &body, "primary");
         outcome::of(answer, SEE_STATUS)?;
         show_done(format_args!(

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use serde_json::json;
-use worldkeep_admin::{Api, Fleet};
+use serde_json::{Value, json};
+use worldkeep_admin::{Api, ApiError, Fleet};
 use worldkeep_schema::RequestId;
 
 use crate::target::ready_node;
@@ -22,6 +22,8 @@ pub enum Fate {
     NotRun,
     /// Its stream has gone on so far that the outcome is no longer kept.
     Overtaken,
+    /// The world lacks its stream, or earlier requests of that. With the node's words.
+    Untraceable(String),
     /// With the reason.
     Unknown(String),
 }
@@ -36,6 +38,13 @@ impl Nodes {
 
     pub fn first(&self) -> &Api {
         &self.0[0]
+    }
+
+    /// The id of the world that the first node holds.
+    pub fn world(&self) -> Result<String> {
+        let health: Value = self.first().with_timeout(PATIENCE).get("/health")?;
+        let world = health["world"].as_str().map(str::to_owned);
+        world.with_context(|| format!("{} names no world", self.first().url()))
     }
 
     /// The first ID of a new stream. The node that gave it becomes the first.
@@ -62,22 +71,30 @@ impl Nodes {
             let node = self.first().with_timeout(PATIENCE);
             let answer = match node.change(&path, &json!({}), "outcome") {
                 Ok(answer) => answer,
+                Err(error) if is_skip(&error) => return Fate::Untraceable(error.to_string()),
                 Err(error) => {
                     problems.push(error.to_string());
                     self.0.rotate_left(1);
                     continue;
                 }
             };
+            let message = answer["message"].as_str().unwrap_or_default().to_owned();
             return match (answer["outcome"].as_str(), answer["offset"].as_u64()) {
                 (Some("committed"), Some(offset)) => Fate::Committed(offset),
                 (Some("refused" | "rejected" | "failed"), _) => Fate::NotRun,
                 _ if answer["code"] == "gone" => Fate::Overtaken,
-                _ => Fate::Unknown(answer["message"].as_str().unwrap_or_default().to_owned()),
+                _ if answer["code"] == "stream_gone" => Fate::Untraceable(message),
+                _ => Fate::Unknown(message),
             };
         }
         problems.dedup();
         Fate::Unknown(problems.join("; "))
     }
+}
+
+/// Whether the node has found an earlier ID of the request's stream unused.
+pub fn is_skip(error: &ApiError) -> bool {
+    matches!(error, ApiError::Refused { code, .. } if code == "out_of_order")
 }
 
 pub fn parse_id(text: &str) -> Result<RequestId> {

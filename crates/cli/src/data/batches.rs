@@ -95,7 +95,7 @@ impl Resumption {
             match nodes.cancel(id) {
                 Fate::Committed(_) | Fate::Overtaken => rest = &rest[cut.first_batch(rest)..],
                 Fate::NotRun => return Ok(*next),
-                Fate::Unknown(cause) => {
+                Fate::Unknown(cause) | Fate::Untraceable(cause) => {
                     return Err(outcome::in_doubt(format!(
                         "{cause}; so it is not known how far the import got; if no node answered, try again, \
                          and otherwise find its last row with `worldkeep changes`, and go on with --from-row alone"

@@ -82,7 +82,7 @@ fn make(nodes: &mut Nodes, mut body: Value) -> Result<Value> {
         Fate::Committed(offset) => return Ok(json!({ "offset": offset })),
         Fate::NotRun => bail!("the edit changed nothing, and never will; its answer was lost"),
         Fate::Overtaken => "its outcome is no longer kept".to_owned(),
-        Fate::Unknown(cause) => cause,
+        Fate::Unknown(cause) | Fate::Untraceable(cause) => cause,
     };
     Err(outcome::in_doubt(format!(
         "{cause}; the edit may have run, or still run; before you repeat it, settle that by \

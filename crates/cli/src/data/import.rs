@@ -1,10 +1,11 @@
 //! `worldkeep import`: a file's rows as a series of edits, each of which is made at most once.
 
+use std::fmt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Error, Result, anyhow, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use clap::Args;
 use worldkeep_admin::ApiError;
 use worldkeep_protocol::{Edit, EditEffect, RowEdit, TableShape};
@@ -16,7 +17,7 @@ use super::cells::Origin;
 use super::file::{self, Numbered, RowSize};
 use super::{Editor, Progress, table_of_rows};
 use crate::outcome;
-use crate::request_ids::{Fate, Nodes};
+use crate::request_ids::{Fate, Nodes, is_skip};
 use crate::terminal::{progress, stop_flag};
 
 /// Longer than a node waits for the primary.
@@ -52,6 +53,10 @@ struct Sender<'a> {
     stop: &'a AtomicBool,
     /// That of the next batch. A batch that is not made ends its stream.
     id: Option<RequestId>,
+    /// The world that the import began in.
+    world: String,
+    /// The ID that ended the last stream. A world that can settle it has all the batches before it.
+    abandoned: Option<RequestId>,
     /// The next batch has been sent, and may have been made.
     is_in_doubt: bool,
     cut: Cut,
@@ -59,10 +64,24 @@ struct Sender<'a> {
     found: EditEffect,
 }
 
+/// The world that answers now may lack batches that were made.
+#[derive(Debug)]
+struct Discontinuity;
+
+impl fmt::Display for Discontinuity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(
+            "the world has been restored or has lost commits, or the import has stood still for an hour; \
+             rows that were imported may be gone, so see what the table holds before you import again",
+        )
+    }
+}
+
 impl Import {
     pub fn run(self) -> Result<()> {
         let mut nodes = Nodes::ready_first(self.editor.fleet()?)?;
         let schema = Schema::from_bytes(&nodes.first().get_bytes("/v1/schema?binary=true")?)?;
+        let world = nodes.world()?;
         let table = table_of_rows(&schema, &self.table)?;
         let refusal = || format!("nothing was imported from {}", self.file.display());
         progress(&format!("reading {}", self.file.display()));
@@ -91,6 +110,8 @@ impl Import {
             nodes,
             stop: &stop,
             id: None,
+            world,
+            abandoned: None,
             is_in_doubt: false,
             cut,
             found: EditEffect::default(),
@@ -119,6 +140,7 @@ impl Import {
         if let Err((next, error)) = self.send_all(&mut sender, &mut edit, rows, sizes) {
             return Err(
                 match sender.resumption(next).filter(|_| sender.is_in_doubt) {
+                    _ if error.is::<Discontinuity>() => outcome::in_doubt(error),
                     Some(id) => outcome::in_doubt(format!(
                         "{error:#}; the rows before {next} are imported, and the next batch may be; \
                      go on within an hour, with --from-row {next} --request-id {id}"
@@ -191,14 +213,22 @@ impl Sender<'_> {
     /// The inner error may pass with time.
     fn try_batch(&mut self, body: &[u8], is_dry: bool, batch: &[Numbered]) -> Result<Result<()>> {
         if let Some(id) = self.id.filter(|_| self.is_in_doubt) {
-            return Ok(self.settle(id, anyhow!("a batch's answer was lost")));
+            if let Err(problem) = self.check_history()? {
+                return Ok(Err(problem));
+            }
+            return self.settle(id, anyhow!("a batch's answer was lost"));
         }
         if !is_dry && self.id.is_none() {
             let id = match self.nodes.new_id() {
-                Ok(id) => *self.id.insert(id),
+                Ok(id) => id,
                 Err(error) if error.is::<ApiError>() => return Err(error),
                 Err(error) => return Ok(Err(error)),
             };
+            // Only now, since a loss from here on would take the new stream with it.
+            if let Err(problem) = self.check_history()? {
+                return Ok(Err(problem));
+            }
+            (self.id, self.abandoned) = (Some(id), None);
             progress(&place(batch[0].0, self.cut.resumption(batch[0].0, id)));
         }
         let query = self.id.map(|id| format!("?request_id={id}"));
@@ -217,11 +247,12 @@ impl Sender<'_> {
                 return Ok(Ok(()));
             }
             (Err(error), Some(id)) if error.may_have_run() => {
-                return Ok(self.settle(id, error.into()));
+                return self.settle(id, error.into());
             }
+            (Err(error), Some(_)) if is_skip(&error) => bail!(Discontinuity),
             (Err(error), _) => error,
         };
-        self.id = None;
+        self.abandoned = self.id.take();
         if let ApiError::Refused { body, .. } = &error
             && let Some((number, _)) = body["position"]
                 .as_u64()
@@ -233,18 +264,32 @@ impl Sender<'_> {
         Ok(Err(error.into()))
     }
 
-    /// Fails with `cause` unless the batch under `id` was made.
-    fn settle(&mut self, id: RequestId, cause: Error) -> Result<()> {
+    /// Makes sure that the world is the same, and has every batch so far. The inner error may pass.
+    fn check_history(&mut self) -> Result<Result<()>> {
+        match self.nodes.world() {
+            Ok(world) => ensure!(world == self.world, Discontinuity),
+            Err(problem) => return Ok(Err(problem)),
+        }
+        match self.abandoned.map(|id| self.nodes.cancel(id)) {
+            None | Some(Fate::NotRun) => Ok(Ok(())),
+            Some(Fate::Unknown(cause)) => Ok(Err(anyhow!(cause))),
+            Some(_) => bail!(Discontinuity),
+        }
+    }
+
+    /// The inner error is `cause`, unless the batch under `id` was made.
+    fn settle(&mut self, id: RequestId, cause: Error) -> Result<Result<()>> {
         self.is_in_doubt = false;
         match self.nodes.cancel(id) {
             Fate::Committed(_) => {
                 self.advance();
-                return Ok(());
+                return Ok(Ok(()));
             }
-            Fate::NotRun => self.id = None,
+            Fate::NotRun => self.abandoned = self.id.take(),
+            Fate::Untraceable(_) => bail!(Discontinuity),
             Fate::Overtaken | Fate::Unknown(_) => self.is_in_doubt = true,
         }
-        Err(cause)
+        Ok(Err(cause))
     }
 
     fn resumption(&self, row: usize) -> Option<Resumption> {

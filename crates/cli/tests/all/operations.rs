@@ -8,6 +8,8 @@ use serde_json::{Value, json};
 use worldkeep_admin::{Api, Fleet, FleetError, LocalOptions, ReservedPort, Role};
 
 use crate::load::Load;
+use crate::meddler::{self, Message};
+use crate::rollbacks::empty_all;
 use crate::world::{PROGRAM, World, eventually, fails, options, program};
 
 fn id_of(world: &World, node: usize) -> String {
@@ -292,12 +294,78 @@ fn two_voters_go_on_only_once_told_to() {
     fails(&mut world.command(&["remove-voter", "3"]), "--accept-risk");
     world.run_once_accepted(&["remove-voter", "3", "--accept-risk"]);
     world.cluster.wait_until_serving().unwrap();
+    let metrics = world.cluster.admin(0).get_bytes("/metrics").unwrap();
+    assert!(world.run(&["status"]).contains("a seat is empty"));
+    assert!((String::from_utf8(metrics).unwrap()).contains("\nworldkeep_voters_out 1\n"));
     assert_eq!(
         world
             .player(1, "ann")
             .call("buy", json!(["stall"]))
             .unwrap()["value"],
         2
+    );
+}
+
+#[test]
+fn a_removal_is_not_sent_to_the_voter_that_is_to_go() {
+    let mut world = World::without_module(options());
+    // It answers operators with the highest term, and no other voter hears it.
+    let cut_off = meddler::start(&world.cluster.admin(2), |request, _| {
+        Some(match request.is_post_to("/") {
+            true => Message::answer(500, ""),
+            false => Message::answer(200, r#"{"id": 3, "term": 99}"#),
+        })
+    });
+    world.cluster.kill(2);
+    let [one, two] = [0, 1].map(|node| world.cluster.admin(node).url().to_owned());
+    let mut removal = world.command(&["remove-voter", "3", "--accept-risk"]);
+    removal.env("WORLDKEEP_NODES", [one, two, cut_off].join(","));
+    eventually("the removal", || {
+        removal.output().unwrap().status.success().then_some(())
+    });
+    assert_eq!(world.cluster.admin(0).status().unwrap().voters.len(), 2);
+}
+
+#[test]
+fn a_rolling_restart_changes_the_administrators_key_even_after_a_false_start() {
+    let world = World::without_module(options());
+    let (keys, old_keys) = (world.cluster.keys(), tempfile::tempdir().unwrap());
+    let old = old_keys.path().to_str().unwrap();
+    std::fs::copy(keys.join("admin.key"), old_keys.path().join("admin.key")).unwrap();
+    let before = [0, 1, 2].map(|node| world.cluster.admin(node));
+    std::fs::write(keys.join("admin.key"), "7".repeat(64)).unwrap();
+
+    fails(&mut world.command(&["rolling-restart"]), "--old-keys");
+    let mut with_the_old_key = world.command(&["rolling-restart", "--keys", old]);
+    let stopped = with_the_old_key.output().unwrap();
+    assert_eq!(stopped.status.code(), Some(3));
+    assert!(String::from_utf8_lossy(&stopped.stderr).contains("--old-keys"));
+    eventually("a node that serves with the new key", || {
+        let mut nodes = before.iter().map(|node| node.as_admin(&keys).unwrap());
+        nodes.find(|node| node.status().is_ok_and(|status| status.serving))
+    });
+
+    world.run(&["rolling-restart", "--old-keys", old]);
+    world.run(&["status"]);
+    assert!(before.iter().all(|node| node.status().is_err()));
+}
+
+#[test]
+fn a_rolling_restart_does_not_go_on_into_another_world() {
+    let mut world = World::without_module(options());
+    let fleet = Fleet {
+        nodes: Vec::from_iter((0..3).map(|node| world.cluster.admin(node))),
+    };
+    let mut is_first = true;
+    let ending = fleet.restart_in_turn(&mut |_| {
+        if std::mem::take(&mut is_first) {
+            empty_all(&mut world);
+            world.run_once_accepted(&["found"]);
+        }
+    });
+    assert!(
+        matches!(ending, Err(FleetError::Interrupted(_))),
+        "{ending:?}"
     );
 }
 

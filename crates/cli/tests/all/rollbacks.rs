@@ -1,14 +1,18 @@
 //! All three disks go back to a snapshot, as clients meet it.
 
 use std::fs;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::process::{Output, Stdio};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Barrier};
 
 use serde_json::{Value, json};
 use worldkeep_client::{CloseReason, Event, Reason};
 
+use crate::backups::backup_place;
+use crate::guild::following;
 use crate::http::open_stream;
-use crate::world::{World, options};
+use crate::meddler::{self, Message};
+use crate::world::{World, options, succeeds};
 
 pub fn restart_all(world: &mut World, meanwhile: impl Fn(&std::path::Path)) {
     (0..3).for_each(|node| world.cluster.kill(node));
@@ -17,6 +21,15 @@ pub fn restart_all(world: &mut World, meanwhile: impl Fn(&std::path::Path)) {
         world.cluster.restart(node).unwrap();
     }
     world.cluster.wait_until_agreed().unwrap();
+}
+
+/// As an operator does before a restore.
+pub fn empty_all(world: &mut World) {
+    (0..3).for_each(|node| world.cluster.kill(node));
+    for node in 0..3 {
+        fs::remove_dir_all(world.cluster.node_directory(node).join("data")).unwrap();
+        world.cluster.restart(node).unwrap();
+    }
 }
 
 fn take_snapshot(node: &std::path::Path) {
@@ -112,4 +125,70 @@ fn a_world_that_was_founded_afresh_gives_a_worker_none_of_the_old_worlds_ids() {
     assert_ne!(found["outcome"], "committed");
     let repeated = worker.call_as(Some(&old_id), "buy", json!(["stall"]));
     assert_eq!(repeated.unwrap()["code"], "stream_gone");
+}
+
+/// Imports three batches. Just before the second, `outage` happens, and that one's request gets `answer`.
+fn import_across(
+    world: &mut World,
+    answer: Option<Message>,
+    outage: impl FnOnce(&mut World),
+) -> Output {
+    let (barrier, batches) = (Arc::new(Barrier::new(2)), AtomicUsize::new(0));
+    let gate = Arc::clone(&barrier);
+    let proxy = meddler::start(&world.cluster.admin(0), move |request, forward| {
+        if request.is_post_to("/v1/admin/import?request_id")
+            && batches.fetch_add(1, Ordering::Relaxed) == 1
+        {
+            gate.wait();
+            gate.wait();
+            return answer.clone();
+        }
+        forward(&request)
+    });
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let rows = String::from_iter((0..1_500).map(|id| format!("{id},t\n")));
+    fs::write(&file, format!("id,text\n{rows}")).unwrap();
+    let mut import = world.command(&["import", "secret", file.path().to_str().unwrap()]);
+    let import = (import.env("WORLDKEEP_NODES", proxy).stderr(Stdio::piped())).spawn();
+    barrier.wait();
+    outage(world);
+    barrier.wait();
+    import.unwrap().wait_with_output().unwrap()
+}
+
+#[test]
+fn an_import_goes_on_after_an_outage_only_if_the_world_has_kept_its_batches() {
+    let refusal = r#"{"code": "unavailable", "message": "it is stopping", "retry": true}"#;
+    for answer in [Some(Message::answer(503, refusal)), None] {
+        let mut world = World::start(options());
+        let rows = |world: &World| {
+            let counted = world
+                .cluster
+                .admin(0)
+                .query("SELECT COUNT(*) AS n FROM secret", json!({}));
+            counted.unwrap()["rows"][0]["n"].clone()
+        };
+        let (_directory, backup) = backup_place();
+        succeeds(&mut following(&world, &["backup", &backup]));
+        restart_all(&mut world, take_snapshot);
+        let roll_back = |world: &mut World| restart_all(world, put_back);
+        let restore = |world: &mut World| {
+            empty_all(world);
+            world.run_once_accepted(&["restore", &backup]);
+            world.cluster.wait_until_agreed().unwrap();
+        };
+        for loss in [&roll_back as &dyn Fn(&mut World), &restore] {
+            let ended = import_across(&mut world, answer.clone(), loss);
+            let said = String::from_utf8(ended.stderr).unwrap();
+            assert_eq!(ended.status.code(), Some(3), "{said}");
+            assert!(
+                said.contains("may be gone") && !said.contains("--from-row"),
+                "{said}"
+            );
+            assert_eq!(rows(&world), 0);
+        }
+        let restart = |world: &mut World| restart_all(world, |_| {});
+        assert!(import_across(&mut world, answer, restart).status.success());
+        assert_eq!(rows(&world), 1_500);
+    }
 }
