@@ -196,10 +196,20 @@ impl Api {
 
     /// Publishes a module, and returns the report of its migration.
     pub fn publish(&self, module: &[u8], options: PublishOptions) -> Result<String, ApiError> {
-        let action = if options.dry_run {
-            "publish/dry-run"
-        } else {
-            "publish"
+        self.publish_after(None, module, options)
+    }
+
+    /// Like [`Api::publish`], but refused if `last` no longer names the world's last publish.
+    pub fn publish_after(
+        &self,
+        last: Option<u64>,
+        module: &[u8],
+        options: PublishOptions,
+    ) -> Result<String, ApiError> {
+        let action = match last {
+            _ if options.dry_run => "publish/dry-run".to_owned(),
+            Some(last) => format!("publish/after/{last}"),
+            None => "publish".to_owned(),
         };
         let path = format!(
             "/v1/admin/{action}?allow_data_loss={}",

@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal};
 
 use clap::Args;
-use worldkeep_admin::{Api, ApiError, PublishOptions, consent};
+use worldkeep_admin::{ApiError, PublishOptions, consent};
 
 use crate::terminal::{printable, progress};
 
@@ -39,15 +39,14 @@ impl Consent {
     /// If the world wants further consent, `agree` gets its refusal and the further names.
     pub fn publish(
         &self,
-        node: &Api,
-        module: &[u8],
+        send: impl Fn(PublishOptions) -> Result<String, ApiError>,
         dry_run: bool,
         agree: impl Fn(&str, &[String]) -> bool,
     ) -> Result<String, ApiError> {
         let consent = self.names.clone().unwrap_or_default();
         let mut options = PublishOptions { consent, dry_run };
         loop {
-            let answer = node.publish(module, options.clone());
+            let answer = send(options.clone());
             let Err(ApiError::Refused { message, .. }) = &answer else {
                 return answer;
             };

@@ -101,7 +101,11 @@ impl DevWorld for DevCluster {
             self.consent.is_bare() || names.iter().all(|name| consent::only_reveals(name))
         };
         (self.consent)
-            .publish(&self.cluster.admin(0), module, false, agree)
+            .publish(
+                |options| self.cluster.admin(0).publish(module, options),
+                false,
+                agree,
+            )
             .map_err(|error| error.to_string())
     }
 

@@ -46,20 +46,22 @@ impl Publish {
     pub fn run(self) -> Result<()> {
         let (fleet, module) = (self.publishing.target.fleet()?, read_module(&self.module)?);
         let advice = "see by a dry run what is left to do";
-        self.publishing.send(&ready_node(fleet)?, &module, advice)
+        self.publishing
+            .send(&ready_node(fleet)?, &module, None, advice)
     }
 }
 
 impl Publishing {
-    /// `advice` is shown if the outcome is unknown.
-    pub fn send(&self, node: &Api, module: &[u8], advice: &str) -> Result<()> {
+    /// `after` is as in [`Api::publish_after`]. `advice` is shown if the outcome is unknown.
+    pub fn send(&self, node: &Api, module: &[u8], after: Option<u64>, advice: &str) -> Result<()> {
         progress(&format!(
             "sending {} bytes to {}, for the voters to compile",
             module.len(),
             node.url()
         ));
         let agree = |plan: &str, _: &[String]| self.consent.is_bare() && ask_at_terminal(plan);
-        let answer = (self.consent).publish(node, module, self.dry_run, agree);
+        let send = |options| node.publish_after(after, module, options);
+        let answer = (self.consent).publish(send, self.dry_run, agree);
         if self.dry_run {
             show!("{}", printable(answer?.trim_end()));
             return Ok(());

@@ -141,10 +141,13 @@ impl Writer {
             } => self.edit_by_statement(ticket, sender, &statement, (by, dry_run)),
             Action::Timer(command) => self.command_timer(ticket, sender, command),
             Action::Publish(publish) => {
-                self.begin_publish(ticket, sender.principal, publish, Vec::new())
+                self.begin_publish(ticket, sender.principal, publish, Vec::new(), None)
             }
             Action::PublishWithConsent(publish, consent) => {
-                self.begin_publish(ticket, sender.principal, publish, consent)
+                self.begin_publish(ticket, sender.principal, publish, consent, None)
+            }
+            Action::PublishAfter(publish, consent, last) => {
+                self.begin_publish(ticket, sender.principal, publish, consent, Some(last))
             }
         }
         self.charge(payer_of(sender.principal, ticket.request.stream));

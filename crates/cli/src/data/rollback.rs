@@ -79,7 +79,8 @@ impl Rollback {
         let advice = format!(
             "repeat it only if a dry run still names offset {offset}: a second rollback would undo it"
         );
-        self.publishing.send(&node, old.bytes(), &advice)
+        let after = Some(publish.unwrap_or(0));
+        self.publishing.send(&node, old.bytes(), after, &advice)
     }
 }
 

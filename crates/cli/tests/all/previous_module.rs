@@ -3,7 +3,8 @@
 use serde_json::json;
 
 use crate::guild::{self, call, following};
-use crate::world::{SHOP, fails, succeeds};
+use crate::meddler;
+use crate::world::{SHOP, fails, program, succeeds};
 
 #[test]
 fn a_rollback_is_a_publish_of_the_module_before_with_its_plan_and_consent() {
@@ -68,4 +69,23 @@ fn a_backup_of_an_earlier_publish_of_the_running_module_is_refused() {
     world.run(&["purge"]);
     let mut rollback = following(&world, &["rollback", "--dry-run", "--backup", &file]);
     fails(&mut rollback, "the world's last publish");
+}
+
+#[test]
+fn a_rollback_is_refused_if_another_publish_overtakes_it() {
+    let world = guild::start();
+    let admin = world.cluster.admin(0);
+    admin.publish(&SHOP, Default::default()).unwrap();
+    let proxy = meddler::start(&world.cluster.admin(0), move |request, forward| {
+        if request.is_post_to("/v1/admin/publish") {
+            let mended = [&SHOP[..], &[0, 2, 1, b'x']].concat();
+            admin.publish(&mended, Default::default()).unwrap();
+        }
+        forward(&request)
+    });
+    let mut rollback = program(&["rollback", "--node", &proxy]);
+    let config = world.cluster.node_directory(0).join("node.toml");
+    rollback.arg("--keys").arg(world.cluster.keys());
+    fails(rollback.arg("--config").arg(config), "another publish came");
+    call(&world, "ann", "buy", json!(["stall"]));
 }

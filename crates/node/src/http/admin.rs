@@ -16,7 +16,7 @@ use worldkeep_schema::{Codec, Outcome, Refusal};
 
 use super::calls::refusal_error;
 use super::error::{Answer, Json};
-use super::extract::{Admin, Empty, JsonBody, Observer, Options, read_body};
+use super::extract::{Admin, Empty, JsonBody, Observer, Options, Segment, read_body};
 use super::requests::unknown_until_cancelled;
 use super::{Gateway, HttpError, Shared};
 use crate::clock;
@@ -63,11 +63,34 @@ pub(super) async fn try_publish(
     publish(gateway, admin, Options(options), body).await
 }
 
+/// The condition is in the path for the same reason.
+pub(super) async fn publish_after(
+    gateway: Shared,
+    admin: Admin,
+    Segment(last): Segment,
+    options: Options<PublishOptions>,
+    body: Body,
+) -> Answer {
+    let last =
+        (last.parse()).map_err(|_| HttpError::bad_request("the path must end in a number"))?;
+    send_publish(gateway, admin, options, body, Some(last)).await
+}
+
 pub(super) async fn publish(
+    gateway: Shared,
+    admin: Admin,
+    options: Options<PublishOptions>,
+    body: Body,
+) -> Answer {
+    send_publish(gateway, admin, options, body, None).await
+}
+
+async fn send_publish(
     State(gateway): Shared,
     Admin(caller): Admin,
     Options(options): Options<PublishOptions>,
     body: Body,
+    after: Option<u64>,
 ) -> Answer {
     let module = read_body(body, MODULE_BYTES_MAX).await?.into();
     let consent = options.allow_data_loss.split_terminator(',');
@@ -76,7 +99,11 @@ pub(super) async fn publish(
         allow_data_loss: false,
         dry_run: options.dry_run,
     };
-    let action = Action::PublishWithConsent(publish, consent.map(String::from).collect());
+    let consent = consent.map(String::from).collect();
+    let action = match after {
+        Some(last) => Action::PublishAfter(publish, consent, last),
+        None => Action::PublishWithConsent(publish, consent),
+    };
     let mut session = gateway.pool.take(&caller, None).await?;
     let id = session.next_request();
     let outcome = session.request(action, Api::PUBLISH_PATIENCE).await;

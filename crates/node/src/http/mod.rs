@@ -142,6 +142,7 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/admin/logs", get(admin::logs))
         .route("/v1/admin/publish", post(admin::publish))
         .route("/v1/admin/publish/dry-run", post(admin::try_publish))
+        .route("/v1/admin/publish/after/{last}", post(admin::publish_after))
         .route("/v1/admin/import", post(edits::import))
         .route("/v1/admin/found", post(founding::found))
         .route("/health", get(health::health).options(health::health))

@@ -278,7 +278,9 @@ impl Simulation {
                         step,
                     }
                 }
-                Action::Publish(publish) | Action::PublishWithConsent(publish, _) => {
+                Action::Publish(publish)
+                | Action::PublishWithConsent(publish, _)
+                | Action::PublishAfter(publish, ..) => {
                     let is_it =
                         |edition: &Edition| native_module(edition.module()) == publish.module;
                     Ask::Publish(Edition::ALL.into_iter().find(is_it).expect("an edition"))
