@@ -53,7 +53,7 @@ impl<D: Disk> Background<D> {
         config: Config,
         checks: Checks,
         extents: Extents,
-        saved: Option<Saved>,
+        saved: Vec<Saved>,
     ) -> Self {
         Background {
             directory,
@@ -61,7 +61,7 @@ impl<D: Disk> Background<D> {
             checks,
             extents,
             scrub: Scrub::default(),
-            saved: Vec::from_iter(saved),
+            saved,
             unfinished: None,
             unverified: None,
             wanted_segment: None,

@@ -76,6 +76,8 @@ pub struct Recovered {
     /// The last [`Job::Committed`], if it came after that.
     pub committed: Option<Position>,
     pub checkpoint: Option<Checkpoint>,
+    /// The one before it, if that reads back and the log goes on from it.
+    pub older_checkpoint: Option<Checkpoint>,
     /// The position just before the first of `entries`.
     pub base: Position,
     /// Without their data, which [`Job::Read`] fetches.

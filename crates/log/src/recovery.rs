@@ -14,7 +14,9 @@ use crate::index::Index;
 use crate::log::{Active, Content};
 use crate::replay::Replay;
 use crate::scrub::Extent;
-use crate::{Background, Checks, Config, Disk, Error, Log, Piece, Position, Recovered, Storage};
+use crate::{
+    Background, Checkpoint, Checks, Config, Disk, Error, Log, Piece, Position, Recovered, Storage,
+};
 use crate::{segment, synced_end};
 
 pub(crate) fn recover<D: Disk>(
@@ -71,6 +73,11 @@ pub(crate) fn recover<D: Disk>(
     };
     stranded.retain(|piece| index.last() < piece.last().min(lost_through));
 
+    let older = match &checkpoint {
+        Some(newest) => older_checkpoint(&directory, checks, newest, &index)?,
+        None => None,
+    };
+
     let as_piece = |piece: &Index| Piece {
         base: piece.base(),
         entries: piece.positions(),
@@ -79,6 +86,7 @@ pub(crate) fn recover<D: Disk>(
         metadata: replay.metadata.as_deref().map(Bytes::copy_from_slice),
         committed: replay.committed,
         checkpoint,
+        older_checkpoint: older.as_ref().map(|saved| saved.checkpoint.clone()),
         base: index.base(),
         entries: index.positions(),
         lost_through,
@@ -117,6 +125,7 @@ pub(crate) fn recover<D: Disk>(
     for extent in unsealed.into_iter().filter(|_| !is_log_damaged) {
         segment::seal(&directory, extent)?;
     }
+    let saved = Vec::from_iter(older.into_iter().chain(saved));
     Ok(Storage {
         background: Background::new(directory, config, checks, log.extents.clone(), saved),
         log,
@@ -200,6 +209,29 @@ fn forget_failed_writes<D: Disk>(directory: &Directory<D>, segment: u64) -> Resu
     file.sync()?;
     file.forget_cached();
     Ok(())
+}
+
+/// Only readers of the world's past need it, so one that cannot be read is left to be pruned.
+fn older_checkpoint<D: Disk>(
+    directory: &Directory<D>,
+    checks: Checks,
+    newest: &Checkpoint,
+    log: &Index,
+) -> Result<Option<Saved>, Error> {
+    let useful = log.base().index..newest.position.index;
+    let mut indexes = directory.numbered(checkpoint::PREFIX)?.into_iter();
+    let world = checks.world_of_checkpoint;
+    Ok(indexes
+        .rfind(|index| useful.contains(index))
+        .and_then(|index| {
+            let file = directory.open(&checkpoint::name(index)).ok()?;
+            let saved = Saved::verify(&file, checks).ok()?;
+            let Checkpoint {
+                position, metadata, ..
+            } = &saved.checkpoint;
+            let is_ours = position.index == index && world(metadata) == world(&newest.metadata);
+            (is_ours && log.holds(*position)).then_some(saved)
+        }))
 }
 
 fn newest_checkpoint<D: Disk>(

@@ -30,7 +30,7 @@ const COMMIT_GROUP_BYTES: u64 = 45;
 
 pub(super) struct Checkpoints {
     newest: Option<Checkpoint>,
-    /// The one before, unless that is damaged or was superseded in an earlier run. It may be pruned.
+    /// The one before, unless that is damaged. It may be pruned.
     previous: Option<Checkpoint>,
     is_newest_damaged: bool,
     /// How often that has happened.
@@ -72,10 +72,10 @@ enum Source {
 }
 
 impl Checkpoints {
-    pub fn new(newest: Option<Checkpoint>) -> Self {
+    pub fn new(newest: Option<Checkpoint>, previous: Option<Checkpoint>) -> Self {
         Self {
             newest,
-            previous: None,
+            previous,
             is_newest_damaged: false,
             withdrawn: 0,
             writing: None,

@@ -144,7 +144,7 @@ impl Voter {
         }
         let store = Store::open(cx, id, &disk)?;
         let repairs = Repairs::new(cx, &disk);
-        let checkpoints = Checkpoints::new(disk.checkpoint);
+        let checkpoints = Checkpoints::new(disk.checkpoint, disk.older_checkpoint);
         let mut release = Release::default();
         // A checkpoint holds only what committed, so it can load while the restart rule runs.
         let loader = checkpoints
