@@ -94,9 +94,16 @@ impl<R: Read> Reader<R> {
     /// when the file has grown.
     #[inline]
     pub fn advance(&mut self) -> Result<bool, BackupError> {
+        self.advance_after(|_, _| {})
+    }
+
+    /// Like [`Reader::advance`], but first gives `look` the world and bytes that start with the record.
+    #[inline]
+    pub fn advance_after(&mut self, look: impl FnOnce(&World, &[u8])) -> Result<bool, BackupError> {
         if !self.find_record()? {
             return Ok(false);
         }
+        look(&self.world, self.frames.payload(self.records.clone()));
         let mut records = worldkeep_schema::Reader::new(self.frames.payload(self.records.clone()));
         self.world.apply_next(&mut records, &mut self.applied)?;
         self.records.start = self.records.end - records.rest().len();

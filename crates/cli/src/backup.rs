@@ -17,8 +17,8 @@ use crate::terminal::{progress, stop_flag};
 
 const FLUSH_PERIOD: Duration = Duration::from_millis(50);
 const SYNC_PERIOD: Duration = Duration::from_secs(1);
-/// How long a backup that must catch up waits for a cluster that sends it nothing.
-pub const SILENCE_MAX: Duration = Duration::from_secs(30);
+/// How long a command that must catch up waits without getting nearer.
+const STALL_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Args)]
 pub struct Backup {
@@ -41,22 +41,37 @@ struct Transfer {
     keep_history: bool,
     is_caught_up: bool,
     bytes: usize,
-    heard_at: Instant,
     synced_at: Instant,
 }
 
 /// Follows the world of the node whose file this is.
-pub fn follow(config: &Path, from_oldest_checkpoint: bool) -> Result<Follower> {
+pub fn follow(config: &Path, is_past_wanted: bool) -> Result<Follower> {
     let config = load_config(config).context("--config must name a node's file")?;
     start_logging(&Log {
         level: "warn".to_owned(),
         ..Log::default()
     })?;
     let mut follower = worldkeep_node::follow(&config)?;
-    if from_oldest_checkpoint {
-        follower.start_from_oldest_checkpoint();
+    if is_past_wanted {
+        follower.want_past();
     }
     Ok(follower)
+}
+
+/// Like [`Follower::next`], but it fails once catching up has stalled.
+pub fn next_followed(follower: &mut Follower, patience: Duration) -> Result<Option<Followed>> {
+    ensure!(
+        follower.stalled_for() < STALL_MAX,
+        "got no nearer to catching up for {} s, while waiting for {}",
+        STALL_MAX.as_secs(),
+        obstacle(follower)
+    );
+    Ok(follower.next(patience)?)
+}
+
+fn obstacle(follower: &Follower) -> String {
+    let usual = "the log, as far as two voters say that it reaches";
+    follower.waiting_for().unwrap_or(usual.to_owned())
 }
 
 impl Backup {
@@ -74,7 +89,6 @@ impl Backup {
             keep_history: self.keep_history,
             is_caught_up: false,
             bytes: 0,
-            heard_at: Instant::now(),
             synced_at: Instant::now(),
         };
         let result = self.record(&mut transfer, &stop);
@@ -116,6 +130,7 @@ impl Backup {
             transfer.start_file().context("cannot write the backup")?;
         }
         if self.follow {
+            transfer.follower.want_past();
             while !stop.load(Ordering::Relaxed) {
                 transfer.turn()?;
             }
@@ -130,7 +145,7 @@ impl Transfer {
     /// Takes in all that was confirmed before this call.
     fn catch_up(&mut self, stop: Option<&AtomicBool>) -> Result<()> {
         self.follower.catch_up();
-        (self.is_caught_up, self.heard_at) = (false, Instant::now());
+        self.is_caught_up = false;
         while !self.is_caught_up {
             let is_stopped = stop.is_some_and(|stop| stop.load(Ordering::Relaxed));
             ensure!(
@@ -138,12 +153,6 @@ impl Transfer {
                 "stopped before it had caught up with the world"
             );
             self.turn()?;
-            ensure!(
-                self.heard_at.elapsed() < SILENCE_MAX,
-                "nothing came from the cluster for {} s, while waiting for {}",
-                SILENCE_MAX.as_secs(),
-                self.obstacle()
-            );
         }
         Ok(())
     }
@@ -152,10 +161,9 @@ impl Transfer {
         let (end, was_caught_up) = (Instant::now() + FLUSH_PERIOD, self.is_caught_up);
         while self.is_caught_up == was_caught_up
             && let Some(left) = end.checked_duration_since(Instant::now())
-            && let Some(followed) = self.follower.next(left)?
+            && let Some(followed) = next_followed(&mut self.follower, left)?
         {
             self.take(followed).context("cannot record the backup")?;
-            self.heard_at = Instant::now();
         }
         let recorder = self.recording.recorder();
         if self.synced_at.elapsed() < SYNC_PERIOD {
@@ -167,15 +175,10 @@ impl Transfer {
             let mebibytes = self.bytes as f64 / f64::from(1 << 20);
             progress(&format!(
                 "{mebibytes:.1} MiB so far; waiting for {}",
-                self.obstacle()
+                obstacle(&self.follower)
             ));
         }
         Ok(())
-    }
-
-    fn obstacle(&self) -> String {
-        let usual = "the log, as far as two voters say that it reaches";
-        self.follower.waiting_for().unwrap_or(usual.to_owned())
     }
 
     fn take(&mut self, followed: Followed) -> Result<(), BackupError> {

@@ -109,12 +109,18 @@ impl Replica {
         }
     }
 
-    /// Makes a new edge load the oldest checkpoint that a voter holds, and all the log since.
-    pub fn start_from_oldest_checkpoint(&mut self) {
+    /// From now on, an edge loads an image only if no voter can send the log that it needs, and
+    /// then the oldest that is of use. So a new one starts from the oldest that a voter holds.
+    pub fn want_past(&mut self) {
         let Node::Edge(edge) = &mut self.node else {
             panic!("a voter starts from its own disk");
         };
-        edge.start_from_oldest_checkpoint(&mut self.cx);
+        edge.want_past();
+    }
+
+    /// Whether an edge that is to catch up has yet to hear from two voters how far their logs reach.
+    pub fn lacks_answers(&self) -> bool {
+        matches!(&self.node, Node::Edge(edge) if edge.lacks_answers())
     }
 
     /// Makes an edge emit an [`Effect::Reply`] with this token once it has released every entry

@@ -13,6 +13,9 @@ use worldkeep_net::{Established, LinkSettings, Links, Mailbox};
 use crate::start::cluster_config;
 use crate::{NodeError, clock};
 
+/// A longer time between two turns was the caller's, or a pause of the process.
+const TURN_MAX: Duration = Duration::from_secs(1);
+
 /// The next piece of a world's history.
 #[derive(Clone, Debug)]
 pub enum Followed {
@@ -32,6 +35,9 @@ pub struct Follower {
     established: Arc<Mailbox<Established>>,
     /// What the caller has yet to take. It is bounded, since marks are answered only when reached.
     pending: VecDeque<Effect>,
+    /// Set while it catches up: how long it has got no nearer to that.
+    stalled_for: Option<Duration>,
+    turned_at: Instant,
 }
 
 /// Starts to follow the voters in `config`, which may be any node's. It listens on nothing.
@@ -55,18 +61,27 @@ pub fn follow(config: &NodeConfig) -> Result<Follower, NodeError> {
         ready: Events::with_capacity(64),
         established,
         pending: VecDeque::new(),
+        stalled_for: None,
+        turned_at: Instant::now(),
     })
 }
 
 impl Follower {
-    /// Makes the first image the oldest that a voter holds. It must come before the first `next`.
-    pub fn start_from_oldest_checkpoint(&mut self) {
-        self.replica.start_from_oldest_checkpoint();
+    /// From now on it skips only what no voter can send, so a first image is the oldest there is.
+    pub fn want_past(&mut self) {
+        self.replica.want_past();
     }
 
     /// [`Followed::CaughtUp`] will come after every commit that was confirmed before this call.
     pub fn catch_up(&mut self) {
         self.replica.catch_up(0);
+        self.stalled_for = Some(Duration::ZERO);
+    }
+
+    /// How long it has been catching up without progress. Batches are none until the voters have
+    /// said where they are to end.
+    pub fn stalled_for(&self) -> Duration {
+        self.stalled_for.unwrap_or_default()
     }
 
     /// `None` if nothing came within `patience`.
@@ -74,9 +89,9 @@ impl Follower {
         let deadline = Instant::now() + patience;
         loop {
             match self.pending.pop_front() {
-                Some(Effect::Restore(step)) => return Ok(Some(Followed::Image(step))),
-                Some(Effect::Durable(batch)) => return Ok(Some(Followed::Batch(batch))),
-                Some(Effect::Reply { .. }) => return Ok(Some(Followed::CaughtUp)),
+                Some(Effect::Restore(step)) => return Ok(Some(self.note(Followed::Image(step)))),
+                Some(Effect::Durable(batch)) => return Ok(Some(self.note(Followed::Batch(batch)))),
+                Some(Effect::Reply { .. }) => return Ok(Some(self.note(Followed::CaughtUp))),
                 Some(Effect::Mark(mark)) => self.replica.handle(clock::now(), Event::Reached(mark)),
                 Some(Effect::Fatal(fatal)) => return Err(fatal.into()),
                 Some(_) => {}
@@ -86,9 +101,20 @@ impl Follower {
         }
     }
 
+    fn note(&mut self, followed: Followed) -> Followed {
+        self.stalled_for = match followed {
+            Followed::CaughtUp => None,
+            Followed::Batch(_) if self.replica.lacks_answers() => self.stalled_for,
+            _ => self.stalled_for.and(Some(Duration::ZERO)),
+        };
+        followed
+    }
+
     /// What keeps this from being current, in words for an operator.
     pub fn waiting_for(&self) -> Option<String> {
-        self.replica.status().waiting_for
+        let answers = "two voters to say how far their logs reach; can this machine reach them?";
+        let lacking = || self.replica.lacks_answers().then(|| answers.to_owned());
+        self.replica.status().waiting_for.or_else(lacking)
     }
 
     fn turn(&mut self, deadline: Instant) {
@@ -102,6 +128,8 @@ impl Follower {
             }
         }
         let now = Instant::now();
+        let took = now - std::mem::replace(&mut self.turned_at, now);
+        self.stalled_for = self.stalled_for.map(|time| time + took.min(TURN_MAX));
         let timeout = self
             .links
             .flush(now)

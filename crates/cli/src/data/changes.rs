@@ -1,23 +1,21 @@
 //! `worldkeep changes`: one line of JSON for each commit.
 
-use std::collections::BTreeMap;
+mod selection;
+
 use std::io::{self, BufWriter, Write};
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use serde_json::{Map, Value as Json, json};
 use worldkeep_auth::admin_identity;
 use worldkeep_protocol::HistoryMark;
-use worldkeep_schema::{
-    Codec, Offset, Outcome, Reader, RowLayout, Schema, TableDef, TableId, Type, Value,
-};
+use worldkeep_schema::{Codec, Offset, Outcome, Reader, Schema, TableId};
 use worldkeep_state::{Applied, Published, Receipt, World};
 
 use super::replay::{Replay, Source, Step};
-use super::table_named;
 use crate::terminal::{printable_line, progress, stop_flag, unless_unread};
+use selection::{Request, Selection};
 
 #[derive(Args)]
 pub struct Changes {
@@ -39,21 +37,6 @@ pub struct Changes {
     source: Source,
 }
 
-/// What is to be shown under one schema.
-struct Wanted {
-    schema: Arc<Schema>,
-    tables: BTreeMap<TableId, Shown>,
-    /// Why nothing is, unless an earlier schema had it.
-    problem: Option<anyhow::Error>,
-}
-
-struct Shown {
-    name: String,
-    row_type: Type,
-    layout: RowLayout,
-    key: Option<Vec<u8>>,
-}
-
 impl Changes {
     pub fn run(self) -> Result<()> {
         let mut replay = self.source.open(true)?;
@@ -71,35 +54,55 @@ impl Changes {
         );
         progress(&format!("the oldest start is --after {oldest}"));
         let stop = stop_flag()?;
-        let mut wanted = self.wanted(replay.world().schema(), None);
-        let mut unchecked = (self.term).map(|term| HistoryMark {
+        let request = Request {
+            table: self.table.as_deref(),
+            key: self.key.as_deref(),
+        };
+        let mut selection = Selection::new(request, replay.world().schema());
+        let mut unproven = (self.term).map(|term| HistoryMark {
             term,
             offset: after,
         });
+        let (mut is_abandoned, mut is_cut_short) = (false, false);
         loop {
             let offset = replay.world().offset();
-            if let Some(mark) = unchecked.take_if(|_| offset >= after) {
-                ensure!(
-                    replay.world().has_passed(mark) != Some(false),
-                    "offset {after} of term {} is not in this world's past, as after a restore or a rollback",
-                    mark.term
-                );
+            if offset == after {
+                unproven.take_if(|mark| replay.world().has_passed(*mark) != Some(false));
             }
             if stop.load(Ordering::Relaxed) {
                 ensure!(self.follow, "stopped after offset {offset}");
                 break;
             }
-            match replay.step()? {
+            let mut old_rows = None;
+            let step = replay.step_with(|world| {
+                old_rows = (offset >= after).then(|| selection.copy_rows(world));
+            })?;
+            let (world, applied) = (replay.world(), replay.applied());
+            match step {
                 Step::Record => {
-                    let (world, applied) = (replay.world(), replay.applied());
-                    let earlier = Arc::clone(&wanted.schema);
-                    if let Some(published) = &applied.published {
-                        wanted = self.wanted(world.schema(), Some((wanted, published)));
+                    let is_shown = applied.offset > Some(after);
+                    // Its term may have begun after its commit, but not after the next one.
+                    if is_shown {
+                        refuse(unproven)?;
                     }
-                    if applied.offset > Some(after)
-                        && let Some(line) = wanted.line(world, applied, &earlier)
-                    {
-                        writeln!(out, "{}", printable_line(&line.to_string()))?;
+                    if let Some(published) = &applied.published {
+                        let next = selection.after_publish(world, is_shown)?;
+                        if let Some(old_rows) = &old_rows {
+                            let line = publish_json(world, applied, published, selection.schema());
+                            let changes = next.changes_since(
+                                (&selection, old_rows),
+                                world,
+                                applied,
+                                published,
+                            );
+                            write_line(out, &line, changes)?;
+                        }
+                        selection = next;
+                    } else if is_shown {
+                        let mut changes = selection.changes(applied).peekable();
+                        if changes.peek().is_some() {
+                            write_line(out, &commit_json(world, applied), changes)?;
+                        }
                     }
                 }
                 Step::Gap(gap) => {
@@ -108,130 +111,88 @@ impl Changes {
                         resumes <= last,
                         "the changes after offset {last} are missing; the next start is --after {resumes}"
                     );
-                    wanted = self.wanted(replay.world().schema(), None);
-                }
-                step @ (Step::Current | Step::End) => {
-                    let is_end = matches!(step, Step::End);
-                    // A backup that is still being written may not have got that far yet.
-                    let may_come = self.follow && !is_end && matches!(replay, Replay::Backup(_));
-                    if offset < after && !may_come {
-                        bail!("there is no offset {after}; the latest is {offset}");
+                    if gap.after < after {
+                        selection = Selection::new(request, world.schema());
                     }
-                    wanted.problem.take().map_or(Ok(()), Err)?;
+                }
+                Step::Current | Step::End => {
+                    is_cut_short = is_abandoned && matches!(step, Step::Current);
+                    let is_end = is_cut_short || matches!(step, Step::End) || !self.follow;
+                    // A backup that is still being written may not have got that far yet.
+                    if is_end || matches!(replay, Replay::Live(_)) {
+                        ensure!(
+                            offset >= after,
+                            "there is no offset {after}; the latest is {offset}"
+                        );
+                        unproven.take_if(|mark| world.has_passed(*mark) != Some(false));
+                        refuse(unproven)?;
+                    }
+                    selection.check()?;
                     out.flush()?;
-                    if is_end || !self.follow {
+                    if is_end {
                         break;
                     }
+                    is_abandoned = replay.is_abandoned();
                 }
             }
         }
         let mark = replay.world().history_mark();
-        if mark.offset >= after {
+        if mark.offset >= after && unproven.is_none() {
             out.flush()?;
             progress(&format!(
                 "to go on: --after {} --term {}",
                 mark.offset, mark.term
             ));
         }
+        ensure!(
+            !is_cut_short,
+            "nothing writes the backup any more, and it was cut short after offset {}",
+            mark.offset
+        );
         Ok(())
     }
-
-    /// A table that was being shown is followed through a change of its name.
-    fn wanted(&self, schema: &Arc<Schema>, before: Option<(Wanted, &Published)>) -> Wanted {
-        let chosen = match &self.table {
-            None => Ok(Vec::from_iter(&schema.tables)),
-            Some(name) => {
-                let renamed = before.as_ref().and_then(|(wanted, published)| {
-                    let id = wanted.tables.keys().next()?;
-                    schema
-                        .table(*id)
-                        .filter(|_| !published.dropped.contains(id))
-                });
-                let table = table_named(schema, name).or_else(|error| renamed.ok_or(error));
-                table.map(|table| vec![table])
-            }
-        };
-        let show = |table: &TableDef| {
-            let key = self.key.as_ref().map(|text| encode_key(table, text));
-            let shown = Shown {
-                name: table.name.clone(),
-                row_type: table.row_type(),
-                layout: table.layout(),
-                key: key.transpose()?,
-            };
-            Ok((table.id, shown))
-        };
-        let has_table = chosen.is_ok();
-        let tables = chosen.and_then(|chosen| chosen.into_iter().map(show).collect());
-        let (tables, problem) = match (tables, before.map(|(wanted, _)| wanted.problem)) {
-            (Ok(tables), _) => (tables, None),
-            (Err(_), Some(earlier)) if earlier.is_none() || !has_table => {
-                (BTreeMap::new(), earlier)
-            }
-            (Err(problem), _) => (BTreeMap::new(), Some(problem)),
-        };
-        let schema = Arc::clone(schema);
-        Wanted {
-            schema,
-            tables,
-            problem,
-        }
-    }
 }
 
-fn encode_key(table: &TableDef, text: &str) -> Result<Vec<u8>> {
-    let columns = (table.key.iter()).map(|&column| table.columns[usize::from(column)].clone());
-    let ty = match &Vec::from_iter(columns)[..] {
-        [] => bail!("`{}` holds events, which have no key", table.name),
-        [only] => only.ty.clone(),
-        several => Type::structure("", several.to_vec()),
+fn refuse(unproven: Option<HistoryMark>) -> Result<()> {
+    if let Some(HistoryMark { term, offset }) = unproven {
+        bail!(
+            "offset {offset} of term {term} is not in this world's past, as after a restore or a rollback; \
+             start afresh from an export"
+        );
+    }
+    Ok(())
+}
+
+/// Adds `changes` to the object `commit` one at a time, since a publish may have millions.
+fn write_line(
+    out: &mut impl Write,
+    commit: &Json,
+    changes: impl Iterator<Item = Json>,
+) -> io::Result<()> {
+    let commit = printable_line(&commit.to_string());
+    let fields = commit.strip_suffix('}').expect("it is an object");
+    write!(out, "{fields},\"changes\":[")?;
+    for (number, change) in changes.enumerate() {
+        let comma = if number == 0 { "" } else { "," };
+        write!(out, "{comma}{}", printable_line(&change.to_string()))?;
+    }
+    writeln!(out, "]}}")
+}
+
+fn publish_json(world: &World, applied: &Applied, published: &Published, earlier: &Schema) -> Json {
+    let names = |ids: &[TableId], schema: &Schema| -> Json {
+        let tables = ids.iter().filter_map(|&id| schema.table(id));
+        tables.map(|table| table.name.clone()).collect()
     };
-    // Text needs no quotes, so the plain reading comes first.
-    let value = Value::from_json(&text.into(), &ty).or_else(|plain| {
-        let json = worldkeep_admin::read_json(text.as_bytes()).map_err(|_| plain)?;
-        Value::from_json(&json, &ty)
+    let renamed = earlier.tables.iter().filter_map(|old| {
+        let new = world.schema().table(old.id)?;
+        (new.name != old.name).then(|| (old.name.clone(), json!(new.name)))
     });
-    let mut key = Vec::new();
-    let value = value.with_context(|| format!("not a key of `{}`", table.name))?;
-    value.write(&ty, &mut key)?;
-    Ok(key)
-}
-
-impl Wanted {
-    /// `None` if the commit has nothing to show. A publish always has.
-    fn line(&self, world: &World, applied: &Applied, earlier: &Schema) -> Option<Json> {
-        let changes = Vec::from_iter(applied.changes().filter_map(|change| {
-            let table = self.tables.get(&change.table)?;
-            let row = change.new.or(change.old)?;
-            let json = |row: Option<&[u8]>| row.map(|row| table.row_type.json_of(row));
-            (table.key.as_ref().is_none_or(|key| table.layout.has_key(row, key))).then(|| {
-                json!({ "table": table.name, "before": json(change.old), "after": json(change.new) })
-            })
-        }).chain(applied.events().filter_map(|(id, row)| {
-            let table = self.tables.get(&id)?;
-            Some(json!({ "table": table.name, "event": table.row_type.json_of(row) }))
-        })));
-        if changes.is_empty() && applied.published.is_none() {
-            return None;
-        }
-        let mut line = commit_json(world, applied);
-        if let Some(published) = &applied.published {
-            let names = |ids: &[TableId], schema: &Schema| -> Json {
-                let tables = ids.iter().filter_map(|&id| schema.table(id));
-                tables.map(|table| table.name.clone()).collect()
-            };
-            let renamed = earlier.tables.iter().filter_map(|old| {
-                let new = self.schema.table(old.id)?;
-                (new.name != old.name && !published.dropped.contains(&old.id))
-                    .then(|| (old.name.clone(), json!(new.name)))
-            });
-            line["rewritten"] = names(&published.rewritten, &self.schema);
-            line["dropped"] = names(&published.dropped, earlier);
-            line["renamed"] = Map::from_iter(renamed).into();
-        }
-        line["changes"] = changes.into();
-        Some(line)
-    }
+    let mut line = commit_json(world, applied);
+    line["rewritten"] = names(&published.rewritten, world.schema());
+    line["dropped"] = names(&published.dropped, earlier);
+    line["renamed"] = Map::from_iter(renamed).into();
+    line
 }
 
 /// When the latest commit was made, by what and by whom.

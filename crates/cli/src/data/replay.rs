@@ -3,17 +3,17 @@
 use std::fs::File;
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Args;
-use worldkeep_backup::{BackupError, Gap, Reader};
+use worldkeep_backup::{BackupError, Gap, Reader, Recorder};
 use worldkeep_cluster::{DurableBatch, Restore as ImageStep};
 use worldkeep_node::{Followed, Follower};
 use worldkeep_schema::WorldId;
-use worldkeep_state::{Applied, ImageLoader, World};
+use worldkeep_state::{Applied, Cause, ImageLoader, World};
 
-use crate::backup::{SILENCE_MAX, follow};
+use crate::backup::{follow, next_followed};
 use crate::target::NodeFile;
 
 const POLL_PERIOD: Duration = Duration::from_millis(50);
@@ -30,7 +30,8 @@ pub struct Source {
 
 pub enum Replay {
     Live(Box<Live>),
-    Backup(Box<Reader<BufReader<File>>>),
+    /// With its file, whose lock shows whether it is still being written.
+    Backup(Box<Reader<BufReader<File>>>, File),
 }
 
 pub enum Step {
@@ -67,10 +68,12 @@ impl Source {
 
 impl Replay {
     pub fn of_backup(path: &Path) -> Result<Replay> {
-        let file = File::open(path).map_err(BackupError::from);
-        let reader = file.and_then(|file| Reader::new(BufReader::new(file)));
-        let reader = reader.with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Replay::Backup(Box::new(reader)))
+        let open = || -> Result<Replay, BackupError> {
+            let file = File::open(path)?;
+            let reader = Reader::new(BufReader::new(file.try_clone()?))?;
+            Ok(Replay::Backup(Box::new(reader), file))
+        };
+        open().with_context(|| format!("cannot read {}", path.display()))
     }
 
     pub fn of_world(config: &Path, is_past_wanted: bool) -> Result<Replay> {
@@ -98,30 +101,46 @@ impl Replay {
     pub fn world_id(&self) -> WorldId {
         match self {
             Replay::Live(live) => live.world_id,
-            Replay::Backup(reader) => reader.world_id(),
+            Replay::Backup(reader, _) => reader.world_id(),
         }
     }
 
     pub fn world(&self) -> &World {
         match self {
             Replay::Live(live) => &live.world,
-            Replay::Backup(reader) => reader.world(),
+            Replay::Backup(reader, _) => reader.world(),
         }
     }
 
     pub fn applied(&self) -> &Applied {
         match self {
             Replay::Live(live) => &live.applied,
-            Replay::Backup(reader) => reader.applied(),
+            Replay::Backup(reader, _) => reader.applied(),
         }
     }
 
+    /// Whether it is of a backup whose recorder has gone without marking its end. One more step may
+    /// still find what that wrote last.
+    pub fn is_abandoned(&self) -> bool {
+        matches!(self, Replay::Backup(reader, file) if !reader.is_finished() && !Recorder::is_writing(file))
+    }
+
     pub fn step(&mut self) -> Result<Step> {
-        let reader = match self {
-            Replay::Live(live) => return live.step(),
-            Replay::Backup(reader) => reader,
+        self.step_with(|_| {})
+    }
+
+    /// If the step is a publish, `before_publish` is first given the world as it was.
+    pub fn step_with(&mut self, before_publish: impl FnOnce(&World)) -> Result<Step> {
+        let look = |world: &World, record: &[u8]| {
+            if world.has_staged() && matches!(world.next_cause(record), Ok(Cause::Publish { .. })) {
+                before_publish(world);
+            }
         };
-        Ok(match reader.advance() {
+        let reader = match self {
+            Replay::Live(live) => return live.step(look),
+            Replay::Backup(reader, _) => reader,
+        };
+        Ok(match reader.advance_after(look) {
             Ok(true) => Step::Record,
             Ok(false) if reader.is_finished() => Step::End,
             Ok(false) => {
@@ -135,11 +154,12 @@ impl Replay {
 }
 
 impl Live {
-    fn step(&mut self) -> Result<Step> {
+    fn step(&mut self, look: impl FnOnce(&World, &[u8])) -> Result<Step> {
         loop {
             if let Some((batch, done)) = &mut self.batch
                 && let rest @ [_, ..] = &batch.records()[*done..]
             {
+                look(&self.world, rest);
                 let mut records = worldkeep_schema::Reader::new(rest);
                 self.world.apply_next(&mut records, &mut self.applied)?;
                 *done += rest.len() - records.rest().len();
@@ -168,18 +188,11 @@ impl Live {
 
     /// `None` only once it has caught up.
     fn hear(&mut self) -> Result<Option<Followed>> {
-        let start = Instant::now();
         loop {
-            let followed = self.follower.next(POLL_PERIOD)?;
+            let followed = next_followed(&mut self.follower, POLL_PERIOD)?;
             if followed.is_some() || self.is_caught_up {
                 return Ok(followed);
             }
-            ensure!(
-                start.elapsed() < SILENCE_MAX,
-                "nothing came from the cluster for {} s, while waiting for {}",
-                SILENCE_MAX.as_secs(),
-                self.follower.waiting_for().unwrap_or("its log".into())
-            );
         }
     }
 

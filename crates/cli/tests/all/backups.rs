@@ -2,9 +2,11 @@
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use serde_json::json;
 use worldkeep_admin::LocalCluster;
+use worldkeep_node::Followed;
 
 use crate::load::{Load, TILL};
 use crate::memory::hide_secrets;
@@ -365,4 +367,30 @@ fn a_held_restore_takes_one_copy_in_the_command_and_no_more_than_the_world_on_a_
         peak < 2 * file_bytes && on_voter < world_bytes + file_bytes / 2,
         "{figures}"
     );
+}
+
+#[test]
+fn batches_are_no_progress_for_a_follower_that_reaches_only_one_voter() {
+    let world = World::start(options());
+    let file = world.cluster.node_directory(0).join("node.toml");
+    let mut config = worldkeep_config::NodeConfig::load(&file).unwrap();
+    let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    for voter in &mut config.peers.voters[1..] {
+        voter.address = mute.local_addr().unwrap().to_string();
+    }
+    let mut follower = worldkeep_node::follow(&config).unwrap();
+    follower.catch_up();
+    let (mut batches, mut stalled_for) = (0, Duration::ZERO);
+    while batches < 20 {
+        world.cluster.admin(0).call("buy", json!([TILL])).unwrap();
+        match follower.next(Duration::from_millis(50)).unwrap() {
+            Some(Followed::Batch(_)) => {
+                assert!(follower.stalled_for() >= stalled_for);
+                (batches, stalled_for) = (batches + 1, follower.stalled_for());
+            }
+            Some(Followed::Image(_)) => stalled_for = Duration::ZERO,
+            other => assert!(other.is_none()),
+        }
+    }
+    assert!(stalled_for > Duration::ZERO);
 }

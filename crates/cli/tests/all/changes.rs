@@ -1,5 +1,6 @@
 //! `worldkeep changes`.
 
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
@@ -157,4 +158,109 @@ fn a_growing_backup_is_followed_until_it_ends() {
     }
     signal(&recorder, "INT");
     assert!(lines.next().is_none() && feed.0.wait().unwrap().success());
+}
+
+#[test]
+fn a_feed_from_a_backup_fails_once_its_recorder_is_killed() {
+    let world = guild::start();
+    let (_directory, file) = backup_place();
+    let recorder = follow(&world, &file);
+    let mut command = program(&["changes", "--backup", &file, "--follow"]);
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut feed = EndOnDrop(command.spawn().unwrap());
+    let mut lines = BufReader::new(feed.0.stdout.take().unwrap()).lines();
+    let offset = call(&world, "ann", "forge", json!([7]));
+    lines.next().unwrap().unwrap();
+    signal(&recorder, "KILL");
+    let status = eventually("its end", || feed.0.try_wait().unwrap());
+    let said = std::io::read_to_string(feed.0.stderr.take().unwrap()).unwrap();
+    let place = format!("to go on: --after {offset} --term");
+    assert!(
+        said.contains(&place) && said.contains("cut short"),
+        "{said}"
+    );
+    assert!(!status.success());
+}
+
+#[test]
+fn a_feed_goes_on_from_its_own_place_when_the_term_began_after_the_last_commit() {
+    let world = guild::start();
+    call(&world, "ann", "forge", json!([7]));
+    world.run(&["hand-over"]);
+    let said = following(&world, &["changes"]).output().unwrap().stderr;
+    let said = String::from_utf8(said).unwrap();
+    let (_, place) = said.split_once("to go on: ").unwrap();
+    let go_on = || json_lines(following(&world, &["changes"]).args(place.split_whitespace()));
+    assert_eq!(go_on().len(), 0);
+    let mut wrong = following(&world, &["changes", "--after", "2", "--term", "5"]);
+    fails(&mut wrong, "not in this world's past");
+    world.run(&["edit", "DELETE FROM item WHERE id = 1"]);
+    assert_eq!(go_on().len(), 1);
+}
+
+/// A world whose tables have gone from the `grid` module to `grid-next`, at offset 8.
+fn migrated_grid() -> World {
+    let modules = ["grid", "grid-next"].map(guild::build);
+    let world = World::without_module(options());
+    let publish = |module| world.cluster.admin(0).publish(module, Default::default());
+    publish(&modules[0]).unwrap();
+    for rows in [
+        "hero (id, gold) VALUES (1, 7), (2, 8), (3, 9)",
+        "slot (bag, pos, item) VALUES (1, 2, 'sword')",
+        "cell (x, y, item) VALUES (1, 2, 'sword'), (2, 1, 'stick')",
+        "badge (id, name) VALUES (1, 'first')",
+        "east (id) VALUES (1)",
+        "west (id) VALUES (2)",
+    ] {
+        world.run(&["edit", &format!("INSERT INTO {rows}")]);
+    }
+    publish(&modules[1]).unwrap();
+    world.run(&["edit", "DELETE FROM slot WHERE bag = 1"]);
+    world.run(&["edit", "UPDATE cell SET item = 'blunt' WHERE x = 1"]);
+    world.run(&["edit", "DELETE FROM cell WHERE x = 2"]);
+    world
+}
+
+fn changes_of(world: &World, arguments: &[&str]) -> Vec<Value> {
+    let lines = json_lines(following(world, &["changes"]).args(arguments));
+    (lines
+        .iter()
+        .flat_map(|line| line["changes"].as_array().unwrap().clone()))
+    .collect()
+}
+
+#[test]
+fn a_copy_that_is_kept_from_the_feed_is_true_after_a_migration() {
+    let world = migrated_grid();
+    // The order of a row's fields means nothing.
+    let sorted = |row: &Value| {
+        let mut row = row.clone();
+        row.sort_all_objects();
+        row.to_string()
+    };
+    for table in ["hero", "slot", "cell", "badge", "east"] {
+        let mut copy = BTreeSet::new();
+        for change in changes_of(&world, &[table]) {
+            let [before, after] = ["before", "after"].map(|it| sorted(&change[it]));
+            assert!(before == "null" || copy.remove(&before), "{change}");
+            assert!(after == "null" || copy.insert(after), "{change}");
+        }
+        let rows = json_lines(&mut following(&world, &["export", table, "--format=jsonl"]));
+        assert_eq!(copy, rows.iter().map(sorted).collect(), "{table}");
+    }
+}
+
+#[test]
+fn a_row_is_followed_to_a_new_form_of_its_key_or_the_feed_says_where_to_go_on() {
+    let world = migrated_grid();
+    let items = |arguments: &[&str]| -> Value {
+        let changes = changes_of(&world, arguments).into_iter();
+        (changes.map(|change| change["after"]["item"].clone())).collect()
+    };
+    let slot = items(&["slot", r#"{"bag": 1, "pos": 2}"#]);
+    assert_eq!(slot, json!(["sword", "sword", null]));
+    assert_eq!(items(&["cell", "[1, 2]"]), json!(["sword", "blunt"]));
+    assert_eq!(items(&["cell", "[2, 1]", "--after", "8"]), json!(["blunt"]));
+    let mut lost = following(&world, &["changes", "badge", "1"]);
+    fails(&mut lost, "the row's new key and --after 8");
 }

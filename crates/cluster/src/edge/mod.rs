@@ -2,6 +2,7 @@
 //! index from whichever node feeds it, and feeds other edges in turn.
 
 mod history;
+mod past;
 mod report;
 mod source;
 mod survey;
@@ -23,11 +24,12 @@ use crate::release::Release;
 use crate::roster::{Contacts, Roster};
 use crate::uptake::Reporter;
 use crate::voter::Clocks;
-use crate::wire::{self, Beacon, Message, Offer, Received};
+use crate::wire::{self, Beacon, Manifest, Message, Offer, Received};
 use crate::{
     CommandError, Config, EdgeId, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus,
 };
 use history::{Match, compare};
+use past::PastSearch;
 use survey::Survey;
 use upstream::Upstream;
 
@@ -39,8 +41,9 @@ pub(crate) struct Edge {
     voter_heard_at: Moment,
     upstream: Upstream,
     bootstrap: Option<Bootstrap>,
-    /// Set until the first image is loaded, if that is to be the oldest.
-    seeking_oldest: Option<Survey>,
+    /// Whether it is to skip as little of the world's history as it can.
+    wants_past: bool,
+    past_search: Option<PastSearch>,
     /// The token to reply with.
     catching_up: Option<(u64, Survey)>,
     log: Log,
@@ -75,7 +78,8 @@ impl Edge {
             voter_heard_at: cx.now,
             upstream: Upstream::new(id, relay_address),
             bootstrap: None,
-            seeking_oldest: None,
+            wants_past: false,
+            past_search: None,
             catching_up: None,
             log: Log::default(),
             release: Release::default(),
@@ -97,8 +101,12 @@ impl Edge {
         self.id
     }
 
-    pub fn start_from_oldest_checkpoint(&mut self, cx: &mut Context) {
-        self.seeking_oldest = Some(Survey::new(cx, self.release.boundary()));
+    pub fn want_past(&mut self) {
+        self.wants_past = true;
+    }
+
+    pub fn lacks_answers(&self) -> bool {
+        (self.catching_up.as_ref()).is_some_and(|(_, survey)| survey.confirmed_bound().is_none())
     }
 
     pub fn catch_up(&mut self, cx: &mut Context, token: u64) {
@@ -195,8 +203,9 @@ impl Edge {
             }
             (Peer::Voter(voter), Message::Extent(extent)) => {
                 let catching_up = self.catching_up.as_mut().map(|(_, survey)| survey);
-                for survey in self.seeking_oldest.iter_mut().chain(catching_up) {
-                    survey.answered(cx, voter, extent);
+                let searching = self.past_search.as_mut().map(|search| &mut search.survey);
+                for survey in searching.into_iter().chain(catching_up) {
+                    survey.answered(voter, extent);
                 }
             }
             (_, Message::Receipt(total)) => {
@@ -234,20 +243,30 @@ impl Edge {
         self.contacts.update(cx, Some(&roster), |_| true);
         self.roster = Some(roster);
         self.release.accompanied(cx, offer.beacon.alone_millis);
-        if self.bootstrap.is_some()
-            || self.seeking_oldest.is_some()
-            || !self.upstream.would_take(cx, voter, &offer)
-        {
-            return;
-        }
         let has_state = self.release.released().is_some();
         let end = self.log.end().index;
+        if self.bootstrap.is_some() || (self.wants_past && !has_state) {
+            return;
+        }
+        if let Some(search) = &mut self.past_search
+            && !matches!(compare(&self.log, offer.durable.0), Match::Differs)
+            && search.offered(cx, voter, &offer)
+        {
+            if !(self.upstream.source(voter.into())).is_some_and(|source| source.is_alive(cx)) {
+                self.upstream.follow(cx, voter.into(), end);
+            }
+            return;
+        }
+        if !self.upstream.would_take(cx, voter, &offer) {
+            return;
+        }
         // Loading an image interrupts the clients, so first see if another voter has the log.
         let search = match compare(&self.log, offer.durable.0) {
             _ if !has_state => Duration::ZERO,
             Match::Differs => return cx.stop(Fatal::HistoryChanged),
             // A voter that only lags stops being current within this time.
             Match::TooOldToTell => cx.tuning.contact_timeout,
+            _ if offer.base > end && self.wants_past => return self.search_past(cx),
             _ if offer.base > end => cx.tuning.election_timeout,
             Match::Same | Match::TooNewToTell => {
                 return self.upstream.follow(cx, voter.into(), end);
@@ -257,11 +276,43 @@ impl Edge {
             && !cx.setbacks.holds_back(cx, voter)
             && (!has_state || self.upstream.has_searched(cx, search))
         {
-            self.upstream.leave(cx);
-            self.bootstrap = Some(Bootstrap {
-                download: Download::new(cx, voter, manifest),
-                begun: false,
-            });
+            self.begin_download(cx, voter, manifest);
+        }
+    }
+
+    fn begin_download(&mut self, cx: &mut Context, voter: VoterId, manifest: Manifest) {
+        self.upstream.leave(cx);
+        // If the download fails, the checkpoint may be gone, so the search begins again.
+        self.past_search = None;
+        self.bootstrap = Some(Bootstrap {
+            download: Download::new(cx, voter, manifest),
+            begun: false,
+        });
+    }
+
+    /// Where its log ends, once it has had an image.
+    fn followed_to(&self) -> Option<u64> {
+        self.release.released().map(|_| self.log.end().index)
+    }
+
+    fn search_past(&mut self, cx: &mut Context) {
+        if self.past_search.is_none() && self.bootstrap.is_none() {
+            let search = PastSearch::new(cx, self.release.boundary(), self.followed_to());
+            self.past_search = Some(search);
+        }
+    }
+
+    fn advance_past_search(&mut self, cx: &mut Context) {
+        let end = self.followed_to();
+        if self.wants_past && end.is_none() {
+            self.search_past(cx);
+        }
+        let is_fed = (self.upstream.sources().next()).is_some_and(|main| main.works(cx));
+        (self.past_search).take_if(|search| is_fed || !search.is_for(end));
+        if let (Some(search), Some(roster)) = (&mut self.past_search, &self.roster)
+            && let Some((voter, manifest)) = search.advance(cx, roster)
+        {
+            self.begin_download(cx, voter, manifest);
         }
     }
 
@@ -359,25 +410,13 @@ impl Edge {
             self.log.evict(released, cx.tuning.tail_bytes);
             self.log.prune(self.log.evicted_through());
         }
-        self.advance_surveys(cx);
+        self.advance_past_search(cx);
+        self.advance_catching_up(cx);
         self.report(cx, beacon.route.is_some() && !beacon.lagging);
     }
 
-    fn advance_surveys(&mut self, cx: &mut Context) {
+    fn advance_catching_up(&mut self, cx: &mut Context) {
         let Some(roster) = &self.roster else { return };
-        if let Some(survey) = &mut self.seeking_oldest
-            && self.bootstrap.is_none()
-        {
-            survey.ask(cx, roster);
-            if let Some((voter, manifest)) = survey.oldest_checkpoint(cx) {
-                // If the download fails, the checkpoint may be gone.
-                *survey = Survey::new(cx, self.release.boundary());
-                self.bootstrap = Some(Bootstrap {
-                    download: Download::new(cx, voter, manifest),
-                    begun: false,
-                });
-            }
-        }
         if let Some((token, survey)) = &mut self.catching_up {
             if survey.is_outdated() {
                 *survey = Survey::new(cx, self.release.boundary());
@@ -417,7 +456,6 @@ impl Edge {
             // The voter that had room to send its checkpoint may be the primary.
             cx.send(download.source(), Message::Leave);
             self.upstream.search_afresh();
-            self.seeking_oldest = None;
             // The image may be of another history than the survey, and the caller judges that.
             if let Some((token, _)) = self.catching_up {
                 self.catch_up(cx, token);

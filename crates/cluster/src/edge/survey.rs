@@ -18,7 +18,8 @@ pub(super) struct Survey {
     /// What the edge itself knew to be durable when the survey began.
     known: Position,
     next_ask: Moment,
-    first_answer_at: Option<Moment>,
+    /// How often it has asked since the first answer.
+    rounds: u32,
     /// Each voter's first.
     answers: BTreeMap<VoterId, Extent>,
     /// A voter's log has since ended before its first answer, as after a rollback.
@@ -31,7 +32,7 @@ impl Survey {
             nonce: cx.rng.u64(..),
             known,
             next_ask: cx.now,
-            first_answer_at: None,
+            rounds: 0,
             answers: BTreeMap::new(),
             is_outdated: false,
         }
@@ -40,15 +41,15 @@ impl Survey {
     /// Asks the voters now and then, also those that have answered.
     pub fn ask(&mut self, cx: &mut Context, roster: &Roster) {
         if cx.tick(&mut self.next_ask, cx.tuning.election_timeout) {
+            self.rounds += u32::from(!self.answers.is_empty());
             for voter in Seat::all().filter_map(|seat| roster.voter(seat)) {
                 cx.send(voter, Message::AskExtent { nonce: self.nonce });
             }
         }
     }
 
-    pub fn answered(&mut self, cx: &Context, voter: VoterId, extent: Extent) {
+    pub fn answered(&mut self, voter: VoterId, extent: Extent) {
         if extent.nonce == self.nonce {
-            self.first_answer_at.get_or_insert(cx.now);
             let first = self.answers.entry(voter).or_insert(extent);
             self.is_outdated |= extent.end.0 < first.end.0;
         }
@@ -71,12 +72,12 @@ impl Survey {
         ends.get(1).copied().filter(|bound| *bound >= self.known)
     }
 
-    /// The oldest checkpoint on offer, once all voters have answered or have had the time to.
-    pub fn oldest_checkpoint(&self, cx: &Context) -> Option<(VoterId, Manifest)> {
-        let has_waited = cx.now.since(self.first_answer_at?) >= cx.tuning.patience();
-        (self.answers.iter())
-            .filter(|_| has_waited || self.answers.len() == Seat::all().count())
-            .map(|(voter, extent)| (*voter, extent.oldest_checkpoint))
-            .min_by_key(|(_, manifest)| manifest.position.0)
+    pub fn rounds(&self) -> u32 {
+        self.rounds
+    }
+
+    /// The oldest checkpoint of each voter that has answered.
+    pub fn checkpoints(&self) -> impl Iterator<Item = (VoterId, Manifest)> {
+        (self.answers.iter()).map(|(voter, extent)| (*voter, extent.oldest_checkpoint))
     }
 }

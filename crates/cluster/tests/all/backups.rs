@@ -88,10 +88,7 @@ fn an_edge_can_start_from_the_oldest_checkpoint() {
         .roles()
         .map(|voter| cluster.status(voter).checkpoint.unwrap().index);
     cluster.start(FIRST_EDGE);
-    cluster
-        .process(FIRST_EDGE)
-        .replica
-        .start_from_oldest_checkpoint();
+    cluster.process(FIRST_EDGE).replica.want_past();
     cluster.run_until(ms(5_000), "an image", |cluster| {
         cluster.status(FIRST_EDGE).released > 0
     });
@@ -102,6 +99,84 @@ fn an_edge_can_start_from_the_oldest_checkpoint() {
     );
     cluster.settle();
     assert_eq!(cluster.status(FIRST_EDGE).counters.restores, 1);
+}
+
+/// Starts an edge that wants the past, and returns the index of its first image.
+fn start_reader(cluster: &mut Cluster) -> u64 {
+    cluster.start(FIRST_EDGE);
+    cluster.process(FIRST_EDGE).replica.want_past();
+    cluster.run_until(ms(10_000), "an image", |cluster| {
+        cluster.status(FIRST_EDGE).released > 0
+    });
+    cluster.status(FIRST_EDGE).released
+}
+
+fn newest_checkpoints(cluster: &Cluster) -> [u64; 3] {
+    (cluster.roles()).map(|voter| cluster.status(voter).checkpoint.unwrap().index)
+}
+
+#[test]
+fn the_older_checkpoint_is_still_offered_after_a_power_cut() {
+    let mut cluster = Cluster::new(1, tiny(), 0);
+    cluster.run_loaded(ms(3_000));
+    cluster.settle();
+    let (voters, newest) = (cluster.roles(), newest_checkpoints(&cluster));
+    voters.iter().for_each(|&voter| cluster.cut_power(voter));
+    voters.iter().for_each(|&voter| cluster.start(voter));
+    cluster.settle();
+    let start = start_reader(&mut cluster);
+    assert!(newest.iter().all(|&index| start < index));
+    cluster.settle();
+    assert_eq!(cluster.status(FIRST_EDGE).counters.restores, 1);
+}
+
+#[test]
+fn a_reader_of_the_past_takes_the_log_that_only_a_far_or_lagging_voter_has() {
+    for (round_trip, is_cut_off) in [(220, false), (600, false), (1, true)] {
+        let mut cluster = Cluster::new(1, Tuning::default(), 0);
+        cluster.run_loaded(ms(200));
+        let [primary, near, far] = cluster.roles();
+        for voter in [primary, near] {
+            cluster.command(voter, Command::Purge).unwrap();
+        }
+        cluster.settle();
+        if is_cut_off {
+            let cuts = [primary, near].map(|other| [(far, other), (other, far)]);
+            cluster.network.cuts.extend(cuts.concat());
+            cluster.run_loaded(ms(500));
+        }
+        (cluster.network).separate(&[FIRST_EDGE], &[far], ms(round_trip));
+        assert_eq!(start_reader(&mut cluster), 1);
+        let durable = cluster.status(primary).durable;
+        cluster.run_until(ms(10_000), "the log", |cluster| {
+            cluster.status(FIRST_EDGE).released >= durable
+        });
+        assert_eq!(cluster.status(FIRST_EDGE).counters.restores, 1);
+    }
+}
+
+#[test]
+fn a_reader_of_the_past_that_fell_behind_takes_the_older_checkpoint() {
+    for is_one_down in [false, true] {
+        let mut cluster = Cluster::new(1, tiny(), 0);
+        cluster.settle();
+        start_reader(&mut cluster);
+        cluster.isolate(FIRST_EDGE);
+        cluster.run_loaded(ms(8_000));
+        cluster.run(ms(500));
+        let newest = newest_checkpoints(&cluster);
+        if is_one_down {
+            cluster.kill(cluster.roles()[2]);
+        }
+        let left_at = cluster.status(FIRST_EDGE).released;
+        cluster.network.cuts.clear();
+        cluster.run_until(ms(10_000), "an image", |cluster| {
+            cluster.status(FIRST_EDGE).released > left_at
+        });
+        let status = cluster.status(FIRST_EDGE);
+        assert_eq!(status.counters.restores, 2);
+        assert!(newest.iter().all(|&index| status.released < index));
+    }
 }
 
 #[test]

@@ -1,0 +1,318 @@
+//! Which rows `changes` shows, how it follows them through a publish, and what became of them.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use serde_json::{Value as Json, json};
+use worldkeep_schema::{Field, Reader, RowLayout, Schema, TableDef, TableId, Type, Value};
+use worldkeep_state::{Applied, Published, World};
+
+use crate::data::table_named;
+use crate::terminal::{printable_line, progress};
+
+/// The command's arguments.
+#[derive(Clone, Copy)]
+pub struct Request<'a> {
+    pub table: Option<&'a str>,
+    pub key: Option<&'a str>,
+}
+
+/// What is shown under one schema.
+pub struct Selection<'a> {
+    request: Request<'a>,
+    schema: Arc<Schema>,
+    tables: BTreeMap<TableId, Shown>,
+    /// Why nothing is, unless an earlier schema had it.
+    problem: Option<anyhow::Error>,
+}
+
+struct Shown {
+    def: TableDef,
+    row_type: Type,
+    layout: RowLayout,
+    key: Option<Vec<u8>>,
+}
+
+/// The rows that were shown just before a publish, end to end for each table.
+pub struct OldRows(BTreeMap<TableId, Vec<u8>>);
+
+impl<'a> Selection<'a> {
+    pub fn new(request: Request<'a>, schema: &Arc<Schema>) -> Self {
+        let chosen = match request.table {
+            None => Ok(Vec::from_iter(&schema.tables)),
+            Some(name) => table_named(schema, name).map(|table| vec![table]),
+        };
+        let show = |table| Ok(Shown::new(table, request.key_in(table)?));
+        let shown = chosen.and_then(|chosen| chosen.into_iter().map(show).collect());
+        Self::of(request, schema, shown)
+    }
+
+    fn of(request: Request<'a>, schema: &Arc<Schema>, shown: Result<Vec<Shown>>) -> Self {
+        let (shown, problem) = match shown {
+            Ok(shown) => (shown, None),
+            Err(problem) => (Vec::new(), Some(problem)),
+        };
+        Self {
+            request,
+            schema: Arc::clone(schema),
+            tables: shown.into_iter().map(|it| (it.def.id, it)).collect(),
+            problem,
+        }
+    }
+
+    pub fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
+    /// Fails if no schema so far has had what was asked for.
+    pub fn check(&mut self) -> Result<()> {
+        self.problem.take().map_or(Ok(()), Err)
+    }
+
+    /// Follows the table to a new name, and the row to a new form of its key. `has_begun`: the
+    /// publish is in the feed, so the key's text has been read for good.
+    pub fn after_publish(&mut self, world: &World, has_begun: bool) -> Result<Self> {
+        let (request, schema, offset) = (self.request, world.schema(), world.offset());
+        let Some(name) = request.table else {
+            return Ok(Self::new(request, schema));
+        };
+        let old = self.tables.values().next();
+        let renamed = old.and_then(|old| schema.table(old.def.id));
+        let Some(table) = table_named(schema, name).ok().or(renamed) else {
+            let mut next = Self::of(request, schema, Ok(Vec::new()));
+            next.problem = self.problem.take();
+            return Ok(next);
+        };
+        let same = old.filter(|old| old.def.id == table.id);
+        let carried =
+            same.and_then(|old| KeyChange::between(&old.def, table)?.apply(old.key.as_ref()?));
+        let key = match (request.key_in(table), carried) {
+            (Ok(None), _) => Ok(None),
+            (Ok(read), _) if !has_begun || same.is_none() => Ok(read),
+            (read, Some(carried)) => {
+                if has_begun && read.ok().flatten().as_ref() != Some(&carried) {
+                    let text = printable_line(&key_type(table)?.json_of(&carried).to_string());
+                    progress(&format!("from offset {offset} on, the row's key is {text}"));
+                }
+                Ok(Some(carried))
+            }
+            (Err(problem), None) if !has_begun || self.problem.is_some() => Err(problem),
+            (_, None) => bail!(
+                "the publish at offset {offset} gave `{}` another key; \
+                 go on with the row's new key and --after {offset}",
+                table.name
+            ),
+        };
+        let shown = key.map(|key| vec![Shown::new(table, key)]);
+        Ok(Self::of(request, schema, shown))
+    }
+
+    pub fn copy_rows(&self, world: &World) -> OldRows {
+        let copy = |shown: &Shown| {
+            let mut bytes = Vec::new();
+            (shown.rows(world)).for_each(|row| bytes.extend_from_slice(row));
+            (shown.def.id, bytes)
+        };
+        OldRows(self.tables.values().map(copy).collect())
+    }
+
+    /// A commit's changes, and then its events.
+    pub fn changes(&self, applied: &Applied) -> impl Iterator<Item = Json> {
+        self.logged_changes(applied, |_| true)
+    }
+
+    /// The same, with the changes of only some tables.
+    fn logged_changes(
+        &self,
+        applied: &Applied,
+        is_listed: impl Fn(&Shown) -> bool,
+    ) -> impl Iterator<Item = Json> {
+        let rows = applied.changes().filter_map(move |change| {
+            let table = self.tables.get(&change.table).filter(|it| is_listed(it))?;
+            let row = change.new.or(change.old)?;
+            let json = |row: Option<&[u8]>| row.map(|row| table.row_type.json_of(row));
+            (table.key.as_ref())
+                .is_none_or(|key| table.layout.has_key(row, key))
+                .then(|| change_json(&table.def, json(change.old), json(change.new)))
+        });
+        rows.chain(applied.events().filter_map(|(id, row)| {
+            let table = self.tables.get(&id)?;
+            Some(json!({ "table": table.def.name, "event": table.row_type.json_of(row) }))
+        }))
+    }
+
+    /// A publish's changes: all that lead from the rows that were shown to those that are, but for
+    /// the tables that it dropped.
+    ///
+    /// The log lists only what the hook did, so where there may be more, the rows are compared.
+    pub fn changes_since<'b>(
+        &'b self,
+        (earlier, old_rows): (&'b Selection<'b>, &'b OldRows),
+        world: &'b World,
+        applied: &'b Applied,
+        published: &'b Published,
+    ) -> impl Iterator<Item = Json> {
+        let is_intact = move |new: &Shown| {
+            let old = earlier.tables.get(&new.def.id);
+            !published.rewritten.contains(&new.def.id)
+                && old.is_some_and(|old| old.def.columns == new.def.columns)
+        };
+        let left = (earlier.tables.values())
+            .filter(|old| !self.tables.contains_key(&old.def.id))
+            .filter_map(|old| Some((old, self.schema.table(old.def.id)?)))
+            .flat_map(|(old, table)| {
+                let rows = old_rows.of(old).map(|row| old.row_type.json_of(row));
+                rows.map(|row| change_json(table, Some(row), None))
+            });
+        let compared = (self.tables.values())
+            .filter(move |new| !is_intact(new))
+            .flat_map(|new| new.compare(earlier.tables.get(&new.def.id), old_rows, world));
+        left.chain(compared)
+            .chain(self.logged_changes(applied, is_intact))
+    }
+}
+
+impl Request<'_> {
+    fn key_in(&self, table: &TableDef) -> Result<Option<Vec<u8>>> {
+        let Some(text) = self.key else {
+            return Ok(None);
+        };
+        let ty = key_type(table)?;
+        // Text needs no quotes, so the plain reading comes first.
+        let value = Value::from_json(&text.into(), &ty).or_else(|plain| {
+            let json = worldkeep_admin::read_json(text.as_bytes()).map_err(|_| plain)?;
+            Value::from_json(&json, &ty)
+        });
+        let mut key = Vec::new();
+        let value = value.with_context(|| format!("not a key of `{}`", table.name))?;
+        value.write(&ty, &mut key)?;
+        Ok(Some(key))
+    }
+}
+
+impl Shown {
+    fn new(table: &TableDef, key: Option<Vec<u8>>) -> Self {
+        Shown {
+            def: table.clone(),
+            row_type: table.row_type(),
+            layout: table.layout(),
+            key,
+        }
+    }
+
+    fn rows<'w>(&self, world: &'w World) -> Box<dyn Iterator<Item = &'w [u8]> + 'w> {
+        let table = world.table(self.def.id).expect("a table of the schema");
+        match &self.key {
+            Some(key) => Box::new(table.get(key).into_iter()),
+            None => Box::new(table.rows()),
+        }
+    }
+
+    fn key_of(&self, row: &[u8]) -> Vec<u8> {
+        let mut key = Vec::new();
+        self.layout.write_key(row, &mut key);
+        key
+    }
+
+    /// The rows that read differently from the `old` ones. Deletions come first, since a new row's
+    /// key may read as a deleted one's did.
+    fn compare<'a>(
+        &'a self,
+        old: Option<&'a Shown>,
+        old_rows: &'a OldRows,
+        world: &'a World,
+    ) -> impl Iterator<Item = Json> {
+        let table = world.table(self.def.id).expect("a table of the schema");
+        let (mut deleted, mut updated, mut kept) = (Vec::new(), Vec::new(), HashSet::new());
+        if let Some(old) = old {
+            let key_change = KeyChange::between(&old.def, &self.def);
+            for row in old_rows.of(old) {
+                let key = (key_change.as_ref()).and_then(|change| change.apply(&old.key_of(row)));
+                let new = key.and_then(|key| table.get(&key));
+                match new.filter(|new| kept.insert(*new)) {
+                    Some(new) => updated.push((&old.row_type, Some(row), Some(new))),
+                    None => deleted.push((&old.row_type, Some(row), None)),
+                }
+            }
+        }
+        let inserted = self.rows(world).filter(move |row| !kept.contains(row));
+        let inserted = inserted.map(|row| (&self.row_type, None, Some(row)));
+        let all = deleted.into_iter().chain(updated).chain(inserted);
+        all.filter_map(|(old_type, before, after)| {
+            let before = before.map(|row| old_type.json_of(row));
+            let after = after.map(|row| self.row_type.json_of(row));
+            (before != after).then(|| change_json(&self.def, before, after))
+        })
+    }
+}
+
+impl OldRows {
+    fn of(&self, table: &Shown) -> impl Iterator<Item = &[u8]> {
+        let mut rows = Reader::new(&self.0[&table.def.id]);
+        std::iter::from_fn(move || {
+            (!rows.is_empty()).then(|| table.layout.read_row(&mut rows).expect("it was stored"))
+        })
+    }
+}
+
+/// How a table's key is written after a publish.
+struct KeyChange {
+    old: RowLayout,
+    /// For each column of the new key, its type and its place in the old key.
+    new: Vec<(Type, usize)>,
+}
+
+impl KeyChange {
+    /// `None` if the key is of other columns now. The log does not name the columns that were
+    /// renamed, so a name that has gone is taken for the new one in its place.
+    fn between(old: &TableDef, new: &TableDef) -> Option<Self> {
+        let (old_key, new_key) = (key_columns(old), key_columns(new));
+        let has = |table: &TableDef, name: &str| table.columns.iter().any(|it| it.name == name);
+        let source = |(place, column): (usize, &Field)| {
+            let is_renamed = !has(old, &column.name) && !has(new, &old_key.get(place)?.name);
+            let named = old_key.iter().position(|it| it.name == column.name);
+            Some((column.ty.clone(), named.or(is_renamed.then_some(place))?))
+        };
+        let sources = new_key.iter().enumerate().map(source);
+        (old_key.len() == new_key.len()).then_some(KeyChange {
+            old: RowLayout::new(&old_key, &[]),
+            new: sources.collect::<Option<_>>()?,
+        })
+    }
+
+    /// `None` if the new types have no such value.
+    fn apply(&self, old_key: &[u8]) -> Option<Vec<u8>> {
+        let mut key = Vec::new();
+        for (ty, place) in &self.new {
+            let (old_type, bytes) = (
+                self.old.column_type(*place),
+                self.old.column(old_key, *place),
+            );
+            if ty.reads(old_type) {
+                key.extend_from_slice(bytes);
+            } else {
+                let value = Value::from_json(&old_type.json_of(bytes), ty).ok()?;
+                value.write(ty, &mut key).ok()?;
+            }
+        }
+        Some(key)
+    }
+}
+
+fn key_columns(table: &TableDef) -> Vec<Field> {
+    let columns = table.key.iter();
+    (columns.map(|&column| table.columns[usize::from(column)].clone())).collect()
+}
+
+fn key_type(table: &TableDef) -> Result<Type> {
+    Ok(match &key_columns(table)[..] {
+        [] => bail!("`{}` holds events, which have no key", table.name),
+        [only] => only.ty.clone(),
+        several => Type::structure("", several.to_vec()),
+    })
+}
+
+fn change_json(table: &TableDef, before: Option<Json>, after: Option<Json>) -> Json {
+    json!({ "table": table.name, "before": before, "after": after })
+}

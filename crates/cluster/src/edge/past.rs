@@ -1,0 +1,82 @@
+//! How an edge that wants the world's past gets its first image, or goes on when a voter no longer
+//! has the log that it needs.
+//!
+//! Other edges take the first checkpoint on offer, which is the newest. This one hears all voters
+//! first, so that it skips only what none of them can send.
+
+use std::collections::BTreeSet;
+
+use worldkeep_log::Position;
+
+use super::survey::Survey;
+use crate::VoterId;
+use crate::context::Context;
+use crate::roster::{Roster, Seat};
+use crate::wire::{Manifest, Offer};
+
+pub(super) struct PastSearch {
+    pub survey: Survey,
+    /// Where the edge's log ends, once it has had an image.
+    end: Option<u64>,
+    /// The voters that have said where their logs begin.
+    heard: BTreeSet<VoterId>,
+    /// Those that have the next entry. Each is asked for it once, since its disk may hang.
+    tried: BTreeSet<VoterId>,
+    /// The survey's round in which the last of them was.
+    tried_in: Option<u32>,
+}
+
+impl PastSearch {
+    pub fn new(cx: &mut Context, known: Position, end: Option<u64>) -> Self {
+        Self {
+            survey: Survey::new(cx, known),
+            end,
+            heard: BTreeSet::new(),
+            tried: BTreeSet::new(),
+            tried_in: None,
+        }
+    }
+
+    /// Whether it is for an edge whose log ends here.
+    pub fn is_for(&self, end: Option<u64>) -> bool {
+        self.end == end
+    }
+
+    /// Returns whether to follow this voter. One that lags will do, since all that it sends is durable.
+    pub fn offered(&mut self, cx: &Context, voter: VoterId, offer: &Offer) -> bool {
+        self.heard.insert(voter);
+        let has_next = |end| offer.base <= end && (end < offer.durable.0.index || offer.current);
+        let is_next =
+            self.end.is_some_and(has_next) && !self.awaits_entry(cx) && self.tried.insert(voter);
+        if is_next {
+            self.tried_in = Some(self.survey.rounds());
+        }
+        is_next
+    }
+
+    fn awaits_entry(&self, cx: &Context) -> bool {
+        (self.tried_in).is_some_and(|round| self.survey.rounds() <= round + rounds_of_waiting(cx))
+    }
+
+    /// The checkpoint that skips least, once all voters have answered or have had the time to.
+    pub fn advance(&mut self, cx: &mut Context, roster: &Roster) -> Option<(VoterId, Manifest)> {
+        self.survey.ask(cx, roster);
+        let (rounds, voters) = (self.survey.rounds(), Seat::all().count());
+        let has_heard_all = self.survey.checkpoints().count() == voters
+            && (self.end.is_none() || self.heard.len() >= voters);
+        // One more round gives a further voter that has the log its turn.
+        let is_over = match self.tried_in {
+            Some(round) => rounds > round + rounds_of_waiting(cx) + 2,
+            None => has_heard_all || rounds >= rounds_of_waiting(cx),
+        };
+        (self.survey.checkpoints())
+            .filter(|(_, manifest)| is_over && Some(manifest.position.0.index) > self.end)
+            // A voter that has twice failed to send its checkpoint gives way.
+            .min_by_key(|(voter, manifest)| (cx.setbacks.count(*voter) / 2, manifest.position.0))
+    }
+}
+
+/// Waits are counted in rounds, so that a reader that was paused has not waited.
+fn rounds_of_waiting(cx: &Context) -> u32 {
+    (cx.tuning.contact_timeout).div_duration_f32(cx.tuning.election_timeout) as u32
+}
