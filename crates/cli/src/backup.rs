@@ -26,9 +26,13 @@ pub struct Backup {
     file: PathBuf,
     #[command(flatten)]
     node_file: NodeFile,
+    // Off by default, since the command then never ends and its file keeps growing. Use it to lose less than
+    // the time between two backups; that gain was not measured. See journal/backup-ends.md.
     /// Go on recording every commit until Ctrl-C, so that any offset can be restored
     #[arg(long)]
     follow: bool,
+    // Off by default, since a backup should not hold rows that were erased. Use it just after an accident.
+    // How much history it gains depends on the load, and was not measured. See journal/backup-ends.md.
     /// Start as far back as the voters' disks go, erased rows included, to undo an accident
     #[arg(long)]
     keep_history: bool,
