@@ -320,11 +320,14 @@ impl Calls {
         let calls = self.unseen.iter().chain(&self.pending);
         let mut requests = Vec::from_iter(calls.map(Pending::save));
         requests.sort_by_key(|call| call.sequence == 0);
-        let (world, stream) = self.stream.unwrap_or((WorldId([0; 16]), NO_STREAM));
+        // The next number of a stream that is being left may be that of a call which ended as unknown.
+        let is_needed = !self.is_leaving() || requests.iter().any(|call| call.sequence != 0);
+        let kept = self.stream.filter(|_| is_needed);
+        let (world, stream) = kept.unwrap_or((WorldId([0; 16]), NO_STREAM));
         Saved {
             world,
             stream,
-            settled: self.seen(),
+            settled: kept.map_or(0, |_| self.seen()),
             history,
             requests,
         }
@@ -348,8 +351,9 @@ impl Calls {
         (self.unfenced.iter()).position(|(token, _)| is_same_player(token, &self.token_sent))
     }
 
-    /// A node has said that the Hello's stream is gone, as it also does to another player.
-    pub fn stream_refused(&mut self, is_same_world: bool) {
+    /// A node has said that the Hello's stream is gone, as it also does to another player. It is
+    /// given up before any call is reported, so that no handler saves it or makes a call on it.
+    pub fn stream_refused(&mut self, now: Moment, is_same_world: bool) {
         // Unless the stream has expired, a twin may have run a saved call, however new the save is.
         if let Some((_, stream)) = self.stream
             && (!is_same_world || self.identity.is_none())
@@ -368,6 +372,12 @@ impl Calls {
             (None, Some(at)) => _ = self.unfenced.remove(at),
             _ => {}
         }
+        let stream = self.stream.map_or(NO_STREAM, |(_, stream)| stream);
+        for call in (self.pending.iter_mut()).take_while(|call| call.is_in_doubt(now)) {
+            call.may_have_run = true;
+            call.report_unknown(stream);
+        }
+        self.lose_stream();
     }
 
     pub fn welcomed(
@@ -507,12 +517,9 @@ impl Calls {
         Ok(Some(self.finish(call, Some(outcome))))
     }
 
-    /// Once the stream is gone: the next request that may have run on it.
-    pub fn next_in_doubt(&mut self, now: Moment) -> Option<Finished> {
-        let call = self.pending.pop_front_if(|call| {
-            call.may_have_run
-                || (call.saved_since.get()).is_some_and(|at| now.since(at) > SAVE_AGE_MAX)
-        })?;
+    /// After [`Calls::stream_refused`]: the next request that may have run on the stream.
+    pub fn next_in_doubt(&mut self) -> Option<Finished> {
+        let call = self.pending.pop_front_if(|call| call.may_have_run)?;
         Some(self.finish(call, None))
     }
 
@@ -585,10 +592,16 @@ impl Pending {
         }
     }
 
-    /// `stream` is gone. The call keeps the ID that it had there, in saves too.
+    /// Whether it may have run on a stream that is now gone.
+    fn is_in_doubt(&self, now: Moment) -> bool {
+        self.may_have_run || (self.saved_since.get()).is_some_and(|at| now.since(at) > SAVE_AGE_MAX)
+    }
+
+    /// `stream` is gone. The call keeps its ID there, in saves too, unless that is another request's.
     fn report_unknown(&mut self, stream: StreamId) {
         if self.unknown_as().is_none() {
-            self.intent = self.sequence.map_or(Intent::ReportUnknown, |sequence| {
+            let own = self.sequence.filter(|_| !self.id_taken || self.mark == 0);
+            self.intent = own.map_or(Intent::ReportUnknown, |sequence| {
                 Intent::ReportUnknownAs(RequestId { stream, sequence })
             });
         }

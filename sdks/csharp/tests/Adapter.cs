@@ -119,6 +119,9 @@ namespace Worldkeep.Tests
             client.QueryRestored += id => Print("restored", new JsonObject { ["query"] = id });
             client.Disconnected += reason => Print("disconnected", Show(reason));
             client.Stopped += reason => Print("stopped", Show(reason));
+            void Save() => Obey(new JsonObject { ["do"] = "save" });
+            if (options.Get("save_on") is "finished") client.Finished += _ => Save();
+            if (options.Get("save_on") is "connected") client.Connected += Save;
         }
 
         private Task<string> AskForToken()

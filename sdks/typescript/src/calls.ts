@@ -118,9 +118,10 @@ class Pending implements PendingCall {
     if (this.intent === "Run") this.intent = "Cancel";
   }
 
-  /** Its stream is gone. It keeps the ID that it had there, in saves too. */
+  /** Its stream is gone. It keeps its ID there, in saves too, unless that is another request's. */
   reportUnknown(): void {
-    if (this.intent !== "ReportUnknown") this.formerId = this.request;
+    const isAnothers = this.idTaken && this.mark !== 0n;
+    if (this.intent !== "ReportUnknown" && !isAnothers) this.formerId = this.request;
     this.intent = "ReportUnknown";
   }
 
@@ -394,8 +395,10 @@ export class Calls {
         return { sequence: sequence ?? 0, label, call, mark, intent };
       },
     );
-    const settled = this.lastBeforeUnseen();
-    return writeSave({ ...(this.stream ?? NO_STREAM), settled, history, requests });
+    // The next number of a stream that is being left may be that of a call which ended as unknown.
+    const stream = this.isLeaving && !calls[0]?.sequence ? null : this.stream;
+    const settled = stream ? this.lastBeforeUnseen() : 0;
+    return writeSave({ ...(stream ?? NO_STREAM), settled, history, requests });
   }
 
   private restore({ world, stream, settled, requests }: Saved): void {
@@ -432,7 +435,10 @@ export class Calls {
     return stream ? { ...stream, acknowledged: this.acknowledged, offset } : null;
   }
 
-  /** A node has said that the Hello's stream is gone, as it also does to another player. */
+  /**
+   * A node has said that the Hello's stream is gone, as it also does to another player. It is given
+   * up before any call is reported, so that no listener saves it or makes a call on it.
+   */
   streamRefused(isSameWorld: boolean): void {
     // Unless the stream has expired, a twin may have run a saved call, however new the save is.
     for (const call of isSameWorld && this.identity !== null ? [] : this.pending) {
@@ -444,6 +450,12 @@ export class Calls {
     if (this.stream && isAnothers && this.pending[0]?.mayHaveRun) {
       this.unfenced.set(this.stream, this.tokenWelcomed);
     }
+    for (const call of this.pending) {
+      if (!call.isInDoubt) break;
+      call.mayHaveRun = true;
+      call.reportUnknown();
+    }
+    this.loseStream();
   }
 
   welcomed(welcome: wire.Welcome): void {
@@ -583,14 +595,17 @@ export class Calls {
     return this.finishOldest(decodeOutcome(outcome, call.definition.codecs));
   }
 
-  /** Once the stream is gone: the requests that may have run on it. */
+  /** After `streamRefused`: the requests that may have run on the stream. */
   *inDoubt(): Generator<Finished> {
-    while (this.pending[0]?.isInDoubt) yield this.finishOldest({ kind: "unknown" });
+    while (this.pending[0]?.mayHaveRun) yield this.finishOldest({ kind: "unknown" });
   }
 
   /** Gives the stream up. The requests wait for a new one. */
   loseStream(): void {
-    for (const call of this.pending) call.sequence = call.request = call.savedOn = null;
+    for (const call of this.pending) {
+      call.sequence = null;
+      if (!call.mayHaveRun) call.request = call.savedOn = null;
+    }
     for (const call of this.unseen.values()) {
       call.reportUnknown();
       call.sequence = null;

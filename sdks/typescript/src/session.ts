@@ -467,7 +467,6 @@ export class Session {
         state.resumable = false;
         state.calls.streamRefused(close?.tag === "StreamGone");
         for (const call of state.calls.inDoubt()) report(state, call);
-        state.calls.loseStream();
         return "here";
       default:
         return close?.tag === "BadQuery" && state.subscriptions.blameHello() ? "here" : "stop";

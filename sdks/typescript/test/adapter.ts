@@ -25,6 +25,7 @@ interface Options {
   manual_acknowledge?: boolean;
   fresh_token?: boolean;
   save_in_updates?: boolean;
+  save_on?: "finished" | "connected";
   throwing_handler?: boolean;
   bindings?: "none" | "gold_only";
 }
@@ -117,6 +118,7 @@ class Adapter {
     client.on("resumed", () => print("resumed", {}));
     client.on("disconnected", ({ reason }) => print("disconnected", ending(reason)));
     client.on("stopped", (reason) => print("stopped", ending(reason)));
+    if (options.save_on) client.on(options.save_on, () => void this.obey({ do: "save" }));
   }
 
   async obey(command: Command): Promise<void> {

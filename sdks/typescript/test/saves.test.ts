@@ -106,6 +106,24 @@ test("a call that is reported lost leaves the next one pending, to be saved", as
   assert.deepEqual(pending, [1, 0]);
 });
 
+test("a listener that hears of a lost call neither saves nor calls on its stream", async (context) => {
+  const { node, client } = start(context);
+  const socket = await connect(node, 1n);
+  for (const label of [1, 2]) client.send(pay, { amount: 1 }, label);
+  await actions(socket);
+  let heard: { saved: string; request: string | null } | undefined;
+  client.on("finished", () => {
+    heard ??= { saved: client.save(), request: client.send(pay, { amount: 1 }).request };
+  });
+  socket.receive(new Frame(10).message({ tag: "Close", value: { tag: "OtherWorld" } }));
+  assert.equal(heard?.request, null);
+  const reloaded = start(context, heard?.saved);
+  const next = await connect(reloaded.node, 1n);
+  assert.deepEqual(await actions(next), ["Refuse"]);
+  next.receive(new Frame(10).outcome(1, { tag: "Refused", value: { tag: "Cancelled" } }));
+  assert.deepEqual(reloaded.finished, [{ request: "1-2", label: 2, outcome: { kind: "unknown" } }]);
+});
+
 for (const [minutes, sent, finished] of [
   [1, ["Call"], []],
   [61, [], [[9, "unknown"]]],

@@ -493,11 +493,10 @@ impl Client {
                     (self.cache.offset, self.rest.history) = (Offset(0), None);
                 }
                 self.rest.resumable = false;
-                self.rest.calls.stream_refused(is_same_world);
-                while let Some(lost) = self.rest.calls.next_in_doubt(now) {
+                self.rest.calls.stream_refused(now, is_same_world);
+                while let Some(lost) = self.rest.calls.next_in_doubt() {
                     self.report(&lost, handler);
                 }
-                self.rest.calls.lose_stream();
                 Recovery::Here
             }
             Reason::Node(CloseReason::BadQuery(_)) if self.rest.queries.blame_hello() => {

@@ -71,10 +71,10 @@ namespace Worldkeep
             if (Intent == Intent.Run) Intent = Intent.Cancel;
         }
 
-        /// <summary>Its stream is gone. It keeps the ID that it had there, in saves too.</summary>
+        /// <summary>Its stream is gone. It keeps its ID there, in saves too, unless that is another request's.</summary>
         public void ReportUnknown()
         {
-            if (Intent != Intent.ReportUnknown) (Intent, FormerId) = (Intent.ReportUnknown, Id);
+            if (Intent != Intent.ReportUnknown) (Intent, FormerId) = (Intent.ReportUnknown, IsIdTaken && Mark != 0 ? default : Id);
         }
 
         public Outcome Finish(WireOutcome wire)
@@ -135,7 +135,8 @@ namespace Worldkeep
         internal PendingCall(Callbacks callbacks, Request request) : base(callbacks) => this.request = request;
 
         /// <summary>Known at once, or when the client is welcomed on a stream or its node's limit on calls has room.</summary>
-        public RequestId? Request => request.HasNumber ? request.Id : (RequestId?)null;
+        public RequestId? Request =>
+            request.HasNumber ? request.Id : request.MayHaveRun && request.FormerId.Sequence != 0 ? request.FormerId : (RequestId?)null;
 
         /// <summary>Stops it from being sent, or sent again. It finishes as refused unless a copy got through.</summary>
         public void Cancel() => request.Cancel();

@@ -192,7 +192,10 @@ namespace Worldkeep
             }
             DropTaken();
             var requests = unseen.Concat(pending).OrderBy(request => !request.HasNumber).ToArray();
-            var writer = world.Write(new Writer().Raw(SaveSignature)).Varint(stream).Varint(LastBeforeUnseen(_ => true));
+            var writer = new Writer().Raw(SaveSignature);
+            // The next number of a stream that is being left may be that of a call which ended as unknown.
+            if (IsLeaving && !requests.Any(request => request.HasNumber)) default(Identity).Write(writer).Varint(0).Varint(0);
+            else world.Write(writer).Varint(stream).Varint(LastBeforeUnseen(_ => true));
             return HistoryMark.Write(writer, history).List(requests, request => request.Save(writer)).ToArray();
         }
 
@@ -224,7 +227,10 @@ namespace Worldkeep
 
         private bool EndFencing() => unfenced.RemoveAll(left => left.Stream == fencing.Stream && left.World == fencing.World) > 0;
 
-        /// <summary>A node has said that the Hello's stream is gone, as it also does to another player.</summary>
+        /// <summary>
+        /// A node has said that the Hello's stream is gone, as it also does to another player. It is given up before any call is
+        /// reported, so that no handler saves it or makes a call on it.
+        /// </summary>
         public void StreamRefused(bool isSameWorld)
         {
             // Unless the stream has expired, a twin may have run a saved call, however new the save is.
@@ -235,6 +241,12 @@ namespace Worldkeep
             EndFencing();
             // A process that has only loaded a save does not know whose the stream is.
             if (identity == null && nextSequence != 0 && Oldest?.MayHaveRun == true) unfenced.Add((world, stream, tokenWelcomed));
+            foreach (var request in pending.TakeWhile(request => request.IsInDoubt))
+            {
+                request.MayHaveRun = true;
+                request.ReportUnknown();
+            }
+            LoseStream();
         }
 
         public void Welcomed(Welcome welcome)
@@ -344,13 +356,13 @@ namespace Worldkeep
             return FinishOldest(outcome);
         }
 
-        /// <summary>Once the stream is gone: the next request that may have run on it.</summary>
-        public Outcome NextInDoubt() => Oldest?.IsInDoubt == true ? FinishOldest(WireOutcome.Unknown) : null;
+        /// <summary>After `StreamRefused`: the next request that may have run on the stream.</summary>
+        public Outcome NextInDoubt() => Oldest?.MayHaveRun == true ? FinishOldest(WireOutcome.Unknown) : null;
 
         /// <summary>Gives the stream up. The requests wait for a new one.</summary>
         public void LoseStream()
         {
-            foreach (var request in pending) (request.Id, request.SavedOn) = (default, null);
+            foreach (var request in pending) (request.Id, request.SavedOn) = (default, request.MayHaveRun ? request.SavedOn : null);
             foreach (var request in unseen)
             {
                 request.ReportUnknown();

@@ -341,7 +341,6 @@ namespace Worldkeep
                     isResumable = false;
                     Requests.StreamRefused(reason == EndReason.StreamGone);
                     while (Report(Requests.NextInDoubt())) { }
-                    Requests.LoseStream();
                     return Recovery.Here;
                 case EndReason.Unauthenticated when token != tokenSent:
                     return Recovery.SameNode;

@@ -53,7 +53,15 @@ fn main() -> Result<()> {
                 let handler = |_, client: &mut Client, event: Event<'_>| {
                     let slips = matches!(event, Event::Update(_) | Event::Finished(_));
                     let is_own = matches!(&event, Event::Update(update) if update.call.is_some());
+                    let saves = match event {
+                        Event::Finished(_) => options["save_on"] == "finished",
+                        Event::Connected { .. } => options["save_on"] == "connected",
+                        _ => false,
+                    };
                     reporter.event(client, event);
+                    if saves {
+                        report::saved(client);
+                    }
                     if is_own && options["save_in_updates"] == true {
                         report::saved(client);
                         client.acknowledge();
