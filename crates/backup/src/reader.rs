@@ -121,10 +121,10 @@ impl<R: Read> Reader<R> {
         }
     }
 
-    /// Whether the record that was found takes an offset, or cannot be read.
-    pub(crate) fn may_be_commit(&self) -> bool {
+    /// Whether the record that was found takes an offset, prepares a publish, or cannot be read.
+    pub(crate) fn may_be_part_of_a_commit(&self) -> bool {
         let records = self.frames.payload(self.records.clone());
-        self.world.is_next_a_commit(records).unwrap_or(true)
+        self.world.is_next_part_of_a_commit(records).unwrap_or(true)
     }
 
     /// Reads on to the next record, without applying it. Returns false if the file has no more.

@@ -35,7 +35,7 @@ pub struct Restored {
     /// The end was asked for, and the file stops without its end mark: the recording is still
     /// running or did not finish, or this copy of the file is incomplete.
     pub ended_early: bool,
-    /// The backup holds later commits, or is damaged where they would be.
+    /// The backup holds later commits or the preparation of one, or is damaged where they would be.
     pub is_before_end: bool,
     pub image: Image,
 }
@@ -135,13 +135,13 @@ fn advance_to(
     }
 }
 
-/// It applies no commit, which might be a migration as large as the world.
+/// It applies no commit and nothing that prepares one, since a migration may be larger than the world.
 fn has_later_commit(reader: &mut Reader<impl Read>) -> bool {
     let offset = reader.world().offset();
     loop {
         match reader.find_record() {
             Ok(false) => return reader.world().offset() != offset,
-            Ok(true) if !reader.may_be_commit() && reader.advance().is_ok() => {}
+            Ok(true) if !reader.may_be_part_of_a_commit() && reader.advance().is_ok() => {}
             Ok(true) | Err(_) => return true,
         }
     }

@@ -321,6 +321,36 @@ fn a_point_is_before_the_end_if_a_commit_or_damage_follows_it() {
     assert!(is_before_end(&file, Point::Offset(Offset(12))));
 }
 
+/// Reading on would build the publish's tables beside the world that is restored.
+#[test]
+fn a_point_is_before_the_end_if_a_publish_is_being_prepared_after_it() {
+    for steps in 0..=3 {
+        let (mut source, mut undo, mut batch) = (Source::new(), Undo::default(), Vec::new());
+        let draft = Cause::Draft(Box::new(source.world.schema().tables[0].clone()));
+        for cause in [Cause::Piece(b"module"), Cause::Stage] {
+            source.world.record(&cause, &mut undo, &mut batch);
+        }
+        if steps >= 2 {
+            source.world.record(&draft, &mut undo, &mut batch);
+        }
+        if steps == 3 {
+            batch.extend(source.commit(1));
+            let mut transaction = source.world.begin(&mut undo);
+            let (key, row) = (1u64.to_bytes(), (1u64, 1u64).to_bytes());
+            transaction.write_draft(TABLE, &key, Some(&row)).unwrap();
+            transaction.record_drafts(&mut batch);
+        }
+        if steps == 1 {
+            let migration = Cause::Piece(b"migration");
+            source.world.record(&migration, &mut undo, &mut batch);
+        }
+        source.recorder.records(&batch).unwrap();
+        let last = Point::Offset(source.world.offset());
+        let restored = restore(&source.finish().0[..], last).unwrap();
+        assert_eq!(restored.is_before_end, steps > 0, "{steps}");
+    }
+}
+
 fn give_image(source: &mut Source, recording: &mut Recording) {
     recording.begin_image(WORLD);
     (source.world.image()).for_each(|chunk| recording.chunk(&chunk).unwrap());

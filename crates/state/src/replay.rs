@@ -3,6 +3,7 @@
 //! No bytes can make it panic: a record that is malformed or does not fit is an error.
 
 use crate::applied::StoredChange;
+use crate::drafts::drafted_table;
 use crate::kept::read_kept;
 use crate::record::{mismatch, op};
 use crate::system::{RUNS, is_system};
@@ -40,9 +41,17 @@ impl World {
         Ok(Cause::read(&self.terms, &mut Reader::new(batch))?.0)
     }
 
-    /// Whether the first record of `batch` takes an offset.
-    pub fn is_next_a_commit(&self, batch: &[u8]) -> Result<bool, DecodeError> {
-        Ok(Cause::read(&self.terms, &mut Reader::new(batch))?.1)
+    /// Whether the first record of `batch` takes an offset, or prepares rows or indexes for a publish.
+    pub fn is_next_part_of_a_commit(&self, batch: &[u8]) -> Result<bool, DecodeError> {
+        let mut reader = Reader::new(batch);
+        Ok(match Cause::read(&self.terms, &mut reader)? {
+            (_, true) | (Cause::Draft(_) | Cause::Index { .. }, _) => true,
+            (Cause::Piece(_), _) => self.staged_module().is_some(),
+            _ => {
+                let (kind, table) = op::read(&mut reader)?;
+                kind != op::TAG && drafted_table(TableId(table)).is_some()
+            }
+        })
     }
 
     /// Applies every record of a batch. `applied` is only lent as a buffer.
