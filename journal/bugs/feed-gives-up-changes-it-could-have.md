@@ -18,6 +18,9 @@ The search hears all three voters, or waits 3 s. It follows any voter that has t
 one try, since its disk may hang. Only then does it load the oldest checkpoint past its own log, so it never goes back. The waits are counted in rounds
 of questions, so a pause of the command does not use them up. `backup --follow` wants the past too, once it has its first image.
 
+**A mistake on the way.** The first version took an edge without a state for a new one. But an edge also has none after a later image has broken off. It then loaded a
+stale voter's checkpoint from before what it had delivered, which the commands would have reported as disks put back. The search now goes by what was delivered.
+
 **Cost.** While a voter is down, these commands start after 3 s instead of 1 s. A followed backup that falls behind has more log to catch up on, and a smaller gap.
 
-**Tests.** The two that begin with `a_reader_of_the_past`, in `crates/cluster/tests/all/backups.rs`.
+**Tests.** The three that begin with `a_reader_of_the_past`, in `crates/cluster/tests/all/backups.rs`.

@@ -16,7 +16,9 @@ use crate::wire::{Manifest, Offer};
 
 pub(super) struct PastSearch {
     pub survey: Survey,
-    /// Where the edge's log ends, once it has had an image.
+    /// How far the edge has handed on its history. That holds when a later image has broken off too.
+    delivered: u64,
+    /// Where the edge's log ends, if it has a state that the log can go on from.
     end: Option<u64>,
     /// The voters that have said where their logs begin.
     heard: BTreeSet<VoterId>,
@@ -30,6 +32,7 @@ impl PastSearch {
     pub fn new(cx: &mut Context, known: Position, end: Option<u64>) -> Self {
         Self {
             survey: Survey::new(cx, known),
+            delivered: known.index,
             end,
             heard: BTreeSet::new(),
             tried: BTreeSet::new(),
@@ -69,8 +72,14 @@ impl PastSearch {
             Some(round) => rounds > round + rounds_of_waiting(cx) + 2,
             None => has_heard_all || rounds >= rounds_of_waiting(cx),
         };
+        let least = self.end.map_or(self.delivered, |end| end + 1);
+        let is_ahead = |(_, manifest): &(VoterId, Manifest)| manifest.position.0.index >= least;
+        // Then their disks may have been put back, which the image shows to the caller.
+        let are_all_behind = self.end.is_none()
+            && has_heard_all
+            && !self.survey.checkpoints().any(|it| is_ahead(&it));
         (self.survey.checkpoints())
-            .filter(|(_, manifest)| is_over && Some(manifest.position.0.index) > self.end)
+            .filter(|it| is_over && (is_ahead(it) || are_all_behind))
             // A voter that has twice failed to send its checkpoint gives way.
             .min_by_key(|(voter, manifest)| (cx.setbacks.count(*voter) / 2, manifest.position.0))
     }

@@ -180,6 +180,38 @@ fn a_reader_of_the_past_that_fell_behind_takes_the_older_checkpoint() {
 }
 
 #[test]
+fn a_reader_of_the_past_never_goes_back_after_a_download_that_broke_off() {
+    let mut cluster = Cluster::new(1, tiny(), 0);
+    cluster.settle();
+    start_reader(&mut cluster);
+    let [primary, standby, stale] = cluster.roles();
+    cluster.isolate(stale);
+    cluster.run_loaded(ms(500));
+    cluster.isolate(FIRST_EDGE);
+    cluster.run_loaded(ms(8_000));
+    let before = cluster.status(FIRST_EDGE);
+    let links = |voter| [(voter, FIRST_EDGE), (FIRST_EDGE, voter)];
+    let heal = |cluster: &mut Cluster, voter| {
+        (cluster.network.cuts).retain(|cut| !links(voter).contains(cut));
+    };
+    heal(&mut cluster, primary);
+    cluster.network.bytes_per_second = Some(100_000);
+    cluster.run_until(ms(10_000), "a download", |cluster| {
+        cluster.status(FIRST_EDGE).counters.restores > before.counters.restores
+    });
+    cluster.isolate(FIRST_EDGE);
+    cluster.run(ms(10_000));
+    assert_eq!(cluster.status(FIRST_EDGE).released, 0);
+    for voter in [primary, standby, stale] {
+        heal(&mut cluster, voter);
+    }
+    cluster.run_until(ms(20_000), "an image", |cluster| {
+        cluster.status(FIRST_EDGE).released > 0
+    });
+    assert!(cluster.status(FIRST_EDGE).released >= before.released);
+}
+
+#[test]
 fn a_purge_leaves_one_checkpoint_and_none_of_the_earlier_files() {
     let mut cluster = Cluster::new(1, Tuning::default(), 1);
     for voter in cluster.roles() {
