@@ -13,7 +13,7 @@ use rcgen::{
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -65,9 +65,12 @@ impl PeerTls {
             ExtendedKeyUsagePurpose::ClientAuth,
         ];
         let (chain, key) = issue(keys, vec![PEER_NAME.to_owned()], purposes)?;
+        let verifier = verifier.map_err(|error| bad_authority(error.to_string()))?;
+        (verifier.verify_client_cert(&chain[0], &[], UnixTime::now()))
+            .map_err(|error| bad_authority(format!("does not belong to ca.key: {error}")))?;
         let mut accept = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(verifier.map_err(|error| bad_authority(error.to_string()))?)
+            .with_client_cert_verifier(verifier)
             .with_single_cert(chain.clone(), key.clone_key())?;
         accept.send_tls13_tickets = 0;
         let dial = ClientConfig::builder_with_provider(provider())
@@ -92,7 +95,12 @@ pub fn for_clients(keys: &WorldKeys, clients: &Clients) -> Result<Arc<ServerConf
                 "127.0.0.1".to_owned(),
                 clients.listen.ip().to_string(),
             ];
-            let names = clients.names.iter().cloned().chain(local).collect();
+            // A certificate's names have no final dot, and clients take theirs off before they compare.
+            let names = clients
+                .names
+                .iter()
+                .map(|name| name.trim_end_matches('.').to_owned());
+            let names = names.chain(local).collect();
             issue(keys, names, vec![ExtendedKeyUsagePurpose::ServerAuth])?
         }
     };
@@ -205,6 +213,26 @@ fn common_name(name: &str) -> DistinguishedName {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_name_may_have_a_final_dot() {
+        let directory = tempfile::tempdir().unwrap();
+        let keys = WorldKeys::create(&directory.path().join("keys")).unwrap();
+        let clients = Clients {
+            names: vec!["voter.test.".into()],
+            ..Clients::default()
+        };
+        let mut node =
+            rustls::ServerConnection::new(for_clients(&keys, &clients).unwrap()).unwrap();
+        let (dial, name) = (
+            PeerTls::new(&keys).unwrap().dial,
+            "voter.test.".try_into().unwrap(),
+        );
+        let mut client = rustls::ClientConnection::new(dial, name).unwrap();
+        let (mut near, mut far) = std::os::unix::net::UnixStream::pair().unwrap();
+        std::thread::spawn(move || node.complete_io(&mut far));
+        client.complete_io(&mut near).unwrap();
+    }
 
     /// The length of the chain that `join` makes from two certificates.
     fn chain_length(join: impl Fn(&str, &str) -> String) -> Result<usize, KeyError> {

@@ -102,6 +102,15 @@ impl Init {
                 is_name || host.parse::<IpAddr>().is_ok(),
                 "`{host}` is not a host name or an IP address without a port"
             );
+            let last_label = host
+                .trim_end_matches('.')
+                .rsplit('.')
+                .next()
+                .unwrap_or_default();
+            ensure!(
+                host.parse::<IpAddr>().is_ok() || !last_label.bytes().all(|it| it.is_ascii_digit()),
+                "no certificate can be made for `{host}`, whose last part is a number"
+            );
             let step = places
                 .iter()
                 .filter(|earlier| earlier.host == *host)

@@ -17,12 +17,15 @@ use crate::log_output::LOG_OUTPUT;
 use crate::terminal::error_line;
 
 const OUT_OF_MEMORY: &str = "stopping: this node has run out of memory; give it more, or raise its limits on data and addresses";
+/// A running node tells the check of its successor which ports it will give up. Without that, a port
+/// in use may be the node's own.
+const HELD_PORTS: &str = "WORLDKEEP_HELD_PORTS";
 
 #[derive(Args)]
 pub struct Node {
     /// The node's TOML file
     file: PathBuf,
-    /// Only check the file, and the keys, certificate and data directory that it names
+    /// Only check the file, and the keys, certificate, data directory and addresses that it names
     #[arg(long)]
     check: bool,
     // Off by default, since a service's input is often closed from the start. Use it when a test or a tool
@@ -36,7 +39,11 @@ impl Node {
     pub fn run(self) -> Result<()> {
         let config = load_config(&self.file)?;
         if self.check {
-            worldkeep_node::check_files(&config)
+            let held = std::env::var(HELD_PORTS).ok();
+            let may_be_held = |port: u16| {
+                (held.as_ref()).is_none_or(|held| held.split(',').any(|it| it.parse() == Ok(port)))
+            };
+            worldkeep_node::check_files(&config, may_be_held)
                 .with_context(|| self.file.display().to_string())?;
             show!("{} is valid", self.file.display());
             return Ok(());
@@ -74,7 +81,13 @@ impl Node {
         keep_returning_memory()?;
         let program = worldkeep_node::program_path()?;
         let successor = program.clone();
-        let exit = worldkeep_node::run(config, Box::new(move || check_successor(&successor)));
+        let ports =
+            worldkeep_node::listening_addresses(&config).map(|(_, it)| it.port().to_string());
+        let ports = Vec::from_iter(ports).join(",");
+        let exit = worldkeep_node::run(
+            config,
+            Box::new(move || check_successor(&successor, &ports)),
+        );
         match exit.with_context(|| self.file.display().to_string())? {
             Exit::Stop => Ok(()),
             Exit::Restart => {
@@ -93,9 +106,12 @@ fn this_command(program: &Path) -> Command {
 }
 
 /// Asks the program that is now on disk, since only it knows which keys it accepts.
-fn check_successor(program: &Path) -> Result<(), String> {
-    let output = (this_command(program).arg("--check").output())
-        .map_err(|error| format!("cannot run {}: {error}", program.display()))?;
+fn check_successor(program: &Path, held_ports: &str) -> Result<(), String> {
+    let output = (this_command(program)
+        .arg("--check")
+        .env(HELD_PORTS, held_ports)
+        .output())
+    .map_err(|error| format!("cannot run {}: {error}", program.display()))?;
     let complaint = String::from_utf8_lossy(&output.stderr);
     match complaint.trim().trim_start_matches("error: ") {
         _ if output.status.success() => Ok(()),

@@ -5,6 +5,7 @@
 
 mod links;
 mod mailbox;
+mod open_files;
 mod stream;
 mod udp;
 mod wire;
@@ -13,6 +14,7 @@ mod xdp;
 
 pub use links::{Established, LinkSettings, Links};
 pub use mailbox::{Mailbox, WAKE_TOKEN};
+pub use open_files::FileUse;
 pub use stream::{Stream, accept, listen};
 pub use udp::listen_for_datagrams;
 pub use wire::{Received, Scratch, Wire};

@@ -7,8 +7,11 @@ use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use tokio::net::TcpStream;
+use worldkeep_net::FileUse;
+
 /// How far past the node's limit connections are let in to be refused.
-pub(crate) const SPARE_CONNECTIONS: usize = 256;
+const SPARE_CONNECTIONS: usize = 256;
 const SPARE_PER_ADDRESS: usize = 16;
 
 pub(crate) struct Admission {
@@ -39,6 +42,17 @@ impl Admission {
             per_address_max,
             counts: Mutex::default(),
         })
+    }
+
+    /// As [`Admission::admit`], for a connection that takes one of the process's open files.
+    pub fn admit_socket(self: &Arc<Self>, socket: &TcpStream, from: IpAddr) -> Option<Ticket> {
+        let mut ticket = self.admit(from)?;
+        if ticket.over_limit.is_none() && !FileUse::Client.may_keep(socket) {
+            self.counts().refused += 1;
+            ticket.over_limit =
+                Some("this node takes no more connections, for want of open files".into());
+        }
+        FileUse::SpareClient.may_keep(socket).then_some(ticket)
     }
 
     pub fn admit(self: &Arc<Self>, from: IpAddr) -> Option<Ticket> {

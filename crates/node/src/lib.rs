@@ -35,7 +35,7 @@ pub use compiler::{COMPILE_COMMAND, compile_for_node};
 pub use follow::{Followed, Follower, follow};
 pub use node::Exit;
 pub use process::{least_memory_limit, program_path, resident_bytes};
-pub use start::{check_files, run};
+pub use start::{check_files, listening_addresses, run};
 
 /// Says why the process that a restart would start cannot run. It may block.
 pub type SuccessorCheck = Box<dyn Fn() -> Result<(), String> + Send + Sync>;

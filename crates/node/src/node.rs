@@ -1,8 +1,8 @@
 //! A running node as a whole: what it reports of its own accord, and how it drains and stops.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use tokio::signal::unix::{SignalKind, signal};
@@ -10,6 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout_at};
 use worldkeep_cluster::{Command, Role};
 use worldkeep_config::NodeConfig;
+use worldkeep_engine::ShardPart;
 
 use crate::admission::Admission;
 use crate::http;
@@ -44,7 +45,7 @@ pub(crate) struct Node {
     pub boot: u32,
     pub restart: Notify,
     pub http_closing: http::Closing,
-    draining: AtomicBool,
+    draining: Mutex<bool>,
     leaving: AtomicBool,
 }
 
@@ -115,9 +116,20 @@ impl Node {
     }
 
     pub async fn set_draining(&self, draining: bool) {
-        self.draining.store(draining, Ordering::Relaxed);
-        for shard in &self.router.shards {
-            visit(shard, move |shard| shard.sessions.set_draining(draining)).await;
+        // All threads are told before the first wait, at which a caller who hangs up would end this.
+        let visits = {
+            let mut flag = self.draining.lock().expect("a panic ends the process");
+            *flag = draining || self.is_leaving();
+            let draining = *flag;
+            let tell = |shard| {
+                visit(shard, move |shard: &mut ShardPart| {
+                    shard.sessions.set_draining(draining)
+                })
+            };
+            Vec::from_iter(self.router.shards.iter().map(tell))
+        };
+        for visit in visits {
+            visit.await;
         }
     }
 
@@ -130,7 +142,7 @@ impl Node {
     }
 
     pub fn is_draining(&self) -> bool {
-        self.draining.load(Ordering::Relaxed)
+        *self.draining.lock().expect("a panic ends the process")
     }
 
     pub fn client_count(&self) -> usize {

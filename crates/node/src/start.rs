@@ -1,19 +1,21 @@
 //! Builds a node from its configuration.
 
+use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 
 use mio::Poll;
 use mio::net::UdpSocket;
 use tokio_rustls::TlsAcceptor;
+use worldkeep_auth::tls::PeerTls;
 use worldkeep_auth::{TokenClock, WorldKeys, random_bytes};
 use worldkeep_cluster::{Member, VoterId};
 use worldkeep_config::{NodeConfig, NodeKind, Peers};
 use worldkeep_engine::{Authenticator, Parts, VoterParts};
 use worldkeep_log::RealDisk;
-use worldkeep_net::{LinkSettings, Mailbox, XdpSender};
+use worldkeep_net::{FileUse, LinkSettings, Mailbox, XdpSender};
 
-use crate::admission::{Admission, SPARE_CONNECTIONS};
+use crate::admission::Admission;
 use crate::compiler::ConfinedCompiler;
 use crate::memory::{self, BUDGET, Budget};
 use crate::node::{Exit, Node};
@@ -24,8 +26,6 @@ use crate::threads::tunnels::Tunnels;
 use crate::threads::{self, Router, VoterAddresses};
 use crate::{NodeError, SuccessorCheck, http};
 
-/// Open files kept back for the log, links and the like.
-const FILES_RESERVED: usize = 256;
 const SESSION_THREADS_MAX: usize = 16;
 const HTTP_THREADS_MAX: usize = 4;
 
@@ -71,17 +71,44 @@ pub fn run(config: NodeConfig, check_successor: SuccessorCheck) -> Result<Exit, 
     Ok(exit?)
 }
 
-/// Checks the keys, the certificate and the data directory that a node's file names.
-pub fn check_files(config: &NodeConfig) -> Result<(), NodeError> {
+/// Checks the keys, the certificate, the data directory and the addresses that a node's file names.
+/// The node itself may be running, and holding the ports for which `may_be_held` is true.
+pub fn check_files(
+    config: &NodeConfig,
+    may_be_held: impl Fn(u16) -> bool,
+) -> Result<(), NodeError> {
     credentials(config)?;
-    if config.role == NodeKind::Voter {
-        Budget::new(config.memory_mib, session_threads(config))?;
+    for (key, address) in listening_addresses(config) {
+        match listen(key, address) {
+            Err(NodeError::Listen { cause, .. })
+                if cause.kind() == ErrorKind::AddrInUse && may_be_held(address.port()) => {}
+            bound => drop(bound?),
+        }
     }
-    Ok(config.data.as_deref().map_or(Ok(()), RealDisk::check)?)
+    if let Some(data) = config.data.as_ref().filter(|_| config.id.is_some()) {
+        Budget::new(config.memory_mib, session_threads(config))?;
+        RealDisk::check(data)?;
+    }
+    Ok(())
+}
+
+/// Each with its key in the node's file.
+pub fn listening_addresses(
+    config: &NodeConfig,
+) -> impl Iterator<Item = (&'static str, SocketAddr)> + use<> {
+    let peers = peers_address(config).map(|address| ("peers.listen", address));
+    [("clients.listen", config.clients.listen)]
+        .into_iter()
+        .chain(peers)
+}
+
+fn peers_address(config: &NodeConfig) -> Option<SocketAddr> {
+    (config.peers.listen).or((config.role == NodeKind::Voter).then_some(Peers::DEFAULT_LISTEN))
 }
 
 fn credentials(config: &NodeConfig) -> Result<(WorldKeys, Option<TlsAcceptor>), NodeError> {
     let keys = WorldKeys::load(&config.keys).map_err(NodeError::Keys)?;
+    PeerTls::new(&keys).map_err(NodeError::Keys)?;
     let tls = config
         .clients
         .encrypted()
@@ -148,18 +175,14 @@ fn open_xdp(config: &NodeConfig) -> Result<Vec<XdpSender>, NodeError> {
 
 fn admission(config: &NodeConfig) -> Arc<Admission> {
     let files = process::raise_open_files_limit();
-    let room = files
-        .saturating_sub(FILES_RESERVED + SPARE_CONNECTIONS)
-        .max(1);
-    if room < config.clients.connections_max {
+    if FileUse::Client.files_max() < config.clients.connections_max as u64 {
         tracing::warn!(
             files,
-            connections = room,
             "the limit on open files is below `clients.connections_max`"
         );
     }
     Admission::new(
-        room.min(config.clients.connections_max),
+        config.clients.connections_max,
         config.clients.connections_per_address_max,
     )
 }
@@ -199,11 +222,7 @@ fn start_engine(
     let token_clock = doorkeeper.clock().clone();
     let doorkeeper: Arc<dyn Authenticator> = doorkeeper;
     let engine = engine_config(config);
-    let address = config
-        .peers
-        .listen
-        .or((config.role == NodeKind::Voter).then_some(Peers::DEFAULT_LISTEN));
-    let listener = address
+    let listener = peers_address(config)
         .map(|address| listen("peers.listen", address))
         .transpose()?;
     let (parts, voter) = match (config.id, &config.data) {

@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::net::{TcpListener, TcpStream};
 use std::process::Stdio;
 
+use serde_json::json;
 use worldkeep_admin::ReservedPort;
 use worldkeep_config::NodeConfig;
 
@@ -150,6 +151,10 @@ fn init_writes_files_that_encrypt_beyond_loopback() {
     };
     fails(&mut init(&["a.example"]), "three");
     fails(&mut init(&["a.example:7500", "b", "c"]), "without a port");
+    fails(
+        &mut init(&["db.1", "b", "c"]),
+        "whose last part is a number",
+    );
     succeeds(&mut init(&["a.example", "192.0.2.1", "2001:db8::1"]));
     for name in ["voter1", "voter2", "voter3", "edge1"] {
         let config = NodeConfig::load(&directory.path().join(name).with_extension("toml")).unwrap();
@@ -165,6 +170,65 @@ fn init_writes_files_that_encrypt_beyond_loopback() {
     succeeds(&mut check);
     std::fs::remove_file(directory.path().join("keys/player.key")).unwrap();
     fails(&mut check, "player.key");
+}
+
+#[test]
+fn a_node_that_would_not_come_back_is_not_restarted() {
+    let world = World::without_module(options());
+    let (good, directory) = (world.cluster.config(0), world.cluster.node_directory(0));
+    let refuses = |change: &dyn Fn(&mut NodeConfig), expected: &str| {
+        let mut config = good.clone();
+        change(&mut config);
+        config.save(&directory.join("node.toml")).unwrap();
+        let answer =
+            (world.cluster.admin(0)).post::<serde_json::Value>("/v1/admin/restart", &json!({}));
+        let refusal = answer.unwrap_err().to_string();
+        assert!(refusal.contains(expected), "{refusal}");
+    };
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    refuses(
+        &|config| config.peers.listen = taken.local_addr().ok(),
+        "`peers.listen`",
+    );
+
+    let other = directory.join("other-keys");
+    worldkeep_auth::WorldKeys::create(&other).unwrap();
+    std::fs::copy(world.cluster.keys().join("ca.pem"), other.join("ca.pem")).unwrap();
+    refuses(
+        &|config| config.keys = other.clone(),
+        "does not belong to ca.key",
+    );
+    std::fs::write(other.join("ca.pem"), "").unwrap();
+    refuses(&|config| config.keys = other.clone(), "ca.pem");
+}
+
+#[test]
+fn a_drain_is_undone_whole_for_a_caller_who_hangs_up() {
+    let world = World::start(options().threads(16));
+    let (admin, signer) = (
+        world.cluster.admin(0),
+        worldkeep_auth::Signer::for_admins(&world.cluster.keys()).unwrap(),
+    );
+    let token = signer.sign("admin", std::time::Duration::from_secs(600));
+    let undo = format!(
+        "POST /v1/admin/drain HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\nContent-Length: 13\r\n\r\n{{\"undo\":true}}"
+    );
+    for _ in 0..5 {
+        (admin.post::<serde_json::Value>("/v1/admin/drain", &json!({}))).unwrap();
+        eventually("the undo", || {
+            let mut socket = TcpStream::connect(world.cluster.config(0).clients.listen).unwrap();
+            std::io::Write::write_all(&mut socket, undo.as_bytes()).unwrap();
+            drop(socket);
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            (!admin.status().unwrap().draining).then_some(())
+        });
+        for player in 0..32 {
+            (world
+                .player(0, &player.to_string())
+                .post::<serde_json::Value>("/v1/streams", &json!({})))
+            .unwrap();
+        }
+    }
 }
 
 #[test]

@@ -1,8 +1,11 @@
 //! Modules and worlds that ask more of a machine than it has.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::Duration;
 
 use serde_json::json;
 use tempfile::TempDir;
@@ -244,4 +247,41 @@ fn a_restore_onto_a_voter_that_is_too_small_is_refused() {
     assert_eq!(refusal(founded), (413, "too_large".to_owned()));
     cluster.check_running().unwrap();
     assert_eq!(cluster.admin(2).status().unwrap().world, None);
+}
+
+#[test]
+fn crowds_leave_a_voter_its_files_and_a_refused_connection_is_closed() {
+    let (_script, limited) = after("ulimit -n 400");
+    let world = World::start(limited.threads(12));
+    let config = world.cluster.config(0);
+    let crowd =
+        |address, count| Vec::from_iter((0..count).map(|_| TcpStream::connect(address).unwrap()));
+    let token = world.cluster.player_token("ann");
+    let mut clients = Vec::new();
+    let answer = eventually("a refusal", || {
+        clients.append(&mut crowd(config.clients.listen, 20));
+        let mut caller = BufReader::new(TcpStream::connect(config.clients.listen).unwrap());
+        let request =
+            format!("GET /v1/schema HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n\r\n");
+        caller.get_mut().write_all(request.as_bytes()).ok()?;
+        let head = Vec::from_iter(
+            caller
+                .lines()
+                .map_while(Result::ok)
+                .take_while(|line| !line.is_empty()),
+        );
+        head.first()?.contains("429").then_some(head)
+    });
+    assert!(answer.contains(&"connection: close".into()), "{answer:?}");
+
+    // The log lists its directory each second.
+    for _ in 0..3 {
+        let _held = [config.clients.listen, config.peers.listen.unwrap()]
+            .map(|address| crowd(address, 280));
+        std::thread::sleep(Duration::from_millis(1500));
+    }
+    drop(clients);
+    eventually("the voter to serve", || {
+        world.player(0, "ann").call("buy", json!(["stall"])).ok()
+    });
 }

@@ -13,6 +13,7 @@ use worldkeep_cluster::{Lane, Peer};
 
 use super::handshake::{Credentials, Proved};
 use super::lookup::Lookup;
+use crate::FileUse;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKES_MAX: usize = 256;
@@ -95,10 +96,7 @@ async fn keep_dialling(shared: &Shared, peer: Peer, lane: Lane, address: &str, l
     let mut pause = REDIAL_MIN;
     let mut complaints = Complaints::default();
     loop {
-        let dial = async {
-            let addresses = lookup.addresses().await?;
-            in_time(shared.credentials.dial(peer, lane, &addresses)).await
-        };
+        let dial = lookup.try_each(|address| in_time(shared.credentials.dial(peer, lane, address)));
         match dial.await.inspect_err(|_| lookup.doubt()) {
             Ok(proved) => {
                 let (redial, broken) = oneshot::channel();
@@ -124,6 +122,9 @@ async fn keep_accepting(shared: Arc<Shared>, listener: TcpListener) {
     loop {
         let permit = Arc::clone(&handshakes).acquire_owned().await;
         let (socket, from) = crate::accept(&listener).await;
+        if !FileUse::Link.may_keep(&socket) {
+            continue;
+        }
         let (shared, complaints) = (Arc::clone(&shared), Arc::clone(&complaints));
         tokio::spawn(async move {
             match in_time(shared.credentials.accept(socket, from)).await {

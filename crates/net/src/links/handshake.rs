@@ -54,11 +54,11 @@ impl Credentials {
         &self,
         expected: Peer,
         lane: Lane,
-        addresses: &[SocketAddr],
+        address: SocketAddr,
     ) -> io::Result<Proved> {
-        let socket = TcpStream::connect(addresses).await?;
+        let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        let mut stream = if self.must_encrypt(socket.peer_addr()?) {
+        let mut stream = if self.must_encrypt(address) {
             let connector = TlsConnector::from(self.tls.dial.clone());
             Stream::Tls(Box::new(
                 connector

@@ -3,6 +3,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use tokio::sync::{Notify, watch};
@@ -14,6 +15,8 @@ const PAUSE: Duration = Duration::from_millis(200);
 pub(super) struct Lookup {
     latest: watch::Sender<Option<Result<Vec<SocketAddr>, String>>>,
     doubted: Notify,
+    /// The address at which the peer last answered.
+    last_good: Mutex<Option<SocketAddr>>,
 }
 
 impl Lookup {
@@ -32,8 +35,28 @@ impl Lookup {
         }
     }
 
+    /// Gives each address an attempt of its own, since one may be silent, or lead to another node.
+    /// The error is the last address's.
+    pub async fn try_each<T, F>(&self, attempt: impl Fn(SocketAddr) -> F) -> io::Result<T>
+    where
+        F: Future<Output = io::Result<T>>,
+    {
+        let last_good = || self.last_good.lock().expect("a panic ends the process");
+        let (mut addresses, first) = (self.addresses().await?, *last_good());
+        addresses.sort_by_key(|&address| Some(address) != first);
+        let mut result = Err(io::Error::other("the name has no address"));
+        for address in addresses {
+            result = attempt(address).await;
+            if result.is_ok() {
+                *last_good() = Some(address);
+                break;
+            }
+        }
+        result
+    }
+
     /// Waits only for the first answer.
-    pub async fn addresses(&self) -> io::Result<Vec<SocketAddr>> {
+    async fn addresses(&self) -> io::Result<Vec<SocketAddr>> {
         let mut latest = self.latest.subscribe();
         let answer = latest.wait_for(Option::is_some).await;
         let answer = answer.expect("this holds the sender").clone();
@@ -53,6 +76,25 @@ mod tests {
     use tokio::time::{Instant, sleep};
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_address_delays_only_the_first_dial() {
+        let [silent, good] = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let lookup = Lookup::default();
+        lookup.latest.send_replace(Some(Ok(vec![silent, good])));
+        for seconds in [2, 0] {
+            let began = Instant::now();
+            let reached = lookup.try_each(|address| async move {
+                if address == silent {
+                    sleep(Duration::from_secs(2)).await;
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+                Ok(address)
+            });
+            assert_eq!(reached.await.unwrap(), good);
+            assert_eq!(began.elapsed().as_secs(), seconds);
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_or_failing_name_server_delays_only_the_first_dial() {

@@ -99,7 +99,7 @@ pub(crate) async fn serve(
             accepted = worldkeep_net::accept(&listener) => accepted,
             () = gateway.node.http_closing.has_begun() => return,
         };
-        if let Some(ticket) = gateway.node.admission.admit(from.ip()) {
+        if let Some(ticket) = gateway.node.admission.admit_socket(&socket, from.ip()) {
             tokio::spawn(serve_connection(
                 socket,
                 Arc::new(ticket),
@@ -191,7 +191,16 @@ async fn serve_connection(
             request.extensions_mut().insert(Arc::clone(&room));
             let answer = routes.call(request.map(|body| DrainOnDrop::new(body, headers_time_max)));
             let answer = for_requests.clone().answer_in_time(answer);
-            async move { (answer.await, room).0 }
+            let is_over_limit = ticket.over_limit.is_some();
+            async move {
+                let (Ok(mut answer), _) = (answer.await, room);
+                // Its caller's next connection may find a place. This one would be refused for good.
+                if is_over_limit && answer.status() != StatusCode::SWITCHING_PROTOCOLS {
+                    (answer.headers_mut())
+                        .insert(header::CONNECTION, HeaderValue::from_static("close"));
+                }
+                Ok::<_, std::convert::Infallible>(answer)
+            }
         });
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new())
