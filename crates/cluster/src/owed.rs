@@ -16,7 +16,11 @@ enum Awaited {
 }
 
 #[derive(Default)]
-pub(crate) struct Owed(Vec<(Awaited, Moment)>);
+pub(crate) struct Owed {
+    jobs: Vec<(Awaited, Moment)>,
+    scrub_asked_at: Option<Moment>,
+    reads_took: Duration,
+}
 
 impl Owed {
     pub fn asked(&mut self, now: Moment, job: &Job) {
@@ -26,16 +30,32 @@ impl Owed {
             Job::ReadChunk { token, .. } => Awaited::Chunk(token),
             _ => unreachable!("no other job is waited for"),
         };
-        self.0.push((awaited, now));
+        self.jobs.push((awaited, now));
     }
 
     pub fn asked_for_peer(&mut self, now: Moment, token: u64) {
-        self.0.push((Awaited::Upload(token), now));
+        self.jobs.push((Awaited::Upload(token), now));
+    }
+
+    pub fn asked_for_scrub(&mut self, now: Moment) {
+        self.scrub_asked_at.get_or_insert(now);
+    }
+
+    /// How long a few reads took when they were last seen: a step of the scrub, or chunks for peers.
+    pub fn reads_took(&self) -> Duration {
+        self.reads_took
     }
 
     /// Syncs and chunks queue behind others of their kind, so each is late only from its turn on.
     pub fn answered(&mut self, now: Moment, done: &Done) {
-        self.0
+        match done {
+            Done::Scrubbed { .. } => {
+                self.reads_took = now.since(self.scrub_asked_at.take().unwrap_or(now));
+            }
+            Done::Chunk { .. } => self.reads_took = self.reads_took.max(self.longest(now, true)),
+            _ => {}
+        }
+        self.jobs
             .retain_mut(|(awaited, since)| match (*awaited, done) {
                 (Awaited::Sync(asked), Done::Synced { token }) => {
                     *since = now;
@@ -52,7 +72,7 @@ impl Owed {
 
     /// The longest wait, of those for peers or of the others.
     pub fn longest(&self, now: Moment, for_peers: bool) -> Duration {
-        let waits = (self.0.iter())
+        let waits = (self.jobs.iter())
             .filter(|(awaited, _)| matches!(awaited, Awaited::Upload(_)) == for_peers)
             .map(|(_, since)| now.since(*since));
         waits.max().unwrap_or_default()

@@ -26,6 +26,8 @@ pub struct Background<D: Disk> {
     checks: Checks,
     extents: Extents,
     scrub: Scrub,
+    /// How much the last [`Job::Inspect`] asks to be scrubbed, and how much has been.
+    scrubbing: Option<(u64, u64)>,
     saved: Vec<Saved>,
     unfinished: Option<(Position, Unfinished<D>)>,
     unverified: Option<(Position, Unverified<D>)>,
@@ -61,6 +63,7 @@ impl<D: Disk> Background<D> {
             checks,
             extents,
             scrub: Scrub::default(),
+            scrubbing: None,
             saved,
             unfinished: None,
             unverified: None,
@@ -87,9 +90,13 @@ impl<D: Disk> Background<D> {
         jobs: impl IntoIterator<Item = Job>,
         output: &mut Output,
     ) -> Result<(), Error> {
+        let mut has_read = false;
         for job in jobs {
             match job {
-                Job::ReadChunk { .. } => self.perform_one(job, output)?,
+                Job::ReadChunk { .. } => {
+                    has_read = true;
+                    self.perform_one(job, output)?
+                }
                 Job::Upkeep(Upkeep(Chore::GoOn)) => self.will_go_on = false,
                 job => self.backlog.push_back(job),
             }
@@ -108,7 +115,11 @@ impl<D: Disk> Background<D> {
             self.verify_checkpoint(READ_STEP_BYTES, output)?;
             self.is_hurried = self.has_long_work();
         }
-        if (self.is_hurried || !self.backlog.is_empty())
+        // Answers leave when the turn ends, and a chunk must not wait for the scrub.
+        if !has_read {
+            self.scrub_one_record(output)?;
+        }
+        if (self.is_hurried || self.scrubbing.is_some() || !self.backlog.is_empty())
             && !std::mem::replace(&mut self.will_go_on, true)
         {
             output.jobs.push(Job::Upkeep(Upkeep(Chore::GoOn)));
@@ -186,11 +197,34 @@ impl<D: Disk> Background<D> {
             checkpoints: &self.saved,
             segments,
         };
-        let mut findings = files.missing()?;
+        let findings = files.missing()?;
+        // On a slow disk the last one may not have ended, and they must not add up.
         if findings.is_empty() && scrub_bytes > 0 {
+            self.scrubbing.get_or_insert((scrub_bytes, 0));
+        }
+        for (target, finding) in findings {
+            self.report(target, finding, output);
+        }
+        Ok(())
+    }
+
+    fn scrub_one_record(&mut self, output: &mut Output) -> Result<(), Error> {
+        let Some((wanted, before)) = self.scrubbing else {
+            return Ok(());
+        };
+        let (segments, mut findings) = (self.extents.lock().clone(), Vec::new());
+        let files = Files {
+            directory: &self.directory,
+            checkpoints: &self.saved,
+            segments: &segments,
+        };
+        let bytes = before + self.scrub.step(&files, 1, &mut findings)?;
+        let is_pass_finished = self.scrub.is_finished();
+        self.scrubbing = (bytes < wanted && !is_pass_finished).then_some((wanted, bytes));
+        if self.scrubbing.is_none() {
             output.done.push(Done::Scrubbed {
-                bytes: self.scrub.step(&files, scrub_bytes, &mut findings)?,
-                is_pass_finished: self.scrub.is_finished(),
+                bytes,
+                is_pass_finished,
             });
         }
         for (target, finding) in findings {

@@ -78,6 +78,9 @@ impl Voter {
         if cx.tick(&mut repairs.next_inspection, cx.tuning.patience()) {
             let is_resting = cx.now < repairs.next_scrub;
             let scrub_bytes = if is_resting { 0 } else { SCRUB_BYTES };
+            if !is_resting {
+                cx.owed.asked_for_scrub(cx.now);
+            }
             cx.disk(Job::Inspect { scrub_bytes });
         }
         let applied = self.release.boundary().index;

@@ -605,7 +605,8 @@ impl Store {
 
     /// Whether the read of a chunk for a peer hangs. Commits do not need that lane of the disk.
     pub fn are_uploads_stalled(&self, cx: &Context) -> bool {
-        let allowed = cx.tuning.disk_stall_max + SYNCS_BEFORE_CHUNK_MAX * self.last_sync_took;
+        let usual = SYNCS_BEFORE_CHUNK_MAX * self.last_sync_took + 2 * cx.owed.reads_took();
+        let allowed = cx.tuning.disk_stall_max + usual;
         cx.owed.longest(cx.now, true) > allowed
     }
 }

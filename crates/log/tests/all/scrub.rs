@@ -1,6 +1,6 @@
 //! Damage that no read has met yet.
 
-use worldkeep_log::{Disk, Done, Job, MemoryDisk, Position, Storage};
+use worldkeep_log::{Disk, Done, Job, MemoryDisk, Output, Position, Storage};
 
 use crate::harness::{SMALL, append, checkpoint_jobs, disk_with_entries, run};
 
@@ -76,4 +76,23 @@ fn an_ended_segment_is_deleted_by_a_checkpoint_at_its_end() {
     append(&mut storage, END.index + 1);
     let recovered = Storage::open(disk, SMALL).unwrap().recovered;
     assert_eq!((recovered.base, recovered.entries.len()), (END, 1));
+}
+
+#[test]
+fn a_chunk_waits_for_no_scrub_and_steps_that_pile_up_count_once() {
+    let (_disk, mut storage) = filled();
+    let read = Job::ReadChunk {
+        token: 1,
+        position: END,
+        chunk: 0,
+    };
+    let inspections = (0..5).map(|_| Job::Inspect { scrub_bytes: 200 });
+    let mut output = Output::default();
+    (storage
+        .background
+        .perform(inspections.chain([read]), &mut output))
+    .unwrap();
+    assert!(matches!(output.done[..], [Done::Chunk { .. }]));
+    let done = run(&mut storage, output.jobs).unwrap();
+    assert!(matches!(done[..], [Done::Scrubbed { bytes: 200.., .. }]));
 }
