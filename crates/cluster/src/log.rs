@@ -28,6 +28,7 @@ pub(crate) struct Log {
     term_starts: Vec<Position>,
     tail: VecDeque<Entry>,
     tail_bytes: usize,
+    appended_bytes: u64,
     /// Entries before the tail, read back from disk.
     runs: VecDeque<Vec<Entry>>,
     /// Indexes that a reader missed. Raft reads through a shared reference.
@@ -132,7 +133,13 @@ impl Log {
         }
         self.extend_to(entry.position);
         self.tail_bytes += weight(&entry);
+        self.appended_bytes += weight(&entry) as u64;
         self.tail.push_back(entry);
+    }
+
+    /// Counts from zero again when the log is replaced.
+    pub fn appended_bytes(&self) -> u64 {
+        self.appended_bytes
     }
 
     fn extend_to(&mut self, position: Position) {

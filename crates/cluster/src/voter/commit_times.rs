@@ -40,6 +40,8 @@ pub(super) struct CommitTimes {
     is_queued: bool,
     /// The total of the log's and the inputs' bytes in each of the last rounds.
     load_bytes: VecDeque<u64>,
+    /// The first of those when the present queue began, and how many rounds ago that one was.
+    load_before_queue: Option<(u64, u32)>,
 }
 
 #[derive(Default)]
@@ -145,11 +147,8 @@ impl CommitTimes {
         if !cx.tick(&mut self.next_round, PERIOD) {
             return false;
         }
-        self.load_bytes.push_back(load_bytes);
-        if self.load_bytes.len() > RATE_PERIODS as usize + 1 {
-            self.load_bytes.pop_front();
-        }
         self.measure(cx, store, own);
+        let load_bytes = self.recent_load(load_bytes);
         for seat in own.others() {
             let Some(voter) = store.roster().and_then(|roster| roster.voter(seat)) else {
                 continue;
@@ -160,7 +159,7 @@ impl CommitTimes {
                 sync_micros: store.sync_time(cx).as_micros() as u32,
                 commit_micros: highest.map(|time| time.as_micros().min(u32::MAX.into()) as u32),
                 is_queued: self.is_queued,
-                load_bytes: load_bytes - self.load_bytes[0],
+                load_bytes,
                 has_wide_link: cx.is_recent(self.links[third.0].passed_test_at, TEST_AGE_MAX),
                 asks,
             };
@@ -172,6 +171,21 @@ impl CommitTimes {
             self.test_link(cx, voter, seat, third);
         }
         true
+    }
+
+    /// A large entry adds to the `total` once, but is a load for as long as its queue stands.
+    fn recent_load(&mut self, total: u64) -> u64 {
+        self.load_bytes.push_back(total);
+        if self.load_bytes.len() > RATE_PERIODS as usize + 1 {
+            self.load_bytes.pop_front();
+        }
+        let (before, rounds) = match self.load_before_queue.filter(|_| self.is_queued) {
+            Some((before, rounds)) => (before, rounds.saturating_add(1)),
+            None => (self.load_bytes[0], RATE_PERIODS),
+        };
+        self.load_before_queue = self.is_queued.then_some((before, rounds));
+        let mean = total.saturating_sub(before) * u64::from(RATE_PERIODS) / u64::from(rounds);
+        mean.max(total.saturating_sub(self.load_bytes[0]))
     }
 
     fn measure(&mut self, cx: &Context, store: &Store, own: Seat) {

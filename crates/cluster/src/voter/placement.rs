@@ -95,7 +95,7 @@ impl Voter {
         };
         let times = &mut self.commit_times;
         // Calls that are refused or sent again fill links, and add little to the log.
-        let load_bytes = self.release.emitted_bytes() + self.inputs.arrived_bytes();
+        let load_bytes = self.store.log.appended_bytes() + self.inputs.arrived_bytes();
         if !times.advance(cx, &self.store, load_bytes, asks) {
             return;
         }

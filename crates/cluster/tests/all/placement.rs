@@ -273,3 +273,22 @@ fn the_primary_does_not_move_to_a_voter_that_applies_nothing() {
     assert_eq!(cluster.status(primary).role, Role::Primary);
     assert_eq!(cluster.referee.terms_led(), 1);
 }
+
+#[test]
+fn large_entries_that_fill_any_link_move_nothing() {
+    for bytes in [240_000, 4_000_000] {
+        let mut cluster = warm(4);
+        let primary = cluster.roles()[0];
+        cluster.network.bytes_per_second = Some(300_000);
+        for _ in 0..2 {
+            cluster.run(ms(1_000));
+            cluster.submit(primary, bytes);
+            for _ in 0..4_000_000 / bytes - 1 {
+                cluster.run(ms(100));
+                cluster.submit(primary, bytes);
+            }
+            cluster.run(ms(15_000));
+        }
+        assert_eq!(cluster.referee.terms_led(), 1, "{bytes} bytes");
+    }
+}
