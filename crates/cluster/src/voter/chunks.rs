@@ -80,8 +80,8 @@ impl Loader {
 /// Answers peers' requests for chunks.
 #[derive(Default)]
 pub(super) struct Uploads {
-    /// When each peer that is fetching last asked, and the index of the checkpoint that it wants.
-    peers: BTreeMap<Peer, (Moment, u64)>,
+    /// When each peer that is fetching last asked.
+    peers: BTreeMap<Peer, Moment>,
     reads: Vec<ChunkRead>,
 }
 
@@ -95,12 +95,11 @@ struct ChunkRead {
 impl Uploads {
     pub fn expire(&mut self, cx: &Context) {
         self.peers
-            .retain(|_, (asked_at, _)| cx.is_recent(Some(*asked_at), cx.tuning.patience()));
+            .retain(|_, asked_at| cx.is_recent(Some(*asked_at), cx.tuning.patience()));
     }
 
-    /// The index of the oldest checkpoint that is being fetched.
-    pub fn oldest(&self) -> Option<u64> {
-        self.peers.values().map(|(_, index)| *index).min()
+    pub fn is_busy(&self) -> bool {
+        !self.peers.is_empty() || !self.reads.is_empty()
     }
 
     pub fn admits(&self, peer: Peer) -> bool {
@@ -133,7 +132,7 @@ impl Uploads {
                 },
             );
         }
-        self.peers.insert(to, (cx.now, manifest.position.0.index));
+        self.peers.insert(to, cx.now);
         // A slow disk must not be asked again with every retry.
         if !self
             .reads

@@ -84,17 +84,13 @@ impl Voter {
             .map(|manifest| Loader::begin(cx, &mut self.release, manifest));
     }
 
-    /// Prunes up to the `previous` checkpoint, but not past one that a peer is fetching, which
-    /// would then have to start again. If space is short, it prunes up to the newest.
+    /// Prunes up to the `previous` checkpoint, or to the newest if space is short. A peer that still
+    /// fetches an older one has been slower than the log, and would hold it for good.
     fn prune(&mut self, cx: &mut Context, previous: Option<Position>) {
         let through = if self.store.disk_low {
             (self.checkpoints.manifest(cx)).map(|newest| newest.position.0.index)
         } else {
-            previous.map(|previous| {
-                previous
-                    .index
-                    .min(self.uploads.oldest().unwrap_or(u64::MAX))
-            })
+            previous.map(|previous| previous.index)
         };
         if let Some((through, released)) = through.zip(self.release.released()) {
             self.store
@@ -110,7 +106,7 @@ impl Voter {
             cx,
             &self.store,
             &self.release,
-            self.uploads.oldest().is_some() || self.feed.needs(newest),
+            self.uploads.is_busy() || self.feed.needs(newest),
         );
         if cx.tick(&mut self.next_space_check, cx.tuning.patience()) {
             cx.disk(Job::CheckSpace);
